@@ -1,0 +1,73 @@
+package clustermap
+
+import "github.com/roamkv/roamkv/internal/wire"
+
+// Code implements wire.Codable.
+func (s *Settings) Code(c *wire.Codec) {
+	wire.String(c, &s.ClusterID)
+	wire.Uint(c, &s.PartitionCount)
+	wire.Uint(c, &s.InitialNodeCount)
+	wire.Bool(c, &s.MemoryDurability)
+	wire.Uint(c, &s.FirstHomeTerm)
+}
+
+// Code implements wire.Codable.
+func (m *Member) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Incarnation)
+	wire.String(c, &m.Name)
+	wire.String(c, &m.Zone)
+	wire.String(c, &m.Address)
+	wire.Uint(c, &m.JoinEpoch)
+	wire.Bool(c, &m.Draining)
+}
+
+// Code implements wire.Codable.
+func (s *Seat) Code(c *wire.Codec) {
+	wire.Uint(c, &s.Incarnation)
+	wire.String(c, &s.Name)
+	wire.String(c, &s.Zone)
+	wire.Bool(c, &s.DiskLost)
+}
+
+// Code implements wire.Codable.
+func (p *Partition) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Home)
+	wire.Uint(c, &p.HomeTerm)
+	wire.Uint(c, &p.HomeEpoch)
+	wire.Uint(c, &p.Number)
+	wire.Slice(c, &p.Voters, wire.Struct)
+	wire.Slice(c, &p.Next, wire.Struct)
+	wire.Slice(c, &p.RecoverySources, wire.Uint)
+	wire.Uint(c, &p.CopiedNumber)
+}
+
+// Code implements wire.Codable.
+func (m *Map) Code(c *wire.Codec) {
+	m.Settings.Code(c)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.LastIncarnation)
+	wire.Slice(c, &m.Members, wire.Struct)
+	wire.Slice(c, &m.Partitions, func(c *wire.Codec, partition **Partition) {
+		if c.Decoding() {
+			*partition = new(Partition)
+		}
+		(*partition).Code(c)
+	})
+	if len(m.Partitions) == 0 || len(m.Partitions) != int(m.Settings.PartitionCount) {
+		c.Fail("map has %d partitions, expected %d", len(m.Partitions), m.Settings.PartitionCount)
+	}
+}
+
+// Code implements wire.Codable.
+func (p *PartitionChange) Code(c *wire.Codec) {
+	wire.Uint(c, &p.ID)
+	p.Partition.Code(c)
+}
+
+// Code implements wire.Codable.
+func (d *Delta) Code(c *wire.Codec) {
+	wire.Uint(c, &d.BaseEpoch)
+	wire.Slice(c, &d.Removed, wire.Uint)
+	wire.Slice(c, &d.Members, wire.Struct)
+	wire.Slice(c, &d.Partitions, wire.Struct)
+}

@@ -1,0 +1,134 @@
+// Package clustermap defines the cluster map, which lists the members and each
+// partition's home and voters, and the deltas that change it.
+package clustermap
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Incarnation identifies one membership of a node, from a join to its
+// expulsion. It is never reused, and 0 means none.
+type Incarnation uint64
+
+// PartitionID is the index of a partition in the map.
+type PartitionID uint32
+
+// Settings are fixed when the cluster is created.
+type Settings struct {
+	ClusterID      string
+	PartitionCount uint32
+	// InitialNodeCount members must join before any partition is placed.
+	InitialNodeCount uint32
+	// MemoryDurability lets voters acknowledge a write before they sync it.
+	MemoryDurability bool
+	// FirstHomeTerm is at least 1. A cluster that restores a backup starts
+	// above the backup's terms, so that fencing tokens keep rising.
+	FirstHomeTerm uint64
+}
+
+// Member is one incarnation of a node.
+type Member struct {
+	Incarnation Incarnation
+	Name        string
+	Zone        string
+	Address     string
+	// JoinEpoch is the epoch of the first map that lists this incarnation.
+	JoinEpoch uint64
+	Draining  bool
+}
+
+// Seat is a position in a partition's configuration. It keeps the node's name
+// and zone because the disk outlives the incarnation (R8).
+type Seat struct {
+	Incarnation Incarnation
+	Name        string
+	Zone        string
+	// DiskLost is set once an operator declares that the disk will not return.
+	DiskLost bool
+}
+
+// Partition is the placement of the keys that hash to one PartitionID.
+type Partition struct {
+	// Home is 0 while no member can be the home.
+	Home Incarnation
+	// HomeTerm rises with every change of Home (M4). It is 0 before placement.
+	HomeTerm uint64
+	// HomeEpoch is the epoch that began HomeTerm.
+	HomeEpoch uint64
+
+	// Number identifies the configuration, and rises with every change of the
+	// fields below. It is 0 before placement.
+	Number uint64
+	// Voters is empty until the first reconfiguration commits.
+	Voters []Seat
+	// Next is empty unless a reconfiguration is in progress (R5).
+	Next []Seat
+	// RecoverySources is set, with Next, if no read quorum of Voters is alive.
+	// It lists the current incarnations of the voters' nodes (R8).
+	RecoverySources []Incarnation
+	// CopiedNumber is the number under which Voters copied their data.
+	CopiedNumber uint64
+}
+
+// Map is an immutable snapshot. Successive maps share the *Partition values
+// that did not change, so comparing pointers finds the candidates that did.
+type Map struct {
+	Settings Settings
+	Epoch    uint64
+	// LastIncarnation is the highest incarnation ever assigned.
+	LastIncarnation Incarnation
+	// Members is sorted by incarnation.
+	Members    []Member
+	Partitions []*Partition
+}
+
+// New returns the map of epoch 0, with no members and no placement.
+func New(settings Settings) *Map {
+	unplaced := []*Partition{{}}
+	return &Map{Settings: settings, Partitions: slices.Repeat(unplaced, int(settings.PartitionCount))}
+}
+
+// HashKey returns the partition of key.
+func (m *Map) HashKey(key string) PartitionID {
+	return PartitionID(xxh3.HashString(key) % uint64(len(m.Partitions)))
+}
+
+// FindMember returns the member with the given incarnation, or nil.
+func (m *Map) FindMember(incarnation Incarnation) *Member {
+	index, found := slices.BinarySearchFunc(m.Members, incarnation, func(member Member, target Incarnation) int {
+		return cmp.Compare(member.Incarnation, target)
+	})
+	if !found {
+		return nil
+	}
+	return &m.Members[index]
+}
+
+// FindMemberByName returns the member with the given name, or nil.
+func (m *Map) FindMemberByName(name string) *Member {
+	for index := range m.Members {
+		if m.Members[index].Name == name {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// IsMember reports whether incarnation has joined and has not been expelled.
+func (m *Map) IsMember(incarnation Incarnation) bool {
+	return m.FindMember(incarnation) != nil
+}
+
+// HasSeat reports whether incarnation holds one of seats.
+func HasSeat(seats []Seat, incarnation Incarnation) bool {
+	return slices.ContainsFunc(seats, func(seat Seat) bool { return seat.Incarnation == incarnation })
+}
+
+// WriteQuorumSize returns the size of a majority of voterCount seats.
+func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// ReadQuorumSize returns the fewest of voterCount seats that intersect every majority.
+func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }

@@ -1,0 +1,66 @@
+// Package versioned defines the versioned copy of a record that owners write,
+// voters replicate and disks store.
+package versioned
+
+import (
+	"cmp"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// Version names one state of a record for ever (R1).
+type Version struct {
+	// Sequence is the ownership sequence of the writer.
+	Sequence uint64
+	// Counter rises with each write under that sequence.
+	Counter uint64
+}
+
+// Compare returns -1, 0 or +1 as v is lower than, equal to or higher than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), cmp.Compare(v.Counter, other.Counter))
+}
+
+// Code implements wire.Codable.
+func (v *Version) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Sequence)
+	wire.Uint(c, &v.Counter)
+}
+
+// Header is the part of a copy that a voter keeps in memory.
+type Header struct {
+	Version Version
+	// Deadline is a Unix time in milliseconds, or 0 for none. A live record
+	// expires then. A tombstone must not be purged before then.
+	Deadline int64
+	// Holder is the incarnation whose handle postpones the record's idle
+	// expiry, or 0 for none.
+	Holder uint64
+	// Tombstone is set if the record does not exist.
+	Tombstone bool
+}
+
+// Code implements wire.Codable.
+func (h *Header) Code(c *wire.Codec) {
+	h.Version.Code(c)
+	wire.Int(c, &h.Deadline)
+	wire.Uint(c, &h.Holder)
+	wire.Bool(c, &h.Tombstone)
+}
+
+// Copy is one version of a record. Replication and storage do not interpret
+// Value or Metadata, and a tombstone may have both.
+type Copy struct {
+	Header
+	// Value is the encoded record.
+	Value string
+	// Metadata is the ownership layer's state: request ids and the generation.
+	Metadata string
+}
+
+// Code implements wire.Codable.
+func (copied *Copy) Code(c *wire.Codec) {
+	copied.Header.Code(c)
+	wire.String(c, &copied.Value)
+	wire.String(c, &copied.Metadata)
+}

@@ -1,0 +1,81 @@
+// Package wire defines the binary encoding that nodes exchange and store.
+//
+// A frame is a header followed by one message. The transport delimits frames.
+//
+//	+------+------------------+----------------+--------------+---------+
+//	| kind | from incarnation | to incarnation | sender epoch | message |
+//	+------+------------------+----------------+--------------+---------+
+//
+// All four header fields are varints.
+package wire
+
+// Version is the newest wire format that this release speaks, and MinVersion
+// the oldest.
+const (
+	Version    = 1
+	MinVersion = 1
+)
+
+// MaxFrameBytes is the size limit of one frame.
+const MaxFrameBytes = 16 << 20
+
+// Kind identifies a message type.
+type Kind uint8
+
+// Each layer numbers its messages upward from its first kind.
+const (
+	FirstMembershipKind  Kind = 1
+	FirstCoreKind        Kind = 40
+	FirstReplicationKind Kind = 48
+	FirstOwnershipKind   Kind = 96
+)
+
+// Message is the body of a frame.
+type Message interface {
+	Codable
+	Kind() Kind
+}
+
+// Lane selects one of the independent connections to a peer, so that neither
+// leases nor writes queue behind larger traffic.
+type Lane uint8
+
+// The lanes, in order of priority.
+const (
+	ControlLane Lane = iota // leases, Raft, joins and maps
+	DataLane                // writes, loads, moves and forwards
+	BulkLane                // copies and scans
+	LaneCount
+)
+
+// Header precedes every message.
+type Header struct {
+	Kind     Kind
+	From, To uint64
+	Epoch    uint64
+}
+
+// Code implements Codable.
+func (h *Header) Code(c *Codec) {
+	Uint(c, &h.Kind)
+	Uint(c, &h.From)
+	Uint(c, &h.To)
+	Uint(c, &h.Epoch)
+}
+
+// AppendFrame appends a frame to buffer. It takes header.Kind from message.
+func AppendFrame(buffer []byte, header Header, message Message) []byte {
+	header.Kind = message.Kind()
+	codec := Codec{buffer: buffer}
+	header.Code(&codec)
+	message.Code(&codec)
+	return codec.buffer
+}
+
+// SplitFrame decodes the header of frame and returns the encoded message.
+func SplitFrame(frame []byte) (Header, []byte, error) {
+	var header Header
+	codec := Codec{buffer: frame, decoding: true}
+	header.Code(&codec)
+	return header, codec.buffer, codec.err
+}
