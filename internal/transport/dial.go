@@ -1,0 +1,138 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+)
+
+type dialState uint8
+
+const (
+	dialIdle dialState = iota
+	dialConnecting
+	// dialAwaitingHello means that the peer may have attached the connection.
+	dialAwaitingHello
+)
+
+var (
+	// errDuplicate ends a dial because the peer dialled at the same time.
+	errDuplicate = errors.New("peer is connecting to this node")
+	errHandshake = errors.New("handshake failed")
+)
+
+// startDial requires the mutex.
+func (l *link) startDial() {
+	if l.dialState != dialIdle {
+		return
+	}
+	l.dialState = dialConnecting
+	delay := time.Until(l.nextDialAt)
+	l.transport.startGoroutine(func() {
+		if l.transport.sleep(delay) {
+			l.finishDial(l.dialPeer())
+		}
+	})
+}
+
+func (l *link) dialPeer() (*connection, error) {
+	t := l.transport
+	if !l.advanceDial(dialConnecting) {
+		return nil, errDuplicate
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAliveConfig}
+	conn, err := dialer.DialContext(t.ctx, "tcp", l.address)
+	if err != nil {
+		return nil, err
+	}
+	established, err := t.runHandshake(conn, l.lane, l.exchangeAsDialer)
+	if err != nil && !errors.Is(err, errDuplicate) {
+		t.counters.handshakeFailures.Add(1)
+		err = fmt.Errorf("%w with %s: %w", errHandshake, l.address, err)
+	}
+	return established, err
+}
+
+// advanceDial sets the dial state, unless the peer has connected meanwhile.
+func (l *link) advanceDial(state dialState) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == nil {
+		l.dialState = state
+	}
+	return l.connection == nil
+}
+
+func (l *link) exchangeAsDialer(c *connection) error {
+	c.tls = tls.Client(c.socket, l.transport.newTLSConfig(laneProtocols[l.lane]))
+	if err := c.tls.Handshake(); err != nil {
+		return err
+	}
+	if !l.advanceDial(dialAwaitingHello) {
+		return errDuplicate
+	}
+	local := l.transport.newHello()
+	local.DialedAddress = l.address
+	if err := writeHello(c.tls, local); err != nil {
+		return err
+	}
+	peer, err := readHello(c.tls)
+	if err != nil {
+		return err
+	}
+	if peer.IsDuplicate {
+		return errDuplicate
+	}
+	c.peerAddress = peer.Address
+	return local.checkPeer(peer)
+}
+
+func (l *link) finishDial(established *connection, err error) {
+	l.mutex.Lock()
+	l.dialState = dialIdle
+	if err == nil {
+		l.attachAndUnlock(established)
+		return
+	}
+	defer l.mutex.Unlock()
+	if l.connection != nil || l.transport.ctx.Err() != nil {
+		return
+	}
+	maxBackoff := maxDialBackoff
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		maxBackoff = maxRefusedBackoff
+	}
+	l.dialBackoff = min(max(2*l.dialBackoff, minDialBackoff), maxBackoff)
+	l.nextDialAt = time.Now().Add(l.dialBackoff)
+	if errors.Is(err, errDuplicate) {
+		// The queue is kept for the peer's connection. Should that fail, this
+		// dial replaces it.
+		if l.queue != nil {
+			l.startDial()
+		}
+		return
+	}
+	l.recordDialError(err)
+	queue, frameCount := l.takeQueue()
+	queue.release()
+	l.transport.counters.framesDropped.Add(frameCount)
+}
+
+// recordDialError logs the first of a series of like failures. An unreachable
+// peer is routine, and the membership layer reports it; a failed handshake is
+// usually a configuration error. It requires the mutex.
+func (l *link) recordDialError(err error) {
+	isHandshake := errors.Is(err, errHandshake)
+	if l.dialError == nil || isHandshake != errors.Is(l.dialError, errHandshake) {
+		level := slog.LevelDebug
+		if isHandshake && !isDisconnection(err) {
+			level = slog.LevelWarn
+		}
+		l.transport.config.Logger.Log(l.transport.ctx, level, "cannot connect to peer", "peer", l.address, "error", err)
+	}
+	l.dialError = err
+}

@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	expiryWarningPeriod = 30 * 24 * time.Hour
+	// linkRetention keeps a failed link's back-off and dial error.
+	linkRetention = time.Minute
+)
+
+// runMaintenance applies rotated credentials and forgets departed peers.
+func (t *Transport) runMaintenance() {
+	reloadWarnings := rate.Sometimes{Interval: time.Minute}
+	expiryWarnings := rate.Sometimes{Interval: time.Hour}
+	for t.sleep(maintenanceInterval) {
+		if err := t.reloadCredentials(); err != nil {
+			reloadWarnings.Do(func() {
+				t.config.Logger.Warn("cannot reload credentials; the previous ones stay in use", "error", err)
+			})
+		}
+		if expiresAt := t.config.Credentials.ExpiresAt(); time.Until(expiresAt) < expiryWarningPeriod {
+			expiryWarnings.Do(func() { t.config.Logger.Warn("renew the node certificate", "expires_at", expiresAt) })
+		}
+		t.removeUnusedLinks(time.Now())
+	}
+}
+
+// reloadCredentials also ends the connections that the new authorities do not
+// cover. Peers that have renewed their certificate simply reconnect.
+func (t *Transport) reloadCredentials() error {
+	changed, err := t.config.Credentials.Reload()
+	if !changed {
+		return err
+	}
+	t.config.Logger.Info("reloaded credentials", "expires_at", t.config.Credentials.ExpiresAt())
+	t.connectionsMutex.Lock()
+	connections := slices.Collect(maps.Keys(t.connections))
+	t.connectionsMutex.Unlock()
+	for _, connection := range connections {
+		if t.config.Credentials.VerifyPeer(connection.tls.ConnectionState().PeerCertificates) != nil {
+			connection.retire()
+			if connection.link != nil {
+				connection.link.detach(connection)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Transport) removeUnusedLinks(now time.Time) {
+	t.linksMutex.Lock()
+	defer t.linksMutex.Unlock()
+	maps.DeleteFunc(t.links, func(_ linkKey, l *link) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isRemoved = l.connection == nil && l.queue == nil && l.dialState == dialIdle && now.Sub(l.nextDialAt) > linkRetention
+		return l.isRemoved
+	})
+}

@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Stats is a snapshot of a transport's gauges and cumulative counters.
+type Stats struct {
+	Connections int
+	QueuedBytes int
+	// CertificateExpiresAt is the expiry of the node certificate in use.
+	CertificateExpiresAt time.Time
+
+	FramesSent, FramesReceived uint64
+	// FramesDropped counts frames that met a full queue or a failed dial.
+	FramesDropped   uint64
+	MalformedFrames uint64
+	// BytesSent and BytesReceived count ciphertext, without handshakes.
+	BytesSent, BytesReceived uint64
+	// Writes and Reads count socket operations, without handshakes.
+	Writes, Reads                 uint64
+	Handshakes, HandshakeFailures uint64
+}
+
+type counters struct {
+	queuedBytes, inboundHandshakes                             atomic.Int64
+	framesSent, framesReceived, framesDropped, malformedFrames atomic.Uint64
+	bytesSent, bytesReceived, writes, reads                    atomic.Uint64
+	handshakes, handshakeFailures                              atomic.Uint64
+}
+
+// Stats returns the current statistics.
+func (t *Transport) Stats() Stats {
+	t.connectionsMutex.Lock()
+	defer t.connectionsMutex.Unlock()
+	c := &t.counters
+	return Stats{
+		Connections:          len(t.connections),
+		QueuedBytes:          int(c.queuedBytes.Load()),
+		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
+		FramesSent:           c.framesSent.Load(),
+		FramesReceived:       c.framesReceived.Load(),
+		FramesDropped:        c.framesDropped.Load(),
+		MalformedFrames:      c.malformedFrames.Load(),
+		BytesSent:            c.bytesSent.Load(),
+		BytesReceived:        c.bytesReceived.Load(),
+		Writes:               c.writes.Load(),
+		Reads:                c.reads.Load(),
+		Handshakes:           c.handshakes.Load(),
+		HandshakeFailures:    c.handshakeFailures.Load(),
+	}
+}
