@@ -1,0 +1,67 @@
+package resp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/access"
+)
+
+// The defaults of Config.
+const (
+	DefaultMaxConnections  = 10_000
+	DefaultMaxRequestBytes = 4 << 20
+	DefaultMaxOutputBytes  = 64 << 20
+	DefaultWriteTimeout    = 30 * time.Second
+)
+
+// Config configures a Server. It needs an Address, a UnixSocket or both. Every
+// other field is optional.
+type Config struct {
+	// Address is the TCP address. Without a host it binds to 127.0.0.1.
+	Address string
+	// UnixSocket is the path of a Unix socket, which never uses TLS.
+	UnixSocket string
+	// Access holds the passwords and the TLS certificate.
+	Access access.Policy
+	// MaxConnections limits the open connections.
+	MaxConnections int
+	// MaxRequestBytes limits one command, and the commands of one MULTI.
+	MaxRequestBytes int
+	// MaxOutputBytes limits the replies that wait for one client to read them.
+	MaxOutputBytes int
+	// WriteTimeout is how long a client may accept no output before it is
+	// disconnected.
+	WriteTimeout time.Duration
+	// Version is the release that INFO reports.
+	Version string
+	// Logger is slog.Default() if nil.
+	Logger *slog.Logger
+}
+
+// Validate checks the configuration without listening.
+func (c Config) Validate() error {
+	if c.MaxConnections < 0 || c.MaxRequestBytes < 0 || c.MaxOutputBytes < 0 || c.WriteTimeout < 0 {
+		return fmt.Errorf("the limits must not be negative: connections %d, request bytes %d, output bytes %d, write timeout %v",
+			c.MaxConnections, c.MaxRequestBytes, c.MaxOutputBytes, c.WriteTimeout)
+	}
+	if c.Address != "" {
+		return c.Access.Validate(c.Address)
+	}
+	if c.UnixSocket == "" {
+		return errors.New("the Redis protocol needs a TCP address or a Unix socket")
+	}
+	return nil
+}
+
+func (c *Config) applyDefaults() {
+	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
+	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
+	c.MaxOutputBytes = cmp.Or(c.MaxOutputBytes, DefaultMaxOutputBytes)
+	c.WriteTimeout = cmp.Or(c.WriteTimeout, DefaultWriteTimeout)
+	c.Version = cmp.Or(c.Version, "unknown")
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+}
