@@ -14,7 +14,7 @@ import (
 
 // errNoInput is a temporary net.Error, after which crypto/tls keeps a partial
 // record and lets Read be called again.
-var errNoInput error = os.ErrDeadlineExceeded
+var errNoInput = os.ErrDeadlineExceeded
 
 // socket is the net.Conn beneath a tls.Conn. During the handshake it blocks
 // like any other. Afterwards crypto/tls reads and writes only memory, and the

@@ -1,0 +1,85 @@
+// Command roamkv runs and operates a roamkv cluster. See docs/cli.md.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The groups of commands in the help text.
+const (
+	groupRun     = "run"
+	groupOperate = "operate"
+	groupRecords = "records"
+)
+
+func main() {
+	// The first signal cancels the command's context, and a second ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "roamkv",
+		Short:         "A clustered key-value store in which each record lives on the server that uses it",
+		Version:       getBuildInfo().Version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	addGroup := func(id, title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: id, Title: title})
+		for _, command := range commands {
+			command.GroupID = id
+			root.AddCommand(command)
+		}
+	}
+	addGroup(groupRun, "Run nodes:",
+		newCredentialsCommand(),
+	)
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// runCommand runs one command line and returns its exit code.
+func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	hasRun := false
+	trackRun(root, &hasRun)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(stderr, "roamkv:", escapeLines(err.Error()))
+	if !hasRun {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return getExitCode(err)
+}
+
+// trackRun sets hasRun when a command starts. Cobra's own errors, which are all
+// usage errors, have no type, but they come before that.
+func trackRun(command *cobra.Command, hasRun *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*hasRun = true
+			return run(command, arguments)
+		}
+	}
+	for _, child := range command.Commands() {
+		trackRun(child, hasRun)
+	}
+}
