@@ -1,0 +1,144 @@
+package ownership
+
+import "time"
+
+// RecordBytesLimit is the highest valid Config.MaxRecordBytes. A record, with
+// the results that it remembers, must fit in one frame.
+const RecordBytesLimit = 4 << 20
+
+// maxResultBytes bounds the results of a request that are sent or remembered.
+const maxResultBytes = RecordBytesLimit + 128<<10
+
+// Config holds the timeouts and limits of the layer.
+type Config struct {
+	MaxKeyBytes    int
+	MaxRecordBytes int
+	// MaxMemoryBytes caps the records that the node owns. See memory.go.
+	MaxMemoryBytes int64
+	// IdleTimeout is the least time for which an unused record without a handle
+	// stays in memory. It is released within twice that time.
+	IdleTimeout time.Duration
+
+	// RequestTimeout applies to requests that have no timeout of their own.
+	RequestTimeout time.Duration
+	// RetryInterval is the first wait before a lookup is retried, or a transfer
+	// or report retransmitted. It doubles up to MaxRetryInterval.
+	RetryInterval    time.Duration
+	MaxRetryInterval time.Duration
+	// MaxRetriesPerTick is the budget for lookups that are retried on a timeout.
+	MaxRetriesPerTick int
+	// HandoverTimeout is how long a transfer waits for the owner's writes to
+	// commit before the owner abandons them (O4).
+	HandoverTimeout time.Duration
+	// TurnTimeout is how long one turn can hold back other requests.
+	TurnTimeout time.Duration
+	// AuditInterval is the time in which a home audits all its entries (O11).
+	AuditInterval time.Duration
+
+	// RetryWindow is how long a record remembers a client's request id, and
+	// BatchWindow how long it remembers a forwarded batch (O13).
+	RetryWindow time.Duration
+	BatchWindow time.Duration
+	// MaxRequestReceiptBytes and MaxBatchReceiptBytes bound what one record
+	// remembers of each. Above them, new ids are refused retryably.
+	MaxRequestReceiptBytes int
+	MaxBatchReceiptBytes   int
+	// GenerationRetention is how long after its last write a record that does
+	// not exist remembers its generation.
+	GenerationRetention time.Duration
+
+	// MaxPendingRequests bounds the requests in progress. Requests through a
+	// handle may use twice as many, so that existing sessions come first.
+	MaxPendingRequests int
+	// MaxConcurrentAcquires bounds the acquires that the node has sent and that
+	// are younger than AcquireSlotTimeout. The rest wait their turn locally, so
+	// that a storm builds no queue in front of other traffic.
+	MaxConcurrentAcquires int
+	AcquireSlotTimeout    time.Duration
+	// MaxQueuedBytes bounds the lookups that wait at this node as a home.
+	MaxQueuedBytes int
+	// MaxBatchCalls and MaxBatchBytes bound a forwarded batch and its reply.
+	// One call may exceed MaxBatchBytes.
+	MaxBatchCalls int
+	MaxBatchBytes int
+	// MaxKeysPerMessage bounds a rebuild report or an audit.
+	MaxKeysPerMessage int
+
+	Damping DampingConfig
+}
+
+// DampingConfig controls when a plain operation moves a record (O12).
+// journal/damping.md compares the alternatives.
+type DampingConfig struct {
+	// FreeMoves is how many moves in quick succession make a record contended.
+	FreeMoves uint32
+	// A contended record stays for MinHoldTime, and twice as long after each
+	// further move, up to MaxHoldTime.
+	MinHoldTime time.Duration
+	MaxHoldTime time.Duration
+	// DominantShare is the share of a contended record's traffic that a node
+	// must exceed for the record to move there.
+	DominantShare float64
+	// CoolDownTime without a remote operation ends the contention.
+	CoolDownTime time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		MaxKeyBytes:    1 << 10,
+		MaxRecordBytes: 1 << 20,
+		MaxMemoryBytes: 1 << 30,
+		IdleTimeout:    time.Minute,
+
+		RequestTimeout:    5 * time.Second,
+		RetryInterval:     200 * time.Millisecond,
+		MaxRetryInterval:  time.Second,
+		MaxRetriesPerTick: 256,
+		HandoverTimeout:   2 * time.Second,
+		TurnTimeout:       250 * time.Millisecond,
+		AuditInterval:     5 * time.Minute,
+
+		RetryWindow:            40 * time.Second,
+		BatchWindow:            10 * time.Second,
+		MaxRequestReceiptBytes: 256 << 10,
+		MaxBatchReceiptBytes:   1 << 20,
+		GenerationRetention:    10 * time.Minute,
+
+		MaxPendingRequests:    1 << 16,
+		MaxConcurrentAcquires: 512,
+		AcquireSlotTimeout:    30 * time.Millisecond,
+		MaxQueuedBytes:        64 << 20,
+		MaxBatchCalls:         1024,
+		MaxBatchBytes:         1 << 20,
+		MaxKeysPerMessage:     1024,
+
+		Damping: DampingConfig{
+			FreeMoves:     4,
+			MinHoldTime:   100 * time.Millisecond,
+			MaxHoldTime:   time.Second,
+			DominantShare: 0.6,
+			CoolDownTime:  time.Second,
+		},
+	}
+}
+
+// maxRequestBytes bounds the operations of one request. A compare-and-swap
+// carries two values.
+func (c *Config) maxRequestBytes() int {
+	const framingBytes = 64 << 10
+	return 2*c.MaxRecordBytes + framingBytes
+}
+
+// retryTimer schedules retransmissions with exponential back-off.
+type retryTimer struct {
+	dueAt    time.Duration
+	interval time.Duration
+}
+
+func (t *retryTimer) schedule(now time.Duration, config *Config) {
+	t.interval = min(max(2*t.interval, config.RetryInterval), config.MaxRetryInterval)
+	t.dueAt = now + t.interval
+}
+
+func (t *retryTimer) isDue(now time.Duration) bool { return now >= t.dueAt }

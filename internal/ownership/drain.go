@@ -1,0 +1,65 @@
+package ownership
+
+import "time"
+
+// drain is the progress of giving up every record (M9).
+type drain struct {
+	startedAt time.Duration
+	period    time.Duration
+	// handleCount is the number of handles at the start.
+	handleCount int
+}
+
+// Drain refuses new acquires, ends the handles evenly over period so that their
+// devices reconnect elsewhere, and then releases the records.
+func (l *Layer) Drain(period time.Duration) {
+	if l.begin() && l.drain == nil {
+		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
+	}
+}
+
+// IsDrained reports whether the node can leave without failing a request.
+// Clients that never stop submitting cannot delay that indefinitely.
+func (l *Layer) IsDrained() bool {
+	if l.drain == nil {
+		return false
+	}
+	isOverdue := l.host.Now().Monotonic >= l.drain.startedAt+l.drain.period+l.config.RequestTimeout
+	return isOverdue || len(l.entrySet) == 0 && len(l.tasks) == 0
+}
+
+func (l *Layer) tickDrain() {
+	if l.drain == nil {
+		return
+	}
+	remaining := l.drain.period - (l.now.Monotonic - l.drain.startedAt)
+	keptCount := 0
+	if remaining > 0 {
+		keptCount = int(float64(l.drain.handleCount) * float64(remaining) / float64(l.drain.period))
+	}
+	// A record stays until the period ends, because a handover costs its next
+	// owner less than a load.
+	const maxReleasesPerTick = 1024
+	var released []claim
+	for index := len(l.entrySet) - 1; index >= 0 && len(released) < maxReleasesPerTick; index-- {
+		if remaining > 0 && l.stats.Handles <= keptCount {
+			break
+		}
+		e := l.entrySet[index]
+		if !e.isServing() || e.work != nil && e.work.hasAcquirer() || remaining > 0 && !e.isHeld() {
+			continue
+		}
+		l.revokeHandle(e)
+		l.runJob(e, job{})
+		if remaining > 0 {
+			continue
+		}
+		if e.work == nil {
+			released = append(released, l.releaseEntry(e))
+		} else if e.committed != nil && e.work.transfer == nil {
+			l.stopServing(e)
+			l.advanceWork(e)
+		}
+	}
+	l.sendDisowns(released...)
+}

@@ -1,0 +1,106 @@
+package ownership
+
+// This file is the owner's side of a transfer (O2, O4, O5).
+
+func (l *Layer) handleTransfer(message *transfer) {
+	if !l.isCurrentTerm(message.Claim.Key, message.NewSequence) {
+		return
+	}
+	switch e := l.findEntry(message.Claim.Key); {
+	case e == nil:
+		if !l.deferUntilOwned(message.Claim, message) {
+			l.answerTransfer(message, transferReleased)
+		}
+	case e.sequence >= message.NewSequence:
+		l.answerTransfer(message, transferReleased)
+	case e.refusedSequence >= message.NewSequence:
+		l.answerTransfer(message, transferRefused)
+	case e.work == nil || e.work.transfer == nil:
+		w := l.startWork(e)
+		w.transfer, w.abandonAt = message, l.now.Monotonic+l.config.HandoverTimeout
+		l.advanceWork(e)
+	}
+}
+
+func (l *Layer) answerTransfer(message *transfer, result transferResult) {
+	key := message.Claim.Key
+	l.host.Send(l.findPartition(key).Home, &transferAnswer{
+		Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1,
+	})
+}
+
+// decideTransfer accepts or refuses a deferred transfer, once the node has
+// finished its own load and acquire. Otherwise contenders could take the record
+// from each other for ever without one of them using it (O5).
+func (l *Layer) decideTransfer(e *entry) {
+	w := e.work
+	if w.transfer == nil || w.isLeaving || e.committed == nil || w.hasAcquirer() {
+		return
+	}
+	if !l.mustRefuse(e, w.transfer) {
+		l.stopServing(e)
+		return
+	}
+	e.refusedSequence = w.transfer.NewSequence
+	l.answerTransfer(w.transfer, transferRefused)
+	w.transfer, w.abandonAt = nil, 0
+}
+
+func (w *work) hasAcquirer() bool { return w.acquirer != nil && !w.acquirer.isDone() }
+
+func (l *Layer) mustRefuse(e *entry, message *transfer) bool {
+	if message.Purpose == purposeMove {
+		return e.handle.Load() != nil || !e.isOfferedTo(message.Attempt.Origin)
+	}
+	if message.Generation == 0 {
+		return false
+	}
+	committed := newState(e.committed)
+	return message.Generation < committed.getLedger().Generation
+}
+
+// stopServing runs the jobs that the record has accepted, takes no more, and
+// ends its handle. The record leaves once its writes have committed.
+func (l *Layer) stopServing(e *entry) {
+	w := l.startWork(e)
+	w.isLeaving, w.turn = true, turnState{}
+	if w.abandonAt == 0 {
+		w.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
+	}
+	e.readable.Store(nil)
+	l.runQueuedJobs(e)
+	l.revokeHandle(e)
+}
+
+// giveUpRecord hands the record over, or else releases it. If its writes have
+// not committed, the next owner must load it (O4).
+func (l *Layer) giveUpRecord(e *entry) {
+	message, committed, isIdle := e.work.transfer, e.committed, e.work.isIdle()
+	l.removeEntry(e)
+	switch {
+	case message == nil:
+		l.stats.Releases++
+		l.sendDisowns(claim{Key: e.key, Sequence: e.sequence})
+	case isIdle:
+		l.stats.MovesOut++
+		l.host.Send(message.Attempt.Origin, &handover{
+			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
+			Copy: *committed, RecentMoves: l.countMove(e, message.Purpose),
+		})
+		l.answerTransfer(message, transferHandedOver)
+	default:
+		l.answerTransfer(message, transferReleased)
+	}
+}
+
+// cancelOldTransfers keeps the records that were about to leave under an ended
+// home term, because the node has reported them to the new home (O8).
+func (l *Layer) cancelOldTransfers() {
+	l.workSet.visitAll(func(w *work) {
+		if e := w.entry; w.transfer != nil && !l.isCurrentTerm(e.key, w.transfer.NewSequence) {
+			w.transfer, w.isLeaving, w.abandonAt = nil, false, 0
+			e.readable.Store(e.committed)
+			l.runJob(e, job{})
+		}
+	})
+}

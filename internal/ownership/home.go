@@ -1,0 +1,242 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// directory is the home's state for one partition, in one home term (O1).
+type directory struct {
+	term        uint64
+	lastCounter uint64
+	listings    map[string]listing
+	// queues holds the lookups that wait for a transfer or for the rebuild (O3).
+	queues map[string]*lookupQueue
+	// unreported maps each member that has yet to finish its report to the
+	// index of its next page. The rebuild is complete when it is empty (O8).
+	unreported map[clustermap.Incarnation]uint32
+}
+
+// listing names the owner of one record. It is void if the owner is no member (O9).
+type listing struct {
+	owner    clustermap.Incarnation
+	sequence uint64
+	lookupID uint64
+}
+
+func (s listing) makeClaim(key string) claim {
+	return claim{Key: key, Sequence: s.sequence, LookupID: s.lookupID}
+}
+
+// lookupQueue is the state of a key that cannot be served at once.
+type lookupQueue struct {
+	transfer *pendingTransfer
+	waiting  []waitingLookup
+}
+
+type waitingLookup struct {
+	from      clustermap.Incarnation
+	message   *lookup
+	expiresAt time.Duration
+}
+
+func (w *waitingLookup) getAttempt() attempt {
+	return attempt{Origin: w.from, ID: w.message.ID, Hops: 1}
+}
+
+func (w *waitingLookup) estimateSize() int {
+	const overheadBytes = 256
+	size := overheadBytes + len(w.message.Key)
+	for _, forwarded := range w.message.Batch.Calls {
+		size += estimateSize(forwarded.Operations)
+	}
+	return size
+}
+
+// pendingTransfer is the one transfer in flight for a key (O3).
+type pendingTransfer struct {
+	setIndex
+	directory *directory
+	owner     clustermap.Incarnation
+	message   transfer
+	timer     retryTimer
+}
+
+// findDirectory returns the directory of key, or nil if this node is not its home.
+func (l *Layer) findDirectory(key string) *directory {
+	return l.directories[l.clusterMap.HashKey(key)]
+}
+
+func (l *Layer) handleLookup(from clustermap.Incarnation, message *lookup) {
+	// A duplicate must not fence a later owner, or run a batch that the origin
+	// believes refused. A lookup that was overtaken counts as lost (O10).
+	if message.ID <= l.lastLookupID[from] {
+		return
+	}
+	l.lastLookupID[from] = message.ID
+	d := l.findDirectory(message.Key)
+	if d == nil || d.term != message.Term {
+		return
+	}
+	request := waitingLookup{from: from, message: message, expiresAt: l.now.Monotonic + message.Timeout}
+	if d.queues[message.Key] == nil && d.isResolved(message.Key) {
+		l.serveLookup(d, request)
+		return
+	}
+	l.enqueueLookup(d, request)
+}
+
+// isResolved reports whether the directory knows if key has an owner (O8).
+func (d *directory) isResolved(key string) bool {
+	if len(d.unreported) == 0 {
+		return true
+	}
+	_, isListed := d.listings[key]
+	return isListed
+}
+
+func (d *directory) getQueue(key string) *lookupQueue {
+	queue := d.queues[key]
+	if queue == nil {
+		queue = new(lookupQueue)
+		d.queues[key] = queue
+	}
+	return queue
+}
+
+// enqueueLookup keeps one lookup for each node, at the position of its first (O3).
+func (l *Layer) enqueueLookup(d *directory, request waitingLookup) {
+	if l.queuedBytes+request.estimateSize() > l.config.MaxQueuedBytes {
+		l.stats.Refusals++
+		l.sendAnswer(request.getAttempt(), answer{Key: request.message.Key, Verdict: verdictOverloaded})
+		return
+	}
+	l.queuedBytes += request.estimateSize()
+	queue := d.getQueue(request.message.Key)
+	isLocate := request.message.Purpose == purposeLocate
+	index := slices.IndexFunc(queue.waiting, func(w waitingLookup) bool {
+		return w.from == request.from && (w.message.Purpose == purposeLocate) == isLocate
+	})
+	if index < 0 {
+		queue.waiting = append(queue.waiting, request)
+		return
+	}
+	l.queuedBytes -= queue.waiting[index].estimateSize()
+	queue.waiting[index] = request
+}
+
+// serveQueue serves the lookups that wait for key, until one needs a transfer.
+func (l *Layer) serveQueue(d *directory, key string) {
+	queue := d.queues[key]
+	if queue == nil || !d.isResolved(key) {
+		return
+	}
+	for queue.transfer == nil && len(queue.waiting) > 0 {
+		request := queue.waiting[0]
+		queue.waiting = queue.waiting[1:]
+		l.queuedBytes -= request.estimateSize()
+		if l.now.Monotonic < request.expiresAt && l.clusterMap.IsMember(request.from) {
+			l.serveLookup(d, request)
+		}
+	}
+	if queue.transfer == nil {
+		delete(d.queues, key)
+	}
+}
+
+// serveLookup handles a lookup of a resolved key with no transfer in flight.
+func (l *Layer) serveLookup(d *directory, request waitingLookup) {
+	message, received := request.message, request.getAttempt()
+	current := d.listings[message.Key]
+	if !l.clusterMap.IsMember(current.owner) {
+		current = listing{}
+	}
+	switch {
+	case message.Purpose == purposeLocate:
+		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictLocated, Owner: current.owner, Sequence: current.sequence})
+	case current.owner == 0:
+		sequence := d.allocateSequence()
+		d.listings[message.Key] = listing{owner: request.from, sequence: sequence, lookupID: message.ID}
+		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
+	case message.Purpose == purposeForward:
+		l.host.Send(current.owner, &relay{
+			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Serial: l.allocateID(), Batch: message.Batch,
+		})
+	default:
+		pending := &pendingTransfer{directory: d, owner: current.owner, message: transfer{
+			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Purpose: message.Purpose,
+			NewSequence: d.allocateSequence(), Generation: message.Generation,
+		}}
+		d.getQueue(message.Key).transfer = pending
+		l.transfers.add(pending)
+		l.sendTransfer(pending)
+	}
+}
+
+func (d *directory) allocateSequence() uint64 {
+	d.lastCounter++
+	return makeSequence(d.term, d.lastCounter)
+}
+
+func (l *Layer) sendTransfer(pending *pendingTransfer) {
+	pending.timer.schedule(l.now.Monotonic, &l.config)
+	l.host.Send(pending.owner, &pending.message)
+}
+
+func (l *Layer) retransmitTransfers() {
+	for _, pending := range l.transfers {
+		if pending.timer.isDue(l.now.Monotonic) {
+			l.sendTransfer(pending)
+		}
+	}
+}
+
+func (l *Layer) handleTransferAnswer(message *transferAnswer) {
+	d := l.findDirectory(message.Key)
+	if d == nil {
+		return
+	}
+	if pending := d.findTransfer(message.Key); pending != nil && pending.message.NewSequence == message.NewSequence {
+		l.finishTransfer(pending, message.Result, message.Hops)
+	}
+}
+
+func (d *directory) findTransfer(key string) *pendingTransfer {
+	if queue := d.queues[key]; queue != nil {
+		return queue.transfer
+	}
+	return nil
+}
+
+// finishTransfer applies the owner's answer, which was the attempt's hop number hops.
+func (l *Layer) finishTransfer(pending *pendingTransfer, result transferResult, hops uint8) {
+	d, key, sequence := pending.directory, pending.message.Claim.Key, pending.message.NewSequence
+	received := pending.message.Attempt
+	received.Hops = hops
+	if result != transferRefused {
+		d.listings[key] = listing{owner: received.Origin, sequence: sequence, lookupID: received.ID}
+	}
+	switch result {
+	case transferRefused:
+		l.sendAnswer(received, answer{Key: key, Verdict: verdictDenied})
+	case transferReleased:
+		l.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
+	}
+	d.queues[key].transfer = nil
+	l.transfers.remove(pending)
+	l.serveQueue(d, key)
+}
+
+// forgetRemovedMembers stops waiting for the members that the map has removed.
+func (l *Layer) forgetRemovedMembers() {
+	// The removed owner may have handed over, so only the same requester can
+	// succeed it (O9).
+	l.transfers.visitAll(func(pending *pendingTransfer) {
+		if !l.clusterMap.IsMember(pending.owner) {
+			l.finishTransfer(pending, transferReleased, pending.message.Attempt.Hops)
+		}
+	})
+	l.forgetUnreportedMembers()
+}

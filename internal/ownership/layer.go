@@ -1,0 +1,231 @@
+// Package ownership decides which node owns each record, moves records between
+// nodes and runs operations on them. It implements rules O1 to O13 of
+// docs/protocol/ownership.md, as a state machine without I/O.
+//
+// A node plays three roles:
+//
+//   - As an origin, it looks up the records that its clients ask for and that
+//     it does not own (origin.go, forward.go).
+//   - As a home, it keeps the directory of some partitions, through which every
+//     transfer passes (home.go, rebuild.go, audit.go).
+//   - As an owner, it holds records in memory, runs operations on them, commits
+//     the changes and hands the records over (owner.go, execute.go, handover.go).
+package ownership
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/puzpuzpuz/xsync/v4"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// Host connects the layer to its node.
+type Host interface {
+	clock.Clock
+	// Send encodes message at once and never calls back.
+	Send(to clustermap.Incarnation, message wire.Message)
+	// HasLease reports whether the lease is valid at now. It takes no lock.
+	HasLease(now clock.Instant) bool
+}
+
+// Replicator commits and loads records. It answers later, through the layer's
+// OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
+type Replicator interface {
+	Write(key string, copied versioned.Copy)
+	Load(key string, sequence uint64)
+	Confirm(key string, sequence, id uint64)
+	Cancel(key string)
+}
+
+// Layer is the ownership state of one incarnation. Only ReadLocal, ReadFenced
+// and the methods of Handle are safe for concurrent use.
+type Layer struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	host       Host
+	replicator Replicator
+	// now is the time at which the current call into the layer began.
+	now    clock.Instant
+	closed atomic.Bool
+	// lastID numbers lookups, relays and confirmations.
+	lastID uint64
+	stats  Stats
+
+	// Origin.
+	tasks        indexedSet[*task]
+	origins      map[string]*origin
+	originSet    indexedSet[*origin]
+	locates      map[uint64]*task
+	acquireSlots acquireSlots
+
+	// Home.
+	directories  map[clustermap.PartitionID]*directory
+	transfers    indexedSet[*pendingTransfer]
+	queuedBytes  int
+	lastLookupID map[clustermap.Incarnation]uint64
+	auditor      auditor
+
+	// Owner.
+	entries         *xsync.Map[string, *entry]
+	entrySet        indexedSet[*entry]
+	workSet         indexedSet[*work]
+	freeWork        []*work
+	ownedBytes      int64
+	lastRelaySerial map[clustermap.Incarnation]uint64
+	reports         []*pendingReport
+	sweeper         sweeper
+	drain           *drain
+	scratch         []byte
+}
+
+// New returns the layer of incarnation self, whose first map is clusterMap.
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator) *Layer {
+	l := &Layer{
+		config:          config,
+		self:            self,
+		clusterMap:      clustermap.New(clusterMap.Settings),
+		host:            host,
+		replicator:      replicator,
+		origins:         map[string]*origin{},
+		locates:         map[uint64]*task{},
+		directories:     map[clustermap.PartitionID]*directory{},
+		lastLookupID:    map[clustermap.Incarnation]uint64{},
+		entries:         xsync.NewMap[string, *entry](),
+		lastRelaySerial: map[clustermap.Incarnation]uint64{},
+	}
+	l.InstallMap(clusterMap)
+	l.sweeper.lastRunAt, l.auditor.lastRunAt = l.now.Monotonic, l.now.Monotonic
+	return l
+}
+
+// begin starts a call into the layer, and reports whether the layer is open.
+func (l *Layer) begin() bool {
+	l.now = l.host.Now()
+	return !l.closed.Load()
+}
+
+// Receive handles a message from a current member.
+func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
+	if !l.begin() {
+		return
+	}
+	switch message := message.(type) {
+	case *lookup:
+		l.handleLookup(from, message)
+	case *transfer:
+		l.handleTransfer(message)
+	case *handover:
+		l.handleHandover(message)
+	case *transferAnswer:
+		l.handleTransferAnswer(message)
+	case *relay:
+		l.handleRelay(from, message)
+	case *answer:
+		l.handleAnswer(message)
+	case *report:
+		l.handleReport(from, message)
+	case *reportAck:
+		l.handleReportAck(message)
+	case *audit:
+		l.handleAudit(message)
+	case *disown:
+		l.handleDisown(from, message)
+	}
+	l.startWaitingAcquires()
+}
+
+// InstallMap replaces the cluster map with a newer one.
+func (l *Layer) InstallMap(next *clustermap.Map) {
+	if !l.begin() {
+		return
+	}
+	previous := l.clusterMap
+	l.clusterMap = next
+	var changed []clustermap.PartitionID
+	for index, partition := range next.Partitions {
+		if old := previous.Partitions[index]; partition != old && partition.HomeTerm != old.HomeTerm {
+			changed = append(changed, clustermap.PartitionID(index))
+		}
+	}
+	hasRemovals := false
+	for _, member := range previous.Members {
+		if !next.IsMember(member.Incarnation) {
+			hasRemovals = true
+			delete(l.lastLookupID, member.Incarnation)
+			delete(l.lastRelaySerial, member.Incarnation)
+		}
+	}
+	if len(changed) == 0 && !hasRemovals {
+		return
+	}
+	for _, partition := range changed {
+		l.resetDirectory(partition)
+	}
+	// The reports describe the moment of installation, so they come before
+	// anything that could move a record.
+	l.startReports(changed)
+	l.cancelOldTransfers()
+	if hasRemovals {
+		l.forgetRemovedMembers()
+	}
+	l.restartLookups(hasRemovals)
+	l.startWaitingAcquires()
+}
+
+// Tick fires timeouts and does a bounded amount of background work.
+func (l *Layer) Tick() {
+	if !l.begin() {
+		return
+	}
+	l.tickTasks()
+	l.tickOrigins()
+	l.tickWork()
+	l.retransmitTransfers()
+	l.sendDueReports()
+	l.auditDirectories()
+	l.sweepEntries()
+	l.tickDrain()
+	l.startWaitingAcquires()
+}
+
+// Close ends every handle and request, because the incarnation has ended (M5).
+func (l *Layer) Close() {
+	if !l.begin() {
+		return
+	}
+	l.closed.Store(true)
+	l.tasks.visitAll(func(t *task) { l.failTask(t, "the node has left the cluster") })
+	l.entrySet.visitAll(l.removeEntry)
+}
+
+func (l *Layer) allocateID() uint64 {
+	l.lastID++
+	return l.lastID
+}
+
+// findPartition returns the placement of key in the installed map.
+func (l *Layer) findPartition(key string) *clustermap.Partition {
+	return l.clusterMap.Partitions[l.clusterMap.HashKey(key)]
+}
+
+// isCurrentTerm reports whether the present home of key issued sequence.
+func (l *Layer) isCurrentTerm(key string, sequence uint64) bool {
+	return GetTerm(sequence) == l.findPartition(key).HomeTerm
+}
+
+// sendAnswer ends the attempt of the message that the node is handling.
+func (l *Layer) sendAnswer(received attempt, message answer) {
+	message.Attempt = received.addHop()
+	l.host.Send(received.Origin, &message)
+}
+
+// addMilliseconds returns the Unix time in milliseconds that is duration from now.
+func (l *Layer) addMilliseconds(duration time.Duration) int64 {
+	return l.now.Add(duration).UnixMilli()
+}

@@ -1,0 +1,95 @@
+package ownership
+
+import (
+	"fmt"
+	"time"
+)
+
+// This file keeps the owned records within Config.MaxMemoryBytes. As they grow,
+// the node first releases unused records early, then takes no new ones, and
+// last refuses to let its records grow.
+const (
+	evictionPercent  = 80
+	admissionPercent = 90
+)
+
+func (l *Layer) isAbove(percent int64) bool {
+	return l.ownedBytes >= l.config.MaxMemoryBytes/100*percent
+}
+
+func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
+
+func (l *Layer) isMemoryFull() bool { return l.isAbove(100) }
+
+func (l *Layer) newMemoryError() error {
+	return fmt.Errorf("%w: the records of the owner have reached its memory limit", ErrUnavailable)
+}
+
+// estimateSize returns the heap bytes that e keeps alive.
+func (e *entry) estimateSize() int64 {
+	const overheadBytes = 288
+	size := overheadBytes + len(e.key)
+	if e.committed != nil {
+		size += len(e.committed.Value) + len(e.committed.Metadata)
+	}
+	return int64(size)
+}
+
+// sweeper visits the entries in turn, and releases those that have no handle
+// and were not used since its last visit (O11).
+type sweeper struct {
+	lastRunAt time.Duration
+	nextIndex int
+}
+
+func (l *Layer) sweepEntries() {
+	// Releases are grouped, since each home that gets one costs a message.
+	const runsPerPass, maxVisitsPerRun = 32, 4096
+	elapsed := l.now.Monotonic - l.sweeper.lastRunAt
+	minIdleTime := l.config.IdleTimeout
+	visitCount := len(l.entrySet)/runsPerPass + 1
+	if l.isAbove(evictionPercent) {
+		minIdleTime, visitCount = 0, maxVisitsPerRun
+	} else if elapsed < l.config.IdleTimeout/2/runsPerPass {
+		return
+	}
+	l.sweeper.lastRunAt = l.now.Monotonic
+	var released []claim
+	for range min(visitCount, len(l.entrySet)) {
+		if l.sweeper.nextIndex >= len(l.entrySet) {
+			l.sweeper.nextIndex = 0
+		}
+		e := l.entrySet[l.sweeper.nextIndex]
+		if l.visitEntry(e, minIdleTime) {
+			released = append(released, l.releaseEntry(e))
+		} else {
+			l.sweeper.nextIndex++
+		}
+		if minIdleTime == 0 && !l.isAbove(evictionPercent) {
+			break
+		}
+	}
+	l.sendDisowns(released...)
+}
+
+// visitEntry reports whether e can be released, having been unused for minIdleTime.
+func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
+	if useCount := e.useCount.Load(); useCount != e.sweptUseCount {
+		l.stats.Operations += uint64(useCount - e.sweptUseCount)
+		e.sweptUseCount, e.sweptAt = useCount, l.now.Monotonic
+		return false
+	}
+	if e.work != nil || e.isHeld() || l.now.Monotonic-e.sweptAt < minIdleTime {
+		return false
+	}
+	// An idle expiry must have started before the record leaves memory.
+	l.runJob(e, job{})
+	return e.work == nil
+}
+
+// releaseEntry removes an idle entry, and returns the claim to disown.
+func (l *Layer) releaseEntry(e *entry) claim {
+	l.stats.Releases++
+	l.removeEntry(e)
+	return claim{Key: e.key, Sequence: e.sequence}
+}

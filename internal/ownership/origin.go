@@ -1,0 +1,265 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// origin holds the local requests for one key that need a lookup, and those
+// submitted behind them. It has at most one outstanding lookup (O5).
+type origin struct {
+	setIndex
+	key   string
+	queue []*task
+	// forward, if not nil, is a batch of tasks that precede the queue.
+	forward *forward
+	// isOffered is set once the owner has offered the record, and isDenied once
+	// it has gone back on the offer.
+	isOffered, isDenied bool
+	// floor is the highest batch floor that an owner has reported (O13).
+	floor int64
+	// pausedUntil holds back the queue during a turn or a back-off.
+	pausedUntil time.Duration
+	// refusalCount counts the immediate retries since the last pause or progress.
+	refusalCount int
+
+	// lookupID is 0 unless a lookup is outstanding.
+	lookupID uint64
+	purpose  purpose
+	term     uint64
+	timer    retryTimer
+	// acquirer is the task in the queue for which an acquire is outstanding.
+	acquirer *task
+	// deferred holds the transfers and relays that arrived before the record.
+	deferred []wire.Message
+
+	slot slotState
+}
+
+func (l *Layer) addOrigin(key string) *origin {
+	o := &origin{key: strings.Clone(key)}
+	l.origins[o.key] = o
+	l.originSet.add(o)
+	return o
+}
+
+// advanceOrigin starts what o can do next, and removes o if nothing is left.
+func (l *Layer) advanceOrigin(o *origin) {
+	if o.lookupID != 0 || l.now.Monotonic < o.pausedUntil {
+		return
+	}
+	if o.forward != nil {
+		if o.forward.hasPendingTask() {
+			l.sendForward(o)
+			return
+		}
+		o.forward = nil
+	}
+	for len(o.queue) > 0 && (o.queue[0].isDone() || l.runWithoutLookup(o.queue[0])) {
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+	switch {
+	case len(o.queue) == 0:
+		o.slot.isWaiting = false
+		delete(l.origins, o.key)
+		l.originSet.remove(o)
+	case o.queue[0].request.Action == Acquire:
+		if l.reserveAcquireSlot(o) {
+			o.acquirer = o.queue[0]
+			o.acquirer.request.AttemptCount++
+			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: o.acquirer.request.Generation})
+		}
+	case o.isOffered:
+		o.isOffered = false
+		l.sendLookup(o, &lookup{Purpose: purposeMove})
+	default:
+		l.startForward(o)
+	}
+}
+
+// sendLookup begins an attempt under a new id.
+func (l *Layer) sendLookup(o *origin, message *lookup) {
+	o.lookupID, o.purpose, o.term = l.allocateID(), message.Purpose, l.findPartition(o.key).HomeTerm
+	o.timer.schedule(l.now.Monotonic, &l.config)
+	message.Key, message.ID = o.key, o.lookupID
+	// The home keeps the attempt's position until a retry can replace it (O3).
+	message.Timeout = 2 * o.timer.interval
+	l.stats.Lookups++
+	l.sendToHome(message)
+}
+
+func (l *Layer) sendToHome(message *lookup) {
+	if partition := l.findPartition(message.Key); partition.Home != 0 {
+		message.Term = partition.HomeTerm
+		l.host.Send(partition.Home, message)
+	}
+}
+
+// findOutstanding returns the origin of key if id is its outstanding lookup.
+func (l *Layer) findOutstanding(key string, id uint64) *origin {
+	if o := l.origins[key]; o != nil && id != 0 && o.lookupID == id {
+		return o
+	}
+	return nil
+}
+
+// endAttempt consumes or cancels the outstanding id, and goes on with o.
+func (l *Layer) endAttempt(o *origin) {
+	deferred := o.deferred
+	o.lookupID, o.deferred = 0, nil
+	l.releaseAcquireSlot(o)
+	l.advanceOrigin(o)
+	for _, message := range deferred {
+		switch message := message.(type) {
+		case *transfer:
+			l.handleTransfer(message)
+		case *relay:
+			l.runRelay(message)
+		}
+	}
+}
+
+// abandonAttempt retries a lookup that has had no answer.
+func (l *Layer) abandonAttempt(o *origin) {
+	l.stats.LookupRetries++
+	if o.forward != nil {
+		o.forward.hasUnansweredAttempt = true
+	}
+	l.endAttempt(o)
+}
+
+// deferUntilOwned keeps message if it is for a record that is on its way here
+// (O5), and reports whether it is.
+func (l *Layer) deferUntilOwned(named claim, message wire.Message) bool {
+	o := l.findOutstanding(named.Key, named.LookupID)
+	// Beyond one message for each member they are retransmissions.
+	if o != nil && len(o.deferred) <= len(l.clusterMap.Members) {
+		o.deferred = append(o.deferred, message)
+	}
+	return o != nil
+}
+
+func (l *Layer) handleHandover(message *handover) {
+	o := l.findOutstanding(message.Key, message.Attempt.ID)
+	if o == nil || !l.isCurrentTerm(message.Key, message.Sequence) {
+		return
+	}
+	l.stats.MovesIn++
+	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
+	e := l.addEntry(o.key, message.Sequence)
+	e.recentMoves = message.RecentMoves
+	copied := message.Copy
+	l.setCommitted(e, &copied)
+	l.acceptRecord(o, e)
+}
+
+func (l *Layer) handleAnswer(message *answer) {
+	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
+	switch message.Verdict {
+	case verdictLocated:
+		l.handleLocated(message)
+		return
+	case verdictExecuted:
+		l.handleExecuted(message)
+		return
+	}
+	o := l.findOutstanding(message.Key, message.Attempt.ID)
+	if o == nil {
+		return
+	}
+	if message.Verdict == verdictGranted {
+		l.handleGrant(o, message.Sequence)
+		return
+	}
+	l.handleRefusal(o, message)
+}
+
+// handleGrant takes a record that no owner handed over, and loads it (O4).
+func (l *Layer) handleGrant(o *origin, sequence uint64) {
+	if !l.isCurrentTerm(o.key, sequence) {
+		return
+	}
+	l.stats.Loads++
+	e := l.addEntry(o.key, sequence)
+	l.startWork(e).isLoading = true
+	l.replicator.Load(e.key, sequence)
+	o.dissolveForward()
+	l.acceptRecord(o, e)
+}
+
+// acceptRecord runs the requests that waited for e.
+func (l *Layer) acceptRecord(o *origin, e *entry) {
+	o.timer, o.refusalCount = retryTimer{}, 0
+	if o.purpose == purposeAcquire {
+		o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return t == o.acquirer })
+		l.runJob(e, job{task: o.acquirer})
+	}
+	l.endAttempt(o)
+}
+
+// handleRefusal ends an attempt that moved nothing and ran nothing.
+func (l *Layer) handleRefusal(o *origin, message *answer) {
+	const maxImmediateRetries = 4
+	o.refusalCount++
+	switch message.Verdict {
+	case verdictOffered:
+		o.isOffered = true
+	case verdictDenied:
+		if o.purpose != purposeAcquire {
+			o.isDenied = true
+		} else if t := o.acquirer; !t.isDone() {
+			l.completeTask(t, newStaleGenerationError(t.request))
+		}
+	case verdictBelowFloor:
+		o.floor = max(o.floor, message.Floor)
+		l.failUnansweredForward(o)
+	case verdictOverloaded:
+		o.refusalCount = maxImmediateRetries
+	}
+	if message.Verdict != verdictOffered && message.Verdict != verdictDenied {
+		l.stats.LookupRetries++
+	}
+	if o.refusalCount >= maxImmediateRetries {
+		o.refusalCount, o.pausedUntil = 0, l.now.Monotonic+l.config.RetryInterval/4
+	}
+	o.timer = retryTimer{}
+	o.dissolveForward()
+	l.endAttempt(o)
+}
+
+func newStaleGenerationError(request *Request) error {
+	return fmt.Errorf("%w: the record was acquired with a generation above %d", ErrStaleGeneration, request.Generation)
+}
+
+// restartLookups retries the attempts that a new map has made void: those of
+// an older home term (O8), and forwards, which a removed owner may have taken.
+func (l *Layer) restartLookups(hasRemovals bool) {
+	for _, o := range slices.Clone(l.originSet) {
+		if o.lookupID == 0 {
+			continue
+		}
+		if o.term != l.findPartition(o.key).HomeTerm || hasRemovals && o.purpose == purposeForward {
+			o.timer = retryTimer{}
+			l.abandonAttempt(o)
+		}
+	}
+}
+
+func (l *Layer) tickOrigins() {
+	budget := l.config.MaxRetriesPerTick
+	l.originSet.visitAll(func(o *origin) {
+		l.expireAcquireSlot(o)
+		switch {
+		case o.lookupID == 0:
+			l.advanceOrigin(o)
+		case o.timer.isDue(l.now.Monotonic) && budget > 0:
+			budget--
+			o.queue = slices.DeleteFunc(o.queue, (*task).isDone)
+			l.abandonAttempt(o)
+		}
+	})
+}

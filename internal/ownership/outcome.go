@@ -1,0 +1,63 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// status says whether the operations of a call ran.
+type status uint8
+
+const (
+	statusApplied status = iota
+	statusFenced
+	statusResultTooLarge
+	statusReceiptsFull
+	statusAnswerFull
+	statusMemoryFull
+)
+
+// outcome is the result of a call, in the form that is sent and remembered.
+type outcome struct {
+	Status  status
+	Results []record.Result
+}
+
+func (o *outcome) Code(c *wire.Codec) {
+	wire.Uint(c, &o.Status)
+	wire.Slice(c, &o.Results, wire.Struct)
+}
+
+// decodeOutcome fills request.Results, and returns the request's error.
+func (l *Layer) decodeOutcome(encoded string, request *Request) error {
+	var decoded outcome
+	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
+		return fmt.Errorf("%w: decode the outcome: %w", ErrOutcomeUnknown, err)
+	}
+	if decoded.Status == statusApplied && len(decoded.Results) != len(request.Operations) {
+		return fmt.Errorf("%w: the request has %d operations, but the first with its id had %d",
+			ErrRequestIDReused, len(request.Operations), len(decoded.Results))
+	}
+	copy(request.Results, decoded.Results)
+	return l.convertStatus(decoded.Status, request)
+}
+
+func (l *Layer) convertStatus(result status, request *Request) error {
+	switch result {
+	case statusApplied:
+		return nil
+	case statusFenced:
+		return newFencedError(request)
+	case statusResultTooLarge:
+		return fmt.Errorf("%w: the result exceeds %d bytes", ErrTooLarge, maxResultBytes)
+	case statusReceiptsFull:
+		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
+			ErrUnavailable, l.config.MaxRequestReceiptBytes)
+	case statusAnswerFull:
+		return fmt.Errorf("%w: the results of the batch exceed %d bytes", ErrUnavailable, l.config.MaxBatchBytes)
+	default:
+		return l.newMemoryError()
+	}
+}

@@ -1,0 +1,336 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+)
+
+// This file takes jobs through their stages at the owner:
+//
+//	queued -> uncommitted -> committing -> done
+//	       \------------------/    \-> unconfirmed -> confirming -> done
+//
+// A record has one write in flight. Jobs that arrive meanwhile run on the
+// uncommitted state, and share the next write (R3).
+
+// job is a local task, a forwarded batch, or, with neither, a check for expiry.
+type job struct {
+	task *task
+	// err is the failure that the task will report.
+	err      error
+	relay    *relay
+	outcomes []string
+	// needsConfirmation is set until a quorum has accepted a write or a
+	// confirmation that was sent after the job ran. A lease can stand in (O7).
+	needsConfirmation bool
+}
+
+func (j *job) isAbandoned() bool { return j.task != nil && j.task.isDone() }
+
+func (j *job) isAcquire() bool {
+	return j.task != nil && !j.task.isDone() && j.task.request.Action == Acquire
+}
+
+func (j *job) distrustsLease() bool {
+	return j.relay != nil && j.relay.Batch.ConfirmRead || j.task != nil && j.task.request.ConfirmRead
+}
+
+// work is the state of an entry while it has jobs, a write or a transfer.
+type work struct {
+	setIndex
+	entry *entry
+	// latest is the state after every job that has run.
+	latest state
+	// isDirty is set if latest has not been sent.
+	isDirty   bool
+	isLoading bool
+	// sent is the write in flight, or nil.
+	sent *versioned.Copy
+
+	queued      []job // waiting for the load or for a turn
+	uncommitted []job // waiting for latest to be sent
+	committing  []job // waiting for sent to commit
+	unconfirmed []job // waiting for a confirmation to be sent
+	confirming  []job // waiting for confirmation confirmID
+	confirmID   uint64
+
+	// acquirer is the task that will get the entry's handle.
+	acquirer *task
+	turn     turnState
+
+	// transfer, if not nil, is deferred or, with isLeaving, accepted.
+	transfer *transfer
+	// isLeaving is set once the node has stopped serving the record.
+	isLeaving bool
+	// abandonAt, if not 0, is when the record leaves even if it is still busy.
+	abandonAt time.Duration
+}
+
+// startWork returns the work of e, which it creates if e is idle.
+func (l *Layer) startWork(e *entry) *work {
+	if e.work != nil {
+		return e.work
+	}
+	if last := len(l.freeWork) - 1; last >= 0 {
+		e.work, l.freeWork = l.freeWork[last], l.freeWork[:last]
+	} else {
+		e.work = new(work)
+	}
+	e.work.entry = e
+	if e.committed != nil {
+		e.work.latest = newState(e.committed)
+	}
+	l.workSet.add(e.work)
+	return e.work
+}
+
+func (l *Layer) endWork(e *entry) {
+	const maxFreeWork, maxFreeJobs = 256, 4
+	w := e.work
+	e.work = nil
+	l.workSet.remove(w)
+	if len(l.freeWork) < maxFreeWork && max(cap(w.uncommitted), cap(w.committing)) <= maxFreeJobs {
+		*w = work{uncommitted: clearJobs(w.uncommitted), committing: clearJobs(w.committing)}
+		l.freeWork = append(l.freeWork, w)
+	}
+}
+
+func clearJobs(jobs []job) []job {
+	clear(jobs)
+	return jobs[:0]
+}
+
+func (w *work) isIdle() bool {
+	return !w.isLoading && !w.isDirty && w.sent == nil && len(w.queued)+len(w.unconfirmed)+len(w.confirming) == 0
+}
+
+// runJob starts j on an entry that is serving.
+func (l *Layer) runJob(e *entry, j job) {
+	w := l.startWork(e)
+	if j.isAcquire() {
+		w.acquirer = j.task
+	}
+	if w.isLoading || !l.passesTurn(w, &j) {
+		w.enqueue(j)
+	} else {
+		l.executeJob(e, j)
+	}
+	l.advanceWork(e)
+}
+
+// enqueue keeps one batch for each origin, at the position of its first attempt.
+func (w *work) enqueue(j job) {
+	for index := 0; j.relay != nil && index < len(w.queued); index++ {
+		if earlier := w.queued[index].relay; earlier != nil && earlier.Attempt.Origin == j.relay.Attempt.Origin {
+			w.queued[index] = j
+			return
+		}
+	}
+	w.queued = append(w.queued, j)
+}
+
+// runQueuedJobs runs jobs until one begins a turn.
+func (l *Layer) runQueuedJobs(e *entry) {
+	w := e.work
+	for len(w.queued) > 0 && !w.isLoading && w.turn.holder == 0 {
+		j := w.queued[0]
+		w.queued[0], w.queued = job{}, w.queued[1:]
+		l.executeJob(e, j)
+	}
+}
+
+// awaitCommit holds the result of j until the state that it saw has committed (R3).
+func (l *Layer) awaitCommit(e *entry, j job) {
+	switch w := e.work; {
+	case w.isDirty:
+		w.uncommitted = append(w.uncommitted, j)
+	case w.sent != nil:
+		j.needsConfirmation = true
+		w.committing = append(w.committing, j)
+	default:
+		j.needsConfirmation = true
+		l.finishJob(e, j)
+	}
+}
+
+// advanceWork starts whatever e can do next. It may remove e.
+func (l *Layer) advanceWork(e *entry) {
+	w := e.work
+	l.runQueuedJobs(e)
+	l.decideTransfer(e)
+	if w.isDirty && w.sent == nil {
+		w.sent, w.isDirty = l.encodeState(&w.latest), false
+		w.committing, w.uncommitted = w.uncommitted, w.committing
+		l.stats.Commits++
+		l.replicator.Write(e.key, *w.sent)
+	}
+	if len(w.unconfirmed) > 0 && len(w.confirming) == 0 {
+		w.confirming, w.unconfirmed, w.confirmID = w.unconfirmed, nil, l.allocateID()
+		l.stats.Confirmations++
+		l.replicator.Confirm(e.key, e.sequence, w.confirmID)
+	}
+	switch {
+	case !w.isIdle():
+	case w.isLeaving:
+		l.giveUpRecord(e)
+	case w.turn.holder == 0:
+		l.endWork(e)
+	}
+}
+
+// finishJob returns a result whose state has committed, once it cannot be stale (O7).
+func (l *Layer) finishJob(e *entry, j job) {
+	if j.isAbandoned() || j.task == nil && j.relay == nil {
+		return
+	}
+	if j.needsConfirmation && (j.distrustsLease() || !l.host.HasLease(l.host.Now())) {
+		e.work.unconfirmed = append(e.work.unconfirmed, j)
+		return
+	}
+	if j.relay != nil {
+		l.sendAnswer(j.relay.Attempt, answer{Key: e.key, Verdict: verdictExecuted, BatchID: j.relay.Batch.ID, Outcomes: j.outcomes})
+		return
+	}
+	if j.isAcquire() && j.err == nil {
+		l.createHandle(e, j.task.request)
+	}
+	l.completeTask(j.task, j.err)
+}
+
+// abortWork fails the jobs of an entry that has been removed. The origin of a
+// forwarded batch retries it.
+func (l *Layer) abortWork(e *entry) {
+	w := e.work
+	if !w.isIdle() {
+		l.replicator.Cancel(e.key)
+	}
+	for _, jobs := range [...][]job{w.confirming, w.unconfirmed, w.committing, w.uncommitted, w.queued} {
+		for _, j := range jobs {
+			if j.task != nil {
+				l.failTask(j.task, "the node lost the record before the request could commit")
+			}
+		}
+	}
+	l.endWork(e)
+}
+
+// findWork returns the work of key at the start of a call from the replicator.
+func (l *Layer) findWork(key string) *work {
+	if e := l.findEntry(key); l.begin() && e != nil {
+		return e.work
+	}
+	return nil
+}
+
+// OnLoaded chooses the value of a granted record, and writes it back (R4).
+func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
+	w := l.findWork(key)
+	if w == nil || !w.isLoading || w.entry.sequence != sequence {
+		return
+	}
+	w.isLoading, w.latest = false, newState(&copied)
+	if !found {
+		// A tombstone and its receipts may have been purged (O13).
+		w.latest = state{}
+		w.latest.getLedger().PurgedNumber = l.clusterMap.Partitions[w.entry.partition].CopiedNumber
+	}
+	w.markChanged()
+	l.executeJob(w.entry, job{})
+	l.advanceWork(w.entry)
+}
+
+// OnCommitted publishes the write in flight, and returns its jobs' results.
+func (l *Layer) OnCommitted(key string, version versioned.Version) {
+	w := l.findWork(key)
+	if w == nil || w.sent == nil || w.sent.Version != version {
+		return
+	}
+	l.setCommitted(w.entry, w.sent)
+	for _, j := range w.committing {
+		l.finishJob(w.entry, j)
+	}
+	w.sent, w.committing = nil, clearJobs(w.committing)
+	l.advanceWork(w.entry)
+}
+
+// OnConfirmed returns the results that waited for confirmation id.
+func (l *Layer) OnConfirmed(key string, id uint64) {
+	w := l.findWork(key)
+	if w == nil || w.confirmID != id {
+		return
+	}
+	for _, j := range w.confirming {
+		j.needsConfirmation = false
+		l.finishJob(w.entry, j)
+	}
+	w.confirming = nil
+	l.advanceWork(w.entry)
+}
+
+// OnSuperseded gives up a record that has a later owner.
+func (l *Layer) OnSuperseded(key string, sequence uint64) {
+	if w := l.findWork(key); w != nil && w.entry.sequence == sequence {
+		l.removeEntry(w.entry)
+	}
+}
+
+// handleRelay runs a relay at most once, so that a refusal is final (O10).
+func (l *Layer) handleRelay(from clustermap.Incarnation, message *relay) {
+	if message.Serial > l.lastRelaySerial[from] {
+		l.lastRelaySerial[from] = message.Serial
+		l.runRelay(message)
+	}
+}
+
+func (l *Layer) runRelay(message *relay) {
+	key := message.Claim.Key
+	switch e := l.findEntry(key); {
+	case e != nil && e.isServing() && l.shouldOffer(e, message):
+		l.sendAnswer(message.Attempt, answer{Key: key, Verdict: verdictOffered})
+	case e != nil && e.isServing():
+		l.runJob(e, job{relay: message})
+	case e == nil && l.deferUntilOwned(message.Claim, message):
+	default:
+		if e == nil {
+			l.sendDisowns(message.Claim)
+		}
+		l.sendAnswer(message.Attempt, answer{Key: key, Verdict: verdictNotOwner})
+	}
+}
+
+func (l *Layer) tickWork() {
+	l.workSet.visitAll(func(w *work) {
+		switch {
+		case w.abandonAt != 0 && l.now.Monotonic >= w.abandonAt:
+			l.giveUpRecord(w.entry)
+		case w.turn.holder != 0 && l.now.Monotonic >= w.turn.expiresAt:
+			w.turn = turnState{}
+			l.advanceWork(w.entry)
+		case w.sent != nil || w.isLoading || len(w.confirming) > 0:
+			w.dropAbandonedJobs()
+		}
+	})
+}
+
+// dropAbandonedJobs bounds the jobs that pile up while no quorum answers. The
+// origin of a batch waits only for its newest attempt.
+func (w *work) dropAbandonedJobs() {
+	const minJobCount = 64
+	for _, jobs := range [...]*[]job{&w.queued, &w.uncommitted, &w.committing, &w.unconfirmed} {
+		if len(*jobs) < minJobCount {
+			continue
+		}
+		newestID := map[clustermap.Incarnation]uint64{}
+		for _, j := range *jobs {
+			if j.relay != nil {
+				newestID[j.relay.Attempt.Origin] = j.relay.Attempt.ID
+			}
+		}
+		*jobs = slices.DeleteFunc(*jobs, func(j job) bool {
+			return j.isAbandoned() || j.relay != nil && j.relay.Attempt.ID != newestID[j.relay.Attempt.Origin]
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package ownership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Stats is a snapshot of the layer's gauges and counters.
+type Stats struct {
+	OwnedRecords     int
+	OwnedBytes       int64
+	Handles          int
+	DirectoryEntries int
+	// RebuildingPartitions counts the directories that await reports.
+	RebuildingPartitions int
+	PendingRequests      int
+	// MaxHops is the most messages that any one attempt has needed.
+	MaxHops int
+
+	// LocalOperations counts the submitted requests that ran on this node. It
+	// leaves out ReadLocal, ReadFenced and Handle.Read, which Operations includes.
+	LocalOperations uint64
+	// ForwardedOperations counts the calls that this node ran for other nodes.
+	ForwardedOperations uint64
+	// Operations counts every use of a record that this node owned.
+	Operations uint64
+	Commits    uint64
+	// Confirmations counts the quorum rounds that stood in for the lease.
+	Confirmations uint64
+	// Forwards counts the batches that this node sent.
+	Forwards      uint64
+	Lookups       uint64
+	LookupRetries uint64
+	// MovesIn and MovesOut count handovers, and Loads the grants without one.
+	MovesIn, MovesOut, Loads uint64
+	Releases                 uint64
+	// Refusals counts the requests and lookups that exceeded a limit.
+	Refusals        uint64
+	Timeouts        uint64
+	UnknownOutcomes uint64
+}
+
+// Stats takes time in proportion to the number of owned records.
+func (l *Layer) Stats() Stats {
+	stats := l.stats
+	stats.OwnedRecords, stats.OwnedBytes, stats.PendingRequests = len(l.entrySet), l.ownedBytes, len(l.tasks)
+	for _, e := range l.entrySet {
+		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
+	}
+	for _, d := range l.directories {
+		stats.DirectoryEntries += len(d.listings)
+		if len(d.unreported) > 0 {
+			stats.RebuildingPartitions++
+		}
+	}
+	return stats
+}
+
+// HotKey is an owned record and its recent traffic.
+type HotKey struct {
+	Key                 string
+	OperationsPerSecond float64
+	// IsContended is set while damping holds the record on this node.
+	IsContended bool
+}
+
+// HotKeys returns the owned records with the most operations since the sweeper
+// last visited them, which is at most half of Config.IdleTimeout ago.
+func (l *Layer) HotKeys(limit int) []HotKey {
+	now := l.host.Now().Monotonic
+	var hottest []HotKey
+	for _, e := range l.entrySet {
+		rate := float64(e.useCount.Load()-e.sweptUseCount) / max(now-e.sweptAt, time.Second).Seconds()
+		index, _ := slices.BinarySearchFunc(hottest, rate, func(key HotKey, rate float64) int {
+			return cmp.Compare(rate, key.OperationsPerSecond)
+		})
+		if rate > 0 && index < limit {
+			hottest = slices.Insert(hottest, index, HotKey{e.key, rate, e.recentMoves >= l.config.Damping.FreeMoves})
+			hottest = hottest[:min(len(hottest), limit)]
+		}
+	}
+	return hottest
+}
+
+// OwnedRecord describes an entry, for checks of the protocol's invariants.
+type OwnedRecord struct {
+	Key      string
+	Sequence uint64
+	// IsServing is false while the record loads or is about to leave.
+	IsServing bool
+	HasHandle bool
+}
+
+// ListOwned returns the records that the node owns, loads or is about to hand over.
+func (l *Layer) ListOwned() []OwnedRecord {
+	owned := make([]OwnedRecord, len(l.entrySet))
+	for index, e := range l.entrySet {
+		owned[index] = OwnedRecord{e.key, e.sequence, e.readable.Load() != nil, e.handle.Load() != nil}
+	}
+	return owned
+}
