@@ -1,0 +1,341 @@
+package replication
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// ClientStats is a snapshot of a Client's counters.
+type ClientStats struct {
+	// Writes, Loads and Confirmations count the requests that reached a quorum.
+	Writes, Loads, Confirmations uint64
+	// Retransmissions counts the requests sent again after a timeout.
+	Retransmissions uint64
+	// StaleNumbers counts the refusals of an old configuration number (R2).
+	StaleNumbers uint64
+	// Outstanding is the number of requests in progress.
+	Outstanding int
+}
+
+// Client runs quorum operations for the records that a node owns. Each key has
+// at most one load or write outstanding, and one confirmation. A request is
+// retried until it completes or is cancelled. Only Receive calls the Listener.
+type Client struct {
+	config     Config
+	clusterMap *clustermap.Map
+	sender     Sender
+	listener   Listener
+
+	writesAndLoads map[string]*request
+	confirmations  map[string]*request
+	scans          map[uint64]*request
+	queue          requestQueue
+	pool           requestPool
+	lastScanID     uint64
+	closed         bool
+	stats          ClientStats
+
+	// writeRequest is reused, because a message passed to Send escapes.
+	writeRequest WriteRequest
+}
+
+// NewClient returns the Client of one incarnation. Call SetListener next.
+func NewClient(config Config, _ clustermap.Incarnation, clusterMap *clustermap.Map, sender Sender) *Client {
+	return &Client{
+		config:         config,
+		clusterMap:     clusterMap,
+		sender:         sender,
+		writesAndLoads: make(map[string]*request),
+		confirmations:  make(map[string]*request),
+		scans:          make(map[uint64]*request),
+	}
+}
+
+// SetListener sets the receiver of results.
+func (c *Client) SetListener(listener Listener) { c.listener = listener }
+
+// Write sends copied to a write quorum (R3). It replaces an outstanding write
+// or load of key, so that only the latest version is retransmitted (R2).
+func (c *Client) Write(key string, copied versioned.Copy) {
+	c.startKeyRequest(c.writesAndLoads, request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied})
+}
+
+// Load reads key from a read quorum, for an owner with the given sequence. The
+// caller must write the result back before it uses it (R4).
+func (c *Client) Load(key string, sequence uint64) {
+	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence})
+}
+
+// Confirm asks a write quorum whether this node still owns key under sequence
+// (O7). id must be fresh. It replaces an outstanding confirmation of key.
+func (c *Client) Confirm(key string, sequence, id uint64) {
+	c.startKeyRequest(c.confirmations, request{kind: confirmKind, key: key, sequence: sequence, id: id})
+}
+
+// Cancel stops all requests for key. A write may still take effect.
+func (c *Client) Cancel(key string) {
+	for _, outstanding := range c.findRequests(key) {
+		if outstanding != nil {
+			c.removeRequest(outstanding)
+		}
+	}
+}
+
+// InstallMap restarts the requests whose configuration number changed (R2).
+func (c *Client) InstallMap(clusterMap *clustermap.Map) {
+	c.clusterMap = clusterMap
+	now := c.sender.Now().Monotonic
+	for _, outstanding := range c.queue {
+		if outstanding.number != clusterMap.Partitions[outstanding.partition].Number {
+			c.beginAttempt(outstanding, now)
+		}
+	}
+	heap.Init(&c.queue)
+}
+
+// Tick retransmits overdue requests, with exponential back-off.
+func (c *Client) Tick() {
+	if len(c.queue) == 0 {
+		return
+	}
+	now := c.sender.Now().Monotonic
+	for range c.config.MaxRetransmitsPerTick {
+		if len(c.queue) == 0 || c.queue[0].retransmitAt > now {
+			return
+		}
+		overdue := c.queue[0]
+		if overdue.kind == scanKind && overdue.scan.deadline <= now {
+			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
+			continue
+		}
+		c.stats.Retransmissions++
+		overdue.timeout = min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
+		c.transmit(overdue, now)
+		heap.Fix(&c.queue, 0)
+	}
+}
+
+// Close cancels all requests and fails all scans. Later requests are ignored.
+func (c *Client) Close() {
+	c.closed = true
+	clear(c.writesAndLoads)
+	clear(c.confirmations)
+	clear(c.scans)
+	cancelled := c.queue
+	c.queue = nil
+	for _, outstanding := range cancelled {
+		if outstanding.kind == scanKind {
+			outstanding.scan.done(ScanPage{}, ErrClosed)
+		}
+	}
+}
+
+// Stats returns the current counters.
+func (c *Client) Stats() ClientStats {
+	stats := c.stats
+	stats.Outstanding = len(c.queue)
+	return stats
+}
+
+// Receive handles a message whose kind is not a voter kind.
+func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
+	switch message := message.(type) {
+	case *WriteReply:
+		for index := range message.Acknowledgements {
+			c.handleAcknowledgement(from, &message.Acknowledgements[index])
+		}
+	case *LoadReply:
+		c.handleLoadReply(from, message)
+	case *ConfirmReply:
+		c.handleConfirmReply(from, message)
+	case *ScanReply:
+		c.handleScanReply(from, message)
+	case *Superseded:
+		c.handleSuperseded(message)
+	case *StaleNumber:
+		c.stats.StaleNumbers++
+	}
+}
+
+func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgement *Acknowledgement) {
+	write := c.writesAndLoads[acknowledgement.Key]
+	if write == nil || write.kind != writeKind || write.copied.Version != acknowledgement.Version {
+		return
+	}
+	if !c.countReply(write, from, acknowledgement.Number) {
+		return
+	}
+	// An unsynced write survives the loss of a zone only if two zones have it.
+	if write.replied.hasWriteQuorum(c.getConfiguration(write), c.clusterMap.Settings.MemoryDurability) {
+		c.removeRequest(write)
+		c.stats.Writes++
+		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
+	}
+}
+
+func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) {
+	load := c.writesAndLoads[reply.Key]
+	if load == nil || load.kind != loadKind || load.sequence != reply.Sequence || !c.countReply(load, from, reply.Number) {
+		return
+	}
+	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
+		load.copied, load.found = reply.Copy, true
+	}
+	if load.replied.hasReadQuorum(c.getConfiguration(load)) {
+		copied, found := load.copied, load.found
+		c.removeRequest(load)
+		c.stats.Loads++
+		c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
+	}
+}
+
+func (c *Client) handleConfirmReply(from clustermap.Incarnation, reply *ConfirmReply) {
+	confirmation := c.confirmations[reply.Key]
+	if confirmation == nil || confirmation.id != reply.ID || confirmation.sequence != reply.Sequence {
+		return
+	}
+	if c.countReply(confirmation, from, reply.Number) && confirmation.replied.hasWriteQuorum(c.getConfiguration(confirmation), false) {
+		c.removeRequest(confirmation)
+		c.stats.Confirmations++
+		c.listener.OnConfirmed(reply.Key, reply.ID)
+	}
+}
+
+func (c *Client) handleSuperseded(refusal *Superseded) {
+	superseded := false
+	for _, outstanding := range c.findRequests(refusal.Key) {
+		if outstanding != nil && outstanding.sequence == refusal.Sequence {
+			c.removeRequest(outstanding)
+			superseded = true
+		}
+	}
+	if superseded {
+		c.listener.OnSuperseded(refusal.Key, refusal.Sequence)
+	}
+}
+
+// countReply adds a reply to the request's tally, and reports whether it was
+// new. A quorum consists of replies under one number (R2).
+func (c *Client) countReply(outstanding *request, from clustermap.Incarnation, number uint64) bool {
+	if number != outstanding.number {
+		return false
+	}
+	previous := outstanding.replied
+	outstanding.replied.add(c.getConfiguration(outstanding), from)
+	return outstanding.replied != previous
+}
+
+func (c *Client) getConfiguration(outstanding *request) *clustermap.Partition {
+	return c.clusterMap.Partitions[outstanding.partition]
+}
+
+// findRequests returns the requests for key. Either may be nil.
+func (c *Client) findRequests(key string) [2]*request {
+	return [2]*request{c.writesAndLoads[key], c.confirmations[key]}
+}
+
+func (c *Client) startKeyRequest(byKey map[string]*request, fields request) {
+	if c.closed {
+		return
+	}
+	if replaced := byKey[fields.key]; replaced != nil {
+		c.removeRequest(replaced)
+	}
+	fields.partition = c.clusterMap.HashKey(fields.key)
+	byKey[fields.key] = c.startRequest(fields)
+}
+
+func (c *Client) startRequest(fields request) *request {
+	started := c.pool.get()
+	*started = fields
+	c.beginAttempt(started, c.sender.Now().Monotonic)
+	heap.Push(&c.queue, started)
+	return started
+}
+
+// removeRequest forgets a request, whose fields must not be used afterwards.
+func (c *Client) removeRequest(finished *request) {
+	switch finished.kind {
+	case writeKind, loadKind:
+		delete(c.writesAndLoads, finished.key)
+	case confirmKind:
+		delete(c.confirmations, finished.key)
+	case scanKind:
+		delete(c.scans, finished.id)
+	}
+	heap.Remove(&c.queue, finished.queueIndex)
+	c.pool.put(finished)
+}
+
+// beginAttempt sends a request under the current number, and discards the
+// replies that it collected under another (R2).
+func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
+	outstanding.number = c.getConfiguration(outstanding).Number
+	outstanding.replied = tally{}
+	outstanding.timeout = c.config.RetransmitTimeout
+	switch outstanding.kind {
+	case loadKind:
+		outstanding.copied, outstanding.found = versioned.Copy{}, false
+	case scanKind:
+		outstanding.scan.replies = nil
+	}
+	c.transmit(outstanding, now)
+}
+
+// transmit sends a request and sets its retransmitAt. The caller restores the
+// order of the queue.
+func (c *Client) transmit(outstanding *request, now time.Duration) {
+	outstanding.retransmitAt = now + outstanding.timeout
+	lane := wire.DataLane
+	if outstanding.kind == scanKind {
+		lane = wire.BulkLane
+		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
+	}
+	var buffer [8]clustermap.Incarnation
+	message := c.makeMessage(outstanding)
+	for _, target := range c.appendTargets(buffer[:0], outstanding) {
+		c.sender.Send(target, lane, message)
+	}
+}
+
+// appendTargets is the send policy. A request goes to every live replica that
+// can count towards its quorum and has not replied.
+func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *request) []clustermap.Incarnation {
+	configuration := c.getConfiguration(outstanding)
+	if !isServing(configuration) {
+		return targets
+	}
+	appendSeats := func(seats []clustermap.Seat, replied seatSet) {
+		for index := range seats {
+			target := seats[index].Incarnation
+			if !replied.contains(index) && !slices.Contains(targets, target) && c.clusterMap.IsMember(target) {
+				targets = append(targets, target)
+			}
+		}
+	}
+	appendSeats(configuration.Voters, outstanding.replied.voters)
+	if outstanding.kind == writeKind || outstanding.kind == confirmKind {
+		appendSeats(configuration.Next, outstanding.replied.next)
+	}
+	return targets
+}
+
+func (c *Client) makeMessage(outstanding *request) wire.Message {
+	switch outstanding.kind {
+	case writeKind:
+		c.writeRequest = WriteRequest{Number: outstanding.number, Entry: Entry{Key: outstanding.key, Copy: outstanding.copied}}
+		return &c.writeRequest
+	case loadKind:
+		return &LoadRequest{Claim: outstanding.makeClaim()}
+	case confirmKind:
+		return &ConfirmRequest{Claim: outstanding.makeClaim(), ID: outstanding.id}
+	default:
+		exchange := Exchange{Partition: outstanding.partition, Number: outstanding.number, ID: outstanding.id}
+		return &ScanRequest{Exchange: exchange, AfterKey: outstanding.key, WithValues: outstanding.scan.withValues}
+	}
+}

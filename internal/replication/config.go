@@ -1,0 +1,75 @@
+package replication
+
+import "time"
+
+// Config holds the timeouts and limits of Client and Voter. Start from
+// DefaultConfig: every field must be positive.
+type Config struct {
+	// RetransmitTimeout is the delay before a request is first sent again. It
+	// doubles with each attempt, up to MaxRetransmitTimeout.
+	RetransmitTimeout    time.Duration
+	MaxRetransmitTimeout time.Duration
+	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
+	MaxRetransmitsPerTick int
+	// MaxScans limits the scans that are outstanding at one Client.
+	MaxScans int
+	// MaxPendingAcknowledgements limits the writes that await a sync at a Voter.
+	MaxPendingAcknowledgements int
+
+	// CopyWindow limits the partitions that a Voter copies at once. Each has
+	// one request outstanding.
+	CopyWindow int
+	// CopyTimeout is the time after which a page of a copy starts again. It
+	// doubles with each attempt, up to MaxCopyTimeout.
+	CopyTimeout    time.Duration
+	MaxCopyTimeout time.Duration
+	// KeysPerDigest is the average number of keys that one digest covers.
+	KeysPerDigest int
+	// MaxFetchKeys limits the copies that one request reads from a source.
+	MaxFetchKeys int
+	// MaxPageKeys and MaxPageBytes limit one reply to a copy or a scan. A reply
+	// exceeds them only where it could otherwise make no progress.
+	MaxPageKeys  int
+	MaxPageBytes int
+	// WorkPerTick is the budget of each background activity of a Voter between
+	// two ticks. One unit is the cost of visiting one key in the store's index.
+	WorkPerTick int
+
+	// MaxPurgeBytes limits the tombstone list of one reconfiguration (R9).
+	MaxPurgeBytes int
+	// PurgeTimeout is how long a Voter waits for the other members' lists.
+	PurgeTimeout time.Duration
+	// DiscardDelay is how long a node keeps the data of a partition in which
+	// its name has no seat, so that a prompt return copies little.
+	DiscardDelay time.Duration
+	// ExpiryInterval is the time between two searches for expired copies.
+	ExpiryInterval time.Duration
+	// MaxExpiryHintsPerTick limits the calls of VoterHost.ExpireRecord.
+	MaxExpiryHintsPerTick int
+}
+
+// DefaultConfig returns the production settings, for a tick of about 10 ms.
+func DefaultConfig() Config {
+	return Config{
+		RetransmitTimeout:          100 * time.Millisecond,
+		MaxRetransmitTimeout:       time.Second,
+		MaxRetransmitsPerTick:      256,
+		MaxScans:                   1024,
+		MaxPendingAcknowledgements: 1 << 17,
+
+		CopyWindow:     16,
+		CopyTimeout:    250 * time.Millisecond,
+		MaxCopyTimeout: 4 * time.Second,
+		KeysPerDigest:  16,
+		MaxFetchKeys:   64,
+		MaxPageKeys:    2048,
+		MaxPageBytes:   128 << 10,
+		WorkPerTick:    32_000,
+
+		MaxPurgeBytes:         1 << 20,
+		PurgeTimeout:          10 * time.Second,
+		DiscardDelay:          5 * time.Minute,
+		ExpiryInterval:        time.Second,
+		MaxExpiryHintsPerTick: 16,
+	}
+}

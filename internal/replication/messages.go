@@ -1,0 +1,263 @@
+package replication
+
+import (
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// The kinds of messages to a Client.
+const (
+	KindWriteReply = wire.FirstReplicationKind + iota
+	KindLoadReply
+	KindConfirmReply
+	KindScanReply
+	KindSuperseded
+	KindStaleNumber
+)
+
+// The kinds of messages to a Voter.
+const (
+	KindWriteRequest = wire.FirstReplicationKind + 16 + iota
+	KindLoadRequest
+	KindConfirmRequest
+	KindScanRequest
+	KindCompareRequest
+	KindCompareReply
+	KindFetchRequest
+	KindFetchReply
+	KindTombstoneList
+)
+
+// IsVoterKind reports whether a message of kind is for Voter rather than Client.
+func IsVoterKind(kind wire.Kind) bool {
+	return kind >= KindWriteRequest && kind <= KindTombstoneList
+}
+
+// NewMessage returns an empty message of kind, or nil if the kind is unknown.
+func NewMessage(kind wire.Kind) wire.Message {
+	switch kind {
+	case KindWriteReply:
+		return new(WriteReply)
+	case KindLoadReply:
+		return new(LoadReply)
+	case KindConfirmReply:
+		return new(ConfirmReply)
+	case KindScanReply:
+		return new(ScanReply)
+	case KindSuperseded:
+		return new(Superseded)
+	case KindStaleNumber:
+		return new(StaleNumber)
+	case KindWriteRequest:
+		return new(WriteRequest)
+	case KindLoadRequest:
+		return new(LoadRequest)
+	case KindConfirmRequest:
+		return new(ConfirmRequest)
+	case KindScanRequest:
+		return new(ScanRequest)
+	case KindCompareRequest:
+		return new(CompareRequest)
+	case KindCompareReply:
+		return new(CompareReply)
+	case KindFetchRequest:
+		return new(FetchRequest)
+	case KindFetchReply:
+		return new(FetchReply)
+	case KindTombstoneList:
+		return new(TombstoneList)
+	}
+	return nil
+}
+
+// Entry is a key with one of its copies.
+type Entry struct {
+	Key  string
+	Copy versioned.Copy
+}
+
+// Code implements wire.Codable.
+func (e *Entry) Code(c *wire.Codec) {
+	wire.String(c, &e.Key)
+	e.Copy.Code(c)
+}
+
+func (e *Entry) countBytes() int { return len(e.Key) + len(e.Copy.Value) + len(e.Copy.Metadata) }
+
+// KeyVersion names one copy of a key.
+type KeyVersion struct {
+	Key     string
+	Version versioned.Version
+}
+
+// Code implements wire.Codable.
+func (k *KeyVersion) Code(c *wire.Codec) {
+	wire.String(c, &k.Key)
+	k.Version.Code(c)
+}
+
+// Exchange pairs a request about a whole partition with its reply.
+type Exchange struct {
+	Partition clustermap.PartitionID
+	Number    uint64
+	ID        uint64
+}
+
+// Code implements wire.Codable.
+func (e *Exchange) Code(c *wire.Codec) {
+	wire.Uint(c, &e.Partition)
+	wire.Uint(c, &e.Number)
+	wire.Uint(c, &e.ID)
+}
+
+// WriteRequest asks a replica to store a copy (R1).
+type WriteRequest struct {
+	Number uint64
+	Entry
+}
+
+// Kind implements wire.Message.
+func (*WriteRequest) Kind() wire.Kind { return KindWriteRequest }
+
+// Code implements wire.Codable.
+func (m *WriteRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Number)
+	m.Entry.Code(c)
+}
+
+// Acknowledgement states that a replica accepted a write under Number (R1).
+type Acknowledgement struct {
+	Number uint64
+	KeyVersion
+}
+
+// Code implements wire.Codable.
+func (a *Acknowledgement) Code(c *wire.Codec) {
+	wire.Uint(c, &a.Number)
+	a.KeyVersion.Code(c)
+}
+
+// WriteReply acknowledges the writes of one owner that one sync covered.
+type WriteReply struct {
+	Acknowledgements []Acknowledgement
+}
+
+// Kind implements wire.Message.
+func (*WriteReply) Kind() wire.Kind { return KindWriteReply }
+
+// Code implements wire.Codable.
+func (m *WriteReply) Code(c *wire.Codec) { wire.Slice(c, &m.Acknowledgements, wire.Struct) }
+
+// Claim states that the sender owns Key under Sequence.
+type Claim struct {
+	Number   uint64
+	Key      string
+	Sequence uint64
+}
+
+// Code implements wire.Codable.
+func (m *Claim) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Number)
+	wire.String(c, &m.Key)
+	wire.Uint(c, &m.Sequence)
+}
+
+// LoadRequest asks a voter for its copy (R4).
+type LoadRequest struct{ Claim }
+
+// Kind implements wire.Message.
+func (*LoadRequest) Kind() wire.Kind { return KindLoadRequest }
+
+// LoadReply answers a LoadRequest.
+type LoadReply struct {
+	Claim
+	Found bool
+	Copy  versioned.Copy
+}
+
+// Kind implements wire.Message.
+func (*LoadReply) Kind() wire.Kind { return KindLoadReply }
+
+// Code implements wire.Codable.
+func (m *LoadReply) Code(c *wire.Codec) {
+	m.Claim.Code(c)
+	wire.Bool(c, &m.Found)
+	m.Copy.Code(c)
+}
+
+// ConfirmRequest asks a replica whether it would accept a write (O7).
+type ConfirmRequest struct {
+	Claim
+	ID uint64
+}
+
+// Kind implements wire.Message.
+func (*ConfirmRequest) Kind() wire.Kind { return KindConfirmRequest }
+
+// Code implements wire.Codable.
+func (m *ConfirmRequest) Code(c *wire.Codec) {
+	m.Claim.Code(c)
+	wire.Uint(c, &m.ID)
+}
+
+// ConfirmReply accepts the request that it repeats.
+type ConfirmReply struct{ ConfirmRequest }
+
+// Kind implements wire.Message.
+func (*ConfirmReply) Kind() wire.Kind { return KindConfirmReply }
+
+// Superseded refuses a claim because the replica holds a higher sequence (R1).
+type Superseded struct{ Claim }
+
+// Kind implements wire.Message.
+func (*Superseded) Kind() wire.Kind { return KindSuperseded }
+
+// StaleNumber refuses a request under an old configuration number (R2). It
+// needs no fields: the epoch in its frame makes the receiver install the newer
+// map, which restarts the request.
+type StaleNumber struct{}
+
+// Kind implements wire.Message.
+func (*StaleNumber) Kind() wire.Kind { return KindStaleNumber }
+
+// Code implements wire.Codable.
+func (*StaleNumber) Code(*wire.Codec) {}
+
+// ScanRequest asks a voter for its lowest keys above AfterKey.
+type ScanRequest struct {
+	Exchange
+	AfterKey   string
+	WithValues bool
+}
+
+// Kind implements wire.Message.
+func (*ScanRequest) Kind() wire.Kind { return KindScanRequest }
+
+// Code implements wire.Codable.
+func (m *ScanRequest) Code(c *wire.Codec) {
+	m.Exchange.Code(c)
+	wire.String(c, &m.AfterKey)
+	wire.Bool(c, &m.WithValues)
+}
+
+// ScanReply lists copies in key order, tombstones included.
+type ScanReply struct {
+	Exchange
+	Entries []Entry
+	// Truncated is set if the voter holds keys above the last entry.
+	Truncated bool
+}
+
+// Kind implements wire.Message.
+func (*ScanReply) Kind() wire.Kind { return KindScanReply }
+
+// Code implements wire.Codable.
+func (m *ScanReply) Code(c *wire.Codec) {
+	m.Exchange.Code(c)
+	wire.Slice(c, &m.Entries, wire.Struct)
+	wire.Bool(c, &m.Truncated)
+	if m.Truncated && len(m.Entries) == 0 {
+		c.Fail("truncated scan reply has no entries")
+	}
+}

@@ -1,0 +1,149 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// The errors of Scan. A scan changes nothing, so all of them allow a retry.
+var (
+	ErrScanTimeout  = errors.New("no read quorum answered the scan before its timeout")
+	ErrTooManyScans = errors.New("too many scans are outstanding")
+	ErrClosed       = errors.New("replication client is closed")
+)
+
+// ScanPage is one page of a partition's records.
+type ScanPage struct {
+	// Entries is in key order and has no tombstones. It may be empty although
+	// Done is false. Copies have only a Header unless values were requested.
+	Entries []Entry
+	// NextKey is the afterKey of the next page, unless Done is set.
+	NextKey string
+	Done    bool
+}
+
+// scan is the part of a request that only scans need.
+type scan struct {
+	withValues bool
+	deadline   time.Duration
+	done       func(ScanPage, error)
+	replies    []*ScanReply
+}
+
+// Scan reads one page of the keys above afterKey from a read quorum, and moves
+// no record. An empty afterKey starts the partition. Each entry is the highest
+// version in the quorum, which may be a write that has not yet committed. done
+// is called exactly once, inside Scan only if the scan is refused.
+func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(ScanPage, error)) {
+	switch {
+	case c.closed:
+		done(ScanPage{}, ErrClosed)
+	case int(partition) >= len(c.clusterMap.Partitions):
+		done(ScanPage{}, fmt.Errorf("partition is %d, expected less than %d", partition, len(c.clusterMap.Partitions)))
+	case len(c.scans) >= c.config.MaxScans:
+		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
+	default:
+		c.lastScanID++
+		state := &scan{withValues: withValues, deadline: c.sender.Now().Monotonic + timeout, done: done}
+		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
+	}
+}
+
+func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) {
+	outstanding := c.scans[reply.ID]
+	if outstanding == nil || !c.countReply(outstanding, from, reply.Number) {
+		return
+	}
+	outstanding.scan.replies = append(outstanding.scan.replies, reply)
+	if outstanding.replied.hasReadQuorum(c.getConfiguration(outstanding)) {
+		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies), nil)
+	}
+}
+
+func (c *Client) finishScan(finished *request, page ScanPage, err error) {
+	done := finished.scan.done
+	c.removeRequest(finished)
+	done(page, err)
+}
+
+// mergeScanReplies ends the page where the first truncated reply ends, because
+// the quorum has not answered for the keys above that.
+func mergeScanReplies(replies []*ScanReply) ScanPage {
+	page := ScanPage{Done: true}
+	var entries []Entry
+	for _, reply := range replies {
+		entries = append(entries, reply.Entries...)
+		if reply.Truncated {
+			if lastKey := reply.Entries[len(reply.Entries)-1].Key; page.Done || lastKey < page.NextKey {
+				page.NextKey, page.Done = lastKey, false
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
+	})
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
+	page.Entries = slices.DeleteFunc(entries, func(entry Entry) bool {
+		return entry.Copy.Tombstone || (!page.Done && entry.Key > page.NextKey)
+	})
+	return page
+}
+
+// minScanKeys keeps a truncated page from ending at the empty key, which as an
+// afterKey would start the partition again.
+const minScanKeys = 2
+
+func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
+	configuration := v.checkNumber(from, message.Partition, message.Number)
+	if configuration == nil || !v.servesReads(configuration) {
+		return
+	}
+	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
+	keys := v.findLowestKeys(message.Partition, message.AfterKey, maxKeys+1)
+	reply := &ScanReply{Exchange: message.Exchange}
+	byteCount := 0
+	for index, key := range keys {
+		if index == maxKeys || (index >= minScanKeys && byteCount >= v.config.MaxPageBytes) {
+			reply.Truncated = true
+			break
+		}
+		entry := Entry{Key: key}
+		entry.Copy.Header, _ = v.store.GetHeader(uint32(message.Partition), key)
+		if message.WithValues && !entry.Copy.Tombstone {
+			var err error
+			if entry.Copy, _, err = v.store.Get(uint32(message.Partition), key); err != nil {
+				return
+			}
+		}
+		reply.Entries = append(reply.Entries, entry)
+		byteCount += entry.countBytes()
+	}
+	v.host.Send(from, wire.BulkLane, reply)
+}
+
+// findLowestKeys returns, in order, the limit lowest keys above afterKey. It
+// prunes as it goes, so that it never sorts a whole large partition.
+func (v *Voter) findLowestKeys(partition clustermap.PartitionID, afterKey string, limit int) []string {
+	var keys []string
+	pruned := false
+	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
+		if (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
+			keys = append(keys, key)
+		}
+		if len(keys) == 2*limit {
+			slices.Sort(keys)
+			keys, pruned = keys[:limit], true
+		}
+		return true
+	})
+	slices.Sort(keys)
+	return keys[:min(len(keys), limit)]
+}

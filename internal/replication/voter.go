@@ -1,0 +1,258 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// VoterStats is a snapshot of a Voter's counters.
+type VoterStats struct {
+	AcceptedWrites uint64
+	// DroppedWrites counts the writes ignored because the disk was backlogged.
+	DroppedWrites uint64
+	// CopiedPartitions counts the sync marks written (R5).
+	CopiedPartitions uint64
+	// FetchedCopies and FetchedBytes count the data received from sources (R6).
+	FetchedCopies, FetchedBytes uint64
+	CopyTimeouts                uint64
+	PurgedTombstones            uint64
+	// DiscardedCopies counts the copies removed from partitions without a seat.
+	DiscardedCopies uint64
+	ExpiryHints     uint64
+	// PendingAcknowledgements is the number of writes that await a sync.
+	PendingAcknowledgements int
+	// CopyingPartitions is the number of partitions still to be copied.
+	CopyingPartitions int
+}
+
+// partitionState is what a Voter remembers about one partition.
+type partitionState struct {
+	copy  *copyTask
+	purge *purgeTask
+	// discardAt is when the data may be discarded, or 0 while it must be kept.
+	discardAt time.Duration
+	// expiryCheckAt is a Unix time in milliseconds before which no copy needs
+	// an expiry hint. It is 0 if unknown.
+	expiryCheckAt int64
+}
+
+// Voter is the replica of all partitions in which a node has a seat.
+type Voter struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	store      Store
+	host       VoterHost
+	partitions []partitionState
+	stats      VoterStats
+
+	syncedPosition   uint64
+	acknowledgements acknowledgementQueue
+	copies           copyScheduler
+	purges           []*purgeTask
+	discards         []scheduledDiscard
+	expiry           expirySweep
+	// indexBuffer is the reused result of listIndex.
+	indexBuffer []indexEntry
+}
+
+// NewVoter returns the Voter of incarnation self. It sends and reports nothing
+// until the first call of one of its methods.
+func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, store Store, host VoterHost) *Voter {
+	v := &Voter{
+		config:     config,
+		self:       self,
+		clusterMap: clusterMap,
+		store:      store,
+		host:       host,
+		partitions: make([]partitionState, len(clusterMap.Partitions)),
+	}
+	v.copies.budget = workBudget(config.WorkPerTick)
+	v.applyConfigurations(nil)
+	return v
+}
+
+// InstallMap adopts a newer map. From now on, requests under the numbers that
+// it replaces are refused (R2).
+func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
+	previous := v.clusterMap
+	v.clusterMap = clusterMap
+	v.applyConfigurations(previous)
+	if hasLostMembers(previous, clusterMap) {
+		v.invalidateExpiryChecks()
+	}
+	v.advanceCopies()
+}
+
+// applyConfigurations handles each partition whose number differs from that in
+// previous, which is nil for the first map.
+func (v *Voter) applyConfigurations(previous *clustermap.Map) {
+	now := v.host.Now().Monotonic
+	for index, configuration := range v.clusterMap.Partitions {
+		if previous != nil && (previous.Partitions[index] == configuration || previous.Partitions[index].Number == configuration.Number) {
+			continue
+		}
+		partition := clustermap.PartitionID(index)
+		v.partitions[partition].expiryCheckAt = 0
+		v.resetCopy(partition)
+		v.resolvePurge(partition, now)
+		v.scheduleDiscard(partition, now)
+	}
+	v.sortCopies()
+}
+
+// Tick retries copies and does a bounded amount of background work.
+func (v *Voter) Tick() {
+	now := v.host.Now()
+	v.copies.budget.refill(v.config.WorkPerTick)
+	v.requeueOverdueCopies(now.Monotonic)
+	v.advanceCopies()
+	v.advancePurges(now.Monotonic)
+	v.advanceDiscards(now.Monotonic)
+	v.advanceExpiry(now)
+}
+
+// OnSynced reports that the store is durable up to position. It releases the
+// acknowledgements (R1) and sync reports (R5) that waited for that.
+func (v *Voter) OnSynced(position uint64) {
+	v.syncedPosition = max(v.syncedPosition, position)
+	v.acknowledgements.sendUpTo(v.syncedPosition, v.host)
+	v.reportSyncedCopies()
+}
+
+// Stats returns the current counters.
+func (v *Voter) Stats() VoterStats {
+	stats := v.stats
+	stats.PendingAcknowledgements = len(v.acknowledgements.pending)
+	stats.CopyingPartitions = len(v.copies.waiting) + len(v.copies.active)
+	return stats
+}
+
+// Receive handles a message of a voter kind.
+func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
+	// The caller checked the sender too, but under another lock. Checking it
+	// and accepting a write must be one atomic step (R1).
+	if !v.clusterMap.IsMember(from) {
+		return
+	}
+	switch message := message.(type) {
+	case *WriteRequest:
+		v.handleWrite(from, message)
+	case *LoadRequest:
+		v.handleLoad(from, message)
+	case *ConfirmRequest:
+		v.handleConfirm(from, message)
+	case *ScanRequest:
+		v.handleScan(from, message)
+	case *CompareRequest:
+		v.handleCompare(from, message)
+	case *CompareReply:
+		v.handleCompareReply(from, message)
+	case *FetchRequest:
+		v.handleFetch(from, message)
+	case *FetchReply:
+		v.handleFetchReply(message)
+	case *TombstoneList:
+		v.handleTombstoneList(from, message)
+	}
+}
+
+// handleWrite implements R1.
+func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) {
+	partition, version := v.clusterMap.HashKey(message.Key), message.Copy.Version
+	configuration := v.checkNumber(from, partition, message.Number)
+	if configuration == nil || !v.servesWrites(configuration) {
+		return
+	}
+	held, found := v.store.GetHeader(uint32(partition), message.Key)
+	if !v.checkSequence(from, Claim{Number: message.Number, Key: message.Key, Sequence: version.Sequence}, held) {
+		return
+	}
+	if held.Version.Compare(version) > 0 {
+		return // The owner has since sent a higher counter, and awaits only that.
+	}
+	if v.store.IsBacklogged() || len(v.acknowledgements.pending) >= v.config.MaxPendingAcknowledgements {
+		v.stats.DroppedWrites++
+		return
+	}
+	if !found || held.Version != version {
+		v.store.Put(uint32(partition), message.Key, message.Copy)
+		v.trackExpiry(partition, message.Copy.Header)
+	}
+	if task := v.partitions[partition].copy; task != nil {
+		task.recordAcceptedWrite(message.Key)
+	}
+	v.stats.AcceptedWrites++
+	v.acknowledge(from, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
+}
+
+// acknowledge sends acknowledgement once everything in the store is durable,
+// which covers the write even if an earlier message stored it.
+func (v *Voter) acknowledge(to clustermap.Incarnation, acknowledgement Acknowledgement) {
+	position := v.store.Position()
+	if position <= v.syncedPosition || v.clusterMap.Settings.MemoryDurability {
+		v.acknowledgements.sendNow(to, acknowledgement, v.host)
+		return
+	}
+	v.acknowledgements.add(position, to, acknowledgement)
+}
+
+// handleLoad answers with every accepted write, synced or not (R1).
+func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest) {
+	partition := v.clusterMap.HashKey(message.Key)
+	configuration := v.checkNumber(from, partition, message.Number)
+	if configuration == nil || !v.servesReads(configuration) {
+		return
+	}
+	copied, found, err := v.store.Get(uint32(partition), message.Key)
+	if err == nil && v.checkSequence(from, message.Claim, copied.Header) {
+		v.host.Send(from, wire.DataLane, &LoadReply{Claim: message.Claim, Found: found, Copy: copied})
+	}
+}
+
+// handleConfirm applies the checks of a write, and stores nothing (O7).
+func (v *Voter) handleConfirm(from clustermap.Incarnation, message *ConfirmRequest) {
+	partition := v.clusterMap.HashKey(message.Key)
+	configuration := v.checkNumber(from, partition, message.Number)
+	if configuration == nil || !v.servesWrites(configuration) {
+		return
+	}
+	if held, _ := v.store.GetHeader(uint32(partition), message.Key); v.checkSequence(from, message.Claim, held) {
+		v.host.Send(from, wire.DataLane, &ConfirmReply{ConfirmRequest: *message})
+	}
+}
+
+// checkNumber returns the partition's configuration if number is the current
+// one. Otherwise it refuses the request and returns nil (R2).
+func (v *Voter) checkNumber(from clustermap.Incarnation, partition clustermap.PartitionID, number uint64) *clustermap.Partition {
+	if int(partition) >= len(v.partitions) {
+		return nil
+	}
+	configuration := v.clusterMap.Partitions[partition]
+	if number != configuration.Number {
+		v.host.Send(from, wire.DataLane, &StaleNumber{})
+		return nil
+	}
+	return configuration
+}
+
+// checkSequence refuses a claim below the sequence of the held copy (R1).
+func (v *Voter) checkSequence(from clustermap.Incarnation, claim Claim, held versioned.Header) bool {
+	if held.Version.Sequence > claim.Sequence {
+		v.host.Send(from, wire.DataLane, &Superseded{Claim: claim})
+		return false
+	}
+	return true
+}
+
+func (v *Voter) servesReads(configuration *clustermap.Partition) bool {
+	return isServing(configuration) && clustermap.HasSeat(configuration.Voters, v.self)
+}
+
+func (v *Voter) servesWrites(configuration *clustermap.Partition) bool {
+	return isServing(configuration) &&
+		(clustermap.HasSeat(configuration.Voters, v.self) || clustermap.HasSeat(configuration.Next, v.self))
+}
