@@ -82,13 +82,12 @@ func (c *DampingConfig) getHoldTime(recentMoves uint32) time.Duration {
 	return min(c.MinHoldTime<<min(recentMoves-c.FreeMoves, maxDoublings), c.MaxHoldTime)
 }
 
-// countMove returns the damping state that leaves with e. It halves for every
-// two cool-down times that the record has stayed.
-func (l *Layer) countMove(e *entry, reason purpose) uint32 {
+// countMove returns the damping state that leaves with e.
+func (e *entry) countMove(reason purpose) uint32 {
 	if reason == purposeAcquire {
 		return 0
 	}
-	return e.recentMoves>>((l.now.Monotonic-e.arrivedAt)/(2*l.config.Damping.CoolDownTime)) + 1
+	return e.recentMoves + 1
 }
 
 // isHeld reports whether e has a handle or is about to get one.

@@ -85,7 +85,7 @@ func (l *Layer) giveUpRecord(e *entry) {
 		l.stats.MovesOut++
 		l.host.Send(message.Attempt.Origin, &handover{
 			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
-			Copy: *committed, RecentMoves: l.countMove(e, message.Purpose),
+			Copy: *committed, RecentMoves: e.countMove(message.Purpose),
 		})
 		l.answerTransfer(message, transferHandedOver)
 	default:
