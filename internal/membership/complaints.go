@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"maps"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+const (
+	// maxBackoffFactor limits a rejoin back-off, in multiples of RejoinBackoff.
+	maxBackoffFactor = 16
+	// backoffMemoryFactor is how long the leader remembers a back-off after its
+	// end, in the same unit.
+	backoffMemoryFactor = 64
+)
+
+// complaint says that a member has reported target as unreachable since a table time.
+type complaint struct {
+	target clustermap.Incarnation
+	since  time.Duration
+}
+
+// backoff delays the rejoin of a node that was expelled on complaints.
+type backoff struct {
+	duration, endsAt time.Duration
+}
+
+// complaintState is the leader's state for M8. Its times are in lease table time.
+type complaintState struct {
+	nextCheckAt time.Duration
+	backoffs    map[string]backoff
+}
+
+func (d *leader) recordComplaints(entry *lease, targets []clustermap.Incarnation) {
+	previous := entry.complaints
+	entry.complaints = nil
+	for _, target := range targets[:min(len(targets), maxComplaints)] {
+		since := d.getTableTime()
+		if known := findFunc(previous, func(known complaint) bool { return known.target == target }); known != nil {
+			since = known.since
+		}
+		entry.complaints = append(entry.complaints, complaint{target: target, since: since})
+	}
+}
+
+// countComplaints returns in how many complaints each member appears, on either
+// side. Only complaints that have lasted a lease duration between two renewing
+// members count: M3 deals with a member that has stopped.
+func (d *leader) countComplaints() map[clustermap.Incarnation]int {
+	counts := map[clustermap.Incarnation]int{}
+	cutoff := d.getTableTime() - d.getLeaseDuration()
+	for incarnation, entry := range d.leases.members {
+		for _, complaint := range entry.complaints {
+			if complaint.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(complaint.target) {
+				counts[incarnation]++
+				counts[complaint.target]++
+			}
+		}
+	}
+	return counts
+}
+
+// selectUnreachableMember stops granting to the member in most complaints, or to
+// the newest of several (M8). It then waits for that expulsion to take effect.
+func (d *leader) selectUnreachableMember() {
+	state, now := &d.complaints, d.getTableTime()
+	if now < state.nextCheckAt {
+		return
+	}
+	state.nextCheckAt = now + d.getLeaseDuration()/renewalsPerLease
+	counts := d.countComplaints()
+	if len(counts) == 0 {
+		return
+	}
+	var selected clustermap.Member
+	for _, member := range d.getMap().Members {
+		if counts[member.Incarnation] >= counts[selected.Incarnation] {
+			selected = member
+		}
+	}
+	d.layer.logger.Warn("member is cut off from its peers", "name", selected.Name, "complaint_count", counts[selected.Incarnation])
+	d.leases.members[selected.Incarnation].removalReason = ReasonUnreachable
+	state.nextCheckAt = now + 2*d.getLeaseDuration()
+
+	base := d.layer.config.RejoinBackoff
+	maps.DeleteFunc(state.backoffs, func(_ string, past backoff) bool { return now-past.endsAt > backoffMemoryFactor*base })
+	duration := min(max(base, 2*state.backoffs[selected.Name].duration), maxBackoffFactor*base)
+	state.backoffs[selected.Name] = backoff{duration: duration, endsAt: now + d.getLeaseDuration() + duration}
+}

@@ -1,0 +1,187 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// coordinator is the state of a node that has a Raft ID. It is either in
+// recovery (M6) or runs Raft.
+type coordinator struct {
+	layer    *Layer
+	identity identity
+	// log mirrors the disk, except that its commit index may be ahead.
+	log raftLog
+	// state results from the entries up to applied. Its Map is nil until the
+	// coordinator has a snapshot.
+	state   *replicatedState
+	applied uint64
+	peers   map[uint64]peer
+
+	// Exactly one of recovery and node is set.
+	recovery *recovery
+	node     *raft.RawNode
+	// role is the node's soft state as of the last Ready.
+	role raft.SoftState
+	// leaderDeadline is when a follower stops rejecting other candidates, and
+	// campaignAt is when it campaigns itself.
+	leaderDeadline, campaignAt time.Duration
+	nextRoundAt                time.Duration
+
+	// leader is set once this node leads and has applied an entry of its own term.
+	leader *leader
+	// formerLeases is the lease table of this node's last term as leader.
+	formerLeases *leaseTable
+}
+
+// peer is what another coordinator said in its latest message.
+type peer struct {
+	name, address string
+	heardAt       time.Duration
+	resigning     bool
+}
+
+func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
+	return &coordinator{layer: layer, identity: stored, log: log, state: new(replicatedState), peers: map[uint64]peer{}}
+}
+
+func (c *coordinator) hasLeader() bool { return c.node != nil && c.role.Lead != raft.None }
+
+func (c *coordinator) tick() {
+	if c.recovery != nil {
+		c.tickRecovery()
+	} else {
+		c.tickRaft()
+	}
+}
+
+func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinatorMessage) {
+	// A removed coordinator that returns learns so without disturbing the others.
+	if l.discovery.directory.isRetired(message.From) {
+		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
+		return
+	}
+	if c := l.coordinator; c != nil && message.To == c.identity.ID && message.From != c.identity.ID {
+		c.receive(fromAddress, message)
+		l.adoptCommittedDirectory()
+	}
+}
+
+func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
+	now := c.layer.now.Monotonic
+	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, resigning: message.Resigning}
+	c.layer.observeAddress(message.Name, fromAddress, now)
+
+	// M6, step 2: only coordinators that agree on every start number interact.
+	if !message.Starts.equals(&c.identity.Starts) {
+		c.adoptStarts(c.identity.Starts.merge(&message.Starts))
+	}
+	if !message.Starts.equals(&c.identity.Starts) {
+		c.send(message.From, noPayload, nil)
+		return
+	}
+	switch {
+	case message.PayloadKind == logRequestPayload:
+		c.send(message.From, logReportPayload, wire.Append(nil, &c.log))
+	case message.PayloadKind == logReportPayload && c.recovery != nil:
+		c.handleLogReport(message.From, message.Payload)
+	case message.PayloadKind == raftPayload && c.node != nil:
+		c.stepRaft(message.From, message.Payload)
+	}
+}
+
+// adoptStarts stores a changed start vector, and forgets all that other
+// coordinators said under the former one (M6, step 3).
+func (c *coordinator) adoptStarts(starts startVector) {
+	if starts.equals(&c.identity.Starts) {
+		return
+	}
+	id := c.identity.ID
+	wasExceeded := starts.getStart(id) != c.identity.Starts.getStart(id)
+	c.identity.Starts = starts
+	if wasExceeded {
+		c.beginRecovery()
+		return
+	}
+	if !c.layer.appendRecord(identityRecord, &c.identity) {
+		return
+	}
+	if c.recovery != nil {
+		c.recovery.discardReports()
+		return
+	}
+	wasLeader := c.role.RaftState == raft.StateLeader
+	c.startRaft()
+	if wasLeader {
+		c.campaign()
+		c.processReady()
+	}
+}
+
+// send sends to a coordinator whose address is known, unless the Log has failed.
+func (c *coordinator) send(id uint64, kind payloadKind, payload []byte) {
+	if recipient := c.findCoordinator(id); recipient != nil {
+		c.sendTo(recipient, kind, payload)
+	}
+}
+
+func (c *coordinator) sendTo(recipient *Coordinator, kind payloadKind, payload []byte) {
+	l := c.layer
+	if l.logError != nil {
+		return
+	}
+	l.host.Send(l.resolveAddress(recipient), &coordinatorMessage{
+		From: c.identity.ID, To: recipient.ID, Name: l.config.Name, Resigning: l.departure.draining,
+		Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
+	})
+}
+
+// findCoordinator returns at least the ID, name and address of a coordinator, or nil.
+func (c *coordinator) findCoordinator(id uint64) *Coordinator {
+	listed := cmp.Or(c.layer.discovery.directory.Coordinators.findByID(id), c.state.Coordinators.Current.findByID(id))
+	if known, found := c.peers[id]; found && listed == nil {
+		return &Coordinator{ID: id, Name: known.name, Address: known.address}
+	}
+	return listed
+}
+
+func (c *coordinator) forgetRetiredPeers() {
+	maps.DeleteFunc(c.peers, func(id uint64, _ peer) bool { return c.layer.discovery.directory.isRetired(id) })
+}
+
+// findMissingID returns the Raft ID that the node with the given name should
+// resume, or 0. While there is a leader, it replaces a coordinator that has
+// lost its disk instead, so a second process cannot take over a live ID (M7).
+func (c *coordinator) findMissingID(name string) uint64 {
+	l := c.layer
+	listed := l.discovery.directory.Coordinators.findByName(name)
+	if listed == nil || listed.ID == c.identity.ID || c.hasLeader() {
+		return 0
+	}
+	if known, found := c.peers[listed.ID]; found && l.now.Monotonic-known.heardAt < l.config.ElectionTimeout {
+		return 0
+	}
+	return listed.ID
+}
+
+// isReplaceable reports whether the leader can remove this coordinator without
+// going below minVoterCount.
+func (c *coordinator) isReplaceable() bool {
+	coordinators := c.layer.discovery.directory.Coordinators
+	if len(coordinators) > minVoterCount {
+		return true
+	}
+	if current := c.layer.maps.current; current != nil {
+		for _, member := range current.Members {
+			if !member.Draining && coordinators.findByName(member.Name) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,157 @@
+package membership
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// Coordinator is a participant of the Raft group.
+type Coordinator struct {
+	// ID is its Raft ID. A node that is promoted again gets a new one.
+	ID                  uint64
+	Name, Zone, Address string
+	// Incarnation is the member that was promoted. Only that process knows that
+	// ID has no history, and so may start without recovery (M6).
+	Incarnation clustermap.Incarnation
+	// IsVoter is false while it is a learner.
+	IsVoter bool
+}
+
+// Code implements wire.Codable.
+func (o *Coordinator) Code(c *wire.Codec) {
+	wire.Uint(c, &o.ID)
+	wire.String(c, &o.Name)
+	wire.String(c, &o.Zone)
+	wire.String(c, &o.Address)
+	wire.Uint(c, &o.Incarnation)
+	wire.Bool(c, &o.IsVoter)
+}
+
+// coordinatorList is sorted by ID, and never modified in place.
+type coordinatorList []Coordinator
+
+func (list coordinatorList) findByID(id uint64) *Coordinator {
+	return findFunc(list, func(entry Coordinator) bool { return entry.ID == id })
+}
+
+func (list coordinatorList) findByName(name string) *Coordinator {
+	return findFunc(list, func(entry Coordinator) bool { return entry.Name == name })
+}
+
+func (list coordinatorList) listVoters() coordinatorList {
+	return slices.DeleteFunc(slices.Clone(list), func(entry Coordinator) bool { return !entry.IsVoter })
+}
+
+func findFunc[T any](elements []T, matches func(T) bool) *T {
+	if index := slices.IndexFunc(elements, matches); index >= 0 {
+		return &elements[index]
+	}
+	return nil
+}
+
+// directory lists the coordinators as of a committed marker (M6, step 8).
+// Every node stores the newest one that it has seen.
+type directory struct {
+	// Index and Term identify the marker in the Raft log.
+	Index, Term uint64
+	// LastID is the highest Raft ID ever assigned.
+	LastID       uint64
+	Coordinators coordinatorList
+}
+
+func (d *directory) Code(c *wire.Codec) {
+	wire.Uint(c, &d.Index)
+	wire.Uint(c, &d.Term)
+	wire.Uint(c, &d.LastID)
+	wire.Slice(c, (*[]Coordinator)(&d.Coordinators), wire.Struct)
+}
+
+// isRetired reports whether id was removed and no quorum depends on it any more.
+func (d *directory) isRetired(id uint64) bool {
+	return id <= d.LastID && d.Coordinators.findByID(id) == nil
+}
+
+// coordinatorChange adds, replaces or removes one coordinator.
+type coordinatorChange struct {
+	// MarkerIndex is the marker on which the change was decided (M1).
+	MarkerIndex uint64
+	Coordinator Coordinator
+	Remove      bool
+}
+
+func (o *coordinatorChange) Code(c *wire.Codec) {
+	wire.Uint(c, &o.MarkerIndex)
+	o.Coordinator.Code(c)
+	wire.Bool(c, &o.Remove)
+}
+
+// toConfChange returns the Raft configuration change that carries o.
+func (o *coordinatorChange) toConfChange() *raftpb.ConfChange {
+	changeType := raftpb.ConfChangeAddLearnerNode
+	if o.Remove {
+		changeType = raftpb.ConfChangeRemoveNode
+	} else if o.Coordinator.IsVoter {
+		changeType = raftpb.ConfChangeAddNode
+	}
+	return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(o.Coordinator.ID), Context: wire.Append(nil, o)}
+}
+
+// coordinatorSet is the part of the replicated state that lists the coordinators.
+type coordinatorSet struct {
+	Marked directory
+	// Current differs from Marked by one change while NeedsMarker is set.
+	Current     coordinatorList
+	NeedsMarker bool
+}
+
+func (s *coordinatorSet) Code(c *wire.Codec) {
+	s.Marked.Code(c)
+	wire.Slice(c, (*[]Coordinator)(&s.Current), wire.Struct)
+	wire.Bool(c, &s.NeedsMarker)
+}
+
+// applyEntry applies entry if it is a marker or a coordinator change. It returns
+// the Raft configuration change that took effect, or nil.
+func (s *coordinatorSet) applyEntry(entry *raftpb.Entry) *raftpb.ConfChange {
+	if getCommandKind(entry) == markerCommand && s.NeedsMarker {
+		lastID := max(s.Marked.LastID, s.Current[len(s.Current)-1].ID)
+		s.Marked = directory{Index: entry.GetIndex(), Term: entry.GetTerm(), LastID: lastID, Coordinators: s.Current}
+		s.NeedsMarker = false
+	}
+	if entry.GetType() != raftpb.EntryConfChange || s.NeedsMarker {
+		return nil
+	}
+	var confChange raftpb.ConfChange
+	var change coordinatorChange
+	if proto.Unmarshal(entry.GetData(), &confChange) != nil || wire.Decode(confChange.GetContext(), &change) != nil ||
+		change.MarkerIndex != s.Marked.Index {
+		return nil
+	}
+	s.Current, s.NeedsMarker = slices.Clone(s.Current), true
+	switch existing := s.Current.findByID(change.Coordinator.ID); {
+	case change.Remove:
+		s.Current = slices.DeleteFunc(s.Current, func(entry Coordinator) bool { return entry.ID == change.Coordinator.ID })
+	case existing != nil:
+		*existing = change.Coordinator
+	default:
+		s.Current = append(s.Current, change.Coordinator)
+	}
+	return &confChange
+}
+
+func (s *coordinatorSet) toConfState() *raftpb.ConfState {
+	confState := raftpb.EnsureConfState(nil)
+	for _, entry := range s.Current {
+		if entry.IsVoter {
+			confState.Voters = append(confState.Voters, entry.ID)
+		} else {
+			confState.Learners = append(confState.Learners, entry.ID)
+		}
+	}
+	return confState
+}

@@ -1,0 +1,211 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// seedsPerAttempt limits the seeds that one discovery attempt contacts.
+	seedsPerAttempt = 3
+	// addressLifetimeLeases is how many lease durations an observed address
+	// overrides the one in the directory.
+	addressLifetimeLeases = 4
+)
+
+// observedAddress is the address from which a node last sent a message.
+type observedAddress struct {
+	address    string
+	observedAt time.Duration
+}
+
+// discovery is what a node knows about where the coordinators are. Nodes without
+// a leader exchange it with their seeds, so any common seed brings the
+// coordinators together even if every address has changed (M7).
+type discovery struct {
+	directory directory
+	addresses map[string]observedAddress
+	leader    leaderInfo
+	// contactDeadline is when the leader counts as lost, unless it is heard again.
+	contactDeadline time.Duration
+
+	seeds           []string
+	unansweredSeeds []string
+	attemptCount    int
+	nextAttemptAt   time.Duration
+}
+
+func newDiscovery(config *Config, stored directory, now time.Duration) discovery {
+	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
+	return discovery{
+		directory: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
+		seeds: seeds, unansweredSeeds: slices.Clone(seeds), nextAttemptAt: now,
+	}
+}
+
+// hasLeader reports whether the node has recently heard from the leader.
+func (l *Layer) hasLeader() bool {
+	if l.coordinator != nil && !l.coordinator.hasLeader() {
+		return false
+	}
+	return l.now.Monotonic < l.discovery.contactDeadline
+}
+
+func (l *Layer) noteLeaderContact() {
+	l.discovery.contactDeadline = l.now.Monotonic + l.member.leaseDuration
+}
+
+// learnLeader adopts leader if it is newer than the known one.
+func (l *Layer) learnLeader(leader leaderInfo) {
+	if leader.Term <= l.discovery.leader.Term {
+		return
+	}
+	l.discovery.leader = leader
+	l.stats.LeaderChanges++
+	l.member.nextRequestAt = l.now.Monotonic
+}
+
+func (l *Layer) observeAddress(name, address string, observedAt time.Duration) {
+	addresses := l.discovery.addresses
+	known, isKnown := addresses[name]
+	if !isKnown && len(addresses) >= l.config.MaxMembers {
+		maps.DeleteFunc(addresses, func(name string, _ observedAddress) bool {
+			return l.discovery.directory.Coordinators.findByName(name) == nil
+		})
+	}
+	if !isKnown || observedAt >= known.observedAt {
+		addresses[name] = observedAddress{address: address, observedAt: observedAt}
+	}
+}
+
+func (l *Layer) findObservedAddress(name string) (observedAddress, bool) {
+	observed, found := l.discovery.addresses[name]
+	return observed, found && l.now.Monotonic-observed.observedAt < addressLifetimeLeases*l.config.LeaseDuration
+}
+
+// resolveAddress returns the most recent address of a coordinator.
+func (l *Layer) resolveAddress(entry *Coordinator) string {
+	if entry.Name == l.config.Name {
+		return l.config.Address
+	}
+	if observed, found := l.findObservedAddress(entry.Name); found {
+		return observed.address
+	}
+	return entry.Address
+}
+
+// tickDiscovery asks seeds and coordinators for the leader while there is none.
+// Attempts become rarer during an outage, except between coordinators.
+func (l *Layer) tickDiscovery() {
+	d := &l.discovery
+	if l.hasLeader() {
+		d.attemptCount = 0
+		return
+	}
+	if l.now.Monotonic < d.nextAttemptAt {
+		return
+	}
+	var targets []string
+	for offset := range min(seedsPerAttempt, len(d.seeds)) {
+		targets = append(targets, d.seeds[(d.attemptCount*seedsPerAttempt+offset)%len(d.seeds)])
+	}
+	coordinators, maxInterval := d.directory.Coordinators, 2*l.config.retryInterval()
+	if len(coordinators) > 0 && l.coordinator == nil && coordinators.findByName(l.config.Name) == nil {
+		index := d.attemptCount % len(coordinators)
+		coordinators, maxInterval = coordinators[index:index+1], l.config.LeaseDuration
+	}
+	for index := range coordinators {
+		targets = append(targets, l.resolveAddress(&coordinators[index]))
+	}
+	slices.Sort(targets)
+	message := l.newDiscoveryMessage(true)
+	for _, target := range slices.Compact(targets) {
+		if target != l.config.Address {
+			l.host.Send(target, message)
+		}
+	}
+	d.attemptCount++
+	d.nextAttemptAt = l.now.Monotonic + min(time.Duration(d.attemptCount)*l.config.retryInterval()/4, maxInterval)
+}
+
+func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {
+	message := &discoveryMessage{Name: l.config.Name, ExpectsReply: expectsReply, Directory: l.discovery.directory}
+	if l.hasLeader() {
+		message.Leader = l.discovery.leader
+	}
+	for _, entry := range message.Directory.Coordinators {
+		if observed, found := l.findObservedAddress(entry.Name); found {
+			message.Hints = append(message.Hints, addressHint{entry.Name, observed.address, l.now.Monotonic - observed.observedAt})
+		}
+	}
+	return message
+}
+
+func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
+	d := &l.discovery
+	l.adoptDirectory(message.Directory)
+	l.learnLeader(message.Leader)
+	d.unansweredSeeds = slices.DeleteFunc(d.unansweredSeeds, func(seed string) bool { return seed == fromAddress })
+	// While there is a leader, a second process with a coordinator's name must not
+	// divert that coordinator's traffic.
+	if !l.hasLeader() {
+		l.observeAddress(message.Name, fromAddress, l.now.Monotonic)
+		for _, hint := range message.Hints {
+			l.observeAddress(hint.Name, hint.Address, l.now.Monotonic-hint.Age)
+		}
+	}
+	if own := d.directory.Coordinators.findByName(l.config.Name); own != nil && own.ID == message.ResumeID && l.coordinator == nil {
+		l.coordinator = newCoordinator(l, identity{ID: own.ID}, raftLog{})
+		l.coordinator.beginRecovery()
+	}
+	if message.ExpectsReply {
+		reply := l.newDiscoveryMessage(false)
+		if l.coordinator != nil {
+			reply.ResumeID = l.coordinator.findMissingID(message.Name)
+		}
+		l.host.Send(fromAddress, reply)
+	}
+}
+
+// adoptDirectory stores a newer directory, and starts or ends this node's
+// service as a coordinator accordingly.
+func (l *Layer) adoptDirectory(newer directory) {
+	if newer.Index <= l.discovery.directory.Index {
+		return
+	}
+	l.discovery.directory = newer
+	mustRewrite := l.appendCount >= l.config.MaxLogEntries
+	if l.coordinator != nil && newer.isRetired(l.coordinator.identity.ID) {
+		l.logger.Info("node is no longer a coordinator", "raft_id", l.coordinator.identity.ID)
+		l.coordinator, mustRewrite = nil, true
+	}
+	if l.coordinator != nil {
+		l.coordinator.forgetRetiredPeers()
+	}
+	if mustRewrite {
+		l.rewriteLog()
+	} else {
+		l.appendRecord(directoryRecord, &newer)
+	}
+	own := newer.Coordinators.findByName(l.config.Name)
+	if l.coordinator == nil && own != nil && own.Incarnation != 0 && own.Incarnation == l.member.incarnation {
+		l.logger.Info("node becomes a coordinator", "raft_id", own.ID)
+		l.coordinator = newCoordinator(l, identity{ID: own.ID}, raftLog{})
+		l.appendRecord(identityRecord, &l.coordinator.identity)
+		l.coordinator.startRaft()
+	}
+}
+
+// adoptCommittedDirectory adopts the directory that this coordinator has applied.
+// The leader then announces it.
+func (l *Layer) adoptCommittedDirectory() {
+	committed := l.coordinator.state.Coordinators.Marked
+	if committed.Index <= l.discovery.directory.Index {
+		return
+	}
+	l.adoptDirectory(committed)
+	if l.isLeader() {
+		l.coordinator.leader.announce()
+	}
+}

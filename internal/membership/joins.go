@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/placement"
+)
+
+// nameConflictLeases is for how many lease durations the holder of a name must
+// keep renewing before a join under that name fails (M7).
+const nameConflictLeases = 2
+
+// joiner is a node that waits to be added to the map. Its times are in lease table time.
+type joiner struct {
+	request                   joinRequest
+	firstHeardAt, lastHeardAt time.Duration
+}
+
+func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
+	if errors.Join(validateName("Name", request.Name), validateName("Zone", request.Zone), validateName("Address", request.Address)) != nil {
+		return
+	}
+	holder := d.getMap().FindMemberByName(request.Name)
+	if holder != nil && d.coordinator.state.Tokens[holder.Incarnation] == request.Token {
+		d.acceptJoin(fromAddress, holder.Incarnation)
+		return
+	}
+	waiting := d.joiners[request.Name]
+	if waiting == nil && len(d.joiners) >= d.layer.config.MaxMembers {
+		return
+	}
+	if waiting == nil || waiting.request != *request {
+		waiting = &joiner{request: *request, firstHeardAt: d.getTableTime()}
+		d.joiners[request.Name] = waiting
+	}
+	waiting.lastHeardAt = d.getTableTime()
+	reply := &joinReply{Token: request.Token}
+	if holder != nil && d.hasKeptRenewing(holder.Incarnation, waiting.firstHeardAt) {
+		reply.HolderAddress = holder.Address
+	}
+	d.layer.host.Send(fromAddress, reply)
+}
+
+// hasKeptRenewing reports whether a member has renewed so long after since that
+// its process must have been running then.
+func (d *leader) hasKeptRenewing(incarnation clustermap.Incarnation, since time.Duration) bool {
+	return d.isRenewing(incarnation) && d.leases.members[incarnation].renewedAt > since+nameConflictLeases*d.getLeaseDuration()
+}
+
+// acceptJoin tells a member its incarnation. In a large cluster the member
+// fetches its first map from a random peer, to spare the leader.
+func (d *leader) acceptJoin(address string, incarnation clustermap.Incarnation) {
+	config, current := &d.layer.config, d.getMap()
+	reply := &joinReply{Token: d.coordinator.state.Tokens[incarnation], Incarnation: incarnation, Epoch: current.Epoch}
+	if len(current.Members) > 2*config.FanOut {
+		if source := &current.Members[config.Random.IntN(len(current.Members))]; d.isRenewing(source.Incarnation) {
+			reply.MapSource = source.Address
+		}
+	}
+	d.layer.host.Send(address, reply)
+}
+
+// listJoiners returns the nodes that may join now, sorted by name. A join never
+// evicts the holder of its name (M7).
+func (d *leader) listJoiners() []placement.Joiner {
+	if len(d.joiners) == 0 {
+		return nil
+	}
+	current, now := d.getMap(), d.getTableTime()
+	capacity := d.layer.config.MaxMembers - len(current.Members)
+	if d.hasSoleVoter() {
+		capacity = min(capacity, minVoterCount-len(current.Members))
+	}
+	isHeld := make(map[string]bool, len(current.Members))
+	for _, member := range current.Members {
+		isHeld[member.Name] = true
+	}
+	var joiners []placement.Joiner
+	for _, name := range slices.Sorted(maps.Keys(d.joiners)) {
+		waiting := d.joiners[name]
+		if now-waiting.lastHeardAt > d.getLeaseDuration() {
+			delete(d.joiners, name)
+		} else if !isHeld[name] && now >= d.complaints.backoffs[name].endsAt && len(joiners) < capacity {
+			joiners = append(joiners, placement.Joiner{Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address})
+		}
+	}
+	return joiners
+}

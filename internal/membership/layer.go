@@ -1,0 +1,202 @@
+// Package membership maintains the cluster map and the members' leases.
+//
+// Every node runs a Layer, which finds the leader, joins, renews its lease and
+// installs maps. A few nodes are also coordinators, which replicate the map
+// with Raft. The Raft leader grants leases, admits and expels members, and
+// chooses the coordinators. Comments cite the rules M1 to M9 of
+// docs/protocol/membership.md.
+//
+// A Layer is a single-threaded state machine. It reaches the network, the
+// clock and the disk only through Host and Log.
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// Log stores the layer's records. Both methods are atomic and durable on return.
+type Log interface {
+	Append(entries ...[]byte) error
+	Replace(entries ...[]byte) error
+}
+
+// Host connects a Layer to its node. No method may call back into the Layer.
+type Host interface {
+	clock.Clock
+	// Send encodes message at once. Delivery is unreliable.
+	Send(address string, message wire.Message)
+	// InstallMap announces a newer map or a change of self, which is 0 while the
+	// node is not a member. When self changes, the former incarnation is over (M5).
+	InstallMap(current *clustermap.Map, self clustermap.Incarnation)
+	// SetLease replaces the lease of self. The zero instant surrenders it.
+	SetLease(self clustermap.Incarnation, expiresAt clock.Instant)
+}
+
+// Layer is one node's membership state. It is not safe for concurrent use.
+type Layer struct {
+	config Config
+	host   Host
+	logger *slog.Logger
+	// now is read once per call of Tick or Receive.
+	now clock.Instant
+
+	log Log
+	// appendCount counts the records appended since the log was last replaced.
+	appendCount int
+	// logError is permanent: after it, the contents of the log are unknown.
+	logError   error
+	diskFailed bool
+
+	discovery discovery
+	maps      mapCache
+	member    member
+	departure departure
+	removals  []pendingRemoval
+	// coordinator is nil unless this node has a Raft ID.
+	coordinator *coordinator
+
+	expulsions []Expulsion
+	stats      Stats
+}
+
+// CreateCluster writes the state of a new cluster's first coordinator to log,
+// which must be empty (M7). New on that log starts the cluster.
+func CreateCluster(config Config, settings clustermap.Settings, log Log) error {
+	err := errors.Join(
+		config.validate(),
+		validatePositive("PartitionCount", settings.PartitionCount),
+		validatePositive("FirstHomeTerm", settings.FirstHomeTerm),
+	)
+	if err != nil {
+		return fmt.Errorf("create cluster: %w", err)
+	}
+	if settings.ClusterID != config.ClusterID {
+		return fmt.Errorf("create cluster: settings have ClusterID %q, but the node has %q", settings.ClusterID, config.ClusterID)
+	}
+	state := newFounderState(&config, settings)
+	marked := &state.Coordinators.Marked
+	image := raftLog{Term: marked.Term, Commit: marked.Index}
+	image.restoreSnapshot(marked.Index, marked.Term, wire.Append(nil, state))
+	return log.Replace(
+		encodeRecord(directoryRecord, marked),
+		encodeRecord(identityRecord, &identity{ID: marked.LastID}),
+		encodeRecord(raftLogRecord, &image),
+	)
+}
+
+// New returns the layer of a node whose log holds storedEntries. With none,
+// the node joins through its seeds and never founds a cluster (M7).
+func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("membership configuration: %w", err)
+	}
+	if config.Random == nil {
+		return nil, errors.New("membership configuration: Random is nil")
+	}
+	stored, err := loadRecords(storedEntries, config.ClusterID)
+	if err != nil {
+		return nil, fmt.Errorf("membership log: %w", err)
+	}
+	l := &Layer{config: config, host: host, logger: config.Logger, log: log, now: host.Now()}
+	if l.logger == nil {
+		l.logger = slog.New(slog.DiscardHandler)
+	}
+	l.discovery = newDiscovery(&config, stored.directory, l.now.Monotonic)
+	l.resetMember()
+	if stored.identity.ID != 0 {
+		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)
+		l.coordinator.beginRecovery()
+	}
+	if l.logError != nil {
+		return nil, l.logError
+	}
+	return l, nil
+}
+
+// Tick runs the timers. Call it about every 10 ms.
+func (l *Layer) Tick() {
+	l.now = l.host.Now()
+	l.tickMapFetch()
+	l.tickRemovals()
+	if !l.hasWorkingDisk() {
+		return
+	}
+	if l.coordinator != nil {
+		l.coordinator.tick()
+		l.adoptCommittedDirectory()
+	}
+	l.tickDiscovery()
+	l.tickMember()
+}
+
+// Receive handles a message that NewMessage created.
+func (l *Layer) Receive(fromAddress string, message wire.Message) {
+	l.now = l.host.Now()
+	switch message := message.(type) {
+	case *mapRequest:
+		l.handleMapRequest(fromAddress, message)
+	case *mapUpdate:
+		l.handleMapUpdate(fromAddress, message)
+	case *removalReply:
+		l.handleRemovalReply(message)
+	default:
+		if l.hasWorkingDisk() {
+			l.receiveWithWorkingDisk(fromAddress, message)
+		}
+	}
+}
+
+func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message) {
+	switch message := message.(type) {
+	case *discoveryMessage:
+		l.handleDiscovery(fromAddress, message)
+	case *joinReply:
+		l.handleJoinReply(fromAddress, message)
+	case *leaseReply:
+		l.handleLeaseReply(fromAddress, message)
+	case *coordinatorMessage:
+		l.handleCoordinatorMessage(fromAddress, message)
+	case *joinRequest, *leaseRequest, *removalRequest:
+		l.routeToLeader(fromAddress, message)
+	}
+}
+
+// routeToLeader serves a request if this node leads. Otherwise it relays a
+// lease request (M2), or tells the sender where the leader is.
+func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
+	if l.isLeader() {
+		l.coordinator.leader.receive(fromAddress, message)
+		return
+	}
+	if !l.hasLeader() || l.discovery.leader.Address == l.config.Address {
+		return
+	}
+	request, isLeaseRequest := message.(*leaseRequest)
+	if !isLeaseRequest || l.coordinator == nil {
+		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
+	} else if request.Origin == "" {
+		relayed := *request
+		relayed.Origin = fromAddress
+		l.host.Send(l.discovery.leader.Address, &relayed)
+	}
+}
+
+// SetDiskFailed reports whether the node's disk hangs or fails. While it does,
+// the node neither joins, renews nor coordinates (M8).
+func (l *Layer) SetDiskFailed(failed bool) { l.diskFailed = failed }
+
+func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.logError == nil }
+
+func (l *Layer) isLeader() bool { return l.coordinator != nil && l.coordinator.leader != nil }
+
+// drawDuration returns a random duration from 0 to limit.
+func (l *Layer) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(l.config.Random.Int64N(int64(limit) + 1))
+}

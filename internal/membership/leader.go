@@ -1,0 +1,160 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// maxDirectPushBytes is the most that the leader sends by itself to spread one
+// expulsion. Above it, forwarding is faster despite its extra hop.
+const maxDirectPushBytes = 4 << 20
+
+// leader is the state of one term of leadership.
+type leader struct {
+	layer       *Layer
+	coordinator *coordinator
+	planner     *placement.Planner
+	leases      *leaseTable
+	rounds      roundQueue
+	joiners     map[string]*joiner
+	complaints  complaintState
+	removals    []operatorRemoval
+	// coordinatorHeardAt holds, in lease table time, when each coordinator last
+	// took part in Raft.
+	coordinatorHeardAt map[uint64]time.Duration
+
+	nextEpochAt, nextReviewAt, nextTransferAt time.Duration
+}
+
+func newLeader(c *coordinator) *leader {
+	l := c.layer
+	d := &leader{
+		layer:              l,
+		coordinator:        c,
+		planner:            placement.NewPlanner(l.config.Placement),
+		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic),
+		joiners:            map[string]*joiner{},
+		complaints:         complaintState{backoffs: map[string]backoff{}},
+		coordinatorHeardAt: map[uint64]time.Duration{},
+	}
+	d.synchronizeLeases(0)
+	l.logger.Info("node is the leader", "term", c.log.Term)
+	l.learnLeader(d.getInfo())
+	l.noteLeaderContact()
+	return d
+}
+
+func (d *leader) getInfo() leaderInfo {
+	return leaderInfo{Term: d.leases.term, Name: d.layer.config.Name, Address: d.layer.config.Address}
+}
+
+func (d *leader) getMap() *clustermap.Map { return d.coordinator.state.Map }
+
+// announce tells every member the leader and the directory.
+func (d *leader) announce() {
+	message := d.layer.newDiscoveryMessage(false)
+	for _, member := range d.getMap().Members {
+		if member.Address != d.layer.config.Address {
+			d.layer.host.Send(member.Address, message)
+		}
+	}
+}
+
+func (d *leader) receive(fromAddress string, message wire.Message) {
+	switch message := message.(type) {
+	case *joinRequest:
+		d.handleJoinRequest(fromAddress, message)
+	case *leaseRequest:
+		d.handleLeaseRequest(fromAddress, message)
+	case *removalRequest:
+		d.handleRemovalRequest(fromAddress, message)
+	}
+}
+
+// tick decides and proposes. It proposes only once its whole log is applied, so
+// every change is decided on the state to which it will apply.
+func (d *leader) tick() {
+	d.selectSilentMembers()
+	d.selectUnreachableMember()
+	if c := d.coordinator; c.applied < c.log.getLastIndex() || d.transferLeadership() {
+		return
+	}
+	d.proposeMapChange()
+	d.proposeCoordinatorChange()
+}
+
+func (d *leader) proposeMapChange() {
+	l, current := d.layer, d.getMap()
+	input := placement.Input{Now: l.now.Monotonic}
+	input.Removed, input.Draining = d.listDepartures()
+	if len(input.Removed) == 0 && (l.now.Monotonic < d.nextEpochAt || d.isAwaitingSecondVoter()) {
+		return
+	}
+	input.Joiners, input.LostDisks = d.listJoiners(), d.listLostDisks()
+	delta := d.planner.Plan(current, input)
+	if delta == nil {
+		return
+	}
+	change := mapChange{Delta: *delta, Tokens: make([]uint64, len(delta.Members))}
+	for _, incarnation := range delta.Removed {
+		change.Reasons = append(change.Reasons, d.leases.members[incarnation].removalReason)
+	}
+	for index, member := range delta.Members {
+		if member.Incarnation > current.LastIncarnation {
+			change.Tokens[index] = d.joiners[member.Name].request.Token
+		}
+	}
+	// Raft drops proposals during a leadership transfer. The next tick plans again.
+	_ = d.coordinator.node.Propose(wire.Append([]byte{byte(mapCommand)}, &change))
+	d.nextEpochAt = l.now.Monotonic + time.Duration(len(current.Members))*l.config.EpochIntervalPerMember
+}
+
+// handleMapChange acts on a committed change, which followed previous.
+func (d *leader) handleMapChange(previous *clustermap.Map, change *mapChange, encoded []byte) {
+	l, current := d.layer, d.getMap()
+	d.synchronizeLeases(joinGraceLeases * d.getLeaseDuration())
+	update := &mapUpdate{Epoch: current.Epoch, Changes: [][]byte{encoded}}
+	d.pushUpdate(update, len(change.Delta.Removed) > 0)
+	for index, incarnation := range change.Delta.Removed {
+		if removed := previous.FindMember(incarnation); removed != nil {
+			l.logger.Info("member removed", "name", removed.Name, "incarnation", incarnation, "reason", change.Reasons[index].String())
+			l.host.Send(removed.Address, update)
+		}
+	}
+	for _, member := range change.Delta.Members {
+		if member.Incarnation > previous.LastIncarnation {
+			delete(d.joiners, member.Name)
+			d.acceptJoin(member.Address, member.Incarnation)
+		}
+	}
+}
+
+// pushUpdate sends update to the members that have the previous map. In a large
+// cluster, one member of each group forwards it to the others. A member that
+// misses it fetches it after its next renewal.
+func (d *leader) pushUpdate(update *mapUpdate, isUrgent bool) {
+	l, current := d.layer, d.getMap()
+	var direct, grouped []string
+	for _, member := range current.Members {
+		switch {
+		case member.JoinEpoch == current.Epoch || member.Address == l.config.Address:
+		case d.isRenewing(member.Incarnation):
+			grouped = append(grouped, member.Address)
+		default:
+			direct = append(direct, member.Address)
+		}
+	}
+	if len(grouped) <= 2*l.config.FanOut || isUrgent && len(grouped)*len(update.Changes[0]) <= maxDirectPushBytes {
+		direct, grouped = append(grouped, direct...), nil
+	}
+	for group := range slices.Chunk(grouped, l.config.FanOut) {
+		l.host.Send(group[0], &mapUpdate{Epoch: update.Epoch, Changes: update.Changes, ForwardTo: group[1:]})
+	}
+	for _, address := range direct {
+		l.host.Send(address, update)
+	}
+}

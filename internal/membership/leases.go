@@ -1,0 +1,199 @@
+package membership
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+const (
+	// joinGraceLeases is how many extra lease durations a new member has for its
+	// first renewal.
+	joinGraceLeases = 2
+	// massSilenceDivisor defines a mass silence: more than one member, and more
+	// than this fraction of them (M3).
+	massSilenceDivisor = 10
+	// maxPendingRounds limits the ReadIndex rounds that await a quorum.
+	maxPendingRounds = 64
+)
+
+// leaseTable is the leader's record of the members' leases.
+//
+// Its times are in table time, which passes with the monotonic clock but stops
+// shortly after the last successful ReadIndex round. A leader that stalls or is
+// cut off therefore sees no silence (M3). Table time never runs faster than the
+// clock, so a lease that has expired in table time has really expired.
+type leaseTable struct {
+	term    uint64
+	members map[clustermap.Incarnation]*lease
+	// confirmedTime is the table time at confirmedAt, when the last round succeeded.
+	confirmedTime, confirmedAt time.Duration
+}
+
+// lease is what the leader knows about one member.
+type lease struct {
+	// renewedAt is no earlier than the start of any lease that the member holds.
+	renewedAt  time.Duration
+	hasRenewed bool
+	draining   bool
+	// removalReason is set once the leader has stopped granting to the member.
+	removalReason Reason
+	surrendered   bool
+	complaints    []complaint
+}
+
+// newLeaseTable returns an empty table, or former if no other leader can have
+// granted a lease since. The restart of another coordinator thus does not delay
+// expulsions, although it forces an election (M6).
+func newLeaseTable(term uint64, former *leaseTable, now time.Duration) *leaseTable {
+	if former != nil && former.term+1 == term {
+		former.term = term
+		return former
+	}
+	return &leaseTable{term: term, members: map[clustermap.Incarnation]*lease{}, confirmedAt: now}
+}
+
+// pendingGrant is a lease request that awaits a ReadIndex round.
+type pendingGrant struct {
+	incarnation     clustermap.Incarnation
+	sentAt          clock.Instant
+	replyTo, origin string
+	// round is the first round that began after the request arrived.
+	round uint64
+}
+
+// roundQueue batches lease requests into ReadIndex rounds (M2).
+type roundQueue struct {
+	started, finished uint64
+	// grants is in order of arrival.
+	grants []pendingGrant
+}
+
+func (d *leader) getLeaseDuration() time.Duration { return d.coordinator.state.getLeaseDuration() }
+
+func (d *leader) getTableTime() time.Duration {
+	sinceRound := d.layer.now.Monotonic - d.leases.confirmedAt
+	return d.leases.confirmedTime + min(sinceRound, d.getLeaseDuration()/renewalsPerLease)
+}
+
+// synchronizeLeases makes the table list exactly the members. It assumes that an
+// unlisted member was granted a lease just now (M3), and allows it grace on top.
+func (d *leader) synchronizeLeases(grace time.Duration) {
+	current := d.getMap()
+	maps.DeleteFunc(d.leases.members, func(incarnation clustermap.Incarnation, _ *lease) bool {
+		return !current.IsMember(incarnation)
+	})
+	for _, member := range current.Members {
+		if d.leases.members[member.Incarnation] == nil {
+			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + grace}
+		}
+	}
+}
+
+// isRenewing reports whether a member is in good standing and has renewed recently.
+func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
+	entry := d.leases.members[incarnation]
+	return entry != nil && entry.hasRenewed && entry.removalReason == 0 && d.getTableTime()-entry.renewedAt < d.getLeaseDuration()/2
+}
+
+func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
+	current := d.getMap()
+	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, d.rounds.started + 1}
+	entry := d.leases.members[request.Incarnation]
+	if entry != nil && request.Leaving {
+		entry.removalReason, entry.surrendered = ReasonLeft, true
+	}
+	if entry == nil || entry.removalReason != 0 {
+		d.sendLeaseReply(&grant, 0)
+		return
+	}
+	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
+	entry.draining = entry.draining || request.Draining
+	d.recordComplaints(entry, request.Unreachable)
+	for _, report := range request.Reports {
+		if int(report.Partition) < len(current.Partitions) {
+			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.Number, report.Blocked)
+		}
+	}
+	if len(d.rounds.grants) < maxPendingRounds*len(current.Members) {
+		d.rounds.grants = append(d.rounds.grants, grant)
+	}
+}
+
+func (d *leader) startRound() {
+	if d.rounds.started-d.rounds.finished < maxPendingRounds {
+		d.rounds.started++
+		d.coordinator.node.ReadIndex(binary.BigEndian.AppendUint64(nil, d.rounds.started))
+	}
+}
+
+// finishRound grants the requests that arrived before an applied round began (M2).
+func (d *leader) finishRound(context []byte) {
+	d.rounds.finished = binary.BigEndian.Uint64(context)
+	d.leases.confirmedTime, d.leases.confirmedAt = d.getTableTime(), d.layer.now.Monotonic
+	d.layer.noteLeaderContact()
+	count := 0
+	for ; count < len(d.rounds.grants) && d.rounds.grants[count].round <= d.rounds.finished; count++ {
+		grant := &d.rounds.grants[count]
+		if entry := d.leases.members[grant.incarnation]; entry != nil && entry.removalReason == 0 {
+			d.layer.stats.LeaseGrants++
+			d.sendLeaseReply(grant, d.getLeaseDuration())
+		}
+	}
+	d.rounds.grants = slices.Delete(d.rounds.grants, 0, count)
+}
+
+func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
+	d.layer.host.Send(grant.replyTo, &leaseReply{
+		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin,
+		Leader: d.getInfo(), Epoch: d.getMap().Epoch, DirectoryIndex: d.layer.discovery.directory.Index,
+	})
+}
+
+// getExpiryCutoff returns the table time up to which every lease has expired, even
+// on a slow clock.
+func (d *leader) getExpiryCutoff() time.Duration {
+	return d.getTableTime() - time.Duration(float64(d.getLeaseDuration())*(1+d.layer.config.MaxClockDrift))
+}
+
+// selectSilentMembers stops granting to the members whose leases have expired. In
+// a mass silence it waits one more lease duration, and then selects them together (M3).
+func (d *leader) selectSilentMembers() {
+	cutoff, duration := d.getExpiryCutoff(), d.getLeaseDuration()
+	var expired []*lease
+	silentCount, oldest := 0, cutoff
+	for _, entry := range d.leases.members {
+		if entry.removalReason == 0 && entry.renewedAt <= cutoff+duration/2 {
+			silentCount++
+			oldest = min(oldest, entry.renewedAt)
+			if entry.renewedAt <= cutoff {
+				expired = append(expired, entry)
+			}
+		}
+	}
+	if silentCount > max(1, len(d.leases.members)/massSilenceDivisor) && oldest > cutoff-duration {
+		return
+	}
+	for _, entry := range expired {
+		entry.removalReason = ReasonSilent
+	}
+}
+
+// listDepartures returns the members that may be removed, because they can hold
+// no lease (M3, M9), and those that have begun to drain.
+func (d *leader) listDepartures() (removed, draining []clustermap.Incarnation) {
+	cutoff := d.getExpiryCutoff()
+	for _, member := range d.getMap().Members {
+		switch entry := d.leases.members[member.Incarnation]; {
+		case entry.surrendered || entry.removalReason != 0 && entry.renewedAt <= cutoff:
+			removed = append(removed, member.Incarnation)
+		case entry.draining && !member.Draining:
+			draining = append(draining, member.Incarnation)
+		}
+	}
+	return removed, draining
+}

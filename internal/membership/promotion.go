@@ -1,0 +1,207 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+const (
+	// minVoterCount is the floor of a cluster that has had a second voter: M6
+	// needs another voter to vouch for a restarted one.
+	minVoterCount     = 2
+	defaultVoterCount = 3
+	largeVoterCount   = 5
+)
+
+func (d *leader) noteCoordinator(id uint64) { d.coordinatorHeardAt[id] = d.getTableTime() }
+
+// getCoordinatorSilence returns for how long a coordinator has not taken part in
+// Raft, counted from the first call at the earliest.
+func (d *leader) getCoordinatorSilence(id uint64) time.Duration {
+	if _, found := d.coordinatorHeardAt[id]; !found || id == d.coordinator.identity.ID {
+		d.noteCoordinator(id)
+	}
+	return d.getTableTime() - d.coordinatorHeardAt[id]
+}
+
+// isDead waits a little longer than an expulsion, which is more urgent and
+// should not queue behind the removal of the coordinator.
+func (d *leader) isDead(entry Coordinator) bool {
+	return d.getCoordinatorSilence(entry.ID) > d.getLeaseDuration()*5/4
+}
+
+func (d *leader) isSuspect(entry Coordinator) bool {
+	return d.getCoordinatorSilence(entry.ID) > d.layer.config.ElectionTimeout/2
+}
+
+func (d *leader) isResigning(entry Coordinator) bool {
+	if entry.ID == d.coordinator.identity.ID {
+		return d.layer.departure.draining
+	}
+	return d.coordinator.peers[entry.ID].resigning
+}
+
+// hasMatched reports whether a coordinator has replicated the log up to index.
+func (d *leader) hasMatched(id, index uint64) bool {
+	hasMatched := false
+	d.coordinator.node.WithProgress(func(peerID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasMatched = hasMatched || peerID == id && progress.Match >= index
+	})
+	return hasMatched
+}
+
+func (d *leader) hasSoleVoter() bool {
+	return len(d.coordinator.state.Coordinators.Marked.Coordinators.listVoters()) < minVoterCount
+}
+
+// isAwaitingSecondVoter reports whether the founder should hold map changes until
+// it has promoted the second member. Then no disk of a cluster that was created
+// with several nodes holds both records and a log with a sole voter, which M6
+// cannot check.
+func (d *leader) isAwaitingSecondVoter() bool {
+	members := d.getMap().Members
+	return len(members) >= minVoterCount && d.hasSoleVoter() && !slices.ContainsFunc(members, func(member clustermap.Member) bool {
+		return d.leases.members[member.Incarnation].draining
+	})
+}
+
+// transferLeadership hands over if this node is draining (M9), and reports
+// whether it has just begun to.
+func (d *leader) transferLeadership() bool {
+	l, c := d.layer, d.coordinator
+	if !l.departure.draining || l.now.Monotonic < d.nextTransferAt {
+		return false
+	}
+	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
+		return entry.IsVoter && !d.isResigning(entry) && !d.isSuspect(entry) && d.hasMatched(entry.ID, c.applied)
+	})
+	if successor == nil {
+		return false
+	}
+	d.nextTransferAt = l.now.Monotonic + 2*l.config.ElectionTimeout
+	c.node.TransferLeader(successor.ID)
+	return true
+}
+
+// proposeCoordinatorChange proposes the marker of the last change, or else the
+// next change (M6, step 8). A dropped proposal is decided again later.
+func (d *leader) proposeCoordinatorChange() {
+	l, c := d.layer, d.coordinator
+	set := &c.state.Coordinators
+	if set.NeedsMarker {
+		_ = c.node.Propose([]byte{byte(markerCommand)})
+		return
+	}
+	if l.now.Monotonic < d.nextReviewAt {
+		return
+	}
+	change := d.planCoordinatorChange()
+	if change == nil {
+		// A review scans all members, so its rate falls as the cluster grows.
+		d.nextReviewAt = l.now.Monotonic + time.Duration(len(d.getMap().Members))*l.config.EpochIntervalPerMember
+		return
+	}
+	change.MarkerIndex = set.Marked.Index
+	l.logger.Info("changing coordinators", "name", change.Coordinator.Name, "raft_id", change.Coordinator.ID,
+		"is_voter", change.Coordinator.IsVoter, "remove", change.Remove)
+	_ = c.node.ProposeConfChange(change.toConfChange())
+}
+
+// planCoordinatorChange returns the most urgent step toward a full set of live
+// voters in different zones, or nil.
+func (d *leader) planCoordinatorChange() *coordinatorChange {
+	set := &d.coordinator.state.Coordinators
+	voters := set.Current.listVoters()
+	// A dead voter goes first, because every restart needs the others' reports (M6).
+	if dead := findFunc(voters, d.isDead); dead != nil && len(voters) > minVoterCount {
+		return &coordinatorChange{Coordinator: *dead, Remove: true}
+	}
+	if learner := findFunc(set.Current, func(entry Coordinator) bool { return !entry.IsVoter }); learner != nil {
+		return d.planLearnerChange(*learner)
+	}
+	staying := slices.DeleteFunc(slices.Clone(voters), d.isResigning)
+	zoneCounts := map[string]int{}
+	mostPerZone := 0
+	for _, voter := range staying {
+		zoneCounts[voter.Zone]++
+		mostPerZone = max(mostPerZone, zoneCounts[voter.Zone])
+	}
+	target := d.getTargetVoterCount()
+	if candidate := d.findCandidate(zoneCounts); candidate != nil {
+		improvesSpread := len(staying) == target && zoneCounts[candidate.Zone]+1 < mostPerZone
+		if len(staying) < target || improvesSpread {
+			d.layer.observeAddress(candidate.Name, candidate.Address, d.layer.now.Monotonic)
+			return &coordinatorChange{Coordinator: Coordinator{
+				ID: set.Marked.LastID + 1, Name: candidate.Name, Zone: candidate.Zone, Address: candidate.Address, Incarnation: candidate.Incarnation,
+			}}
+		}
+	}
+	surplus := findFunc(voters, func(entry Coordinator) bool {
+		isCrowded := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
+		return entry.ID != d.coordinator.identity.ID && (d.isResigning(entry) || isCrowded)
+	})
+	if surplus != nil && len(voters) > minVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
+		return &coordinatorChange{Coordinator: *surplus, Remove: true}
+	}
+	return d.planRelocation(voters)
+}
+
+// planLearnerChange promotes a learner that has caught up, or removes one that has failed.
+func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
+	if d.isDead(learner) || d.isResigning(learner) {
+		return &coordinatorChange{Coordinator: learner, Remove: true}
+	}
+	if d.isSuspect(learner) || !d.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
+		return nil
+	}
+	learner.IsVoter = true
+	return &coordinatorChange{Coordinator: learner}
+}
+
+// planRelocation records the new address or zone of a voter that has restarted.
+func (d *leader) planRelocation(voters coordinatorList) *coordinatorChange {
+	for _, voter := range voters {
+		member := d.getMap().FindMemberByName(voter.Name)
+		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != voter.Address || member.Zone != voter.Zone) {
+			voter.Address, voter.Zone = member.Address, member.Zone
+			return &coordinatorChange{Coordinator: voter}
+		}
+	}
+	return nil
+}
+
+func (d *leader) getTargetVoterCount() int {
+	members := d.getMap().Members
+	if len(members) < d.layer.config.LargeClusterSize {
+		return defaultVoterCount
+	}
+	zones := map[string]bool{}
+	for _, member := range members {
+		if zones[member.Zone] = true; len(zones) == largeVoterCount {
+			return largeVoterCount
+		}
+	}
+	return defaultVoterCount
+}
+
+// findCandidate returns the oldest healthy member of a zone with the fewest voters, or nil.
+func (d *leader) findCandidate(zoneCounts map[string]int) *clustermap.Member {
+	var best *clustermap.Member
+	members := d.getMap().Members
+	for index := range members {
+		member := &members[index]
+		if best != nil && zoneCounts[member.Zone] >= zoneCounts[best.Zone] {
+			continue
+		}
+		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
+		if !isDraining && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
+			best = member
+		}
+	}
+	return best
+}

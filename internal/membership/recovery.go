@@ -1,0 +1,177 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// recovery is the state of a restarted coordinator, which cannot know whether
+// its disk is old, while it collects the other coordinators' logs (M6).
+type recovery struct {
+	startedAt     time.Duration
+	nextRequestAt time.Duration
+	reports       map[uint64]*raftLog
+	awaitedNames  []string
+}
+
+func (r *recovery) discardReports() {
+	clear(r.reports)
+	r.nextRequestAt = r.startedAt
+}
+
+// beginRecovery leaves Raft and persists a new start number (M6, step 1).
+func (c *coordinator) beginRecovery() {
+	l := c.layer
+	c.stopRaft()
+	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}}
+	next := c.identity.Starts.getStart(c.identity.ID)
+	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
+	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
+	l.appendRecord(identityRecord, &c.identity)
+}
+
+func (c *coordinator) handleLogReport(from uint64, payload []byte) {
+	report := new(raftLog)
+	if wire.Decode(payload, report) != nil || report.validate(c.layer.config.ClusterID) != nil {
+		return
+	}
+	c.recovery.reports[from] = report
+	c.tryFinishRecovery()
+}
+
+// tickRecovery requests the missing reports (M6, step 4).
+func (c *coordinator) tickRecovery() {
+	l, r := c.layer, c.recovery
+	if l.now.Monotonic < r.nextRequestAt {
+		return
+	}
+	r.nextRequestAt = l.now.Monotonic + l.config.retryInterval()/2
+	configurations := c.tryFinishRecovery()
+	if c.recovery == nil {
+		return
+	}
+	recipients := slices.Concat(append(configurations, l.discovery.directory.Coordinators)...)
+	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
+		recipients = append(recipients, *c.findCoordinator(id))
+	}
+	r.awaitedNames = nil
+	for index, recipient := range recipients {
+		isDuplicate := recipients[:index].findByID(recipient.ID) != nil
+		if recipient.ID != c.identity.ID && r.reports[recipient.ID] == nil && !isDuplicate {
+			r.awaitedNames = append(r.awaitedNames, recipient.Name)
+			c.sendTo(&recipient, logRequestPayload, nil)
+		}
+	}
+}
+
+// tryFinishRecovery starts Raft if the reports suffice (M6, steps 5 to 7). It
+// returns the configurations from which reports are needed.
+func (c *coordinator) tryFinishRecovery() []coordinatorList {
+	selected, isComplete := c.selectLog()
+	if selected.getLastIndex() == 0 {
+		return nil
+	}
+	configurations := listConfigurations(&selected)
+	for _, configuration := range configurations {
+		isComplete = isComplete && c.hasEnoughReports(configuration.listVoters())
+	}
+	if isComplete {
+		c.finishRecovery(selected)
+	}
+	return configurations
+}
+
+// selectLog returns the highest log, with the highest commit index and term that
+// the reports prove (M6, step 5). The directory proves that its marker is
+// committed; hasMarker is false if the log lacks it, and so cannot be the highest.
+func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
+	logs := []*raftLog{&c.log}
+	for _, id := range slices.Sorted(maps.Keys(c.recovery.reports)) {
+		logs = append(logs, c.recovery.reports[id])
+	}
+	selected = c.log
+	for _, log := range logs {
+		if log.isHigherThan(&selected) {
+			selected = *log
+		}
+	}
+	for _, log := range logs {
+		selected.raiseCommit(log.Commit, log.getTerm(log.Commit))
+		selected.Term = max(selected.Term, log.Term)
+	}
+	known := &c.layer.discovery.directory
+	hasMarker = selected.raiseCommit(known.Index, known.Term)
+	return selected, hasMarker
+}
+
+// listConfigurations returns every configuration of a valid, non-empty log from
+// its last committed marker onward, pending ones included.
+func listConfigurations(log *raftLog) []coordinatorList {
+	set := mustDecodeState(log.Snapshot).Coordinators
+	committedCount := log.Commit - log.SnapshotIndex
+	for _, entry := range log.Entries[:committedCount] {
+		set.applyEntry(entry)
+	}
+	configurations := []coordinatorList{set.Marked.Coordinators, set.Current}
+	for _, entry := range log.Entries[committedCount:] {
+		if set.applyEntry(entry) != nil {
+			configurations = append(configurations, set.Current)
+		}
+	}
+	return configurations
+}
+
+// hasEnoughReports reports whether the other voters that have reported
+// intersect every majority of voters (M6, step 6).
+func (c *coordinator) hasEnoughReports(voters coordinatorList) bool {
+	l, r := c.layer, c.recovery
+	if len(voters) == 1 && voters[0].ID == c.identity.ID {
+		// No quorum can vouch for this log. The seeds get time to show a newer
+		// directory, in case the disk dates from when the cluster had one node.
+		return len(l.discovery.unansweredSeeds) == 0 || l.now.Monotonic-r.startedAt >= l.config.ElectionTimeout
+	}
+	reportCount := 0
+	for _, voter := range voters {
+		if r.reports[voter.ID] != nil {
+			reportCount++
+		}
+	}
+	return reportCount >= clustermap.ReadQuorumSize(len(voters))
+}
+
+// finishRecovery persists log and starts Raft (M6, step 7). The vote for itself
+// keeps the coordinator from voting a second time in the highest term.
+func (c *coordinator) finishRecovery(log raftLog) {
+	l := c.layer
+	c.log = log
+	c.log.Vote = c.identity.ID
+	if !l.rewriteLog() {
+		return
+	}
+	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
+	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
+		c.state.Coordinators.applyEntry(entry)
+		c.state.applyMapCommand(entry)
+	}
+	l.logger.Info("coordinator recovered its log", "raft_id", c.identity.ID, "term", log.Term, "commit", log.Commit)
+	l.installFullMap(c.state.Map)
+	c.startRaft()
+	// After a full restart there is no leader to wait for.
+	c.campaignAt = l.now.Monotonic
+	if len(c.state.Coordinators.Current) > 1 {
+		c.campaignAt += l.config.ElectionTimeout/6 + l.drawDuration(l.config.ElectionTimeout/3)
+	}
+}
+
+// mustDecodeState decodes a snapshot that has passed validateSnapshot.
+func mustDecodeState(snapshot []byte) *replicatedState {
+	state, err := decodeState(snapshot)
+	if err != nil {
+		panic("membership: validated snapshot does not decode: " + err.Error())
+	}
+	return state
+}

@@ -1,0 +1,135 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// ErrNameInUse reports that another running node has this node's name (M7).
+var ErrNameInUse = errors.New("node name is in use")
+
+// maxRecentExpulsions limits Status.Expulsions.
+const maxRecentExpulsions = 64
+
+// Reason says why a member was removed from the map.
+type Reason uint8
+
+// The reasons for removal.
+const (
+	ReasonSilent      Reason = iota + 1 // it stopped renewing its lease (M3)
+	ReasonUnreachable                   // its peers could not reach it (M8)
+	ReasonLeft                          // it surrendered its lease (M9)
+)
+
+// String returns the reason as one lowercase word.
+func (r Reason) String() string {
+	switch r {
+	case ReasonSilent:
+		return "silent"
+	case ReasonUnreachable:
+		return "unreachable"
+	case ReasonLeft:
+		return "left"
+	default:
+		return "unknown"
+	}
+}
+
+// Expulsion records the removal of a member.
+type Expulsion struct {
+	Name        string
+	Incarnation clustermap.Incarnation
+	Reason      Reason
+	// Epoch is the first epoch without the member.
+	Epoch uint64
+	// Time is when this node learned of the removal.
+	Time time.Time
+}
+
+// Status is a snapshot of what a node knows about the cluster's membership.
+type Status struct {
+	// Self is 0 while the node is not a member.
+	Self clustermap.Incarnation
+	// Leader and LeaderAddress are empty unless the node has recently heard
+	// from the Raft leader.
+	Leader, LeaderAddress string
+	// Term is the Raft term of the latest known leader.
+	Term         uint64
+	IsLeader     bool
+	Coordinators []Coordinator
+	// AwaitedCoordinators names the coordinators whose logs this restarted
+	// coordinator still needs before it may take part in Raft (M6).
+	AwaitedCoordinators []string
+	// JoinError wraps ErrNameInUse while a live node holds this node's name.
+	JoinError error
+	// LogError is the failure of the Log that stopped the layer.
+	LogError error
+	// Expulsions lists recent removals, oldest first. It omits those that the
+	// node skipped by installing a full map.
+	Expulsions []Expulsion
+}
+
+// Stats holds counters since New, and the current size of the Raft log.
+type Stats struct {
+	Joins             uint64 // incarnations of this node
+	LeaseRequests     uint64 // renewals that this node sent
+	LeaseGrants       uint64 // leases that this node granted as leader
+	LeaderChanges     uint64
+	Expulsions        uint64 // removals of any member, except those that left
+	DeltasInstalled   uint64
+	FullMapsInstalled uint64
+	Compactions       uint64
+	RaftLogEntries    int
+}
+
+// Status returns the node's current view.
+func (l *Layer) Status() Status {
+	l.now = l.host.Now()
+	status := Status{
+		Self:         l.maps.self,
+		Term:         l.discovery.leader.Term,
+		IsLeader:     l.isLeader(),
+		Coordinators: slices.Clone(l.discovery.directory.Coordinators),
+		JoinError:    l.member.joinError,
+		LogError:     l.logError,
+		Expulsions:   slices.Clone(l.expulsions),
+	}
+	if l.hasLeader() {
+		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address
+	}
+	if l.coordinator != nil && l.coordinator.recovery != nil {
+		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
+	}
+	return status
+}
+
+// Stats returns the layer's counters.
+func (l *Layer) Stats() Stats {
+	stats := l.stats
+	if l.coordinator != nil {
+		stats.RaftLogEntries = len(l.coordinator.log.Entries)
+	}
+	return stats
+}
+
+// recordExpulsions notes the members that change removes from previous.
+func (l *Layer) recordExpulsions(previous *clustermap.Map, change *mapChange) {
+	for index, incarnation := range change.Delta.Removed {
+		removed := previous.FindMember(incarnation)
+		if removed == nil {
+			continue
+		}
+		reason := change.Reasons[index]
+		if reason != ReasonLeft {
+			l.stats.Expulsions++
+		}
+		l.expulsions = append(l.expulsions, Expulsion{
+			Name: removed.Name, Incarnation: incarnation, Reason: reason,
+			Epoch: previous.Epoch + 1, Time: time.Unix(0, int64(l.now.Wall)),
+		})
+	}
+	l.expulsions = slices.Delete(l.expulsions, 0, max(0, len(l.expulsions)-maxRecentExpulsions))
+}
