@@ -67,6 +67,8 @@ func (l *Layer) advanceOrigin(o *origin) {
 		o.slot.isWaiting = false
 		delete(l.origins, o.key)
 		l.originSet.remove(o)
+	case l.findPartition(o.key).Home == 0:
+		// Nothing is sent, so a request that times out was certainly not applied.
 	case o.queue[0].request.Action == Acquire:
 		if l.reserveAcquireSlot(o) {
 			o.acquirer = o.queue[0]
@@ -240,7 +242,7 @@ func newStaleGenerationError(request *Request) error {
 func (l *Layer) restartLookups(hasRemovals bool) {
 	for _, o := range slices.Clone(l.originSet) {
 		if o.lookupID == 0 {
-			continue
+			continue // The next tick advances it.
 		}
 		if o.term != l.findPartition(o.key).HomeTerm || hasRemovals && o.purpose == purposeForward {
 			o.timer = retryTimer{}
