@@ -1,0 +1,52 @@
+package core
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/placement"
+)
+
+// Drain starts to remove the node from the cluster (M9). It gives up its homes
+// and voter seats, releases its records over period, and then surrenders its
+// lease. HasLeft reports the end. Further calls do nothing.
+func (c *Core) Drain(period time.Duration) {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.isDraining.Swap(true) {
+		return
+	}
+	if c.owner.layer != nil {
+		c.owner.layer.Drain(period)
+	}
+}
+
+// IsDraining reports whether Drain was called.
+func (c *Core) IsDraining() bool { return c.isDraining.Load() }
+
+// HasLeft reports whether a drain has finished, so that the process may stop.
+func (c *Core) HasLeft() bool { return c.hasLeft.Load() }
+
+// checkDrained runs under the owner mutex. It waits for the map to mark the
+// node as draining, because until then placement may assign it new duties.
+func (c *Core) checkDrained() bool {
+	current := c.owner.view
+	if current == nil {
+		return c.announced.Load().self == 0
+	}
+	return current.clusterMap.FindMember(current.self).Draining &&
+		c.owner.layer.IsDrained() &&
+		!placement.HasDuties(current.clusterMap, current.self)
+}
+
+// advanceDrain runs under the control mutex.
+func (c *Core) advanceDrain() {
+	control := &c.control
+	if c.isDraining.Load() && !control.isDrainCalled {
+		control.isDrainCalled = true
+		control.layer.Drain()
+	}
+	if c.isDrained.Load() && !control.isLeaveCalled {
+		control.isLeaveCalled = true
+		control.layer.Leave()
+	}
+}

@@ -1,0 +1,123 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// ownerPlane is the ownership layer and the owner's side of replication.
+type ownerPlane struct {
+	mutex sync.Mutex
+	endpoint
+	// layer and client are nil while the node is not a member.
+	layer  *ownership.Layer
+	client *replication.Client
+	// published is layer, for lock-free reads.
+	published atomic.Pointer[ownership.Layer]
+	// sender is the source of the message being handled, or 0. What the layers
+	// send to it meanwhile counts as a reply, which needs no answer.
+	sender  clustermap.Incarnation
+	waiting []waitingRequest
+}
+
+func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.admit(header) {
+		return false
+	}
+	p.sender = clustermap.Incarnation(header.From)
+	if header.Kind >= wire.FirstOwnershipKind {
+		p.layer.Receive(p.sender, message)
+	} else {
+		p.client.Receive(p.sender, message)
+	}
+	p.sender = 0
+	return true
+}
+
+func (c *Core) tickOwner(now time.Duration) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	expiryHints := c.voter.expiryHints.takeAll()
+	if owner.layer != nil {
+		for _, key := range expiryHints {
+			owner.layer.ExpireRecord(key)
+		}
+		owner.client.Tick()
+		owner.layer.Tick()
+	}
+	c.expireWaitingRequests(now)
+	if c.isDraining.Load() {
+		c.isDrained.Store(c.checkDrained())
+	}
+}
+
+func (c *Core) installInOwner(next *view) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.layer != nil && next.self == owner.getSelf() {
+		owner.view = next
+		owner.client.InstallMap(next.clusterMap)
+		owner.layer.InstallMap(next.clusterMap)
+		return
+	}
+	if owner.layer != nil {
+		// M5: nothing of an incarnation outlives it.
+		owner.published.Store(nil)
+		owner.layer.Close()
+		owner.client.Close()
+		owner.view, owner.layer, owner.client = nil, nil, nil
+	}
+	if next.self != 0 {
+		c.startOwner(next)
+	}
+	c.resubmitWaitingRequests()
+}
+
+func (c *Core) startOwner(first *view) {
+	owner := &c.owner
+	owner.view = first
+	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, c})
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, &ownershipHost{c.host, c, first.self}, owner.client)
+	owner.client.SetListener(owner.layer)
+	if c.isDraining.Load() {
+		owner.layer.Drain(0)
+	}
+	owner.published.Store(owner.layer)
+}
+
+// clientHost implements replication.Sender under the owner mutex.
+type clientHost struct {
+	clock.Clock
+	core *Core
+}
+
+func (h *clientHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	owner := &h.core.owner
+	owner.send(h.core.host, to, lane, message, to != owner.sender)
+}
+
+// ownershipHost implements ownership.Host for one incarnation, so that the
+// lease of a later one never validates its records.
+type ownershipHost struct {
+	clock.Clock
+	core *Core
+	self clustermap.Incarnation
+}
+
+func (h *ownershipHost) Send(to clustermap.Incarnation, message wire.Message) {
+	owner := &h.core.owner
+	owner.send(h.core.host, to, wire.DataLane, message, to != owner.sender)
+}
+
+func (h *ownershipHost) HasLease(now clock.Instant) bool { return h.core.hasLease(h.self, now) }

@@ -1,0 +1,92 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// DecodeFrame returns the header and the message of frame, which it does not
+// retain. An error wraps wire.ErrMalformed.
+func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
+	header, body, err := wire.SplitFrame(frame)
+	if err != nil {
+		return header, nil, fmt.Errorf("frame header: %w", err)
+	}
+	message := newMessage(header.Kind)
+	if message == nil {
+		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
+	}
+	if err := wire.Decode(body, message); err != nil {
+		return header, nil, fmt.Errorf("message of kind %d: %w", header.Kind, err)
+	}
+	return header, message, nil
+}
+
+func newMessage(kind wire.Kind) wire.Message {
+	switch {
+	case kind >= wire.FirstOwnershipKind:
+		return ownership.NewMessage(kind)
+	case kind >= wire.FirstReplicationKind:
+		return replication.NewMessage(kind)
+	case kind == pingKind:
+		return new(ping)
+	case kind < wire.FirstCoreKind:
+		return membership.NewMessage(kind)
+	default:
+		return nil
+	}
+}
+
+// Receive handles one frame and does not retain it. It fails only if the frame
+// is malformed. A membership frame may wait for the membership log's fsync.
+func (c *Core) Receive(fromAddress string, frame []byte) error {
+	header, message, err := DecodeFrame(frame)
+	switch {
+	case err != nil:
+		c.counters.malformedFrames.Add(1)
+		return err
+	case c.isClosed.Load():
+	case header.Kind < wire.FirstCoreKind:
+		c.receiveMembership(fromAddress, message)
+	case header.Kind == pingKind:
+		c.receivePing(fromAddress, header, message.(*ping))
+	case header.Epoch <= c.installed.Load().getEpoch():
+		c.deliver(header, message)
+	default:
+		c.receiveFromNewerEpoch(fromAddress, header, message, len(frame))
+	}
+	return nil
+}
+
+// receiveFromNewerEpoch installs the sender's map before its message (M1).
+func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, message wire.Message, frameBytes int) {
+	c.installAnnouncedMap()
+	frame := deferredFrame{header, message, frameBytes + deferredFrameOverhead, c.host.Now().Monotonic}
+	if !c.gate.deferFrame(frame, &c.counters) {
+		c.deliver(header, message)
+		return
+	}
+	if sender := c.installed.Load().peers[clustermap.Incarnation(header.From)]; sender != nil {
+		sender.recordFrame()
+	}
+	c.requestMap(fromAddress, header.Epoch)
+}
+
+// deliver passes a message to its data layer, whose map is at least as new as
+// the sender's.
+func (c *Core) deliver(header wire.Header, message wire.Message) {
+	var isAdmitted bool
+	if replication.IsVoterKind(header.Kind) {
+		isAdmitted = c.voter.receive(header, message)
+	} else {
+		isAdmitted = c.owner.receive(header, message)
+	}
+	if !isAdmitted {
+		c.counters.rejectedFrames.Add(1)
+	}
+}

@@ -1,0 +1,95 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// announcement is a map as membership hands it over.
+type announcement struct {
+	// clusterMap is nil before the first map.
+	clusterMap *clustermap.Map
+	// self is 0 while the node is not a member.
+	self clustermap.Incarnation
+}
+
+func (a *announcement) getEpoch() uint64 {
+	if a.clusterMap == nil {
+		return 0
+	}
+	return a.clusterMap.Epoch
+}
+
+// view is an announcement with the indexes that the data path needs. It is
+// immutable.
+type view struct {
+	*announcement
+	// peers has every member, the node itself included. It is empty while the
+	// node is not a member.
+	peers map[clustermap.Incarnation]*peer
+	// isPlaced is set if the node is a member and every partition has a home
+	// and voters.
+	isPlaced bool
+}
+
+// newView indexes announced. Peers keep their state from previous.
+func newView(announced *announcement, previous *view) *view {
+	next := &view{announcement: announced}
+	if announced.self == 0 {
+		return next
+	}
+	next.isPlaced = !slices.ContainsFunc(announced.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
+		return partition.Home == 0 || len(partition.Voters) == 0
+	})
+
+	members := announced.clusterMap.Members
+	var inherited map[clustermap.Incarnation]*peer
+	if previous.self == announced.self {
+		if slices.Equal(previous.clusterMap.Members, members) {
+			next.peers = previous.peers
+			return next
+		}
+		inherited = previous.peers
+	}
+	next.peers = make(map[clustermap.Incarnation]*peer, len(members))
+	for _, member := range members {
+		entry := inherited[member.Incarnation]
+		if entry == nil || entry.address != member.Address {
+			entry = &peer{address: member.Address}
+		}
+		next.peers[member.Incarnation] = entry
+	}
+	return next
+}
+
+// installAnnouncedMap brings the data layers up to membership's newest map and
+// delivers the frames that waited for it. Installing late is safe, because it
+// cannot be told from a delayed message, and it keeps the cost of an
+// installation off the goroutines that renew leases.
+func (c *Core) installAnnouncedMap() {
+	if c.installed.Load().announcement == c.announced.Load() {
+		return
+	}
+	for _, frame := range c.installView() {
+		c.deliver(frame.header, frame.message)
+	}
+}
+
+// installView installs the announced map and returns the frames that it admits.
+func (c *Core) installView() []deferredFrame {
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	previous, announced := c.installed.Load(), c.announced.Load()
+	if previous.announcement == announced || c.isClosed.Load() {
+		return nil
+	}
+	if previous.self != announced.self {
+		c.config.Logger.Info("incarnation changed", "previous", previous.self, "current", announced.self, "epoch", announced.getEpoch())
+	}
+	next := newView(announced, previous)
+	c.installInVoter(next)
+	c.installInOwner(next)
+	c.installed.Store(next)
+	return c.gate.advance(next.getEpoch())
+}

@@ -1,0 +1,93 @@
+package core
+
+import (
+	"sync"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// maxExpiryHints limits the hints of one tick. The voter repeats dropped ones.
+const maxExpiryHints = 4096
+
+// voterPlane is the replica's side of replication.
+type voterPlane struct {
+	mutex sync.Mutex
+	endpoint
+	// layer is nil while the node is not a member.
+	layer *replication.Voter
+	// syncedPosition outlives an incarnation, as the store does.
+	syncedPosition uint64
+	// isTicking tells retransmitted requests from replies, which are all that a
+	// voter sends otherwise and which nobody answers.
+	isTicking   bool
+	expiryHints mailbox[string]
+}
+
+// OnSynced tells the node that its replica store is durable up to position.
+func (c *Core) OnSynced(position uint64) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.mutex.Unlock()
+	voter.syncedPosition = max(voter.syncedPosition, position)
+	if voter.layer != nil {
+		voter.layer.OnSynced(voter.syncedPosition)
+	}
+}
+
+func (p *voterPlane) receive(header wire.Header, message wire.Message) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.admit(header) {
+		return false
+	}
+	p.layer.Receive(clustermap.Incarnation(header.From), message)
+	return true
+}
+
+func (c *Core) tickVoter() {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.mutex.Unlock()
+	if voter.layer != nil {
+		voter.isTicking = true
+		voter.layer.Tick()
+		voter.isTicking = false
+	}
+}
+
+func (c *Core) installInVoter(next *view) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.mutex.Unlock()
+	switch next.self {
+	case 0:
+		voter.view, voter.layer = nil, nil
+	case voter.getSelf():
+		voter.view = next
+		voter.layer.InstallMap(next.clusterMap)
+	default:
+		voter.view = next
+		voter.layer = replication.NewVoter(c.config.Replication, next.self, next.clusterMap, c.store, &voterHost{c.host, c})
+		voter.layer.OnSynced(voter.syncedPosition)
+	}
+}
+
+// voterHost implements replication.VoterHost under the voter mutex.
+type voterHost struct {
+	clock.Clock
+	core *Core
+}
+
+func (h *voterHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	voter := &h.core.voter
+	voter.send(h.core.host, to, lane, message, voter.isTicking)
+}
+
+func (h *voterHost) ReportSync(partition clustermap.PartitionID, number uint64, isBlocked bool) {
+	h.core.control.syncReports.put(syncReport{h.core.voter.getSelf(), partition, number, isBlocked})
+}
+
+func (h *voterHost) ExpireRecord(key string) { h.core.voter.expiryHints.put(key) }
