@@ -1,0 +1,135 @@
+package roamkv_test
+
+import (
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+// One node's share of the fleet.
+const (
+	benchmarkRecordCount = 25000
+	benchmarkValueBytes  = 1024
+)
+
+// shardedMap is what a server would use if it needed no other node.
+type shardedMap struct {
+	seed   maphash.Seed
+	shards [256]mapShard
+}
+
+type mapShard struct {
+	mutex  sync.RWMutex
+	values map[string]string
+}
+
+func newShardedMap(keys []string) *shardedMap {
+	m := &shardedMap{seed: maphash.MakeSeed()}
+	for index := range m.shards {
+		m.shards[index].values = map[string]string{}
+	}
+	for _, key := range keys {
+		m.findShard(key).values[key] = strings.Repeat("v", benchmarkValueBytes)
+	}
+	return m
+}
+
+func (m *shardedMap) findShard(key string) *mapShard {
+	return &m.shards[maphash.String(m.seed, key)%uint64(len(m.shards))]
+}
+
+func (m *shardedMap) getValue(key string) string {
+	shard := m.findShard(key)
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return shard.values[key]
+}
+
+func loadRecords(b *testing.B, node *roamkv.Node) (keys []string, handles []*roamkv.Handle) {
+	keys, handles = make([]string, benchmarkRecordCount), make([]*roamkv.Handle, benchmarkRecordCount)
+	value := strings.Repeat("v", benchmarkValueBytes)
+	var group errgroup.Group
+	group.SetLimit(256)
+	for index := range keys {
+		keys[index] = fmt.Sprint("device:", index)
+		group.Go(func() (err error) {
+			if handles[index], err = node.Acquire(b.Context(), keys[index]); err != nil {
+				return err
+			}
+			return handles[index].Set(b.Context(), value)
+		})
+	}
+	require.NoError(b, group.Wait())
+	return keys, handles
+}
+
+// BenchmarkLocalRead compares a read of an owned record with a read of a Go map.
+func BenchmarkLocalRead(b *testing.B) {
+	node, ctx := testcluster.Start(b, testcluster.Options{}).Node(0), b.Context()
+	keys, handles := loadRecords(b, node)
+	baseline, start := newShardedMap(keys), time.Now()
+	run := func(name string, read func(index int) string) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			const stride = 7919 // a prime, so that every record is read out of order
+			for index := 0; b.Loop(); index = (index + stride) % benchmarkRecordCount {
+				if !strings.HasPrefix(read(index), "v") {
+					b.Fatalf("wrong value for %s", keys[index])
+				}
+			}
+		})
+	}
+	run("handle", func(index int) string {
+		record, _ := handles[index].Get(ctx)
+		return record.Value()
+	})
+	run("key", func(index int) string {
+		record, _ := node.Get(ctx, keys[index])
+		return record.Value()
+	})
+	run("sharded map", func(index int) string { return baseline.getValue(keys[index]) })
+	run("sharded map with expiry", func(index int) string {
+		if time.Since(start) > time.Hour {
+			return ""
+		}
+		return baseline.getValue(keys[index])
+	})
+}
+
+// BenchmarkWrite measures 64 concurrent writers per core on three nodes.
+func BenchmarkWrite(b *testing.B) {
+	node, ctx := testcluster.Start(b, testcluster.Options{}).Node(0), b.Context()
+	_, handles := loadRecords(b, node)
+	value := strings.Repeat("w", benchmarkValueBytes)
+	b.ReportAllocs()
+	b.SetParallelism(64)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if err := handles[rand.IntN(len(handles))].Set(ctx, value); err != nil {
+				b.Error(err)
+				return
+			}
+		}
+	})
+}
+
+// BenchmarkTakeover measures the latency of moving one record between two nodes.
+func BenchmarkTakeover(b *testing.B) {
+	cluster := testcluster.Start(b, testcluster.Options{})
+	require.NoError(b, cluster.Node(0).Set(b.Context(), "key", strings.Repeat("v", benchmarkValueBytes)))
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		acquireHandle(b, cluster.Node(index%2), "key")
+	}
+}

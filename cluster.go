@@ -1,0 +1,101 @@
+package roamkv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// CreateCredentials creates the identity of a new cluster in directory: a
+// certificate authority, and a certificate for the cluster's nodes. Every node
+// needs a copy as its [Config.CredentialsDir]. Existing credentials are never
+// overwritten.
+func CreateCredentials(directory string) error {
+	_, err := credentials.Create(directory)
+	return err
+}
+
+// Durability says when a write is acknowledged.
+type Durability string
+
+const (
+	// DiskDurability acknowledges a write once two zones have synced it to
+	// disk. It survives the power loss of the whole cluster.
+	DiskDurability Durability = "disk"
+
+	// MemoryDurability acknowledges a write once two zones have it in memory,
+	// and syncs it about 50 ms later. It survives the loss of any one zone.
+	// If two zones crash or lose power together, the latest writes can be lost.
+	MemoryDurability Durability = "memory"
+)
+
+const (
+	defaultNodeCount      = 3
+	defaultPartitionCount = 4096
+	maxPartitionCount     = 1 << 16
+	maxInitialNodeCount   = 1 << 16
+	// maxTokenFloor leaves the cluster half of all tokens.
+	maxTokenFloor = 1 << 62
+)
+
+// ClusterOptions are the settings that are fixed when a cluster is created.
+type ClusterOptions struct {
+	// Nodes is how many nodes must join before the cluster starts to serve.
+	// More can join at any time. If zero, it is 3. A cluster of one node keeps
+	// one copy of each record, and is meant for development.
+	Nodes int
+
+	// Partitions is the number of groups into which keys are hashed. Allow at
+	// least four for each node that the cluster may grow to. If zero, it is 4096.
+	Partitions int
+
+	// Durability is [DiskDurability] if empty.
+	Durability Durability
+
+	// TokenFloor makes every fencing token of the cluster higher than this one.
+	// Set it when the cluster replaces another whose tokens are still in use.
+	TokenFloor uint64
+}
+
+// CreateCluster writes a new cluster to the empty DataDir of its first node.
+// Call it once in the life of the cluster, on one node, before [Open]. The
+// other nodes join through [Config.Join].
+//
+// If DataDir already belongs to a cluster, it returns [ErrClusterExists].
+func CreateCluster(config Config, options ClusterOptions) error {
+	resolved, err := config.resolve()
+	if err != nil {
+		return err
+	}
+	settings, err := options.resolve()
+	if err != nil {
+		return err
+	}
+	return node.CreateCluster(resolved, settings)
+}
+
+func (o ClusterOptions) resolve() (clustermap.Settings, error) {
+	err := errors.Join(
+		checkRange("Nodes", o.Nodes, maxInitialNodeCount),
+		checkRange("Partitions", o.Partitions, maxPartitionCount),
+		checkRange("TokenFloor", o.TokenFloor, maxTokenFloor),
+	)
+	if err != nil {
+		return clustermap.Settings{}, err
+	}
+	durability := cmp.Or(o.Durability, DiskDurability)
+	if durability != DiskDurability && durability != MemoryDurability {
+		return clustermap.Settings{}, fmt.Errorf("config: Durability is %q, but must be %q or %q", durability, DiskDurability, MemoryDurability)
+	}
+	return clustermap.Settings{
+		PartitionCount:   uint32(cmp.Or(o.Partitions, defaultPartitionCount)),
+		InitialNodeCount: uint32(cmp.Or(o.Nodes, defaultNodeCount)),
+		MemoryDurability: durability == MemoryDurability,
+		FirstHomeTerm:    ownership.GetTerm(o.TokenFloor) + 1,
+	}, nil
+}

@@ -1,0 +1,161 @@
+package roamkv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/node"
+)
+
+// DefaultListenAddress is the default of [Config.ListenAddress].
+const DefaultListenAddress = "127.0.0.1:7400"
+
+// Limits on the values in Config. A request of two records, as in a
+// compare-and-swap, has to fit in one frame.
+const (
+	maxNameBytes        = 255
+	maxKeyBytesLimit    = 8 << 10
+	maxRecordBytesLimit = 4 << 20
+)
+
+// Config describes one node. Only DataDir and CredentialsDir are required.
+type Config struct {
+	// Name identifies the node and its DataDir across restarts. It must be
+	// unique in the cluster. If empty, it is the host name.
+	Name string
+
+	// Zone is the node's failure domain, such as a rack or an availability
+	// zone. A record's copies go to different zones. If empty, it is the host
+	// name.
+	Zone string
+
+	// DataDir is the directory for the node's copies of records. It is created
+	// if missing, and only one process at a time can use it.
+	DataDir string
+
+	// CredentialsDir holds the certificates with which nodes authenticate each
+	// other. See [CreateCredentials].
+	CredentialsDir string
+
+	// ListenAddress is the host:port on which the node accepts other nodes.
+	// If empty, it is [DefaultListenAddress], which only this machine reaches.
+	ListenAddress string
+
+	// AdvertiseAddress is the host:port that other nodes dial. If empty, it is
+	// the address on which the node listens.
+	AdvertiseAddress string
+
+	// Join lists the addresses of some nodes of the cluster, and may include
+	// this node's own. List at least three, so that one is always running.
+	// It may be empty only on the node that ran [CreateCluster].
+	Join []string
+
+	// Logger receives the node's log, which never contains record values.
+	// If nil, it is [slog.Default].
+	Logger *slog.Logger
+
+	// Timeout limits an operation whose context has no deadline. If zero, it
+	// is 5 seconds.
+	Timeout time.Duration
+
+	// DrainPeriod is the time over which [Node.Drain] ends the node's handles,
+	// so that their devices do not all reconnect at once. If zero, it is
+	// 5 seconds.
+	DrainPeriod time.Duration
+
+	// MaxMemoryBytes caps the memory for the records that the node owns. Near
+	// the cap it releases records without a handle, and at the cap Acquire
+	// fails with [ErrUnavailable]. If zero, it is 1 GiB.
+	MaxMemoryBytes int64
+
+	// IdleRelease is how long an unused record without a handle stays in the
+	// node's memory. The record remains on disk. If zero, it is 1 minute.
+	IdleRelease time.Duration
+
+	// MaxKeyBytes limits the size of a key. Use the same value on every node.
+	// If zero, it is 1 KiB. It can be at most 8 KiB.
+	MaxKeyBytes int
+
+	// MaxRecordBytes limits the size of a record. Use the same value on every
+	// node. If zero, it is 1 MiB. It can be at most 4 MiB.
+	MaxRecordBytes int
+}
+
+// Validate reports the mistakes in c that need no disk or network to find.
+// [Open] and [CreateCluster] call it.
+func (c Config) Validate() error {
+	problems := []error{
+		checkRequired("DataDir", c.DataDir),
+		checkRequired("CredentialsDir", c.CredentialsDir),
+		checkRange("length of Name", len(c.Name), maxNameBytes),
+		checkRange("length of Zone", len(c.Zone), maxNameBytes),
+		checkRange("MaxKeyBytes", c.MaxKeyBytes, maxKeyBytesLimit),
+		checkRange("MaxRecordBytes", c.MaxRecordBytes, maxRecordBytesLimit),
+		checkNotNegative("MaxMemoryBytes", c.MaxMemoryBytes),
+		checkNotNegative("Timeout", c.Timeout),
+		checkNotNegative("DrainPeriod", c.DrainPeriod),
+		checkNotNegative("IdleRelease", c.IdleRelease),
+	}
+	if c.ListenAddress != "" {
+		problems = append(problems, checkAddress("ListenAddress", c.ListenAddress))
+	}
+	if c.AdvertiseAddress != "" {
+		problems = append(problems, checkAddress("AdvertiseAddress", c.AdvertiseAddress))
+	}
+	for _, address := range c.Join {
+		problems = append(problems, checkAddress("Join", address))
+	}
+	return errors.Join(problems...)
+}
+
+// resolve validates c and fills in the defaults that depend on the process.
+func (c Config) resolve() (node.Config, error) {
+	if err := c.Validate(); err != nil {
+		return node.Config{}, err
+	}
+	if c.Name == "" || c.Zone == "" {
+		hostName, err := os.Hostname()
+		if err != nil {
+			return node.Config{}, fmt.Errorf("config: Name or Zone is empty, and the host name is unknown: %w", err)
+		}
+		c.Name, c.Zone = cmp.Or(c.Name, hostName), cmp.Or(c.Zone, hostName)
+	}
+	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
+	c.Join = slices.Clone(c.Join)
+	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
+	return node.Config(c), nil
+}
+
+func checkRequired(name, value string) error {
+	if value == "" {
+		return fmt.Errorf("config: %s is required", name)
+	}
+	return nil
+}
+
+func checkRange[T int | uint64](name string, value, limit T) error {
+	if value < 0 || value > limit {
+		return fmt.Errorf("config: %s is %d, but must be from 0 to %d", name, value, limit)
+	}
+	return nil
+}
+
+func checkNotNegative[T ~int64](name string, value T) error {
+	if value < 0 {
+		return fmt.Errorf("config: %s is %v, but must not be negative", name, value)
+	}
+	return nil
+}
+
+func checkAddress(name, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf("config: %s has %q, but must be host:port", name, address)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package roamkv
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+// The error classes say what became of an operation that did not succeed. Test
+// for them with [errors.Is]. If the context ended, the error also matches the
+// context's error.
+var (
+	// ErrUnavailable means that the operation was certainly not applied, and
+	// may succeed if it is retried.
+	ErrUnavailable = ownership.ErrUnavailable
+
+	// ErrOutcomeUnknown means that the operation may have been applied. The
+	// node resolves such doubts by itself until the timeout, so this is rare.
+	// Retry with the same [WithRequestID], or read the record.
+	ErrOutcomeUnknown = ownership.ErrOutcomeUnknown
+
+	// ErrFenced means that the handle is no longer current. The operation was
+	// not applied, and the handle will never work again.
+	ErrFenced = ownership.ErrFenced
+)
+
+// These errors reject an operation, which then changes nothing.
+var (
+	// ErrStaleGeneration reports an Acquire below the record's generation.
+	ErrStaleGeneration = ownership.ErrStaleGeneration
+
+	// ErrTooLarge reports a key, record, lock or request id above its limit.
+	ErrTooLarge = ownership.ErrTooLarge
+
+	// ErrWrongType reports a field operation on a byte string, or the reverse.
+	ErrWrongType = record.ErrWrongType
+
+	// ErrNotInteger reports an increment of a field that is not an integer.
+	ErrNotInteger = record.ErrNotInteger
+
+	// ErrOverflow reports an increment beyond the range of int64.
+	ErrOverflow = record.ErrOverflow
+
+	// ErrInvalidExpiry reports a duration that is not positive or is too long.
+	ErrInvalidExpiry = record.ErrInvalidExpiry
+
+	// ErrLocked reports a Lock of a lock that another holder has.
+	ErrLocked = errors.New("lock has another holder")
+
+	// ErrLockNotHeld reports an operation whose [WithLock] has ended.
+	ErrLockNotHeld = record.ErrLockNotHeld
+)
+
+// ErrClusterExists reports a [CreateCluster] on a DataDir that is not empty.
+var ErrClusterExists = node.ErrClusterExists
+
+// getResultError returns the failure of result. Records and requests have
+// separate size errors, and callers see one.
+func getResultError(result *record.Result) error {
+	if result.Failure == record.FailureTooLarge {
+		return fmt.Errorf("%w: %s", ErrTooLarge, result.Value)
+	}
+	return result.Err()
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+// startGateway serves devices from node, and returns their address.
+func startGateway(t *testing.T, node *roamkv.Node) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	done := make(chan error)
+	go func() { done <- serveDevices(listener, node) }()
+	t.Cleanup(func() {
+		assert.NoError(t, listener.Close())
+		assert.NoError(t, <-done)
+	})
+	return listener.Addr().String()
+}
+
+type device struct {
+	t          *testing.T
+	connection net.Conn
+	lines      *bufio.Scanner
+}
+
+func connectDevice(t *testing.T, address string) device {
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	return device{t, connection, bufio.NewScanner(connection)}
+}
+
+func (d device) sendCommand(command string) (reply string) {
+	_, err := fmt.Fprintln(d.connection, command)
+	require.NoError(d.t, err)
+	return d.readLine()
+}
+
+func (d device) readLine() string {
+	require.True(d.t, d.lines.Scan(), "connection ended: %v", d.lines.Err())
+	return d.lines.Text()
+}
+
+func (d device) requireClosed() {
+	require.False(d.t, d.lines.Scan())
+	require.NoError(d.t, d.lines.Err())
+}
+
+func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	var addresses []string
+	for index := range cluster.Len() {
+		addresses = append(addresses, startGateway(t, cluster.Node(index)))
+	}
+
+	first := connectDevice(t, addresses[0])
+	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
+	require.Equal(t, "ACK 1", first.sendCommand("SEND a"))
+
+	// The device moves, and its old connection is closed.
+	second := connectDevice(t, addresses[1])
+	require.Equal(t, "WELCOME 1", second.sendCommand("HELLO phone 2"))
+	require.Equal(t, "BYE "+errSessionLost.Error(), first.readLine())
+	first.requireClosed()
+
+	// A delayed older connection cannot take the session back.
+	delayed := connectDevice(t, addresses[2])
+	require.Contains(t, delayed.sendCommand("HELLO phone 1"), "BYE stale generation")
+	require.Equal(t, "ACK 2", second.sendCommand("SEND b"))
+
+	// The gateway crashes. The device resumes and repeats its last message.
+	cluster.Stop(1)
+	third := connectDevice(t, addresses[2])
+	require.Equal(t, "WELCOME 2", third.sendCommand("HELLO phone 3"))
+	require.Equal(t, "ACK 2", third.sendCommand("SEND b"))
+	require.Equal(t, "ACK 3", third.sendCommand("SEND c"))
+}
+
+func TestGatewayRejectsMalformedCommands(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	address := startGateway(t, cluster.Node(0))
+
+	require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand("HI"))
+
+	connected := connectDevice(t, address)
+	require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO phone 1"))
+	require.Equal(t, "BYE expected SEND message_id", connected.sendCommand("SEND"))
+	connected.requireClosed()
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/core"
+)
+
+const defaultDrainPeriod = 5 * time.Second
+
+// Config is a validated roamkv.Config, which documents the fields. Zero limits
+// and durations select the defaults.
+type Config struct {
+	Name, Zone                      string
+	DataDir, CredentialsDir         string
+	ListenAddress, AdvertiseAddress string
+	Join                            []string
+	Logger                          *slog.Logger
+	Timeout, DrainPeriod            time.Duration
+	MaxMemoryBytes                  int64
+	IdleRelease                     time.Duration
+	MaxKeyBytes, MaxRecordBytes     int
+}
+
+func (c Config) buildCoreConfig(clusterID, address string) core.Config {
+	config := core.DefaultConfig()
+	config.Logger = c.Logger
+
+	membership := &config.Membership
+	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
+	membership.ClusterID, membership.Seeds = clusterID, c.Join
+	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	membership.Logger = c.Logger
+
+	ownership := &config.Ownership
+	ownership.RequestTimeout = cmp.Or(c.Timeout, ownership.RequestTimeout)
+	ownership.IdleTimeout = cmp.Or(c.IdleRelease, ownership.IdleTimeout)
+	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
+	ownership.MaxKeyBytes = cmp.Or(c.MaxKeyBytes, ownership.MaxKeyBytes)
+	ownership.MaxRecordBytes = cmp.Or(c.MaxRecordBytes, ownership.MaxRecordBytes)
+	return config
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// host connects the core to the transport and the clock. It implements
+// core.Host and transport.Handler.
+type host struct {
+	systemClock
+	node *Node
+}
+
+// Send implements core.Host.
+func (h host) Send(address string, lane wire.Lane, frame []byte) {
+	n := h.node
+	switch {
+	case address != n.address:
+		n.transport.Send(address, lane, frame)
+	case lane == wire.ControlLane:
+		n.controlLoopback.push(frame)
+		n.controlSignal.raise()
+	default:
+		n.dataLoopback.push(frame)
+	}
+}
+
+// HandleFrame implements transport.Handler. It runs the core on the goroutine
+// that read the frame. Each lane has its own connection and so its own reader.
+func (h host) HandleFrame(fromAddress string, frame []byte) error {
+	n := h.node
+	if !n.isStarted.Load() {
+		return nil
+	}
+	err := n.core.Receive(fromAddress, frame)
+	if !isControlFrame(frame) {
+		n.deliverDataLoopback()
+	} else if n.dataLoopback.hasFrames.Load() {
+		n.dataSignal.raise()
+	}
+	return err
+}
+
+// HandleBatchEnd implements transport.Handler.
+func (h host) HandleBatchEnd() {
+	if h.node.isStarted.Load() {
+		h.node.flushOutput()
+	}
+}
+
+// isControlFrame reports whether the reader of frame also carries leases, and
+// so must not run the handlers of data messages.
+func isControlFrame(frame []byte) bool {
+	return len(frame) > 0 && wire.Kind(frame[0]) < wire.FirstReplicationKind
+}
+
+func (n *Node) receiveFromSelf(frame []byte) {
+	if err := n.core.Receive(n.address, frame); err != nil {
+		n.logger.Error("dropped a malformed frame that the node sent to itself", "error", err)
+	}
+}
+
+func (n *Node) deliverDataLoopback() {
+	if n.dataLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
+		n.dataSignal.raise()
+	}
+}
+
+// runControlLoop drives membership. It has a goroutine of its own because it
+// may wait for an fsync, and must never wait for data traffic.
+func (n *Node) runControlLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			n.checkDisk()
+			n.core.TickMembership()
+		case <-n.controlSignal:
+		case <-n.closed:
+			return
+		}
+		if n.controlLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
+			n.controlSignal.raise()
+		}
+		if n.dataLoopback.hasFrames.Load() {
+			n.dataSignal.raise()
+		}
+		n.flushOutput()
+	}
+}
+
+// runDataLoop drives the timeouts of ownership and replication, and delivers
+// the loopback frames that other goroutines left.
+func (n *Node) runDataLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			n.core.TickData()
+		case <-n.dataSignal:
+		case <-n.closed:
+			return
+		}
+		n.Flush()
+	}
+}

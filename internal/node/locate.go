@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// Location is an ownership.Location with nodes by name. roamkv.Location
+// documents the fields.
+type Location struct {
+	Partition int
+	Home      string
+	Owner     string
+	Sequence  uint64
+	Replicas  []string
+}
+
+// Locate asks the home of key for its owner. It neither moves nor creates the record.
+func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
+	request := ownership.Request{Action: ownership.Locate, Key: key}
+	if err := n.Execute(ctx, &request); err != nil {
+		return Location{}, err
+	}
+	return n.ResolveLocation(request.Location), nil
+}
+
+// ResolveLocation names the nodes in the result of a Locate request. A node
+// that has since been expelled has the name "".
+func (n *Node) ResolveLocation(location ownership.Location) Location {
+	current := n.core.Map()
+	findName := func(incarnation clustermap.Incarnation) string {
+		if member := current.FindMember(incarnation); member != nil {
+			return member.Name
+		}
+		return ""
+	}
+	resolved := Location{
+		Partition: int(location.Partition),
+		Home:      findName(location.Home),
+		Owner:     findName(location.Owner),
+		Sequence:  location.Sequence,
+	}
+	for _, voter := range current.Partitions[location.Partition].Voters {
+		resolved.Replicas = append(resolved.Replicas, voter.Name)
+	}
+	return resolved
+}

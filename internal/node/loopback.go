@@ -1,0 +1,79 @@
+package node
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxLoopbackBytes limits the frames that wait in one loopback queue. The
+	// protocol retransmits the frames that overflow it.
+	maxLoopbackBytes = 64 << 20
+	// maxRetainedLoopbackBytes limits the capacity that survives a burst.
+	maxRetainedLoopbackBytes = 1 << 20
+	frameLengthBytes         = 4
+)
+
+// loopback queues the frames that a node sends to itself. Senders hold the
+// core's locks, so delivery has to happen later.
+type loopback struct {
+	// hasFrames lets deliver skip the mutex when the queue is empty.
+	hasFrames atomic.Bool
+
+	mutex      sync.Mutex
+	frames     []byte // each frame follows its length
+	spare      []byte
+	delivering bool
+}
+
+// push copies frame to the queue, or drops it if the queue is full.
+func (l *loopback) push(frame []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.frames)+len(frame) > maxLoopbackBytes {
+		return
+	}
+	l.frames = binary.LittleEndian.AppendUint32(l.frames, uint32(len(frame)))
+	l.frames = append(l.frames, frame...)
+	l.hasFrames.Store(true)
+}
+
+// deliver passes the queued frames to receive in order, and then those that
+// receive queued, for up to maxRounds rounds. It reports whether the caller
+// must arrange another call. If another goroutine is delivering, deliver
+// returns at once and that goroutine takes the frames.
+func (l *loopback) deliver(maxRounds int, receive func(frame []byte)) (hasMore bool) {
+	if !l.hasFrames.Load() {
+		return false
+	}
+	l.mutex.Lock()
+	if l.delivering {
+		l.mutex.Unlock()
+		return false
+	}
+	l.delivering = true
+	for round := 0; round < maxRounds && len(l.frames) > 0; round++ {
+		batch := l.frames
+		l.frames, l.spare = l.spare[:0], nil
+		l.hasFrames.Store(false)
+		l.mutex.Unlock()
+		visitFrames(batch, receive)
+		l.mutex.Lock()
+		if cap(batch) <= maxRetainedLoopbackBytes {
+			l.spare = batch
+		}
+	}
+	l.delivering = false
+	hasMore = len(l.frames) > 0
+	l.mutex.Unlock()
+	return hasMore
+}
+
+func visitFrames(batch []byte, visit func(frame []byte)) {
+	for len(batch) > 0 {
+		end := frameLengthBytes + int(binary.LittleEndian.Uint32(batch))
+		visit(batch[frameLengthBytes:end])
+		batch = batch[end:]
+	}
+}

@@ -1,0 +1,138 @@
+// Package node runs the protocol on a real machine. It supplies what the core
+// leaves out: goroutines, clocks, sockets and disks.
+//
+// The core runs on whichever goroutine has work for it: a caller, or the reader
+// of a connection. A node adds three goroutines of its own:
+//
+//   - the control loop ticks membership and monitors the disk;
+//   - the data loop ticks ownership and replication;
+//   - the sync loop commits the replica log in groups.
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/core"
+	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/storage"
+	"github.com/roamkv/roamkv/internal/transport"
+)
+
+// Node is a running member of a cluster. It is safe for concurrent use.
+type Node struct {
+	config  Config
+	timeout time.Duration
+	address string
+	logger  *slog.Logger
+
+	core      *core.Core
+	transport *transport.Transport
+	directory *storage.Directory
+	replicas  *storage.Log
+
+	controlLoopback, dataLoopback         loopback
+	controlSignal, dataSignal, syncSignal signal
+
+	diskMonitor diskMonitor
+	diskError   atomic.Pointer[error]
+
+	// isStarted is false while the transport listens but the core does not exist.
+	isStarted atomic.Bool
+	closed    chan struct{}
+	loops     sync.WaitGroup
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Start opens the data directory, listens, and begins to join the cluster. It
+// does not wait for the node to be ready.
+func Start(config Config) (*Node, error) {
+	loaded, err := credentials.Load(config.CredentialsDir)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openDirectory(config, loaded.ClusterID())
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:        config,
+		logger:        config.Logger,
+		directory:     directory,
+		replicas:      directory.Replicas(),
+		controlSignal: newSignal(),
+		dataSignal:    newSignal(),
+		syncSignal:    newSignal(),
+		closed:        make(chan struct{}),
+	}
+	n.diskMonitor.timeoutTicks = int(diskTimeout / tickInterval)
+	if err := n.connectCore(loaded); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	n.isStarted.Store(true)
+	n.loops.Go(n.runControlLoop)
+	n.loops.Go(n.runDataLoop)
+	n.loops.Go(n.runSyncLoop)
+	return n, nil
+}
+
+func openDirectory(config Config, clusterID string) (*storage.Directory, error) {
+	return storage.Open(config.DataDir, storage.Options{ClusterID: clusterID, NodeName: config.Name, Logger: config.Logger})
+}
+
+// connectCore creates the transport, and then the core, which needs its address.
+func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
+	coreHost := host{systemClock: systemClock{origin: time.Now()}, node: n}
+	n.transport, err = transport.Listen(transport.Config{
+		ListenAddress:    n.config.ListenAddress,
+		AdvertiseAddress: n.config.AdvertiseAddress,
+		Credentials:      loaded,
+		Logger:           n.logger,
+		Handler:          coreHost,
+	})
+	if err != nil {
+		return err
+	}
+	n.address = n.transport.Address()
+
+	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
+	n.timeout = coreConfig.Ownership.RequestTimeout
+	controlLog, storedEntries := n.directory.Control()
+	n.core, err = core.New(coreConfig, coreHost, n.replicas, controlLog, storedEntries)
+	if err != nil {
+		return errors.Join(err, n.transport.Close())
+	}
+	return nil
+}
+
+// Close stops the node. Requests in progress fail, and handles are lost.
+// Further calls return the same result.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		n.core.Close()
+		close(n.closed)
+		transportErr := n.transport.Close()
+		n.loops.Wait()
+		n.closeErr = errors.Join(transportErr, n.directory.Close())
+	})
+	return n.closeErr
+}
+
+// Name returns the node's name.
+func (n *Node) Name() string { return n.config.Name }
+
+// Address returns the address at which other nodes reach this one.
+func (n *Node) Address() string { return n.address }
+
+// Timeout returns the timeout of operations whose context has no deadline.
+func (n *Node) Timeout() time.Duration { return n.timeout }
+
+// SetFilter installs a filter of frames to and from other nodes, for fault
+// injection. See [transport.Transport.SetFilter].
+func (n *Node) SetFilter(filter func(address string, outbound bool) bool) {
+	n.transport.SetFilter(filter)
+}

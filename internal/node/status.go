@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/core"
+	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/storage"
+	"github.com/roamkv/roamkv/internal/transport"
+)
+
+// Map returns the newest cluster map that the node knows, or nil before the first.
+func (n *Node) Map() *clustermap.Map { return n.core.Map() }
+
+// Self returns the node's incarnation, or 0 while it is not a member.
+func (n *Node) Self() clustermap.Incarnation { return n.core.Self() }
+
+// Status is what a node knows about its membership and its disk.
+type Status struct {
+	membership.Status
+	// DiskError is set while the disk is hung, and once it has failed (M8).
+	DiskError error
+}
+
+// Status returns the node's current status.
+func (n *Node) Status() Status { return Status{n.core.Status(), n.getDiskError()} }
+
+// Stats holds the counters and gauges of every layer.
+type Stats struct {
+	core.Stats
+	Transport transport.Stats
+	Storage   storage.Stats
+}
+
+// Stats takes time in proportion to the number of records that the node owns.
+func (n *Node) Stats() Stats {
+	return Stats{Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.replicas.Stats()}
+}
+
+// HotKeys returns up to limit owned records with the most recent operations.
+func (n *Node) HotKeys(limit int) []ownership.HotKey { return n.core.HotKeys(limit) }

@@ -1,0 +1,71 @@
+package roamkv
+
+import (
+	"context"
+	"errors"
+
+	"github.com/roamkv/roamkv/internal/node"
+)
+
+// Node is a member of a cluster, embedded in this process. It is safe for
+// concurrent use. A process may run several.
+type Node struct {
+	reference
+	internal *node.Node
+	updates  *keyQueue
+}
+
+// reference is embedded under an unexported name, for [node.From].
+type reference = node.Reference
+
+// Open starts a node, and waits until it has joined its cluster and can serve.
+//
+// In a new cluster it waits for [ClusterOptions.Nodes] nodes, and after a crash
+// for the cluster to expel the node's previous run. Since that can take any
+// time, only ctx limits the wait. Once Open has returned, ctx has no effect.
+func Open(ctx context.Context, config Config) (*Node, error) {
+	n, err := Start(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.WaitUntilReady(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Start is [Open] without the wait, for a server that reports the node's
+// [Node.Status] while it joins. Operations wait, up to their timeout, until the
+// node is ready.
+func Start(config Config) (*Node, error) {
+	resolved, err := config.resolve()
+	if err != nil {
+		return nil, err
+	}
+	internal, err := node.Start(resolved)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{reference: node.NewReference(internal), internal: internal, updates: newKeyQueue()}, nil
+}
+
+// WaitUntilReady waits until the node is a member and can serve. It fails if
+// ctx ends, if the node is closed, or if a running node has the same name.
+func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
+
+// IsReady reports whether the node is a member and can serve. It suits a
+// readiness probe.
+func (n *Node) IsReady() bool { return n.internal.IsReady() }
+
+// Drain makes the node leave the cluster without stalling any request. It
+// refuses new acquires, ends its handles over [Config.DrainPeriod], and passes
+// its duties to other nodes while it still serves. Call Close afterwards.
+//
+// If ctx has no deadline, Drain waits at most DrainPeriod plus one minute. If
+// Drain fails, the drain continues until Close, which is safe at any time.
+func (n *Node) Drain(ctx context.Context) error { return n.internal.Drain(ctx) }
+
+// Close stops the node and releases its goroutines, sockets and files.
+// Operations in progress fail, and every handle is lost. Calling it again has
+// no effect.
+func (n *Node) Close() error { return n.internal.Close() }

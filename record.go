@@ -1,0 +1,64 @@
+package roamkv
+
+import (
+	"iter"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+// Record is an immutable snapshot of a record: either a byte string or a map of
+// fields, with an optional expiry and named locks. Its strings share the node's
+// memory, so reading them copies nothing. The zero Record does not exist.
+type Record struct {
+	encoded record.Record
+}
+
+// Exists reports whether the record has a value or any field. A record that
+// does not exist can still have locks.
+func (r Record) Exists() bool { return r.encoded.Exists() }
+
+// Value returns the byte string, or "" if the record is not one.
+func (r Record) Value() string { return r.encoded.Value() }
+
+// Field returns the value of one field.
+func (r Record) Field(name string) (value string, found bool) { return r.encoded.Field(name) }
+
+// Fields iterates over the names and values of the fields.
+func (r Record) Fields() iter.Seq2[string, string] { return r.encoded.Fields() }
+
+// FieldCount returns the number of fields, which is 0 for a byte string.
+func (r Record) FieldCount() int { return r.encoded.FieldCount() }
+
+// ExpiresAt returns when the record expires, or the zero time if it has no
+// expiry and no idle expiry is running.
+func (r Record) ExpiresAt() time.Time {
+	if unixMilli := r.encoded.ExpiresAt(); unixMilli != 0 {
+		return time.UnixMilli(unixMilli)
+	}
+	return time.Time{}
+}
+
+// Lock returns the lock with the given name, if it is held.
+func (r Record) Lock(name string) (lock Lock, found bool) {
+	state, found := r.encoded.Lock(name)
+	if !found {
+		return Lock{}, false
+	}
+	return newLock(state), true
+}
+
+// Lock is a named lock in a record. It stays with its holder through takeovers,
+// crashes and deletion of the record, until it is unlocked or expires.
+type Lock struct {
+	Name   string
+	Holder string
+	// Token is the lock's fencing token. As a string, it sorts after the token
+	// of every earlier holder.
+	Token     string
+	ExpiresAt time.Time
+}
+
+func newLock(state record.LockState) Lock {
+	return Lock{Name: state.Name, Holder: state.Holder, Token: state.Token(), ExpiresAt: time.UnixMilli(state.ExpiresAt)}
+}

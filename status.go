@@ -1,0 +1,99 @@
+package roamkv
+
+import (
+	"context"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/placement"
+)
+
+// Status is one node's view of itself and its cluster.
+type Status struct {
+	// Name and Address identify this node.
+	Name, Address string
+	// Ready is [Node.IsReady].
+	Ready bool
+	// OwnedRecords counts the records in this node's memory, OwnedBytes is
+	// their size, and Handles counts those that a handle holds.
+	OwnedRecords int
+	OwnedBytes   int64
+	Handles      int
+
+	// Leader is the name of the leading coordinator, or "" if none is known.
+	Leader  string
+	Members []Member
+	// Settled is set if every partition has all its copies and none is moving.
+	Settled bool
+	// DegradedPartitions counts the partitions that lack a copy, and
+	// UnavailablePartitions those that cannot be written.
+	DegradedPartitions    int
+	UnavailablePartitions int
+	// Warnings says what needs an operator's attention.
+	Warnings []string
+}
+
+// Member is a node that belongs to the cluster.
+type Member struct {
+	Name, Zone, Address string
+	// Coordinator is set on the three or five nodes that keep the member list.
+	Coordinator bool
+	Draining    bool
+}
+
+// Status returns the node's view, without contacting any other node.
+func (n *Node) Status() Status {
+	internal, owned := n.internal.Status(), n.internal.Stats().Ownership
+	status := Status{
+		Name:         n.internal.Name(),
+		Address:      n.internal.Address(),
+		Ready:        n.internal.IsReady(),
+		OwnedRecords: owned.OwnedRecords,
+		OwnedBytes:   owned.OwnedBytes,
+		Handles:      owned.Handles,
+		Leader:       internal.Leader,
+	}
+	for _, err := range []error{internal.DiskError, internal.LogError, internal.JoinError} {
+		if err != nil {
+			status.Warnings = append(status.Warnings, err.Error())
+		}
+	}
+	current := n.internal.Map()
+	if current == nil {
+		return status
+	}
+	for _, member := range current.Members {
+		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator membership.Coordinator) bool {
+			return coordinator.IsVoter && coordinator.Name == member.Name
+		})
+		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining})
+	}
+	health := placement.Diagnose(current)
+	status.Settled = health.IsSettled
+	status.DegradedPartitions, status.UnavailablePartitions = health.DegradedPartitions, health.UnavailablePartitions
+	status.Warnings = append(status.Warnings, health.Warnings...)
+	for _, waiting := range health.Waiting {
+		status.Warnings = append(status.Warnings, waiting.Advice)
+	}
+	return status
+}
+
+// Location says where a record is. Nodes appear by name.
+type Location struct {
+	// Partition is the group of keys to which the key hashes.
+	Partition int
+	// Home is the node through which every move of the record passes.
+	Home string
+	// Owner is the node that has the record in memory, or "" if none has.
+	Owner string
+	// Sequence is the owner's fencing token, or 0 if there is no owner.
+	Sequence uint64
+	// Replicas are the nodes that keep the record on disk.
+	Replicas []string
+}
+
+// Locate returns where a record is, without moving or creating it.
+func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
+	location, err := n.internal.Locate(ctx, key)
+	return Location(location), err
+}

@@ -1,0 +1,94 @@
+package roamkv
+
+import (
+	"context"
+	"sync"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+// target is a record, addressed by key or through a handle. Every operation is
+// written once, as a method of target. Handle embeds them, and Node delegates.
+type target struct {
+	node *Node
+	key  string
+	// handle is nil for an operation by key.
+	handle *ownership.Handle
+}
+
+// read returns the record, from local memory if nothing requires a request.
+func (t target) read(ctx context.Context, option Option, turn ownership.Turn) (record.Record, error) {
+	if option == (Option{}) && turn == ownership.NoTurn && ctx.Err() == nil {
+		if encoded, ok := t.readLocal(); ok {
+			return encoded, nil
+		}
+	}
+	result, err := t.runStep(ctx, option, turn, record.Read())
+	return result.Record(), err
+}
+
+// readLocal returns the record if this node may answer from its memory.
+func (t target) readLocal() (record.Record, bool) {
+	if t.handle != nil {
+		return t.handle.Read()
+	}
+	return t.node.internal.ReadLocal(t.key)
+}
+
+// maxOperationsPerCall covers a lock check, a revision check and one change.
+const maxOperationsPerCall = 3
+
+// call is a request together with the memory for its slices.
+type call struct {
+	request    ownership.Request
+	operations [maxOperationsPerCall]record.Operation
+	results    [maxOperationsPerCall]record.Result
+}
+
+var calls = sync.Pool{New: func() any { return new(call) }}
+
+// run applies one operation.
+func (t target) run(ctx context.Context, operation record.Operation, options []Option) (record.Result, error) {
+	return t.runStep(ctx, mergeOptions(options), ownership.NoTurn, operation)
+}
+
+// runStep applies operations as one atomic step. It returns the first failure,
+// or else the result of the last operation.
+func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn, operations ...record.Operation) (record.Result, error) {
+	c := calls.Get().(*call)
+	request := &c.request
+	*request = ownership.Request{
+		Key:         t.key,
+		Operations:  c.operations[:0],
+		Results:     c.results[:0],
+		RequestID:   option.requestID,
+		ConfirmRead: option.confirmRead,
+		Turn:        turn,
+	}
+	if t.handle != nil {
+		request.Token = t.handle.Token()
+	}
+	if option.lock != nil {
+		request.Operations = append(request.Operations, record.RequireLock(option.lock.Name, option.lock.Token))
+	}
+	request.Operations = append(request.Operations, operations...)
+	if err := t.node.internal.Execute(ctx, request); err != nil {
+		// c is not reused: an abandoned batch may still refer to its operations.
+		return record.Result{}, err
+	}
+	result, err := summarizeResults(request.Results)
+	*c = call{}
+	calls.Put(c)
+	return result, err
+}
+
+func summarizeResults(results []record.Result) (last record.Result, err error) {
+	for index := range results {
+		if err := getResultError(&results[index]); err != nil {
+			return record.Result{}, err
+		}
+		last = results[index]
+	}
+	return last, nil
+}
