@@ -106,6 +106,7 @@ func (v *Voter) stepCopy(task *copyTask) {
 		v.sendFetch(task)
 	case page.lastHash < math.MaxUint32:
 		task.firstHash, task.page = page.lastHash+1, copyPage{}
+		task.timeout = max(task.timeout/2, v.config.CopyTimeout)
 	default:
 		v.writeSyncMark(task)
 	}

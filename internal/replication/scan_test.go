@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestScanPagesThroughHighestLiveVersions(t *testing.T) {
+	config := DefaultConfig()
+	config.MaxPageKeys, config.MaxPageBytes = 5, 12
+	c := newCluster(t, config)
+	expected := []Entry{{Key: "", Copy: makeCopy(1, 1, "value of the empty key")}}
+	c.write("abc", "", expected[0].Copy)
+	for index := range 60 {
+		key, latest := fmt.Sprintf("%02d", index), makeCopy(1, 2, "new")
+		if index%2 == 0 {
+			c.write("abc", key, makeCopy(1, 1, "old"))
+		}
+		if index%5 == 0 {
+			latest = makeTombstone(1, 2)
+		} else {
+			expected = append(expected, Entry{Key: key, Copy: latest})
+		}
+		c.write([]string{"ab", "bc", "ac"}[index%3], key, latest)
+	}
+	for _, withValues := range []bool{true, false} {
+		var entries []Entry
+		for page, pageCount := (ScanPage{}), 0; !page.Done; pageCount++ {
+			require.Less(t, pageCount, 100)
+			c.getNode("p").client.Scan(0, page.NextKey, withValues, time.Second, func(result ScanPage, err error) {
+				require.NoError(t, err)
+				page, entries = result, append(entries, result.Entries...)
+			})
+			c.deliver(among("pab"))
+		}
+		require.Equal(t, expected, entries)
+		for index := range expected {
+			expected[index].Copy.Value = ""
+		}
+	}
+}
+
+func TestScanErrors(t *testing.T) {
+	config := DefaultConfig()
+	config.MaxScans = 1
+	c := newCluster(t, config)
+	client := c.getNode("p").client
+	var errs []error
+	done := func(_ ScanPage, err error) { errs = append(errs, err) }
+
+	client.Scan(7, "", false, time.Second, done)
+	require.EqualError(t, errs[0], "partition is 7, expected less than 1")
+	client.Scan(0, "", false, time.Second, done)
+	client.Scan(0, "", false, time.Second, done)
+	require.ErrorIs(t, errs[1], ErrTooManyScans)
+	c.runFor(time.Second, among("pa"))
+	require.ErrorIs(t, errs[2], ErrScanTimeout)
+
+	client.Scan(0, "", false, time.Second, done)
+	client.Close()
+	client.Scan(0, "", false, time.Second, done)
+	c.runFor(2*time.Second, allPackets)
+	require.Equal(t, []error{ErrClosed, ErrClosed}, errs[3:])
+}
