@@ -11,17 +11,17 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // DefaultListenAddress is the default of [Config.ListenAddress].
 const DefaultListenAddress = "127.0.0.1:7400"
 
-// Limits on the values in Config. A request of two records, as in a
-// compare-and-swap, has to fit in one frame.
+// Limits on the values in Config.
 const (
 	maxNameBytes        = 255
 	maxKeyBytesLimit    = 8 << 10
-	maxRecordBytesLimit = 4 << 20
+	maxRecordBytesLimit = ownership.RecordBytesLimit
 )
 
 // Config describes one node. Only DataDir and CredentialsDir are required.

@@ -35,6 +35,10 @@ var (
 	// ErrTooLarge reports a key, record, lock or request id above its limit.
 	ErrTooLarge = ownership.ErrTooLarge
 
+	// ErrRequestIDReused reports a [WithRequestID] that an evidently different
+	// operation has used. Not every such reuse can be detected.
+	ErrRequestIDReused = ownership.ErrRequestIDReused
+
 	// ErrWrongType reports a field operation on a byte string, or the reverse.
 	ErrWrongType = record.ErrWrongType
 

@@ -153,6 +153,7 @@ func TestOperationWithoutDeadlineUsesConfiguredTimeout(t *testing.T) {
 	defer node.Close()
 
 	require.False(t, node.IsReady())
+	require.ErrorIs(t, node.Set(t.Context(), "key", "value"), roamkv.ErrUnavailable)
 	require.ErrorIs(t, getError(node.Acquire(t.Context(), "key")), roamkv.ErrUnavailable)
 	require.ErrorIs(t, node.Update(t.Context(), "key", func(*roamkv.Draft) error { return nil }), roamkv.ErrUnavailable)
 	_, err = node.Count(t.Context())

@@ -19,6 +19,7 @@ type target struct {
 
 // read returns the record, from local memory if nothing requires a request.
 func (t target) read(ctx context.Context, option Option, turn ownership.Turn) (record.Record, error) {
+	option.requestID = ""
 	if option == (Option{}) && turn == ownership.NoTurn && ctx.Err() == nil {
 		if encoded, ok := t.readLocal(); ok {
 			return encoded, nil

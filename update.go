@@ -42,9 +42,12 @@ func (t target) Update(ctx context.Context, modify func(*Draft) error, options .
 // attemptUpdate reads, modifies and commits once. The first attempt is
 // optimistic, and the later ones hold a turn from the read to the commit.
 func (t target) attemptUpdate(ctx context.Context, modify func(*Draft) error, option Option, attempt int) (isConflict bool, err error) {
-	hasTurn := attempt > 0
+	readTurn, commitTurn := ownership.NoTurn, ownership.NoTurn
+	if attempt > 0 {
+		readTurn, commitTurn = ownership.BeginTurn, ownership.EndTurn
+	}
 	option.requestID = deriveAttemptID(option.requestID, attempt)
-	current, err := t.readForUpdate(ctx, option, hasTurn)
+	current, err := t.read(ctx, option, readTurn)
 	if errors.Is(err, ErrFenced) && option.requestID != "" {
 		// Nothing can be applied now, but an earlier call's result is returned.
 		return t.commitUpdate(ctx, option, ownership.NoTurn, "", "")
@@ -52,6 +55,7 @@ func (t target) attemptUpdate(ctx context.Context, modify func(*Draft) error, op
 	if err != nil {
 		return false, err
 	}
+	hasTurn := readTurn == ownership.BeginTurn
 	defer func() {
 		if hasTurn {
 			t.abandonTurn()
@@ -66,26 +70,13 @@ func (t target) attemptUpdate(ctx context.Context, modify func(*Draft) error, op
 	if draft.encoded == current && option.requestID == "" {
 		return false, nil
 	}
-
-	turn := ownership.NoTurn
-	if hasTurn {
-		turn, hasTurn = ownership.EndTurn, false
-	}
-	return t.commitUpdate(ctx, option, turn, current, draft.encoded)
+	hasTurn = false
+	return t.commitUpdate(ctx, option, commitTurn, current, draft.encoded)
 }
 
 func (t target) commitUpdate(ctx context.Context, option Option, turn ownership.Turn, current, next record.Record) (isConflict bool, err error) {
 	_, err = t.runStep(ctx, option, turn, record.RequireRevision(current.Revision()), record.Replace(next))
 	return errors.Is(err, record.ErrRevisionMismatch), err
-}
-
-func (t target) readForUpdate(ctx context.Context, option Option, beginsTurn bool) (record.Record, error) {
-	option.requestID = ""
-	turn := ownership.NoTurn
-	if beginsTurn {
-		turn = ownership.BeginTurn
-	}
-	return t.read(ctx, option, turn)
 }
 
 // abandonTurn lets competitors continue before the turn's timeout.

@@ -58,13 +58,13 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		return joinErr != nil || n.core.IsReady()
 	})
 	if err != nil {
-		return fmt.Errorf("node %q is not ready (%s): %w", n.config.Name, n.describeUnreadiness(), err)
+		return fmt.Errorf("node %q is not ready (%s): %w", n.config.Name, n.DescribeUnreadiness(), err)
 	}
 	return joinErr
 }
 
-// describeUnreadiness says what a node that is not ready waits for.
-func (n *Node) describeUnreadiness() string {
+// DescribeUnreadiness says what a node that is not ready waits for.
+func (n *Node) DescribeUnreadiness() string {
 	current, awaited := n.core.Map(), n.core.Status().AwaitedCoordinators
 	switch {
 	case n.getDiskError() != nil:

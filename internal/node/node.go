@@ -102,7 +102,7 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
 	n.timeout = coreConfig.Ownership.RequestTimeout
 	controlLog, storedEntries := n.directory.Control()
-	n.core, err = core.New(coreConfig, coreHost, n.replicas, controlLog, storedEntries)
+	n.core, err = core.New(coreConfig, coreHost, n.replicas, flushingLog{controlLog, n.transport}, storedEntries)
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}

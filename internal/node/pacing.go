@@ -1,6 +1,11 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/transport"
+)
 
 // This file holds the decisions that trade latency for fewer wake-ups, system
 // calls and fsyncs. Safety depends on none of them.
@@ -48,4 +53,17 @@ func (n *Node) flushOutput() {
 	if n.replicas.IsDirty() {
 		n.syncSignal.raise()
 	}
+}
+
+// flushingLog sends the buffered frames before each fsync of the membership
+// log. The leader's and the followers' fsyncs of one entry then overlap.
+type flushingLog struct {
+	membership.Log
+	transport *transport.Transport
+}
+
+// Append implements membership.Log.
+func (l flushingLog) Append(entries ...[]byte) error {
+	l.transport.Flush()
+	return l.Log.Append(entries...)
 }
