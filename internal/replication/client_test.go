@@ -135,12 +135,12 @@ func TestBackloggedVoterDropsWritesUntilItSyncs(t *testing.T) {
 
 func TestLoadReturnsHighestVersionOfReadQuorum(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
-	require.False(t, c.load("ab", "key", 1).found)
+	require.False(t, c.load("ab", 1).found)
 	c.write("abc", "key", makeCopy(2, 1, "old"))
 	c.write("ab", "key", makeCopy(2, 2, "new"))
 	for sequence, replicas := range []string{"ab", "bc", "ac"} {
 		c.takePackets()
-		require.Equal(t, loadResult{copied: makeCopy(2, 2, "new"), found: true}, c.load(replicas, "key", uint64(3+sequence)))
+		require.Equal(t, loadResult{copied: makeCopy(2, 2, "new"), found: true}, c.load(replicas, uint64(3+sequence)))
 	}
 }
 

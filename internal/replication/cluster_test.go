@@ -287,8 +287,9 @@ func (c *testCluster) write(replicas, key string, copied versioned.Copy) {
 	require.Equal(c.t, copied.Version, c.getNode("o").committed[key])
 }
 
-// load reads key from the named replicas, for owner p.
-func (c *testCluster) load(replicas, key string, sequence uint64) loadResult {
+// load reads "key" from the named replicas, for owner p.
+func (c *testCluster) load(replicas string, sequence uint64) loadResult {
+	const key = "key"
 	owner := c.getNode("p")
 	delete(owner.loaded, key)
 	owner.client.Load(key, sequence)

@@ -22,7 +22,7 @@ func TestRaceLoadWhileExpelledOwnersWriteAwaitsSync(t *testing.T) {
 	c.expel("o")
 	c.install("p")
 	require.True(t, c.getNode("b").store.IsDirty())
-	require.Equal(t, "new", c.load("bc", "key", 2).copied.Value)
+	require.Equal(t, "new", c.load("bc", 2).copied.Value)
 }
 
 // R1: the voters that answered a load refuse the expelled owner's later write.
@@ -33,7 +33,7 @@ func TestRaceExpelledOwnersWriteArrivesAfterLoad(t *testing.T) {
 	delayed := c.takePackets()
 	c.expel("o")
 	c.install("p")
-	require.Equal(t, "old", c.load("bc", "key", 2).copied.Value)
+	require.Equal(t, "old", c.load("bc", 2).copied.Value)
 
 	c.packets = delayed
 	c.settle(allPackets)
@@ -41,26 +41,27 @@ func TestRaceExpelledOwnersWriteArrivesAfterLoad(t *testing.T) {
 	require.Equal(t, uint64(1), c.getNode("o").committed["key"].Counter)
 }
 
-// R2: a reply to an earlier reconfiguration's fetch must not restore a purged key.
+// R2: replies from an earlier reconfiguration must not restore a purged key.
 func TestRaceCopyDataDelayedPastCommitAndPurge(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "deleted later"))
 	c.setNext("abd")
 	c.installEverywhere()
+	c.settle(exceptKind(KindCompareReply))
+	duplicates := slices.Clone(c.packets)
 	c.settle(exceptKind(KindFetchReply))
-	delayed := slices.Clone(c.packets)
-	require.Len(t, delayed, 1)
+	duplicates = append(duplicates, c.packets...)
 	c.finishReconfiguration()
 
 	c.write("abd", "key", makeTombstone(1, 2))
 	c.reconfigure("abd")
 	c.requireHeld("abd", "key", noCopy)
-	delayed[0].deliver()
-	c.requireHeld("d", "key", noCopy)
-
 	c.setNext("abd")
 	c.install("d")
-	delayed[0].deliver()
+	for _, p := range duplicates {
+		p.deliver()
+	}
+	c.requireHeld("d", "key", noCopy)
 	c.finishReconfiguration()
 	c.requireHeld("abd", "key", noCopy)
 }
