@@ -39,6 +39,7 @@ type Node struct {
 
 	diskMonitor diskMonitor
 	diskError   atomic.Pointer[error]
+	syncHook    atomic.Pointer[func() error]
 
 	// isStarted is false while the transport listens but the core does not exist.
 	isStarted atomic.Bool

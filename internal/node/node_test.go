@@ -1,0 +1,111 @@
+package node_test
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// hangDisk blocks the fsyncs of a node until resume is called.
+func hangDisk(t *testing.T, cluster *testcluster.Cluster, index int) (resume func()) {
+	ctx, resume := context.WithCancel(t.Context())
+	cluster.Internal(index).SetSyncHook(func() error {
+		<-ctx.Done()
+		return nil
+	})
+	return resume
+}
+
+func waitForMemberCount(t *testing.T, observer *roamkv.Node, expected int) {
+	t.Helper()
+	require.Eventually(t, func() bool { return len(observer.Status().Members) == expected }, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestNodeWithFailedDiskIsExpelled(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	cluster.Internal(0).SetSyncHook(func() error { return syscall.ENOSPC })
+	require.NoError(t, cluster.Node(1).Set(ctx, "key", "before"))
+
+	waitForMemberCount(t, cluster.Node(1), 2)
+	require.ErrorIs(t, cluster.Internal(0).Status().DiskError, syscall.ENOSPC)
+	require.Contains(t, cluster.Node(0).Status().Warnings, syscall.ENOSPC.Error())
+	require.False(t, cluster.Node(0).IsReady())
+	require.NoError(t, cluster.Node(2).Set(ctx, "key", "after"))
+
+	cluster.Restart(0)
+	cluster.WaitUntilSettled()
+}
+
+func TestNodeWithHungDiskIsExpelledAndRejoins(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	resume := hangDisk(t, cluster, 0)
+	require.NoError(t, cluster.Node(1).Set(ctx, "key", "value"))
+	waitForMemberCount(t, cluster.Node(1), 2)
+	require.ErrorContains(t, cluster.Internal(0).Status().DiskError, "fsync did not return")
+
+	resume()
+	cluster.WaitUntilSettled()
+	stored, err := cluster.Node(0).Get(ctx, "key")
+	require.NoError(t, err)
+	require.Equal(t, "value", stored.Value())
+}
+
+func TestOnlyDiskDurabilityWaitsForFsync(t *testing.T) {
+	for durability, expected := range map[roamkv.Durability]error{
+		roamkv.DiskDurability:   roamkv.ErrOutcomeUnknown,
+		roamkv.MemoryDurability: nil,
+	} {
+		t.Run(string(durability), func(t *testing.T) {
+			cluster := testcluster.Start(t, testcluster.Options{Durability: durability})
+			handle, err := cluster.Node(0).Acquire(t.Context(), "key")
+			require.NoError(t, err)
+			hangDisk(t, cluster, 1)
+			hangDisk(t, cluster, 2)
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			require.ErrorIs(t, handle.Set(ctx, "value"), expected)
+		})
+	}
+}
+
+func TestSubmittedRequestsRunInOrder(t *testing.T) {
+	n := testcluster.Start(t, testcluster.Options{}).Internal(0)
+	requests := make([]ownership.Request, 1000)
+	var pending sync.WaitGroup
+	pending.Add(len(requests))
+	for index := range requests {
+		requests[index] = ownership.Request{
+			Key:        "key",
+			Operations: []record.Operation{record.Increment(1)},
+			Done:       func(*ownership.Request) { pending.Done() },
+		}
+		n.Submit(&requests[index])
+	}
+	n.Flush()
+	pending.Wait()
+	for index, request := range requests {
+		require.NoError(t, request.Err)
+		require.EqualValues(t, index+1, request.Results[0].Number)
+	}
+}
+
+func TestClusterSettlesAfterRemoveNode(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	cluster.Stop(0)
+	waitForMemberCount(t, cluster.Node(1), 3)
+	require.NoError(t, cluster.Internal(1).RemoveNode(t.Context(), cluster.Config(0).Name, true))
+	cluster.WaitUntilSettled()
+}
