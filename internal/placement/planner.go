@@ -1,67 +1,239 @@
-// Package placement decides each partition's home and voters.
+// Package placement decides each partition's home and voters. It is the
+// coordinator's side of rules M4, M9, R5 and R7 to R10 of docs/protocol.md.
+//
+// A Planner works in two stages. The layout (layout.go, balance.go) names the
+// nodes that should hold each partition. It is advice that lives in the leader's
+// memory, and safety never depends on it. The reconfiguration rules
+// (reconfigure.go) then take each partition one legal step toward the layout.
 package placement
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
+const (
+	// replicaCount is the number of voters of a healthy partition.
+	replicaCount = 3
+	// repairStepCount is the number of batches in one round of repairs.
+	repairStepCount = 64
+	never           = time.Duration(math.MaxInt64)
+)
+
 // Config holds the planner's delays and limits.
 type Config struct {
-	ReplacementDelay, RebalanceDelay, RepairInterval, BatchInterval time.Duration
+	// ReplacementDelay is how long the seats of a removed node stay reserved
+	// for its return (R7).
+	ReplacementDelay time.Duration
+	// DrainDelay is how long the seats of a draining node stay reserved while
+	// it is still a member.
+	DrainDelay time.Duration
+	// RebalanceDelay is the time from a membership change to the first
+	// rebalancing step, and RebalanceInterval the time between steps.
+	RebalanceDelay, RebalanceInterval time.Duration
+	// MaxHomeMoves limits the homes that one rebalancing step moves. 0 means 1.
+	MaxHomeMoves int
+	// RepairInterval is the period of each partition's repair (R9). 0 means never.
+	RepairInterval time.Duration
+	// BatchInterval is the minimum time between deltas. Membership changes
+	// never wait for it.
+	BatchInterval time.Duration
 }
 
 // DefaultConfig returns the production settings.
-func DefaultConfig() Config { return Config{} }
+func DefaultConfig() Config {
+	return Config{
+		ReplacementDelay:  6 * time.Second,
+		DrainDelay:        30 * time.Second,
+		RebalanceDelay:    2 * time.Second,
+		RebalanceInterval: 250 * time.Millisecond,
+		MaxHomeMoves:      128,
+		RepairInterval:    10 * time.Minute,
+		BatchInterval:     100 * time.Millisecond,
+	}
+}
 
 // Joiner is a node that asks to become a member.
 type Joiner struct{ Name, Zone, Address string }
 
-// Input lists the membership changes that are due.
+// Input lists the membership changes that are due. Entries that the map
+// already reflects are ignored, as is a joiner whose name is in use (M7).
 type Input struct {
+	// Now is the reading of a monotonic clock.
 	Now               time.Duration
 	Joiners           []Joiner
 	Removed, Draining []clustermap.Incarnation
-	LostDisks         []string
+	// LostDisks names the nodes whose disks an operator declared lost (R8).
+	LostDisks []string
 }
 
-// Planner computes map changes.
-type Planner struct{}
+// Planner computes the changes of the map during one leader term. It is not
+// safe for concurrent use.
+type Planner struct {
+	config  Config
+	layout  *layout // nil until the cluster can be placed
+	reports syncReports
+
+	rebalanceAt, repairAt time.Duration
+	repairStep            int
+
+	// plannedEpoch is the epoch that the last full pass examined. That pass
+	// holds until wakeAt. No other epoch is examined before batchEndsAt.
+	plannedEpoch        uint64
+	wakeAt, batchEndsAt time.Duration
+}
 
 // NewPlanner returns a planner for one leader term.
-func NewPlanner(Config) *Planner { return &Planner{} }
-
-// RecordSync records a report.
-func (*Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnation, partition clustermap.PartitionID, number uint64, blocked bool) {
+func NewPlanner(config Config) *Planner {
+	return &Planner{config: config, reports: syncReports{}, rebalanceAt: never, repairAt: never}
 }
 
-// Plan returns the next change.
-func (*Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta { return nil }
-
-// Health summarizes a map for operators.
-type Health struct {
-	IsPlaced                bool      `json:"placed"`
-	IsSettled               bool      `json:"settled"`
-	DegradedPartitions      int       `json:"degraded_partitions"`
-	UnavailablePartitions   int       `json:"unavailable_partitions"`
-	ReconfiguringPartitions int       `json:"reconfiguring_partitions"`
-	Waiting                 []Waiting `json:"waiting,omitempty"`
-	Warnings                []string  `json:"warnings,omitempty"`
+// RecordSync records that from has copied partition under number (R5) or, if
+// blocked is set, that no disk qualifies as its source (R8). It discards
+// reports that do not match current (R2).
+func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnation, partition clustermap.PartitionID, number uint64, blocked bool) {
+	if int(partition) >= len(current.Partitions) {
+		return
+	}
+	state := current.Partitions[partition]
+	if number != state.Number || !clustermap.HasSeat(state.Next, from) {
+		return
+	}
+	p.reports.add(partition, number, from, blocked)
+	if p.reports.isComplete(partition, state) {
+		p.wakeAt = 0
+	}
 }
 
-// Waiting describes the partitions that cannot recover without one node.
-type Waiting struct {
-	Node       string                   `json:"node"`
-	Partitions []clustermap.PartitionID `json:"partitions"`
-	Advice     string                   `json:"advice"`
+// ListBlocked returns the partitions that wait because no disk qualifies as a
+// source (R8). The map does not show this, so Diagnose cannot.
+func (p *Planner) ListBlocked(current *clustermap.Map) []clustermap.PartitionID {
+	return p.reports.listBlocked(current)
 }
 
-// Diagnose summarizes m.
-func Diagnose(m *clustermap.Map) Health { return Health{} }
+// Plan returns the next change to current, or nil if there is none. If the
+// delta does not commit, a later call computes an equivalent one.
+func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
+	delta := planMembers(current, input)
+	if delta == nil {
+		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
+			return nil
+		}
+		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
+	}
+	draft, err := current.Apply(delta)
+	if err != nil {
+		panic("placement: invalid member delta: " + err.Error())
+	}
+	p.planPartitions(draft, input)
+	for index, partition := range draft.Partitions {
+		if partition != current.Partitions[index] {
+			delta.Partitions = append(delta.Partitions, clustermap.PartitionChange{ID: clustermap.PartitionID(index), Partition: *partition})
+		}
+	}
 
-// CheckSafeToStop returns an error if stopping the nodes could stall a partition.
-func CheckSafeToStop(m *clustermap.Map, names []string) error { return nil }
+	p.plannedEpoch = current.Epoch
+	if len(delta.Removed)+len(delta.Members)+len(delta.Partitions) == 0 {
+		p.wakeAt = min(p.rebalanceAt, p.repairAt, p.layout.findNextExpiry(input.Now))
+		return nil
+	}
+	p.wakeAt, p.batchEndsAt = 0, input.Now+p.config.BatchInterval
+	return delta
+}
 
-// HasDuties reports whether incarnation is a home, voter or source.
-func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool { return false }
+func (p *Planner) isDue(epoch uint64, now time.Duration) bool {
+	if epoch == p.plannedEpoch {
+		return now >= p.wakeAt
+	}
+	return now >= p.batchEndsAt
+}
+
+// planMembers returns the membership part of the delta, or nil if it is empty.
+func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
+	var removed []clustermap.Incarnation
+	var members []clustermap.Member
+	for _, incarnation := range input.Removed {
+		if current.IsMember(incarnation) && !slices.Contains(removed, incarnation) {
+			removed = append(removed, incarnation)
+		}
+	}
+	for _, incarnation := range input.Draining {
+		if member := current.FindMember(incarnation); member != nil && !member.Draining && !slices.Contains(removed, incarnation) {
+			draining := *member
+			draining.Draining = true
+			members = append(members, draining)
+		}
+	}
+	incarnation := current.LastIncarnation
+	for _, joiner := range input.Joiners {
+		holder := current.FindMemberByName(joiner.Name)
+		if holder != nil && !slices.Contains(removed, holder.Incarnation) ||
+			slices.ContainsFunc(members, func(member clustermap.Member) bool { return member.Name == joiner.Name }) {
+			continue
+		}
+		incarnation++
+		members = append(members, clustermap.Member{
+			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
+		})
+	}
+	if len(removed)+len(members) == 0 {
+		return nil
+	}
+	return &clustermap.Delta{BaseEpoch: current.Epoch, Removed: removed, Members: members}
+}
+
+// planPartitions edits draft, the map of the next epoch. It replaces the
+// *Partition values that change, because the current map shares them.
+func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
+	now := input.Now
+	if !isPlaced(draft) && countServingMembers(draft) < max(1, int(draft.Settings.InitialNodeCount)) {
+		return
+	}
+	if p.layout == nil {
+		p.layout = newLayout(p.config, draft, now)
+		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
+		p.repairStep = int(draft.Epoch % repairStepCount)
+		p.scheduleRepair(now)
+	}
+	markLostDisks(draft, input.LostDisks)
+	assignOrphanedHomes(draft)
+	if p.layout.update(draft, now) {
+		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
+	}
+	if now >= p.rebalanceAt {
+		p.rebalanceAt = never
+		if p.layout.rebalance()+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
+			p.rebalanceAt = now + p.config.RebalanceInterval
+		}
+	}
+	reconfigurePartitions(draft, p.layout, p.reports)
+	if now >= p.repairAt {
+		startRepairs(draft, p.repairStep)
+		p.repairStep = (p.repairStep + 1) % repairStepCount
+		p.scheduleRepair(now)
+	}
+}
+
+func (p *Planner) scheduleRepair(now time.Duration) {
+	if p.config.RepairInterval > 0 {
+		p.repairAt = now + p.config.RepairInterval/repairStepCount
+	}
+}
+
+// isPlaced reports whether the first placement has begun. One delta begins it
+// for all partitions.
+func isPlaced(m *clustermap.Map) bool { return m.Partitions[0].Number > 0 }
+
+// countServingMembers returns the number of members that are not draining.
+func countServingMembers(m *clustermap.Map) int {
+	count := 0
+	for index := range m.Members {
+		if !m.Members[index].Draining {
+			count++
+		}
+	}
+	return count
+}

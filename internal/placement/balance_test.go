@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+func requireBalanced(t *testing.T, c *testCluster, stage string) {
+	t.Helper()
+	measured := c.measureDistribution()
+	t.Logf("%s: %+v, %d full copies", stage, measured, c.fullCopyCount)
+	fairLoad := replicaCount * len(c.current.Partitions) / len(c.current.Members)
+	require.LessOrEqual(t, measured.maxSeats-measured.minSeats, max(1, fairLoad/minGroupsPerNode))
+	require.LessOrEqual(t, measured.maxHomes-measured.minHomes, 1)
+	require.LessOrEqual(t, measured.maxPeers, 4*minGroupsPerNode+2)
+	require.Equal(t, Health{IsPlaced: true, IsSettled: true}, Diagnose(c.current))
+}
+
+func TestBalanceThroughJoinAndLoss(t *testing.T) {
+	for _, size := range []struct{ nodeCount, nodesPerZone int }{{3, 1}, {24, 1}, {240, 8}, {1000, 8}} {
+		t.Run(fmt.Sprint(size.nodeCount), func(t *testing.T) {
+			c := newSettledCluster(t, size.nodeCount, size.nodesPerZone, 4096)
+			requireBalanced(t, c, "created")
+
+			c.apply(Input{Joiners: makeJoiners(size.nodeCount, 1, size.nodesPerZone)})
+			c.settle()
+			requireBalanced(t, c, "joined")
+			maxSeats := c.measureDistribution().maxSeats
+			require.LessOrEqual(t, c.fullCopyCount, maxSeats)
+
+			c.fullCopyCount = 0
+			c.expel("n1")
+			c.run(c.config.ReplacementDelay + time.Second)
+			require.True(t, Diagnose(c.current).IsSettled)
+			c.settle()
+			requireBalanced(t, c, "lost")
+			require.LessOrEqual(t, c.fullCopyCount, maxSeats*5/4)
+		})
+	}
+}
+
+func TestGrowthIsPacedAndBalanced(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 4096)
+	c.apply(Input{Joiners: makeJoiners(3, 237, 1)})
+	for range 200 {
+		c.apply(Input{})
+	}
+	require.Positive(t, Diagnose(c.current).ReconfiguringPartitions)
+	require.LessOrEqual(t, Diagnose(c.current).ReconfiguringPartitions, 4096/maxMovingFraction)
+	start := c.now
+	c.settle()
+	t.Logf("settled within %v, at epoch %d", c.now-start, c.current.Epoch)
+	requireBalanced(t, c, "grown")
+}
+
+func TestRollingRestartCopiesNothing(t *testing.T) {
+	for _, nodesPerZone := range []int{1, 8} {
+		c := newSettledCluster(t, 24, nodesPerZone, 1024)
+		for first := 0; first < 24; first += nodesPerZone {
+			zone := makeJoiners(first, nodesPerZone, nodesPerZone)
+			require.NoError(t, CheckSafeToStop(c.current, listNames(zone)))
+			c.drain(listNames(zone)...)
+			c.run(time.Second)
+			for _, incarnation := range c.findIncarnations(listNames(zone)...) {
+				require.False(t, HasDuties(c.current, incarnation))
+			}
+			c.expel(listNames(zone)...)
+			c.run(3 * time.Second)
+			for index := range zone {
+				c.apply(Input{Joiners: zone[index : index+1]})
+			}
+			c.run(time.Second)
+		}
+		c.settle()
+		require.Zero(t, c.fullCopyCount)
+		requireBalanced(t, c, "rolled")
+	}
+}
+
+func TestRestartAcrossLeaderChangeCopiesNothing(t *testing.T) {
+	c := newSettledCluster(t, 24, 1, 1024)
+	c.expel("n5")
+	c.run(time.Second)
+	c.changeLeader()
+	c.run(time.Second)
+	c.join("n5")
+	c.run(time.Second)
+	require.True(t, Diagnose(c.current).IsSettled)
+	c.settle()
+	require.Zero(t, c.fullCopyCount)
+}
+
+func TestLateReturnGetsFormerSeats(t *testing.T) {
+	c := newSettledCluster(t, 24, 1, 1024)
+	c.expel("n5")
+	c.settle()
+	c.fullCopyCount = 0
+	c.join("n5")
+	c.settle()
+	require.Zero(t, c.fullCopyCount)
+	requireBalanced(t, c, "returned")
+}
+
+func TestSlowFullRestartCopiesNothing(t *testing.T) {
+	c := newSettledCluster(t, 12, 1, 256)
+	names := listNames(makeJoiners(0, 12, 1))
+	c.changeLeader()
+	c.expel(names...)
+	for _, name := range names {
+		c.run(10 * time.Second)
+		c.join(name)
+	}
+	c.settle()
+	require.Zero(t, c.fullCopyCount)
+	requireBalanced(t, c, "restarted")
+}
+
+func TestZoneLossTakesFewEpochs(t *testing.T) {
+	c := newSettledCluster(t, 240, 80, 4096)
+	zone, epoch := makeJoiners(0, 80, 80), c.current.Epoch
+	c.expel(listNames(zone)...)
+	c.run(c.config.ReplacementDelay + time.Second)
+	require.EqualValues(t, 4, c.current.Epoch-epoch)
+	require.True(t, Diagnose(c.current).IsSettled)
+	require.Contains(t, Diagnose(c.current).Warnings[0], "4096 partitions have two voters in one zone")
+
+	c.settle()
+	c.fullCopyCount = 0
+	c.apply(Input{Joiners: zone})
+	c.settle()
+	requireBalanced(t, c, "returned")
+	require.Less(t, c.fullCopyCount, 4096/20)
+}
+
+func BenchmarkPlan(b *testing.B) {
+	c := newSettledCluster(b, 1000, 8, 4096)
+	b.Run("idle", func(b *testing.B) {
+		for b.Loop() {
+			c.planner.Plan(c.current, Input{Now: c.now})
+		}
+	})
+	b.Run("expulsion", func(b *testing.B) {
+		for b.Loop() {
+			c.planner.Plan(c.current, Input{Now: c.now, Removed: []clustermap.Incarnation{1}})
+		}
+	})
+	b.Run("first placement", func(b *testing.B) {
+		joiners := makeJoiners(0, 1000, 8)
+		for b.Loop() {
+			NewPlanner(c.config).Plan(clustermap.New(c.current.Settings), Input{Joiners: joiners})
+		}
+	})
+	b.Run("rebalancing step with uneven zones", func(b *testing.B) {
+		uneven := newSettledCluster(b, 1000, 450, 4096)
+		for b.Loop() {
+			uneven.planner.layout.rebalance()
+		}
+	})
+}

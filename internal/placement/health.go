@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// Health summarizes a map for operators.
+type Health struct {
+	// IsPlaced is set once every partition has had voters.
+	IsPlaced bool `json:"placed"`
+	// IsSettled is set if no partition is degraded, unavailable, reconfiguring
+	// or on a draining member. Rebalancing may still follow.
+	IsSettled bool `json:"settled"`
+	// DegradedPartitions have an expelled voter, or fewer voters than both
+	// three and the number of members.
+	DegradedPartitions int `json:"degraded_partitions"`
+	// UnavailablePartitions have no live write quorum.
+	UnavailablePartitions int `json:"unavailable_partitions"`
+	// ReconfiguringPartitions are changing their voters. Periodic repairs do not count.
+	ReconfiguringPartitions int `json:"reconfiguring_partitions"`
+	// Waiting is sorted by node name.
+	Waiting  []Waiting `json:"waiting,omitempty"`
+	Warnings []string  `json:"warnings,omitempty"`
+}
+
+// Waiting describes the partitions that are unavailable for lack of one node.
+type Waiting struct {
+	Node       string                   `json:"node"`
+	Partitions []clustermap.PartitionID `json:"partitions"`
+	Advice     string                   `json:"advice"`
+}
+
+// Diagnose summarizes m.
+func Diagnose(m *clustermap.Map) Health {
+	if !isPlaced(m) {
+		return Health{
+			UnavailablePartitions: len(m.Partitions),
+			Warnings: []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others",
+				len(m.Members), max(1, m.Settings.InitialNodeCount))},
+		}
+	}
+	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
+	isDraining := false
+	for _, partition := range m.Partitions {
+		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
+		isDraining = isDraining || hasDrainingSeat(m, partition.Voters)
+		liveCount := countLiveSeats(m, partition.Voters)
+		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
+			health.DegradedPartitions++
+		}
+		if liveCount < clustermap.WriteQuorumSize(len(partition.Voters)) {
+			health.UnavailablePartitions++
+		}
+		if len(partition.Next) > 0 && !haveSameMembers(partition.Next, partition.Voters) {
+			health.ReconfiguringPartitions++
+		}
+	}
+	health.IsSettled = !isDraining && health.DegradedPartitions+health.ReconfiguringPartitions == 0
+	return health
+}
+
+func listWaiting(m *clustermap.Map) []Waiting {
+	isPresent := map[string]bool{}
+	for _, member := range m.Members {
+		isPresent[member.Name] = true
+	}
+	byNode := map[string]Waiting{}
+	for id, partition := range m.Partitions {
+		if len(partition.Next) > 0 || countLiveSeats(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
+			continue
+		}
+		// If a disk that is not declared lost is absent, only such disks hold up recovery.
+		isAwaited := func(seat clustermap.Seat) bool { return !isPresent[seat.Name] && !seat.DiskLost }
+		awaitsDisk := needsRecovery(m, partition) && slices.ContainsFunc(partition.Voters, isAwaited)
+		hasSource := slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool { return isPresent[seat.Name] })
+		for _, seat := range partition.Voters {
+			if isPresent[seat.Name] || awaitsDisk && seat.DiskLost {
+				continue
+			}
+			waiting := byNode[seat.Name]
+			waiting.Node, waiting.Partitions = seat.Name, append(waiting.Partitions, clustermap.PartitionID(id))
+			if waiting.Advice == "" || awaitsDisk {
+				waiting.Advice = chooseAdvice(awaitsDisk, hasSource)
+			}
+			byNode[seat.Name] = waiting
+		}
+	}
+	var list []Waiting
+	for _, name := range slices.Sorted(maps.Keys(byNode)) {
+		list = append(list, byNode[name])
+	}
+	return list
+}
+
+func chooseAdvice(awaitsDisk, hasSource bool) string {
+	switch {
+	case awaitsDisk:
+		return "start the node with its data directory; if that is gone for good, remove the node and declare its disk lost"
+	case hasSource:
+		return "start the node or add another one: a write needs two copies"
+	default:
+		return "every disk of these partitions was declared lost; start the node with its data directory, or restore a backup into a new cluster"
+	}
+}
+
+func listWarnings(m *clustermap.Map) []string {
+	var singleCount, crowdedCount, recoveringCount int
+	for _, partition := range m.Partitions {
+		if len(partition.Voters) == 1 {
+			singleCount++
+		}
+		if hasSharedZone(partition.Voters) {
+			crowdedCount++
+		}
+		if len(partition.RecoverySources) > 0 {
+			recoveringCount++
+		}
+	}
+	var warnings []string
+	if singleCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d partitions have one copy, which suits only development; add nodes", singleCount))
+	}
+	if len(m.Members) == 2 {
+		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
+	}
+	if crowdedCount > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", crowdedCount))
+	}
+	if recoveringCount > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d partitions are recovering from their voters' disks; if this persists, no disk is current: restart the voters with their latest data directories", recoveringCount))
+	}
+	return warnings
+}
+
+func hasSharedZone(seats []clustermap.Seat) bool {
+	for index, seat := range seats {
+		if slices.ContainsFunc(seats[:index], func(earlier clustermap.Seat) bool { return earlier.Zone == seat.Zone }) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckSafeToStop returns an error if stopping the named members at once,
+// without a drain, could stall a partition or prolong a stall. It does not
+// consider the coordinators' quorum, which the map does not show.
+func CheckSafeToStop(m *clustermap.Map, names []string) error {
+	isStopping := map[string]bool{}
+	for _, name := range names {
+		if m.FindMemberByName(name) == nil {
+			return fmt.Errorf("node %q is not a member", name)
+		}
+		isStopping[name] = true
+	}
+	if len(names) > 0 && !isPlaced(m) {
+		return fmt.Errorf("the cluster is waiting for its initial %d nodes", m.Settings.InitialNodeCount)
+	}
+	var stalled []int
+	for id, partition := range m.Partitions {
+		if losesQuorum(m, partition.Voters, isStopping) || losesQuorum(m, partition.Next, isStopping) {
+			stalled = append(stalled, id)
+		}
+	}
+	if len(stalled) > 0 {
+		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
+	}
+	return nil
+}
+
+// losesQuorum reports whether seats include a stopping node and have no live
+// majority without it. It matches names, because a restarted node is still
+// needed as a recovery source (R8).
+func losesQuorum(m *clustermap.Map, seats []clustermap.Seat, isStopping map[string]bool) bool {
+	isAffected, remainingCount := false, 0
+	for _, seat := range seats {
+		if isStopping[seat.Name] {
+			isAffected = true
+		} else if m.IsMember(seat.Incarnation) {
+			remainingCount++
+		}
+	}
+	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(seats))
+}
+
+// HasDuties reports whether any partition depends on incarnation: as its home,
+// a current or next voter, or a disk that its recovery needs (M9).
+func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
+	member := m.FindMember(incarnation)
+	if member == nil {
+		return false
+	}
+	isOwnDisk := func(seat clustermap.Seat) bool { return seat.Name == member.Name }
+	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
+		return partition.Home == incarnation || clustermap.HasSeat(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
+	})
+}

@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// homeTable lists the members that may be homes, and the partitions of each.
+type homeTable struct {
+	members    []clustermap.Incarnation // ascending
+	partitions [][]int
+	// orphans are the partitions whose home is not in members.
+	orphans []int
+}
+
+// buildHomeTable leaves out draining members (M9), unless there are no others.
+func buildHomeTable(draft *clustermap.Map) homeTable {
+	var table homeTable
+	hasServingMembers := countServingMembers(draft) > 0
+	for _, member := range draft.Members {
+		if !member.Draining || !hasServingMembers {
+			table.members = append(table.members, member.Incarnation)
+		}
+	}
+	table.partitions = make([][]int, len(table.members))
+	for id, partition := range draft.Partitions {
+		if index, found := slices.BinarySearch(table.members, partition.Home); found {
+			table.partitions[index] = append(table.partitions[index], id)
+		} else {
+			table.orphans = append(table.orphans, id)
+		}
+	}
+	return table
+}
+
+// findExtremes returns the indexes of the members with the fewest and the most partitions.
+func (t *homeTable) findExtremes() (lightest, heaviest int) {
+	fewest, most := len(t.partitions[0]), len(t.partitions[0])
+	for index, partitions := range t.partitions {
+		if count := len(partitions); count < fewest {
+			lightest, fewest = index, count
+		} else if count > most {
+			heaviest, most = index, count
+		}
+	}
+	return lightest, heaviest
+}
+
+func (t *homeTable) assign(draft *clustermap.Map, id, memberIndex int) {
+	t.partitions[memberIndex] = append(t.partitions[memberIndex], id)
+	setHome(draft, id, t.members[memberIndex])
+}
+
+// assignOrphanedHomes gives a new home to each partition that needs one, and
+// leaves the others alone (M4).
+func assignOrphanedHomes(draft *clustermap.Map) {
+	table := buildHomeTable(draft)
+	for _, id := range table.orphans {
+		if len(table.members) > 0 {
+			lightest, _ := table.findExtremes()
+			table.assign(draft, id, lightest)
+		} else if draft.Partitions[id].Home != 0 {
+			setHome(draft, id, 0)
+		}
+	}
+}
+
+// rebalanceHomes moves up to maxMoves homes and returns the number moved.
+func rebalanceHomes(draft *clustermap.Map, maxMoves int) int {
+	if countServingMembers(draft) == 0 {
+		return 0
+	}
+	table := buildHomeTable(draft)
+	for moveCount := range maxMoves {
+		lightest, heaviest := table.findExtremes()
+		partitions := table.partitions[heaviest]
+		if len(partitions)-len(table.partitions[lightest]) <= 1 {
+			return moveCount
+		}
+		table.assign(draft, partitions[0], lightest)
+		table.partitions[heaviest] = partitions[1:]
+	}
+	return maxMoves
+}
+
+// setHome begins a new home term (M4).
+func setHome(draft *clustermap.Map, id int, home clustermap.Incarnation) {
+	partition := *draft.Partitions[id]
+	if partition.HomeEpoch != draft.Epoch {
+		partition.HomeTerm = max(partition.HomeTerm+1, draft.Settings.FirstHomeTerm)
+	}
+	partition.Home, partition.HomeEpoch = home, draft.Epoch
+	draft.Partitions[id] = &partition
+}

@@ -1,0 +1,308 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// minGroupsPerNode sets the group size, so that a node holds 8 to 16 groups.
+// Each group adds at most two peers (R10), and loads differ by at most one group.
+const minGroupsPerNode = 8
+
+// node is a disk, known by name because it outlives incarnations.
+type node struct {
+	name, zone string
+	// incarnation is 0 while the node is not a member.
+	incarnation clustermap.Incarnation
+	isDraining  bool
+	// reservedUntil is when an unavailable node's slots go to other nodes.
+	reservedUntil time.Duration
+	// isNewcomer is set if the node had no seats when the layout first saw it.
+	isNewcomer bool
+	// load is the number of partitions assigned to the node.
+	load int
+}
+
+func (n *node) isAvailable() bool { return n != nil && n.incarnation != 0 && !n.isDraining }
+
+// assignment names the nodes that should hold a partition.
+type assignment struct {
+	// slots holds nil for a vacancy.
+	slots [replicaCount]*node
+	// former was replaced in slots[formerSlot] while it was unavailable. Its
+	// disk probably still has most of the data.
+	former     *node
+	formerSlot int
+	// isFrozen is set while the partition waits for its voters' nodes (R8), so
+	// that a slow restart of the cluster moves no data.
+	isFrozen bool
+}
+
+func (a *assignment) countAvailable() int {
+	count := 0
+	for _, holder := range a.slots {
+		if holder.isAvailable() {
+			count++
+		}
+	}
+	return count
+}
+
+// group is a run of partitions with one assignment. It moves as a whole.
+type group struct {
+	assignment
+	first, size int
+}
+
+// layout assigns every partition to nodes.
+type layout struct {
+	config      Config
+	assignments []assignment
+	nodes       map[string]*node
+	// unknown stands for the nodes that gave up seats under an earlier leader.
+	unknown *node
+
+	// update derives the remaining fields.
+	available []*node
+	groups    []group
+	groupSize int
+}
+
+// newLayout adopts the placement of draft.
+func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout {
+	l := &layout{
+		config:      config,
+		assignments: make([]assignment, len(draft.Partitions)),
+		nodes:       map[string]*node{},
+		unknown:     &node{reservedUntil: now + config.ReplacementDelay},
+	}
+	for id, partition := range draft.Partitions {
+		if partition.Number == 0 {
+			continue
+		}
+		slots := &l.assignments[id].slots
+		seats := partition.Voters
+		if len(partition.Next) >= len(seats) {
+			seats = partition.Next
+		}
+		seats = slices.SortedFunc(slices.Values(seats), func(a, b clustermap.Seat) int { return cmp.Compare(a.Name, b.Name) })
+		for slot := range slots {
+			slots[slot] = l.unknown
+			if slot < len(seats) {
+				slots[slot] = l.registerNode(seats[slot].Name, seats[slot].Zone)
+				slots[slot].isNewcomer, slots[slot].reservedUntil = false, l.unknown.reservedUntil
+			}
+		}
+	}
+	return l
+}
+
+func (l *layout) registerNode(name, zone string) *node {
+	registered := l.nodes[name]
+	if registered == nil {
+		registered = &node{name: name, isNewcomer: true}
+		l.nodes[name] = registered
+	}
+	registered.zone = zone
+	return registered
+}
+
+// update follows the members of draft and fills vacancies. It reports whether
+// the layout may have become unbalanced.
+func (l *layout) update(draft *clustermap.Map, now time.Duration) bool {
+	isChanged := l.updateNodes(draft, now)
+	for id, partition := range draft.Partitions {
+		isFrozen := needsRecovery(draft, partition) && l.listRecoverySources(partition) == nil
+		isChanged = isChanged || isFrozen != l.assignments[id].isFrozen
+		l.assignments[id].isFrozen = isFrozen
+	}
+	l.buildGroups()
+	for index := range l.groups {
+		isChanged = l.fillVacancies(&l.groups[index], now) || isChanged
+	}
+	return isChanged
+}
+
+func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChanged bool) {
+	for _, known := range l.nodes {
+		// A delta that did not commit may have given the incarnation to another name.
+		if member := draft.FindMember(known.incarnation); known.incarnation != 0 && (member == nil || member.Name != known.name) {
+			known.incarnation, known.isDraining, known.reservedUntil = 0, false, now+l.config.ReplacementDelay
+			isChanged = true
+		}
+	}
+	l.available = l.available[:0]
+	for _, member := range draft.Members {
+		known := l.registerNode(member.Name, member.Zone)
+		if known.incarnation != member.Incarnation || known.isDraining != member.Draining {
+			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
+			isChanged = true
+		}
+		if known.isAvailable() {
+			l.available = append(l.available, known)
+		}
+	}
+	return isChanged
+}
+
+// buildGroups recomputes the groups and loads, and forgets the absent nodes
+// that no assignment mentions. Group sizes are powers of two, so that growth of
+// the cluster splits groups and moves nothing by itself.
+func (l *layout) buildGroups() {
+	l.groupSize = 1 << (bits.Len(uint(max(1, l.computeFairLoad()/minGroupsPerNode))) - 1)
+	l.groups = l.groups[:0]
+	for id, assigned := range l.assignments {
+		if id%l.groupSize == 0 || assigned != l.assignments[id-1] {
+			l.groups = append(l.groups, group{assignment: assigned, first: id})
+		}
+		l.groups[len(l.groups)-1].size++
+	}
+	for _, known := range l.nodes {
+		known.load = 0
+	}
+	formerNodes := map[*node]bool{}
+	for _, g := range l.groups {
+		formerNodes[g.former] = true
+		for _, holder := range g.slots {
+			if holder != nil {
+				holder.load += g.size
+			}
+		}
+	}
+	maps.DeleteFunc(l.nodes, func(_ string, known *node) bool {
+		return known.incarnation == 0 && known.load == 0 && !formerNodes[known]
+	})
+}
+
+func (l *layout) computeFairLoad() int {
+	return replicaCount * len(l.assignments) / max(replicaCount, len(l.available))
+}
+
+// fillVacancies replaces the unavailable nodes of g. It honours a reservation
+// only if two other nodes can serve the partitions meanwhile (R7).
+func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
+	if g.isFrozen {
+		return false
+	}
+	for slot, holder := range g.slots {
+		var replacement *node
+		switch {
+		case holder.isAvailable():
+		case holder == nil || now >= holder.reservedUntil || g.countAvailable() < 2:
+			replacement = l.chooseNode(g, slot)
+		case holder == l.unknown:
+			replacement = l.chooseNewcomer(g, slot)
+		}
+		if replacement == nil {
+			continue
+		}
+		if holder != nil && holder != l.unknown {
+			g.former, g.formerSlot = holder, slot
+		}
+		l.assignSlot(g, slot, replacement)
+		isChanged = true
+	}
+	return isChanged
+}
+
+// chooseNode returns the best node for a slot of g, or nil. It prefers an
+// unused zone, then a low load. The search starts at a pseudorandom index, so
+// that the groups of one node have different peers and are copied in parallel
+// after its loss.
+func (l *layout) chooseNode(g *group, slot int) *node {
+	var best *node
+	var bestConflicts int
+	start, _ := bits.Mul64(rand.NewPCG(uint64(g.first), uint64(slot)).Uint64(), uint64(len(l.available)))
+	for _, candidates := range [][]*node{l.available[start:], l.available[:start]} {
+		for _, candidate := range candidates {
+			if best != nil && bestConflicts == 0 && candidate.load >= best.load || slices.Contains(g.slots[:], candidate) {
+				continue
+			}
+			conflicts := g.countZoneConflicts(slot, candidate)
+			if best == nil || cmp.Or(conflicts-bestConflicts, candidate.load-best.load) < 0 {
+				best, bestConflicts = candidate, conflicts
+			}
+		}
+	}
+	return best
+}
+
+// chooseNewcomer returns a node that may be the unknown holder of the slot
+// coming back, or nil.
+func (l *layout) chooseNewcomer(g *group, slot int) *node {
+	fairLoad := l.computeFairLoad()
+	for _, candidate := range l.available {
+		if candidate.isNewcomer && candidate.load < fairLoad &&
+			!slices.Contains(g.slots[:], candidate) && g.countZoneConflicts(slot, candidate) == 0 {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// countZoneConflicts scores the other slots in the zone of candidate. An
+// available node counts double, because it certainly stays.
+func (g *group) countZoneConflicts(slot int, candidate *node) int {
+	conflicts := 0
+	for index, holder := range g.slots {
+		if index != slot && holder != nil && holder.zone == candidate.zone {
+			conflicts++
+			if holder.isAvailable() {
+				conflicts++
+			}
+		}
+	}
+	return conflicts
+}
+
+func (l *layout) assignSlot(g *group, slot int, holder *node) {
+	if previous := g.slots[slot]; previous != nil {
+		previous.load -= g.size
+	}
+	holder.load += g.size
+	g.slots[slot] = holder
+	if g.former == holder {
+		g.former, g.formerSlot = nil, 0
+	}
+	for id := g.first; id < g.first+g.size; id++ {
+		l.assignments[id] = g.assignment
+	}
+}
+
+// findNextExpiry returns the time at which the next reservation ends.
+func (l *layout) findNextExpiry(now time.Duration) time.Duration {
+	earliest := never
+	if l == nil {
+		return earliest
+	}
+	if l.unknown.reservedUntil > now {
+		earliest = l.unknown.reservedUntil
+	}
+	for _, known := range l.nodes {
+		if !known.isAvailable() && known.reservedUntil > now {
+			earliest = min(earliest, known.reservedUntil)
+		}
+	}
+	return earliest
+}
+
+// listRecoverySources returns the nodes of the partition's voters, or nil
+// while one whose disk is not declared lost is absent (R8). A disk that returns
+// although it was declared lost is a source like any other.
+func (l *layout) listRecoverySources(partition *clustermap.Partition) []*node {
+	var sources []*node
+	for _, seat := range partition.Voters {
+		if known := l.nodes[seat.Name]; known != nil && known.incarnation != 0 {
+			sources = append(sources, known)
+		} else if !seat.DiskLost {
+			return nil
+		}
+	}
+	return sources
+}

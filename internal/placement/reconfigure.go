@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// maxMovingFraction limits optional moves to 1/8 of the partitions at a time.
+const maxMovingFraction = 8
+
+// reconfigurePartitions commits, replaces and starts reconfigurations (R5).
+func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports) {
+	var misplaced []int
+	for id := range draft.Partitions {
+		partition := *draft.Partitions[id]
+		number := partition.Number
+		if reports.isComplete(clustermap.PartitionID(id), &partition) && areAllLive(draft, partition.Next) {
+			partition.Voters, partition.CopiedNumber = partition.Next, number
+			partition.Next, partition.RecoverySources = nil, nil
+			partition.Number = number + 1
+		}
+		if !isNextValid(draft, &partition) {
+			next, sources := chooseRequiredNext(draft, l, id, &partition)
+			if len(next)+len(partition.Next) > 0 {
+				partition.Next, partition.RecoverySources, partition.Number = next, sources, number+1
+			}
+		}
+		if partition.Number != number {
+			changed := partition
+			draft.Partitions[id] = &changed
+		}
+		if isHealthy(draft, &partition) && l.assignments[id].isDifferentFrom(partition.Voters) {
+			misplaced = append(misplaced, id)
+		}
+	}
+	startMoves(draft, l, misplaced)
+}
+
+// isNextValid reports whether a reconfiguration is in progress and should continue.
+func isNextValid(draft *clustermap.Map, partition *clustermap.Partition) bool {
+	switch {
+	case len(partition.Next) == 0 || !areAllLive(draft, partition.Next):
+		return false
+	case needsRecovery(draft, partition):
+		return len(partition.RecoverySources) > 0 &&
+			!slices.ContainsFunc(partition.RecoverySources, func(source clustermap.Incarnation) bool { return !draft.IsMember(source) })
+	case needsShrink(draft, partition):
+		return haveSameMembers(partition.Next, listLiveSeats(draft, partition.Voters))
+	default:
+		return true
+	}
+}
+
+// chooseRequiredNext returns the reconfiguration that availability, redundancy
+// or a drain requires. next is nil if none is required or possible.
+func chooseRequiredNext(draft *clustermap.Map, l *layout, id int, partition *clustermap.Partition) (next []clustermap.Seat, sources []clustermap.Incarnation) {
+	switch {
+	case needsRecovery(draft, partition):
+		for _, source := range l.listRecoverySources(partition) {
+			next, sources = append(next, source.makeSeat()), append(sources, source.incarnation)
+		}
+		if sources == nil {
+			return nil, nil
+		}
+		if next = extendToMinimum(draft, l, id, partition, next); next == nil {
+			return nil, nil
+		}
+		return next, sources
+	case needsShrink(draft, partition):
+		return listLiveSeats(draft, partition.Voters), nil
+	case !areAllLive(draft, partition.Voters):
+		// One of two voters is left, and writes wait. Copying to one node ends that soonest.
+		return extendToMinimum(draft, l, id, partition, listLiveSeats(draft, partition.Voters)), nil
+	case len(partition.Voters) == replicaCount && !hasDrainingSeat(draft, partition.Voters):
+		return nil, nil
+	}
+	// The partition is new, lacks a voter or has a draining one (M9).
+	next = l.assignments[id].appendSeats(nil, replicaCount)
+	for _, seat := range partition.Voters {
+		if !draft.FindMember(seat.Incarnation).Draining {
+			next = appendSeat(next, seat, replicaCount)
+		}
+	}
+	if len(next) < computeMinVoterCount(draft, partition) || haveSameMembers(next, partition.Voters) {
+		return nil, nil
+	}
+	return next, nil
+}
+
+// extendToMinimum adds seats until there are enough to be voters, or returns
+// nil. It takes a draining member only if the layout has no other.
+func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *clustermap.Partition, seats []clustermap.Seat) []clustermap.Seat {
+	minCount := computeMinVoterCount(draft, partition)
+	seats = l.assignments[id].appendSeats(seats, minCount)
+	for _, member := range draft.Members {
+		if len(seats) >= minCount {
+			break
+		}
+		seats = appendSeat(seats, l.nodes[member.Name].makeSeat(), minCount)
+	}
+	if len(seats) < minCount {
+		return nil
+	}
+	return seats
+}
+
+// computeMinVoterCount returns 2 (R7), or 1 for a partition of a development
+// cluster that has never had a second voter and has no second member.
+func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) int {
+	if m.Settings.InitialNodeCount <= 1 && len(m.Members) <= 1 && len(partition.Voters) <= 1 {
+		return 1
+	}
+	return 2
+}
+
+// startMoves begins optional reconfigurations of healthy partitions. A node
+// receives at most one group's worth of partitions at a time.
+func startMoves(draft *clustermap.Map, l *layout, misplaced []int) {
+	if len(misplaced) == 0 {
+		return
+	}
+	incomingCounts := map[clustermap.Incarnation]int{}
+	movingCount := 0
+	countMove := func(partition *clustermap.Partition) {
+		receivers := listReceivers(partition.Voters, partition.Next)
+		for _, receiver := range receivers {
+			incomingCounts[receiver]++
+		}
+		movingCount += min(1, len(receivers))
+	}
+	for _, partition := range draft.Partitions {
+		countMove(partition)
+	}
+	isBusy := func(receiver clustermap.Incarnation) bool { return incomingCounts[receiver] >= l.groupSize }
+	for _, id := range misplaced {
+		if movingCount >= max(1, len(draft.Partitions)/maxMovingFraction) {
+			return
+		}
+		next := l.assignments[id].appendSeats(nil, replicaCount)
+		if !slices.ContainsFunc(listReceivers(draft.Partitions[id].Voters, next), isBusy) {
+			setNext(draft, id, next)
+			countMove(draft.Partitions[id])
+		}
+	}
+}
+
+// startRepairs begins the periodic reconfiguration (R9) of one batch of
+// partitions. The stride spreads a batch over all groups, and so over all nodes.
+func startRepairs(draft *clustermap.Map, step int) {
+	for id := step; id < len(draft.Partitions); id += repairStepCount {
+		if partition := draft.Partitions[id]; isHealthy(draft, partition) {
+			setNext(draft, id, partition.Voters)
+		}
+	}
+}
+
+func setNext(draft *clustermap.Map, id int, next []clustermap.Seat) {
+	partition := *draft.Partitions[id]
+	partition.Next = next
+	partition.Number++
+	draft.Partitions[id] = &partition
+}
+
+// markLostDisks marks the expelled voters with the given names (R8).
+func markLostDisks(draft *clustermap.Map, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	for id := range draft.Partitions {
+		for index, seat := range draft.Partitions[id].Voters {
+			if seat.DiskLost || !slices.Contains(names, seat.Name) || draft.IsMember(seat.Incarnation) {
+				continue
+			}
+			partition := *draft.Partitions[id]
+			partition.Voters = slices.Clone(partition.Voters)
+			partition.Voters[index].DiskLost = true
+			partition.Number++
+			draft.Partitions[id] = &partition
+		}
+	}
+}
+
+func (n *node) makeSeat() clustermap.Seat {
+	return clustermap.Seat{Incarnation: n.incarnation, Name: n.name, Zone: n.zone}
+}
+
+// appendSeats adds the available nodes of a until seats has maxCount entries.
+func (a *assignment) appendSeats(seats []clustermap.Seat, maxCount int) []clustermap.Seat {
+	for _, holder := range a.slots {
+		if holder.isAvailable() {
+			seats = appendSeat(seats, holder.makeSeat(), maxCount)
+		}
+	}
+	return seats
+}
+
+// isDifferentFrom reports whether a is complete and names a node outside voters.
+func (a *assignment) isDifferentFrom(voters []clustermap.Seat) bool {
+	return a.countAvailable() == replicaCount &&
+		slices.ContainsFunc(a.slots[:], func(holder *node) bool { return !clustermap.HasSeat(voters, holder.incarnation) })
+}
