@@ -27,23 +27,33 @@ func (p Policy) Validate(address string) error {
 // An address without a host, such as ":6379", means 127.0.0.1. The logger
 // reports reloads of the certificate.
 func (p Policy) Listen(address string, logger *slog.Logger) (net.Listener, error) {
+	listener, tlsConfig, err := p.ListenTCP(address, logger)
+	if err != nil || tlsConfig == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, tlsConfig), nil
+}
+
+// ListenTCP is Listen for a caller that applies TLS itself, which it must do
+// if the returned configuration is not nil.
+func (p Policy) ListenTCP(address string, logger *slog.Logger) (net.Listener, *tls.Config, error) {
 	resolved, certificates, err := p.prepareListener(address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	listener, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if certificates == nil {
-		return listener, nil
+		return listener, nil, nil
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return listener, &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return certificates.getCurrent(logger), nil
 		},
-	}), nil
+	}, nil
 }
 
 // prepareListener resolves address once, so that the address that is checked is

@@ -15,7 +15,7 @@ const (
 	DefaultMaxConnections  = 10_000
 	DefaultMaxRequestBytes = 4 << 20
 	DefaultMaxOutputBytes  = 64 << 20
-	DefaultWriteTimeout    = 30 * time.Second
+	DefaultWriteTimeout    = 10 * time.Second
 )
 
 // Config configures a Server. It needs an Address, a UnixSocket or both. Every
@@ -32,9 +32,10 @@ type Config struct {
 	// MaxRequestBytes limits one command, and the commands of one MULTI.
 	MaxRequestBytes int
 	// MaxOutputBytes limits the replies that wait for one client to read them.
+	// At the limit the server stops running that client's commands.
 	MaxOutputBytes int
-	// WriteTimeout is how long a client may accept no output before it is
-	// disconnected.
+	// WriteTimeout is how long a client at that limit may read nothing before it
+	// is disconnected.
 	WriteTimeout time.Duration
 	// Version is the release that INFO reports.
 	Version string

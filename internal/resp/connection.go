@@ -1,0 +1,241 @@
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+const (
+	// The input buffer starts small and doubles whenever a read fills it. After a
+	// large command, buffers return to at most maxRetainedBytes.
+	initialInputBytes = 4 << 10
+	maxRetainedBytes  = 256 << 10
+	// outputFlushBytes of replies are sent without waiting for the end of a batch.
+	outputFlushBytes = 128 << 10
+
+	// Until it has authenticated, a client has little time and little memory.
+	authenticationTimeout   = 10 * time.Second
+	maxUnauthenticatedBytes = 16 << 10
+	// lingerTimeout is how long a closing connection discards input, so that
+	// the kernel does not answer it with a reset that destroys the last reply.
+	lingerTimeout = 2 * time.Second
+)
+
+// connection is one client.
+type connection struct {
+	server *Server
+	id     uint64
+	socket *socket
+	// stream is socket, or TLS over it.
+	stream net.Conn
+	// ctx ends when no more input will be read.
+	ctx    context.Context
+	cancel context.CancelFunc
+	inbox  *inbox
+	parser parser
+
+	// mutex guards the fields below. The node never takes it, so it may be held
+	// during calls of the node.
+	mutex sync.Mutex
+	// drained is signalled when calls leave the pipeline.
+	drained  sync.Cond
+	pipeline pipeline
+	// output holds the replies that precede every call in the pipeline.
+	output         replyWriter
+	needsNodeFlush bool
+	isClosing      bool
+	isBroken       bool
+
+	role                              access.Role
+	name, libraryName, libraryVersion string
+	transaction                       transaction
+	// autoReleased holds the handles that end with the connection.
+	autoReleased map[*acquisition]struct{}
+
+	// The scratch space of a local read, which would otherwise be allocated.
+	localInvocation invocation
+	localResults    [1]record.Result
+}
+
+func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *connection {
+	c := &connection{
+		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket,
+		inbox: &inbox{wake: newSignal()},
+	}
+	if tlsConfig != nil {
+		c.stream = tls.Server(socket, tlsConfig)
+	}
+	c.drained.L = &c.mutex
+	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	c.setRole(server.config.Access.Authenticate(""))
+	return c
+}
+
+// serve runs the connection until it has closed.
+func (c *connection) serve() {
+	defer c.server.openConnections.Add(-1)
+	defer context.AfterFunc(c.server.ctx, c.abort)()
+	stopResponder := make(chan struct{})
+	var responder sync.WaitGroup
+	responder.Go(func() { c.runResponder(stopResponder) })
+
+	if c.completeHandshake() == nil {
+		c.readCommands()
+	}
+	c.cancel()
+
+	c.mutex.Lock()
+	c.waitUntilIdle()
+	c.releaseHandles()
+	c.flush()
+	c.mutex.Unlock()
+	close(stopResponder)
+	responder.Wait()
+	c.closeStream()
+}
+
+func (c *connection) completeHandshake() error {
+	secure, isSecure := c.stream.(*tls.Conn)
+	if !isSecure {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, authenticationTimeout)
+	defer cancel()
+	return secure.HandshakeContext(ctx)
+}
+
+// readCommands runs commands until the input ends or the connection must close.
+func (c *connection) readCommands() {
+	input := make([]byte, 0, initialInputBytes)
+	for {
+		size, err := c.stream.Read(input[len(input):cap(input)])
+		input = input[:len(input)+size]
+		consumed, isOpen := c.runBatch(input)
+		if err != nil || !isOpen {
+			return
+		}
+		input = c.retainInput(input, consumed)
+	}
+}
+
+// retainInput returns a buffer with free space that starts with input[consumed:].
+// The parser bounds that remainder, and so the buffer.
+func (c *connection) retainInput(input []byte, consumed int) []byte {
+	remainder, capacity := input[consumed:], cap(input)
+	switch {
+	case len(remainder) == capacity, len(input) == capacity && capacity < maxRetainedBytes:
+		capacity *= 2
+	case len(remainder) == 0 && capacity > maxRetainedBytes:
+		capacity, c.parser = maxRetainedBytes, parser{}
+	case consumed == 0:
+		return input
+	default:
+		return append(input[:0], remainder...)
+	}
+	return append(make([]byte, 0, capacity), remainder...)
+}
+
+// runBatch runs the complete commands in input.
+func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	commandCount := uint64(0)
+	for !c.isClosing {
+		arguments, size, err := c.parser.parse(input[consumed:], c.getRequestLimit())
+		if err != nil {
+			c.server.protocolErrors.Add(1)
+			c.getWriter().writeError(err)
+			c.isClosing = true
+		}
+		if size == 0 {
+			break
+		}
+		consumed += size
+		if len(arguments) > 0 {
+			commandCount++
+			c.dispatch(arguments)
+			c.applyBackpressure()
+		}
+	}
+	c.server.commands.Add(commandCount)
+	c.flush()
+	return consumed, !c.isClosing
+}
+
+func (c *connection) getRequestLimit() int {
+	if c.role == access.RoleNone {
+		return min(maxUnauthenticatedBytes, c.server.config.MaxRequestBytes)
+	}
+	return c.server.config.MaxRequestBytes
+}
+
+// setRole also starts or stops the timeout of authentication.
+func (c *connection) setRole(role access.Role) {
+	c.role = role
+	var deadline time.Time
+	if role == access.RoleNone {
+		deadline = time.Now().Add(authenticationTimeout)
+	}
+	_ = c.socket.SetReadDeadline(deadline) // fails only if closed, which Read reports
+}
+
+// flush starts the submitted requests and sends the replies that are ready.
+func (c *connection) flush() {
+	if c.needsNodeFlush {
+		c.needsNodeFlush = false
+		c.server.node.Flush()
+	}
+	if len(c.output.buffer) > 0 && !c.isBroken {
+		if _, err := c.stream.Write(c.output.buffer); err != nil {
+			c.handleWriteError(err)
+		}
+	}
+	c.output.reset(maxRetainedBytes)
+}
+
+func (c *connection) handleWriteError(err error) {
+	if errors.Is(err, errSlowClient) {
+		c.server.slowClients.Add(1)
+		c.server.config.Logger.Warn("disconnecting a Redis client that does not read its replies",
+			"client", c.socket.RemoteAddr(), "max_output_bytes", c.server.config.MaxOutputBytes)
+	}
+	c.isClosing, c.isBroken = true, true
+	c.cancel()
+	_ = c.socket.Close()
+}
+
+// abort makes both goroutines finish promptly.
+func (c *connection) abort() {
+	_ = c.socket.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosing = true
+	for pending := c.pipeline.head; pending != nil; pending = pending.next {
+		if pending.isSubmitted {
+			c.server.node.Cancel(&pending.request)
+		}
+	}
+}
+
+// closeStream closes the connection after the client has received every reply.
+// Errors only mean that the client has gone.
+func (c *connection) closeStream() {
+	defer c.socket.Close()
+	if c.socket.waitForBacklog(0) != nil {
+		return
+	}
+	if secure, isSecure := c.stream.(*tls.Conn); isSecure {
+		_ = secure.CloseWrite()
+	}
+	_ = c.socket.Conn.(interface{ CloseWrite() error }).CloseWrite()
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.socket.Conn)
+}

@@ -1,0 +1,218 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+// The prefixes, which modify the command that follows their argument.
+var (
+	fencedPrefix = &command{name: "roam.fenced", arity: -3}
+	oncePrefix   = &command{name: "roam.once", arity: -3, flags: isWrite}
+)
+
+// requestOptions are the arguments of the prefixes.
+type requestOptions struct {
+	token     uint64
+	requestID string
+}
+
+// dispatch runs one command, whose arguments alias the input buffer.
+func (c *connection) dispatch(arguments []string) {
+	found, arguments, options, err := c.resolveCommand(arguments)
+	switch {
+	case err != nil:
+	case c.transaction.isOpen && !found.hasFlag(allowedInMulti):
+		err = c.queueInTransaction(found, arguments, options)
+	case found.parse != nil:
+		err = c.runRecordCommand(found, arguments, options)
+	case found.answer != nil:
+		found.answer(c.getWriter(), arguments)
+	default:
+		err = found.run(c, arguments, options)
+	}
+	if err != nil {
+		c.transaction.handleError(found)
+		c.getWriter().writeError(err)
+	}
+}
+
+// resolveCommand removes the prefixes and the name from arguments, and checks
+// that the client may run the command.
+func (c *connection) resolveCommand(arguments []string) (*command, []string, requestOptions, error) {
+	var options requestOptions
+	for {
+		found := findCommand(arguments[0])
+		err := c.checkCommand(found, arguments, options)
+		switch {
+		case err != nil:
+		case found == fencedPrefix:
+			options.token, err = parseToken(arguments[1])
+		case found == oncePrefix:
+			options.requestID, err = parseRequestID(arguments[1])
+		default:
+			return found, arguments[1:], options, nil
+		}
+		if err != nil {
+			return found, nil, options, err
+		}
+		arguments = arguments[2:]
+	}
+}
+
+func (c *connection) checkCommand(found *command, arguments []string, options requestOptions) error {
+	switch {
+	case found == nil:
+		return c.rejectUnknownCommand(arguments)
+	case !found.acceptsCount(len(arguments)):
+		return newArityError(found.name)
+	case c.role == access.RoleNone && !found.hasFlag(allowedWithoutAuth):
+		return errNoAuth
+	case c.role == access.RoleReadOnly && found.hasFlag(isWrite):
+		return newError("NOPERM the read-only password has no permissions to run the '%s' command", found.name)
+	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "":
+		return newError("ERR '%s' cannot be nested", found.name)
+	case options != requestOptions{} && (found.run != nil || found.answer != nil) && !found.hasFlag(acceptsOptions):
+		return newError("ERR '%s' cannot follow ROAM.FENCED or ROAM.ONCE", found.name)
+	}
+	return nil
+}
+
+func (c *connection) rejectUnknownCommand(arguments []string) error {
+	// A web page can make a browser post commands to a port without a password.
+	if strings.EqualFold(arguments[0], "POST") || strings.EqualFold(arguments[0], "Host:") {
+		c.isClosing = true
+		return protocolError("this port does not serve HTTP")
+	}
+	var quoted string
+	for _, argument := range arguments[1:] {
+		if len(quoted) >= maxQuotedBytes {
+			break
+		}
+		quoted += "'" + argument[:min(len(argument), maxQuotedBytes-len(quoted))] + "' "
+	}
+	return newError("ERR unknown command '%s', with args beginning with: %s", truncate(arguments[0]), quoted)
+}
+
+func parseToken(argument string) (uint64, error) {
+	token, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil {
+		return 0, newError("ERR token '%s' is not an unsigned integer", truncate(argument))
+	}
+	if token == 0 { // which the node would take for no token at all
+		return 0, fmt.Errorf("%w: token 0 is never current", ownership.ErrFenced)
+	}
+	return token, nil
+}
+
+func parseRequestID(argument string) (string, error) {
+	if argument == "" || len(argument) > ownership.MaxRequestIDBytes {
+		return "", newError("ERR the request id has %d bytes, and must have 1 to %d", len(argument), ownership.MaxRequestIDBytes)
+	}
+	return strings.Clone(argument), nil
+}
+
+func (c *connection) runRecordCommand(found *command, arguments []string, options requestOptions) error {
+	key := arguments[0]
+	if !found.hasFlag(isWrite) && options.requestID == "" && !c.pipeline.hasKey(key) {
+		if current, isLocal := c.readLocal(key, options.token); isLocal {
+			return c.answerLocally(found, arguments[1:], current)
+		}
+	}
+	parsed := parseInvocation(found, cloneArguments(arguments[1:]))
+	if parsed.err != nil {
+		return parsed.err
+	}
+	pending := c.newCall(respondToCommand)
+	pending.invocations = append(pending.invocations, parsed)
+	pending.request.Operations = append(pending.request.Operations, parsed.operation)
+	pending.size = measureArguments(arguments)
+	c.submitOperations(pending, strings.Clone(key), options)
+	return nil
+}
+
+func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
+	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
+	c.submit(pending)
+}
+
+func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {
+	if token != 0 {
+		return c.server.node.ReadFenced(key, token)
+	}
+	return c.server.node.ReadLocal(key)
+}
+
+// answerLocally runs a read on a record in local memory, without allocating.
+func (c *connection) answerLocally(found *command, arguments []string, current record.Record) error {
+	local := &c.localInvocation
+	if *local = parseInvocation(found, arguments); local.err != nil {
+		return local.err
+	}
+	var context record.Context
+	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {
+		context.Now = time.Now().UnixMilli()
+	}
+	record.Apply(current, []record.Operation{local.operation}, context, c.localResults[:])
+	local.writeResult(c.getWriter(), &c.localResults[0])
+	return nil
+}
+
+func parseInvocation(found *command, arguments []string) invocation {
+	operation, err := found.parse(arguments)
+	if errors.Is(err, errExpiryOutOfRange) {
+		err = newExpiryError(found.name)
+	}
+	return invocation{command: found, arguments: arguments, operation: operation, err: err}
+}
+
+func respondToCommand(c *connection, done *call) {
+	done.writeResult(&c.output, &done.invocations[0], &done.request.Results[0])
+}
+
+// writeResult writes the reply of one invocation of the call.
+func (pending *call) writeResult(w *replyWriter, invoked *invocation, result *record.Result) {
+	// The remembered result of a reused id may come from another command.
+	if pending.request.RequestID != "" && invoked.operation.Kind == record.KindRead &&
+		result.Failure == record.NoFailure && result.Record().Validate() != nil {
+		w.writeError(ownership.ErrRequestIDReused)
+		return
+	}
+	invoked.writeResult(w, result)
+}
+
+// cloneArguments copies arguments out of the input buffer, into one string.
+func cloneArguments(arguments []string) []string {
+	if len(arguments) == 0 {
+		return nil
+	}
+	var joined strings.Builder
+	joined.Grow(sumLengths(arguments))
+	clones := make([]string, len(arguments))
+	for index, argument := range arguments {
+		start := joined.Len()
+		joined.WriteString(argument)
+		clones[index] = joined.String()[start:]
+	}
+	return clones
+}
+
+func sumLengths(arguments []string) (size int) {
+	for _, argument := range arguments {
+		size += len(argument)
+	}
+	return size
+}
+
+// measureArguments returns the memory that a copy of arguments occupies.
+func measureArguments(arguments []string) int {
+	const stringHeaderBytes = 16
+	return sumLengths(arguments) + stringHeaderBytes*len(arguments)
+}

@@ -1,0 +1,124 @@
+package resp
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// compatibleRedisVersion is what clients that check for features are told.
+const compatibleRedisVersion = "7.2.4"
+
+var serverCommands = []*command{
+	{name: "info", arity: -1, run: (*connection).runInfo},
+	{name: "command", arity: -1, answer: answerCommand},
+	{name: "config", arity: -2, answer: answerConfig},
+	{name: "time", arity: 1, answer: answerTime},
+}
+
+type infoSection struct{ name, body string }
+
+func (s *Server) listInfoSections() []infoSection {
+	stats := s.Stats()
+	return []infoSection{
+		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:roamkv\nroamkv_version:%s\nroamkv_node:%s\n"+
+			"redis_mode:standalone\nprocess_id:%d\nuptime_in_seconds:%d\n",
+			compatibleRedisVersion, s.config.Version, s.node.Name(), os.Getpid(), time.Since(s.startedAt)/time.Second)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", stats.OpenConnections, s.config.MaxConnections)},
+		{"Memory", "maxmemory_policy:noeviction\n"},
+		{"Persistence", "loading:0\n"},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\nrejected_connections:%d\n",
+			stats.AcceptedConnections, stats.Commands, stats.RefusedConnections)},
+		{"Replication", "role:master\n"},
+		// Any node answers for any key, so clients must not use Redis Cluster routing.
+		{"Cluster", "cluster_enabled:0\n"},
+	}
+}
+
+func (c *connection) runInfo(names []string, _ requestOptions) error {
+	isRequested := func(name string) bool {
+		return slices.ContainsFunc(names, func(requested string) bool { return strings.EqualFold(requested, name) })
+	}
+	includesAll := len(names) == 0 || slices.ContainsFunc([]string{"all", "default", "everything"}, isRequested)
+	var texts []string
+	for _, section := range c.server.listInfoSections() {
+		if includesAll || isRequested(section.name) {
+			texts = append(texts, "# "+section.name+"\n"+section.body)
+		}
+	}
+	c.getWriter().writeText(strings.ReplaceAll(strings.Join(texts, "\n"), "\n", lineEnd))
+	return nil
+}
+
+func answerCommand(w *replyWriter, arguments []string) {
+	subcommand, names := "INFO", arguments
+	if len(arguments) > 0 {
+		subcommand, names = strings.ToUpper(arguments[0]), arguments[1:]
+	}
+	switch {
+	case subcommand == "COUNT" && len(names) == 0:
+		w.writeInteger(int64(len(commandList)))
+	case subcommand == "LIST" && len(names) == 0:
+		w.writeArrayHeader(len(commandList))
+		for _, listed := range commandList {
+			w.writeBulk(listed.name)
+		}
+	case subcommand == "INFO" && len(names) == 0:
+		w.writeArrayHeader(len(commandList))
+		for _, listed := range commandList {
+			writeCommandInfo(w, listed)
+		}
+	case subcommand == "INFO":
+		w.writeArrayHeader(len(names))
+		for _, name := range names {
+			writeCommandInfo(w, findCommand(name))
+		}
+	default: // including DOCS, for which redis-cli then uses its built-in help
+		w.writeError(newSubcommandError("COMMAND", subcommand))
+	}
+}
+
+// writeCommandInfo writes the name, arity, flags and key positions of a command,
+// followed by its ACL categories, tips, key specifications and subcommands, all empty.
+func writeCommandInfo(w *replyWriter, described *command) {
+	if described == nil {
+		w.writeNull('$')
+		return
+	}
+	isKeyed := described.parse != nil || described.hasFlag(hasKey)
+	w.writeArrayHeader(10)
+	w.writeIntegerPair(described.name, int64(described.arity))
+	switch {
+	case described.hasFlag(isWrite):
+		w.writeArrayHeader(1)
+		w.writeStatus("write")
+	case isKeyed:
+		w.writeArrayHeader(1)
+		w.writeStatus("readonly")
+	default:
+		w.writeArrayHeader(0)
+	}
+	for range 3 {
+		w.writeFlag(isKeyed)
+	}
+	for range 4 {
+		w.writeArrayHeader(0)
+	}
+}
+
+// answerConfig answers CONFIG GET, which tools send at start, with no parameters.
+func answerConfig(w *replyWriter, arguments []string) {
+	if strings.EqualFold(arguments[0], "GET") && len(arguments) > 1 {
+		w.writeMapHeader(0)
+	} else {
+		w.writeError(newSubcommandError("CONFIG", arguments[0]))
+	}
+}
+
+func answerTime(w *replyWriter, _ []string) {
+	now := time.Now()
+	w.writeBulkArray(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
+}

@@ -1,0 +1,136 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"unsafe"
+)
+
+const (
+	// maxArguments limits the arguments of one command, its name included.
+	maxArguments = 1 << 16
+	// maxLengthDigits keeps a parsed length far from overflow.
+	maxLengthDigits = 18
+)
+
+// protocolError is input after which the connection cannot continue.
+type protocolError string
+
+func (e protocolError) Error() string { return "Protocol error: " + string(e) }
+
+// span is the position of an argument, relative to the start of its command.
+type span struct{ start, end int }
+
+// parser splits input into commands: arrays of bulk strings, or inline lines.
+// Nothing nests. It resumes an incomplete command where it stopped, so that its
+// cost is linear however the input is fragmented.
+type parser struct {
+	// offset is the size of the parsed part of the incomplete command.
+	offset        int
+	argumentCount int
+	spans         []span
+	arguments     []string
+}
+
+// parse parses the command at the start of input and returns its size, or 0 if
+// it is incomplete; the next call must then pass the same bytes and more. An
+// empty command has no arguments.
+//
+// The arguments alias input and the parser. Whatever outlives the next read or
+// the next call must be copied.
+func (p *parser) parse(input []byte, maxBytes int) (arguments []string, size int, err error) {
+	if len(input) == 0 {
+		return nil, 0, nil
+	}
+	if input[0] != '*' {
+		return p.parseInline(input, min(maxBytes, maxInlineBytes))
+	}
+	if p.offset == 0 {
+		count, end, isValid := parseLength(input, 1)
+		switch {
+		case !isValid:
+			return nil, 0, protocolError("invalid multibulk length")
+		case end == 0 || count <= 0:
+			return nil, end, nil
+		case count > maxArguments:
+			return nil, 0, protocolError(fmt.Sprintf("the command has %d arguments, and the limit is %d", count, maxArguments))
+		}
+		p.offset, p.argumentCount, p.spans = end, int(count), p.spans[:0]
+	}
+	for len(p.spans) < p.argumentCount {
+		if isComplete, err := p.parseBulk(input, maxBytes); !isComplete {
+			return nil, 0, err
+		}
+	}
+	p.arguments = p.arguments[:0]
+	for _, argument := range p.spans {
+		p.arguments = append(p.arguments, unsafe.String(&input[argument.start], argument.end-argument.start))
+	}
+	size, p.offset = p.offset, 0
+	return p.arguments, size, nil
+}
+
+func (p *parser) parseBulk(input []byte, maxBytes int) (isComplete bool, err error) {
+	if p.offset == len(input) {
+		return false, nil
+	}
+	if input[p.offset] != '$' {
+		return false, protocolError(fmt.Sprintf("expected '$', got %q", input[p.offset]))
+	}
+	length, start, isValid := parseLength(input, p.offset+1)
+	switch {
+	case !isValid || length < 0:
+		return false, protocolError("invalid bulk length")
+	case start == 0:
+		return false, nil
+	case length > int64(maxBytes-start-len(lineEnd)):
+		return false, protocolError(fmt.Sprintf("an argument of %d bytes exceeds the request limit of %d bytes", length, maxBytes))
+	}
+	end := start + int(length)
+	if len(input) < end+len(lineEnd) {
+		return false, nil
+	}
+	if input[end] != '\r' || input[end+1] != '\n' {
+		return false, protocolError("expected CRLF after a bulk string")
+	}
+	p.offset, p.spans = end+len(lineEnd), append(p.spans, span{start, end})
+	return true, nil
+}
+
+// parseLength parses the decimal line at input[start:]. end is the index after
+// the line, or 0 if the line is incomplete.
+func parseLength(input []byte, start int) (length int64, end int, isValid bool) {
+	sign := int64(1)
+	if start < len(input) && input[start] == '-' {
+		sign, start = -1, start+1
+	}
+	for index := start; index < len(input); index++ {
+		switch character := input[index]; {
+		case isDigit(character) && index-start < maxLengthDigits:
+			length = length*10 + int64(character-'0')
+		case character != '\r' || index == start:
+			return 0, 0, false
+		case index+1 < len(input):
+			return sign * length, index + len(lineEnd), input[index+1] == '\n'
+		}
+	}
+	return 0, 0, true
+}
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+func (p *parser) parseInline(input []byte, maxBytes int) (arguments []string, size int, err error) {
+	length := bytes.IndexByte(input[p.offset:min(len(input), maxBytes)], '\n')
+	if length < 0 {
+		if len(input) >= maxBytes {
+			return nil, 0, protocolError(fmt.Sprintf("the inline command exceeds the limit of %d bytes", maxBytes))
+		}
+		p.offset = len(input)
+		return nil, 0, nil
+	}
+	size, p.offset = p.offset+length+1, 0
+	if p.arguments, err = splitInline(p.arguments[:0], string(input[:size])); err != nil {
+		return nil, 0, err
+	}
+	return p.arguments, size, nil
+}

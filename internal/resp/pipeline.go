@@ -1,0 +1,211 @@
+package resp
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+const (
+	// A connection reads no further commands while this many are in progress, or
+	// while they and the replies queued behind them have this size.
+	maxPipelineCalls = 1024
+	maxPipelineBytes = 8 << 20
+	// maxPooledBytes bounds the buffer that a pooled call keeps.
+	maxPooledBytes = 16 << 10
+)
+
+// call is a command in progress, whose reply later replies must wait for.
+type call struct {
+	request     ownership.Request
+	isSubmitted bool
+	isDone      atomic.Bool
+	inbox       *inbox
+	// respond writes the reply of a call that has not failed.
+	respond func(*connection, *call)
+	// invocations are the commands whose results the request returns.
+	invocations []invocation
+	// acquisition is set for a ROAM.ACQUIRE whose handle must be tracked.
+	acquisition *acquisition
+
+	next *call
+	// following holds the replies between this call and the next.
+	following replyWriter
+	// size is what the call adds to pipeline.size.
+	size int
+}
+
+var callPool = sync.Pool{New: func() any {
+	created := new(call)
+	created.request.Done = func(*ownership.Request) { created.complete() }
+	return created
+}}
+
+// complete runs under the node's lock. The call may be reused once it is done.
+func (pending *call) complete() {
+	if pending.acquisition != nil && pending.request.Handle != nil {
+		pending.acquisition.token = pending.request.Handle.Token()
+	}
+	wake := pending.inbox.wake
+	pending.isDone.Store(true)
+	wake.raise()
+}
+
+// recycle pools the call with its small buffers. The node may still refer to
+// the operations of a request that failed, so such a call is dropped.
+func (pending *call) recycle() {
+	request := &pending.request
+	if request.Err != nil || len(pending.invocations) > 1 {
+		return
+	}
+	clear(request.Operations)
+	clear(request.Results)
+	clear(pending.invocations)
+	pending.following.reset(maxPooledBytes)
+	*pending = call{
+		request:     ownership.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
+		invocations: pending.invocations[:0],
+		following:   pending.following,
+	}
+	callPool.Put(pending)
+}
+
+// pipeline is the queue of a connection's calls.
+type pipeline struct {
+	head, tail *call
+	count      int
+	// size is the bytes of the calls and of their following replies, except for
+	// the tail's, which still grow.
+	size int
+	// keyCounts has the number of submitted calls for each key.
+	keyCounts map[string]int
+}
+
+func (p *pipeline) push(pending *call) {
+	if p.tail == nil {
+		p.head = pending
+	} else {
+		p.tail.next = pending
+		p.tail.size += len(p.tail.following.buffer)
+		p.size += len(p.tail.following.buffer)
+	}
+	p.tail = pending
+	p.count++
+	p.size += pending.size
+	if pending.isSubmitted {
+		if p.keyCounts == nil {
+			p.keyCounts = make(map[string]int)
+		}
+		p.keyCounts[pending.request.Key]++
+	}
+}
+
+// popDone removes the first call if it is done, and otherwise returns nil.
+func (p *pipeline) popDone() *call {
+	first := p.head
+	if first == nil || !first.isDone.Load() {
+		return nil
+	}
+	if p.head = first.next; p.head == nil {
+		p.tail = nil
+	}
+	p.count--
+	p.size -= first.size
+	if key := first.request.Key; first.isSubmitted {
+		if p.keyCounts[key]--; p.keyCounts[key] == 0 {
+			delete(p.keyCounts, key)
+		}
+	}
+	return first
+}
+
+func (p *pipeline) hasKey(key string) bool { return p.count > 0 && p.keyCounts[key] > 0 }
+
+func (p *pipeline) isFull() bool {
+	return p.count > 0 && (p.count >= maxPipelineCalls || p.size+len(p.tail.following.buffer) > maxPipelineBytes)
+}
+
+// getWriter returns the destination of the reply to the current command.
+func (c *connection) getWriter() *replyWriter {
+	if tail := c.pipeline.tail; tail != nil {
+		return &tail.following
+	}
+	return &c.output
+}
+
+func (c *connection) newCall(respond func(*connection, *call)) *call {
+	pending := callPool.Get().(*call)
+	pending.inbox, pending.respond, pending.following.isRESP3 = c.inbox, respond, c.output.isRESP3
+	return pending
+}
+
+// submit queues the call and starts its request.
+func (c *connection) submit(pending *call) {
+	pending.isSubmitted, c.needsNodeFlush = true, true
+	c.pipeline.push(pending)
+	c.server.node.Submit(&pending.request)
+}
+
+// runInBackground queues the reply of a slow function, which returns how to
+// write that reply.
+func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
+	var writeReply func(*replyWriter)
+	pending := c.newCall(func(c *connection, _ *call) { writeReply(&c.output) })
+	c.pipeline.push(pending)
+	go func() {
+		writeReply, pending.request.Err = run()
+		pending.complete()
+	}()
+}
+
+// applyBackpressure keeps the memory of the connection bounded.
+func (c *connection) applyBackpressure() {
+	if len(c.output.buffer) >= outputFlushBytes {
+		c.flush()
+	}
+	for c.pipeline.isFull() {
+		c.flush()
+		c.drained.Wait()
+	}
+}
+
+// waitUntilIdle waits until every earlier command has its reply.
+func (c *connection) waitUntilIdle() {
+	for c.pipeline.count > 0 {
+		c.flush()
+		c.drained.Wait()
+	}
+}
+
+// runResponder writes replies and notices as they become ready.
+func (c *connection) runResponder(stop <-chan struct{}) {
+	for {
+		select {
+		case <-stop:
+			return
+		case <-c.inbox.wake:
+		}
+		c.mutex.Lock()
+		c.writeCompletedCalls()
+		c.handleLostHandles()
+		c.flush()
+		c.drained.Signal()
+		c.mutex.Unlock()
+	}
+}
+
+func (c *connection) writeCompletedCalls() {
+	for done := c.pipeline.popDone(); done != nil; done = c.pipeline.popDone() {
+		if done.request.Err != nil {
+			c.output.writeError(done.request.Err)
+		} else {
+			done.respond(c, done)
+		}
+		c.output.buffer = append(c.output.buffer, done.following.buffer...)
+		done.recycle()
+		if len(c.output.buffer) >= outputFlushBytes {
+			c.flush()
+		}
+	}
+}

@@ -1,0 +1,144 @@
+// Package resp serves the Redis protocol, RESP2 and RESP3, in front of a node.
+// docs/redis.md lists the commands and the limits.
+//
+// A connection has two goroutines and none per command. The reader parses
+// everything that one read returned, answers local reads at once, submits the
+// rest to the node, and flushes the node and the socket once. The responder
+// writes the replies of submitted commands as they complete, in order.
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/node"
+)
+
+// acceptRetryInterval follows a failed accept, such as one without descriptors.
+const acceptRetryInterval = 100 * time.Millisecond
+
+// Server serves the Redis protocol.
+type Server struct {
+	config    Config
+	node      *node.Node
+	listeners []net.Listener
+	startedAt time.Time
+	notices   noticeQueues
+
+	// ctx ends when the server closes.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeErr   error
+
+	openConnections                         atomic.Int64
+	acceptedConnections, refusedConnections atomic.Uint64
+	commands, protocolErrors                atomic.Uint64
+	authenticationFailures, slowClients     atomic.Uint64
+}
+
+// Stats is a snapshot of a server's counters. All but OpenConnections count
+// from the start.
+type Stats struct {
+	OpenConnections        int
+	AcceptedConnections    uint64
+	RefusedConnections     uint64
+	Commands               uint64
+	ProtocolErrors         uint64
+	AuthenticationFailures uint64
+	// SlowClients were disconnected because they did not read their replies.
+	SlowClients uint64
+}
+
+// Listen starts a server for the node. Close the server before the node.
+func Listen(config Config, served *node.Node) (*Server, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.applyDefaults()
+	s := &Server{config: config, node: served, startedAt: time.Now()}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if config.Address != "" {
+		listener, tlsConfig, err := config.Access.ListenTCP(config.Address, config.Logger)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.startListener(listener, tlsConfig)
+	}
+	if config.UnixSocket != "" {
+		listener, err := config.Access.ListenUnix(config.UnixSocket)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.startListener(listener, nil)
+	}
+	return s, nil
+}
+
+// Address returns the TCP address, or the Unix socket if there is none.
+func (s *Server) Address() string { return s.listeners[0].Addr().String() }
+
+// Stats returns the server's counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		OpenConnections:        int(s.openConnections.Load()),
+		AcceptedConnections:    s.acceptedConnections.Load(),
+		RefusedConnections:     s.refusedConnections.Load(),
+		Commands:               s.commands.Load(),
+		ProtocolErrors:         s.protocolErrors.Load(),
+		AuthenticationFailures: s.authenticationFailures.Load(),
+		SlowClients:            s.slowClients.Load(),
+	}
+}
+
+// Close stops listening, cancels the commands in progress, closes every
+// connection and waits for their goroutines.
+func (s *Server) Close() error {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		for _, listener := range s.listeners {
+			s.closeErr = errors.Join(s.closeErr, listener.Close())
+		}
+		s.goroutines.Wait()
+	})
+	return s.closeErr
+}
+
+func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
+	s.listeners = append(s.listeners, listener)
+	s.goroutines.Go(func() {
+		for s.ctx.Err() == nil {
+			accepted, err := listener.Accept()
+			if err == nil {
+				s.admitConnection(accepted, tlsConfig)
+			} else if s.ctx.Err() == nil {
+				s.config.Logger.Warn("cannot accept a Redis client", "error", err)
+				time.Sleep(acceptRetryInterval)
+			}
+		}
+	})
+}
+
+func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
+	socket, err := newSocket(accepted, &s.config)
+	if s.openConnections.Add(1) <= int64(s.config.MaxConnections) && err == nil {
+		s.goroutines.Go(newConnection(s, socket, tlsConfig).serve)
+		return
+	}
+	s.openConnections.Add(-1)
+	s.refusedConnections.Add(1)
+	// A TLS client gets no message, because an overloaded server should not pay
+	// for its handshake.
+	if tlsConfig == nil {
+		var refusal replyWriter
+		refusal.writeError(errTooManyClients)
+		_, _ = accepted.Write(refusal.buffer)
+	}
+	_ = accepted.Close()
+}
