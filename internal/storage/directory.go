@@ -1,58 +1,215 @@
-// Package storage keeps a node's data on disk.
+// Package storage keeps a node's data on disk: the replica log, which holds
+// the copies of records, and the control log, which holds the membership state.
+//
+//	identity.json            format version, cluster ID and node name
+//	lock                     held by the process that has the directory open
+//	control/log              see control.go
+//	replicas/manifest        see manifest.go
+//	replicas/NUMBER.segment  batches (batch.go) of entries (entry.go)
+//
+// docs/protocol/storage.md explains the design.
 package storage
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
-
-	"github.com/roamkv/roamkv/internal/versioned"
+	"path/filepath"
+	"slices"
+	"sync"
 )
 
-// Errors of Open.
+// The errors of this package, for errors.Is.
 var (
-	ErrLocked      = errors.New("data directory is in use by another process")
-	ErrWrongOwner  = errors.New("data directory belongs to another cluster or node")
-	ErrNewerFormat = errors.New("data directory has a newer format")
+	ErrLocked      = errors.New("in use by another process")
+	ErrWrongOwner  = errors.New("belongs to another cluster or node")
+	ErrNewerFormat = errors.New("written in a newer format")
+	ErrCorrupt     = errors.New("corrupt data")
+	ErrClosed      = errors.New("storage is closed")
+)
+
+const (
+	lockFileName         = "lock"
+	controlDirectoryName = "control"
+	replicaDirectoryName = "replicas"
 )
 
 // Options configure Open.
 type Options struct {
+	// ClusterID and NodeName must match those with which the directory was created.
 	ClusterID, NodeName string
-	Logger              *slog.Logger
+	// Logger is nil to log nothing.
+	Logger *slog.Logger
+	// FileSystem is nil for OSFileSystem.
+	FileSystem FileSystem
+	// MinSegmentBytes is the segment size of a small replica log. 0 means 1 MiB.
+	MinSegmentBytes int64
+	// MaxUnsyncedBytes is the threshold of Log.IsBacklogged. 0 means 16 MiB.
+	MaxUnsyncedBytes int64
+}
+
+func (o Options) applyDefaults() Options {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.FileSystem == nil {
+		o.FileSystem = OSFileSystem{}
+	}
+	o.MinSegmentBytes = cmp.Or(o.MinSegmentBytes, 1<<20)
+	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 16<<20)
+	return o
 }
 
 // Directory is an open data directory.
-type Directory struct{}
+type Directory struct {
+	path    string
+	options Options
 
-// Log is the replica log.
-type Log struct{}
+	lock           io.Closer
+	replicas       *Log
+	control        *ControlLog
+	controlEntries [][]byte
 
-// ControlLog is the membership log.
-type ControlLog struct{}
-
-// Stats is a snapshot of the replica log's counters.
-type Stats struct {
-	Keys, Segments                                                       int
-	LiveBytes, DiskBytes, UnsyncedBytes                                  int64
-	Syncs, WrittenBytes, CompactedBytes, CompactedSegments, ReadRequests uint64
+	closeOnce sync.Once
+	closeErr  error
 }
 
-func Open(path string, options Options) (*Directory, error)    { return nil, errors.ErrUnsupported }
-func (*Directory) Replicas() *Log                              { return nil }
-func (*Directory) Control() (*ControlLog, [][]byte)            { return nil, nil }
-func (*Directory) Close() error                                { return nil }
-func (*ControlLog) Append(entries ...[]byte) error             { return nil }
-func (*ControlLog) Replace(entries ...[]byte) error            { return nil }
-func (*Log) GetHeader(uint32, string) (versioned.Header, bool) { return versioned.Header{}, false }
-func (*Log) Get(uint32, string) (versioned.Copy, bool, error)  { return versioned.Copy{}, false, nil }
-func (*Log) Put(uint32, string, versioned.Copy)                {}
-func (*Log) Remove(uint32, string)                             {}
-func (*Log) Range(uint32, func(string, versioned.Header) bool) {}
-func (*Log) GetSyncMark(uint32) uint64                         { return 0 }
-func (*Log) SetSyncMark(uint32, uint64)                        {}
-func (*Log) Position() uint64                                  { return 0 }
-func (*Log) IsBacklogged() bool                                { return false }
-func (*Log) Sync() (uint64, error)                             { return 0, nil }
-func (*Log) IsDirty() bool                                     { return false }
-func (*Log) Err() error                                        { return nil }
-func (*Log) Stats() Stats                                      { return Stats{} }
+// Open locks the data directory at path, creating it if need be, and recovers
+// both logs. Everything that it finds is durable when it returns (R1). A
+// corrupt log is renamed, reported to the logger and replaced by an empty one.
+func Open(path string, options Options) (*Directory, error) {
+	if path == "" {
+		return nil, errors.New("the data directory path is empty")
+	}
+	d := &Directory{path: filepath.Clean(path), options: options.applyDefaults()}
+	if err := d.open(); err != nil {
+		d.Close()
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	d.replicas.startMaintenance()
+	return d, nil
+}
+
+func (d *Directory) open() (err error) {
+	fileSystem := d.options.FileSystem
+	if err := makeDurableDirectory(fileSystem, d.path); err != nil {
+		return err
+	}
+	if d.lock, err = fileSystem.Lock(filepath.Join(d.path, lockFileName)); err != nil {
+		return err
+	}
+	if err := d.establishIdentity(); err != nil {
+		return err
+	}
+	err = d.openSubdirectory(controlDirectoryName, func(path string) (err error) {
+		d.control, d.controlEntries, err = openControlLog(fileSystem, path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.openSubdirectory(replicaDirectoryName, func(path string) (err error) {
+		d.replicas, err = openLog(path, d.options)
+		return err
+	})
+}
+
+// makeDurableDirectory creates path and its missing parents, and syncs their names.
+func makeDurableDirectory(fileSystem FileSystem, path string) error {
+	parent := filepath.Dir(path)
+	if _, err := fileSystem.List(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := makeDurableDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MakeDirectory(path); err != nil {
+		return err
+	}
+	// A parent that this user cannot read was not written by this user either.
+	if err := fileSystem.SyncDirectory(parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+// establishIdentity checks the identity file, or writes it. Logs whose owner
+// cannot be verified are quarantined first.
+func (d *Directory) establishIdentity() error {
+	path, expected := filepath.Join(d.path, identityFileName), newIdentity(d.options.ClusterID, d.options.NodeName)
+	cause := checkIdentity(d.options.FileSystem, path, expected)
+	if !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, ErrCorrupt) {
+		return cause
+	}
+	for _, name := range []string{controlDirectoryName, replicaDirectoryName} {
+		if err := d.quarantineSubdirectory(name, cause); err != nil {
+			return err
+		}
+	}
+	return writeIdentity(d.options.FileSystem, path, expected)
+}
+
+// openSubdirectory calls open, and again on an empty subdirectory if it reports corruption.
+func (d *Directory) openSubdirectory(name string, open func(path string) error) error {
+	path := filepath.Join(d.path, name)
+	createAndOpen := func() error {
+		if err := makeDurableDirectory(d.options.FileSystem, path); err != nil {
+			return err
+		}
+		// A killed process may have left names that are visible but not durable.
+		if err := d.options.FileSystem.SyncDirectory(path); err != nil {
+			return err
+		}
+		return open(path)
+	}
+	cause := createAndOpen()
+	if !errors.Is(cause, ErrCorrupt) {
+		return cause
+	}
+	if err := d.quarantineSubdirectory(name, cause); err != nil {
+		return err
+	}
+	return createAndOpen()
+}
+
+// quarantineSubdirectory renames a subdirectory, if it exists, to NAME.corrupt-N.
+func (d *Directory) quarantineSubdirectory(name string, cause error) error {
+	fileSystem := d.options.FileSystem
+	names, err := fileSystem.List(d.path)
+	if err != nil || !slices.Contains(names, name) {
+		return err
+	}
+	newName := name
+	for number := 1; slices.Contains(names, newName); number++ {
+		newName = fmt.Sprintf("%s.corrupt-%d", name, number)
+	}
+	newPath := filepath.Join(d.path, newName)
+	if err := fileSystem.Rename(filepath.Join(d.path, name), newPath); err != nil {
+		return err
+	}
+	d.options.Logger.Error("a log is damaged, so the node starts without it; delete the moved copy once the cluster is healthy",
+		"log", name, "moved_to", newPath, "error", cause)
+	return fileSystem.SyncDirectory(d.path)
+}
+
+// Replicas returns the replica log.
+func (d *Directory) Replicas() *Log { return d.replicas }
+
+// Control returns the control log and the entries that it held at Open.
+func (d *Directory) Control() (*ControlLog, [][]byte) { return d.control, d.controlEntries }
+
+// Close syncs and closes the logs, and releases the lock. It is idempotent.
+func (d *Directory) Close() error {
+	d.closeOnce.Do(func() {
+		if d.replicas != nil {
+			d.closeErr = d.replicas.close()
+		}
+		if d.control != nil {
+			d.closeErr = errors.Join(d.closeErr, d.control.close())
+		}
+		if d.lock != nil {
+			d.closeErr = errors.Join(d.closeErr, d.lock.Close())
+		}
+	})
+	return d.closeErr
+}

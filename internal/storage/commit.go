@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+)
+
+// maxIdleBufferBytes limits the buffer that is kept after a burst.
+const maxIdleBufferBytes = 512 << 10
+
+// batchBuffer is a batch in memory whose location is already fixed.
+type batchBuffer struct {
+	start location
+	data  []byte
+}
+
+func (b *batchBuffer) getEnd() location { return b.start + location(len(b.data)) }
+
+// copyEntry fills encoded from the given location, if the batch contains it.
+func (b *batchBuffer) copyEntry(encoded []byte, at location) bool {
+	if at < b.start || at >= b.getEnd() {
+		return false
+	}
+	copy(encoded, b.data[at-b.start:])
+	return true
+}
+
+// Sync makes every mutation so far durable, with one write and one fdatasync,
+// and returns their position. If the disk is full, the mutations stay in memory
+// and a later call tries again.
+func (l *Log) Sync() (uint64, error) {
+	position, err := l.commitPending()
+	if err != nil {
+		return l.reportedPosition.Load(), err
+	}
+	l.reportedPosition.Store(position)
+	return position, nil
+}
+
+// commitPending writes the pending batch and returns the position that it covers.
+func (l *Log) commitPending() (uint64, error) {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	// A batch that found the disk full is still in l.writing, and goes first.
+	if err := l.writeBatch(); err != nil {
+		return 0, err
+	}
+	l.mutex.Lock()
+	position := l.position.Load()
+	if len(l.pending.data) > batchHeaderBytes {
+		l.swapBuffers()
+	}
+	l.mutex.Unlock()
+	return position, l.writeBatch()
+}
+
+// swapBuffers ends the pending batch and begins the next one.
+func (l *Log) swapBuffers() {
+	l.writing, l.pending = l.pending, l.writing
+	l.averageBatchBytes += (int64(len(l.writing.data)) - l.averageBatchBytes) / 8
+	l.active.end += int64(len(l.writing.data))
+	l.active.size = max(l.active.size, l.active.end)
+	l.beginBatch()
+	if l.needsSpare() || l.needsCompaction() {
+		select {
+		case l.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// beginBatch fixes the location of an empty pending batch. If the active
+// segment is full and no spare is ready, the segment grows, so a commit never
+// waits for the maintenance goroutine.
+func (l *Log) beginBatch() {
+	if spare := l.findSegment(l.active.number + 1); spare != nil && l.active.end >= l.computeSegmentLimit() {
+		l.active = spare
+	}
+	l.pending.start = makeLocation(l.active.number, l.active.end)
+	l.pending.data = slices.Grow(l.pending.data[:0], batchHeaderBytes)[:batchHeaderBytes]
+}
+
+// writeBatch makes l.writing durable, if there is one. After an error other
+// than a full disk nothing is retried, because the kernel may have dropped pages
+// that it failed to write.
+func (l *Log) writeBatch() error {
+	l.mutex.Lock()
+	batch, previousEnd, err := l.writing, l.durableEnd, l.err
+	target := l.findSegment(batch.start.getSegment())
+	l.mutex.Unlock()
+	if len(batch.data) == 0 || err != nil && !isDiskFull(err) {
+		return err
+	}
+	if batch.start.getOffset()+int64(len(batch.data)) > maxFileBytes {
+		return l.recordFailure(fmt.Errorf("segment %d would exceed %d bytes", target.number, int64(maxFileBytes)))
+	}
+	sealBatch(batch.data, target.tag, previousEnd)
+	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
+		return l.recordFailure(err)
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.durableEnd, l.writing.data = batch.getEnd(), batch.data[:0]
+	if int64(cap(batch.data)) > max(maxIdleBufferBytes, 8*l.averageBatchBytes) {
+		l.writing.data = nil
+	}
+	l.counters.Syncs++
+	l.counters.WrittenBytes += uint64(len(batch.data))
+	if isDiskFull(l.err) {
+		l.err = nil
+	}
+	l.updateBacklog()
+	return l.err
+}

@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// maxSealedRatio limits the sealed segments to twice the live data. The
+	// active, spare and retired files add about half the live data.
+	maxSealedRatio = 2
+	// minCompactionStepBytes is how much compaction adds to one batch.
+	minCompactionStepBytes = 128 << 10
+	diskFullRetryInterval  = time.Second
+)
+
+var errStopping = errors.New("maintenance is stopping")
+
+// startMaintenance starts the goroutine that prepares and compacts segments.
+func (l *Log) startMaintenance() {
+	l.stop, l.stopped = make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(l.stopped)
+		for {
+			wakeup, retry := l.wakeup, (<-chan time.Time)(nil)
+			switch err := l.runMaintenance(); {
+			case errors.Is(err, errStopping):
+				return
+			case isDiskFull(err):
+				l.options.Logger.Warn("the disk is full, so the replica log cannot be extended or compacted", "error", err)
+				wakeup, retry = nil, time.After(diskFullRetryInterval)
+			case err != nil:
+				l.options.Logger.Error("replica log maintenance failed", "error", l.recordFailure(err))
+				return
+			}
+			select {
+			case <-l.stop:
+				return
+			case <-wakeup:
+			case <-retry:
+			}
+		}
+	}()
+}
+
+// runMaintenance returns when there is nothing left to do.
+func (l *Log) runMaintenance() error {
+	var scanner batchScanner
+	for {
+		if err := l.serveUrgentWork(); err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		needsCompaction := l.needsCompaction()
+		l.mutex.Unlock()
+		if !needsCompaction {
+			return nil
+		}
+		if err := l.compactOldest(&scanner); err != nil {
+			return err
+		}
+	}
+}
+
+// serveUrgentWork handles what must not wait for the end of a compaction.
+func (l *Log) serveUrgentWork() error {
+	select {
+	case <-l.stop:
+		return errStopping
+	default:
+	}
+	l.mutex.Lock()
+	needsSpare := l.needsSpare()
+	l.mutex.Unlock()
+	if needsSpare {
+		return l.prepareSpare()
+	}
+	return nil
+}
+
+func (l *Log) needsCompaction() bool {
+	var sealedBytes int64
+	for _, s := range l.segments[:l.active.number-l.segments[0].number] {
+		sealedBytes += s.size
+	}
+	return sealedBytes > maxSealedRatio*l.index.liveBytes+l.options.MinSegmentBytes
+}
+
+// compactOldest appends the live entries of the oldest segment to the log and
+// retires the segment. It drops removals: what they removed cannot be in any
+// other segment, because none is older.
+func (l *Log) compactOldest(scanner *batchScanner) error {
+	// The segment's last batch may still be in memory.
+	if _, err := l.commitPending(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	oldest := l.segments[0]
+	// Steps grow with the foreground's batches, so that compaction keeps up.
+	stepBytes := max(minCompactionStepBytes, min(2*l.averageBatchBytes, l.options.MaxUnsyncedBytes/4))
+	l.mutex.Unlock()
+
+	var copiedBytes int64
+	for scanner.reset(oldest.file, 0, oldest.end, oldest.tag); scanner.scanBatch(); {
+		err := visitEntries(scanner, oldest.number, func(e *entry, encoded []byte, at location) {
+			copiedBytes += l.relocateEntry(e, encoded, at)
+		})
+		if err == nil && copiedBytes >= stepBytes {
+			copiedBytes = 0
+			if _, err = l.commitPending(); err == nil {
+				err = l.serveUrgentWork()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if scanner.err != nil {
+		return scanner.err
+	}
+	if scanner.end != oldest.end {
+		return fmt.Errorf("%w: invalid batch in segment %d at offset %d", ErrCorrupt, oldest.number, scanner.end)
+	}
+	// The relocated entries, and those that superseded the others, must be durable first.
+	if _, err := l.commitPending(); err != nil {
+		return err
+	}
+	return l.retireSegment(oldest)
+}
+
+// relocateEntry appends an entry again if it is live, and returns the bytes added.
+func (l *Log) relocateEntry(e *entry, encoded []byte, at location) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.index.isLive(e, at) {
+		return 0
+	}
+	l.index.applyEntry(e, l.pending.getEnd(), int64(len(encoded)))
+	l.pending.data = append(l.pending.data, encoded...)
+	l.counters.CompactedBytes += uint64(len(encoded))
+	return int64(len(encoded))
+}
+
+// retireSegment takes the oldest segment out of the log, and keeps its file
+// for recycling if there is a use for it.
+func (l *Log) retireSegment(oldest *segment) error {
+	if err := l.updateManifest(oldest.number+1, l.manifest.last); err != nil {
+		return err
+	}
+	l.retireMutex.Lock()
+	l.mutex.Lock()
+	l.segments = slices.Delete(l.segments, 0, 1)
+	l.counters.CompactedSegments++
+	allowedBytes := maxRetiredSegments * l.computeSegmentSize()
+	l.mutex.Unlock()
+	l.retireMutex.Unlock()
+
+	l.setRetired(append(l.retired, oldest))
+	return l.removeRetired(func(s *segment) bool {
+		if s.size > allowedBytes {
+			return true
+		}
+		allowedBytes -= s.size
+		return false
+	})
+}

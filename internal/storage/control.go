@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// The control log is one file. Its first batch comes from Replace, and so is
+// never torn. Each batch holds the entries of one call.
+//
+//	file     +-------+-------+-----      payload  +---------------+-------+-----
+//	         | batch | batch | ...                | varint length | entry | ...
+//	         +-------+-------+-----               +---------------+-------+-----
+const controlFileName = "log"
+
+// ControlLog stores the membership layer's entries. It is safe for concurrent
+// use. After a failed call, Append fails until a Replace succeeds.
+type ControlLog struct {
+	fileSystem FileSystem
+	path       string
+
+	mutex sync.Mutex
+	file  File
+	tag   uint64
+	end   int64
+	err   error
+}
+
+func openControlLog(fileSystem FileSystem, directory string) (*ControlLog, [][]byte, error) {
+	c := &ControlLog{fileSystem: fileSystem, path: filepath.Join(directory, controlFileName)}
+	var entries [][]byte
+	var err error
+	if c.file, err = fileSystem.Open(c.path); errors.Is(err, fs.ErrNotExist) {
+		err = c.Replace()
+	} else if err == nil {
+		entries, err = c.recoverEntries()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("control log: %w", err), c.close())
+	}
+	return c, entries, nil
+}
+
+func (c *ControlLog) recoverEntries() ([][]byte, error) {
+	size, err := c.file.Size()
+	if err != nil {
+		return nil, err
+	}
+	if size < batchHeaderBytes {
+		return nil, fmt.Errorf("%w: the file has only %d bytes", ErrCorrupt, size)
+	}
+	var tag [8]byte
+	if _, err := c.file.ReadAt(tag[:], 0); err != nil {
+		return nil, err
+	}
+	c.tag = binary.LittleEndian.Uint64(tag[:])
+
+	var entries [][]byte
+	var scanner batchScanner
+	for scanner.reset(c.file, 0, size, c.tag); scanner.scanBatch(); c.end = scanner.end {
+		payload, _ := scanner.getPayload()
+		reader := fieldReader{input: payload}
+		for len(reader.input) > 0 {
+			entries = append(entries, slices.Clone(reader.readBytes()))
+		}
+		if reader.isMalformed || scanner.getPreviousEnd() != location(c.end) {
+			return nil, fmt.Errorf("%w: malformed batch at offset %d", ErrCorrupt, c.end)
+		}
+	}
+	if err := scanner.checkTail(); err != nil {
+		return nil, err
+	}
+	if c.end == 0 {
+		return nil, fmt.Errorf("%w: invalid first batch", ErrCorrupt)
+	}
+	return entries, truncateTail(c.file, c.end, size)
+}
+
+func encodeControlBatch(entries [][]byte, tag uint64, offset int64) ([]byte, error) {
+	batch := make([]byte, batchHeaderBytes)
+	for _, entry := range entries {
+		batch = appendField(batch, entry)
+	}
+	if offset+int64(len(batch)) > maxFileBytes {
+		return nil, fmt.Errorf("control log would exceed %d bytes", int64(maxFileBytes))
+	}
+	sealBatch(batch, tag, location(offset))
+	return batch, nil
+}
+
+// Append adds entries durably. A crash keeps all of them or none.
+func (c *ControlLog) Append(entries ...[]byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil || len(entries) == 0 {
+		return c.err
+	}
+	batch, err := encodeControlBatch(entries, c.tag, c.end)
+	if err != nil {
+		return err
+	}
+	if c.err = writeAndSync(c.file, batch, c.end); c.err == nil {
+		c.end += int64(len(batch))
+	}
+	return c.err
+}
+
+// Replace durably and atomically sets the contents of the log to entries.
+func (c *ControlLog) Replace(entries ...[]byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if errors.Is(c.err, ErrClosed) {
+		return c.err
+	}
+	tag := generateTag()
+	batch, err := encodeControlBatch(entries, tag, 0)
+	if err != nil {
+		return err
+	}
+	var file File
+	if file, c.err = replaceFile(c.fileSystem, c.path, batch); c.err != nil {
+		return c.err
+	}
+	if c.file != nil {
+		c.file.Close()
+	}
+	c.file, c.tag, c.end = file, tag, int64(len(batch))
+	return nil
+}
+
+func (c *ControlLog) close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = ErrClosed
+	if c.file == nil {
+		return nil
+	}
+	return c.file.Close()
+}

@@ -1,0 +1,151 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// FileSystem is the I/O that the package uses. Tests substitute one that
+// crashes, hangs or fills up.
+type FileSystem interface {
+	// Create opens an empty file for reading and writing, replacing any other.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	// List returns the sorted names in a directory.
+	List(path string) ([]string, error)
+	// MakeDirectory creates a directory and its parents, unless they exist.
+	MakeDirectory(path string) error
+	// SyncDirectory makes the names in a directory durable.
+	SyncDirectory(path string) error
+	// Lock takes an exclusive lock on a file, or returns ErrLocked.
+	Lock(path string) (io.Closer, error)
+}
+
+// File is an open file. A crash may keep any subset of the 512-byte sectors
+// written since the last Sync, but does not tear a sector.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	// Sync makes the contents and size durable.
+	Sync() error
+}
+
+// OSFileSystem is the FileSystem of the operating system. What it creates is
+// private to the user.
+type OSFileSystem struct{}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func openOSFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Create implements FileSystem.
+func (OSFileSystem) Create(path string) (File, error) {
+	return openOSFile(path, os.O_CREATE|os.O_TRUNC)
+}
+
+// Open implements FileSystem.
+func (OSFileSystem) Open(path string) (File, error) { return openOSFile(path, 0) }
+
+// Rename implements FileSystem.
+func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FileSystem.
+func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
+
+// MakeDirectory implements FileSystem.
+func (OSFileSystem) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }
+
+// List implements FileSystem.
+func (OSFileSystem) List(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDirectory implements FileSystem.
+func (OSFileSystem) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// Lock implements FileSystem. The lock ends with the process.
+func (OSFileSystem) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, ErrLocked
+		}
+		return nil, &os.PathError{Op: "flock", Path: path, Err: err}
+	}
+	return file, nil
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func writeAndSync(file File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// replaceFile durably and atomically sets the contents of path, and returns
+// the open file.
+func replaceFile(fileSystem FileSystem, path string, contents []byte) (File, error) {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath)
+	if err != nil {
+		return nil, err
+	}
+	err = writeAndSync(file, contents, 0)
+	if err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err == nil {
+		err = fileSystem.SyncDirectory(filepath.Dir(path))
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// readPrefix returns up to maxBytes from the start of file.
+func readPrefix(file File, maxBytes int64) ([]byte, error) {
+	return io.ReadAll(io.NewSectionReader(file, 0, maxBytes))
+}

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// FormatVersion is the version of every file format in a data directory.
+const FormatVersion = 1
+
+const (
+	identityFileName = "identity.json"
+	maxIdentityBytes = 64 << 10
+)
+
+// identity names the owner of a data directory (M7). Every future format keeps
+// the file's name and its "format" field.
+type identity struct {
+	Format    int    `json:"format"`
+	ClusterID string `json:"cluster_id"`
+	NodeName  string `json:"node_name"`
+	// Checksum distinguishes a damaged file from another node's.
+	Checksum uint32 `json:"checksum"`
+}
+
+func newIdentity(clusterID, nodeName string) identity {
+	return identity{FormatVersion, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
+}
+
+func checkIdentity(fileSystem FileSystem, path string, expected identity) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents, err := readPrefix(file, maxIdentityBytes)
+	if err != nil {
+		return err
+	}
+	var stored identity
+	err = json.Unmarshal(contents, &stored)
+	switch {
+	case stored.Format > FormatVersion:
+		return fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, stored.Format, FormatVersion)
+	case err != nil || stored != newIdentity(stored.ClusterID, stored.NodeName):
+		return fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
+	case stored != expected:
+		return fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
+			ErrWrongOwner, stored.NodeName, stored.ClusterID, expected.NodeName, expected.ClusterID)
+	}
+	return nil
+}
+
+func writeIdentity(fileSystem FileSystem, path string, owner identity) error {
+	contents, err := json.Marshal(owner)
+	if err != nil {
+		return err
+	}
+	file, err := replaceFile(fileSystem, path, append(contents, '\n'))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

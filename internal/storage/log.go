@@ -1,0 +1,250 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/versioned"
+)
+
+// Log is the replica log. Mutations are visible at once, never wait for the
+// disk, and become durable in order. It is safe for concurrent use.
+type Log struct {
+	path    string
+	options Options
+
+	// commitMutex serializes batch writes. Readers hold retireMutex, so that
+	// their segment is not recycled. Both are taken before mutex, which is never
+	// held during I/O.
+	commitMutex sync.Mutex
+	retireMutex sync.RWMutex
+	mutex       sync.Mutex
+
+	index logIndex
+	// segments are consecutive: the sealed ones, the active one, then spares.
+	segments []*segment
+	active   *segment
+	// pending collects entries while writing goes to the disk.
+	pending, writing batchBuffer
+	durableEnd       location
+	// averageBatchBytes is a moving average.
+	averageBatchBytes int64
+	counters          Stats
+	err               error
+
+	position, reportedPosition atomic.Uint64
+	isBacklogged               atomic.Bool
+
+	// These belong to the maintenance goroutine while it runs.
+	manifest      manifest
+	manifestFile  File
+	retired       []*segment
+	wakeup        chan struct{}
+	stop, stopped chan struct{}
+}
+
+// Stats is a snapshot of the replica log's counters.
+type Stats struct {
+	// Keys includes tombstones.
+	Keys, Segments int
+	// LiveBytes is the size of the entries that the current state needs.
+	LiveBytes, DiskBytes, UnsyncedBytes int64
+	// Syncs and WrittenBytes count batches, those of compaction included.
+	Syncs, WrittenBytes uint64
+	// CompactedBytes counts the live entries that compaction rewrote.
+	CompactedBytes, CompactedSegments uint64
+	ReadRequests                      uint64
+}
+
+// GetHeader returns the header of the copy of key, from memory.
+func (l *Log) GetHeader(partition uint32, key string) (versioned.Header, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if row := l.index.findRow(partition, key); row != nil {
+		return row.getHeader(), true
+	}
+	return versioned.Header{}, false
+}
+
+// Get returns the copy of key. An error means a bad disk, and also sets Err.
+func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
+	encoded, at, err := l.readEntry(partition, key)
+	if err == nil && encoded == nil {
+		return versioned.Copy{}, false, nil
+	}
+	var e entry
+	if err == nil {
+		_, err = decodeEntry(encoded, &e)
+	}
+	if err == nil && (!isEntryIntact(encoded) || e.partition != partition || e.key != key) {
+		err = ErrCorrupt
+	}
+	if err != nil {
+		return versioned.Copy{}, false, l.recordFailure(fmt.Errorf("read segment %d at offset %d: %w", at.getSegment(), at.getOffset(), err))
+	}
+	return e.copied, true, nil
+}
+
+// readEntry returns the current entry of key in a new buffer, or nil.
+func (l *Log) readEntry(partition uint32, key string) ([]byte, location, error) {
+	l.retireMutex.RLock()
+	defer l.retireMutex.RUnlock()
+	l.mutex.Lock()
+	row := l.index.findRow(partition, key)
+	if row == nil {
+		l.mutex.Unlock()
+		return nil, 0, nil
+	}
+	l.counters.ReadRequests++
+	at, encoded := row.location, make([]byte, row.getLength())
+	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
+	file := l.findSegment(at.getSegment()).file
+	l.mutex.Unlock()
+	if isBuffered {
+		return encoded, at, nil
+	}
+	_, err := file.ReadAt(encoded, at.getOffset())
+	return encoded, at, err
+}
+
+// Put sets the copy of key, whatever its version.
+func (l *Log) Put(partition uint32, key string, copied versioned.Copy) {
+	e := entry{kind: copyKind, partition: partition, key: key, copied: copied}
+	if copied.Tombstone {
+		e.kind = tombstoneKind
+	}
+	l.mutate(&e)
+}
+
+// Remove deletes the copy of key, leaving no tombstone.
+func (l *Log) Remove(partition uint32, key string) {
+	l.mutate(&entry{kind: removalKind, partition: partition, key: key})
+}
+
+// SetSyncMark sets the partition's sync mark (R5). 0 removes it.
+func (l *Log) SetSyncMark(partition uint32, number uint64) {
+	l.mutate(&entry{kind: syncMarkKind, partition: partition, syncMark: number})
+}
+
+func (l *Log) mutate(e *entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	at := l.pending.getEnd()
+	l.pending.data = appendEntry(l.pending.data, e)
+	l.index.applyEntry(e, at, int64(l.pending.getEnd()-at))
+	l.position.Add(1)
+	l.updateBacklog()
+}
+
+// GetSyncMark returns the partition's sync mark, or 0.
+func (l *Log) GetSyncMark(partition uint32) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if table := l.index.partitions[partition]; table != nil {
+		return table.syncMark
+	}
+	return 0
+}
+
+// Range calls visit for each key of the partition until it returns false.
+// visit must not call the log. It may keep the key, which pins the memory of
+// the partition's other keys.
+func (l *Log) Range(partition uint32, visit func(key string, header versioned.Header) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	table := l.index.partitions[partition]
+	if table == nil {
+		return
+	}
+	for index := range table.rows {
+		if row := &table.rows[index]; !visit(table.getKey(row), row.getHeader()) {
+			return
+		}
+	}
+}
+
+// Position returns the number of mutations since Open.
+func (l *Log) Position() uint64 { return l.position.Load() }
+
+// IsDirty reports whether Sync would return a higher position than it last did.
+func (l *Log) IsDirty() bool { return l.reportedPosition.Load() < l.position.Load() }
+
+// IsBacklogged reports whether the caller should stop adding data, because too
+// much is unsynced or the disk has failed.
+func (l *Log) IsBacklogged() bool { return l.isBacklogged.Load() }
+
+func (l *Log) updateBacklog() {
+	isBacklogged := l.err != nil || l.countUnsyncedBytes() > l.options.MaxUnsyncedBytes
+	if isBacklogged != l.isBacklogged.Load() {
+		l.isBacklogged.Store(isBacklogged)
+	}
+}
+
+func (l *Log) countUnsyncedBytes() int64 {
+	return int64(len(l.pending.data) - batchHeaderBytes + len(l.writing.data))
+}
+
+// Err returns the disk's failure, or nil. A failure lasts until the directory
+// is opened again, except that a full disk ends with the next successful Sync.
+func (l *Log) Err() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err
+}
+
+// recordFailure sets Err, unless it is already permanent, and returns it.
+func (l *Log) recordFailure(err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.err == nil || isDiskFull(l.err) {
+		l.err = fmt.Errorf("replica log %s: %w", l.path, err)
+	}
+	l.updateBacklog()
+	return l.err
+}
+
+// Stats returns a snapshot of the counters.
+func (l *Log) Stats() Stats {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	stats := l.counters
+	stats.Keys, stats.LiveBytes = l.index.keyCount, l.index.liveBytes
+	stats.Segments, stats.UnsyncedBytes = len(l.segments), l.countUnsyncedBytes()
+	for _, s := range l.segments {
+		stats.DiskBytes += s.size
+	}
+	return stats
+}
+
+// close syncs the log and records its end, so that the next Open does not
+// mistake corruption of the last batch for a torn write.
+func (l *Log) close() error {
+	if l.stop != nil {
+		close(l.stop)
+		<-l.stopped
+	}
+	_, err := l.Sync()
+	if err == nil {
+		err = l.updateManifest(l.manifest.first, l.manifest.last)
+	}
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	l.retireMutex.Lock()
+	defer l.retireMutex.Unlock()
+	_ = l.recordFailure(ErrClosed)
+	return errors.Join(err, l.closeFiles())
+}
+
+func (l *Log) closeFiles() (err error) {
+	for _, segments := range [][]*segment{l.segments, l.retired} {
+		for _, s := range segments {
+			err = errors.Join(err, s.file.Close())
+		}
+	}
+	if l.manifestFile != nil {
+		err = errors.Join(err, l.manifestFile.Close())
+	}
+	return err
+}

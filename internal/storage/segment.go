@@ -1,0 +1,163 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+const (
+	segmentSuffix   = ".segment"
+	maxSegmentBytes = 64 << 20
+	// segmentsPerLiveData sets the size of new segments relative to the live data.
+	segmentsPerLiveData = 8
+	// bulkBatchBytes is the average batch size from which writing a segment
+	// twice costs more than the metadata updates of a growing file.
+	bulkBatchBytes = 64 << 10
+	// prewriteBytes is small, so that no commit queues behind a long write.
+	prewriteBytes = 256 << 10
+	// maxRetiredSegments limits the files that wait to be recycled.
+	maxRetiredSegments = 2
+)
+
+// segment is one file of the replica log.
+type segment struct {
+	number uint32
+	tag    uint64
+	file   File
+	// size is the size of the file, and end the offset after its last batch.
+	size, end int64
+}
+
+func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
+
+func (l *Log) getSegmentPath(number uint32) string {
+	return filepath.Join(l.path, formatSegmentName(number))
+}
+
+// findSegment returns the segment with the given number, or nil.
+func (l *Log) findSegment(number uint32) *segment {
+	if index := int64(number) - int64(l.segments[0].number); index >= 0 && index < int64(len(l.segments)) {
+		return l.segments[index]
+	}
+	return nil
+}
+
+func (l *Log) computeSegmentSize() int64 {
+	return max(l.options.MinSegmentBytes, min(l.index.liveBytes/segmentsPerLiveData, maxSegmentBytes))
+}
+
+func (l *Log) isBulkLoad() bool { return l.averageBatchBytes >= bulkBatchBytes }
+
+// computeSegmentLimit returns the offset at which the active segment is full.
+// Outside a bulk load, that is before a batch would extend the file.
+func (l *Log) computeSegmentLimit() int64 {
+	targetSize, size := l.computeSegmentSize(), l.active.size
+	limit := min(size-min(size/4, max(size/64, 2*l.averageBatchBytes)), 2*targetSize)
+	if l.isBulkLoad() {
+		return max(limit, targetSize)
+	}
+	return max(limit, 1)
+}
+
+func (l *Log) needsSpare() bool {
+	return l.findSegment(l.active.number+1) == nil && l.active.end > l.computeSegmentLimit()/2
+}
+
+// prepareSpare appends an empty segment to the log.
+func (l *Log) prepareSpare() error {
+	l.mutex.Lock()
+	size, isBulkLoad := l.computeSegmentSize(), l.isBulkLoad()
+	l.mutex.Unlock()
+
+	number := l.manifest.last + 1
+	spare, err := l.recycleSegment(number, size)
+	if err == nil && spare == nil {
+		if isBulkLoad {
+			size = 0
+		}
+		spare, err = l.createSegment(number, size)
+	}
+	if err != nil {
+		return err
+	}
+	if err := l.appendSegment(spare); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending.data) == batchHeaderBytes {
+		l.beginBatch()
+	}
+	return nil
+}
+
+// appendSegment records a segment in the manifest, before any batch goes there.
+func (l *Log) appendSegment(added *segment) error {
+	err := l.options.FileSystem.SyncDirectory(l.path)
+	if err == nil {
+		err = l.updateManifest(l.manifest.first, added.number)
+	}
+	if err != nil {
+		return errors.Join(err, added.file.Close())
+	}
+	added.tag = l.manifest.computeTag(added.number)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = append(l.segments, added)
+	return nil
+}
+
+// recycleSegment renames a retired file of about the given size, or returns
+// nil. Its contents stay: they have another tag.
+func (l *Log) recycleSegment(number uint32, size int64) (*segment, error) {
+	if err := l.removeRetired(func(s *segment) bool { return s.size < size/2 || s.size > 2*size }); err != nil || len(l.retired) == 0 {
+		return nil, err
+	}
+	recycled := l.retired[0]
+	if err := l.options.FileSystem.Rename(l.getSegmentPath(recycled.number), l.getSegmentPath(number)); err != nil {
+		return nil, err
+	}
+	l.setRetired(l.retired[1:])
+	return &segment{number: number, file: recycled.file, size: recycled.size}, nil
+}
+
+// createSegment creates a file of zeros. Unlike fallocate, writing them leaves
+// no metadata for a commit's fdatasync to update.
+func (l *Log) createSegment(number uint32, size int64) (*segment, error) {
+	path := l.getSegmentPath(number)
+	file, err := l.options.FileSystem.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	zeros := make([]byte, min(size, prewriteBytes))
+	for offset := int64(0); offset < size; offset += prewriteBytes {
+		if err := writeAndSync(file, zeros[:min(prewriteBytes, size-offset)], offset); err != nil {
+			return nil, errors.Join(err, file.Close(), l.options.FileSystem.Remove(path))
+		}
+	}
+	return &segment{number: number, file: file, size: size}, nil
+}
+
+// removeRetired deletes the retired files that match.
+func (l *Log) removeRetired(shouldRemove func(*segment) bool) (err error) {
+	var kept []*segment
+	for _, s := range l.retired {
+		if shouldRemove(s) {
+			err = errors.Join(err, s.file.Close(), l.options.FileSystem.Remove(l.getSegmentPath(s.number)))
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	l.setRetired(kept)
+	return err
+}
+
+func (l *Log) setRetired(retired []*segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retired, l.counters.DiskBytes = retired, 0
+	for _, s := range retired {
+		l.counters.DiskBytes += s.size
+	}
+}

@@ -1,0 +1,21 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+// Sync uses fdatasync, which skips the file system's journal when only
+// existing blocks were overwritten. Other systems use (*os.File).Sync.
+func (f osFile) Sync() error {
+	for {
+		err := syscall.Fdatasync(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, syscall.EINTR) {
+			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		}
+	}
+}
