@@ -60,6 +60,8 @@ type Status struct {
 	Term         uint64
 	IsLeader     bool
 	Coordinators []Coordinator
+	// RaftID is 0 unless this node is a coordinator that takes part in Raft.
+	RaftID uint64
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
@@ -99,6 +101,9 @@ func (l *Layer) Status() Status {
 	}
 	if l.hasLeader() {
 		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address
+	}
+	if l.coordinator != nil && l.coordinator.recovery == nil {
+		status.RaftID = l.coordinator.identity.ID
 	}
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)

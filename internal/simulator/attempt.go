@@ -1,0 +1,117 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+// maxRetainedHandles keeps a few stale handles in use on each process.
+const maxRetainedHandles = 6
+
+var errProcessDied = fmt.Errorf("%w: the process died", ownership.ErrOutcomeUnknown)
+
+// attempt is one submission of an operation to one process.
+type attempt struct {
+	history   *history
+	operation *operation
+	process   *process
+	request   ownership.Request
+	isDone    bool
+	// then runs after the attempt, outside the core's mutex.
+	then func()
+}
+
+// submit starts an attempt of o on p, which must be running. Like the real
+// node, it tries a lock-free read first.
+func (h *history) submit(p *process, o *operation, timeout time.Duration, then func()) *attempt {
+	h.cluster.tracef("call %s %v", p.node.name, o)
+	a := &attempt{history: h, operation: o, process: p, then: then}
+	if current, isLocal := readLocally(p, o); isLocal {
+		h.cluster.counters["local reads"]++
+		a.finish(parseRecord(current), nil)
+		return a
+	}
+	a.request = o.buildRequest()
+	a.request.Timeout, a.request.Done = timeout, a.handleDone
+	p.attempts = append(p.attempts, a)
+	p.runStep(func() { p.core.Submit(&a.request) })
+	return a
+}
+
+func readLocally(p *process, o *operation) (record.Record, bool) {
+	switch {
+	case o.action != actionRead || o.confirmRead || o.turn != ownership.NoTurn:
+		return "", false
+	case o.token != 0:
+		return p.core.ReadFenced(o.key, o.token)
+	default:
+		return p.core.ReadLocal(o.key)
+	}
+}
+
+func (a *attempt) handleDone(request *ownership.Request) {
+	p := a.process
+	if p.isDead {
+		return
+	}
+	if a.isDone {
+		a.history.cluster.fail("%v completed twice", a.operation)
+	}
+	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
+	if request.Err != nil {
+		a.finish(result{}, request.Err)
+		return
+	}
+	if request.Handle != nil {
+		p.handles = append(p.handles[max(0, len(p.handles)+1-maxRetainedHandles):], request.Handle)
+	}
+	a.finish(a.operation.parseResult(request), nil)
+}
+
+// abandon ends an attempt whose process has died.
+func (a *attempt) abandon() { a.finish(result{}, errProcessDied) }
+
+func (a *attempt) finish(returned result, err error) {
+	c, o := a.history.cluster, a.operation
+	a.isDone = true
+	if o.outcome == outcomeSucceeded {
+		// The client repeated a request id after its success (O13).
+		if err == nil && returned != o.result || errors.Is(err, ownership.ErrFenced) {
+			c.fail("O13: %v returned %+v, and its repeat returned %+v, %v", o, o.result, returned, err)
+		}
+	} else {
+		o.result, o.err, o.outcome = returned, err, a.classify(err)
+		a.history.recordReturn(o)
+	}
+	if c.trace != nil {
+		c.tracef("return %s #%d %s: %s", a.process.node.name, o.id, o.key, o.describeOutcome())
+	}
+	c.schedule(0, a.then)
+}
+
+// classify combines err with the outcome of earlier attempts.
+func (a *attempt) classify(err error) outcome {
+	o := a.operation
+	switch {
+	case err == nil:
+		return outcomeSucceeded
+	case errors.Is(err, ownership.ErrFenced), errors.Is(err, ownership.ErrStaleGeneration):
+		// This answer covers earlier attempts with the same request id too.
+		return outcomeNotApplied
+	case errors.Is(err, ownership.ErrUnavailable):
+		return o.outcome
+	case !errors.Is(err, ownership.ErrOutcomeUnknown):
+		a.history.cluster.fail("%v failed with an error of no class: %v", o, err)
+	}
+	// The specification lets any handle end at any time, so an acquire or a
+	// release that returned nothing has no effect on it.
+	if o.action == actionRead || o.action >= actionAcquire {
+		return outcomeNotApplied
+	}
+	return outcomeUnknown
+}

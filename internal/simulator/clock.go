@@ -1,0 +1,49 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clock"
+)
+
+// wallOrigin is the true wall time at the start of a run.
+const wallOrigin = 1_800_000_000 * time.Second
+
+// machineClock is a machine's view of the simulated time.
+type machineClock struct {
+	scheduler *scheduler
+	// drift is the relative error of both clocks' rate.
+	drift float64
+	// wallSkew is the error of the wall clock apart from drift.
+	wallSkew time.Duration
+	// monotonicOffset is arbitrary, and falls with every suspend.
+	monotonicOffset time.Duration
+	// suspendedAt is the elapsed time at which a suspend in progress began.
+	suspendedAt time.Duration
+	isSuspended bool
+}
+
+func (c *machineClock) getElapsed() time.Duration {
+	now := c.scheduler.now
+	return now + time.Duration(float64(now)*c.drift)
+}
+
+// Now implements clock.Clock.
+func (c *machineClock) Now() clock.Instant {
+	elapsed := c.getElapsed()
+	instant := clock.Instant{Monotonic: c.monotonicOffset + elapsed, Wall: wallOrigin + c.wallSkew + elapsed}
+	if c.isSuspended {
+		instant.Monotonic = c.monotonicOffset + c.suspendedAt
+	}
+	return instant
+}
+
+// suspend stops the monotonic clock, as Linux does when a machine sleeps.
+func (c *machineClock) suspend() { c.isSuspended, c.suspendedAt = true, c.getElapsed() }
+
+func (c *machineClock) resume() {
+	if c.isSuspended {
+		c.isSuspended = false
+		c.monotonicOffset -= c.getElapsed() - c.suspendedAt
+	}
+}

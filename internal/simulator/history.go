@@ -1,0 +1,98 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// history records what clients send and get back.
+type history struct {
+	cluster    *cluster
+	operations map[string][]*operation
+	lastID     int64
+	lastIndex  int64
+}
+
+func (h *history) recordCall(o *operation) {
+	h.lastID++
+	h.lastIndex++
+	o.id, o.callIndex, o.calledAt = h.lastID, h.lastIndex, h.cluster.now
+	h.operations[o.key] = append(h.operations[o.key], o)
+}
+
+// recordReturn records the end of the latest attempt of o.
+func (h *history) recordReturn(o *operation) {
+	h.lastIndex++
+	o.returnIndex, o.returnedAt = h.lastIndex, h.cluster.now
+}
+
+// check asserts that each record's history is linearizable (P1 to P4).
+func (h *history) check() {
+	c := h.cluster
+	model := specification{c.settings.getClockError(c.now)}.buildModel()
+	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
+		operations := h.operations[key]
+		h.checkGenerations(operations)
+		if !porcupine.CheckOperations(model, convertOperations(operations)) {
+			c.fail("P3: the history of %q is not linearizable\n%s", key, describeHistory(model, operations))
+		}
+	}
+}
+
+// convertOperations keeps the operations that may have had an effect or that
+// returned data. One with an unknown outcome never returns.
+func convertOperations(operations []*operation) []porcupine.Operation {
+	var converted []porcupine.Operation
+	for _, o := range operations {
+		if o.outcome == outcomeNotApplied || o.action == actionLocate {
+			continue
+		}
+		returnIndex := o.returnIndex
+		if o.outcome == outcomeUnknown {
+			returnIndex = math.MaxInt64
+		}
+		converted = append(converted, porcupine.Operation{Input: o, Call: o.callIndex, Return: returnIndex})
+	}
+	return converted
+}
+
+// checkGenerations asserts that only a higher generation makes one stale.
+func (h *history) checkGenerations(operations []*operation) {
+	for _, o := range operations {
+		if errors.Is(o.err, ownership.ErrStaleGeneration) && !slices.ContainsFunc(operations, func(other *operation) bool {
+			return other.generation > o.generation && other.callIndex < o.returnIndex
+		}) {
+			h.cluster.fail("%v was refused, but no higher generation was in use", o)
+		}
+	}
+}
+
+// describeHistory lists operations, and marks those that are missing from the
+// longest linearizable prefix.
+func describeHistory(model porcupine.Model, operations []*operation) string {
+	_, info := porcupine.CheckOperationsVerbose(model, convertOperations(operations), 0)
+	var longest []porcupine.Operation
+	for _, prefix := range info.PartialLinearizationsOperations()[0] {
+		if len(prefix) > len(longest) {
+			longest = prefix
+		}
+	}
+	var text strings.Builder
+	for _, o := range operations {
+		mark := " "
+		if o.outcome == outcomeSucceeded && o.action != actionLocate &&
+			!slices.ContainsFunc(longest, func(entry porcupine.Operation) bool { return entry.Input == o }) {
+			mark = "!"
+		}
+		fmt.Fprintf(&text, "%s %.6f-%.6f %v: %s\n", mark, o.calledAt.Seconds(), o.returnedAt.Seconds(), o, o.describeOutcome())
+	}
+	return text.String()
+}

@@ -1,0 +1,183 @@
+package simulator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// injector chooses faults, their targets and their times. Each run enables a
+// random subset of the faults, so that some runs have many of one kind.
+type injector struct {
+	*cluster
+	weights      []int
+	meanInterval time.Duration
+	// canSuspend excludes jumps of the wall clock: a suspend that such a jump
+	// hides is outside the fault model.
+	canSuspend bool
+
+	// round rises with every start and heal, and cancels what was scheduled.
+	round int
+	// mayDamageDisk is set while the fault model allows a bad disk.
+	mayDamageDisk bool
+	isDraining    bool
+	// repairs end the active faults. Each does nothing the second time.
+	repairs []func()
+}
+
+func newInjector(c *cluster) *injector {
+	j := &injector{
+		cluster:      c,
+		weights:      make([]int, len(faults)),
+		meanInterval: drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
+		canSuspend:   c.drawChance(0.5),
+	}
+	for index, kind := range faults {
+		j.weights[index] = drawOne(c.random, 0, 0, 1, 4) * kind.weight
+	}
+	j.weights[c.random.IntN(len(faults))]++
+	return j
+}
+
+// start begins a fault phase. isHealthy says that every disk is in order.
+func (j *injector) start(isHealthy bool) {
+	j.round++
+	j.mayDamageDisk = isHealthy
+	j.degradeNetwork()
+	for _, n := range j.nodes {
+		if isHealthy && n.backup == nil {
+			n.backup = n.disk.clone(0)
+		}
+	}
+	j.scheduleNextFault()
+}
+
+// heal ends all faults, and starts the nodes that are down.
+func (j *injector) heal() {
+	j.round++
+	j.network.quality, j.network.qualityByKind, j.network.intercept = linkQuality{}, [256]*linkQuality{}, nil
+	for _, p := range j.listProcesses() {
+		p.onControlWrite = nil
+	}
+	for _, repair := range j.repairs {
+		repair()
+	}
+	j.repairs = nil
+}
+
+// scheduleInRound runs action after delay, unless the fault phase has ended.
+func (j *injector) scheduleInRound(delay time.Duration, action func()) {
+	round := j.round
+	j.schedule(delay, func() {
+		if j.round == round {
+			action()
+		}
+	})
+}
+
+// scheduleRepair runs repair after a random time, or when the fault phase ends.
+// Many faults are shorter than a lease, and many are longer.
+func (j *injector) scheduleRepair(repair func()) {
+	repair = sync.OnceFunc(repair)
+	j.repairs = append(j.repairs, repair)
+	lease := j.settings.leaseDuration
+	j.schedule(drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease)), repair)
+}
+
+func (j *injector) scheduleNextFault() {
+	// Two faults often come in quick succession.
+	delay := drawOne(j.random, j.drawDuration(0, 3*j.meanInterval), j.drawDuration(0, 2*j.meanInterval), j.drawSkewedDuration(j.meanInterval))
+	j.scheduleInRound(delay, func() {
+		kind := faults[drawWeighted(j.random, j.weights)]
+		if j.drawChance(0.3) {
+			j.injectAtNextFrame(kind)
+		} else {
+			j.inject(kind, j.drawTarget())
+		}
+		if n := drawOne(j.random, j.nodes...); n.backup != nil && j.drawChance(0.3) {
+			n.backup = n.disk.clone(0)
+		}
+		j.scheduleNextFault()
+	})
+}
+
+func (j *injector) inject(kind fault, target *node) {
+	if target == nil || target.process == nil {
+		return
+	}
+	j.tracef("fault: %s, aimed at %s", kind.name, target.name)
+	j.counters["fault: "+kind.name]++
+	kind.inject(j, target)
+}
+
+// injectAtNextFrame aims a fault at the sender or receiver of the next frame of
+// a random kind. That hits short phases, such as a handover or a copy.
+func (j *injector) injectAtNextFrame(kind fault) {
+	trigger := j.drawKind()
+	j.network.intercept = func(sent *packet) bool {
+		if sent.getKind() == trigger {
+			j.network.intercept = nil
+			target := drawOne(j.random, sent.source, j.network.listeners[sent.toAddress])
+			j.scheduleInRound(j.drawDuration(0, 2*j.settings.maxLatency), func() { j.inject(kind, target) })
+		}
+		return false
+	}
+}
+
+// drawKind returns a kind of message that has been sent. Rare kinds are as
+// likely as frequent ones.
+func (j *injector) drawKind() wire.Kind {
+	kinds := []wire.Kind{wire.FirstOwnershipKind, wire.FirstReplicationKind}
+	for kind, count := range j.network.sentByKind {
+		if count > 0 {
+			kinds = append(kinds, wire.Kind(kind))
+		}
+	}
+	return drawOne(j.random, kinds...)
+}
+
+// drawTarget prefers the Raft leader, and the home or a voter of a partition.
+func (j *injector) drawTarget() *node {
+	if newest := j.invariants.newest; newest != nil {
+		partition := drawOne(j.random, newest.Partitions...)
+		switch seats := slices.Concat(partition.Voters, partition.Next); j.random.IntN(6) {
+		case 0:
+			return j.findLeader()
+		case 1:
+			return j.findNode(partition.Home)
+		case 2:
+			if len(seats) > 0 {
+				return j.findNode(drawOne(j.random, seats...).Incarnation)
+			}
+		}
+	}
+	return drawOne(j.random, j.nodes...)
+}
+
+// degradeNetwork draws the quality of all links, and makes a few kinds of
+// message much less reliable than the others.
+func (j *injector) degradeNetwork() {
+	lease := j.settings.leaseDuration
+	j.network.quality = linkQuality{
+		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.08),
+		duplicateRate: drawOne(j.random, 0, 0.02, 0.15),
+		delayRate:     drawOne(j.random, 0, 0.02, 0.15),
+		maxDelay:      drawOne(j.random, lease/8, lease, 6*lease),
+	}
+	// Kinds that were never sent, such as those of ownership before the first
+	// operation, are drawn again in the middle of the phase.
+	degradeKinds := func() {
+		for range j.random.IntN(3) {
+			j.network.qualityByKind[j.drawKind()] = &linkQuality{
+				lossRate:      drawOne(j.random, 0, 0.5),
+				duplicateRate: drawOne(j.random, 0, 0.7),
+				delayRate:     drawOne(j.random, 0, 0.5),
+				maxDelay:      drawOne(j.random, lease/2, 6*lease),
+			}
+		}
+	}
+	degradeKinds()
+	j.scheduleInRound(j.settings.faultPhase/4, degradeKinds)
+}

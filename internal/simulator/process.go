@@ -1,0 +1,161 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clock"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/core"
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+const tickInterval = 10 * time.Millisecond
+
+// stall holds the steps of a goroutine, or of a process, that cannot run.
+type stall struct {
+	// depth counts the faults that cause the stall.
+	depth int
+	steps []func()
+}
+
+// process is one run of a node, from its start to its crash. It does for a
+// core what package node does with goroutines, sockets and files.
+type process struct {
+	cluster *cluster
+	node    *node
+	address string
+	core    *core.Core
+	disk    *disk
+
+	isDead bool
+	// paused stops everything, controlStall only membership (as a slow fsync of
+	// its log does), and syncStall only the fsyncs of the replica store.
+	paused, controlStall, syncStall stall
+	isSyncing                       bool
+	isControlTickPending            bool
+	// isDiskBroken makes writes to the control log fail.
+	isDiskBroken bool
+	// onControlWrite, if not nil, runs once at the next write to the control log.
+	onControlWrite func()
+
+	// handles has the recent handles of the process's clients, stale ones too.
+	handles []*ownership.Handle
+	// attempts has the requests in progress.
+	attempts []*attempt
+	// checkedMap is the last map that the invariants have seen.
+	checkedMap *clustermap.Map
+}
+
+// Now implements core.Host.
+func (p *process) Now() clock.Instant { return p.node.clock.Now() }
+
+// Send implements core.Host. A process that crashes in the middle of a step
+// finishes the step, but without effects.
+func (p *process) Send(address string, _ wire.Lane, frame []byte) {
+	if !p.isDead {
+		p.cluster.network.send(p.node, p.address, address, frame)
+	}
+}
+
+func (p *process) admitControlWrite() (bool, error) {
+	if p.isDead {
+		return false, nil
+	}
+	if p.isDiskBroken {
+		return p.cluster.drawChance(0.5), errDisk
+	}
+	if action := p.onControlWrite; action != nil {
+		p.onControlWrite = nil
+		action()
+		return p.cluster.drawChance(0.5), nil
+	}
+	return true, nil
+}
+
+// runStep runs step now or, if the process is paused, when it resumes.
+func (p *process) runStep(step func()) {
+	switch {
+	case p.isDead:
+	case p.paused.depth > 0:
+		p.paused.steps = append(p.paused.steps, func() { p.runStep(step) })
+	default:
+		step()
+		if !p.isDead {
+			p.startSync()
+			p.cluster.invariants.checkProcess(p)
+		}
+	}
+}
+
+// runBehind runs step like runStep, but not during blocker.
+func (p *process) runBehind(blocker *stall, step func()) {
+	if blocker.depth > 0 {
+		blocker.steps = append(blocker.steps, func() { p.runBehind(blocker, step) })
+		return
+	}
+	p.runStep(step)
+}
+
+// beginStall returns the function that ends the stall. The held steps then race.
+func (p *process) beginStall(blocker *stall) (end func()) {
+	blocker.depth++
+	return func() {
+		if blocker.depth--; blocker.depth > 0 {
+			return
+		}
+		for _, step := range blocker.steps {
+			p.cluster.schedule(p.cluster.drawDuration(0, time.Millisecond), step)
+		}
+		blocker.steps = nil
+	}
+}
+
+func (p *process) receive(sent *packet) {
+	step := func() {
+		p.cluster.tracePacket("recv", sent)
+		if err := p.core.Receive(sent.fromAddress, sent.frame); err != nil {
+			p.cluster.fail("%s rejected a frame from %s: %v", p.node.name, sent.fromAddress, err)
+		}
+	}
+	if sent.getKind() < wire.FirstCoreKind {
+		p.runBehind(&p.controlStall, step)
+	} else {
+		p.runStep(step)
+	}
+}
+
+// startTicks runs both tick loops from one timer, which halves the events.
+func (p *process) startTicks() {
+	var tick, runTick func()
+	tickMembership := func() {
+		p.isControlTickPending = false
+		p.core.TickMembership()
+	}
+	tick = func() {
+		p.core.TickData()
+		if !p.isControlTickPending && !p.isDead {
+			p.isControlTickPending = true
+			p.runBehind(&p.controlStall, tickMembership)
+		}
+		p.cluster.schedule(p.cluster.drawDuration(tickInterval*9/10, tickInterval*11/10), runTick)
+	}
+	runTick = func() { p.runStep(tick) }
+	p.cluster.schedule(p.cluster.drawDuration(0, tickInterval), runTick)
+}
+
+// startSync begins an fsync if the store has unsynced mutations.
+func (p *process) startSync() {
+	if p.isSyncing || !p.disk.replicas.IsDirty() {
+		return
+	}
+	p.isSyncing = true
+	position := p.disk.replicas.Position()
+	p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxSyncTime), func() {
+		p.runBehind(&p.syncStall, func() {
+			p.isSyncing = false
+			p.disk.replicas.SyncTo(position)
+			p.core.OnSynced(position)
+		})
+	})
+}

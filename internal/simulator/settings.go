@@ -1,0 +1,139 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/core"
+)
+
+// maxSmallNodeCount is the largest cluster of a random schedule.
+const maxSmallNodeCount = 8
+
+// settings is the shape of one run.
+type settings struct {
+	nodeCount, zoneCount int
+	partitionCount       uint32
+	memoryDurability     bool
+	// config lacks only each node's identity.
+	config        core.Config
+	leaseDuration time.Duration
+
+	maxLatency, maxSyncTime time.Duration
+	// maxUnsynced is the number of mutations at which a store is backlogged.
+	maxUnsynced int
+	// maxDrift and maxSkew bound each clock's error of rate and of wall time.
+	maxDrift float64
+	maxSkew  time.Duration
+
+	roundCount            int
+	faultPhase            time.Duration
+	faultsDuringFormation bool
+}
+
+// isLarge reports whether checks that are linear in the cluster size would
+// dominate the run.
+func (s *settings) isLarge() bool { return s.nodeCount > maxSmallNodeCount }
+
+// getClockError bounds the difference between two wall clocks up to now.
+func (s *settings) getClockError(now time.Duration) time.Duration {
+	const roundingError = 2 * time.Millisecond
+	return 2*(s.maxSkew+time.Duration(s.maxDrift*float64(now))) + roundingError
+}
+
+// newQuietSettings returns a cluster with short timeouts and exact clocks.
+func newQuietSettings(nodeCount int) settings {
+	s := settings{
+		nodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4,
+		config: core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
+		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxUnsynced: 1 << 20,
+	}
+	shrinkTimeouts(&s.config, s.leaseDuration)
+	return s
+}
+
+// drawSettings varies every dimension independently, so that rare
+// combinations of limits and timeouts occur.
+func drawSettings(random *rand.Rand) settings {
+	s := newQuietSettings(drawOne(random, 3, 3, 4, 4, 5, 5, 6))
+	s.zoneCount = drawOne(random, s.nodeCount, s.nodeCount, 3, 3, 2)
+	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
+	s.memoryDurability = random.IntN(5) == 0
+	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
+	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond)
+	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
+	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)
+	s.maxSkew = drawOne(random, 0, 20*time.Millisecond, time.Second)
+	s.roundCount = drawOne(random, 1, 1, 1, 2)
+	s.faultPhase = drawOne[time.Duration](random, 4, 6, 10) * s.leaseDuration
+	s.faultsDuringFormation = random.IntN(10) == 0
+	drawLimits(&s.config, random)
+	return s
+}
+
+// shrinkTimeouts scales the production timeouts down to a short lease, because
+// the cost of a run is proportional to its simulated time.
+func shrinkTimeouts(config *core.Config, lease time.Duration) {
+	config.DeferTimeout = lease
+	config.PingInterval, config.PeerTimeout, config.FirstContactTimeout = lease/4, lease, 2*lease
+
+	membership := &config.Membership
+	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
+	membership.RejoinBackoff, membership.RemovalTimeout = lease/4, 5*lease
+
+	placement := &membership.Placement
+	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10
+	placement.DrainDelay, placement.RebalanceInterval = 2*lease, lease/4
+
+	replication := &config.Replication
+	replication.RetransmitTimeout, replication.MaxRetransmitTimeout = lease/8, lease/2
+	replication.CopyTimeout, replication.MaxCopyTimeout = lease/4, lease
+	replication.PurgeTimeout, replication.ExpiryInterval = 2*lease, lease/2
+
+	ownership := &config.Ownership
+	ownership.RequestTimeout, ownership.HandoverTimeout, ownership.TurnTimeout = 3*lease, lease, lease/4
+	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
+	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
+	// The history treats a request id as valid for the whole run.
+	ownership.RetryWindow = time.Hour
+}
+
+// drawLimits makes limits and background work that production reaches rarely
+// occur within a run.
+func drawLimits(config *core.Config, random *rand.Rand) {
+	lease := config.Membership.LeaseDuration
+	config.MaxDeferredBytes = drawOne(random, config.MaxDeferredBytes, 1024)
+
+	membership := &config.Membership
+	membership.MaxLogEntries = drawOne(random, membership.MaxLogEntries, 12, 3)
+	membership.MaxHistoryChanges = drawOne(random, membership.MaxHistoryChanges, 1)
+	membership.MaxRetiredStarts = drawOne(random, membership.MaxRetiredStarts, 0)
+	membership.FanOut = drawOne(random, membership.FanOut, 2, 1)
+	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, 5)
+
+	placement := &membership.Placement
+	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)
+	placement.RepairInterval = drawOne(random, placement.RepairInterval, 4*lease, 2*lease)
+	placement.MaxHomeMoves = drawOne(random, placement.MaxHomeMoves, 1)
+
+	replication := &config.Replication
+	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
+	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
+	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)
+	replication.MaxPageKeys = drawOne(random, replication.MaxPageKeys, 1, 2)
+	replication.MaxPageBytes = drawOne(random, replication.MaxPageBytes, 64)
+	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)
+	replication.DiscardDelay = drawOne(random, replication.DiscardDelay, lease, lease/10)
+
+	ownership := &config.Ownership
+	ownership.IdleTimeout = drawOne(random, ownership.IdleTimeout, lease, lease/10)
+	ownership.AuditInterval = drawOne(random, ownership.AuditInterval, lease, lease/10)
+	ownership.BatchWindow = drawOne(random, ownership.BatchWindow, lease, lease/10)
+	ownership.HandoverTimeout = drawOne(random, 2*lease, lease/2, lease/8)
+	ownership.MaxKeysPerMessage = drawOne(random, ownership.MaxKeysPerMessage, 1)
+	ownership.MaxBatchCalls = drawOne(random, ownership.MaxBatchCalls, 2)
+	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
+	ownership.MaxConcurrentAcquires = drawOne(random, ownership.MaxConcurrentAcquires, 1)
+	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
+	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
+}

@@ -1,0 +1,98 @@
+// Package simulator runs whole clusters of real cores on one goroutine, with
+// simulated clocks, disks and network. A seed determines a schedule: the
+// cluster's shape, its settings, the workload, the faults and every delay.
+//
+// A schedule forms a cluster, injects faults under load, heals them, and then
+// requires every node to find and move every record. Invariants are checked
+// after every step (invariants.go), and the clients' history at the end
+// (model.go). docs/testing.md describes the faults and how to read a trace.
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// convergenceTimeout is how long a cluster without faults may take to become
+	// healthy. It exceeds the longest rejoin back-off.
+	convergenceTimeout = 20 * time.Second
+	// verificationTimeout limits the final phase.
+	verificationTimeout = 20 * time.Second
+)
+
+// Result is the outcome of one schedule.
+type Result struct {
+	// Err is the first violation, or nil.
+	Err error
+	// Digest covers the content and time of every frame. Equal seeds give equal digests.
+	Digest uint64
+	// Counters says what the schedule exercised.
+	Counters map[string]uint64
+}
+
+// Run runs the schedule of seed. If trace is not nil, it receives every step.
+// Runs share no state, so they may be concurrent.
+func Run(seed uint64, trace io.Writer) Result {
+	c := newCluster(seed, trace)
+	err := c.catchFailure(func() {
+		c.configure(drawSettings(c.random))
+		runSchedule(c)
+	})
+	c.counters["simulated milliseconds"] = uint64(c.now.Milliseconds())
+	c.counters["frames"] = c.network.countFrames()
+	c.counters["expulsions"] = c.invariants.expulsionCount
+	return Result{Err: err, Digest: c.network.digest, Counters: c.counters}
+}
+
+func runSchedule(c *cluster) {
+	c.startNodes()
+	if !c.settings.faultsDuringFormation {
+		c.awaitHealth()
+	}
+	clients, injector := newWorkload(c), newInjector(c)
+	for round := range c.settings.roundCount {
+		c.tracef("round %d begins", round)
+		// The fault model allows one bad disk until the cluster has repaired it.
+		injector.start(round > 0 || !c.settings.faultsDuringFormation)
+		clients.start()
+		c.runFor(c.settings.faultPhase)
+		c.tracef("faults end")
+		injector.heal()
+		c.runFor(c.drawSkewedDuration(2 * c.settings.leaseDuration))
+		clients.stop()
+		c.awaitHealth()
+	}
+	c.tracef("verification begins")
+	clients.verifyEveryRecord()
+	for _, p := range c.listProcesses() {
+		c.collectStats(p)
+	}
+	clients.history.check()
+}
+
+// violation is the panic value that ends a run at its first failed check.
+type violation struct{ error }
+
+// fail ends the run. It may be called under a core's mutex, because no core is
+// used afterwards.
+func (c *cluster) fail(format string, arguments ...any) {
+	panic(violation{fmt.Errorf(format, arguments...)})
+}
+
+// catchFailure returns the violation or the panic of run, if any.
+func (c *cluster) catchFailure(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %w", c.now.Round(time.Microsecond), cause.error)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", c.now.Round(time.Microsecond), cause, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}

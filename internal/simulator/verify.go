@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+)
+
+// verifyEveryRecord makes every node find, move and write every record (P5).
+// The history then shows whether a write was lost.
+func (w *workload) verifyEveryRecord() {
+	w.waitUntil(verificationTimeout, func() error {
+		if index := slices.IndexFunc(w.keys, func(k *key) bool { return k.pendingCount > 0 }); index >= 0 {
+			return fmt.Errorf("an operation has not completed: on %s", w.keys[index].name)
+		}
+		return nil
+	})
+	visits := make([]*visit, len(w.keys))
+	for index, k := range w.keys {
+		visits[index] = &visit{workload: w, key: k.name, processes: w.listProcesses()}
+		w.random.Shuffle(len(visits[index].processes), func(a, b int) {
+			processes := visits[index].processes
+			processes[a], processes[b] = processes[b], processes[a]
+		})
+		visits[index].runStep(&operation{action: actionRead})
+	}
+	w.waitUntil(verificationTimeout, func() error {
+		for _, v := range visits {
+			if len(v.processes) > 0 {
+				return fmt.Errorf("a record is stuck: %s cannot finish %v", v.processes[0].node.name, v.current)
+			}
+		}
+		return nil
+	})
+}
+
+// visit takes one record to each process in turn: a read by key, an acquire,
+// and an increment through the handle.
+type visit struct {
+	*workload
+	key       string
+	processes []*process
+	current   *operation
+	// failureCount allows for faults whose effect outlasts them, such as an
+	// expulsion that was decided just before the heal.
+	failureCount int
+}
+
+const maxVerificationFailures = 3
+
+func (v *visit) runStep(o *operation) {
+	o.key, v.current = v.key, o
+	v.history.recordCall(o)
+	v.history.submit(v.processes[0], o, verificationTimeout/(maxVerificationFailures+1), func() {
+		switch {
+		case o.err != nil:
+			v.counters["retries in the final phase"]++
+			if v.failureCount++; v.failureCount >= maxVerificationFailures {
+				v.fail("P5: an operation fails without faults: %v on %s: %v", o, v.processes[0].node.name, o.err)
+			}
+			v.runStep(&operation{action: actionRead})
+		case o.action == actionRead:
+			v.runStep(&operation{action: actionAcquire})
+		case o.action == actionAcquire:
+			v.runStep(&operation{action: actionIncrement, token: o.result.token})
+		default:
+			if v.processes = v.processes[1:]; len(v.processes) > 0 {
+				v.runStep(&operation{action: actionRead})
+			}
+		}
+	})
+}

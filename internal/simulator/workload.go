@@ -1,0 +1,194 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+const (
+	// maxUnknownPerKey stops the writes to a key, because the cost of checking
+	// a history is exponential in its unknown outcomes.
+	maxUnknownPerKey = 5
+	// maxPendingPerKey does the same for concurrent operations.
+	maxPendingPerKey = 6
+	// operationsPerRound is the mean number of operations of a fault phase.
+	operationsPerRound = 120
+	maxAttempts        = 4
+)
+
+// key is a record and the mix of operations on it.
+type key struct {
+	name    string
+	weights [actionCount]int
+	// The rates are the shares of operations that use a request id or a handle.
+	requestIDRate, handleRate float64
+
+	lastSeen                   snapshot
+	generation                 uint64
+	unknownCount, pendingCount int
+}
+
+// workload is an open-loop client population.
+type workload struct {
+	*cluster
+	history *history
+	keys    []*key
+	// round rises with every start and stop.
+	round int
+}
+
+func newWorkload(c *cluster) *workload {
+	w := &workload{cluster: c, history: &history{cluster: c, operations: map[string][]*operation{}}}
+	for index := range drawOne(c.random, 1, 2, 2, 3, 4) {
+		k := &key{
+			name:          fmt.Sprintf("k%d", index),
+			requestIDRate: drawOne(c.random, 0, 0, 0.5, 1),
+			handleRate:    drawOne(c.random, 0.3, 0.8),
+		}
+		for chosen := range k.weights {
+			k.weights[chosen] = drawOne(c.random, 0, 0, 1, 3)
+		}
+		k.weights[actionRead] += 3
+		k.weights[actionIncrement]++
+		k.weights[actionAcquire] = drawOne(c.random, 0, 2, 6)
+		k.weights[actionDelete] = drawOne(c.random, 0, 1, 6)
+		k.weights[actionLocate] /= 3
+		w.keys = append(w.keys, k)
+	}
+	return w
+}
+
+func (w *workload) start() {
+	w.round++
+	round := w.round
+	var arrive func()
+	arrive = func() {
+		if w.round != round {
+			return
+		}
+		// A burst makes a key hot, and lets one node batch its operations.
+		k, burstSize := drawOne(w.random, w.keys...), drawOne(w.random, 1, 1, 1, 1, 2, 5)
+		p := w.drawProcess()
+		for range burstSize {
+			if w.drawChance(0.4) {
+				p = w.drawProcess()
+			}
+			if p != nil && k.pendingCount < maxPendingPerKey {
+				w.startOperation(p, k)
+			}
+		}
+		w.schedule(w.drawDuration(0, 2*time.Duration(burstSize)*w.settings.faultPhase/operationsPerRound), arrive)
+	}
+	arrive()
+}
+
+func (w *workload) stop() { w.round++ }
+
+// drawProcess returns a process that can run a client's step, or nil.
+func (w *workload) drawProcess() *process {
+	if p := drawOne(w.random, w.nodes...).process; p != nil && p.paused.depth == 0 {
+		return p
+	}
+	return nil
+}
+
+func (w *workload) startOperation(p *process, k *key) {
+	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen}
+	if o.action < actionAcquire && k.unknownCount >= maxUnknownPerKey {
+		o.action = actionRead
+	}
+	if o.action == actionRelease || o.action < actionAcquire && w.drawChance(k.handleRate) {
+		p, o.token = w.drawHandle(p, k)
+	}
+	switch o.action {
+	case actionRead:
+		o.confirmRead = w.drawChance(0.2)
+	case actionSetExpiring, actionSetIdleTimeout, actionLock:
+		o.timeToLive = (time.Millisecond + w.drawSkewedDuration(4*w.settings.leaseDuration)).Truncate(time.Millisecond)
+	case actionAcquire:
+		if k.generation++; w.drawChance(k.requestIDRate) {
+			o.generation = k.generation + w.random.Uint64N(4)
+		}
+	case actionRelease:
+		if o.token == 0 {
+			o.action = actionAcquire
+		}
+	case actionUpdate:
+		w.startUpdate(p, k, o)
+		return
+	}
+	w.run(p, k, o, func() {})
+}
+
+// drawHandle returns a process with a handle of k, which may be stale, and its
+// token. If it finds none, it returns fallback and 0.
+func (w *workload) drawHandle(fallback *process, k *key) (*process, uint64) {
+	p := fallback
+	if last := w.invariants.owners[k.name]; last != nil && !last.process.isDead && last.process.paused.depth == 0 && w.drawChance(0.6) {
+		p = last.process
+	}
+	for _, handle := range slices.Backward(p.handles) {
+		if handle.Key() == k.name && w.drawChance(0.9) {
+			return p, handle.Token()
+		}
+	}
+	return fallback, 0
+}
+
+// startUpdate reads, and then writes if the revision is unchanged.
+func (w *workload) startUpdate(p *process, k *key, write *operation) {
+	read := &operation{key: k.name, token: write.token}
+	if w.drawChance(0.5) {
+		read.turn, write.turn = ownership.BeginTurn, ownership.EndTurn
+	}
+	w.run(p, k, read, func() {
+		if read.outcome == outcomeSucceeded && !p.isDead && p.paused.depth == 0 {
+			write.expected, write.revision = read.result.observed, read.result.revision
+			w.run(p, k, write, func() {})
+		}
+	})
+}
+
+// run calls o, retries it if it has a request id, and then runs then.
+func (w *workload) run(p *process, k *key, o *operation, then func()) {
+	o.hasID = o.action > actionRead && o.action < actionAcquire && w.drawChance(k.requestIDRate)
+	w.history.recordCall(o)
+	k.pendingCount++
+	w.runAttempt(p, o, 1, func() {
+		k.pendingCount--
+		w.counters[outcomeCounters[o.outcome]]++
+		if o.outcome == outcomeUnknown {
+			k.unknownCount++
+		} else if o.outcome == outcomeSucceeded && o.action < actionAcquire {
+			k.lastSeen = o.result.observed
+		}
+		then()
+	})
+}
+
+var outcomeCounters = [...]string{
+	outcomeNotApplied: "operations not applied", outcomeUnknown: "operations with unknown outcome", outcomeSucceeded: "operations that succeeded",
+}
+
+func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then func()) {
+	lease := w.settings.leaseDuration
+	timeout := drawOne(w.random, 0, lease, lease/4, time.Millisecond+w.drawSkewedDuration(lease))
+	pending := w.history.submit(p, o, timeout, func() {
+		isFinal := errors.Is(o.err, ownership.ErrFenced) || o.err == nil && !w.drawChance(0.1)
+		if next := w.drawProcess(); o.hasID && !isFinal && next != nil && attemptNumber < maxAttempts {
+			w.counters["retries with a request id"]++
+			w.runAttempt(next, o, attemptNumber+1, then)
+		} else {
+			then()
+		}
+	})
+	if w.drawChance(0.03) {
+		w.schedule(w.drawSkewedDuration(8*w.settings.maxLatency), func() {
+			p.runStep(func() { p.core.Cancel(&pending.request) })
+		})
+	}
+}
