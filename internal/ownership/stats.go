@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // Stats is a snapshot of the layer's gauges and counters.
@@ -90,13 +92,18 @@ type OwnedRecord struct {
 	// IsServing is false while the record loads or is about to leave.
 	IsServing bool
 	HasHandle bool
+	// Committed is zero until a load has been written back.
+	Committed versioned.Header
 }
 
 // ListOwned returns the records that the node owns, loads or is about to hand over.
 func (l *Layer) ListOwned() []OwnedRecord {
 	owned := make([]OwnedRecord, len(l.entrySet))
 	for index, e := range l.entrySet {
-		owned[index] = OwnedRecord{e.key, e.sequence, e.readable.Load() != nil, e.handle.Load() != nil}
+		owned[index] = OwnedRecord{Key: e.key, Sequence: e.sequence, IsServing: e.readable.Load() != nil, HasHandle: e.handle.Load() != nil}
+		if e.committed != nil {
+			owned[index].Committed = e.committed.Header
+		}
 	}
 	return owned
 }

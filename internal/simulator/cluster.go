@@ -63,7 +63,7 @@ func (c *cluster) configure(chosen settings) {
 	err := membership.CreateCluster(c.buildConfig(founder).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.nodeCount),
 		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: 1,
-	}, &controlLog{disk: founder.disk})
+	}, founder.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)
 	}
@@ -122,7 +122,7 @@ func (c *cluster) startNode(n *node) {
 	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	var err error
-	p.core, err = core.New(c.buildConfig(n), p, p.disk.replicas, &controlLog{n.disk, p.admitControlWrite}, n.disk.controlLog)
+	p.core, err = core.New(c.buildConfig(n), p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
 	if err != nil {
 		c.fail("start %s: %v", n.name, err)
 	}
@@ -159,6 +159,9 @@ func (c *cluster) collectStats(p *process) {
 	stats := p.core.Stats()
 	c.invariants.checkHops(p, stats.Ownership)
 	c.counters["handovers"] += stats.Ownership.MovesIn
+	c.counters["purged tombstones"] += stats.Voter.PurgedTombstones
+	c.counters["copies fetched"] += stats.Voter.FetchedCopies
+	c.counters["expiry hints"] += stats.Voter.ExpiryHints
 	c.counters["loads"] += stats.Ownership.Loads
 	c.counters["forwarded operations"] += stats.Ownership.ForwardedOperations
 	c.counters["confirmations"] += stats.Ownership.Confirmations

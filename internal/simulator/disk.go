@@ -24,28 +24,16 @@ func (d *disk) clone(keptCount int) *disk {
 	return cloned
 }
 
-// controlLog implements membership.Log.
-type controlLog struct {
-	disk *disk
-	// admitWrite, if not nil, runs before each write. It returns whether the
-	// write reaches the disk, and the error that the writer sees.
-	admitWrite func() (bool, error)
+// Append implements membership.Log.
+func (d *disk) Append(entries ...[]byte) error {
+	for _, entry := range entries {
+		d.controlLog = append(d.controlLog, slices.Clone(entry))
+	}
+	return nil
 }
 
-func (l *controlLog) Append(entries ...[]byte) error { return l.write(l.disk.controlLog, entries) }
-
-func (l *controlLog) Replace(entries ...[]byte) error { return l.write(nil, entries) }
-
-func (l *controlLog) write(prefix, entries [][]byte) (err error) {
-	if l.admitWrite != nil {
-		var isStored bool
-		if isStored, err = l.admitWrite(); !isStored {
-			return err
-		}
-	}
-	for _, entry := range entries {
-		prefix = append(prefix, slices.Clone(entry))
-	}
-	l.disk.controlLog = prefix
-	return err
+// Replace implements membership.Log.
+func (d *disk) Replace(entries ...[]byte) error {
+	d.controlLog = nil
+	return d.Append(entries...)
 }

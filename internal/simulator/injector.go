@@ -14,6 +14,10 @@ type injector struct {
 	*cluster
 	weights      []int
 	meanInterval time.Duration
+	// maxActiveCount keeps most runs available enough for operations to race
+	// with the faults.
+	maxActiveCount, activeCount int
+	clients                     *workload
 	// canSuspend excludes jumps of the wall clock: a suspend that such a jump
 	// hides is outside the fault model.
 	canSuspend bool
@@ -27,12 +31,15 @@ type injector struct {
 	repairs []func()
 }
 
-func newInjector(c *cluster) *injector {
+func newInjector(clients *workload) *injector {
+	c := clients.cluster
 	j := &injector{
-		cluster:      c,
-		weights:      make([]int, len(faults)),
-		meanInterval: drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
-		canSuspend:   c.drawChance(0.5),
+		cluster:        c,
+		clients:        clients,
+		maxActiveCount: drawOne(c.random, 1, 1, 2, 2, 3, 100),
+		weights:        make([]int, len(faults)),
+		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
+		canSuspend:     c.drawChance(0.5),
 	}
 	for index, kind := range faults {
 		j.weights[index] = drawOne(c.random, 0, 0, 1, 4) * kind.weight
@@ -58,6 +65,7 @@ func (j *injector) start(isHealthy bool) {
 func (j *injector) heal() {
 	j.round++
 	j.network.quality, j.network.qualityByKind, j.network.intercept = linkQuality{}, [256]*linkQuality{}, nil
+	j.invariants.onMapChange, j.clients.onWrite = nil, nil
 	for _, p := range j.listProcesses() {
 		p.onControlWrite = nil
 	}
@@ -77,10 +85,14 @@ func (j *injector) scheduleInRound(delay time.Duration, action func()) {
 	})
 }
 
-// scheduleRepair runs repair after a random time, or when the fault phase ends.
+// scheduleRepair runs end after a random time, or when the fault phase ends.
 // Many faults are shorter than a lease, and many are longer.
-func (j *injector) scheduleRepair(repair func()) {
-	repair = sync.OnceFunc(repair)
+func (j *injector) scheduleRepair(end func()) {
+	j.activeCount++
+	repair := sync.OnceFunc(func() {
+		j.activeCount--
+		end()
+	})
 	j.repairs = append(j.repairs, repair)
 	lease := j.settings.leaseDuration
 	j.schedule(drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease)), repair)
@@ -91,10 +103,18 @@ func (j *injector) scheduleNextFault() {
 	delay := drawOne(j.random, j.drawDuration(0, 3*j.meanInterval), j.drawDuration(0, 2*j.meanInterval), j.drawSkewedDuration(j.meanInterval))
 	j.scheduleInRound(delay, func() {
 		kind := faults[drawWeighted(j.random, j.weights)]
-		if j.drawChance(0.3) {
+		injectSoon := func() {
+			j.scheduleInRound(j.drawSkewedDuration(8*j.settings.maxLatency), func() { j.inject(kind, j.drawTarget()) })
+		}
+		switch j.random.IntN(4) {
+		case 0:
 			j.injectAtNextFrame(kind)
-		} else {
-			j.inject(kind, j.drawTarget())
+		case 1:
+			j.invariants.onMapChange = injectSoon
+		case 2:
+			j.clients.onWrite = injectSoon
+		default:
+			injectSoon()
 		}
 		if n := drawOne(j.random, j.nodes...); n.backup != nil && j.drawChance(0.3) {
 			n.backup = n.disk.clone(0)
@@ -104,7 +124,7 @@ func (j *injector) scheduleNextFault() {
 }
 
 func (j *injector) inject(kind fault, target *node) {
-	if target == nil || target.process == nil {
+	if target == nil || target.process == nil || j.activeCount >= j.maxActiveCount {
 		return
 	}
 	j.tracef("fault: %s, aimed at %s", kind.name, target.name)
@@ -138,7 +158,7 @@ func (j *injector) drawKind() wire.Kind {
 	return drawOne(j.random, kinds...)
 }
 
-// drawTarget prefers the Raft leader, and the home or a voter of a partition.
+// drawTarget prefers the Raft leader, an owner, a home or a voter.
 func (j *injector) drawTarget() *node {
 	if newest := j.invariants.newest; newest != nil {
 		partition := drawOne(j.random, newest.Partitions...)
@@ -148,6 +168,10 @@ func (j *injector) drawTarget() *node {
 		case 1:
 			return j.findNode(partition.Home)
 		case 2:
+			if last := j.invariants.owners[j.clients.drawKey().name]; last != nil {
+				return last.process.node
+			}
+		case 3:
 			if len(seats) > 0 {
 				return j.findNode(drawOne(j.random, seats...).Incarnation)
 			}
@@ -161,7 +185,7 @@ func (j *injector) drawTarget() *node {
 func (j *injector) degradeNetwork() {
 	lease := j.settings.leaseDuration
 	j.network.quality = linkQuality{
-		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.08),
+		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.03, 0.1),
 		duplicateRate: drawOne(j.random, 0, 0.02, 0.15),
 		delayRate:     drawOne(j.random, 0, 0.02, 0.15),
 		maxDelay:      drawOne(j.random, lease/8, lease, 6*lease),

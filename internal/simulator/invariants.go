@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -20,6 +21,12 @@ type invariants struct {
 	maps         map[uint64]*clustermap.Map
 	incarnations map[clustermap.Incarnation]*process
 	owners       map[string]*owner
+	// commits has the highest committed version of each key.
+	commits map[string]versioned.Header
+	// tombstones has the highest tombstone of each key that a voter has stored.
+	tombstones map[string]versioned.Version
+	// onMapChange, if not nil, runs once when newest changes.
+	onMapChange func()
 	// expulsionCount counts the incarnations that have left the map.
 	expulsionCount uint64
 }
@@ -36,6 +43,8 @@ func newInvariants(c *cluster) *invariants {
 		cluster:      c,
 		maps:         map[uint64]*clustermap.Map{},
 		incarnations: map[clustermap.Incarnation]*process{},
+		tombstones:   map[string]versioned.Version{},
+		commits:      map[string]versioned.Header{},
 		owners:       map[string]*owner{},
 	}
 }
@@ -54,12 +63,15 @@ func (v *invariants) checkProcess(p *process) {
 	} else if first != p {
 		v.cluster.fail("M1: two processes, of %s and %s, have incarnation %d", first.node.name, p.node.name, self)
 	}
-	if !v.newest.IsMember(self) {
+	isMember := v.newest.IsMember(self)
+	if !isMember {
 		v.checkExpelled(p)
-		return
 	}
 	for _, owned := range p.core.ListOwned() {
-		v.checkOwner(p, self, owned)
+		v.recordCommit(owned.Key, owned.Committed)
+		if isMember {
+			v.checkOwner(p, self, owned)
+		}
 	}
 }
 
@@ -84,6 +96,8 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 	previous := v.newest
 	v.newest = next
 	v.cluster.traceMap(next)
+	v.checkAllReplicas()
+	runOnce(&v.onMapChange)
 	if previous == nil {
 		return
 	}

@@ -36,7 +36,7 @@ type process struct {
 	isControlTickPending            bool
 	// isDiskBroken makes writes to the control log fail.
 	isDiskBroken bool
-	// onControlWrite, if not nil, runs once at the next write to the control log.
+	// onControlWrite, if not nil, crashes the process at its next write to the control log.
 	onControlWrite func()
 
 	// handles has the recent handles of the process's clients, stale ones too.
@@ -58,19 +58,30 @@ func (p *process) Send(address string, _ wire.Lane, frame []byte) {
 	}
 }
 
-func (p *process) admitControlWrite() (bool, error) {
-	if p.isDead {
-		return false, nil
+// Append implements membership.Log.
+func (p *process) Append(entries ...[]byte) error {
+	return p.writeControlLog(func() error { return p.disk.Append(entries...) })
+}
+
+// Replace implements membership.Log.
+func (p *process) Replace(entries ...[]byte) error {
+	return p.writeControlLog(func() error { return p.disk.Replace(entries...) })
+}
+
+// writeControlLog lets a failure or a crash come before or after write.
+func (p *process) writeControlLog(write func() error) error {
+	if !p.isDiskBroken && p.onControlWrite == nil {
+		return write()
+	}
+	var err error
+	if p.cluster.drawChance(0.5) {
+		err = write()
 	}
 	if p.isDiskBroken {
-		return p.cluster.drawChance(0.5), errDisk
+		return errDisk
 	}
-	if action := p.onControlWrite; action != nil {
-		p.onControlWrite = nil
-		action()
-		return p.cluster.drawChance(0.5), nil
-	}
-	return true, nil
+	runOnce(&p.onControlWrite)
+	return err
 }
 
 // runStep runs step now or, if the process is paused, when it resumes.

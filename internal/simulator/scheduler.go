@@ -99,3 +99,11 @@ func drawWeighted(random *rand.Rand, weights []int) int {
 	}
 	return index
 }
+
+// runOnce clears *hook, and calls it unless it was nil.
+func runOnce(hook *func()) {
+	if action := *hook; action != nil {
+		*hook = nil
+		action()
+	}
+}

@@ -60,12 +60,12 @@ func drawSettings(random *rand.Rand) settings {
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
-	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond)
+	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
 	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
 	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)
 	s.maxSkew = drawOne(random, 0, 20*time.Millisecond, time.Second)
 	s.roundCount = drawOne(random, 1, 1, 1, 2)
-	s.faultPhase = drawOne[time.Duration](random, 4, 6, 10) * s.leaseDuration
+	s.faultPhase = drawOne[time.Duration](random, 5, 8, 14) * s.leaseDuration
 	s.faultsDuringFormation = random.IntN(10) == 0
 	drawLimits(&s.config, random)
 	return s

@@ -52,7 +52,8 @@ func runSchedule(c *cluster) {
 	if !c.settings.faultsDuringFormation {
 		c.awaitHealth()
 	}
-	clients, injector := newWorkload(c), newInjector(c)
+	clients := newWorkload(c)
+	injector := newInjector(clients)
 	for round := range c.settings.roundCount {
 		c.tracef("round %d begins", round)
 		// The fault model allows one bad disk until the cluster has repaired it.
@@ -66,6 +67,7 @@ func runSchedule(c *cluster) {
 		c.awaitHealth()
 	}
 	c.tracef("verification begins")
+	c.invariants.checkAllReplicas()
 	clients.verifyEveryRecord()
 	for _, p := range c.listProcesses() {
 		c.collectStats(p)

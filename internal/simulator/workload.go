@@ -14,9 +14,9 @@ const (
 	// a history is exponential in its unknown outcomes.
 	maxUnknownPerKey = 5
 	// maxPendingPerKey does the same for concurrent operations.
-	maxPendingPerKey = 6
+	maxPendingPerKey = 10
 	// operationsPerRound is the mean number of operations of a fault phase.
-	operationsPerRound = 120
+	operationsPerRound = 200
 	maxAttempts        = 4
 )
 
@@ -39,11 +39,13 @@ type workload struct {
 	keys    []*key
 	// round rises with every start and stop.
 	round int
+	// onWrite, if not nil, runs once when a write has been acknowledged.
+	onWrite func()
 }
 
 func newWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, history: &history{cluster: c, operations: map[string][]*operation{}}}
-	for index := range drawOne(c.random, 1, 2, 2, 3, 4) {
+	for index := range drawOne(c.random, 1, 2, 3, 4, 10) {
 		k := &key{
 			name:          fmt.Sprintf("k%d", index),
 			requestIDRate: drawOne(c.random, 0, 0, 0.5, 1),
@@ -71,7 +73,7 @@ func (w *workload) start() {
 			return
 		}
 		// A burst makes a key hot, and lets one node batch its operations.
-		k, burstSize := drawOne(w.random, w.keys...), drawOne(w.random, 1, 1, 1, 1, 2, 5)
+		k, burstSize := w.drawKey(), drawOne(w.random, 1, 1, 1, 1, 2, 5)
 		p := w.drawProcess()
 		for range burstSize {
 			if w.drawChance(0.4) {
@@ -87,6 +89,13 @@ func (w *workload) start() {
 }
 
 func (w *workload) stop() { w.round++ }
+
+// drawKey makes the last keys cold, so that their tombstones are purged and
+// their damage is not overwritten.
+func (w *workload) drawKey() *key {
+	share := w.random.Float64()
+	return w.keys[int(share*share*share*float64(len(w.keys)))]
+}
 
 // drawProcess returns a process that can run a client's step, or nil.
 func (w *workload) drawProcess() *process {
@@ -166,8 +175,25 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 		} else if o.outcome == outcomeSucceeded && o.action < actionAcquire {
 			k.lastSeen = o.result.observed
 		}
+		if o.result.isApplied {
+			runOnce(&w.onWrite)
+			w.probeFormerOwners(k)
+		}
 		then()
 	})
+}
+
+// probeFormerOwners reads k after a write, on every other process that still
+// has it in memory.
+func (w *workload) probeFormerOwners(k *key) {
+	hasKey := func(owned ownership.OwnedRecord) bool { return owned.Key == k.name }
+	last := w.invariants.owners[k.name]
+	for _, p := range w.listProcesses() {
+		if last != nil && p != last.process && p.paused.depth == 0 && slices.ContainsFunc(p.core.ListOwned(), hasKey) {
+			w.counters["reads at a former owner"]++
+			w.run(p, k, &operation{key: k.name}, func() {})
+		}
+	}
 }
 
 var outcomeCounters = [...]string{

@@ -1,0 +1,68 @@
+package simulator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/replication/replicationtest"
+	"github.com/roamkv/roamkv/internal/versioned"
+)
+
+// This file checks the voters' stores directly. A client would see a lost or
+// resurrected write only if the record's owner then failed before its next
+// write, which is far rarer than the defect itself.
+
+// observedStore notes the tombstones that reach any voter. One may take effect
+// although its owner failed before it saw the commit.
+type observedStore struct {
+	*replicationtest.Store
+	invariants *invariants
+}
+
+func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
+	if tombstones := s.invariants.tombstones; copied.Tombstone && copied.Version.Compare(tombstones[key]) > 0 {
+		tombstones[key] = copied.Version
+	}
+	s.Store.Put(partition, key, copied)
+}
+
+// recordCommit notes a version that an owner has published.
+func (v *invariants) recordCommit(key string, header versioned.Header) {
+	if header.Version.Compare(v.commits[key].Version) > 0 {
+		v.commits[key] = header
+		v.checkReplicas(key)
+	}
+}
+
+// checkAllReplicas runs after each change of the map.
+func (v *invariants) checkAllReplicas() {
+	for _, key := range slices.Sorted(maps.Keys(v.commits)) {
+		v.checkReplicas(key)
+	}
+}
+
+// checkReplicas asserts that every read quorum of live voters would load the
+// last commit of key or a later write (P1).
+func (v *invariants) checkReplicas(key string) {
+	id := v.newest.HashKey(key)
+	partition, committed := v.newest.Partitions[id], v.commits[key]
+	var outdated []clustermap.Incarnation
+	hasOldValue := false
+	for _, seat := range partition.Voters {
+		p := v.incarnations[seat.Incarnation]
+		if p == nil || p.isDead || !v.newest.IsMember(seat.Incarnation) {
+			continue
+		}
+		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(committed.Version) < 0 {
+			outdated = append(outdated, seat.Incarnation)
+			hasOldValue = hasOldValue || found && !held.Tombstone
+		}
+	}
+	// A tombstone may be purged, unless that uncovers an older value.
+	mayBePurged := v.tombstones[key].Compare(committed.Version) >= 0
+	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) {
+		v.cluster.fail("P1: a read quorum lacks a commit: %q committed %+v, and voters %v of epoch %d are behind",
+			key, committed, outdated, v.newest.Epoch)
+	}
+}
