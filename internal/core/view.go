@@ -71,18 +71,11 @@ func (c *Core) installAnnouncedMap() {
 	if c.installed.Load().announcement == c.announced.Load() {
 		return
 	}
-	for _, frame := range c.installView() {
-		c.deliver(frame.header, frame.message)
-	}
-}
-
-// installView installs the announced map and returns the frames that it admits.
-func (c *Core) installView() []deferredFrame {
 	c.installMutex.Lock()
 	defer c.installMutex.Unlock()
 	previous, announced := c.installed.Load(), c.announced.Load()
 	if previous.announcement == announced || c.isClosed.Load() {
-		return nil
+		return
 	}
 	if previous.self != announced.self {
 		c.config.Logger.Info("incarnation changed", "previous", previous.self, "current", announced.self, "epoch", announced.getEpoch())
@@ -90,6 +83,10 @@ func (c *Core) installView() []deferredFrame {
 	next := newView(announced, previous)
 	c.installInVoter(next)
 	c.installInOwner(next)
+	// Later frames wait for the mutex until next is published, so they do not
+	// overtake these. A lookup that is overtaken counts as lost (O10).
+	for _, frame := range c.gate.advance(next.getEpoch()) {
+		c.deliver(frame.header, frame.message)
+	}
 	c.installed.Store(next)
-	return c.gate.advance(next.getEpoch())
 }
