@@ -27,12 +27,9 @@ func BenchmarkCommitStrategy(b *testing.B) {
 	}{
 		{name: "append+fdatasync"},
 		{name: "fallocate+fdatasync", isAllocated: true},
-		{name: "prewritten4K+fdatasync", prewriteBytes: 4 << 10},
-		{name: "prewritten32K+fdatasync", prewriteBytes: 32 << 10},
-		{name: "prewritten256K+fdatasync", prewriteBytes: 256 << 10},
-		{name: "prewritten2M+fdatasync", prewriteBytes: 2 << 20},
-		{name: "prewritten32K+O_DSYNC", prewriteBytes: 32 << 10, flags: syscall.O_DSYNC},
-		{name: "prewritten32K+O_DIRECT+O_DSYNC", prewriteBytes: 32 << 10, flags: syscall.O_DSYNC | syscall.O_DIRECT},
+		{name: "prewritten+fdatasync", prewriteBytes: prewriteBytes},
+		{name: "prewritten+O_DSYNC", prewriteBytes: prewriteBytes, flags: syscall.O_DSYNC},
+		{name: "prewritten+O_DIRECT+O_DSYNC", prewriteBytes: prewriteBytes, flags: syscall.O_DSYNC | syscall.O_DIRECT},
 	} {
 		b.Run(strategy.name, func(b *testing.B) {
 			// A mapping is aligned as O_DIRECT requires.

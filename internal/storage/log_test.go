@@ -120,3 +120,81 @@ func TestConcurrentUseMatchesModelAcrossRestarts(t *testing.T) {
 		require.ErrorIs(t, err, ErrClosed)
 	}
 }
+
+func TestDiskUseStaysWithinThreeTimesLiveData(t *testing.T) {
+	const keyCount = 1000
+	for _, hotKeyCount := range []int{keyCount, 5} {
+		random := rand.New(rand.NewPCG(1, 1))
+		l := mustOpen(t, newCrashFileSystem(random)).Replicas()
+		copied := versioned.Copy{Value: strings.Repeat("v", 200)}
+		maxRatio := 0.0
+		for step := range 20 * keyCount {
+			key := step
+			if step >= keyCount {
+				key = random.IntN(hotKeyCount)
+			}
+			l.Put(0, fmt.Sprint(key), copied)
+			if step%4 == 3 {
+				syncLog(t, l)
+				require.NoError(t, l.runMaintenance())
+			}
+			if stats := l.Stats(); step >= keyCount {
+				maxRatio = max(maxRatio, float64(stats.DiskBytes)/float64(stats.LiveBytes))
+			}
+		}
+		stats := l.Stats()
+		t.Logf("%d hot keys: disk use %.2fx, write amplification %.2f", hotKeyCount, maxRatio,
+			float64(stats.WrittenBytes)/float64(stats.WrittenBytes-stats.CompactedBytes))
+		require.Less(t, maxRatio, 3.0)
+
+		for key := range keyCount {
+			l.Remove(0, fmt.Sprint(key))
+		}
+		syncLog(t, l)
+		require.NoError(t, l.runMaintenance())
+		require.Zero(t, l.Stats().LiveBytes)
+		require.Less(t, l.Stats().DiskBytes, stats.DiskBytes/4)
+	}
+}
+
+func TestCompactionDoesNotHideMutationsFromIsDirty(t *testing.T) {
+	l := mustOpen(t, newCrashFileSystem(nil)).Replicas()
+	require.False(t, l.IsDirty())
+	l.SetSyncMark(0, 1)
+	_, err := l.commitPending()
+	require.NoError(t, err)
+	require.True(t, l.IsDirty())
+	syncLog(t, l)
+	require.False(t, l.IsDirty())
+	require.EqualValues(t, 1, l.Stats().Syncs)
+}
+
+func TestBacklogEndsWithSync(t *testing.T) {
+	l := mustOpen(t, newCrashFileSystem(nil)).Replicas()
+	l.Put(0, "key", versioned.Copy{Value: strings.Repeat("v", int(l.options.MaxUnsyncedBytes))})
+	require.True(t, l.IsBacklogged())
+	syncLog(t, l)
+	require.False(t, l.IsBacklogged())
+}
+
+func TestKeyTableMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table keyTable
+	expected := map[string]uint64{}
+	for step := range uint64(100_000) {
+		number := random.IntN(1000)
+		key := strings.Repeat(fmt.Sprint(number), number%70)
+		row := table.findRow(key)
+		holder, isPresent := expected[key]
+		require.True(t, isPresent == (row != nil) && (row == nil || row.holder == holder), "step %d", step)
+		// Phases of growth and of removal alternate.
+		switch isGrowing := step/10_000%2 == 0; {
+		case row == nil && isGrowing:
+			table.insertRow(key).holder, expected[key] = step, step
+		case row != nil && (!isGrowing || step%3 == 0):
+			table.removeRow(key)
+			delete(expected, key)
+		}
+		require.Len(t, table.rows, len(expected))
+	}
+}

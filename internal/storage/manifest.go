@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
@@ -59,7 +60,8 @@ func (l *Log) updateManifest(first, last uint32) error {
 	updated.durableEnd = l.durableEnd
 	l.mutex.Unlock()
 	if err := writeAndSync(l.manifestFile, updated.encode(), 0); err != nil {
-		return err
+		// The stored range is now unknown. Not wrapping err makes even a full disk permanent.
+		return errors.New("update the manifest: " + err.Error())
 	}
 	l.manifest = updated
 	return nil

@@ -131,7 +131,7 @@ func (l *Log) createSegment(number uint32, size int64) (*segment, error) {
 		return nil, err
 	}
 	zeros := make([]byte, min(size, prewriteBytes))
-	for offset := int64(0); offset < size; offset += prewriteBytes {
+	for offset := int64(0); offset == 0 || offset < size; offset += prewriteBytes {
 		if err := writeAndSync(file, zeros[:min(prewriteBytes, size-offset)], offset); err != nil {
 			return nil, errors.Join(err, file.Close(), l.options.FileSystem.Remove(path))
 		}
