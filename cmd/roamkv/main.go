@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup(groupRun, "Run nodes:",
 		newCredentialsCommand(),
+		newBenchCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	return root

@@ -62,6 +62,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		n.Flush()
 	}
 	completions.Put(waiter)
+	countRetries(ctx, request)
 
 	if !errors.Is(request.Err, ownership.ErrUnavailable) && !errors.Is(request.Err, ownership.ErrOutcomeUnknown) {
 		return request.Err

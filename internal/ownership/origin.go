@@ -151,6 +151,9 @@ func (l *Layer) handleHandover(message *handover) {
 		return
 	}
 	l.stats.MovesIn++
+	if o.purpose != purposeAcquire {
+		l.stats.ImplicitMovesIn++
+	}
 	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
 	e := l.addEntry(o.key, message.Sequence)
 	e.recentMoves = message.RecentMoves

@@ -36,7 +36,9 @@ type Stats struct {
 	LookupRetries uint64
 	// MovesIn and MovesOut count handovers, and Loads the grants without one.
 	MovesIn, MovesOut, Loads uint64
-	Releases                 uint64
+	// ImplicitMovesIn is the part of MovesIn that no acquire asked for (O12).
+	ImplicitMovesIn uint64
+	Releases        uint64
 	// Refusals counts the requests and lookups that exceeded a limit.
 	Refusals        uint64
 	Timeouts        uint64

@@ -1,0 +1,88 @@
+package exchange
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// Leader is the index of the machine that gathers and broadcasts.
+const Leader = 0
+
+// PublishValue publishes value as JSON.
+func (e *Exchange) PublishValue(name string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	e.Publish(name, func() (io.ReadCloser, error) { return openBytes(encoded) })
+	return nil
+}
+
+// ReadValue waits for a machine's PublishValue, and decodes it into value.
+func (e *Exchange) ReadValue(ctx context.Context, machine int, name string, value any) error {
+	contents, err := e.Open(ctx, machine, name)
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	encoded, err := io.ReadAll(contents)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, value)
+}
+
+// Contribution is the value of one machine, or the reason why it is missing.
+type Contribution[Value any] struct {
+	Machine int
+	Value   Value
+	Err     error
+}
+
+// Gather reads the values that machines publish under name, until ctx ends.
+func Gather[Value any](ctx context.Context, e *Exchange, machines []int, name string) []Contribution[Value] {
+	contributions := make([]Contribution[Value], len(machines))
+	var group sync.WaitGroup
+	for index, machine := range machines {
+		group.Go(func() {
+			contribution := &contributions[index]
+			contribution.Machine = machine
+			contribution.Err = e.ReadValue(ctx, machine, name, &contribution.Value)
+		})
+	}
+	group.Wait()
+	return contributions
+}
+
+const clockItem = "clock"
+
+// PublishClock publishes the current reading of a clock.
+func (e *Exchange) PublishClock(now func() time.Duration) {
+	e.Publish(clockItem, func() (io.ReadCloser, error) { return openBytes(strconv.AppendInt(nil, int64(now()), 10)) })
+}
+
+// MeasureClockOffset returns how far the leader's clock is ahead of now, to
+// within half of roundTrip.
+func (e *Exchange) MeasureClockOffset(ctx context.Context, now func() time.Duration) (offset, roundTrip time.Duration, err error) {
+	if e.index == Leader {
+		return 0, 0, nil
+	}
+	const probeCount = 20
+	roundTrip = math.MaxInt64
+	for range probeCount {
+		var reading time.Duration
+		sentAt := now()
+		if err := e.ReadValue(ctx, Leader, clockItem, &reading); err != nil {
+			return 0, 0, err
+		}
+		if elapsed := now() - sentAt; elapsed < roundTrip {
+			offset, roundTrip = reading-sentAt-elapsed/2, elapsed
+		}
+	}
+	return offset, roundTrip, nil
+}

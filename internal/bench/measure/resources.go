@@ -1,0 +1,90 @@
+package measure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/worker"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// expulsionDelay is how long after its fault a node may still learn that it was expelled.
+const expulsionDelay = 10 * time.Second
+
+// Server is the node of a process that is not a worker.
+const Server = -1
+
+// ProcessMeter adds the samples of one process to Totals.
+type ProcessMeter struct {
+	load   *workload.Workload
+	totals *Totals
+	node   int
+
+	previous worker.Sample
+	counters *target.Counters
+	// nextIndex is the first interval of the timeline that lacks this process.
+	nextIndex int
+}
+
+// NewProcessMeter returns a meter for a process of node, or for a Server, whose
+// samples begin at the given time.
+func NewProcessMeter(load *workload.Workload, totals *Totals, node int, at time.Duration) *ProcessMeter {
+	return &ProcessMeter{load: load, totals: totals, node: node, nextIndex: int(max(at, 0) / worker.SampleInterval)}
+}
+
+// AddSample adds the next sample, whose time must count from the start of the
+// traffic. Samples from before the start only set the baseline.
+func (m *ProcessMeter) AddSample(sample worker.Sample) {
+	if was := m.previous.Health.Incarnation; was != 0 && sample.Health.Incarnation != was {
+		m.addExpulsion(sample.At)
+	}
+	m.previous.Health = sample.Health
+	if sample.Counters != nil {
+		m.addCounters(sample.Counters, sample.At)
+	}
+	endIndex := int(sample.At.Round(worker.SampleInterval) / worker.SampleInterval)
+	if endIndex <= 0 {
+		m.previous.CPU = sample.CPU
+	}
+	if endIndex <= m.nextIndex {
+		return
+	}
+	// A paused or starved process misses samples, so one may cover several intervals.
+	share := Interval{
+		CPU: (sample.CPU - m.previous.CPU) / time.Duration(endIndex-m.nextIndex), ResidentBytes: sample.ResidentBytes,
+	}
+	if m.node != Server {
+		share.WorkerCount = 1
+	}
+	for ; m.nextIndex < endIndex; m.nextIndex++ {
+		if m.nextIndex == endIndex-1 {
+			share.Epoch, share.IsDegraded = sample.Health.Epoch, sample.Health.IsDegraded
+		}
+		growTo(&m.totals.Timeline, m.nextIndex).merge(&share)
+	}
+	m.previous.CPU = sample.CPU
+}
+
+func (m *ProcessMeter) addCounters(counters *target.Counters, at time.Duration) {
+	cluster := &m.totals.Cluster
+	cluster.MaxHops = max(cluster.MaxHops, counters.MaxHops)
+	if m.counters != nil && at > 0 {
+		cluster.Lookups += counters.Lookups - m.counters.Lookups
+		cluster.LookupRetries += counters.LookupRetries - m.counters.LookupRetries
+		cluster.ImplicitMoves += counters.ImplicitMoves - m.counters.ImplicitMoves
+	}
+	m.counters = counters
+}
+
+func (m *ProcessMeter) addExpulsion(at time.Duration) {
+	m.totals.Cluster.Expulsions++
+	isJustified := slices.ContainsFunc(m.load.Events, func(event workload.Event) bool {
+		// A killed process cannot report, and its successor has had no fault.
+		isDue := event.At.Duration() <= at && at-expulsionDelay < event.GetEnd()
+		return isDue && event.HasNode(m.node) && event.JustifiesExpulsion() && event.Action != workload.Kill
+	})
+	if !isJustified {
+		m.totals.Cluster.FalseExpulsions++
+	}
+}

@@ -1,0 +1,188 @@
+// Package measure reduces histories and samples to counts and histograms that
+// can be merged across goroutines and machines.
+package measure
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+// Totals is everything that a report is built from. Times count from the start
+// of the traffic.
+type Totals struct {
+	Verdict history.Verdict
+	Steady  Window
+	// Events has one element for each event of the workload.
+	Events []Event
+	// Timeline has one element for each worker.SampleInterval.
+	Timeline []Interval
+	// HotNodes has one element for each node that uses the hot keys.
+	HotNodes []Counts
+	// UntimedCount counts the operations in flight on a node that was killed or cut off.
+	UntimedCount int64
+	// StaleWrites counts the writes through replaced handles; Completed are those accepted.
+	StaleWrites Counts
+	Cluster     Cluster
+}
+
+// Counts holds the numbers of scheduled and completed operations.
+type Counts struct{ Offered, Completed int64 }
+
+func (c *Counts) addOperation(isCompleted bool) {
+	c.Offered++
+	if isCompleted {
+		c.Completed++
+	}
+}
+
+func (c *Counts) merge(other Counts) {
+	c.Offered += other.Offered
+	c.Completed += other.Completed
+}
+
+// Class holds the operations of one class in one window.
+type Class struct {
+	Counts
+	Latency, ServiceTime Histogram
+	// Retries counts repeated calls and lookups, and FirstAttempts the
+	// operations that completed without any.
+	Retries, FirstAttempts int64
+	Superseded             int64
+}
+
+// Window holds the operations that were scheduled in one window, by history.Class.
+type Window [history.TimedClassCount]Class
+
+// SumClasses returns the operations of all classes.
+func (w *Window) SumClasses() (sum Class) {
+	for index := range w {
+		sum.merge(&w[index])
+	}
+	return sum
+}
+
+func (c *Class) merge(other *Class) {
+	c.Counts.merge(other.Counts)
+	c.Latency.Merge(&other.Latency)
+	c.ServiceTime.Merge(&other.ServiceTime)
+	c.Retries += other.Retries
+	c.FirstAttempts += other.FirstAttempts
+	c.Superseded += other.Superseded
+}
+
+func (w *Window) merge(other *Window) {
+	for index := range w {
+		w[index].merge(&other[index])
+	}
+}
+
+// Event holds the effects of one event.
+type Event struct {
+	Window     Window
+	Unaffected Histogram
+	// ResumedCount counts the displaced devices that had a write acknowledged,
+	// and ResumeTime is the longest that one of them took.
+	ResumedCount int64
+	ResumeTime   time.Duration
+	// StalledDisplaced and StalledOthers count the records that were seen to stall.
+	StalledDisplaced, StalledOthers int64
+	// Slices divides the window into periods of StallThreshold.
+	Slices []Slice
+}
+
+// Slice is a sample of the records that were not displaced: those that were
+// written at their owner in one period.
+type Slice struct{ WrittenCount, StalledCount int64 }
+
+func (e *Event) merge(other *Event) {
+	e.Window.merge(&other.Window)
+	e.Unaffected.Merge(&other.Unaffected)
+	e.ResumedCount += other.ResumedCount
+	e.ResumeTime = max(e.ResumeTime, other.ResumeTime)
+	e.StalledDisplaced += other.StalledDisplaced
+	e.StalledOthers += other.StalledOthers
+	e.addSlices(other.Slices)
+}
+
+func (e *Event) addSlices(slices []Slice) {
+	for index, slice := range slices {
+		merged := growTo(&e.Slices, index)
+		merged.WrittenCount += slice.WrittenCount
+		merged.StalledCount += slice.StalledCount
+	}
+}
+
+// Interval is one step of the timeline.
+type Interval struct {
+	// Latency holds the operations that were scheduled in the interval.
+	Latency Histogram
+	// Completed and Takeovers count those that ended in it.
+	Completed, Takeovers int64
+
+	CPU           time.Duration
+	ResidentBytes int64
+	WorkerCount   int
+	// IsDegraded is the view of the highest Epoch that any node had.
+	Epoch      uint64
+	IsDegraded bool
+}
+
+func (i *Interval) merge(other *Interval) {
+	i.Latency.Merge(&other.Latency)
+	i.Completed += other.Completed
+	i.Takeovers += other.Takeovers
+	i.CPU += other.CPU
+	i.ResidentBytes += other.ResidentBytes
+	i.WorkerCount += other.WorkerCount
+	if other.Epoch > i.Epoch {
+		i.Epoch, i.IsDegraded = other.Epoch, other.IsDegraded
+	}
+}
+
+// Cluster holds what the nodes say about the whole run.
+type Cluster struct {
+	Expulsions, FalseExpulsions           int
+	MaxHops                               int
+	Lookups, LookupRetries, ImplicitMoves uint64
+	DiskBytes                             int64
+}
+
+// NewTotals returns empty totals for load.
+func NewTotals(load *workload.Workload) *Totals {
+	return &Totals{Events: make([]Event, len(load.Events)), HotNodes: make([]Counts, load.HotKeys.Nodes)}
+}
+
+// Merge adds other, which covers other records or other processes.
+func (t *Totals) Merge(other *Totals) {
+	t.Verdict.Merge(&other.Verdict)
+	t.Steady.merge(&other.Steady)
+	for index := range other.Events {
+		t.Events[index].merge(&other.Events[index])
+	}
+	for index := range other.Timeline {
+		growTo(&t.Timeline, index).merge(&other.Timeline[index])
+	}
+	for index, counts := range other.HotNodes {
+		t.HotNodes[index].merge(counts)
+	}
+	t.UntimedCount += other.UntimedCount
+	t.StaleWrites.merge(other.StaleWrites)
+
+	t.Cluster.Expulsions += other.Cluster.Expulsions
+	t.Cluster.FalseExpulsions += other.Cluster.FalseExpulsions
+	t.Cluster.MaxHops = max(t.Cluster.MaxHops, other.Cluster.MaxHops)
+	t.Cluster.Lookups += other.Cluster.Lookups
+	t.Cluster.LookupRetries += other.Cluster.LookupRetries
+	t.Cluster.ImplicitMoves += other.Cluster.ImplicitMoves
+	t.Cluster.DiskBytes += other.Cluster.DiskBytes
+}
+
+// growTo returns the element at index, after extending elements to include it.
+func growTo[Element any](elements *[]Element, index int) *Element {
+	if missingCount := index + 1 - len(*elements); missingCount > 0 {
+		*elements = append(*elements, make([]Element, missingCount)...)
+	}
+	return &(*elements)[index]
+}

@@ -1,0 +1,177 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/measure"
+	"github.com/roamkv/roamkv/internal/bench/schedule"
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/worker"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+const bytesPerMB = 1 << 20
+
+type builder struct {
+	load     *workload.Workload
+	schedule *schedule.Summary
+	totals   *measure.Totals
+}
+
+// Build returns the report of a run.
+func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals) *Report {
+	load, verdict, cluster := plan.Workload, &totals.Verdict, &totals.Cluster
+	b := builder{load: load, schedule: summary, totals: totals}
+	report := &Report{
+		Name: load.Name, Target: plan.Target, Interface: plan.Interface, Durability: plan.Durability,
+		Machines: len(plan.Machines), Workload: load,
+
+		CheckedOps: verdict.CheckedCalls, Violations: verdict.CountViolations(),
+		ViolationsByClass: verdict.Violations, ViolationExamples: verdict.Examples,
+		UnreadableRecords: int64(summary.KeyCount) - verdict.FinalReads,
+		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount,
+		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
+
+		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions,
+		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
+		DiskMBPerNode: divide(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
+
+		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
+	}
+	for index := range report.Events {
+		report.Events[index] = b.buildEvent(index)
+	}
+	return report
+}
+
+type number interface {
+	~int | ~int64 | ~uint64 | ~float64
+}
+
+// divide returns 0 if denominator is 0.
+func divide[Numerator, Denominator number](numerator Numerator, denominator Denominator) Figure {
+	if denominator == 0 {
+		return 0
+	}
+	return Figure(float64(numerator) / float64(denominator))
+}
+
+func convertDuration(duration, unit time.Duration) Figure {
+	if duration == measure.Infinite {
+		return Never
+	}
+	return divide(duration, unit)
+}
+
+// measureWindow returns how much of the traffic's duration belongs to window.
+func (b *builder) measureWindow(window int) (length time.Duration) {
+	end := b.load.Duration.Duration()
+	boundaries := []time.Duration{0, end}
+	for _, event := range b.load.Events {
+		boundaries = append(boundaries, event.At.Duration(), min(event.GetWindowEnd(), end))
+	}
+	slices.Sort(boundaries)
+	for index, boundary := range boundaries[1:] {
+		if b.load.FindWindow(boundaries[index]) == window {
+			length += boundary - boundaries[index]
+		}
+	}
+	return length
+}
+
+func (b *builder) buildSteady() Steady {
+	var sum measure.Interval
+	for index, interval := range b.totals.Timeline {
+		start := time.Duration(index) * worker.SampleInterval
+		last := start + worker.SampleInterval - 1
+		if last < b.load.Duration.Duration() && b.load.FindWindow(start) == workload.Steady && b.load.FindWindow(last) == workload.Steady {
+			sum.Completed += interval.Completed
+			sum.CPU += interval.CPU
+			sum.ResidentBytes += interval.ResidentBytes
+			sum.WorkerCount += interval.WorkerCount
+		}
+	}
+	length := b.measureWindow(workload.Steady)
+	return Steady{
+		Seconds:         Figure(length.Seconds()),
+		OpsPerCPUSecond: divide(sum.Completed, sum.CPU.Seconds()),
+		CoresPerNode:    divide(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
+		RSSMBPerNode:    divide(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
+		Traffic:         buildTraffic(&b.totals.Steady, length),
+	}
+}
+
+func buildTraffic(window *measure.Window, length time.Duration) Traffic {
+	all, takeovers := window.SumClasses(), &window[history.ClassTakeover]
+	var localCount int64
+	for _, class := range []*measure.Class{&window[history.ClassRead], &window[history.ClassWrite]} {
+		localCount += max(0, class.FirstAttempts-class.Superseded)
+	}
+	return Traffic{
+		OfferedOpsPerSecond:        divide(all.Offered, length.Seconds()),
+		OpsPerSecond:               divide(all.Completed, length.Seconds()),
+		OfferedMovesPerSecond:      divide(takeovers.Offered, length.Seconds()),
+		MovesPerSecond:             divide(takeovers.Completed, length.Seconds()),
+		LocalFraction:              divide(localCount, all.Offered-window[history.ClassHot].Offered),
+		FailedOps:                  all.Latency.InfiniteCount,
+		SupersededOps:              all.Superseded,
+		Retries:                    all.Retries,
+		OneAttemptTakeoverFraction: divide(takeovers.FirstAttempts, takeovers.Offered),
+		Latency:                    buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.Latency }),
+		ServiceTime:                buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.ServiceTime }),
+	}
+}
+
+func buildLatencies(window *measure.Window, all *measure.Class, selectHistogram func(*measure.Class) *measure.Histogram) Latencies {
+	build := func(class history.Class) Latency { return buildLatency(selectHistogram(&window[class])) }
+	return Latencies{
+		All:  buildLatency(selectHistogram(all)),
+		Read: build(history.ClassRead), Write: build(history.ClassWrite), Takeover: build(history.ClassTakeover),
+		Remote: build(history.ClassRemote), Create: build(history.ClassCreate), Hot: build(history.ClassHot),
+	}
+}
+
+func buildLatency(histogram *measure.Histogram) Latency {
+	getQuantile := func(quantile float64) Figure {
+		return convertDuration(histogram.GetQuantile(quantile), time.Microsecond)
+	}
+	return Latency{Count: histogram.CountAll(), P50: getQuantile(0.5), P99: getQuantile(0.99), P999: getQuantile(0.999), Max: getQuantile(1)}
+}
+
+func (b *builder) buildHot() Hot {
+	hot := Hot{OfferedByNode: []int64{}, CompletedByNode: []int64{}}
+	for _, counts := range b.totals.HotNodes {
+		hot.OfferedOps += counts.Offered
+		hot.CompletedOps += counts.Completed
+		hot.OfferedByNode = append(hot.OfferedByNode, counts.Offered)
+		hot.CompletedByNode = append(hot.CompletedByNode, counts.Completed)
+	}
+	if hot.OfferedOps > 0 {
+		hot.MovesPerSecond = divide(b.totals.Cluster.ImplicitMoves, b.load.Duration)
+	}
+	return hot
+}
+
+func (b *builder) buildTimeline() []Interval {
+	seconds := worker.SampleInterval.Seconds()
+	timeline := make([]Interval, len(b.totals.Timeline))
+	for index := range timeline {
+		interval := &b.totals.Timeline[index]
+		latency := buildLatency(&interval.Latency)
+		timeline[index] = Interval{
+			AtSeconds:           Figure(float64(index) * seconds),
+			OfferedOpsPerSecond: divide(latency.Count, seconds),
+			OpsPerSecond:        divide(interval.Completed, seconds),
+			MovesPerSecond:      divide(interval.Takeovers, seconds),
+			FailedOps:           interval.Latency.InfiniteCount,
+			P50:                 latency.P50, P99: latency.P99, Max: latency.Max,
+			Cores:        divide(interval.CPU, worker.SampleInterval),
+			RSSMBPerNode: divide(interval.ResidentBytes, interval.WorkerCount) / bytesPerMB,
+			Nodes:        interval.WorkerCount,
+			IsDegraded:   interval.IsDegraded,
+		}
+	}
+	return timeline
+}

@@ -1,0 +1,104 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// CheckCorrectness returns an error if the run broke a promise or left records unchecked.
+func (r *Report) CheckCorrectness() error {
+	var problems []error
+	if r.Violations > 0 {
+		problems = append(problems, fmt.Errorf("the history has %d violations", r.Violations))
+	}
+	if r.UnreadableRecords > 0 {
+		problems = append(problems, fmt.Errorf("%d records could not be read at the end", r.UnreadableRecords))
+	}
+	return errors.Join(problems...)
+}
+
+// WriteSummary writes the main figures as text.
+func (r *Report) WriteSummary(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: %d nodes, %d records, %v s (%s, %s, %s durability)\n\n",
+		r.Name, r.Workload.Nodes, r.Workload.Records, r.Workload.Duration, r.Target, r.Interface, r.Durability)
+	r.writeSteady(&text)
+	r.writeEvents(&text)
+	r.writeChecks(&text)
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+func (r *Report) writeSteady(text *strings.Builder) {
+	steady := &r.Steady
+	fmt.Fprintf(text, "Steady state (%.1f s): %.0f of %.0f offered ops/s, %.0f moves/s, %.1f%% local, %d failed, %d retries\n",
+		steady.Seconds, steady.OpsPerSecond, steady.OfferedOpsPerSecond, steady.MovesPerSecond, 100*steady.LocalFraction, steady.FailedOps, steady.Retries)
+	fmt.Fprintf(text, "Cost: %.0f ops per CPU-second; per node %.3f cores, %.0f MB of memory, %.0f MB of disk\n\n",
+		steady.OpsPerCPUSecond, steady.CoresPerNode, steady.RSSMBPerNode, r.DiskMBPerNode)
+
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax\tservice p50\tservice p99\t")
+	serviceTimes := steady.ServiceTime.listClasses()
+	for index, class := range steady.Latency.listClasses() {
+		if service := serviceTimes[index]; class.Count > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t\n", class.name, class.Count,
+				formatMicroseconds(class.P50), formatMicroseconds(class.P99), formatMicroseconds(class.P999), formatMicroseconds(class.Max),
+				formatMicroseconds(service.P50), formatMicroseconds(service.P99))
+		}
+	}
+	_ = table.Flush() // a strings.Builder does not fail
+	if hot := &r.Hot; hot.OfferedOps > 0 {
+		fmt.Fprintf(text, "\nHot keys: %d of %d ops, %d to %d per node, %.1f moves/s\n",
+			hot.CompletedOps, hot.OfferedOps, slices.Min(hot.CompletedByNode), slices.Max(hot.CompletedByNode), hot.MovesPerSecond)
+	}
+}
+
+type namedLatency struct {
+	name string
+	Latency
+}
+
+func (l *Latencies) listClasses() []namedLatency {
+	return []namedLatency{
+		{"all", l.All}, {"read", l.Read}, {"write", l.Write}, {"takeover", l.Takeover},
+		{"remote", l.Remote}, {"create", l.Create}, {"hot", l.Hot},
+	}
+}
+
+func (r *Report) writeEvents(text *strings.Builder) {
+	if len(r.Events) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\nevent\tat (s)\tdisplaced\tresume (s)\tmax stall (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
+	for _, event := range r.Events {
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\t%.1f%%\t%s\t%s\t%.0f\t\n", event.Action, event.AtSeconds, event.DisplacedDevices,
+			formatFigure(event.ResumeSeconds, 2), formatFigure(event.MaxStallSeconds, 2), 100*event.StalledFraction,
+			formatMicroseconds(event.UnaffectedP99), formatFigure(event.RedundancyRestoredSeconds, 1), event.TakeoversPerSecond)
+	}
+	_ = table.Flush() // a strings.Builder does not fail
+}
+
+func (r *Report) writeChecks(text *strings.Builder) {
+	fmt.Fprintf(text, "\nChecked %d calls: %d violations, %d false expulsions, at most %d hops per lookup\n",
+		r.CheckedOps, r.Violations, r.FalseExpulsions, r.MaxHops)
+	if len(r.MissingHistories) > 0 {
+		fmt.Fprintf(text, "The calls of nodes %v are missing, so the check is partial\n", r.MissingHistories)
+	}
+	for _, example := range r.ViolationExamples {
+		fmt.Fprintf(text, "  %s\n", example)
+	}
+}
+
+func formatMicroseconds(microseconds Figure) string { return formatFigure(microseconds/1000, 3) }
+
+func formatFigure(figure Figure, decimalCount int) string {
+	if figure == Never {
+		return "never"
+	}
+	return fmt.Sprintf("%.*f", decimalCount, figure)
+}

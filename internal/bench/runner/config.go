@@ -1,0 +1,126 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// Config describes a run on one machine. Fields without a comment on their zero
+// value are required.
+type Config struct {
+	Workload                          *workload.Workload
+	Target                            target.Target
+	TargetName, Interface, Durability string
+	// WorkerCommand starts a process that calls worker.Serve.
+	WorkerCommand []string
+	Progress      Progress
+
+	// DataDirectory and HistoryDirectory are where the run creates its own
+	// subdirectories. If empty, they are os.TempDir() and DataDirectory.
+	DataDirectory, HistoryDirectory string
+	// LogDirectory, if set, keeps the logs of the workers.
+	LogDirectory string
+	// ProfileDirectory, if set, receives a CPU and a heap profile of each worker.
+	ProfileDirectory string
+	// WorkerThreads is the GOMAXPROCS of workers. If 0, they share the cores evenly.
+	WorkerThreads int
+	// Timeout limits each phase other than the traffic.
+	Timeout time.Duration
+
+	// Machines lists the host:port of every machine. If empty, the run is
+	// local, and the remaining fields are not used.
+	Machines     []string
+	MachineIndex int
+	// ListenHost is the host on which to listen. If empty, it is that in Machines.
+	ListenHost           string
+	CredentialsDirectory string
+	// ClockUncertainty bounds the difference between the machines' clocks after
+	// they have measured their offsets.
+	ClockUncertainty time.Duration
+	// StartAt, if set, is when the traffic begins.
+	StartAt time.Time
+	// IsResumed makes a machine that an external event killed rejoin the run.
+	IsResumed bool
+}
+
+// Progress receives the state of a run. Its methods are called from one goroutine.
+type Progress interface {
+	// BeginPhase ends the previous phase. total is 0 if it is unknown.
+	BeginPhase(description string, total int64)
+	SetCompleted(count int64)
+}
+
+// Validate reports contradictory options.
+func (c *Config) Validate() error {
+	load := c.Workload
+	zoneCount := (load.Nodes + load.NodesPerZone - 1) / load.NodesPerZone
+	switch {
+	case c.WorkerThreads < 0:
+		return fmt.Errorf("--gomaxprocs is %d, expected at least 0", c.WorkerThreads)
+	case c.Timeout <= 0 || c.ClockUncertainty < 0:
+		return fmt.Errorf("--timeout is %v and --clock-uncertainty is %v, expected positive durations", c.Timeout, c.ClockUncertainty)
+	case c.MachineIndex < 0 || c.MachineIndex >= max(1, len(c.Machines)):
+		return fmt.Errorf("--machine-index is %d, but --machines has %d addresses", c.MachineIndex, len(c.Machines))
+	case c.IsResumed && c.MachineIndex == 0:
+		return errors.New("--resume needs a --machine-index above 0, because the first machine coordinates the run")
+	case len(c.Machines) > zoneCount:
+		return fmt.Errorf("--machines has %d addresses, but the workload has only %d zones", len(c.Machines), zoneCount)
+	case len(c.Machines) > 0 && (c.CredentialsDirectory == "" || c.DataDirectory == ""):
+		return errors.New("--machines needs --credentials-dir and --data-dir")
+	}
+	_, err := parseMachines(c.Machines)
+	return err
+}
+
+func parseMachines(addresses []string) ([]target.Machine, error) {
+	machines := make([]target.Machine, len(addresses))
+	for index, address := range addresses {
+		host, portText, splitErr := net.SplitHostPort(address)
+		port, parseErr := strconv.ParseUint(portText, 10, 16)
+		if splitErr != nil || parseErr != nil || host == "" || port == 0 {
+			return nil, fmt.Errorf("--machines has %q, expected host:port", address)
+		}
+		machines[index] = target.Machine{Host: host, Port: int(port)}
+	}
+	return machines, nil
+}
+
+func (c *Config) getWorkerThreads(localNodeCount int) int {
+	if c.WorkerThreads > 0 {
+		return c.WorkerThreads
+	}
+	return max(1, runtime.GOMAXPROCS(0)/localNodeCount)
+}
+
+const loopbackHost = "127.0.0.1"
+
+// FindFreePorts returns the first of count consecutive free loopback ports. They
+// are below the ephemeral range, so that no outgoing connection takes the port
+// of a stopped node.
+func FindFreePorts(count int) (int, error) {
+	const lowestPort, highestPort, maxAttempts = 10000, 32000, 50
+	for attempt := 0; attempt < maxAttempts && count < highestPort-lowestPort; attempt++ {
+		if first := lowestPort + rand.IntN(highestPort-lowestPort-count); arePortsFree(first, count) {
+			return first, nil
+		}
+	}
+	return 0, fmt.Errorf("found no %d consecutive free ports between %d and %d", count, lowestPort, highestPort)
+}
+
+func arePortsFree(first, count int) bool {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
+		if err != nil || listener.Close() != nil {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,193 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/exchange"
+	"github.com/roamkv/roamkv/internal/bench/measure"
+	"github.com/roamkv/roamkv/internal/bench/report"
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/worker"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// absenceTimeout is how long the leader waits for a machine that an external
+// event may have destroyed. Each machine's last phases can take this long.
+const absenceTimeout = worker.GracePeriod + redundancyTimeout + 5*time.Second
+
+// roster is the state of the machines after the traffic.
+type roster struct {
+	// Machines lists those that are still taking part.
+	Machines     []int
+	RunningNodes []int
+	// MissingNodes lists the nodes whose history is lost.
+	MissingNodes []int
+	Homes        []target.Homes
+}
+
+// decide is a barrier. Every machine contributes a value, the leader combines
+// those that arrive before gatherCtx ends, and every machine gets the decision.
+func decide[Value, Decision any](
+	ctx, gatherCtx context.Context, r *runner, name string, value Value, combine func([]exchange.Contribution[Value]) (Decision, error),
+) (decision Decision, err error) {
+	if err := r.exchange.PublishValue(name, value); err != nil {
+		return decision, err
+	}
+	if r.plan.MachineIndex != exchange.Leader {
+		err = r.exchange.ReadValue(ctx, exchange.Leader, name+"-decision", &decision)
+		return decision, err
+	}
+	if decision, err = combine(exchange.Gather[Value](gatherCtx, r.exchange, r.roster.Machines, name)); err != nil {
+		return decision, err
+	}
+	return decision, r.exchange.PublishValue(name+"-decision", decision)
+}
+
+func joinErrors[Value any](contributions []exchange.Contribution[Value]) (err error) {
+	for _, contribution := range contributions {
+		err = errors.Join(err, contribution.Err)
+	}
+	return err
+}
+
+func (r *runner) waitForMachines(ctx context.Context, name string) error {
+	_, err := decide(ctx, ctx, r, name, true, func(arrivals []exchange.Contribution[bool]) (bool, error) {
+		return true, joinErrors(arrivals)
+	})
+	return err
+}
+
+// compareSettings makes sure that this machine runs the leader's benchmark.
+func (r *runner) compareSettings(ctx context.Context) error {
+	for machine := range r.plan.Machines {
+		r.roster.Machines = append(r.roster.Machines, machine)
+	}
+	own, err := json.Marshal([]any{r.load, r.plan.Target, r.plan.Interface, r.plan.Durability, r.plan.Machines})
+	if err != nil {
+		return err
+	}
+	if err := r.exchange.PublishValue("settings", string(own)); err != nil {
+		return err
+	}
+	var leaders string
+	if err := r.exchange.ReadValue(ctx, exchange.Leader, "settings", &leaders); err != nil {
+		return err
+	}
+	if leaders != string(own) {
+		return errors.New("the workload, --target, --interface, --durability or --machines differs from that of the first machine")
+	}
+	return nil
+}
+
+func (r *runner) synchronizeClock(ctx context.Context) error {
+	local, err := worker.NewClock(0)
+	if err != nil {
+		return err
+	}
+	r.exchange.PublishClock(local.Now)
+	offset, roundTrip, err := r.exchange.MeasureClockOffset(ctx, local.Now)
+	if err != nil {
+		return err
+	}
+	if roundTrip > r.config.ClockUncertainty {
+		return fmt.Errorf("the round trip to the first machine is %v, which exceeds --clock-uncertainty of %v", roundTrip, r.config.ClockUncertainty)
+	}
+	r.clockOffset = offset
+	r.clock, err = worker.NewClock(offset)
+	return err
+}
+
+func (r *runner) agreeOnStart(ctx context.Context) (err error) {
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	r.start, err = decide(ctx, ctx, r, "loaded", true, func(arrivals []exchange.Contribution[bool]) (time.Duration, error) {
+		delay := 3 * worker.SampleInterval
+		if len(arrivals) > 1 {
+			delay = time.Second
+		}
+		if startAt := r.config.StartAt; !startAt.IsZero() {
+			if time.Until(startAt) < delay {
+				return 0, fmt.Errorf("--start-at is %v too early: the records were loaded only now", (delay - time.Until(startAt)).Round(time.Millisecond))
+			}
+			delay = time.Until(startAt)
+		}
+		return r.clock.Now() + delay, joinErrors(arrivals)
+	})
+	return err
+}
+
+func (r *runner) agreeOnRoster(ctx context.Context) (err error) {
+	own := roster{Homes: r.homes}
+	for _, s := range r.supervisors {
+		if s.getRunningProcess() != nil {
+			own.RunningNodes = append(own.RunningNodes, s.node)
+		}
+		if s.node < r.load.Nodes && !s.hasFullHistory {
+			own.MissingNodes = append(own.MissingNodes, s.node)
+		}
+	}
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	gatherCtx := ctx
+	if slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External }) {
+		gatherCtx, cancel = context.WithTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
+		defer cancel()
+	}
+	r.roster, err = decide(ctx, gatherCtx, r, "finished", own, r.combineRosters)
+	return err
+}
+
+func (r *runner) combineRosters(parts []exchange.Contribution[roster]) (roster, error) {
+	combined := roster{Homes: make([]target.Homes, len(r.load.Events))}
+	for _, part := range parts {
+		if part.Err != nil {
+			nodes := r.plan.ListNodes(part.Machine)
+			isExpected := slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External && event.HasNode(nodes[0]) })
+			if !isExpected {
+				return combined, part.Err
+			}
+			combined.MissingNodes = append(combined.MissingNodes, nodes...)
+			continue
+		}
+		combined.Machines = append(combined.Machines, part.Machine)
+		combined.RunningNodes = append(combined.RunningNodes, part.Value.RunningNodes...)
+		combined.MissingNodes = append(combined.MissingNodes, part.Value.MissingNodes...)
+		for index, homes := range part.Value.Homes {
+			if combined.Homes[index] == nil {
+				combined.Homes[index] = homes
+			}
+		}
+	}
+	return combined, nil
+}
+
+func (r *runner) shareReport(ctx context.Context) (err error) {
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	r.report, err = decide(ctx, ctx, r, "totals", r.totals, func(parts []exchange.Contribution[*measure.Totals]) (*report.Report, error) {
+		if err := joinErrors(parts); err != nil {
+			return nil, err
+		}
+		totals := measure.NewTotals(r.load)
+		for _, part := range parts {
+			totals.Merge(part.Value)
+		}
+		built := report.Build(r.plan, r.schedule, totals)
+		built.MissingHistories = r.roster.MissingNodes
+		return built, nil
+	})
+	if err != nil {
+		return err
+	}
+	// The leader serves the report until the others have it. Its own result stands regardless.
+	const downloadTimeout = 5 * time.Second
+	ctx, cancel = context.WithTimeout(ctx, downloadTimeout)
+	defer cancel()
+	_ = r.waitForMachines(ctx, "reported")
+	return nil
+}

@@ -1,0 +1,195 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/measure"
+	"github.com/roamkv/roamkv/internal/bench/schedule"
+	"github.com/roamkv/roamkv/internal/bench/worker"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+const (
+	// redundancyTimeout limits the wait for full redundancy, before and after the traffic.
+	redundancyTimeout = 30 * time.Second
+	// homesLeadTime is how long before an event its placement is recorded.
+	homesLeadTime = 100 * time.Millisecond
+)
+
+func (r *runner) writeSchedules(context.Context) (err error) {
+	r.config.Progress.BeginPhase("generating the schedule", 0)
+	paths := make(map[int]string)
+	for _, node := range r.plan.ListNodes(r.plan.MachineIndex) {
+		paths[node] = r.workspace.getSchedulePath(node)
+		hasFullHistory := !r.plan.IsResumed || len(r.workspace.listHistories(node)) > 0
+		r.supervisors = append(r.supervisors, &supervisor{runner: r, node: node, hasFullHistory: hasFullHistory})
+	}
+	r.schedule, err = schedule.WriteFiles(r.load, paths)
+	return err
+}
+
+// isInitial reports whether the node starts before the traffic.
+func (s *supervisor) isInitial() bool { return s.node < s.load.Nodes && !s.plan.IsResumed }
+
+func (r *runner) startCluster(ctx context.Context) (err error) {
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	r.monitor = &monitor{load: r.load, clock: r.clock, totals: measure.NewTotals(r.load)}
+	var readyCount atomic.Int64
+	return r.showProgress("starting the cluster", int64(len(r.supervisors)), readyCount.Load, func() error {
+		deployment, err := r.config.Target.Deploy(ctx, r.plan)
+		if err != nil {
+			return err
+		}
+		r.deployment = deployment
+		return r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
+			defer readyCount.Add(1)
+			if !s.isInitial() {
+				return nil
+			}
+			if err := s.startWorker(0); err != nil {
+				return err
+			}
+			return s.current.Load().runCommand(ctx, worker.Command{Action: worker.Join})
+		})
+	})
+}
+
+func (r *runner) loadRecords(ctx context.Context) error {
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	total := int64(r.load.Records / len(r.plan.Machines))
+	return r.showProgress("loading the records", total, func() int64 { return r.monitor.getState().loadedKeys }, func() error {
+		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
+			if !s.isInitial() {
+				return nil
+			}
+			if err := s.current.Load().runCommand(ctx, worker.Command{Action: worker.Load}); err != nil {
+				return err
+			}
+			return s.saveStaleCopy()
+		})
+		if err != nil {
+			return err
+		}
+		return r.waitUntilRedundant(ctx)
+	})
+}
+
+// waitUntilRedundant gives up without an error, since the report shows the result.
+func (r *runner) waitUntilRedundant(ctx context.Context) error {
+	for deadline := r.clock.Now() + redundancyTimeout; r.monitor.getState().health.IsDegraded && r.clock.Now() < deadline; {
+		if err := r.clock.SleepUntil(ctx, r.clock.Now()+worker.SampleInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) runTraffic(ctx context.Context) error {
+	r.monitor.setStart(r.start)
+	end := r.start + r.load.Duration.Duration()
+	for index := range r.load.Events {
+		if eventEnd := r.load.Events[index].GetEnd(); eventEnd != workload.Forever {
+			end = max(end, r.start+eventEnd)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, end+worker.GracePeriod+r.config.Timeout-r.clock.Now())
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	defer cancel()
+	observers.Go(func() { r.monitor.sampleServers(ctx, r.deployment, r.start) })
+	for index := range r.load.Events {
+		observers.Go(func() { r.recordHomes(ctx, index) })
+	}
+
+	description := fmt.Sprintf("running the traffic, from %s", time.Now().Add(r.start-r.clock.Now()).UTC().Format("15:04:05.000 MST"))
+	getElapsed := func() int64 { return (r.clock.Now() - r.start).Milliseconds() }
+	return r.showProgress(description, r.load.Duration.Duration().Milliseconds(), getElapsed, func() error {
+		if err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error { return s.runTraffic(ctx) }); err != nil {
+			return err
+		}
+		// The workers' last samples complete the timeline.
+		return r.clock.SleepUntil(ctx, end+worker.SampleInterval)
+	})
+}
+
+// recordHomes asks the local nodes in turn for the placement, until one answers.
+func (r *runner) recordHomes(ctx context.Context, eventIndex int) {
+	event := &r.load.Events[eventIndex]
+	at := r.start + event.At.Duration()
+	if len(event.Nodes) == 0 || r.clock.SleepUntil(ctx, at-homesLeadTime) != nil {
+		return
+	}
+	for _, s := range r.supervisors {
+		if current := s.getRunningProcess(); current != nil && r.clock.Now() < at+homesLeadTime {
+			ctx, cancel := context.WithTimeout(ctx, homesLeadTime/2)
+			answer, err := current.sendCommand(worker.Command{Action: worker.GetHomes})(ctx)
+			cancel()
+			if err == nil && answer.Homes != nil {
+				r.homes[eventIndex] = answer.Homes
+				return
+			}
+		}
+	}
+}
+
+// waitForRedundancy keeps sampling until the last event has been repaired.
+func (r *runner) waitForRedundancy(ctx context.Context) error {
+	defer func() {
+		r.totals = r.monitor.close()
+		r.totals.Cluster.DiskBytes = measureDirectory(r.plan.DataDirectory)
+	}()
+	const fullCopyCount = 3
+	var lastWindowEnd time.Duration
+	survivorCount := r.load.CountAllNodes()
+	for _, event := range r.load.Events {
+		if len(event.Nodes) > 0 {
+			lastWindowEnd = max(lastWindowEnd, event.GetWindowEnd())
+		}
+		if event.GetEnd() == workload.Forever {
+			survivorCount -= len(event.Nodes)
+		}
+	}
+	if lastWindowEnd == 0 || survivorCount < fullCopyCount {
+		return nil
+	}
+	r.config.Progress.BeginPhase("waiting for redundancy", 0)
+	if err := r.clock.SleepUntil(ctx, r.start+lastWindowEnd); err != nil {
+		return err
+	}
+	return r.waitUntilRedundant(ctx)
+}
+
+// readFinalValues reads every key once. The running nodes each take a range.
+func (r *runner) readFinalValues(ctx context.Context) error {
+	ctx, cancel := r.withTimeout(ctx)
+	defer cancel()
+	readers := r.roster.RunningNodes
+	getBoundary := func(index int) uint32 {
+		return uint32(uint64(r.schedule.KeyCount) * uint64(index) / uint64(len(readers)))
+	}
+	total := int64(r.schedule.KeyCount) / int64(len(r.roster.Machines))
+	return r.showProgress("reading every record", total, func() int64 { return r.monitor.getState().readKeys }, func() error {
+		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
+			index := slices.Index(readers, s.node)
+			if index < 0 {
+				return nil
+			}
+			return s.current.Load().runCommand(ctx, worker.Command{Action: worker.ReadKeys, FirstKey: getBoundary(index), EndKey: getBoundary(index + 1)})
+		})
+		if err != nil {
+			return err
+		}
+		// The other machines need this one's nodes until they have finished too.
+		if err := r.waitForMachines(ctx, "read"); err != nil {
+			return err
+		}
+		return r.stopCluster()
+	})
+}

@@ -1,0 +1,136 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+func (g *generator) planEvents() {
+	for index, event := range g.load.Events {
+		start := appointment{at: event.At.Duration(), eventIndex: int32(index)}
+		switch {
+		case event.Action == workload.Rate:
+			g.addAppointment(appointment{at: start.at, run: (*generator).announceRate})
+			g.addAppointment(appointment{at: event.GetEnd(), run: (*generator).announceRate})
+		case event.Action == workload.ReconnectStorm:
+			start.run = (*generator).planStorm
+			g.addAppointment(start)
+		case len(event.Nodes) > 0:
+			start.run = (*generator).beginFault
+			g.addAppointment(start)
+		}
+	}
+	for _, end := range g.listOutageEnds() {
+		g.addAppointment(appointment{at: end, run: (*generator).updateAvailability})
+	}
+}
+
+// listOutageEnds returns the sorted times at which a node may become available.
+func (g *generator) listOutageEnds() []time.Duration {
+	var ends []time.Duration
+	for _, outages := range g.outages {
+		for _, outage := range outages {
+			if outage.End < g.load.Duration.Duration() {
+				ends = append(ends, outage.End)
+			}
+		}
+	}
+	slices.Sort(ends)
+	return slices.Compact(ends)
+}
+
+func (g *generator) announceRate(appointment) {
+	for node := range g.isAvailable {
+		g.emit(node, Step{At: g.now, Action: ChangeRate})
+	}
+}
+
+func (g *generator) updateAvailability(appointment) {
+	g.availableNodes = g.availableNodes[:0]
+	for node, outages := range g.outages {
+		isAvailable := !slices.ContainsFunc(outages, func(outage workload.Outage) bool {
+			return outage.Start <= g.now && g.now < outage.End
+		})
+		if isAvailable {
+			g.availableNodes = append(g.availableNodes, uint16(node))
+		}
+		if isAvailable && !g.isAvailable[node] {
+			g.emit(node, Step{At: g.now, Action: EndOutage})
+		} else if !isAvailable && g.isAvailable[node] {
+			g.emit(node, Step{At: g.now, Action: BeginOutage})
+		}
+		g.isAvailable[node] = isAvailable
+	}
+}
+
+func (g *generator) beginFault(due appointment) {
+	event := &g.load.Events[due.eventIndex]
+	g.updateAvailability(due)
+	isHit := make([]bool, len(g.isAvailable))
+	for _, node := range event.Nodes {
+		isHit[node] = true
+	}
+	reconnectStart, canReconnect := g.findAvailableTime()
+	for rank := range g.devices {
+		hit := &g.devices[rank]
+		if !isHit[hit.node] || hit.isDisplaced {
+			continue
+		}
+		g.summary.EventKeys[due.eventIndex] = append(g.summary.EventKeys[due.eventIndex], hit.key)
+		hit.isDisplaced = event.DisplacesDevices()
+		if hit.isDisplaced && canReconnect {
+			g.planReconnect(uint32(rank), reconnectStart)
+		}
+	}
+}
+
+// findAvailableTime returns the first time from now at which a node may be available.
+func (g *generator) findAvailableTime() (at time.Duration, found bool) {
+	if len(g.availableNodes) > 0 {
+		return g.now, true
+	}
+	ends := g.listOutageEnds()
+	if index, _ := slices.BinarySearch(ends, g.now+1); index < len(ends) {
+		return ends[index], true
+	}
+	return 0, false
+}
+
+func (g *generator) planReconnect(rank uint32, earliest time.Duration) {
+	g.addAppointment(appointment{at: g.drawTime(earliest, g.load.ReconnectSpread), rank: rank, run: (*generator).reconnectDevice})
+}
+
+func (g *generator) reconnectDevice(due appointment) {
+	if len(g.availableNodes) > 0 {
+		destination, _ := g.drawOtherNode(g.devices[due.rank].node)
+		g.connectDevice(due.rank, destination)
+	} else if earliest, found := g.findAvailableTime(); found {
+		g.planReconnect(due.rank, earliest)
+	}
+}
+
+// planStorm selects an exact share of the devices, each subset being equally likely.
+func (g *generator) planStorm(due appointment) {
+	event := &g.load.Events[due.eventIndex]
+	remainingCount := int(math.Round(event.DeviceFraction * float64(len(g.devices))))
+	for rank := range g.devices {
+		if g.random.IntN(len(g.devices)-rank) < remainingCount {
+			remainingCount--
+			g.addAppointment(appointment{
+				at: g.drawTime(g.now, event.Duration), rank: uint32(rank), eventIndex: due.eventIndex, run: (*generator).moveInStorm,
+			})
+		}
+	}
+}
+
+func (g *generator) moveInStorm(due appointment) {
+	g.summary.EventKeys[due.eventIndex] = append(g.summary.EventKeys[due.eventIndex], g.devices[due.rank].key)
+	g.moveDevice(due.rank)
+}
+
+func (g *generator) drawTime(earliest time.Duration, spread workload.Seconds) time.Duration {
+	return earliest + time.Duration(g.random.Float64()*float64(spread.Duration()))
+}

@@ -1,0 +1,232 @@
+package schedule
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+// Summary holds what the report and the checker need to know about a schedule.
+type Summary struct {
+	// KeyCount is the number of keys that ever exist.
+	KeyCount uint32
+	// EventKeys has the sorted keys of the devices that each event hits: those
+	// connected to its nodes, or those that its storm moves.
+	EventKeys [][]uint32
+	// DeletedKeys is sorted.
+	DeletedKeys []uint32
+}
+
+// device is the state of the device that currently has a rank.
+type device struct {
+	key                uint32
+	node, previousNode uint16
+	// isDisplaced is set while the device waits to reconnect.
+	isDisplaced bool
+	// churnCount is the number of deletions that remain scheduled for the rank.
+	churnCount uint16
+}
+
+// appointment is an action at a time that is known in advance.
+type appointment struct {
+	at   time.Duration
+	rank uint32
+	// eventIndex is the event that requires the appointment.
+	eventIndex int32
+	run        func(*generator, appointment)
+}
+
+type generator struct {
+	load    *workload.Workload
+	emit    func(node int, step Step)
+	random  *rand.Rand
+	zipf    workload.Zipf
+	outages [][]workload.Outage
+	summary Summary
+
+	now        time.Duration
+	devices    []device
+	generation uint32
+	// availableNodes lists the nodes that have no outage now, in order.
+	availableNodes []uint16
+	isAvailable    []bool
+	// appointments is sorted by time unless needsSort is set.
+	appointments []appointment
+	needsSort    bool
+}
+
+// Generate calls emit with every step of the schedule of load, in order of
+// time. At the start, device i has rank i and is connected to node i % nodes.
+func Generate(load *workload.Workload, emit func(node int, step Step)) *Summary {
+	g := &generator{
+		load: load, emit: emit, generation: FirstGeneration,
+		random:      rand.New(rand.NewPCG(uint64(load.Seed), 0)),
+		zipf:        workload.NewZipf(load.Records, load.ZipfExponent),
+		outages:     load.ListOutages(),
+		devices:     make([]device, load.Records),
+		isAvailable: make([]bool, load.CountAllNodes()),
+		summary:     Summary{KeyCount: load.GetHotKey(load.HotKeys.Count), EventKeys: make([][]uint32, len(load.Events))},
+	}
+	for rank := range g.devices {
+		node := uint16(rank % load.Nodes)
+		g.devices[rank] = device{key: uint32(rank), node: node, previousNode: node}
+	}
+	for node := range load.Nodes {
+		g.isAvailable[node] = true
+	}
+	g.updateAvailability(appointment{})
+	g.planEvents()
+	g.planChurn()
+	g.run()
+	for _, keys := range g.summary.EventKeys {
+		slices.Sort(keys)
+	}
+	slices.Sort(g.summary.DeletedKeys)
+	return &g.summary
+}
+
+// run merges the appointments with the Poisson process of moves and remote operations.
+func (g *generator) run() {
+	totalRate := g.load.MovesPerSecond + g.load.GetRemoteRate()
+	for {
+		if g.needsSort {
+			slices.SortStableFunc(g.appointments, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
+			g.needsSort = false
+		}
+		limit := g.load.Duration.Duration()
+		if len(g.appointments) > 0 {
+			limit = min(limit, g.appointments[0].at)
+		}
+		// Every change of rate has an appointment, so the rate holds until limit.
+		rate := totalRate * g.load.GetRateFactor(g.now)
+		for g.now = DrawArrival(g.random, g.now, rate); g.now < limit; g.now = DrawArrival(g.random, g.now, rate) {
+			if rank := g.zipf.DrawRank(g.random); g.random.Float64()*totalRate < g.load.MovesPerSecond {
+				g.moveDevice(rank)
+			} else {
+				g.issueRemoteOperation(rank)
+			}
+		}
+		if len(g.appointments) == 0 {
+			return
+		}
+		next := g.appointments[0]
+		g.appointments, g.now = g.appointments[1:], next.at
+		next.run(g, next)
+	}
+}
+
+// DrawArrival returns the time of the next arrival after now of a Poisson
+// process with the given rate per second, or workload.Forever.
+func DrawArrival(random *rand.Rand, now time.Duration, rate float64) time.Duration {
+	const longestGapSeconds = 1e9
+	if gap := random.ExpFloat64() / rate; rate > 0 && gap < longestGapSeconds {
+		return now + time.Duration(gap*float64(time.Second))
+	}
+	return workload.Forever
+}
+
+func (g *generator) addAppointment(added appointment) {
+	g.appointments, g.needsSort = append(g.appointments, added), true
+}
+
+// drawOtherNode returns a random available node other than excluded.
+func (g *generator) drawOtherNode(excluded uint16) (node uint16, found bool) {
+	excludedIndex, isListed := slices.BinarySearch(g.availableNodes, excluded)
+	count := len(g.availableNodes)
+	if isListed {
+		count--
+	}
+	if count == 0 {
+		return excluded, false
+	}
+	index := g.random.IntN(count)
+	if isListed && index >= excludedIndex {
+		index++
+	}
+	return g.availableNodes[index], true
+}
+
+func (g *generator) moveDevice(rank uint32) {
+	moved := &g.devices[rank]
+	if moved.isDisplaced {
+		return
+	}
+	destination := moved.previousNode
+	if g.random.Float64() >= g.load.MoveBackFraction || destination == moved.node || !g.isAvailable[destination] {
+		// Without another node, the device reconnects to the same one.
+		destination, _ = g.drawOtherNode(moved.node)
+	}
+	g.connectDevice(rank, destination)
+}
+
+func (g *generator) connectDevice(rank uint32, destination uint16) {
+	moved := &g.devices[rank]
+	departure := Step{At: g.now, Key: moved.key, Action: Disconnect}
+	if g.random.Float64() < g.load.StaleWriterFraction {
+		departure.Action = DisconnectAndWrite
+	}
+	g.emit(int(moved.node), departure)
+	g.generation++
+	g.emit(int(destination), Step{
+		At: g.now, Key: moved.key, Rank: rank, Generation: g.generation, Action: Connect, Kind: g.drawFirstWrite(),
+	})
+	moved.node, moved.previousNode, moved.isDisplaced = destination, moved.node, false
+}
+
+// drawFirstWrite returns a kind of write that is a single call and always has an effect.
+func (g *generator) drawFirstWrite() history.Kind {
+	if kind := g.load.DrawWriteKind(g.random); kind != history.KindLock {
+		return kind
+	}
+	return history.KindIncrement
+}
+
+func (g *generator) issueRemoteOperation(rank uint32) {
+	used := &g.devices[rank]
+	if used.isDisplaced {
+		return
+	}
+	origin, _ := g.drawOtherNode(used.node)
+	kind := g.load.DrawKind(g.random)
+	if used.churnCount > 0 {
+		// A delayed write by key could legitimately recreate the deleted record,
+		// which would hide a resurrection from the checker.
+		kind = history.KindRead
+	}
+	g.emit(int(origin), Step{At: g.now, Key: used.key, Action: Remote, Kind: kind})
+}
+
+// planChurn draws the deletions by thinning a process of the highest rate.
+func (g *generator) planChurn() {
+	highestFactor := 1.0
+	for _, event := range g.load.Events {
+		highestFactor = max(highestFactor, g.load.GetRateFactor(event.At.Duration()), g.load.GetRateFactor(event.GetEnd()))
+	}
+	rate := g.load.ChurnPerSecond * highestFactor
+	for at := DrawArrival(g.random, 0, rate); at < g.load.Duration.Duration(); at = DrawArrival(g.random, at, rate) {
+		if g.random.Float64()*highestFactor < g.load.GetRateFactor(at) {
+			rank := g.random.Uint32N(uint32(len(g.devices)))
+			g.devices[rank].churnCount++
+			g.addAppointment(appointment{at: at, rank: rank, run: (*generator).replaceDevice})
+		}
+	}
+}
+
+func (g *generator) replaceDevice(due appointment) {
+	replaced := &g.devices[due.rank]
+	replaced.churnCount--
+	if replaced.isDisplaced {
+		return
+	}
+	g.emit(int(replaced.node), Step{At: g.now, Key: replaced.key, Action: Delete})
+	g.summary.DeletedKeys = append(g.summary.DeletedKeys, replaced.key)
+
+	node, _ := g.drawOtherNode(replaced.node)
+	replaced.key, replaced.node, replaced.previousNode = g.summary.KeyCount, node, node
+	g.summary.KeyCount++
+	g.emit(int(node), Step{At: g.now, Key: replaced.key, Rank: due.rank, Generation: FirstGeneration, Action: Create})
+}

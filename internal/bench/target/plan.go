@@ -1,0 +1,86 @@
+package target
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// PortsPerNode is the number of consecutive ports reserved for each node.
+const PortsPerNode = 4
+
+// Machine is one host of a benchmark.
+type Machine struct {
+	Host string
+	// Port serves the exchange between machines. The nodes' ports follow it.
+	Port int
+}
+
+// Plan is what runners and workers know about a run before it starts. Zones are
+// assigned to the machines in rotation.
+type Plan struct {
+	Workload *workload.Workload
+	// Target, Interface and Durability are the values of the command's flags.
+	Target, Interface, Durability string
+	Machines                      []Machine
+	// MachineIndex is the index of this machine in Machines.
+	MachineIndex int
+	// ListenHost is the host on which this machine's processes listen.
+	ListenHost string
+	// DataDirectory contains the data directories of this machine's nodes.
+	DataDirectory string
+	// CredentialsDirectory has the same contents on every machine.
+	CredentialsDirectory string
+	// IsResumed is set if this machine rejoins a run after it was killed.
+	IsResumed bool
+}
+
+// FindMachine returns the index of the machine that runs node.
+func (p *Plan) FindMachine(node int) int { return node / p.Workload.NodesPerZone % len(p.Machines) }
+
+// ListNodes returns the nodes of a machine, including those that events add.
+func (p *Plan) ListNodes(machine int) []int {
+	var nodes []int
+	for node := range p.Workload.CountAllNodes() {
+		if p.FindMachine(node) == machine {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// GetPort returns one of the ports of node. offset is below PortsPerNode.
+func (p *Plan) GetPort(node, offset int) int {
+	perZone := p.Workload.NodesPerZone
+	localIndex := node/perZone/len(p.Machines)*perZone + node%perZone
+	return p.Machines[p.FindMachine(node)].Port + 1 + localIndex*PortsPerNode + offset
+}
+
+// GetAddress returns the host:port at which others reach a port of node.
+func (p *Plan) GetAddress(node, offset int) string {
+	return net.JoinHostPort(p.Machines[p.FindMachine(node)].Host, strconv.Itoa(p.GetPort(node, offset)))
+}
+
+// GetListenAddress returns the host:port on which node listens for GetAddress.
+func (p *Plan) GetListenAddress(node, offset int) string {
+	return net.JoinHostPort(p.ListenHost, strconv.Itoa(p.GetPort(node, offset)))
+}
+
+// GetNodeDirectory returns the directory that a kill event keeps, wipes or reverts.
+func (p *Plan) GetNodeDirectory(node int) string {
+	return filepath.Join(p.DataDirectory, FormatNodeName(node))
+}
+
+// FormatNodeName returns the name of node.
+func FormatNodeName(node int) string { return fmt.Sprintf("node-%d", node) }
+
+// Homes holds the home node of each partition, or -1.
+type Homes []int
+
+// FindHome returns the home node of key. It hashes as clustermap.Map.HashKey does.
+func (h Homes) FindHome(key string) int { return h[xxh3.HashString(key)%uint64(len(h))] }

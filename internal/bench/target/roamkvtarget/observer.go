@@ -1,0 +1,81 @@
+package roamkvtarget
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/node"
+)
+
+const fullCopyCount = 3
+
+// observer provides the measurements and the fault injection that the public
+// API does not offer.
+type observer struct {
+	internal       *node.Node
+	nodesByAddress map[string]int
+	copyCount      int
+	// health is cached for its epoch.
+	health target.Health
+}
+
+func newObserver(plan *target.Plan, internal *node.Node) *observer {
+	nodesByAddress := make(map[string]int)
+	for index := range plan.Workload.CountAllNodes() {
+		nodesByAddress[plan.GetAddress(index, peerPortOffset)] = index
+	}
+	return &observer{internal: internal, nodesByAddress: nodesByAddress, copyCount: min(fullCopyCount, plan.Workload.Nodes)}
+}
+
+func (o *observer) SetPartition(shouldDrop func(node int, outbound bool) bool) {
+	if shouldDrop == nil {
+		o.internal.SetFilter(nil)
+		return
+	}
+	o.internal.SetFilter(func(address string, outbound bool) bool {
+		return shouldDrop(o.nodesByAddress[address], outbound)
+	})
+}
+
+func (o *observer) GetHealth() target.Health {
+	if current := o.internal.Map(); current != nil && current.Epoch != o.health.Epoch {
+		o.health.Epoch = current.Epoch
+		o.health.IsDegraded = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
+			return countLiveVoters(current, partition) < o.copyCount
+		})
+	}
+	o.health.Incarnation = uint64(o.internal.Self())
+	return o.health
+}
+
+func countLiveVoters(current *clustermap.Map, partition *clustermap.Partition) (count int) {
+	for _, seat := range partition.Voters {
+		if current.IsMember(seat.Incarnation) {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *observer) GetCounters() target.Counters {
+	stats := o.internal.Stats().Ownership
+	return target.Counters{
+		MaxHops: stats.MaxHops, Lookups: stats.Lookups, LookupRetries: stats.LookupRetries, ImplicitMoves: stats.ImplicitMovesIn,
+	}
+}
+
+func (o *observer) GetHomes() target.Homes {
+	current := o.internal.Map()
+	if current == nil {
+		return nil
+	}
+	homes := make(target.Homes, len(current.Partitions))
+	for index, partition := range current.Partitions {
+		homes[index] = -1
+		if member := current.FindMember(partition.Home); member != nil {
+			homes[index] = o.nodesByAddress[member.Address]
+		}
+	}
+	return homes
+}

@@ -1,0 +1,93 @@
+// Package roamkvtarget benchmarks roamkv. Every worker embeds a node, as a
+// front-end server would, and uses it through the Go API or the Redis protocol.
+package roamkvtarget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// The offsets of a node's ports.
+const (
+	peerPortOffset = iota
+	respPortOffset
+)
+
+// The names of the parts of a record.
+const (
+	payloadField = "payload"
+	countField   = "count"
+	lockName     = "session"
+)
+
+// Target implements target.Target.
+type Target struct{}
+
+// Deploy creates the cluster on the machine of node 0.
+func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, error) {
+	if plan.FindMachine(0) != plan.MachineIndex || plan.IsResumed {
+		return deployment{}, nil
+	}
+	config := buildConfig(plan, 0)
+	config.Logger = slog.New(slog.DiscardHandler)
+	options := roamkv.ClusterOptions{Nodes: plan.Workload.Nodes, Durability: roamkv.Durability(plan.Durability)}
+	if err := roamkv.CreateCluster(config, options); err != nil {
+		return nil, fmt.Errorf("create the cluster: %w", err)
+	}
+	return deployment{}, nil
+}
+
+// Connect starts the node.
+func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
+	public, err := roamkv.Start(buildConfig(plan, node))
+	if err != nil {
+		return nil, err
+	}
+	embedded := newEmbeddedClient(plan, public)
+	if plan.Interface != "resp" {
+		return embedded, nil
+	}
+	client, err := newRESPClient(embedded, plan.GetPort(node, respPortOffset))
+	if err != nil {
+		return nil, errors.Join(err, public.Close())
+	}
+	return client, nil
+}
+
+func buildConfig(plan *target.Plan, node int) roamkv.Config {
+	const maxSeedCount = 7
+	load := plan.Workload
+	seeds := make([]string, min(maxSeedCount, load.Nodes))
+	for index := range seeds {
+		seeds[index] = plan.GetAddress(index*load.Nodes/len(seeds), peerPortOffset)
+	}
+	return roamkv.Config{
+		Name:             target.FormatNodeName(node),
+		Zone:             load.GetZone(node),
+		DataDir:          plan.GetNodeDirectory(node),
+		CredentialsDir:   plan.CredentialsDirectory,
+		ListenAddress:    plan.GetListenAddress(node, peerPortOffset),
+		AdvertiseAddress: plan.GetAddress(node, peerPortOffset),
+		Join:             seeds,
+		Logger:           slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		DrainPeriod:      max(load.ReconnectSpread.Duration(), time.Millisecond),
+		// The cap must admit every device, since all but one node may fail.
+		MaxMemoryBytes: 1<<30 + 2*int64(load.Records)*int64(load.ValueBytes.Max),
+	}
+}
+
+// deployment is empty because every node lives inside a worker.
+type deployment struct{}
+
+func (deployment) ListServerProcesses() []int            { return nil }
+func (deployment) BeginFault(*workload.Event, int) error { return nil }
+func (deployment) EndFault(*workload.Event, int) error   { return nil }
+func (deployment) Close() error                          { return nil }

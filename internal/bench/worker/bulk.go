@@ -1,0 +1,61 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/schedule"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+// bulkTimeout is how long one operation of the load or the final read may take.
+const bulkTimeout = time.Minute
+
+func (w *worker) loadDevices(ctx context.Context) error {
+	var sessions []*session
+	for key := uint32(w.config.Node); int(key) < w.load.Records; key += uint32(w.load.Nodes) {
+		sessions = append(sessions, w.connectDevice(key, key, schedule.FirstGeneration))
+	}
+	return w.runBulk(ctx, len(sessions), &w.loadedKeys, func(index int) operation {
+		return operation{class: history.ClassLoad, kind: history.KindUpdate, key: sessions[index].key, session: sessions[index]}
+	})
+}
+
+// readFinalValues stops at the first record that cannot be read. The report
+// counts the unread ones.
+func (w *worker) readFinalValues(ctx context.Context, firstKey, endKey uint32) {
+	_ = w.runBulk(ctx, int(endKey-firstKey), &w.readKeys, func(index int) operation {
+		return operation{class: history.ClassFinalRead, kind: history.KindRead, key: firstKey + uint32(index)}
+	})
+}
+
+// runBulk runs count operations in a closed loop, until one fails.
+func (w *worker) runBulk(ctx context.Context, count int, progress *atomic.Int64, build func(index int) operation) error {
+	const maxConcurrency, maxBytesInFlight = 128, 4 << 20
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var nextIndex atomic.Int64
+	var group sync.WaitGroup
+	for range min(maxConcurrency, maxBytesInFlight/w.load.ValueBytes.Max) {
+		group.Go(func() {
+			var currentKey atomic.Uint32
+			timer := time.AfterFunc(bulkTimeout, func() {
+				cancel(fmt.Errorf("%s got no answer in %v", w.load.FormatKey(currentKey.Load()), bulkTimeout))
+			})
+			defer timer.Stop()
+			for index := int(nextIndex.Add(1) - 1); index < count && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
+				op := build(index)
+				op.scheduledAt = w.clock.Now()
+				currentKey.Store(op.key)
+				timer.Reset(bulkTimeout)
+				w.runOperation(ctx, &op)
+				progress.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return context.Cause(ctx)
+}

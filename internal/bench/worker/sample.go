@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// counterInterval is long because reading a store's counters may block its traffic.
+const counterInterval = 2 * time.Second
+
+type sampler struct {
+	mutex          sync.Mutex
+	nextCountersAt time.Duration
+}
+
+// sendSamples samples at the boundaries of the timeline's intervals.
+func (w *worker) sendSamples(ctx context.Context) {
+	for {
+		origin := time.Duration(w.start.Load()) % SampleInterval
+		next := origin + (w.clock.Now() - origin).Truncate(SampleInterval) + SampleInterval
+		if w.clock.SleepUntil(ctx, next) != nil {
+			return
+		}
+		w.sendSample(false)
+	}
+}
+
+func (w *worker) sendSample(needsCounters bool) {
+	w.sampler.mutex.Lock()
+	defer w.sampler.mutex.Unlock()
+	sample := Sample{At: w.clock.Now(), LoadedKeys: w.loadedKeys.Load(), ReadKeys: w.readKeys.Load(), Health: w.client.GetHealth()}
+	sample.CPU, sample.ResidentBytes = measureProcess()
+	if needsCounters || sample.At >= w.sampler.nextCountersAt {
+		sample.Counters = new(w.client.GetCounters())
+		w.sampler.nextCountersAt = sample.At + counterInterval
+	}
+	w.sendMessage(Message{Sample: &sample})
+}
+
+func measureProcess() (cpu time.Duration, residentBytes int64) {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	cpu = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	if process, err := procfs.NewProc(os.Getpid()); err == nil {
+		if memory, err := process.Statm(); err == nil {
+			return cpu, int64(memory.Resident) * int64(os.Getpagesize())
+		}
+	}
+	// macOS has no /proc, and reports the peak in bytes.
+	return cpu, usage.Maxrss
+}
+
+// runProfiled calls run, with profiling if the configuration asks for it.
+func (w *worker) runProfiled(run func() error) (err error) {
+	if w.config.ProfilePrefix == "" {
+		return run()
+	}
+	cpuFile, err := os.Create(w.config.ProfilePrefix + ".cpu.pprof")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cpuFile.Close()) }()
+	if err := pprof.StartCPUProfile(cpuFile); err != nil {
+		return err
+	}
+	err = run()
+	pprof.StopCPUProfile()
+	return errors.Join(err, writeHeapProfile(w.config.ProfilePrefix+".heap.pprof"))
+}
+
+func writeHeapProfile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	runtime.GC()
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
+}

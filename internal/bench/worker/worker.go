@@ -1,0 +1,184 @@
+// Package worker is the benchmark's stand-in for one front-end server. It
+// generates the open-loop traffic of one node and records every call in a
+// history file, from which the runner later derives all latencies.
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+type worker struct {
+	config   Config
+	load     *workload.Workload
+	clock    Clock
+	client   target.Client
+	history  *history.Writer
+	payloads payloadCodec
+	// abort ends the process with an error.
+	abort context.CancelCauseFunc
+
+	outputMutex sync.Mutex
+	output      *json.Encoder
+
+	// connected belongs to Load, and then to Run.
+	connected   *population
+	nextWriteID atomic.Uint64
+	// outageCount rises whenever all of the node's devices are displaced.
+	outageCount atomic.Uint32
+	isDrained   atomic.Bool
+	// start is the cluster time at which the traffic begins, or 0.
+	start                atomic.Int64
+	loadedKeys, readKeys atomic.Int64
+	sampler              sampler
+}
+
+// errInputEnded is the normal end of a worker.
+var errInputEnded = errors.New("input ended")
+
+// Serve runs a worker until input ends or a command fails. The process must
+// then exit, since Serve does not wait for its goroutines.
+func Serve(input io.Reader, output io.Writer, targets map[string]target.Target) error {
+	decoder := json.NewDecoder(input)
+	var config Config
+	if err := decoder.Decode(&config); err != nil {
+		return fmt.Errorf("read the worker's configuration: %w", err)
+	}
+	ctx, abort := context.WithCancelCause(context.Background())
+	defer abort(nil)
+	w, err := newWorker(config, targets[config.Plan.Target])
+	if err != nil {
+		return err
+	}
+	w.abort, w.output = abort, json.NewEncoder(output)
+	go w.sendSamples(ctx)
+	go w.readCommands(ctx, decoder)
+
+	<-ctx.Done()
+	if cause := context.Cause(ctx); !errors.Is(cause, errInputEnded) {
+		return cause
+	}
+	return w.client.Close()
+}
+
+func newWorker(config Config, store target.Target) (w *worker, err error) {
+	load := config.Plan.Workload
+	w = &worker{config: config, load: load, payloads: payloadCodec{load.ValueBytes}, connected: newPopulation(load)}
+	w.nextWriteID.Store(history.MakeFirstWriteID(config.Node, config.StartNumber))
+	if w.clock, err = NewClock(config.ClockOffset); err != nil {
+		return nil, err
+	}
+	if w.history, err = history.CreateWriter(config.HistoryPath); err != nil {
+		return nil, err
+	}
+	if w.client, err = store.Connect(config.Plan, config.Node); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *worker) readCommands(ctx context.Context, decoder *json.Decoder) {
+	for {
+		var command Command
+		if err := decoder.Decode(&command); errors.Is(err, io.EOF) {
+			w.abort(errInputEnded)
+			return
+		} else if err != nil {
+			w.abort(fmt.Errorf("read a command: %w", err))
+			return
+		}
+		go func() {
+			answer := Message{Done: command.Action}
+			if err := w.runCommand(ctx, command, &answer); err != nil {
+				w.abort(fmt.Errorf("%s: %w", command.Action, err))
+				return
+			}
+			w.sendMessage(answer)
+		}()
+	}
+}
+
+func (w *worker) runCommand(ctx context.Context, command Command, answer *Message) error {
+	switch command.Action {
+	case Join:
+		return w.client.WaitUntilReady(ctx)
+	case Load:
+		return w.loadDevices(ctx)
+	case Run:
+		w.start.Store(int64(command.Start))
+		return w.runProfiled(func() error { return w.runTraffic(ctx, command.Start) })
+	case Drain:
+		defer w.isDrained.Store(true)
+		return w.client.Drain(ctx)
+	case ReadKeys:
+		w.readFinalValues(ctx, command.FirstKey, command.EndKey)
+		return nil
+	case GetHomes:
+		answer.Homes = w.client.GetHomes()
+		return nil
+	default:
+		return errors.New("unknown action")
+	}
+}
+
+func (w *worker) sendMessage(message Message) {
+	w.outputMutex.Lock()
+	defer w.outputMutex.Unlock()
+	if err := w.output.Encode(message); err != nil {
+		w.abort(fmt.Errorf("write to the runner: %w", err))
+	}
+}
+
+// injectPartitions applies the partitions that cut this node off. The nodes on
+// the other side need no filter.
+func (w *worker) injectPartitions(ctx context.Context, start time.Duration) {
+	var mutex sync.Mutex
+	update := func(at time.Duration) {
+		if w.clock.SleepUntil(ctx, start+at) == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			w.client.SetPartition(w.buildFilter(w.clock.Now() - start))
+		}
+	}
+	for index := range w.load.Events {
+		if event := &w.load.Events[index]; w.isPartitionedBy(event) {
+			go update(event.At.Duration())
+			go update(event.GetEnd())
+		}
+	}
+}
+
+func (w *worker) isPartitionedBy(event *workload.Event) bool {
+	return event.Action == workload.Partition && !event.External && event.HasNode(w.config.Node)
+}
+
+// buildFilter returns the filter of the partitions that are active at the given time, or nil.
+func (w *worker) buildFilter(at time.Duration) func(node int, outbound bool) bool {
+	var active []*workload.Event
+	for index := range w.load.Events {
+		if event := &w.load.Events[index]; w.isPartitionedBy(event) && event.At.Duration() <= at && at < event.GetEnd() {
+			active = append(active, event)
+		}
+	}
+	if len(active) == 0 {
+		return nil
+	}
+	return func(node int, outbound bool) bool {
+		for _, event := range active {
+			if !event.HasNode(node) && (outbound || !event.OneWay) {
+				return true
+			}
+		}
+		return false
+	}
+}

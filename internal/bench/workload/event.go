@@ -1,0 +1,155 @@
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Action is the type of an event.
+type Action string
+
+// The actions.
+const (
+	Kill           Action = "kill"
+	Pause          Action = "pause"
+	Partition      Action = "partition"
+	Drain          Action = "drain"
+	ReconnectStorm Action = "reconnect_storm"
+	Rate           Action = "rate"
+	AddNodes       Action = "add_nodes"
+)
+
+// Disk is the state of a killed node's disk at its restart.
+type Disk string
+
+// The disk states. The zero value means DiskKeep.
+const (
+	DiskKeep Disk = "keep"
+	DiskWipe Disk = "wipe"
+	// DiskStale is a copy from before the traffic started.
+	DiskStale Disk = "stale"
+)
+
+const (
+	// Forever is the end of an outage from which a node does not return.
+	Forever = time.Duration(math.MaxInt64)
+	// reconnectTimeout is how long devices wait for a silent node.
+	reconnectTimeout = time.Second
+	// harmlessPause is the longest pause that must not expel a node.
+	harmlessPause = 250 * time.Millisecond
+	// windowTail is the part of an event's window that follows its duration.
+	windowTail = 2 * time.Second
+)
+
+// Event is a fault or a change of traffic.
+type Event struct {
+	At             Seconds  `json:"at_s"`
+	Action         Action   `json:"action"`
+	Nodes          []int    `json:"nodes,omitempty"`
+	RestartAfter   *Seconds `json:"restart_after_s,omitempty"`
+	Disk           Disk     `json:"disk,omitempty"`
+	Duration       Seconds  `json:"duration_s,omitempty"`
+	OneWay         bool     `json:"one_way,omitempty"`
+	DeviceFraction float64  `json:"device_fraction,omitempty"`
+	Factor         float64  `json:"factor,omitempty"`
+	Count          int      `json:"count,omitempty"`
+	// External is set if something other than the benchmark injects the fault.
+	External bool `json:"external,omitempty"`
+}
+
+// HasNode reports whether the event is aimed at node.
+func (e *Event) HasNode(node int) bool { return slices.Contains(e.Nodes, node) }
+
+// StopsProcess reports whether the processes of the event's nodes end.
+func (e *Event) StopsProcess() bool { return e.Action == Kill || e.Action == Drain }
+
+// DisplacesDevices reports whether the devices of the event's nodes reconnect elsewhere.
+func (e *Event) DisplacesDevices() bool {
+	return e.StopsProcess() || (len(e.Nodes) > 0 && e.Duration.Duration() > reconnectTimeout)
+}
+
+// JustifiesExpulsion reports whether the store may expel the event's nodes.
+func (e *Event) JustifiesExpulsion() bool {
+	return len(e.Nodes) > 0 && (e.Action != Pause || e.Duration.Duration() > harmlessPause)
+}
+
+// GetEnd returns the time at which the event ends or its nodes restart, or Forever.
+func (e *Event) GetEnd() time.Duration {
+	switch {
+	case !e.StopsProcess():
+		return (e.At + e.Duration).Duration()
+	case e.RestartAfter == nil:
+		return Forever
+	default:
+		return (e.At + *e.RestartAfter).Duration()
+	}
+}
+
+// GetWindowEnd returns the end of the period that the report attributes to the event.
+func (e *Event) GetWindowEnd() time.Duration { return (e.At + e.Duration).Duration() + windowTail }
+
+// Steady is the result of FindWindow outside the windows of events.
+const Steady = -1
+
+// FindWindow returns the index of the latest event whose window is open at the
+// given time, or Steady.
+func (w *Workload) FindWindow(at time.Duration) int {
+	latest := Steady
+	for index := range w.Events {
+		event := &w.Events[index]
+		if event.At.Duration() <= at && at < event.GetWindowEnd() && (latest == Steady || event.At >= w.Events[latest].At) {
+			latest = index
+		}
+	}
+	return latest
+}
+
+// ListAddedNodes returns the nodes that the event with the given index adds.
+func (w *Workload) ListAddedNodes(eventIndex int) []int {
+	first := w.Nodes
+	for _, event := range w.Events[:eventIndex] {
+		first += event.Count
+	}
+	nodes := make([]int, w.Events[eventIndex].Count)
+	for offset := range nodes {
+		nodes[offset] = first + offset
+	}
+	return nodes
+}
+
+// Outage is a period in which no device connects to a node.
+type Outage struct{ Start, End time.Duration }
+
+// ListOutages returns the outages of every node. Each ends rejoin_delay_s after
+// its cause, as if a load balancer had waited for the node's health check.
+func (w *Workload) ListOutages() [][]Outage {
+	outages := make([][]Outage, w.CountAllNodes())
+	for index := range w.Events {
+		event := &w.Events[index]
+		end := event.GetEnd()
+		if end != Forever {
+			end += w.RejoinDelay.Duration()
+		}
+		for _, node := range w.ListAddedNodes(index) {
+			outages[node] = append(outages[node], Outage{Start: 0, End: end})
+		}
+		if event.DisplacesDevices() {
+			for _, node := range event.Nodes {
+				outages[node] = append(outages[node], Outage{Start: event.At.Duration(), End: end})
+			}
+		}
+	}
+	return outages
+}
+
+// GetRateFactor returns the product of the rate events that are active at the given time.
+func (w *Workload) GetRateFactor(at time.Duration) float64 {
+	factor := 1.0
+	for index := range w.Events {
+		if event := &w.Events[index]; event.Action == Rate && event.At.Duration() <= at && at < event.GetEnd() {
+			factor *= event.Factor
+		}
+	}
+	return factor
+}

@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// The limits follow from the field widths of schedules and histories.
+const (
+	maxNodeCount   = 10_000
+	maxRecordCount = 1_000_000_000
+	maxEventCount  = 4000
+	maxValueBytes  = 1 << 20
+	maxSeconds     = 86_400
+	maxRate        = 1e9
+)
+
+func checkRange[Number int | float64 | Seconds](name string, value, lowest, highest Number) error {
+	if value < lowest || value > highest {
+		return fmt.Errorf("%s is %.10g, expected %.10g to %.10g", name, float64(value), float64(lowest), float64(highest))
+	}
+	return nil
+}
+
+func (w *Workload) validate() error {
+	problems := []error{
+		checkRange("nodes", w.Nodes, 1, maxNodeCount),
+		checkRange("nodes_per_zone", w.NodesPerZone, 1, maxNodeCount),
+		checkRange("records", w.Records, 1, maxRecordCount),
+		checkRange("value_bytes.min", w.ValueBytes.Min, 1, maxValueBytes),
+		checkRange("value_bytes.max", w.ValueBytes.Max, w.ValueBytes.Min, maxValueBytes),
+		checkRange("duration_s", w.Duration, 0.001, maxSeconds),
+		checkRange("ops_per_s", w.OpsPerSecond, 0, maxRate),
+		checkRange("write_fraction", w.WriteFraction, 0, 1),
+		checkRange("write_mix.update", w.WriteMix.Update, 0, maxRate),
+		checkRange("write_mix.increment", w.WriteMix.Increment, 0, maxRate),
+		checkRange("write_mix.lock", w.WriteMix.Lock, 0, maxRate),
+		checkRange("zipf_exponent", w.ZipfExponent, 0, 10),
+		checkRange("moves_per_s (part of ops_per_s)", w.MovesPerSecond, 0, max(0, w.OpsPerSecond)),
+		checkRange("move_back_fraction", w.MoveBackFraction, 0, 1),
+		checkRange("stale_writer_fraction", w.StaleWriterFraction, 0, 1),
+		checkRange("remote_op_fraction", w.RemoteOpFraction, 0, 1),
+		checkRange("churn_per_s", w.ChurnPerSecond, 0, maxRate),
+		checkRange("reconnect_spread_s", w.ReconnectSpread, 0, maxSeconds),
+		checkRange("rejoin_delay_s", w.RejoinDelay, 0, maxSeconds),
+		checkRange("the number of events", len(w.Events), 0, maxEventCount),
+	}
+	if w.Name == "" {
+		problems = append(problems, errors.New("name is empty"))
+	}
+	if *w.WriteMix == (WriteMix{}) {
+		problems = append(problems, errors.New("write_mix has no positive weight"))
+	}
+	if w.HotKeys != (HotKeys{}) {
+		problems = append(problems,
+			checkRange("hot_keys.count", w.HotKeys.Count, 1, maxRecordCount),
+			checkRange("hot_keys.nodes", w.HotKeys.Nodes, 1, w.Nodes),
+			checkRange("hot_keys.ops_per_s", w.HotKeys.OpsPerSecond, 0, maxRate),
+			checkRange("hot_keys.write_fraction", w.HotKeys.WriteFraction, 0, 1))
+	}
+	if err := errors.Join(problems...); err != nil {
+		return err
+	}
+	return w.validateEvents()
+}
+
+func (w *Workload) validateEvents() error {
+	for _, validateEvent := range []func(int) error{w.validateEventFields, w.validateEventNodes} {
+		for index := range w.Events {
+			if err := validateEvent(index); err != nil {
+				return fmt.Errorf("events[%d]: %w", index, err)
+			}
+		}
+	}
+	return checkRange("the number of nodes after add_nodes", w.CountAllNodes(), 1, maxNodeCount)
+}
+
+// actionFields lists the fields that each action requires and allows.
+var actionFields = map[Action]struct{ required, optional []string }{
+	Kill:           {[]string{"nodes"}, []string{"restart_after_s", "disk", "external"}},
+	Pause:          {[]string{"nodes", "duration_s"}, []string{"external"}},
+	Partition:      {[]string{"nodes", "duration_s"}, []string{"one_way", "external"}},
+	Drain:          {[]string{"nodes"}, []string{"restart_after_s", "disk"}},
+	ReconnectStorm: {[]string{"device_fraction"}, []string{"duration_s"}},
+	Rate:           {[]string{"duration_s", "factor"}, nil},
+	AddNodes:       {[]string{"count"}, nil},
+}
+
+func (w *Workload) validateEventFields(index int) error {
+	event := &w.Events[index]
+	fields, found := actionFields[event.Action]
+	if !found {
+		return fmt.Errorf("action is %q, expected kill, pause, partition, drain, reconnect_storm, rate or add_nodes", event.Action)
+	}
+	for _, field := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"nodes", len(event.Nodes) > 0}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
+		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
+		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External},
+	} {
+		isRequired := slices.Contains(fields.required, field.name)
+		if isRequired && !field.isSet {
+			return fmt.Errorf("action %q requires %s", event.Action, field.name)
+		}
+		if field.isSet && !isRequired && !slices.Contains(fields.optional, field.name) {
+			return fmt.Errorf("action %q does not take %s", event.Action, field.name)
+		}
+	}
+	if !slices.Contains([]Disk{"", DiskKeep, DiskWipe, DiskStale}, event.Disk) {
+		return fmt.Errorf("disk is %q, expected keep, wipe or stale", event.Disk)
+	}
+	problems := []error{
+		checkRange("at_s", event.At, 0, w.Duration),
+		checkRange("duration_s", event.Duration, 0, maxSeconds),
+		checkRange("device_fraction", event.DeviceFraction, 0, 1),
+		checkRange("count", event.Count, 0, maxNodeCount),
+	}
+	if event.Action == Rate {
+		problems = append(problems, checkRange("factor", event.Factor, 0.001, 1000))
+	}
+	if event.RestartAfter != nil {
+		problems = append(problems, checkRange("restart_after_s", *event.RestartAfter, 0, maxSeconds))
+	}
+	return errors.Join(problems...)
+}
+
+// validateEventNodes checks that the event's nodes are running when it begins.
+func (w *Workload) validateEventNodes(index int) error {
+	event := &w.Events[index]
+	for position, node := range event.Nodes {
+		if err := checkRange(fmt.Sprintf("nodes[%d]", position), node, 0, w.CountAllNodes()-1); err != nil {
+			return err
+		}
+		if slices.Contains(event.Nodes[:position], node) {
+			return fmt.Errorf("nodes lists node %d twice", node)
+		}
+		for otherIndex := range w.Events {
+			other := &w.Events[otherIndex]
+			if other.Count > 0 && other.At >= event.At && slices.Contains(w.ListAddedNodes(otherIndex), node) {
+				return fmt.Errorf("at_s is %v, but events[%d] adds node %d only at %v", event.At, otherIndex, node, other.At)
+			}
+			isStopped := other.StopsProcess() && other.At <= event.At && event.At.Duration() < other.GetEnd()
+			if otherIndex != index && isStopped && other.HasNode(node) {
+				return fmt.Errorf("at_s is %v, but events[%d] has stopped node %d by then", event.At, otherIndex, node)
+			}
+		}
+	}
+	return nil
+}

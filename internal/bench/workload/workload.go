@@ -1,0 +1,162 @@
+// Package workload defines the benchmark's workload file, and the facts that
+// follow from it alone.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Seconds is a time or duration in a workload file.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Workload describes a cluster, its traffic and its faults. docs/benchmark.md
+// documents every field.
+type Workload struct {
+	Name                string    `json:"name"`
+	Seed                int64     `json:"seed"`
+	Nodes               int       `json:"nodes"`
+	NodesPerZone        int       `json:"nodes_per_zone"`
+	Records             int       `json:"records"`
+	ValueBytes          ByteRange `json:"value_bytes"`
+	Duration            Seconds   `json:"duration_s"`
+	OpsPerSecond        float64   `json:"ops_per_s"`
+	WriteFraction       float64   `json:"write_fraction"`
+	WriteMix            *WriteMix `json:"write_mix"`
+	ZipfExponent        float64   `json:"zipf_exponent"`
+	MovesPerSecond      float64   `json:"moves_per_s"`
+	MoveBackFraction    float64   `json:"move_back_fraction"`
+	StaleWriterFraction float64   `json:"stale_writer_fraction"`
+	RemoteOpFraction    float64   `json:"remote_op_fraction"`
+	ChurnPerSecond      float64   `json:"churn_per_s"`
+	ReconnectSpread     Seconds   `json:"reconnect_spread_s"`
+	RejoinDelay         Seconds   `json:"rejoin_delay_s"`
+	HotKeys             HotKeys   `json:"hot_keys"`
+	Events              []Event   `json:"events"`
+}
+
+// ByteRange bounds a log-uniform distribution of sizes.
+type ByteRange struct {
+	Min int `json:"min"`
+	Max int `json:"max"`
+}
+
+// WriteMix holds the relative weights of the kinds of writes.
+type WriteMix struct {
+	Update    float64 `json:"update"`
+	Increment float64 `json:"increment"`
+	Lock      float64 `json:"lock"`
+}
+
+// HotKeys describes records that the first Nodes nodes all use by key.
+type HotKeys struct {
+	Count         int     `json:"count"`
+	Nodes         int     `json:"nodes"`
+	OpsPerSecond  float64 `json:"ops_per_s"`
+	WriteFraction float64 `json:"write_fraction"`
+}
+
+// ReadFile reads and validates the workload file at path.
+func ReadFile(path string) (*Workload, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	workload, err := Parse(file)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return workload, nil
+}
+
+// Parse reads and validates a workload, and fills in its defaults.
+func Parse(input io.Reader) (*Workload, error) {
+	text, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRequiredFields(text); err != nil {
+		return nil, addLineNumber(err, text)
+	}
+	workload := &Workload{
+		Seed: 1, NodesPerZone: 1, ValueBytes: ByteRange{Min: 1024, Max: 1024},
+		WriteFraction: 0.5, ReconnectSpread: 1, RejoinDelay: 3,
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(workload); err != nil {
+		return nil, addLineNumber(err, text)
+	}
+	if workload.WriteMix == nil {
+		workload.WriteMix = &WriteMix{Update: 0.4, Increment: 0.5, Lock: 0.1}
+	}
+	if err := workload.validate(); err != nil {
+		return nil, err
+	}
+	return workload, nil
+}
+
+func checkRequiredFields(text []byte) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return err
+	}
+	for _, name := range []string{"name", "nodes", "records", "duration_s", "ops_per_s"} {
+		if value, found := fields[name]; !found || string(value) == "null" {
+			return fmt.Errorf("the required field %q is missing", name)
+		}
+	}
+	return nil
+}
+
+func addLineNumber(err error, text []byte) error {
+	findLine := func(offset int64) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: invalid JSON: %w", findLine(syntaxError.Offset), err)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if typeError.Field == "" {
+			return fmt.Errorf("expected a JSON object, found %s", typeError.Value)
+		}
+		return fmt.Errorf("line %d: field %q: expected %s, found %s",
+			findLine(typeError.Offset), typeError.Field, typeError.Type.Kind(), typeError.Value)
+	}
+	return err
+}
+
+// CountAllNodes returns the number of nodes, including those that events add.
+func (w *Workload) CountAllNodes() int {
+	count := w.Nodes
+	for _, event := range w.Events {
+		count += event.Count
+	}
+	return count
+}
+
+// GetZone returns the name of the zone of node.
+func (w *Workload) GetZone(node int) string { return "zone-" + strconv.Itoa(node/w.NodesPerZone) }
+
+// GetRemoteRate returns the operations per second that are issued where their
+// device is not connected.
+func (w *Workload) GetRemoteRate() float64 {
+	return min(w.OpsPerSecond*w.RemoteOpFraction, w.OpsPerSecond-w.MovesPerSecond)
+}
+
+// GetLocalRate returns the operations per second that use an existing handle:
+// the part of ops_per_s that is not a move, remote, a deletion or a creation.
+func (w *Workload) GetLocalRate() float64 {
+	return max(0, w.OpsPerSecond-w.MovesPerSecond-w.GetRemoteRate()-2*w.ChurnPerSecond)
+}
