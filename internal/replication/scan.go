@@ -25,6 +25,9 @@ type ScanPage struct {
 	// Entries is in key order and has no tombstones. It may be empty although
 	// Done is false. Copies have only a Header unless values were requested.
 	Entries []Entry
+	// Retained has the page's tombstones that have a Deadline. Their values may
+	// hold state that outlives a deletion, such as locks.
+	Retained []Entry
 	// NextKey is the afterKey of the next page, unless Done is set.
 	NextKey string
 	Done    bool
@@ -91,9 +94,16 @@ func mergeScanReplies(replies []*ScanReply) ScanPage {
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
 	})
 	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
-	page.Entries = slices.DeleteFunc(entries, func(entry Entry) bool {
-		return entry.Copy.Tombstone || (!page.Done && entry.Key > page.NextKey)
-	})
+	page.Entries = entries[:0]
+	for _, entry := range entries {
+		switch {
+		case !page.Done && entry.Key > page.NextKey:
+		case !entry.Copy.Tombstone:
+			page.Entries = append(page.Entries, entry)
+		case entry.Copy.Deadline != 0:
+			page.Retained = append(page.Retained, entry)
+		}
+	}
 	return page
 }
 
@@ -117,7 +127,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		}
 		entry := Entry{Key: key}
 		entry.Copy.Header, _ = v.store.GetHeader(uint32(message.Partition), key)
-		if message.WithValues && !entry.Copy.Tombstone {
+		if message.WithValues && (!entry.Copy.Tombstone || entry.Copy.Deadline != 0) {
 			var err error
 			if entry.Copy, _, err = v.store.Get(uint32(message.Partition), key); err != nil {
 				return

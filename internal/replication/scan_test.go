@@ -43,6 +43,23 @@ func TestScanPagesThroughHighestLiveVersions(t *testing.T) {
 	}
 }
 
+func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	retained := makeTombstone(1, 1)
+	retained.Deadline, retained.Value = 1, "locks"
+	c.write("abc", "deleted", makeTombstone(1, 1))
+	c.write("abc", "locked", retained)
+
+	var page ScanPage
+	c.getNode("p").client.Scan(0, "", true, time.Second, func(result ScanPage, err error) {
+		require.NoError(t, err)
+		page = result
+	})
+	c.deliver(among("pab"))
+	require.Empty(t, page.Entries)
+	require.Equal(t, []Entry{{Key: "locked", Copy: retained}}, page.Retained)
+}
+
 func TestScanErrors(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxScans = 1
