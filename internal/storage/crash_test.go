@@ -75,6 +75,7 @@ func (c *crashTest) changeControl(control *ControlLog) error {
 // checkRecovered requires a possible state, which from then on must be durable (R1).
 func (c *crashTest) checkRecovered(d *Directory) {
 	require.False(c, isQuarantined(c, c.fileSystem))
+	requireDurable(c, c.fileSystem.root)
 	state := readState(c, d.Replicas())
 	require.True(c, slices.ContainsFunc(c.logStates, state.isEqual), "the log is not a prefix that covers the last sync")
 	var entries []string
@@ -83,6 +84,16 @@ func (c *crashTest) checkRecovered(d *Directory) {
 	}
 	require.Contains(c, c.controlStates, entries)
 	c.logStates, c.controlStates = []logState{state}, [][]string{entries}
+}
+
+// requireDurable requires that a power loss would lose no name or byte below directory.
+func requireDurable(t testing.TB, directory *inode) {
+	for name, child := range directory.children {
+		if !strings.HasSuffix(name, ".tmp") {
+			require.True(t, directory.durableEntries[name] == child && slices.Equal(child.data, child.durableData), name)
+			requireDurable(t, child)
+		}
+	}
 }
 
 // runUntilCrash opens the directory and uses it until the file system fails.
@@ -205,6 +216,20 @@ func TestOnlyLastBatchCanBeTorn(t *testing.T) {
 		require.EqualValues(t, damagedBatch, mustOpen(t, fileSystem).Replicas().GetSyncMark(0))
 		require.Equal(t, isCorrupt, isQuarantined(t, fileSystem))
 	}
+}
+
+func TestTruncatedBatchCannotBeCompletedLater(t *testing.T) {
+	fileSystem := newCrashFileSystem(nil)
+	l := mustOpen(t, fileSystem).Replicas()
+	l.Put(0, "key", versioned.Copy{Value: strings.Repeat("v", sectorBytes)})
+	syncLog(t, l)
+	file := l.active.file.(*inode)
+	secondSector := slices.Clone(file.data[sectorBytes:])
+	clear(file.data[sectorBytes:])
+	require.Zero(t, mustOpen(t, fileSystem).Replicas().Stats().Keys)
+	// A similar batch is torn in the opposite way.
+	copy(file.data[sectorBytes:], secondSector)
+	require.Zero(t, mustOpen(t, fileSystem).Replicas().Stats().Keys)
 }
 
 func TestCorruptionWhileOpenFailsTheLog(t *testing.T) {
