@@ -27,7 +27,9 @@ type leader struct {
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
 
-	nextEpochAt, nextReviewAt, nextTransferAt time.Duration
+	nextEpochAt, nextReviewAt, nextTransferAt, nextSeedAt time.Duration
+	// seedIndex selects the seed of the next announcement.
+	seedIndex int
 }
 
 func newLeader(c *coordinator) *leader {
@@ -64,6 +66,17 @@ func (d *leader) announce() {
 	}
 }
 
+// announceToSeed tells one seed per lease duration where the leader is. A node
+// outside the map cannot find it otherwise, if every address that the node
+// knows has changed (M7).
+func (d *leader) announceToSeed() {
+	l := d.layer
+	if seeds := l.discovery.seeds; len(seeds) > 0 && l.now.Monotonic >= d.nextSeedAt {
+		d.nextSeedAt, d.seedIndex = l.now.Monotonic+l.config.LeaseDuration, (d.seedIndex+1)%len(seeds)
+		l.host.Send(seeds[d.seedIndex], l.newDiscoveryMessage(false))
+	}
+}
+
 func (d *leader) receive(fromAddress string, message wire.Message) {
 	switch message := message.(type) {
 	case *joinRequest:
@@ -80,6 +93,7 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 func (d *leader) tick() {
 	d.selectSilentMembers()
 	d.selectUnreachableMember()
+	d.announceToSeed()
 	if c := d.coordinator; c.applied < c.log.getLastIndex() || d.transferLeadership() {
 		return
 	}
