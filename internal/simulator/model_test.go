@@ -1,0 +1,63 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
+)
+
+// checkSequentialHistory runs operations one second apart, with ids from 1. An
+// operation succeeds unless it has outcomeUnknown.
+func checkSequentialHistory(operations []operation) bool {
+	var history []*operation
+	for index, o := range operations {
+		o.id, o.callIndex, o.returnIndex = int64(index+1), int64(2*index), int64(2*index+1)
+		o.calledAt = time.Duration(index) * time.Second
+		o.returnedAt = o.calledAt + time.Millisecond
+		if o.outcome != outcomeUnknown {
+			o.outcome = outcomeSucceeded
+		}
+		history = append(history, &o)
+	}
+	return porcupine.CheckOperations(specification{clockError: 100 * time.Millisecond}.buildModel(), convertOperations(history))
+}
+
+func TestSpecification(t *testing.T) {
+	read := func(value int64) operation { return operation{result: result{observed: snapshot{value: value}}} }
+	acquire := func(token, generation uint64) operation {
+		return operation{action: actionAcquire, generation: generation, result: result{token: token}}
+	}
+	write := func(chosen action, previous int64, token uint64, timeToLive time.Duration) operation {
+		return operation{action: chosen, token: token, timeToLive: timeToLive, result: result{observed: snapshot{value: previous}, isApplied: true}}
+	}
+	increment := write(actionIncrement, 0, 0, 0)
+	unknownIncrement := operation{action: actionIncrement, outcome: outcomeUnknown}
+	setExpiring := write(actionSetExpiring, 0, 0, 2*time.Second)
+	setIdleTimeout := write(actionSetIdleTimeout, 1, 0, time.Millisecond)
+	fencedRead := operation{token: 5}
+
+	for name, test := range map[string]struct {
+		operations []operation
+		isLegal    bool
+	}{
+		"write and read":          {[]operation{increment, read(1)}, true},
+		"lost write":              {[]operation{increment, read(0)}, false},
+		"late unknown write":      {[]operation{unknownIncrement, read(0), read(1)}, true},
+		"write applied twice":     {[]operation{unknownIncrement, read(2)}, false},
+		"resurrection":            {[]operation{increment, write(actionDelete, 1, 0, 0), read(1)}, false},
+		"write through a handle":  {[]operation{acquire(5, 0), write(actionIncrement, 0, 5, 0)}, true},
+		"stale handle":            {[]operation{acquire(5, 0), acquire(6, 0), write(actionIncrement, 0, 5, 0)}, false},
+		"fenced unknown write":    {[]operation{acquire(5, 0), acquire(6, 0), {action: actionIncrement, token: 5, outcome: outcomeUnknown}, read(1)}, false},
+		"falling token":           {[]operation{acquire(6, 0), acquire(5, 0)}, false},
+		"falling generation":      {[]operation{acquire(5, 2), acquire(6, 1)}, false},
+		"expiry":                  {[]operation{setExpiring, read(valueSpacing), read(0)}, true},
+		"early expiry":            {[]operation{setExpiring, read(0)}, false},
+		"late expiry":             {[]operation{setExpiring, read(valueSpacing), read(valueSpacing), read(valueSpacing)}, false},
+		"idle expiry":             {[]operation{acquire(5, 0), increment, setIdleTimeout, read(0)}, true},
+		"idle expiry with handle": {[]operation{acquire(5, 0), increment, setIdleTimeout, fencedRead}, false},
+	} {
+		require.Equal(t, test.isLegal, checkSequentialHistory(test.operations), name)
+	}
+}

@@ -1,0 +1,121 @@
+package simulator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+func TestRequestWaitsForFormation(t *testing.T) {
+	runScript(t, newQuietSettings(3), func(s *script) {
+		s.startNode(s.nodes[2])
+		write := s.begin(s.nodes[2], &operation{key: "key", action: actionIncrement})
+		s.runFor(time.Second)
+		require.False(t, write.isDone)
+		s.startNodes()
+		require.NoError(t, s.awaitResult(write))
+	})
+}
+
+func TestPartialPartitionExpelsOneSide(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(6), func(s *script) {
+		key := s.findKey()
+		home := s.getHome(key)
+		requester := s.listOthers(home)[0]
+		s.cutBothWays([]*node{home}, []*node{requester})
+		s.begin(requester, &operation{key: key, action: actionAcquire})
+		s.await("an expulsion", func() bool { return s.invariants.expulsionCount > 0 })
+		expelled := s.findLeader().process.core.Status().Expulsions
+		require.Len(t, expelled, 1)
+		require.Contains(t, []string{home.name, requester.name}, expelled[0].Name)
+	})
+}
+
+func TestIdlePeersAreNotPinged(t *testing.T) {
+	runOnHealthyCluster(t, newProductionSettings(5), func(s *script) {
+		s.acquireAndIncrement(s.nodes[1], "key")
+		s.runFor(2 * time.Second)
+		pingCount := s.network.sentByKind[wire.FirstCoreKind]
+		s.runFor(5 * time.Second)
+		require.Equal(t, pingCount, s.network.sentByKind[wire.FirstCoreKind])
+	})
+}
+
+// A handshake that waits its turn delays all frames between two peers.
+func TestSlowFirstConnectionExpelsNobody(t *testing.T) {
+	runOnHealthyCluster(t, newProductionSettings(5), func(s *script) {
+		key, joiner := s.findKey(), s.addNode()
+		s.network.intercept = func(sent *packet) bool {
+			return sent.getKind() >= wire.FirstCoreKind && sent.source == joiner
+		}
+		s.startNode(joiner)
+		acquire := s.begin(joiner, &operation{key: key, action: actionAcquire})
+		s.runFor(3 * s.settings.config.PeerTimeout)
+		s.network.intercept = nil
+		require.NoError(t, s.awaitResult(acquire))
+		require.Zero(t, s.invariants.expulsionCount)
+	})
+}
+
+func TestShortPausesExpelNobody(t *testing.T) {
+	runOnHealthyCluster(t, newProductionSettings(5), func(s *script) {
+		s.settings.faultPhase = 10 * time.Second
+		s.start()
+		for range 40 {
+			p := drawOne(s.random, s.findLeader(), drawOne(s.random, s.nodes...)).process
+			resume := p.beginStall(&p.paused)
+			s.runFor(250 * time.Millisecond)
+			resume()
+			s.runFor(s.drawDuration(250*time.Millisecond, 500*time.Millisecond))
+		}
+		s.stop()
+		s.verifyEveryRecord()
+		require.Zero(t, s.invariants.expulsionCount)
+	})
+}
+
+func TestRollingRestartKeepsRecordsAvailable(t *testing.T) {
+	runOnHealthyCluster(t, newProductionSettings(4), func(s *script) {
+		for index, n := range s.nodes {
+			token := s.acquireAndIncrement(n, "key")
+			n.process.core.Drain(100 * time.Millisecond)
+			require.False(t, n.process.core.IsReady())
+			s.await("the drain", n.process.core.HasLeft)
+			require.ErrorIs(t, s.awaitResult(s.begin(n, &operation{key: "key", token: token})), ownership.ErrFenced)
+			s.stopNode(n, true)
+
+			stoppedAt := s.now
+			require.EqualValues(t, index+1, s.readValue(s.nodes[(index+1)%len(s.nodes)], "key"))
+			require.Less(t, s.now-stoppedAt, 50*time.Millisecond, "simulated time")
+			s.startNode(n)
+			s.awaitHealth()
+		}
+	})
+}
+
+// The waiting nodes' only seed has moved, and missed their attempts.
+func TestLeaderFindsNodesWithStaleSeeds(t *testing.T) {
+	runScript(t, newQuietSettings(3), func(s *script) {
+		s.startNode(s.nodes[1])
+		s.startNode(s.nodes[2])
+		s.assignAddress(s.nodes[0])
+		heal := s.cutBothWays(s.nodes[:1], s.nodes)
+		s.startNode(s.nodes[0])
+		s.await("a leader", func() bool { return s.findLeader() != nil })
+		heal()
+		s.awaitHealth()
+	})
+}
+
+func TestFleetFormsAndRecovers(t *testing.T) {
+	t.Parallel()
+	var report strings.Builder
+	require.NoError(t, RunFleet(1, 70, &report))
+	require.Contains(t, report.String(), "loss of a zone: healthy")
+	require.ErrorContains(t, RunFleet(1, 3, &report), "node count is 3")
+}
