@@ -1,11 +1,9 @@
 package resp
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
-	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -152,30 +150,14 @@ func (c *connection) runLocate(arguments []string, _ requestOptions) error {
 }
 
 func respondToLocate(c *connection, done *call) {
-	w, location, clusterMap := &c.output, done.request.Location, c.server.node.Map()
-	home := clusterMap.FindMember(location.Home)
-	if home == nil {
-		w.writeError(fmt.Errorf("%w: the home of partition %d has just changed", ownership.ErrUnavailable, location.Partition))
-		return
-	}
+	w, location := &c.output, c.server.node.ResolveLocation(done.request.Location)
 	w.writeMapHeader(5)
 	w.writeIntegerPair("partition", int64(location.Partition))
-	w.writeBulkPair("home", home.Name)
+	w.writeBulk("home")
+	w.writeOptionalBulk(location.Home, location.Home != "")
 	w.writeBulk("owner")
-	writeMemberName(w, clusterMap.FindMember(location.Owner))
+	w.writeOptionalBulk(location.Owner, location.Owner != "")
 	w.writeIntegerPair("sequence", int64(location.Sequence))
 	w.writeBulk("replicas")
-	voters := clusterMap.Partitions[location.Partition].Voters
-	w.writeArrayHeader(len(voters))
-	for _, voter := range voters {
-		w.writeBulk(voter.Name)
-	}
-}
-
-func writeMemberName(w *replyWriter, member *clustermap.Member) {
-	if member == nil {
-		w.writeNull('$')
-	} else {
-		w.writeBulk(member.Name)
-	}
+	w.writeBulkArray(location.Replicas...)
 }

@@ -1,0 +1,117 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/access/accesstest"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+const clientsDirectory = "testdata/clients"
+
+func TestGoRedis(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	policy := access.Policy{Password: "secret"}
+	tlsConfig := accesstest.WriteCertificate(t, &policy)
+	plain, secured := startServer(t, cluster, 0, Config{}), startServer(t, cluster, 1, Config{Access: policy})
+	for _, protocol := range []int{0, 2} {
+		first := redis.NewClient(&redis.Options{Addr: plain.Address(), Protocol: protocol})
+		second := redis.NewClient(&redis.Options{Addr: secured.Address(), Protocol: protocol, Password: "secret", TLSConfig: tlsConfig})
+		runGoRedisSession(t.Context(), t, first, second, fmt.Sprint("device:", protocol))
+		require.NoError(t, first.Close())
+		require.NoError(t, second.Close())
+	}
+}
+
+func runGoRedisSession(ctx context.Context, t *testing.T, first, second *redis.Client, key string) {
+	token, err := first.Do(ctx, "ROAM.ACQUIRE", key).Text()
+	require.NoError(t, err)
+	require.NoError(t, first.Do(ctx, "ROAM.FENCED", token, "HSET", key, "count", 1, "resume", "abc").Err())
+	require.NoError(t, second.Do(ctx, "ROAM.ACQUIRE", key).Err())
+	require.ErrorContains(t, first.Do(ctx, "ROAM.FENCED", token, "HINCRBY", key, "count", 1).Err(), "FENCED")
+
+	increment := func(pipeline redis.Pipeliner) error {
+		pipeline.HIncrBy(ctx, key, "count", 1)
+		return pipeline.Expire(ctx, key, time.Hour).Err()
+	}
+	_, err = second.TxPipelined(ctx, increment)
+	require.NoError(t, err)
+	require.ErrorIs(t, first.Watch(ctx, func(transaction *redis.Tx) error {
+		_, err := second.Pipelined(ctx, increment)
+		require.NoError(t, err)
+		_, err = transaction.TxPipelined(ctx, increment)
+		return err
+	}, key), redis.TxFailedErr)
+
+	require.Equal(t, map[string]string{"count": "3", "resume": "abc"}, first.HGetAll(ctx, key).Val())
+	require.Positive(t, first.TTL(ctx, key).Val())
+	require.ErrorIs(t, first.Get(ctx, "missing").Err(), redis.Nil)
+	keys := first.Scan(ctx, 0, key, 0).Iterator()
+	require.True(t, keys.Next(ctx))
+	require.Equal(t, key, keys.Val())
+	commands, err := first.Command(ctx).Result()
+	require.NoError(t, err)
+	require.True(t, commands["get"].ReadOnly)
+}
+
+// runProgram runs a client in clientsDirectory and returns its output.
+func runProgram(t *testing.T, input, program string, arguments ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+	defer cancel()
+	client := exec.CommandContext(ctx, program, arguments...)
+	client.Dir, client.Stdin = clientsDirectory, strings.NewReader(input)
+	output, err := client.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestRedisCLI(t *testing.T) {
+	program := findProgram(t, "redis-cli")
+	_, port, err := net.SplitHostPort(startSingleNode(t, Config{}).Address())
+	require.NoError(t, err)
+	runCLI := func(input string, arguments ...string) string {
+		return runProgram(t, input, program, append([]string{"-p", port}, arguments...)...)
+	}
+	token := strings.TrimSpace(runCLI("", "ROAM.ACQUIRE", "device"))
+	require.Equal(t, "1\n", runCLI("", "ROAM.FENCED", token, "HINCRBY", "device", "count", "1"))
+	require.Equal(t, "OK\nQUEUED\n2\n", runCLI("MULTI\nHINCRBY device count 1\nEXEC\n"))
+	require.Equal(t, "count 2\n", runCLI("", "-3", "HGETALL", "device"))
+	require.Equal(t, "device\n", runCLI("", "--scan"))
+	require.Contains(t, runCLI(strings.Repeat("INCR piped\r\n", 100), "--pipe"), "errors: 0, replies: 100")
+}
+
+// TestScriptedClients runs one session with each client library at its default
+// settings. Each script takes the addresses of two nodes.
+func TestScriptedClients(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	runScript := func(t *testing.T, interpreter, script string) {
+		require.Contains(t, runProgram(t, "", interpreter, script, servers[0].Address(), servers[1].Address()), "passed")
+	}
+	for library, script := range map[string]string{"redis": "node_redis.js", "ioredis": "ioredis.js"} {
+		t.Run(script, func(t *testing.T) {
+			_, err := os.Stat(clientsDirectory + "/node_modules/" + library)
+			skipIfMissing(t, library+" (npm ci in "+clientsDirectory+")", err)
+			runScript(t, findProgram(t, "node"), script)
+		})
+	}
+	t.Run("redis_py.py", func(t *testing.T) {
+		python := findProgram(t, "python3")
+		if exec.Command(python, "-c", "import redis").Run() != nil {
+			python = "/usr/bin/python3" // the one that a distribution's python3-redis is for
+			skipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
+		}
+		runScript(t, python, "redis_py.py")
+	})
+}
