@@ -22,21 +22,12 @@ func (n *Node) runSyncLoop() {
 		case <-n.closed:
 			return
 		}
-		if !n.replicas.IsDirty() {
+		if !n.needsSync() {
 			continue
 		}
 		start := time.Now()
-		position, err := n.syncReplicas()
-		if err != nil {
-			// After a failed fsync the state of the page cache is unknown, so
-			// nothing may be acknowledged again.
-			n.diskMonitor.failure.Store(&err)
-			return
-		}
-		n.core.OnSynced(position)
-		n.Flush()
-
-		if remaining := n.getSyncInterval() - time.Since(start); remaining > 0 {
+		interval := n.commitGroup()
+		if remaining := interval - time.Since(start); remaining > 0 {
 			pause.Reset(remaining)
 			select {
 			case <-pause.C:
@@ -45,6 +36,24 @@ func (n *Node) runSyncLoop() {
 			}
 		}
 	}
+}
+
+// needsSync reports whether the log has mutations to commit. A failed disk is
+// retried even without any, or nothing would notice its recovery.
+func (n *Node) needsSync() bool { return n.replicas.IsDirty() || n.getDiskError() != nil }
+
+// commitGroup syncs the replica log, sends the acknowledgements, and returns
+// the least time from its start to the next call.
+func (n *Node) commitGroup() time.Duration {
+	position, err := n.syncReplicas()
+	n.diskMonitor.setFailure(err)
+	if err != nil {
+		// A full disk can recover. The log repeats any other error for ever.
+		return syncRetryInterval
+	}
+	n.core.OnSynced(position)
+	n.Flush()
+	return n.getSyncInterval()
 }
 
 func (n *Node) syncReplicas() (position uint64, err error) {
@@ -74,7 +83,7 @@ func (n *Node) checkDisk() {
 	if err != nil {
 		n.logger.Error("disk is unusable; the node stops renewing its lease", "error", err)
 	} else {
-		n.logger.Info("disk is responding again")
+		n.logger.Info("disk is usable again")
 	}
 }
 
@@ -94,7 +103,7 @@ type diskMonitor struct {
 	timeoutTicks int
 	// phase rises at the start and the end of an fsync, so it is odd during one.
 	phase atomic.Uint64
-	// failure is the error of an fsync. It is permanent.
+	// failure is the error of the latest fsync.
 	failure atomic.Pointer[error]
 
 	// Only the goroutine that calls tick uses these fields.
@@ -104,6 +113,14 @@ type diskMonitor struct {
 
 func (m *diskMonitor) beginSync() { m.phase.Add(1) }
 func (m *diskMonitor) endSync()   { m.phase.Add(1) }
+
+func (m *diskMonitor) setFailure(err error) {
+	if err == nil {
+		m.failure.Store(nil)
+	} else {
+		m.failure.Store(new(err))
+	}
+}
 
 // tick returns the failure, or errDiskHung once a single fsync has lasted
 // timeoutTicks ticks.

@@ -33,7 +33,7 @@ func waitForMemberCount(t *testing.T, observer *roamkv.Node, expected int) {
 	require.Eventually(t, func() bool { return len(observer.Status().Members) == expected }, testcluster.Timeout, testcluster.PollInterval)
 }
 
-func TestNodeWithFailedDiskIsExpelled(t *testing.T) {
+func TestNodeWithFullDiskIsExpelledAndRejoins(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	cluster.Internal(0).SetSyncHook(func() error { return syscall.ENOSPC })
 	require.NoError(t, cluster.Node(1).Set(ctx, "key", "before"))
@@ -44,7 +44,7 @@ func TestNodeWithFailedDiskIsExpelled(t *testing.T) {
 	require.False(t, cluster.Node(0).IsReady())
 	require.NoError(t, cluster.Node(2).Set(ctx, "key", "after"))
 
-	cluster.Restart(0)
+	cluster.Internal(0).SetSyncHook(func() error { return nil })
 	cluster.WaitUntilSettled()
 }
 

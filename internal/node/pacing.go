@@ -20,12 +20,16 @@ const (
 
 	// diskSyncInterval is the least time between the starts of two fsyncs
 	// while acknowledgements wait for them. A lone write syncs at once, and
-	// under load the writes of one interval share an fsync.
+	// under load the writes of one interval share an fsync. See
+	// journal/group-commit.md.
 	diskSyncInterval = time.Millisecond
 
 	// memorySyncInterval replaces diskSyncInterval in a cluster with memory
 	// durability, where only reconfigurations wait for an fsync.
 	memorySyncInterval = 50 * time.Millisecond
+
+	// syncRetryInterval follows an fsync that failed.
+	syncRetryInterval = 250 * time.Millisecond
 )
 
 // getSyncInterval returns the least time between the starts of two fsyncs.
@@ -50,7 +54,7 @@ func (n *Node) Flush() {
 // flushOutput starts the I/O that the core has requested.
 func (n *Node) flushOutput() {
 	n.transport.Flush()
-	if n.replicas.IsDirty() {
+	if n.needsSync() {
 		n.syncSignal.raise()
 	}
 }

@@ -1,0 +1,35 @@
+# Pacing of group commit
+
+## Problem
+
+An fsync and the wake-ups around it cost more CPU than the rest of a write. A voter that syncs as soon as anything is unsynced has
+the lowest latency, but on a fast disk it then syncs almost once per write.
+
+## Options
+
+The sync loop starts an fsync at once if the previous one began at least an interval ago, and otherwise waits out the interval. So a
+lone write never waits. The interval is `diskSyncInterval` in `internal/node/pacing.go`.
+
+Three nodes in one process with `GOMAXPROCS=4`, TLS on loopback, one shared virtual disk, 3,000 open-loop writes/s of 1 KB for 3 s.
+The machine (AMD EPYC, KVM) had a load average of about 10 from other work. CPU includes all three nodes and the load generator.
+Each row shows three runs, which alternated between the rows.
+
+| Interval | CPU µs per write | Fsyncs per write | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 0 | 601, 663, 666 | 2.52, 2.45, 2.41 | 0.63, 0.71, 0.68 | 4.4, 2.1, 3.5 |
+| 1 ms | 363, 323, 517 | 0.61, 0.60, 0.72 | 2.0, 2.0, 1.9 | 4.9, 4.3, 5.2 |
+| 2 ms | 337, 312, 333 | 0.42, 0.44, 0.42 | 2.5, 2.3, 2.4 | 7.8, 5.3, 6.1 |
+| 4 ms | 292, 278, 279 | 0.23, 0.23, 0.23 | 3.5, 3.4, 3.4 | 8.1, 5.9, 5.9 |
+
+## Choice
+
+1 ms. It gives most of the saving, and is the longest interval whose p99 is near the 5 ms target for a write.
+
+## What was unexpected
+
+At 1 ms each node synced about 600 times a second, not 1,000, and the median rose by 1.3 ms, not by half the interval. The likely
+cause is that an idle Go runtime waits for timers in whole milliseconds, so a pause of a fraction of a millisecond lasts at least one.
+A finer timer was not tried.
+
+The first version stopped syncing after any error. That kept a node out of the cluster after its full disk had been cleared. The loop
+now retries, and the log decides which errors are permanent.
