@@ -4,9 +4,12 @@
 //
 // Start the first one with -create, which also creates the credentials:
 //
-//	go run ./examples/gateway -name a -create -node 127.0.0.1:7401 -listen 127.0.0.1:9001 &
-//	go run ./examples/gateway -name b -node 127.0.0.1:7402 -listen 127.0.0.1:9002 &
-//	go run ./examples/gateway -name c -node 127.0.0.1:7403 -listen 127.0.0.1:9003 &
+//	go run ./examples/gateway -name a -create -node 127.0.0.1:7401 -listen 127.0.0.1:9001
+//
+// Once it runs, start two more, each in a terminal of its own:
+//
+//	go run ./examples/gateway -name b -node 127.0.0.1:7402 -listen 127.0.0.1:9002
+//	go run ./examples/gateway -name c -node 127.0.0.1:7403 -listen 127.0.0.1:9003
 //
 // Then act as a device, with nc 127.0.0.1 9001. See gateway.go for the protocol.
 package main
