@@ -58,8 +58,16 @@ var (
 	ErrLockNotHeld = record.ErrLockNotHeld
 )
 
-// ErrClusterExists reports a [CreateCluster] on a DataDir that is not empty.
-var ErrClusterExists = node.ErrClusterExists
+// The errors of a node's life cycle.
+var (
+	// ErrClusterExists reports a [CreateCluster] on a DataDir that is not empty.
+	ErrClusterExists = node.ErrClusterExists
+
+	// ErrTooFewNodes reports a [Node.Drain] of one of the last two nodes, as
+	// when the whole cluster stops. Closing the node loses nothing, but the
+	// cluster cannot write until the node returns.
+	ErrTooFewNodes = node.ErrTooFewNodes
+)
 
 // getResultError returns the failure of result. Records and requests have
 // separate size errors, and callers see one.

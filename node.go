@@ -62,7 +62,8 @@ func (n *Node) IsReady() bool { return n.internal.IsReady() }
 // its duties to other nodes while it still serves. Call Close afterwards.
 //
 // If ctx has no deadline, Drain waits at most DrainPeriod plus one minute. If
-// Drain fails, the drain continues until Close, which is safe at any time.
+// no nodes remain to take over, it returns [ErrTooFewNodes] after DrainPeriod.
+// If Drain fails, the drain continues until Close, which is safe at any time.
 func (n *Node) Drain(ctx context.Context) error { return n.internal.Drain(ctx) }
 
 // Close stops the node and releases its goroutines, sockets and files.

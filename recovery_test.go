@@ -122,6 +122,20 @@ func TestRollingRestartWithDrainKeepsOtherHandles(t *testing.T) {
 	resumeSessions(t, cluster.Node(0), handles)
 }
 
+func TestDrainOfLastNodesEndsHandlesAndReportsTooFewNodes(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	handles := createSessions(t, cluster)
+	require.NoError(t, cluster.Node(0).Drain(ctx))
+	for _, index := range []int{1, 2} {
+		require.ErrorIs(t, cluster.Node(index).Drain(ctx), roamkv.ErrTooFewNodes)
+	}
+	for _, handle := range handles {
+		waitUntilLost(t, handle)
+	}
+	cluster.RestartAll()
+	resumeSessions(t, cluster.Node(0), handles)
+}
+
 func TestAddedNodeTakesSessionsOver(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	handles := createSessions(t, cluster)

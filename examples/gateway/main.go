@@ -82,5 +82,8 @@ func runGateway(config roamkv.Config, deviceAddress string, isFounder bool) (err
 	// Draining ends the handles one by one, and so sends the devices elsewhere.
 	// A second signal ends the process at once.
 	stop()
-	return node.Drain(context.Background())
+	if err := node.Drain(context.Background()); !errors.Is(err, roamkv.ErrTooFewNodes) {
+		return err
+	}
+	return nil // the whole cluster is stopping
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // drainMargin is the default time for a drain beyond its period, in which
@@ -19,6 +20,8 @@ const drainMargin = time.Minute
 var (
 	// ErrClusterExists is returned by CreateCluster for a used data directory.
 	ErrClusterExists = errors.New("data directory already belongs to a cluster")
+	// ErrTooFewNodes is returned by Drain if no other nodes can take over.
+	ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over its replicas")
 
 	errClosed = WrapUnavailable(errors.New("the node is closed"))
 )
@@ -99,10 +102,34 @@ func (n *Node) Drain(ctx context.Context) error {
 	ctx, cancel := withDefaultTimeout(ctx, period+drainMargin)
 	defer cancel()
 	n.core.Drain(period)
-	if err := n.waitUntil(ctx, n.core.HasLeft); err != nil {
+	periodEnd := time.Now().Add(period)
+	err := n.waitUntil(ctx, func() bool {
+		return n.core.HasLeft() || time.Now().After(periodEnd) && n.lacksSuccessors()
+	})
+	if err == nil && !n.core.HasLeft() {
+		err = ErrTooFewNodes
+	}
+	if err != nil {
 		return fmt.Errorf("drain node %q: %w", n.config.Name, err)
 	}
 	return nil
+}
+
+// lacksSuccessors reports whether the node has duties that the remaining
+// members cannot take, because a partition never goes below two voters (R7).
+func (n *Node) lacksSuccessors() bool {
+	const minVoterCount = 2
+	self, current := n.core.Self(), n.core.Map()
+	if self == 0 {
+		return false
+	}
+	successorCount := 0
+	for _, member := range current.Members {
+		if member.Incarnation != self && !member.Draining {
+			successorCount++
+		}
+	}
+	return successorCount < minVoterCount && placement.HasDuties(current, self)
 }
 
 // IsDraining reports whether Drain has been called.
