@@ -204,8 +204,16 @@ func (l *Layer) adoptCommittedDirectory() {
 	if committed.Index <= l.discovery.directory.Index {
 		return
 	}
+	previous := l.discovery.directory.Coordinators
 	l.adoptDirectory(committed)
-	if l.isLeader() {
-		l.coordinator.leader.announce()
+	if !l.isLeader() {
+		return
+	}
+	l.coordinator.leader.announce()
+	// A removed coordinator may have left the map already.
+	for _, entry := range previous {
+		if committed.isRetired(entry.ID) {
+			l.host.Send(l.resolveAddress(&entry), l.newDiscoveryMessage(false))
+		}
 	}
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -65,6 +66,9 @@ type Status struct {
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
+	// BlockedPartitions lists the partitions for which no disk qualifies as a
+	// source (R8). Only the leader knows them.
+	BlockedPartitions []clustermap.PartitionID
 	// JoinError wraps ErrNameInUse while a live node holds this node's name.
 	JoinError error
 	// LogError is the failure of the Log that stopped the layer.
@@ -108,7 +112,26 @@ func (l *Layer) Status() Status {
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
 	}
+	if l.isLeader() {
+		status.BlockedPartitions = l.coordinator.leader.planner.ListBlocked(l.coordinator.state.Map)
+	}
 	return status
+}
+
+// CheckSafeToStop returns an error if stopping the named nodes without a drain
+// would leave no majority of the coordinators among the members of current.
+func (s *Status) CheckSafeToStop(current *clustermap.Map, names []string) error {
+	voters := coordinatorList(s.Coordinators).listVoters()
+	remainingCount := 0
+	for _, voter := range voters {
+		if current.FindMemberByName(voter.Name) != nil && !slices.Contains(names, voter.Name) {
+			remainingCount++
+		}
+	}
+	if majority := clustermap.WriteQuorumSize(len(voters)); remainingCount < majority {
+		return fmt.Errorf("stopping %v leaves %d of %d coordinators, but a quorum needs %d", names, remainingCount, len(voters), majority)
+	}
+	return nil
 }
 
 // Stats returns the layer's counters.

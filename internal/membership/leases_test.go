@@ -1,0 +1,220 @@
+package membership
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+func getLastExpulsion(t *testing.T, node *testNode) Expulsion {
+	expulsions := node.layer.Status().Expulsions
+	require.NotEmpty(t, expulsions)
+	return expulsions[len(expulsions)-1]
+}
+
+// The limits are in simulated time, with fsyncs of 50 ms.
+func TestExpulsionDelay(t *testing.T) {
+	tests := []struct {
+		name          string
+		selectVictims func(*cluster) []*testNode
+		limit         time.Duration
+	}{
+		{"member", func(c *cluster) []*testNode { return c.listPlainMembers()[:1] }, 620 * time.Millisecond},
+		{"follower", func(c *cluster) []*testNode { return c.listFollowers()[:1] }, 620 * time.Millisecond},
+		{"leader", func(c *cluster) []*testNode { return []*testNode{c.findLeader()} }, 1400 * time.Millisecond},
+		{"zone", func(c *cluster) []*testNode { return append(c.listPlainMembers()[:3], c.findLeader()) }, 2 * time.Second},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			c := startCluster(t, 12)
+			c.waitUntilPlacedAndStable()
+			c.syncLatency = 50 * time.Millisecond
+			victims := test.selectVictims(c)
+			incarnation := victims[0].self
+			for _, victim := range victims {
+				victim.crash()
+			}
+			survivors := c.listIncarnations()
+			require.Less(t, c.waitUntilExpelled(incarnation), test.limit)
+			require.Len(t, c.latestMap.Members, len(survivors))
+			require.Equal(t, ReasonSilent, getLastExpulsion(t, c.listRunning()[0]).Reason)
+			c.waitUntilStable()
+			require.Equal(t, survivors, c.listIncarnations())
+		})
+	}
+}
+
+func TestShortPauseExpelsNobody(t *testing.T) {
+	c := startCluster(t, 5)
+	c.syncLatency = 50 * time.Millisecond
+	incarnations := c.listIncarnations()
+	for range 10 {
+		for _, node := range c.nodes {
+			node.pause(250 * time.Millisecond)
+			c.run(613 * time.Millisecond)
+		}
+	}
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
+func TestStalledLeaderExpelsNobody(t *testing.T) {
+	c := startCluster(t, 6)
+	incarnations := c.listIncarnations()
+	// With its followers stalled too, the leader resumes in the same term. The
+	// renewals that were sent in the meantime are lost.
+	for _, node := range append(c.listFollowers(), c.findLeader()) {
+		node.pause(3 * time.Second)
+	}
+	c.shouldDrop = func(sent *packet) bool { return sent.kind == leaseRequestKind }
+	c.run(3 * time.Second)
+	c.heal()
+	c.run(3 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
+func TestExpelledNodeRejoinsAsNewIncarnation(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, node := range []*testNode{c.listPlainMembers()[0], c.findLeader()} {
+		previous := node.self
+		c.isolate(node)
+		c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(previous) })
+		require.False(t, node.hasLease())
+		c.run(time.Second)
+		c.heal()
+		c.waitUntilStable()
+		require.Greater(t, node.self, previous)
+	}
+}
+
+func TestLeaseOnSlowClockExpiresBeforeExpulsion(t *testing.T) {
+	c := newCluster(t, 1, 5, func(config *Config) { config.MaxClockDrift = 0.25 })
+	node := c.nodes[4]
+	node.clockRate = 0.8
+	c.startAll()
+	c.waitUntilStable()
+	c.isolate(node)
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+	require.False(t, node.hasLease())
+}
+
+func TestDelayedGrantCountsFromRequest(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	var delayed *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if delayed == nil && sent.to == node && sent.kind == leaseReplyKind {
+			delayed = sent
+		}
+		return delayed != nil && (sent.to == node || sent.from == node)
+	}
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+	c.deliver(delayed, c.now)
+	c.run(tickInterval)
+	require.False(t, node.hasLease())
+}
+
+func TestDeposedLeaderGrantsNothing(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	c.isolate(c.findLeader(), node)
+	grantCount := c.findLeader().layer.Stats().LeaseGrants
+	deposed := c.findLeader()
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+	// At most the round that was in flight succeeds.
+	require.LessOrEqual(t, deposed.layer.Stats().LeaseGrants, grantCount+5)
+}
+
+func TestRenewalThroughAnotherCoordinator(t *testing.T) {
+	c := startCluster(t, 5)
+	c.run(time.Second)
+	node, leader := c.listPlainMembers()[0], c.findLeader()
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.from == node && sent.to == leader || sent.from == leader && sent.to == node
+	}
+	c.addNode("zone5").start()
+	for range 3000 {
+		c.step()
+		require.True(t, node.hasLease())
+	}
+	require.Len(t, node.current.Members, 6)
+}
+
+func TestMassSilenceGetsAnotherLeasePeriod(t *testing.T) {
+	c := startCluster(t, 8)
+	incarnations := c.listIncarnations()
+	c.isolate(c.listPlainMembers()[:3]...)
+	c.run(700 * time.Millisecond)
+	c.heal()
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
+func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
+	c := newCluster(t, 1, 6, func(config *Config) { config.LeaseScalingSize = 4 })
+	c.startAll()
+	c.waitUntilStable()
+	c.findLeader().crash()
+	c.waitUntilStable()
+	require.Equal(t, 750*time.Millisecond, c.listRunning()[0].layer.member.leaseDuration)
+}
+
+func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
+	c := startCluster(t, 7)
+	target, peers := c.listPlainMembers()[0], c.listPlainMembers()[1:3]
+	var absences []time.Duration
+	for range 2 {
+		incarnation := target.self
+		for _, peer := range peers {
+			peer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
+		}
+		c.waitUntilExpelled(incarnation)
+		require.Equal(t, ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
+		absences = append(absences, c.waitUntilStable())
+	}
+	require.EqualValues(t, 2, peers[0].layer.Stats().Expulsions)
+	require.Greater(t, absences[0], 800*time.Millisecond)
+	require.Greater(t, absences[1], 1800*time.Millisecond)
+}
+
+func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	node.layer.SetUnreachable([]clustermap.Incarnation{c.listFollowers()[0].self, c.listFollowers()[1].self})
+	c.waitUntilExpelled(node.self)
+	require.Len(t, c.latestMap.Members, 4)
+}
+
+func TestBriefComplaintExpelsNobody(t *testing.T) {
+	c := startCluster(t, 5)
+	incarnations := c.listIncarnations()
+	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self, 999})
+	c.run(300 * time.Millisecond)
+	c.nodes[3].layer.SetUnreachable(nil)
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
+func TestFailedDiskStopsRenewingAndCoordinating(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.findLeader()
+	node.layer.SetDiskFailed(true)
+	c.waitUntilExpelled(node.self)
+	c.run(2 * time.Second)
+	require.Zero(t, node.self)
+	require.Nil(t, c.findLeader().layer.discovery.directory.Coordinators.findByName(node.name))
+	node.layer.SetDiskFailed(false)
+	c.waitUntilStable()
+}
+
+func TestLogErrorStopsLayer(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.findLeader()
+	node.diskError = errors.New("no space left on device")
+	c.addNode("zone5").start()
+	c.waitUntilExpelled(node.self)
+	require.ErrorIs(t, node.layer.Status().LogError, node.diskError)
+}

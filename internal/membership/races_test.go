@@ -1,0 +1,212 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// isRaftMessage reports whether a packet carries a Raft message of one of the types.
+func (c *cluster) isRaftMessage(sent *packet, types ...raftpb.MessageType) bool {
+	envelope, isEnvelope := sent.decode(c.t).(*coordinatorMessage)
+	if !isEnvelope || envelope.PayloadKind != raftPayload {
+		return false
+	}
+	var message raftpb.Message
+	require.NoError(c.t, proto.Unmarshal(envelope.Payload, &message))
+	return slices.Contains(types, message.GetType())
+}
+
+// forceCampaign makes a coordinator ask for votes in the next term, as it does
+// after winning a pre-vote.
+func forceCampaign(c *cluster, candidate *testNode, leaderID uint64) {
+	own := candidate.layer.coordinator
+	require.NoError(c.t, own.node.Step(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(leaderID), To: new(own.identity.ID), Term: new(own.log.Term),
+	}))
+	own.processReady()
+	own.campaignAt = candidate.Now().Monotonic + time.Hour
+}
+
+// M1: two changes are decided on one map, and both enter the log. The first
+// replaces next; the second would commit the old next.
+func TestRaceCommitDecidedOnOldNext(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	for _, node := range c.nodes {
+		node.holdsReports = true
+	}
+	decidedOn, leader := c.latestMap, c.findLeader().layer.coordinator
+	replaced, committed := *decidedOn.Partitions[0], *decidedOn.Partitions[0]
+	replaced.Number, replaced.Next = replaced.Number+1, replaced.Voters
+	committed.Number, committed.Voters = committed.Number+1, committed.Voters[:2]
+	for _, partition := range []clustermap.Partition{replaced, committed} {
+		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
+		require.NoError(t, leader.node.Propose(wire.Append([]byte{byte(mapCommand)}, change)))
+	}
+	lastIndex := leader.log.getLastIndex() + 2
+	c.waitUntil("both entries are applied", func() bool { return leader.applied >= lastIndex })
+	require.Equal(t, decidedOn.Epoch+1, leader.state.Map.Epoch)
+	require.Equal(t, replaced, *leader.state.Map.Partitions[0])
+}
+
+// M2: a leader replicates an expulsion and fails before it commits. The member
+// renews with the next leader, which still lists it until it commits that entry.
+func TestRaceNewLeaderInheritsUncommittedExpulsion(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	oldLeader, followers, node := c.findLeader(), c.listFollowers(), c.listPlainMembers()[0]
+	incarnation, lastIndex := node.self, oldLeader.layer.coordinator.log.getLastIndex()
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node || c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	c.waitUntil("the followers hold the expulsion", func() bool {
+		return min(followers[0].layer.coordinator.log.getLastIndex(), followers[1].layer.coordinator.log.getLastIndex()) > lastIndex
+	})
+	oldLeader.crash()
+
+	// The member hears no map, so only the lease protects its reads.
+	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	hasRaftLeader := func() bool {
+		return slices.ContainsFunc(followers, func(follower *testNode) bool { return follower.layer.coordinator.role.RaftState == raft.StateLeader })
+	}
+	c.waitUntil("a follower wins the election", hasRaftLeader)
+	for range 200 {
+		for _, follower := range followers {
+			node.Send(follower.address, &leaseRequest{Incarnation: incarnation, SentAt: node.Now()})
+		}
+		c.step()
+		require.True(t, c.latestMap.IsMember(incarnation))
+		require.False(t, node.hasLease())
+	}
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node && sent.kind == mapUpdateKind }
+	c.waitUntil("the expulsion commits", func() bool { return !c.latestMap.IsMember(incarnation) })
+	c.run(time.Second)
+	require.Equal(t, incarnation, node.self)
+	require.False(t, node.hasLease())
+}
+
+// M6: the voter's vote for the first candidate is in flight when it loses its
+// disk. The second candidate then asks it for a vote in the same term.
+func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	voter, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	voterID, oldDisk, term := voter.layer.coordinator.identity.ID, voter.disk, voter.layer.coordinator.log.Term+1
+
+	var delayedVote *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if c.isRaftMessage(sent, raftpb.MsgVoteResp) {
+			delayedVote = sent
+			return true
+		}
+		return sent.from == second || sent.to == second
+	}
+	forceCampaign(c, first, voterID)
+	c.waitUntil("the voter votes", func() bool { return delayedVote != nil })
+
+	c.isolate(first)
+	voter.restartWithDisk(oldDisk)
+	c.run(100 * time.Millisecond)
+	forceCampaign(c, second, voterID)
+	require.Equal(t, term, second.layer.coordinator.log.Term)
+	c.run(time.Second)
+	require.Nil(t, c.findLeader(), "the voter took part without the first candidate's report")
+
+	// Once the first candidate has reported, the old vote no longer counts, and
+	// the voter does not vote in that term again.
+	c.shouldDrop = func(sent *packet) bool {
+		return c.isRaftMessage(sent, raftpb.MsgPreVote) || sent.from == second && sent.to == first
+	}
+	c.waitUntil("the voter has recovered", func() bool { return voter.layer.coordinator.node != nil })
+	require.Equal(t, term, voter.layer.coordinator.log.Term)
+	require.Equal(t, voterID, voter.layer.coordinator.log.Vote)
+	c.heal()
+	c.waitUntilStable()
+}
+
+// M6: a vote from before a restart reaches a candidate that has since reported.
+func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	voter, candidate := c.findLeader(), c.listFollowers()[0]
+	voterID := voter.layer.coordinator.identity.ID
+	var delayedVote *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if sent.from == voter && c.isRaftMessage(sent, raftpb.MsgVoteResp) {
+			delayedVote = sent
+		}
+		return c.isRaftMessage(sent, raftpb.MsgVoteResp, raftpb.MsgPreVote)
+	}
+	forceCampaign(c, candidate, voterID)
+	c.waitUntil("the voter votes", func() bool { return delayedVote != nil })
+	voter.restartWithDisk(nil)
+	c.waitUntil("the voter has recovered", func() bool { return voter.layer.coordinator != nil && voter.layer.coordinator.node != nil })
+	c.deliver(delayedVote, c.now)
+	c.run(100 * time.Millisecond)
+	require.NotEqual(t, raft.StateLeader, candidate.layer.coordinator.role.RaftState)
+}
+
+// M6: the leader's log ends with a removal that shrinks the configuration. The
+// restarted coordinator must hear from a read quorum of the previous one too,
+// because until the marker commits a leader may still commit under it.
+func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	leader, restarted, other := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	leading, oldDisk := leader.layer.coordinator, restarted.disk
+
+	// The other follower gets the removal of the leader, but not what follows it.
+	removal := &coordinatorChange{
+		MarkerIndex: leading.state.Coordinators.Marked.Index, Remove: true,
+		Coordinator: *leading.state.Coordinators.Current.findByID(leading.identity.ID),
+	}
+	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	require.NoError(t, leading.node.ProposeConfChange(removal.toConfChange()))
+	removalIndex := leading.log.getLastIndex() + 1
+	c.waitUntil("the removal is replicated", func() bool { return other.layer.coordinator.log.getLastIndex() == removalIndex })
+
+	// The restarted follower and the leader commit a map change under the previous configuration.
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.to == other || sent.from == other || c.isRaftMessage(sent, raftpb.MsgAppResp)
+	}
+	change := &mapChange{Delta: clustermap.Delta{BaseEpoch: c.latestMap.Epoch}}
+	require.NoError(t, leading.node.Propose(wire.Append([]byte{byte(mapCommand)}, change)))
+	c.waitUntil("the change is replicated", func() bool { return restarted.layer.coordinator.log.getLastIndex() > removalIndex })
+	c.shouldDrop = func(sent *packet) bool { return sent.to == other || sent.from == other }
+	c.waitUntil("the change commits", func() bool { return c.latestMap.Epoch > change.Delta.BaseEpoch })
+
+	c.isolate(leader)
+	restarted.restartWithDisk(oldDisk)
+	c.run(3 * time.Second)
+	require.NotNil(t, restarted.layer.coordinator.recovery, "the report of the new configuration alone sufficed")
+	c.heal()
+	c.waitUntil("the follower has recovered", func() bool { return restarted.layer.coordinator.node != nil })
+	require.Greater(t, restarted.layer.coordinator.log.getLastIndex(), removalIndex)
+	c.waitUntilStable()
+}
+
+// M6: a committed removal is not enough to drop the previous configuration.
+func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
+	voters := coordinatorList{{ID: 1, IsVoter: true}, {ID: 2, IsVoter: true}, {ID: 3, IsVoter: true}}
+	config := DefaultConfig()
+	state := newFounderState(&config, clustermap.Settings{PartitionCount: 1})
+	state.Coordinators = coordinatorSet{Marked: directory{Index: 1, Term: 1, LastID: 3, Coordinators: voters}, Current: voters}
+	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: voters[2], Remove: true}).toConfChange())
+	require.NoError(t, err)
+	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: wire.Append(nil, state), Entries: []*raftpb.Entry{
+		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
+		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(markerCommand)}},
+	}}
+	for log.Commit = 1; log.Commit <= 3; log.Commit++ {
+		configurations := listConfigurations(log)
+		require.Contains(t, configurations, voters[:2])
+		require.Equal(t, log.Commit < 3, slices.ContainsFunc(configurations, func(list coordinatorList) bool { return len(list) == 3 }))
+	}
+}
