@@ -19,8 +19,8 @@ import (
 const countConcurrency = 8
 
 // Scan returns the page of a partition's records that follows afterKey, and
-// moves none of them. It omits records whose expiry has passed but is not yet
-// committed. Every error is retryable.
+// moves none of them. A record whose expiry has passed but is not yet committed
+// is at most in Retained, since its locks may be live. Every error is retryable.
 func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, withValues bool) (replication.ScanPage, error) {
 	if err := ctx.Err(); err != nil {
 		return replication.ScanPage{}, WrapUnavailable(err)
@@ -41,7 +41,11 @@ func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, after
 		}
 		now := time.Now().UnixMilli()
 		result.page.Entries = slices.DeleteFunc(result.page.Entries, func(entry replication.Entry) bool {
-			return entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now
+			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now
+			if isExpired && withValues {
+				result.page.Retained = append(result.page.Retained, entry)
+			}
+			return isExpired
 		})
 		return result.page, nil
 	}
