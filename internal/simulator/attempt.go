@@ -38,6 +38,12 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	}
 	a.request = o.buildRequest()
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
+	if o.action == actionAcquire {
+		a.request.OnLost = a.handleLoss
+	}
+	if o.process = nil; o.returnIndex == 0 && o.turn == ownership.NoTurn {
+		o.process = p
+	}
 	p.attempts = append(p.attempts, a)
 	p.runStep(func() { p.core.Submit(&a.request) })
 	return a
@@ -71,6 +77,20 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		p.handles = append(p.handles[max(0, len(p.handles)+1-maxRetainedHandles):], request.Handle)
 	}
 	a.finish(a.operation.parseResult(request), nil)
+}
+
+// handleLoss asserts that a handle ends only for a cause that the API names.
+func (a *attempt) handleLoss() {
+	p, acquire := a.process, a.operation
+	if p.isDead || p.core.IsDraining() || !p.cluster.invariants.newest.IsMember(p.core.Self()) || !p.core.Map().IsMember(p.core.Self()) {
+		return
+	}
+	if token := acquire.result.token; !slices.ContainsFunc(a.history.operations[acquire.key], func(other *operation) bool {
+		return other.action == actionRelease && other.token == token ||
+			other.action == actionAcquire && (other.outcome != outcomeSucceeded || other.result.token > token)
+	}) {
+		p.cluster.fail("O12: a handle ended without a release or a later acquire: %v", acquire)
+	}
 }
 
 // abandon ends an attempt whose process has died.

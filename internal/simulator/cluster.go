@@ -86,10 +86,25 @@ func (c *cluster) addNode() *node {
 
 // assignAddress gives a node that is down an address that was never used.
 func (c *cluster) assignAddress(n *node) {
-	delete(c.network.listeners, n.address)
 	c.addressCount++
-	n.address = fmt.Sprintf("%s:%d", n.name, c.addressCount)
-	c.network.listeners[n.address] = n
+	c.moveNode(n, fmt.Sprintf("%s:%d", n.name, c.addressCount))
+}
+
+// moveNode gives a node that is down an address that no node has.
+func (c *cluster) moveNode(n *node, address string) {
+	delete(c.network.listeners, n.address)
+	n.address = address
+	c.network.listeners[address] = n
+}
+
+// countNodes returns the number of nodes that belong in the cluster.
+func (c *cluster) countNodes() (count int) {
+	for _, n := range c.nodes {
+		if !n.isRemoved {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *cluster) buildConfig(n *node) core.Config {

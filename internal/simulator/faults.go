@@ -2,10 +2,8 @@ package simulator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 )
 
 // fault is one kind of failure. Its target has a process.
@@ -32,6 +30,7 @@ var faults = []fault{
 	{"drain", 3, (*injector).drain},
 	{"join", 2, (*injector).join},
 	{"permanent loss", 1, (*injector).destroy},
+	{"return of a disk declared lost", 1, (*injector).declareLostByMistake},
 	{"wall clock jump", 1, (*injector).stepWallClock},
 }
 
@@ -42,13 +41,17 @@ func (j *injector) takeBadDisk() bool {
 	return isAllowed
 }
 
-// crash stops n and starts it later, perhaps with a bad disk or a new address.
 func (j *injector) crash(n *node) {
+	// With memory durability, the loss of acknowledged writes is a bad disk.
+	j.restart(n, !j.settings.memoryDurability || j.drawChance(0.5) && j.takeBadDisk())
+}
+
+// restart stops n and starts it later, perhaps with a bad disk or a new address.
+func (j *injector) restart(n *node, losesData bool) {
 	if n.process == nil {
 		return
 	}
-	// With memory durability, the loss of acknowledged writes is a bad disk.
-	j.stopNode(n, !j.settings.memoryDurability || j.drawChance(0.5) && j.takeBadDisk())
+	j.stopNode(n, losesData)
 	if j.drawChance(0.4) && j.takeBadDisk() {
 		if n.backup != nil && j.drawChance(0.6) {
 			j.replaceDisk(n, "old", n.backup.clone(0))
@@ -57,10 +60,25 @@ func (j *injector) crash(n *node) {
 		}
 	}
 	if j.drawChance(0.2) {
-		j.counters["fault: new address"]++
-		j.assignAddress(n)
+		j.relocate(n)
 	}
 	j.scheduleRepair(func() { j.startNode(n) })
+}
+
+// relocate changes the address of n, perhaps to one that another node had, and
+// perhaps its zone.
+func (j *injector) relocate(n *node) {
+	j.counters["fault: new address"]++
+	previous := n.address
+	if j.formerAddress != "" && j.drawChance(0.5) {
+		j.moveNode(n, j.formerAddress)
+	} else {
+		j.assignAddress(n)
+	}
+	j.formerAddress = previous
+	if !j.settings.memoryDurability && j.drawChance(0.2) {
+		n.zone = drawOne(j.random, j.nodes...).zone
+	}
 }
 
 func (j *injector) replaceDisk(n *node, condition string, replacement *disk) {
@@ -74,11 +92,23 @@ func (j *injector) crashAtControlWrite(n *node) {
 }
 
 func (j *injector) crashZone(target *node) {
+	zone := target.zone
+	// Memory durability survives a zone, unless a partition lies wholly in it.
+	losesData := !j.settings.memoryDurability || j.mayDamageDisk && !j.hasWholePartition(zone) && j.takeBadDisk()
 	for _, n := range j.nodes {
-		if n.zone == target.zone {
-			j.crash(n)
+		if n.zone == zone {
+			j.restart(n, losesData)
 		}
 	}
+}
+
+func (j *injector) hasWholePartition(zone string) bool {
+	isInside := func(seats []clustermap.Seat) bool {
+		return len(seats) > 0 && !slices.ContainsFunc(seats, func(seat clustermap.Seat) bool { return seat.Zone != zone })
+	}
+	return slices.ContainsFunc(j.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
+		return isInside(partition.Voters) || isInside(partition.Next)
+	})
 }
 
 func (j *injector) crashAll(*node) {
@@ -190,103 +220,6 @@ func (j *injector) corruptDisk(n *node) {
 		if !p.isDead {
 			j.stopNode(n, true)
 			j.startNode(n)
-		}
-	})
-}
-
-// drain removes one node at a time. Healing does not cut a drain short, so the
-// cluster converges only if the drain finishes.
-func (j *injector) drain(n *node) {
-	if j.isDraining {
-		return
-	}
-	j.isDraining = true
-	p := n.process
-	period := j.drawSkewedDuration(j.settings.leaseDuration)
-	p.runStep(func() { p.core.Drain(period) })
-	var poll func()
-	poll = func() {
-		switch {
-		case p.isDead:
-			j.isDraining = false
-		case p.core.HasLeft():
-			j.isDraining = false
-			j.finishDrain(n)
-		default:
-			j.schedule(2*tickInterval, poll)
-		}
-	}
-	poll()
-}
-
-func (j *injector) finishDrain(n *node) {
-	j.counters["finished drains"]++
-	isNeeded := j.isNeeded(n)
-	j.stopNode(n, false)
-	if !isNeeded && j.canShrink() && j.drawChance(0.5) {
-		j.tracef("%s stays out", n.name)
-		n.isRemoved = true
-		return
-	}
-	j.schedule(j.drawSkewedDuration(j.settings.leaseDuration), func() { j.startNode(n) })
-}
-
-// isNeeded reports whether a node that has drained still has a duty, as it does
-// if the drain timed out.
-func (j *injector) isNeeded(n *node) bool {
-	newest := j.invariants.newest
-	if newest == nil || newest.FindMemberByName(n.name) != nil || j.isCoordinator(n) {
-		return true
-	}
-	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
-		return len(partition.Voters) == 0 || slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool { return seat.Name == n.name })
-	})
-}
-
-// isCoordinator reports whether any process lists n as a coordinator.
-func (j *injector) isCoordinator(n *node) bool {
-	return slices.ContainsFunc(j.listProcesses(), func(p *process) bool {
-		return slices.ContainsFunc(p.core.Status().Coordinators, func(entry membership.Coordinator) bool { return entry.Name == n.name })
-	})
-}
-
-func (j *injector) canShrink() bool {
-	remaining := slices.DeleteFunc(slices.Clone(j.nodes), func(n *node) bool { return n.isRemoved })
-	return len(remaining) > fullCopyCount
-}
-
-func (j *injector) join(*node) {
-	if len(j.nodes) < maxSmallNodeCount {
-		j.startNode(j.addNode())
-	}
-}
-
-// destroy loses a machine for good, and plays the operator who follows the runbook.
-func (j *injector) destroy(n *node) {
-	if !j.canShrink() || !j.takeBadDisk() {
-		return
-	}
-	j.stopNode(n, true)
-	n.isRemoved, n.disk, n.backup = true, newEmptyDisk(), nil
-	j.schedule(j.drawSkewedDuration(4*j.settings.leaseDuration), func() { j.declareDiskLost(n, j.now) })
-}
-
-// declareDiskLost repeats RemoveNode until it succeeds. If the coordinators
-// cannot recover without n, an empty machine takes its identity (M6).
-func (j *injector) declareDiskLost(n *node, since time.Duration) {
-	lease := j.settings.leaseDuration
-	if j.now-since > j.settings.faultPhase+5*lease && j.findLeader() == nil {
-		j.counters["coordinators replaced by an operator"]++
-		j.startNode(n)
-		return
-	}
-	isRemoved := false
-	if p := drawOne(j.random, j.nodes...).process; p != nil {
-		p.runStep(func() { p.core.RemoveNode(n.name, true, func(err error) { isRemoved = err == nil }) })
-	}
-	j.schedule(2*lease, func() {
-		if !isRemoved {
-			j.declareDiskLost(n, since)
 		}
 	})
 }

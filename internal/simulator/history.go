@@ -41,6 +41,7 @@ func (h *history) check() {
 	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
 		operations := h.operations[key]
 		h.checkGenerations(operations)
+		h.checkSubmissionOrder(operations)
 		if !porcupine.CheckOperations(model, convertOperations(operations)) {
 			c.fail("P3: the history of %q is not linearizable\n%s", key, describeHistory(model, operations))
 		}
@@ -71,6 +72,25 @@ func (h *history) checkGenerations(operations []*operation) {
 			return other.generation > o.generation && other.callIndex < o.returnIndex
 		}) {
 			h.cluster.fail("%v was refused, but no higher generation was in use", o)
+		}
+	}
+}
+
+// checkSubmissionOrder asserts that the requests of one process for one key run
+// in order, as a pipelining client expects. A purged record has no revision.
+func (h *history) checkSubmissionOrder(operations []*operation) {
+	previous := map[*process]*operation{}
+	for _, o := range operations {
+		if o.process == nil || o.outcome != outcomeSucceeded || o.action >= actionAcquire {
+			continue
+		}
+		if earlier := previous[o.process]; earlier != nil && o.result.revision.Sequence != 0 {
+			if order := o.result.revision.Compare(earlier.result.revision); order < 0 || order == 0 && earlier.result.isApplied {
+				h.cluster.fail("requests ran out of order: %v before %v", o, earlier)
+			}
+		}
+		if !o.isUnordered {
+			previous[o.process] = o
 		}
 	}
 }

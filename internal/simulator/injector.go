@@ -26,7 +26,9 @@ type injector struct {
 	round int
 	// mayDamageDisk is set while the fault model allows a bad disk.
 	mayDamageDisk bool
-	isDraining    bool
+	drainingCount int
+	// formerAddress is the address that a node last gave up, or empty.
+	formerAddress string
 	// repairs end the active faults. Each does nothing the second time.
 	repairs []func()
 }
@@ -48,7 +50,7 @@ func newInjector(clients *workload) *injector {
 	return j
 }
 
-// start begins a fault phase. isHealthy says that every disk is in order.
+// start begins a fault phase. isHealthy says that all data has a second copy.
 func (j *injector) start(isHealthy bool) {
 	j.round++
 	j.mayDamageDisk = isHealthy

@@ -72,6 +72,9 @@ type operation struct {
 	hasID       bool
 	confirmRead bool
 	turn        ownership.Turn
+	isUnordered bool
+	// process is the one that ran the operation in order with its others, or nil.
+	process *process
 	// expected is what a compare-and-swap, an update or an unlock last saw.
 	expected snapshot
 	revision versioned.Version
@@ -114,7 +117,7 @@ func (o *operation) describeOutcome() string {
 }
 
 func (o *operation) buildRequest() ownership.Request {
-	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn}
+	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
 		request.Action = ownership.Acquire

@@ -10,6 +10,9 @@ import (
 // maxSmallNodeCount is the largest cluster of a random schedule.
 const maxSmallNodeCount = 8
 
+// scarceMemoryBytes lets a node own about five records.
+const scarceMemoryBytes = 3000
+
 // settings is the shape of one run.
 type settings struct {
 	nodeCount, zoneCount int
@@ -55,8 +58,8 @@ func newQuietSettings(nodeCount int) settings {
 // drawSettings varies every dimension independently, so that rare
 // combinations of limits and timeouts occur.
 func drawSettings(random *rand.Rand) settings {
-	s := newQuietSettings(drawOne(random, 3, 3, 4, 4, 5, 5, 6))
-	s.zoneCount = drawOne(random, s.nodeCount, s.nodeCount, 3, 3, 2)
+	s := newQuietSettings(drawOne(random, 1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7))
+	s.zoneCount = drawOne(random, maxSmallNodeCount, maxSmallNodeCount, 3, 3, 2)
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
@@ -135,5 +138,10 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
 	ownership.MaxConcurrentAcquires = drawOne(random, ownership.MaxConcurrentAcquires, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
+	ownership.MaxPendingRequests = drawOne(random, ownership.MaxPendingRequests, ownership.MaxPendingRequests, 12)
+	if random.IntN(5) == 0 {
+		ownership.MaxMemoryBytes, ownership.MaxRequestReceiptBytes = scarceMemoryBytes, 400
+	}
+	ownership.MaxBatchReceiptBytes = drawOne(random, ownership.MaxBatchReceiptBytes, ownership.MaxBatchReceiptBytes, 100)
 	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
 }

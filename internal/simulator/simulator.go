@@ -57,7 +57,7 @@ func runSchedule(c *cluster) {
 	for round := range c.settings.roundCount {
 		c.tracef("round %d begins", round)
 		// The fault model allows one bad disk until the cluster has repaired it.
-		injector.start(round > 0 || !c.settings.faultsDuringFormation)
+		injector.start(c.countNodes() > 1 && (round > 0 || !c.settings.faultsDuringFormation))
 		clients.start()
 		c.runFor(c.settings.faultPhase)
 		c.tracef("faults end")
@@ -68,6 +68,9 @@ func runSchedule(c *cluster) {
 	}
 	c.tracef("verification begins")
 	c.invariants.checkAllReplicas()
+	if c.drawChance(0.15) {
+		clients.awaitExpiries()
+	}
 	clients.verifyEveryRecord()
 	for _, p := range c.listProcesses() {
 		c.collectStats(p)

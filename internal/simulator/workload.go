@@ -75,6 +75,9 @@ func (w *workload) start() {
 		// A burst makes a key hot, and lets one node batch its operations.
 		k, burstSize := w.drawKey(), drawOne(w.random, 1, 1, 1, 1, 2, 5)
 		p := w.drawProcess()
+		if p != nil && w.drawChance(0.04) {
+			w.startScan(p)
+		}
 		for range burstSize {
 			if w.drawChance(0.4) {
 				p = w.drawProcess()
@@ -165,6 +168,7 @@ func (w *workload) startUpdate(p *process, k *key, write *operation) {
 // run calls o, retries it if it has a request id, and then runs then.
 func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	o.hasID = o.action > actionRead && o.action < actionAcquire && w.drawChance(k.requestIDRate)
+	o.isUnordered = w.drawChance(0.3)
 	w.history.recordCall(o)
 	k.pendingCount++
 	w.runAttempt(p, o, 1, func() {
