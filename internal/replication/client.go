@@ -319,7 +319,7 @@ func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *re
 		}
 	}
 	appendSeats(configuration.Voters, outstanding.replied.voters)
-	if outstanding.kind == writeKind || outstanding.kind == confirmKind {
+	if outstanding.kind != loadKind {
 		appendSeats(configuration.Next, outstanding.replied.next)
 	}
 	return targets

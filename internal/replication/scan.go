@@ -15,7 +15,7 @@ import (
 
 // The errors of Scan. A scan changes nothing, so all of them allow a retry.
 var (
-	ErrScanTimeout  = errors.New("no read quorum answered the scan before its timeout")
+	ErrScanTimeout  = errors.New("no quorum answered the scan before its timeout")
 	ErrTooManyScans = errors.New("too many scans are outstanding")
 	ErrClosed       = errors.New("replication client is closed")
 )
@@ -41,7 +41,7 @@ type scan struct {
 	replies    []*ScanReply
 }
 
-// Scan reads one page of the keys above afterKey from a read quorum, and moves
+// Scan reads one page of the keys above afterKey from a quorum, and moves
 // no record. An empty afterKey starts the partition. Each entry is the highest
 // version in the quorum, which may be a write that has not yet committed. done
 // is called exactly once, inside Scan only if the scan is refused.
@@ -66,7 +66,9 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 		return
 	}
 	outstanding.scan.replies = append(outstanding.scan.replies, reply)
-	if outstanding.replied.hasReadQuorum(c.getConfiguration(outstanding)) {
+	// A read quorum may be lagging former voters. A write quorum cannot, so it
+	// shows every write that committed before the scan, as for a read (O7).
+	if outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false) {
 		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies), nil)
 	}
 }
@@ -113,7 +115,12 @@ const minScanKeys = 2
 
 func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	configuration := v.checkNumber(from, message.Partition, message.Number)
-	if configuration == nil || !v.servesReads(configuration) {
+	if configuration == nil || !v.servesWrites(configuration) {
+		return
+	}
+	if !v.servesReads(configuration) {
+		// A member of Next confirms the number. Its copies may predate a purge.
+		v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange})
 		return
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)

@@ -82,3 +82,25 @@ func TestScanErrors(t *testing.T) {
 	c.runFor(2*time.Second, allPackets)
 	require.Equal(t, []error{ErrClosed, ErrClosed}, errs[3:])
 }
+
+func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("abc", "key", makeCopy(1, 1, "old"))
+	c.setNext("def")
+	c.installEverywhere()
+	c.settle(allPackets)
+	c.commit()
+	c.install("defo")
+	c.write("def", "key", makeCopy(1, 2, "new"))
+
+	var entries []Entry
+	c.getNode("p").client.Scan(0, "", true, time.Second, func(page ScanPage, err error) {
+		require.NoError(t, err)
+		entries = page.Entries
+	})
+	c.deliver(among("pabc"))
+	require.Empty(t, entries)
+	c.install("p")
+	c.deliver(allPackets)
+	require.Equal(t, []Entry{{Key: "key", Copy: makeCopy(1, 2, "new")}}, entries)
+}
