@@ -50,7 +50,20 @@ func (h *history) check() {
 
 // convertOperations keeps the operations that may have had an effect or that
 // returned data. One with an unknown outcome never returns.
+//
+// Every successful operation reads the state that it replaces. So an unknown
+// write of a unique value took effect before the first operation that saw it,
+// or else changed nothing that the history shows. Saying so spares the checker
+// an exponential search, and can only reject more histories.
 func convertOperations(operations []*operation) []porcupine.Operation {
+	firstSeenAt := map[int64]int64{}
+	for _, o := range operations {
+		for _, id := range [...]int64{o.result.observed.value / valueSpacing, o.result.observed.lockHolder} {
+			if earliest, isSeen := firstSeenAt[id]; o.outcome == outcomeSucceeded && (!isSeen || o.returnIndex < earliest) {
+				firstSeenAt[id] = o.returnIndex
+			}
+		}
+	}
 	var converted []porcupine.Operation
 	for _, o := range operations {
 		if o.outcome == outcomeNotApplied || o.action == actionLocate {
@@ -58,7 +71,15 @@ func convertOperations(operations []*operation) []porcupine.Operation {
 		}
 		returnIndex := o.returnIndex
 		if o.outcome == outcomeUnknown {
-			returnIndex = math.MaxInt64
+			seenAt, isSeen := firstSeenAt[o.id]
+			switch {
+			case isSeen:
+				returnIndex = max(seenAt, o.callIndex)
+			case o.isIdentifiable():
+				continue
+			default:
+				returnIndex = math.MaxInt64
+			}
 		}
 		converted = append(converted, porcupine.Operation{Input: o, Call: o.callIndex, Return: returnIndex})
 	}

@@ -100,6 +100,16 @@ type result struct {
 
 func (o *operation) getValue() int64 { return o.id * valueSpacing }
 
+// isIdentifiable reports whether every effect of o shows o's id to a later read.
+func (o *operation) isIdentifiable() bool {
+	return o.action == actionSet || o.action == actionCompareAndSwap || o.action == actionUpdate || o.action == actionLock
+}
+
+// isAmbiguous reports whether an unknown outcome of o doubles the checker's search.
+func (o *operation) isAmbiguous() bool {
+	return o.action > actionRead && o.action < actionAcquire && !o.isIdentifiable()
+}
+
 func (o *operation) String() string {
 	return fmt.Sprintf("#%d %s %s token=%#x generation=%d ttl=%v id=%t confirm=%t turn=%d expected=%v",
 		o.id, o.key, actionNames[o.action], o.token, o.generation, o.timeToLive, o.hasID, o.confirmRead, o.turn, o.expected)

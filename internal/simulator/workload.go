@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxUnknownPerKey stops the writes to a key, because the cost of checking
-	// a history is exponential in its unknown outcomes.
-	maxUnknownPerKey = 5
+	// maxAmbiguousPerKey limits the ambiguous writes that are pending or unknown,
+	// because the cost of checking a history is exponential in them.
+	maxAmbiguousPerKey = 6
 	// maxPendingPerKey does the same for concurrent operations.
 	maxPendingPerKey = 10
 	// operationsPerRound is the mean number of operations of a fault phase.
@@ -27,9 +27,9 @@ type key struct {
 	// The rates are the shares of operations that use a request id or a handle.
 	requestIDRate, handleRate float64
 
-	lastSeen                   snapshot
-	generation                 uint64
-	unknownCount, pendingCount int
+	lastSeen                     snapshot
+	generation                   uint64
+	ambiguousCount, pendingCount int
 }
 
 // workload is an open-loop client population.
@@ -110,8 +110,8 @@ func (w *workload) drawProcess() *process {
 
 func (w *workload) startOperation(p *process, k *key) {
 	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen}
-	if o.action < actionAcquire && k.unknownCount >= maxUnknownPerKey {
-		o.action = actionRead
+	if o.isAmbiguous() && k.ambiguousCount >= maxAmbiguousPerKey {
+		o.action = drawOne(w.random, actionRead, actionSet, actionCompareAndSwap)
 	}
 	if o.action == actionRelease || o.action < actionAcquire && w.drawChance(k.handleRate) {
 		p, o.token = w.drawHandle(p, k)
@@ -171,12 +171,16 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	o.isUnordered = w.drawChance(0.3)
 	w.history.recordCall(o)
 	k.pendingCount++
+	if o.isAmbiguous() {
+		k.ambiguousCount++
+	}
 	w.runAttempt(p, o, 1, func() {
 		k.pendingCount--
 		w.counters[outcomeCounters[o.outcome]]++
-		if o.outcome == outcomeUnknown {
-			k.unknownCount++
-		} else if o.outcome == outcomeSucceeded && o.action < actionAcquire {
+		if o.isAmbiguous() && o.outcome != outcomeUnknown {
+			k.ambiguousCount--
+		}
+		if o.outcome == outcomeSucceeded && o.action < actionAcquire {
 			k.lastSeen = o.result.observed
 		}
 		if o.result.isApplied {

@@ -25,13 +25,18 @@ type summary struct {
 	mutex                       sync.Mutex
 	scheduleCount, failureCount int
 	counters                    map[string]uint64
+	slowestSeed                 uint64
+	slowestTime                 time.Duration
 }
 
 // addResult prints a failure at once, and returns the number of failures so far.
-func (s *summary) addResult(seed uint64, result simulator.Result) int {
+func (s *summary) addResult(seed uint64, result simulator.Result, elapsed time.Duration) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scheduleCount++
+	if elapsed > s.slowestTime {
+		s.slowestSeed, s.slowestTime = seed, elapsed
+	}
 	for name, count := range result.Counters {
 		s.counters[name] += count
 	}
@@ -55,7 +60,8 @@ func runSeeds(ctx context.Context, seeds seedRange, workerCount, maxFailures int
 	for range workerCount {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < seeds.count && ctx.Err() == nil; offset = startedCount.Add(1) - 1 {
-				if seed := seeds.first + offset; total.addResult(seed, simulator.Run(seed, nil)) >= maxFailures {
+				seed, runStartedAt := seeds.first+offset, time.Now()
+				if result := simulator.Run(seed, nil); total.addResult(seed, result, time.Since(runStartedAt)) >= maxFailures {
 					cancel()
 				}
 			}
@@ -66,6 +72,7 @@ func runSeeds(ctx context.Context, seeds seedRange, workerCount, maxFailures int
 	for _, name := range slices.Sorted(maps.Keys(total.counters)) {
 		fmt.Printf("%14d  %s\n", total.counters[name], name)
 	}
+	fmt.Printf("slowest: seed %d, %v\n", total.slowestSeed, total.slowestTime.Round(time.Millisecond))
 	fmt.Printf("%d schedules in %v, %d failed\n", total.scheduleCount, time.Since(startedAt).Round(time.Millisecond), total.failureCount)
 	if total.failureCount > 0 {
 		return fmt.Errorf("%d schedules failed; rerun one with -seed SEED -trace", total.failureCount)
