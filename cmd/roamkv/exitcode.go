@@ -1,6 +1,10 @@
 package main
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/roamkv/roamkv/internal/admin"
+)
 
 // The exit codes, which docs/cli.md documents.
 const (
@@ -31,6 +35,18 @@ func withExitCode(code int, err error) error {
 func getExitCode(err error) int {
 	if coded, found := errors.AsType[exitError](err); found {
 		return coded.code
+	}
+	if reply, found := errors.AsType[*admin.Error](err); found {
+		switch reply.Code {
+		case admin.CodeInvalid:
+			return exitUsage
+		case admin.CodeNotFound, admin.CodeRefused:
+			return exitNegative
+		case admin.CodeUnavailable:
+			return exitUnavailable
+		case admin.CodeOutcomeUnknown:
+			return exitOutcomeUnknown
+		}
 	}
 	return exitFailure
 }

@@ -42,8 +42,23 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	addGroup(groupRun, "Run nodes:",
+		newDevCommand(),
 		newCredentialsCommand(),
+		newInitCommand(),
+		newServeCommand(),
 		newBenchCommand(),
+	)
+	addGroup(groupOperate, "Operate a cluster:",
+		newStatusCommand(),
+		newSafeToStopCommand(),
+		newDrainCommand(),
+		newRemoveCommand(),
+	)
+	addGroup(groupRecords, "Inspect records:",
+		newGetCommand(),
+		newSetCommand(),
+		newLocateCommand(),
+		newHotKeysCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	return root

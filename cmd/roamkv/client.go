@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/daemon"
+)
+
+const (
+	defaultClientTimeout = 15 * time.Second
+	// actionTimeout exceeds a node's default timeouts for a drain and a removal.
+	actionTimeout     = 2 * time.Minute
+	completionTimeout = time.Second
+)
+
+// clientFlags select the node that a command calls.
+type clientFlags struct {
+	flags        *pflag.FlagSet
+	config       admin.ClientConfig
+	passwordFile string
+}
+
+// addClientFlags makes command call run with a client of the node that its flags select.
+func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, client *admin.Client, arguments []string) error) *clientFlags {
+	f := &clientFlags{flags: pflag.NewFlagSet("client", pflag.ContinueOnError)}
+	f.flags.StringVar(&f.config.Address, "address", daemon.DefaultHTTPAddress, "HTTP `address` of a node: host:port or a URL (ROAMKV_ADDRESS)")
+	f.flags.StringVar(&f.passwordFile, "password-file", "", "`file` with the password (ROAMKV_PASSWORD_FILE)")
+	f.flags.StringVar(&f.config.AuthorityFile, "ca-file", "", "PEM `file` of the authority of the node's TLS certificate (ROAMKV_CA_FILE)")
+	command.Flags().AddFlagSet(f.flags)
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for the reply")
+	addJSONFlag(command)
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *timeout <= 0 {
+			return withExitCode(exitUsage, fmt.Errorf("--timeout is %v, but must be positive", *timeout))
+		}
+		client, err := f.newClient()
+		if err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		return run(ctx, client, arguments)
+	}
+	return f
+}
+
+func (f *clientFlags) newClient() (_ *admin.Client, err error) {
+	if err := daemon.ApplyEnvironment(f.flags); err != nil {
+		return nil, err
+	}
+	if f.config.Password, err = daemon.ReadPassword(f.passwordFile); err != nil {
+		return nil, err
+	}
+	return admin.NewClient(f.config)
+}
+
+// completeNodeNames offers the members, and the absent nodes that the status mentions.
+func (f *clientFlags) completeNodeNames(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	client, err := f.newClient()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+	defer cancel()
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	var names []string
+	for _, member := range status.Nodes {
+		names = append(names, member.Name)
+	}
+	for _, waiting := range status.Health.Waiting {
+		names = append(names, waiting.Node)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !isPrintable(name) }), cobra.ShellCompDirectiveNoFileComp
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv/internal/admin"
+)
+
+func newSafeToStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "safe-to-stop [NODE...]",
+		Short: "Check that nodes can stop together without stalling the cluster",
+		Long: `Check that the nodes can stop together, without a drain, and leave every partition and the
+coordinators a quorum. The default is the node at --address. The exit code is 3 if not.`,
+	}
+	flags := addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, names []string) error {
+		safety, err := client.CheckSafeToStop(ctx, names)
+		if err != nil {
+			return err
+		}
+		if safety.IsSafe {
+			return printMessage(command, safety, "It is safe to stop %s.", strings.Join(safety.Nodes, ", "))
+		}
+		err = printMessage(command, safety, "It is not safe to stop %s.", strings.Join(safety.Nodes, ", "))
+		return errors.Join(err, withExitCode(exitNegative, errors.New(safety.Reason)))
+	})
+	command.ValidArgsFunction = flags.completeNodeNames
+	return command
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain [NODE]",
+		Short: "Hand a node's records and duties to the others, and stop it",
+		Long: `Drain the node at --address, and wait until it has left the cluster. Its process then exits.
+With NODE, refuse unless that is the node's name. Interrupting this command does not stop the drain.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		action, err := client.DrainNode(ctx, strings.Join(arguments, ""))
+		if err != nil {
+			return err
+		}
+		return printMessage(command, action, "Drained %s. Its process is exiting.", action.Node)
+	})
+	command.ValidArgsFunction = flags.completeNodeNames
+	return command
+}
+
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Remove a stopped node for good",
+		Long: `Remove a stopped node for good, through any other node. A running node is refused.
+
+--disk-lost also declares that the node's disk will never return, so that the partitions
+that wait for it recover from their other disks. That loses nothing as long as those disks
+are intact. Use it only when 'roamkv status' says that partitions wait for the node.`,
+		Args: cobra.ExactArgs(1),
+	}
+	isDiskLost := command.Flags().Bool("disk-lost", false, "declare that the node's disk will never return")
+	flags := addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		action, err := client.RemoveNode(ctx, arguments[0], *isDiskLost)
+		if err != nil {
+			return err
+		}
+		return printMessage(command, action, "Removed %s.", action.Node)
+	})
+	command.ValidArgsFunction = flags.completeNodeNames
+	return command
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/placement"
+)
+
+// removalTimeout exceeds that of the membership layer, whose error is more specific.
+const removalTimeout = time.Minute
+
+// Safety says whether nodes can stop together without stalling the cluster.
+type Safety struct {
+	Nodes  []string `json:"nodes"`
+	IsSafe bool     `json:"safe"`
+	Reason string   `json:"reason,omitempty"`
+}
+
+// Action is the result of a drain or a removal.
+type Action struct {
+	Node string `json:"node"`
+}
+
+func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
+	names := request.URL.Query()["node"]
+	if len(names) == 0 {
+		names = []string{s.node.Name()}
+	}
+	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
+	if current := s.node.Map(); current != nil && s.node.Stats().HasLease {
+		err = errors.Join(placement.CheckSafeToStop(current, names), checkCoordinatorQuorum(current, s.node.Status().Coordinators, names))
+	}
+	if err != nil {
+		return Safety{Nodes: names, Reason: err.Error()}, nil
+	}
+	return Safety{Nodes: names, IsSafe: true}, nil
+}
+
+func checkCoordinatorQuorum(current *clustermap.Map, coordinators []membership.Coordinator, stopping []string) error {
+	live, absent := splitCoordinators(current, coordinators)
+	totalCount := len(live) + len(absent)
+	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })
+	if len(remaining) < clustermap.WriteQuorumSize(totalCount) {
+		return fmt.Errorf("stopping %q would leave %d of %d coordinators, which is not a majority", stopping, len(remaining), totalCount)
+	}
+	return nil
+}
+
+func (s *Server) drainNode(request *http.Request) (any, error) {
+	name := s.node.Name()
+	if expected := request.URL.Query().Get("node"); expected != "" && expected != name {
+		return nil, newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expected)
+	}
+	if current := s.node.Map(); current != nil && !CanHandOver(current, name) {
+		return nil, newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
+	}
+	s.config.Logger.Info("an operator requested a drain", "remote_address", request.RemoteAddr)
+	if err := s.config.Drain(request.Context()); err != nil {
+		return nil, newError(CodeOutcomeUnknown, "%v", err)
+	}
+	return Action{name}, nil
+}
+
+// CanHandOver reports whether enough members remain for the named node to finish
+// a drain. A partition never goes below two voters (R7).
+func CanHandOver(current *clustermap.Map, name string) bool {
+	const minVoterCount = 2
+	remainingCount := 0
+	for _, member := range current.Members {
+		if member.Name != name && !member.Draining {
+			remainingCount++
+		}
+	}
+	return remainingCount >= minVoterCount
+}
+
+func (s *Server) removeNode(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	name := query.Get("node")
+	if name == "" {
+		return nil, newError(CodeInvalid, "the parameter node is required")
+	}
+	isDiskLost, err := parseParameter(query, "disk_lost", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	if !s.isKnownNode(name) {
+		return nil, newError(CodeNotFound, "the cluster has no member, coordinator, replica or recent departure named %q", name)
+	}
+	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
+	ctx, cancel := context.WithTimeout(request.Context(), removalTimeout)
+	defer cancel()
+	return Action{name}, s.node.RemoveNode(ctx, name, isDiskLost)
+}
+
+// isKnownNode keeps a mistyped name from looking like a successful removal.
+func (s *Server) isKnownNode(name string) bool {
+	current, status := s.node.Map(), s.node.Status()
+	if current == nil {
+		return true // RemoveNode reports the missing map
+	}
+	hasName := func(seat clustermap.Seat) bool { return seat.Name == name }
+	return current.FindMemberByName(name) != nil ||
+		slices.ContainsFunc(status.Coordinators, func(c membership.Coordinator) bool { return c.Name == name }) ||
+		slices.ContainsFunc(status.Expulsions, func(e membership.Expulsion) bool { return e.Name == name }) ||
+		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
+			return slices.ContainsFunc(partition.Voters, hasName) || slices.ContainsFunc(partition.Next, hasName)
+		})
+}

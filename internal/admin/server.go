@@ -1,0 +1,176 @@
+// Package admin is a node's HTTP interface for operators and monitoring, and its
+// client. docs/cli.md lists the endpoints.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/resp"
+)
+
+const (
+	maxConnections  = 256
+	maxHeaderBytes  = 64 << 10
+	readTimeout     = 30 * time.Second
+	writeTimeout    = time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Config configures a Server.
+type Config struct {
+	// Address is the TCP address. Without a host it binds to 127.0.0.1.
+	Address string
+	// Access holds the passwords and the TLS certificate.
+	Access access.Policy
+	// EnablePprof serves /debug/pprof/ to clients with the read-write role.
+	EnablePprof bool
+	// Version is the release that the status and the metrics report.
+	Version string
+	// Drain drains the node for an operator, and returns when the node has left.
+	// If nil, it is the node's Drain method.
+	Drain func(context.Context) error
+	// GetClientStats, if not nil, adds the Redis protocol's metrics.
+	GetClientStats func() resp.Stats
+	// Logger is slog.Default() if nil.
+	Logger *slog.Logger
+}
+
+// Server serves one node's HTTP interface.
+type Server struct {
+	config   Config
+	public   *roamkv.Node
+	node     *node.Node
+	listener net.Listener
+	http     *http.Server
+	stopped  chan struct{}
+}
+
+// Listen starts to serve the HTTP interface of public.
+func Listen(config Config, public *roamkv.Node) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Drain == nil {
+		config.Drain = public.Drain
+	}
+	listener, err := config.Access.Listen(config.Address, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, public: public, node: node.From(public), listener: listener, stopped: make(chan struct{})}
+	s.http = &http.Server{
+		Handler:        s.newHandler(),
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		defer close(s.stopped)
+		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+			config.Logger.Error("the HTTP server stopped", "error", err)
+		}
+	}()
+	return s, nil
+}
+
+func (s *Server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, role access.Role, handler http.Handler) {
+		mux.Handle(pattern, s.requireRole(role, handler))
+	}
+	handle("GET /healthz", access.RoleNone, http.HandlerFunc(s.serveHealth))
+	handle("GET /readyz", access.RoleNone, http.HandlerFunc(s.serveReadiness))
+	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
+	handle("GET /v1/status", access.RoleReadOnly, endpoint(s.getStatus))
+	handle("GET /v1/safe-to-stop", access.RoleReadOnly, endpoint(s.checkSafeToStop))
+	handle("GET /v1/hot-keys", access.RoleReadOnly, endpoint(s.listHotKeys))
+	handle("GET /v1/locate", access.RoleReadOnly, endpoint(s.locateRecord))
+	handle("GET /v1/record", access.RoleReadOnly, endpoint(s.getRecord))
+	handle("PUT /v1/record", access.RoleReadWrite, endpoint(s.setRecord))
+	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
+	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
+	if s.config.EnablePprof {
+		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))
+		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
+		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
+	}
+	return s.guardAgainstBrowsers(http.MaxBytesHandler(mux, MaxValueBytes))
+}
+
+// Address returns the address on which the server listens.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// Close lets the replies in progress finish, briefly, and stops the server.
+func (s *Server) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	err := s.http.Shutdown(ctx)
+	if err != nil {
+		err = s.http.Close()
+	}
+	<-s.stopped
+	return err
+}
+
+// serveHealth is the liveness probe. It ignores the rest of the cluster, because
+// restarting this node would not repair that.
+func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	status := s.node.Status()
+	writeProbe(writer, status.DiskError == nil && status.LogError == nil, "the disk has failed or hangs")
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	writeProbe(writer, s.node.IsReady(), "not ready")
+}
+
+// writeProbe gives no details, because probes need no password.
+func writeProbe(writer http.ResponseWriter, isPassing bool, failure string) {
+	if !isPassing {
+		http.Error(writer, failure, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+// endpoint is a handler whose result or error is sent as JSON.
+type endpoint func(*http.Request) (any, error)
+
+func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	result, err := e(request)
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	writeJSON(writer, http.StatusOK, result)
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // an error means that the client is gone
+}
+
+// withoutDeadlines is for actions that have a timeout of their own.
+func withoutDeadlines(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		controller := http.NewResponseController(writer)
+		if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
+			writeError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

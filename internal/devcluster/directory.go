@@ -1,0 +1,79 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"github.com/roamkv/roamkv"
+)
+
+func (c Config) getCredentialsDir() string { return filepath.Join(c.Directory, "credentials") }
+
+func lockDirectory(directory string) (*flock.Flock, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, "dev.lock"))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("another development cluster is running in %s", directory)
+	}
+	return lock, err
+}
+
+// createCluster creates the cluster at the first start only. Whether founder's
+// data directory is empty says nothing, because it may have been deleted (M7).
+func (c Config) createCluster(founder Node) error {
+	path := filepath.Join(c.Directory, "node-count")
+	content, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		err = c.writeFounder(founder)
+	case err == nil && c.TokenFloor != 0:
+		err = fmt.Errorf("a token floor applies only to a new cluster, but %s already holds one", c.Directory)
+	case err == nil:
+		err = c.checkNodeCount(path, string(content))
+	}
+	if err != nil {
+		return err
+	}
+	return writeFile(path, fmt.Appendln(nil, c.NodeCount))
+}
+
+// writeFounder also completes a first start that was interrupted.
+func (c Config) writeFounder(founder Node) error {
+	if err := roamkv.CreateCredentials(c.getCredentialsDir()); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	err := roamkv.CreateCluster(roamkv.Config{
+		Name: founder.Name, Zone: founder.Zone, DataDir: founder.DataDir,
+		CredentialsDir: c.getCredentialsDir(), ListenAddress: founder.PeerAddress,
+	}, roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor})
+	if errors.Is(err, roamkv.ErrClusterExists) {
+		return nil
+	}
+	return err
+}
+
+// checkNodeCount refuses to leave nodes out, because partitions would wait for their disks (R8).
+func (c Config) checkNodeCount(path, content string) error {
+	previousCount, err := strconv.Atoi(strings.TrimSpace(content))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if c.NodeCount < previousCount {
+		return fmt.Errorf("%s holds a cluster of %d nodes, which cannot restart with %d", c.Directory, previousCount, c.NodeCount)
+	}
+	return nil
+}
+
+func writeFile(path string, content []byte) error {
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
