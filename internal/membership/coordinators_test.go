@@ -81,7 +81,8 @@ func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
 	c.startAll()
 	c.waitUntilStable()
 	c.crashAll()
-	founder.disk = firstDisk
+	founder.restartWithDisk(firstDisk)
+	c.run(100 * time.Millisecond)
 	c.startAll()
 	c.waitUntilStable()
 	require.Greater(t, founder.self, clustermap.Incarnation(3))

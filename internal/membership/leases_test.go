@@ -121,11 +121,25 @@ func TestDeposedLeaderGrantsNothing(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.listPlainMembers()[0]
 	c.isolate(c.findLeader(), node)
-	grantCount := c.findLeader().layer.Stats().LeaseGrants
-	deposed := c.findLeader()
+	latestExpiry := node.Now().Add(DefaultConfig().LeaseDuration)
 	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
-	// At most the round that was in flight succeeds.
-	require.LessOrEqual(t, deposed.layer.Stats().LeaseGrants, grantCount+5)
+	require.LessOrEqual(t, node.expiresAt.Monotonic, latestExpiry.Monotonic)
+}
+
+func TestReelectedLeaderHonorsLeasesOfInterveningLeader(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	first, second, node := c.findLeader(), c.listFollowers()[0], c.listPlainMembers()[0]
+	first.layer.coordinator.node.TransferLeader(second.layer.coordinator.identity.ID)
+	c.run(time.Second)
+	require.Same(t, second, c.findLeader())
+	expiresAt := node.expiresAt
+	c.waitUntil("the node renews", func() bool { return node.expiresAt != expiresAt })
+	c.isolate(node)
+	second.layer.coordinator.node.TransferLeader(first.layer.coordinator.identity.ID)
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+	require.Same(t, first, c.findLeader())
+	require.False(t, node.hasLease())
 }
 
 func TestRenewalThroughAnotherCoordinator(t *testing.T) {

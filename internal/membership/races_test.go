@@ -148,9 +148,33 @@ func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
 	c.waitUntil("the voter votes", func() bool { return delayedVote != nil })
 	voter.restartWithDisk(nil)
 	c.waitUntil("the voter has recovered", func() bool { return voter.layer.coordinator != nil && voter.layer.coordinator.node != nil })
+	require.NotEqual(t, raft.StateCandidate, candidate.layer.coordinator.role.RaftState, "the candidate kept its tally")
 	c.deliver(delayedVote, c.now)
 	c.run(100 * time.Millisecond)
 	require.NotEqual(t, raft.StateLeader, candidate.layer.coordinator.role.RaftState)
+}
+
+// M6: an append that a leader sent before it lost its disk arrives after the
+// follower has reported a log without it.
+func TestRaceAppendFromFormerStartArrivesLate(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	leader, follower := c.findLeader(), c.listFollowers()[0]
+	var delayedAppend *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if delayedAppend == nil && sent.to == follower && c.isRaftMessage(sent, raftpb.MsgApp) {
+			delayedAppend = sent
+		}
+		return c.isRaftMessage(sent, raftpb.MsgApp, raftpb.MsgPreVote)
+	}
+	lastIndex, oldDisk := follower.layer.coordinator.log.getLastIndex(), leader.disk
+	follower.layer.Drain()
+	c.waitUntil("the leader proposes", func() bool { return delayedAppend != nil })
+	leader.restartWithDisk(oldDisk)
+	c.waitUntil("the former leader has recovered", func() bool { return leader.layer.coordinator.node != nil })
+	c.deliver(delayedAppend, c.now)
+	c.run(100 * time.Millisecond)
+	require.Equal(t, lastIndex, follower.layer.coordinator.log.getLastIndex())
 }
 
 // M6: the leader's log ends with a removal that shrinks the configuration. The
