@@ -70,6 +70,12 @@ type editor struct {
 }
 
 func (e *editor) run(operation *Operation) Result {
+	// Redis checks an expiry before the type.
+	if operation.Kind == KindSet || operation.Kind == KindSetExpiry {
+		if _, isValid := e.resolveExpiry(operation); !isValid {
+			return newExpiryFailure(operation)
+		}
+	}
 	if required := getRequiredType(operation); required != TypeNone && e.exists() && e.contentType != required {
 		return Result{Failure: FailureWrongType}
 	}

@@ -52,6 +52,7 @@ func TestStringOperations(t *testing.T) {
 	require.Equal(t, "0.3", o.run(IncrementFloat("0.2")).Value)
 	require.ErrorIs(t, o.run(Increment(1)).Err(), ErrNotInteger)
 	require.ErrorIs(t, o.run(SetField("a", "b")).Err(), ErrWrongType)
+	require.ErrorIs(t, o.run(IncrementFloat("1e99999")).Err(), ErrNotFloat)
 	o.run(SetRange(4, "z"))
 	require.Equal(t, "0.3\x00z", o.record.Value())
 
@@ -126,7 +127,7 @@ func TestExpiry(t *testing.T) {
 	o.run(Set("1", 100))
 	o.runStep(Increment(1), CompareAndSwap("2", "3"), Replace(NewHash("a", "b")))
 	require.Equal(t, int64(1100), o.record.NextExpiry())
-	require.ErrorIs(t, o.run(SetExpiry(math.MaxInt64)).Err(), ErrInvalidExpiry)
+	require.ErrorIs(t, o.run(SetExpiry(math.MaxInt64).With(ReturnPrevious)).Err(), ErrInvalidExpiry)
 	o.advanceTime(99)
 	require.Equal(t, int64(1), o.run(GetExpiry()).Number)
 	revision := o.record.Revision()

@@ -63,10 +63,7 @@ func (e *editor) getExpiry(operation *Operation) Result {
 }
 
 func (e *editor) setExpiry(operation *Operation) Result {
-	expiresAt, isValid := e.resolveExpiry(operation)
-	if !isValid {
-		return newExpiryFailure(operation)
-	}
+	expiresAt, _ := e.resolveExpiry(operation)
 	result, isExpiring := e.describePrevious(operation), e.expiresAt != 0
 	switch {
 	case !e.exists(), !isConditionMet(operation, isExpiring, e.contents):

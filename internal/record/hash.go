@@ -41,7 +41,8 @@ func findField(hash, name string) fieldPosition {
 
 func isValidHash(hash string) bool {
 	count := 0
-	for isValid := true; hash != ""; count++ {
+	for ; hash != ""; count++ {
+		var isValid bool
 		if _, hash, isValid = cutString(hash); !isValid {
 			return false
 		}

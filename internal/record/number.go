@@ -1,7 +1,6 @@
 package record
 
 import (
-	"errors"
 	"math"
 	"math/big"
 	"strconv"
@@ -81,7 +80,7 @@ func parseFloat(text string) *big.Float {
 	value := new(big.Float).SetPrec(floatPrecisionBits)
 	rounded, err := strconv.ParseFloat(text, 64)
 	switch {
-	case errors.Is(err, strconv.ErrSyntax) || math.IsNaN(rounded):
+	case err != nil || math.IsNaN(rounded):
 		return nil
 	case rounded == 0 || math.IsInf(rounded, 0):
 		return value.SetFloat64(rounded)

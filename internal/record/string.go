@@ -6,10 +6,10 @@ import (
 )
 
 func (e *editor) set(operation *Operation) Result {
-	expiresAt, isValid := e.resolveExpiry(operation)
-	if !isValid || operation.Number < 0 {
+	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
+	expiresAt, _ := e.resolveExpiry(operation)
 	result := e.describePrevious(operation)
 	switch {
 	case !isConditionMet(operation, e.exists(), e.contents):

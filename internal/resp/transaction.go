@@ -197,7 +197,7 @@ func (c *connection) submitTransaction(t *transaction) {
 	if t.isWatching {
 		guard = record.RequireRevision(t.revision)
 	}
-	operations := append(pending.request.Operations, guard)
+	operations := append(make([]record.Operation, 0, 1+len(t.invocations)), guard)
 	for index := range t.invocations {
 		if queued := &t.invocations[index]; queued.command.parse != nil && queued.err == nil {
 			operations = append(operations, queued.operation)
