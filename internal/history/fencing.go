@@ -15,7 +15,6 @@ func (c *Checker) checkFencing() {
 			c.Verdict.addViolation(Forked, fences[index].Entry, "returned the same token as", fences[index-1].Entry)
 		}
 	}
-	// From here on, fences[index] keeps its position in token order, and
 	// earliest[index] is the first to return among fences[index:].
 	earliest := make([]*call, len(fences))
 	for index := len(fences) - 1; index >= 0; index-- {

@@ -75,6 +75,9 @@ func (c *Checker) addVersion(members []call) {
 	for index := range members {
 		added.addCall(&members[index])
 	}
+	if first.WriteID == 0 && added.lowestToken != nil {
+		added.lowestToken = &Entry{} // the absence precedes every owner
+	}
 	switch {
 	case added.write != nil && added.earliestEnd < added.write.Invoked:
 		c.Verdict.addViolation(Corrupt, added.first, "returned before", added.write)

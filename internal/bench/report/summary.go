@@ -73,8 +73,9 @@ func (r *Report) writeEvents(text *strings.Builder) {
 	if len(r.Events) == 0 {
 		return
 	}
+	text.WriteByte('\n')
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nevent\tat (s)\tdisplaced\tresume (s)\tmax stall (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
+	fmt.Fprintln(table, "event\tat (s)\tdisplaced\tresume (s)\tmax stall (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
 	for _, event := range r.Events {
 		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\t%.1f%%\t%s\t%s\t%.0f\t\n", event.Action, event.AtSeconds, event.DisplacedDevices,
 			formatFigure(event.ResumeSeconds, 2), formatFigure(event.MaxStallSeconds, 2), 100*event.StalledFraction,

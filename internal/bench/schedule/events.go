@@ -105,8 +105,7 @@ func (g *generator) planReconnect(rank uint32, earliest time.Duration) {
 
 func (g *generator) reconnectDevice(due appointment) {
 	if len(g.availableNodes) > 0 {
-		destination, _ := g.drawOtherNode(g.devices[due.rank].node)
-		g.connectDevice(due.rank, destination)
+		g.connectDevice(due.rank, g.drawOtherNode(g.devices[due.rank].node))
 	} else if earliest, found := g.findAvailableTime(); found {
 		g.planReconnect(due.rank, earliest)
 	}

@@ -133,21 +133,22 @@ func (g *generator) addAppointment(added appointment) {
 	g.appointments, g.needsSort = append(g.appointments, added), true
 }
 
-// drawOtherNode returns a random available node other than excluded.
-func (g *generator) drawOtherNode(excluded uint16) (node uint16, found bool) {
+// drawOtherNode returns a random available node other than excluded, or
+// excluded if there is none.
+func (g *generator) drawOtherNode(excluded uint16) uint16 {
 	excludedIndex, isListed := slices.BinarySearch(g.availableNodes, excluded)
 	count := len(g.availableNodes)
 	if isListed {
 		count--
 	}
 	if count == 0 {
-		return excluded, false
+		return excluded
 	}
 	index := g.random.IntN(count)
 	if isListed && index >= excludedIndex {
 		index++
 	}
-	return g.availableNodes[index], true
+	return g.availableNodes[index]
 }
 
 func (g *generator) moveDevice(rank uint32) {
@@ -157,8 +158,7 @@ func (g *generator) moveDevice(rank uint32) {
 	}
 	destination := moved.previousNode
 	if g.random.Float64() >= g.load.MoveBackFraction || destination == moved.node || !g.isAvailable[destination] {
-		// Without another node, the device reconnects to the same one.
-		destination, _ = g.drawOtherNode(moved.node)
+		destination = g.drawOtherNode(moved.node)
 	}
 	g.connectDevice(rank, destination)
 }
@@ -190,7 +190,7 @@ func (g *generator) issueRemoteOperation(rank uint32) {
 	if used.isDisplaced {
 		return
 	}
-	origin, _ := g.drawOtherNode(used.node)
+	origin := g.drawOtherNode(used.node)
 	kind := g.load.DrawKind(g.random)
 	if used.churnCount > 0 {
 		// A delayed write by key could legitimately recreate the deleted record,
@@ -225,7 +225,7 @@ func (g *generator) replaceDevice(due appointment) {
 	g.emit(int(replaced.node), Step{At: g.now, Key: replaced.key, Action: Delete})
 	g.summary.DeletedKeys = append(g.summary.DeletedKeys, replaced.key)
 
-	node, _ := g.drawOtherNode(replaced.node)
+	node := g.drawOtherNode(replaced.node)
 	replaced.key, replaced.node, replaced.previousNode = g.summary.KeyCount, node, node
 	g.summary.KeyCount++
 	g.emit(int(node), Step{At: g.now, Key: replaced.key, Rank: due.rank, Generation: FirstGeneration, Action: Create})

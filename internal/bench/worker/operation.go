@@ -33,7 +33,7 @@ type operation struct {
 }
 
 // runOperation runs op until it ends or ctx does, and records how it ended.
-func (w *worker) runOperation(ctx context.Context, op *operation) history.Completion {
+func (w *worker) runOperation(ctx context.Context, op *operation) {
 	op.startedAt = w.clock.Now()
 	completion := history.Succeeded
 	if op.class == history.ClassTakeover {
@@ -46,7 +46,6 @@ func (w *worker) runOperation(ctx context.Context, op *operation) history.Comple
 		_ = w.endCall(w.beginCall(op, history.Entry{Kind: history.KindNone}), nil)
 	}
 	op.lastCall.Completion = completion
-	return completion
 }
 
 // retryCall repeats a call until it succeeds. Each attempt is a separate call

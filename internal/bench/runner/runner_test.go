@@ -1,0 +1,163 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/bench/report"
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
+	"github.com/roamkv/roamkv/internal/bench/worker"
+	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+const workerArgument = "worker"
+
+var testTargets = map[string]target.Target{"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}}
+
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != workerArgument {
+		os.Exit(m.Run())
+	}
+	if err := worker.Serve(os.Stdin, os.Stdout, testTargets); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// unfencedTarget is a broken store: the updates of its handles ignore the token.
+type unfencedTarget struct{ roamkvtarget.Target }
+
+func (u unfencedTarget) Connect(plan *target.Plan, node int) (target.Client, error) {
+	client, err := u.Target.Connect(plan, node)
+	return unfencedClient{client}, err
+}
+
+type unfencedClient struct{ target.Client }
+
+func (c unfencedClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, int, error) {
+	handle, retryCount, err := c.Client.Acquire(ctx, key, generation)
+	return unfencedHandle{handle, c.SelectKey(key)}, retryCount, err
+}
+
+type unfencedHandle struct {
+	target.Handle
+	byKey target.Record
+}
+
+func (h unfencedHandle) Update(ctx context.Context, payload string) error {
+	return h.byKey.Update(ctx, payload)
+}
+
+// phaseObserver is a Progress that is called with each phase's description.
+type phaseObserver func(description string)
+
+func (o phaseObserver) BeginPhase(description string, _ int64) { o(description) }
+func (phaseObserver) SetCompleted(int64)                       {}
+
+func newConfig(t *testing.T, events string) *Config {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 200, "duration_s": 1.5, "ops_per_s": 300,
+		"moves_per_s": 40, "stale_writer_fraction": 1, "remote_op_fraction": 0.1, "churn_per_s": 10, "reconnect_spread_s": 0.2,
+		"hot_keys": {"count": 1, "nodes": 3, "ops_per_s": 60, "write_fraction": 0.9}, "events": [` + events + `]}`))
+	require.NoError(t, err)
+	return &Config{
+		Workload: load, Target: roamkvtarget.Target{}, TargetName: "roamkv", Interface: "embedded", Durability: "disk",
+		WorkerCommand: []string{os.Args[0], workerArgument}, Progress: phaseObserver(func(string) {}),
+		DataDirectory: t.TempDir(), Timeout: 2 * time.Minute,
+	}
+}
+
+func requireCleanedUp(t *testing.T, config *Config) {
+	t.Helper()
+	remaining, err := os.ReadDir(config.DataDirectory)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+}
+
+func requireCorrect(t *testing.T, result *report.Report) {
+	t.Helper()
+	require.NoError(t, result.CheckCorrectness(), result.ViolationExamples)
+	require.Greater(t, result.CheckedOps, int64(800))
+	require.Positive(t, result.Hot.CompletedOps)
+	require.Positive(t, result.Steady.OpsPerCPUSecond)
+	require.NotEqual(t, report.Never, result.Events[0].ResumeSeconds)
+	require.Positive(t, result.Events[0].ResumeSeconds)
+}
+
+func TestRunSurvivesKill(t *testing.T) {
+	for _, name := range []string{"embedded", "resp"} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2, "disk": "stale"}`)
+			config.Interface = name
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			requireCorrect(t, result)
+			requireCleanedUp(t, config)
+		})
+	}
+}
+
+func TestRunDetectsBrokenFencing(t *testing.T) {
+	config := newConfig(t, "")
+	config.TargetName = "unfenced"
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Positive(t, result.ViolationsByClass[history.AppliedThoughFenced])
+	require.Error(t, result.CheckCorrectness())
+}
+
+func TestRunCleansUpWhenInterrupted(t *testing.T) {
+	config := newConfig(t, "")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Progress = phaseObserver(func(description string) {
+		if strings.HasPrefix(description, "running the traffic") {
+			cancel()
+		}
+	})
+	_, err := Run(ctx, config)
+	require.ErrorIs(t, err, context.Canceled)
+	requireCleanedUp(t, config)
+}
+
+func TestMachinesShareOneReport(t *testing.T) {
+	const machineCount, portsPerMachine = 2, 1 + 2*target.PortsPerNode
+	firstPort, err := FindFreePorts(machineCount * portsPerMachine)
+	require.NoError(t, err)
+	var machines []string
+	for index := range machineCount {
+		machines = append(machines, fmt.Sprintf("%s:%d", loopbackHost, firstPort+index*portsPerMachine))
+	}
+	credentialsDirectory := t.TempDir()
+	_, err = credentials.Create(credentialsDirectory)
+	require.NoError(t, err)
+
+	var results [machineCount]*report.Report
+	var errs [machineCount]error
+	var group sync.WaitGroup
+	for index := range machineCount {
+		config := newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2}`)
+		config.Machines, config.MachineIndex, config.CredentialsDirectory = machines, index, credentialsDirectory
+		config.ClockUncertainty = 100 * time.Millisecond
+		group.Go(func() { results[index], errs[index] = Run(t.Context(), config) })
+	}
+	group.Wait()
+	for index, result := range results {
+		require.NoError(t, errs[index])
+		requireCorrect(t, result)
+		require.Equal(t, results[0].CheckedOps, result.CheckedOps)
+	}
+}

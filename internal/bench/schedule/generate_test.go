@@ -1,0 +1,119 @@
+package schedule
+
+import (
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+func parseWorkload(t *testing.T, events string) *workload.Workload {
+	t.Helper()
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 2000, "duration_s": 20, "ops_per_s": 5000,
+		"moves_per_s": 500, "zipf_exponent": 0.6, "move_back_fraction": 0.3, "stale_writer_fraction": 0.1,
+		"remote_op_fraction": 0.05, "churn_per_s": 50, "events": [` + events + `]}`))
+	require.NoError(t, err)
+	return load
+}
+
+const mixedEvents = `
+	{"at_s": 2, "action": "kill", "nodes": [1], "restart_after_s": 1},
+	{"at_s": 2.5, "action": "partition", "nodes": [2], "duration_s": 2},
+	{"at_s": 9, "action": "reconnect_storm", "device_fraction": 0.25, "duration_s": 1},
+	{"at_s": 11, "action": "add_nodes", "count": 1},
+	{"at_s": 15, "action": "rate", "factor": 3, "duration_s": 2}`
+
+// replaySchedule checks that each device has one connection, on an available node.
+func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, step Step)) *Summary {
+	t.Helper()
+	locations, generations, outages := map[uint32]int{}, map[uint32]uint32{}, load.ListOutages()
+	for key := range load.Records {
+		locations[uint32(key)] = key % load.Nodes
+	}
+	var now time.Duration
+	summary := Generate(load, func(node int, step Step) {
+		require.GreaterOrEqual(t, step.At, now)
+		now = step.At
+		switch step.Action {
+		case Connect, Create:
+			_, isConnected := locations[step.Key]
+			require.False(t, isConnected)
+			require.Greater(t, step.Generation, generations[step.Key])
+			require.False(t, slices.ContainsFunc(outages[node], func(outage workload.Outage) bool { return outage.Start < now && now < outage.End }))
+			locations[step.Key], generations[step.Key] = node, step.Generation
+		case Disconnect, DisconnectAndWrite, Delete:
+			require.Equal(t, locations[step.Key], node)
+			delete(locations, step.Key)
+		case Remote:
+			require.NotEqual(t, locations[step.Key], node)
+		}
+		visit(node, step)
+	})
+	require.Len(t, locations, load.Records)
+	return summary
+}
+
+func TestScheduleFollowsRatesAndEvents(t *testing.T) {
+	connectedAt, connectCounts, nodeCounts := map[uint32][]time.Duration{}, map[int]int{}, map[int]int{}
+	summary := replaySchedule(t, parseWorkload(t, mixedEvents), func(node int, step Step) {
+		if step.Action == Connect {
+			connectedAt[step.Key] = append(connectedAt[step.Key], step.At)
+			connectCounts[int(step.At/time.Second)]++
+			nodeCounts[node]++
+		}
+	})
+	require.InEpsilon(t, 500, connectCounts[1], 0.2)
+	require.InEpsilon(t, 1000, connectCounts[9], 0.2)
+	require.InEpsilon(t, 1500, connectCounts[15], 0.2)
+	require.Positive(t, nodeCounts[4])
+	require.Len(t, summary.EventKeys[2], 500)
+	require.InEpsilon(t, 500, len(summary.EventKeys[0]), 0.2)
+	for _, key := range summary.EventKeys[0] {
+		require.True(t, slices.ContainsFunc(connectedAt[key], func(at time.Duration) bool { return 2*time.Second <= at && at < 3*time.Second }))
+	}
+	require.EqualValues(t, 2000+len(summary.DeletedKeys), summary.KeyCount)
+}
+
+func TestDevicesWaitWhileEveryNodeIsDown(t *testing.T) {
+	load := parseWorkload(t, `{"at_s": 2, "action": "kill", "nodes": [0, 1, 2, 3], "restart_after_s": 1}`)
+	reconnected := map[uint32]bool{}
+	replaySchedule(t, load, func(_ int, step Step) {
+		if step.Action == Connect && step.At > 2*time.Second && step.At < 7*time.Second {
+			reconnected[step.Rank] = true
+		}
+	})
+	require.Len(t, reconnected, load.Records)
+}
+
+func TestFileRepeatsTheGeneratedSteps(t *testing.T) {
+	load, path := parseWorkload(t, mixedEvents), filepath.Join(t.TempDir(), "schedule")
+	written, err := WriteFiles(load, map[int]string{2: path})
+	require.NoError(t, err)
+	reader, err := OpenReader(path)
+	require.NoError(t, err)
+	defer reader.Close()
+
+	require.Equal(t, written, Generate(load, func(node int, expected Step) {
+		if node == 2 {
+			actual, err := reader.ReadStep()
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	}))
+	_, err = reader.ReadStep()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func BenchmarkGenerateFleet(b *testing.B) {
+	load, err := workload.ReadFile("../../../workloads/fleet.json")
+	require.NoError(b, err)
+	for b.Loop() {
+		Generate(load, func(int, Step) {})
+	}
+}

@@ -1,0 +1,88 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const requiredFields = `"name": "test", "nodes": 4, "records": 100, "duration_s": 10, "ops_per_s": 50`
+
+func parseFields(fields string) (*Workload, error) {
+	return Parse(strings.NewReader("{" + requiredFields + ",\n" + fields + "}"))
+}
+
+func TestShippedWorkloadsAreValid(t *testing.T) {
+	paths, err := filepath.Glob("../../../workloads/*.json")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		load, err := ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, filepath.Base(path), load.Name+".json")
+	}
+}
+
+func TestParseFillsDefaultsAndSkipsByteOrderMark(t *testing.T) {
+	load, err := Parse(strings.NewReader("\ufeff{\r\n" + requiredFields + "\r\n}\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, ByteRange{Min: 1024, Max: 1024}, load.ValueBytes)
+	require.Equal(t, time.Second, load.ReconnectSpread.Duration())
+	require.Equal(t, "zone-3", load.GetZone(3))
+}
+
+func TestParseNamesTheProblem(t *testing.T) {
+	_, err := Parse(strings.NewReader(`{"name": "test"}`))
+	require.ErrorContains(t, err, `"nodes" is missing`)
+	for fields, expected := range map[string]string{
+		`"speed": 1`:                  `unknown field "speed"`,
+		`"seed": 1,`:                  "line 2: invalid JSON",
+		`"seed": "1"`:                 `line 2: field "seed"`,
+		`"write_fraction": 1.5`:       "write_fraction is 1.5, expected 0 to 1",
+		`"moves_per_s": 51`:           "moves_per_s (part of ops_per_s) is 51",
+		`"write_mix": {}`:             "write_mix has no positive weight",
+		`"value_bytes": {"max": 100}`: "value_bytes.max is 100",
+
+		`"hot_keys": {"count": 1, "nodes": 5}`:                                      "hot_keys.nodes is 5",
+		`"events": [{"action": "reboot"}]`:                                          `events[0]: action is "reboot"`,
+		`"events": [{"action": "pause", "nodes": [1]}]`:                             "requires duration_s",
+		`"events": [{"action": "kill", "nodes": [1], "factor": 2}]`:                 "does not take factor",
+		`"events": [{"action": "kill", "nodes": [4]}]`:                              "nodes[0] is 4, expected 0 to 3",
+		`"events": [{"action": "kill", "nodes": [1], "at_s": 11}]`:                  "at_s is 11",
+		`"events": [{"action": "kill", "nodes": [1], "disk": "full"}]`:              `disk is "full"`,
+		`"events": [{"action":"kill","nodes":[1]}, {"action":"drain","nodes":[1]}]`: "has stopped node 1",
+	} {
+		_, err := parseFields(fields)
+		require.ErrorContains(t, err, expected, fields)
+	}
+}
+
+func TestLatestOpenWindowWins(t *testing.T) {
+	load, err := parseFields(`"events": [
+		{"at_s": 3, "action": "kill", "nodes": [1]}, {"at_s": 1, "action": "rate", "factor": 2, "duration_s": 5}]`)
+	require.NoError(t, err)
+	for second, expected := range []int{Steady, 1, 1, 0, 0, 1, 1, 1, Steady} {
+		require.Equal(t, expected, load.FindWindow(time.Duration(second)*time.Second), second)
+	}
+}
+
+func TestZipfDrawsMatchItsProbabilities(t *testing.T) {
+	const rankCount, drawCount = 10, 50_000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, exponent := range []float64{0, 0.6, 1, 1.5} {
+		zipf := NewZipf(rankCount, exponent)
+		var counts [rankCount]float64
+		for range drawCount {
+			counts[zipf.DrawRank(random)]++
+		}
+		for rank, count := range counts {
+			require.InDelta(t, zipf.GetProbability(uint32(rank)), count/drawCount, 0.01)
+		}
+	}
+	zipf := NewZipf(1000, 1)
+	require.InEpsilon(t, 10, zipf.GetProbability(9)/zipf.GetProbability(99), 0.01)
+}
