@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed reports input that is not a valid encoding.
@@ -24,17 +25,34 @@ type Codec struct {
 	err      error
 }
 
+// codecPool saves an allocation for each message: a Codec escapes to the heap
+// through the Codable interface.
+var codecPool = sync.Pool{New: func() any { return new(Codec) }}
+
+func borrowCodec(buffer []byte, decoding bool) *Codec {
+	codec := codecPool.Get().(*Codec)
+	codec.buffer, codec.decoding = buffer, decoding
+	return codec
+}
+
+func (c *Codec) release() {
+	*c = Codec{}
+	codecPool.Put(c)
+}
+
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Codable) []byte {
-	codec := Codec{buffer: buffer}
-	value.Code(&codec)
+	codec := borrowCodec(buffer, false)
+	defer codec.release()
+	value.Code(codec)
 	return codec.buffer
 }
 
 // Decode fills value from input, which must hold exactly one encoding.
 func Decode(input []byte, value Codable) error {
-	codec := Codec{buffer: input, decoding: true}
-	value.Code(&codec)
+	codec := borrowCodec(input, true)
+	defer codec.release()
+	value.Code(codec)
 	if len(codec.buffer) > 0 {
 		codec.Fail("%d trailing bytes", len(codec.buffer))
 	}

@@ -66,9 +66,10 @@ func (h *Header) Code(c *Codec) {
 // AppendFrame appends a frame to buffer. It takes header.Kind from message.
 func AppendFrame(buffer []byte, header Header, message Message) []byte {
 	header.Kind = message.Kind()
-	codec := Codec{buffer: buffer}
-	header.Code(&codec)
-	message.Code(&codec)
+	codec := borrowCodec(buffer, false)
+	defer codec.release()
+	header.Code(codec)
+	message.Code(codec)
 	return codec.buffer
 }
 
