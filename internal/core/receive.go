@@ -68,6 +68,8 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 	c.installAnnouncedMap()
 	frame := deferredFrame{header, message, frameBytes + deferredFrameOverhead, c.host.Now().Monotonic}
 	if !c.gate.deferFrame(frame, &c.counters) {
+		// An installation may still be delivering the frames that precede this one.
+		c.installAnnouncedMap()
 		c.deliver(header, message)
 		return
 	}

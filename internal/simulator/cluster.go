@@ -61,8 +61,8 @@ func (c *cluster) configure(chosen settings) {
 	}
 	founder := c.nodes[0]
 	err := membership.CreateCluster(c.buildConfig(founder).Membership, clustermap.Settings{
-		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.nodeCount),
-		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: 1,
+		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
+		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm,
 	}, founder.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)
@@ -217,8 +217,11 @@ func (c *cluster) findLeader() *node {
 }
 
 func (c *cluster) runFor(duration time.Duration) {
-	for deadline := c.now + duration; c.runNext(deadline); {
+	deadline := c.now + duration
+	for c.hasEventBy(deadline) {
+		c.runNext()
 	}
+	c.now = deadline
 }
 
 // waitUntil runs until check returns nil, and fails with its last error after timeout.

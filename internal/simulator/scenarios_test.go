@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -118,4 +119,71 @@ func TestFleetFormsAndRecovers(t *testing.T) {
 	require.NoError(t, RunFleet(1, 70, &report))
 	require.Contains(t, report.String(), "loss of a zone: healthy")
 	require.ErrorContains(t, RunFleet(1, 3, &report), "node count is 3")
+}
+
+func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {
+	runOnHealthyCluster(t, newProductionSettings(7), func(s *script) {
+		key := s.findKey()
+		owner := s.findLeader()
+		token := s.acquireAndIncrement(owner, key)
+		for _, isHome := range []bool{true, false} {
+			victim := s.getHome(key)
+			for _, seat := range s.getPartition(key).Voters {
+				if voter := s.findNode(seat.Incarnation); victim == owner || !isHome && voter != owner {
+					victim = voter
+				}
+			}
+			s.stopNode(victim, true)
+			victim.isRemoved = true
+			for deadline := s.now + 10*time.Second; s.now < deadline; s.runFor(20 * time.Millisecond) {
+				startedAt := s.now
+				s.execute(owner.process, &operation{key: key, action: actionIncrement, token: token})
+				require.Less(t, s.now-startedAt, 50*time.Millisecond, "simulated time")
+			}
+			require.NoError(t, s.checkHealth())
+		}
+	})
+}
+
+func TestRecordsMoveWithoutCoordinators(t *testing.T) {
+	chosen := newProductionSettings(8)
+	chosen.partitionCount = 64
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		victims := s.findLeader().process.core.Status().Coordinators[:2]
+		isVictim := func(incarnation clustermap.Incarnation) bool {
+			name := s.findNode(incarnation).name
+			return name == victims[0].Name || name == victims[1].Name
+		}
+		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
+			return !isVictim(partition.Home) && !isVictim(partition.Voters[0].Incarnation) && !isVictim(partition.Voters[1].Incarnation)
+		})
+		for _, p := range s.listProcesses() {
+			if isVictim(p.core.Self()) {
+				s.stopNode(p.node, true)
+			}
+		}
+		s.runFor(3 * time.Second)
+		for index, p := range s.listProcesses() {
+			require.False(t, p.core.HasLease())
+			s.acquireAndIncrement(p.node, key)
+			require.EqualValues(t, index+1, s.readValue(p.node, key))
+		}
+	})
+}
+
+func TestSplitHealsWithoutOperator(t *testing.T) {
+	chosen := newProductionSettings(10)
+	chosen.partitionCount = 32
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.settings.faultPhase = 10 * time.Second
+		s.start()
+		s.runFor(time.Second)
+		heal := s.cutBothWays(s.nodes[:6], s.nodes[6:])
+		s.runFor(10 * time.Second)
+		heal()
+		s.stop()
+		s.awaitHealth()
+		s.verifyEveryRecord()
+		require.EqualValues(t, 4, s.invariants.expulsionCount)
+	})
 }

@@ -40,13 +40,12 @@ func (s *scheduler) schedule(delay time.Duration, action func()) {
 	}
 }
 
-// runNext runs the earliest event unless it is after deadline. Otherwise it
-// advances the time to deadline and returns false.
-func (s *scheduler) runNext(deadline time.Duration) bool {
-	if len(s.events) == 0 || s.events[0].at > deadline {
-		s.now = deadline
-		return false
-	}
+func (s *scheduler) hasEventBy(deadline time.Duration) bool {
+	return len(s.events) > 0 && s.events[0].at <= deadline
+}
+
+// runNext advances the time to the earliest event, and runs it.
+func (s *scheduler) runNext() {
 	next, last := s.events[0], len(s.events)-1
 	s.events[0], s.events[last] = s.events[last], event{}
 	s.events = s.events[:last]
@@ -61,7 +60,6 @@ func (s *scheduler) runNext(deadline time.Duration) bool {
 	}
 	s.now = next.at
 	next.run()
-	return true
 }
 
 // drawChance returns true with the given probability.

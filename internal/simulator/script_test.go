@@ -64,12 +64,16 @@ func (s *script) getHome(key string) *node { return s.findNode(s.getPartition(ke
 
 // findKey returns a key whose home is not the Raft leader.
 func (s *script) findKey() string {
+	return s.findKeyWhere(func(partition *clustermap.Partition) bool { return s.findNode(partition.Home) != s.findLeader() })
+}
+
+func (s *script) findKeyWhere(matches func(*clustermap.Partition) bool) string {
 	for index := range 100 {
-		if key := fmt.Sprint("key", index); s.getHome(key) != s.findLeader() {
+		if key := fmt.Sprint("key", index); matches(s.getPartition(key)) {
 			return key
 		}
 	}
-	require.FailNow(s.t, "the leader is the home of every key")
+	require.FailNow(s.t, "no partition matches")
 	return ""
 }
 
@@ -97,10 +101,6 @@ func (s *script) await(description string, condition func() bool) {
 func (s *script) awaitResult(pending *attempt) error {
 	s.await("the result of "+pending.operation.String(), func() bool { return pending.isDone })
 	return pending.operation.err
-}
-
-func (s *script) awaitExpulsion(self clustermap.Incarnation) {
-	s.await("an expulsion", func() bool { return !s.invariants.newest.IsMember(self) })
 }
 
 // acquireAndIncrement takes key to n, and returns the token.

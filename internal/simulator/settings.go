@@ -18,6 +18,9 @@ type settings struct {
 	nodeCount, zoneCount int
 	partitionCount       uint32
 	memoryDurability     bool
+	// initialNodeCount members must join before partitions are placed.
+	initialNodeCount int
+	firstHomeTerm    uint64
 	// config lacks only each node's identity.
 	config        core.Config
 	leaseDuration time.Duration
@@ -47,7 +50,7 @@ func (s *settings) getClockError(now time.Duration) time.Duration {
 // newQuietSettings returns a cluster with short timeouts and exact clocks.
 func newQuietSettings(nodeCount int) settings {
 	s := settings{
-		nodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4,
+		nodeCount: nodeCount, initialNodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4, firstHomeTerm: 1,
 		config: core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
 		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxUnsynced: 1 << 20,
 	}
@@ -61,6 +64,8 @@ func drawSettings(random *rand.Rand) settings {
 	s := newQuietSettings(drawOne(random, 1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7))
 	s.zoneCount = drawOne(random, maxSmallNodeCount, maxSmallNodeCount, 3, 3, 2)
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
+	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, 1+random.IntN(s.nodeCount))
+	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
 	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
@@ -112,11 +117,13 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	membership.MaxHistoryChanges = drawOne(random, membership.MaxHistoryChanges, 1)
 	membership.MaxRetiredStarts = drawOne(random, membership.MaxRetiredStarts, 0)
 	membership.FanOut = drawOne(random, membership.FanOut, 2, 1)
+	membership.LeaseScalingSize = drawOne(random, membership.LeaseScalingSize, membership.LeaseScalingSize, 4)
+	membership.EpochIntervalPerMember = drawOne(random, membership.EpochIntervalPerMember, membership.EpochIntervalPerMember, lease/20)
 	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, 5)
 
 	placement := &membership.Placement
 	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)
-	placement.RepairInterval = drawOne(random, placement.RepairInterval, 4*lease, 2*lease)
+	placement.RepairInterval = drawOne(random, placement.RepairInterval, 4*lease, 2*lease, lease/2)
 	placement.MaxHomeMoves = drawOne(random, placement.MaxHomeMoves, 1)
 
 	replication := &config.Replication
@@ -126,6 +133,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	replication.MaxPageKeys = drawOne(random, replication.MaxPageKeys, 1, 2)
 	replication.MaxPageBytes = drawOne(random, replication.MaxPageBytes, 64)
 	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)
+	replication.MaxPurgeBytes = drawOne(random, replication.MaxPurgeBytes, 1)
+	replication.MaxPendingAcknowledgements = drawOne(random, replication.MaxPendingAcknowledgements, replication.MaxPendingAcknowledgements, 4)
 	replication.DiscardDelay = drawOne(random, replication.DiscardDelay, lease, lease/10)
 
 	ownership := &config.Ownership
@@ -138,7 +147,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
 	ownership.MaxConcurrentAcquires = drawOne(random, ownership.MaxConcurrentAcquires, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
-	ownership.MaxPendingRequests = drawOne(random, ownership.MaxPendingRequests, ownership.MaxPendingRequests, 12)
+	ownership.MaxPendingRequests = drawOne(random, ownership.MaxPendingRequests, ownership.MaxPendingRequests, 24)
+	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
 		ownership.MaxMemoryBytes, ownership.MaxRequestReceiptBytes = scarceMemoryBytes, 400
 	}
