@@ -6,11 +6,12 @@ import (
 )
 
 // This file keeps the owned records within Config.MaxMemoryBytes. As they grow,
-// the node first releases unused records early, then takes no new ones, and
-// last refuses to let its records grow.
+// the node first releases unused records early, then any that have no handle,
+// then takes no new ones, and last refuses to let its records grow.
 const (
-	evictionPercent  = 80
-	admissionPercent = 90
+	evictionPercent       = 80
+	forcedEvictionPercent = 85
+	admissionPercent      = 90
 )
 
 func (l *Layer) isAbove(percent int64) bool {
@@ -77,7 +78,10 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 	if useCount := e.useCount.Load(); useCount != e.sweptUseCount {
 		l.stats.Operations += uint64(useCount - e.sweptUseCount)
 		e.sweptUseCount, e.sweptAt = useCount, l.now.Monotonic
-		return false
+		// Records without a handle must not keep out acquires, however busy they are.
+		if !l.isAbove(forcedEvictionPercent) {
+			return false
+		}
 	}
 	if e.work != nil || e.isHeld() || l.now.Monotonic-e.sweptAt < minIdleTime {
 		return false
