@@ -73,7 +73,7 @@ func (d *leader) listJoiners() []placement.Joiner {
 	current, now := d.getMap(), d.getTableTime()
 	capacity := d.layer.config.MaxMembers - len(current.Members)
 	if d.hasSoleVoter() {
-		capacity = min(capacity, minVoterCount-len(current.Members))
+		capacity = min(capacity, minVoterCount-d.countStayingMembers())
 	}
 	isHeld := make(map[string]bool, len(current.Members))
 	for _, member := range current.Members {

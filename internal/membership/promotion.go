@@ -64,10 +64,17 @@ func (d *leader) hasSoleVoter() bool {
 // with several nodes holds both records and a log with a sole voter, which M6
 // cannot check.
 func (d *leader) isAwaitingSecondVoter() bool {
-	members := d.getMap().Members
-	return len(members) >= minVoterCount && d.hasSoleVoter() && !slices.ContainsFunc(members, func(member clustermap.Member) bool {
-		return d.leases.members[member.Incarnation].draining
-	})
+	return d.hasSoleVoter() && d.countStayingMembers() >= minVoterCount
+}
+
+// countStayingMembers leaves out draining members, which are never promoted.
+func (d *leader) countStayingMembers() (count int) {
+	for _, member := range d.getMap().Members {
+		if !member.Draining && !d.leases.members[member.Incarnation].draining {
+			count++
+		}
+	}
+	return count
 }
 
 // transferLeadership hands over if this node is draining (M9), and reports

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -185,5 +186,45 @@ func TestSplitHealsWithoutOperator(t *testing.T) {
 		s.awaitHealth()
 		s.verifyEveryRecord()
 		require.EqualValues(t, 4, s.invariants.expulsionCount)
+	})
+}
+
+// The draining member cannot become the second coordinator, and cannot give up
+// its seats until another node has joined.
+func TestNodeJoinsWhileSecondMemberDrains(t *testing.T) {
+	chosen := newQuietSettings(3)
+	chosen.initialNodeCount = 2
+	runScript(t, chosen, func(s *script) {
+		second := s.nodes[1]
+		s.startNode(s.nodes[0])
+		s.startNode(second)
+		s.await("the join", func() bool { return second.process.core.Self() != 0 })
+		second.process.core.Drain(0)
+		s.runFor(2 * s.settings.leaseDuration)
+		require.Len(t, s.findLeader().process.core.Status().Coordinators, 1)
+
+		s.startNode(s.nodes[2])
+		s.await("the drain", second.process.core.HasLeft)
+		s.acquireAndIncrement(s.nodes[2], "key")
+	})
+}
+
+// Records without a handle fill the node, and are read between any two sweeps.
+func TestBusyRecordsDoNotStarveAcquires(t *testing.T) {
+	chosen := newQuietSettings(3)
+	chosen.config.Ownership.MaxMemoryBytes = scarceMemoryBytes
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		n := s.nodes[0]
+		const busyCount = 16
+		for index := range busyCount {
+			s.begin(n, &operation{key: fmt.Sprint("busy", index)})
+		}
+		for range 1000 {
+			for index := range busyCount {
+				n.process.core.ReadLocal(fmt.Sprint("busy", index))
+			}
+			s.runFor(time.Millisecond / 4)
+		}
+		s.acquireAndIncrement(n, "session")
 	})
 }
