@@ -65,6 +65,7 @@ func (o *benchOptions) addFlags(command *cobra.Command) {
 	flags.SortFlags = false
 	flags.StringVar(&o.reportPath, "report", "", "write the report as JSON to this `file`")
 	flags.StringVar(&config.TargetName, "target", "roamkv", "the store: "+strings.Join(listBenchTargets(), ", "))
+	flags.StringToStringVar(&config.TargetOptions, "target-option", nil, "a setting of the target, as `name=value`; repeatable")
 	flags.StringVar(&config.Interface, "interface", "embedded", "how workers call roamkv: embedded or resp")
 	flags.StringVar(&config.Durability, "durability", "disk", "when a write is acknowledged: disk or memory")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "the `directory` under which the nodes keep their data (default: the temporary directory)")

@@ -79,6 +79,9 @@ func (m *ProcessMeter) addCounters(counters *target.Counters, at time.Duration) 
 
 func (m *ProcessMeter) addExpulsion(at time.Duration) {
 	m.totals.Cluster.Expulsions++
+	if at < 0 {
+		m.totals.Cluster.SetupExpulsions++
+	}
 	isJustified := slices.ContainsFunc(m.load.Events, func(event workload.Event) bool {
 		// A killed process cannot report, and its successor has had no fault.
 		isDue := event.At.Duration() <= at && at-expulsionDelay < event.GetEnd()

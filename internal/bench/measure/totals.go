@@ -143,7 +143,9 @@ func (i *Interval) merge(other *Interval) {
 
 // Cluster holds what the nodes say about the whole run.
 type Cluster struct {
-	Expulsions, FalseExpulsions           int
+	Expulsions, FalseExpulsions int
+	// SetupExpulsions is the part of FalseExpulsions that preceded the traffic.
+	SetupExpulsions                       int
 	MaxHops                               int
 	Lookups, LookupRetries, ImplicitMoves uint64
 	DiskBytes                             int64
@@ -172,6 +174,7 @@ func (t *Totals) Merge(other *Totals) {
 
 	t.Cluster.Expulsions += other.Cluster.Expulsions
 	t.Cluster.FalseExpulsions += other.Cluster.FalseExpulsions
+	t.Cluster.SetupExpulsions += other.Cluster.SetupExpulsions
 	t.Cluster.MaxHops = max(t.Cluster.MaxHops, other.Cluster.MaxHops)
 	t.Cluster.Lookups += other.Cluster.Lookups
 	t.Cluster.LookupRetries += other.Cluster.LookupRetries

@@ -25,7 +25,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 	load, verdict, cluster := plan.Workload, &totals.Verdict, &totals.Cluster
 	b := builder{load: load, schedule: summary, totals: totals}
 	report := &Report{
-		Name: load.Name, Target: plan.Target, Interface: plan.Interface, Durability: plan.Durability,
+		Name: load.Name, Target: plan.Target, TargetOptions: plan.Options, Interface: plan.Interface, Durability: plan.Durability,
 		Machines: len(plan.Machines), Workload: load,
 
 		CheckedOps: verdict.CheckedCalls, Violations: verdict.CountViolations(),
@@ -34,7 +34,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount,
 		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
 
-		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions,
+		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,
 		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
 		DiskMBPerNode: divide(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
 

@@ -69,7 +69,8 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 			wasDegraded = true
 		case wasDegraded:
 			return Figure((end - event.At.Duration()).Seconds())
-		case end >= event.GetWindowEnd():
+		case end >= event.GetWindowEnd() && event.Action != workload.Kill:
+			// A kill always loses copies, but no node may be left to notice it in time.
 			return 0
 		}
 	}

@@ -33,12 +33,13 @@ func (f *Figure) UnmarshalJSON(text []byte) error {
 
 // Report is the result of one run.
 type Report struct {
-	Name       string             `json:"name"`
-	Target     string             `json:"target"`
-	Interface  string             `json:"interface"`
-	Durability string             `json:"durability"`
-	Machines   int                `json:"machines"`
-	Workload   *workload.Workload `json:"workload"`
+	Name          string             `json:"name"`
+	Target        string             `json:"target"`
+	TargetOptions map[string]string  `json:"target_options,omitempty"`
+	Interface     string             `json:"interface"`
+	Durability    string             `json:"durability"`
+	Machines      int                `json:"machines"`
+	Workload      *workload.Workload `json:"workload"`
 
 	CheckedOps        int64                       `json:"checked_ops"`
 	Violations        int64                       `json:"violations"`
@@ -55,6 +56,7 @@ type Report struct {
 
 	Expulsions      int    `json:"expulsions"`
 	FalseExpulsions int    `json:"false_expulsions"`
+	SetupExpulsions int    `json:"false_expulsions_before_traffic"`
 	MaxHops         int    `json:"max_hops"`
 	Lookups         uint64 `json:"lookups"`
 	LookupRetries   uint64 `json:"lookup_retries"`

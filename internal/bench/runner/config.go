@@ -19,6 +19,8 @@ type Config struct {
 	Workload                          *workload.Workload
 	Target                            target.Target
 	TargetName, Interface, Durability string
+	// TargetOptions may be nil.
+	TargetOptions map[string]string
 	// WorkerCommand starts a process that calls worker.Serve.
 	WorkerCommand []string
 	Progress      Progress

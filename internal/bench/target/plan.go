@@ -27,7 +27,9 @@ type Plan struct {
 	Workload *workload.Workload
 	// Target, Interface and Durability are the values of the command's flags.
 	Target, Interface, Durability string
-	Machines                      []Machine
+	// Options holds the values of --target-option. Deploy refuses unknown names.
+	Options  map[string]string
+	Machines []Machine
 	// MachineIndex is the index of this machine in Machines.
 	MachineIndex int
 	// ListenHost is the host on which this machine's processes listen.

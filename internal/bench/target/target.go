@@ -106,6 +106,14 @@ type Handle interface {
 	Delete(ctx context.Context) error
 }
 
+// ContentsCarrier is a Handle whose acquire may return the record in the same
+// round trip, so that a takeover needs no separate read.
+type ContentsCarrier interface {
+	// TakeAcquiredContents is called once, right after the acquire. The handle
+	// then forgets the contents.
+	TakeAcquiredContents() (contents Contents, ok bool)
+}
+
 // Health is a node's view of the cluster. A store leaves out what it lacks.
 type Health struct {
 	// Incarnation changes when the node is expelled. It is 0 for a non-member.

@@ -79,9 +79,13 @@ func (w *worker) attemptCall(ctx context.Context, op *operation, kind history.Ki
 	if op.session == nil {
 		return w.makeCall(ctx, op, kind, w.client.SelectKey(w.load.FormatKey(op.key)), 0)
 	}
+	previousCall := op.lastCall
 	handle, err := w.acquireHandle(ctx, op)
 	if err != nil {
 		return err
+	}
+	if kind == history.KindRead && op.lastCall != previousCall && op.lastCall.Kind == history.KindRead {
+		return nil // the acquire returned the contents
 	}
 	err = w.makeCall(ctx, op, kind, *handle, (*handle).Token())
 	if errors.Is(err, target.ErrFenced) && !op.session.isDisconnected.Load() {

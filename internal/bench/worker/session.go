@@ -64,6 +64,21 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	}
 	entry.Token = handle.Token()
 	err = w.endCall(entry, nil)
+	if carrier, isCarrier := handle.(target.ContentsCarrier); isCarrier {
+		w.recordCarriedRead(op, entry, carrier)
+	}
 	s.handle.Store(&handle)
 	return &handle, err
+}
+
+// recordCarriedRead records the contents that an acquire returned as a read at the same time.
+func (w *worker) recordCarriedRead(op *operation, acquire *history.Entry, carrier target.ContentsCarrier) {
+	contents, ok := carrier.TakeAcquiredContents()
+	if !ok {
+		return
+	}
+	op.lastCall = w.appendEntry(op, history.Entry{
+		Kind: history.KindRead, Token: acquire.Token, Invoked: acquire.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
+	})
+	_ = w.endCall(op.lastCall, w.storeContents(op.lastCall, contents)) // a corrupt read needs no retry
 }

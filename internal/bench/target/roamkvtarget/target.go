@@ -33,6 +33,9 @@ type Target struct{}
 
 // Deploy creates the cluster on the machine of node 0.
 func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, error) {
+	if len(plan.Options) > 0 {
+		return nil, fmt.Errorf("--target-option is %v, but the target roamkv has no options", plan.Options)
+	}
 	if plan.FindMachine(0) != plan.MachineIndex || plan.IsResumed {
 		return deployment{}, nil
 	}
