@@ -9,12 +9,14 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/resp"
@@ -191,23 +193,26 @@ func TestMetricsFollowPrometheusConventions(t *testing.T) {
 	}
 }
 
+func waitForStatus(t *testing.T, client *admin.Client, isExpected func(admin.Status) bool) (status admin.Status) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		var err error
+		status, err = client.GetStatus(t.Context())
+		return err == nil && isExpected(status)
+	}, testcluster.Timeout, testcluster.PollInterval)
+	return status
+}
+
 func TestOperatorActionsProtectQuorums(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	server := startServer(t, cluster, admin.Config{})
 	client, ctx := newClient(t, admin.ClientConfig{Address: server.Address()}), t.Context()
-	waitForStatus := func(isExpected func(admin.Status) bool) {
-		t.Helper()
-		require.Eventually(t, func() bool {
-			status, err := client.GetStatus(ctx)
-			return err == nil && isExpected(status)
-		}, testcluster.Timeout, testcluster.PollInterval)
-	}
 	isSafeToStop := func(names ...string) bool {
 		safety, err := client.CheckSafeToStop(ctx, names)
 		require.NoError(t, err)
 		return safety.IsSafe
 	}
-	waitForStatus(func(status admin.Status) bool { return status.State == admin.StateHealthy && len(status.Nodes) == 3 })
+	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy && len(status.Nodes) == 3 })
 	require.True(t, isSafeToStop("node-2"))
 	require.False(t, isSafeToStop("node-1", "node-2"))
 	require.False(t, isSafeToStop("mistyped"))
@@ -220,7 +225,7 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	requireCode(t, admin.CodeRefused, err)
 
 	cluster.Stop(2)
-	waitForStatus(func(status admin.Status) bool { return len(status.Nodes) == 2 && len(status.Departures) > 0 })
+	waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == 2 && len(status.Departures) > 0 })
 	require.False(t, isSafeToStop())
 	_, err = client.DrainNode(ctx, "")
 	requireCode(t, admin.CodeRefused, err)
@@ -228,7 +233,40 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	require.NoError(t, err)
 
 	cluster.Stop(1)
-	waitForStatus(func(status admin.Status) bool { return status.State == admin.StateUnknown })
+	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateUnknown })
 	requireStatusCode(t, http.StatusServiceUnavailable, server, "GET /readyz")
 	requireStatusCode(t, http.StatusOK, server, "GET /healthz")
+}
+
+func TestDeclaringDiskLostEndsWaitAfterFullOutage(t *testing.T) {
+	const nodeCount = 4
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: nodeCount})
+	client := newClient(t, admin.ClientConfig{Address: startServer(t, cluster, admin.Config{}).Address()})
+	status := waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
+	lostName := status.Nodes[slices.IndexFunc(status.Nodes, func(member admin.Member) bool { return !member.IsCoordinator })].Name
+	require.NoError(t, cluster.Node(0).Set(t.Context(), "key", "value"))
+	cluster.StopAll()
+
+	for index := range nodeCount {
+		if config := cluster.Config(index); config.Name != lostName {
+			restarted, err := roamkv.Start(config)
+			require.NoError(t, err)
+			defer restarted.Close()
+			server, err := admin.Listen(admin.Config{Address: "127.0.0.1:0"}, restarted)
+			require.NoError(t, err)
+			defer server.Close()
+			client = newClient(t, admin.ClientConfig{Address: server.Address()})
+		}
+	}
+	status = waitForStatus(t, client, func(status admin.Status) bool {
+		return status.State == admin.StateUnavailable && len(status.Health.Waiting) == 1
+	})
+	require.Equal(t, lostName, status.Health.Waiting[0].Node)
+
+	_, err := client.RemoveNode(t.Context(), lostName, true)
+	require.NoError(t, err)
+	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
+	record, err := client.GetRecord(t.Context(), url.Values{"key": {"key"}})
+	require.NoError(t, err)
+	require.EqualValues(t, "value", *record.Value)
 }

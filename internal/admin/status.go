@@ -115,7 +115,7 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 		status.addWarning("this node is not ready: %s", s.node.DescribeUnreadiness())
 	}
 	if len(local.AwaitedCoordinators) > 0 {
-		status.addWarning("this restarted coordinator waits for the logs of %q; start those nodes", local.AwaitedCoordinators)
+		status.addWarning("this restarted coordinator waits for the logs of %q; start those nodes, or an empty node under the name of one whose disk is lost", local.AwaitedCoordinators)
 	}
 	for _, err := range []error{local.DiskError, local.LogError, local.JoinError} {
 		if err != nil {
