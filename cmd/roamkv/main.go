@@ -53,6 +53,9 @@ func newRootCommand() *cobra.Command {
 		newSafeToStopCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newImportCommand(),
 	)
 	addGroup(groupRecords, "Inspect records:",
 		newGetCommand(),

@@ -18,6 +18,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/resp"
 )
@@ -100,6 +101,9 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/locate", access.RoleReadOnly, endpoint(s.locateRecord))
 	handle("GET /v1/record", access.RoleReadOnly, endpoint(s.getRecord))
 	handle("PUT /v1/record", access.RoleReadWrite, endpoint(s.setRecord))
+	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
+	handle("GET /v1/bulk/records", access.RoleReadOnly, endpoint(s.readPage))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
 	if s.config.EnablePprof {
@@ -107,7 +111,7 @@ func (s *Server) newHandler() http.Handler {
 		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
 	}
-	return s.guardAgainstBrowsers(http.MaxBytesHandler(mux, MaxValueBytes))
+	return s.guardAgainstBrowsers(http.MaxBytesHandler(mux, max(MaxValueBytes, bulk.MaxBatchBytes)))
 }
 
 // Address returns the address on which the server listens.

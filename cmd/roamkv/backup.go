@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/backup"
+)
+
+const defaultTransferTimeout = time.Minute
+
+// addTransferFlags is addClientFlags for a command that runs for as long as it
+// makes progress.
+func addTransferFlags(command *cobra.Command, run func(connection backup.Connection, display *progressDisplay, argument string) error) {
+	command.Args = cobra.ExactArgs(1)
+	addClientFlags(command, defaultTransferTimeout, func(_ context.Context, client *admin.Client, arguments []string) error {
+		timeout, err := command.Flags().GetDuration("timeout")
+		if err != nil {
+			return err
+		}
+		display := newProgressDisplay(command.ErrOrStderr())
+		defer display.endLine()
+		return run(backup.Connection{Client: client, Timeout: timeout}, display, arguments[0])
+	})
+	command.Flag("timeout").Usage = "how long to retry without progress"
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Write every record of a running cluster to a file",
+		Long: `Write every record of a running cluster to a file. The file has every write that was
+acknowledged before the backup started. Each record is whole, but different records
+are from different moments. The file is not encrypted, and only its owner can read it.`,
+	}
+	isOverwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists, once the new backup is complete")
+	addTransferFlags(command, func(source backup.Connection, display *progressDisplay, path string) error {
+		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file", path))
+		} else if err == nil && !*isOverwrite {
+			return withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
+		}
+		summary, err := backup.Create(command.Context(), source, path, display.showProgress)
+		if err != nil {
+			return err
+		}
+		display.endLine()
+		return printSummary(command, summary)
+	})
+	command.ValidArgsFunction = nil // complete file names
+	return command
+}
+
+func printSummary(command *cobra.Command, summary backup.Summary) error {
+	return printResult(command, summary, func(output io.Writer) error {
+		rows := newTable(output)
+		rows.addRow("Cluster", summary.ClusterID)
+		rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
+		rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
+		rows.addRow("Records", summary.RecordCount)
+		rows.addRow("Token floor", summary.TokenFloor)
+		return rows.flush()
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Write the records of a backup to a new cluster",
+		Long: `Write the records of a backup to a new cluster. Create that cluster with
+'roamkv init --token-floor N', where N is what 'roamkv restore --check FILE' prints, so
+that fencing tokens keep rising. A restore never overwrites a key, so repeat it if it
+was interrupted.`,
+	}
+	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
+	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
+		file, err := backup.Open(command.Context(), path, display.showProgress)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		display.endLine()
+		if *isCheck {
+			return printSummary(command, file.Summary)
+		}
+		report, err := file.Restore(command.Context(), target, display.showProgress)
+		if err != nil {
+			return explainInterruption(err, report.WrittenCount)
+		}
+		display.endLine()
+		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
+			return err
+		}
+		if report.TooLarge.Count > 0 {
+			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q; "+
+				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
+		}
+		return nil
+	})
+	command.ValidArgsFunction = nil // complete file names
+	return command
+}
+
+func describeCounts(writtenCount, existingCount, expiredCount int64) string {
+	return fmt.Sprintf("Wrote %d records. %d keys were already written, and %d had expired.", writtenCount, existingCount, expiredCount)
+}
+
+// explainInterruption keeps the exit code from claiming that nothing was applied.
+func explainInterruption(err error, writtenCount int64) error {
+	if writtenCount == 0 && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat the command to finish", err, writtenCount))
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/backup"
+	"github.com/roamkv/roamkv/internal/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+// serveWithPasswords returns the flags that call served with each role.
+func serveWithPasswords(t *testing.T, served *roamkv.Node) (readOnlyFlags, readWriteFlags []string) {
+	policy := access.Policy{Password: "the read-write password", ReadOnlyPassword: "the read-only password"}
+	server, err := admin.Listen(admin.Config{Address: testcluster.PickAddress(t), Access: policy}, served)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	buildFlags := func(password string) []string {
+		path := filepath.Join(t.TempDir(), "password")
+		require.NoError(t, os.WriteFile(path, []byte(password), 0o600))
+		return []string{"--address", server.Address(), "--password-file", path}
+	}
+	return buildFlags(policy.ReadOnlyPassword), buildFlags(policy.Password)
+}
+
+// runTransfer requires an exit code, and returns standard output followed by standard error.
+func runTransfer(t *testing.T, expectedCode int, flags []string, arguments ...string) string {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	code := runCommand(t.Context(), append(arguments, flags...), strings.NewReader(""), &stdout, &stderr)
+	require.Equal(t, expectedCode, code, stderr.String())
+	return stdout.String() + stderr.String()
+}
+
+func TestBackupAndRestoreCommands(t *testing.T) {
+	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	require.NoError(t, source.Set(t.Context(), "key", "value"))
+	sourceReader, sourceWriter := serveWithPasswords(t, source)
+	path := filepath.Join(t.TempDir(), "backup")
+
+	require.Contains(t, runTransfer(t, exitFailure, sourceReader[:2], "backup", path), "the password is missing or wrong")
+	var summary backup.Summary
+	require.NoError(t, json.Unmarshal([]byte(runTransfer(t, exitSuccess, sourceReader, "backup", "--json", path)), &summary))
+	require.EqualValues(t, 1, summary.RecordCount)
+	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", path), "--overwrite")
+	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", "--overwrite", filepath.Dir(path)), "not a regular file")
+	runTransfer(t, exitSuccess, sourceReader, "backup", "--overwrite", path)
+	require.Contains(t, runTransfer(t, exitSuccess, sourceReader, "restore", "--check", path), fmt.Sprint(summary.TokenFloor))
+	require.Contains(t, runTransfer(t, exitNegative, sourceWriter, "restore", path), fmt.Sprint("--token-floor ", summary.TokenFloor))
+
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.TokenFloor).Node(0)
+	targetReader, targetWriter := serveWithPasswords(t, target)
+	require.Contains(t, runTransfer(t, exitFailure, targetReader, "restore", path), "read-only password")
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".truncated", contents[:len(contents)-1], 0o600))
+	require.Contains(t, runTransfer(t, exitFailure, targetWriter, "restore", path+".truncated"), "truncated or corrupt")
+
+	// That the key is not yet written shows that the failed restores wrote nothing.
+	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", path), "Wrote 1 records. 0 keys were already written")
+	stored, err := target.Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.Equal(t, "value", stored.Value())
+}
+
+func TestImportCommandRefusesPasswordInURL(t *testing.T) {
+	address := testcluster.PickAddress(t)
+	output := runTransfer(t, exitUsage, []string{"--address", address}, "import", "redis://:secret@"+address)
+	require.Contains(t, output, "use a password file")
+	require.NotContains(t, output, "secret")
+}

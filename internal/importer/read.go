@@ -1,0 +1,205 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+const (
+	// No cluster accepts a larger key or record, so neither is transferred.
+	maxKeyBytes    = 64 << 10
+	maxRecordBytes = ownership.RecordBytesLimit
+	// A hash with more fields is measured with HSCAN first, because HGETALL on
+	// a huge hash would block the source.
+	maxUnmeasuredFields = 1024
+
+	// The replies of PTTL and HPTTL that are not a time to live.
+	noExpiry = -1
+	noKey    = -2
+
+	reasonTypeChanged = "type changed during the import"
+)
+
+// item is a key on its way through the stages of readItems.
+type item struct {
+	key    string
+	isHash bool
+	record record.Record
+
+	isGone     bool
+	skipReason string
+}
+
+func (it *item) isPending() bool { return !it.isGone && it.skipReason == "" }
+
+// A stage queues its commands for one item, and returns the function that
+// handles their replies, or nil if it queued none.
+type stage func(ctx context.Context, pipeline redis.Pipeliner, it *item) (handleReplies func() error)
+
+// readItems reads keys in one round trip for each stage.
+func (i *importer) readItems(ctx context.Context, keys []string) ([]*item, error) {
+	items := make([]*item, len(keys))
+	for index, key := range keys {
+		items[index] = &item{key: key}
+	}
+	for _, next := range []stage{readType, i.readSize, readContents, i.readFieldExpiry} {
+		if err := i.runStage(ctx, items, next); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+func (i *importer) runStage(ctx context.Context, items []*item, queueCommands stage) error {
+	pipeline := i.client.Pipeline()
+	handlers := make([]func() error, len(items))
+	for index, it := range items {
+		if it.isPending() {
+			handlers[index] = queueCommands(ctx, pipeline, it)
+		}
+	}
+	// An error reply belongs to one command, and its handler returns it.
+	if _, err := pipeline.Exec(ctx); err != nil && !errors.As(err, new(redis.Error)) {
+		return err
+	}
+	for index, handleReplies := range handlers {
+		if handleReplies == nil {
+			continue
+		}
+		switch err := handleReplies(); {
+		case errors.Is(err, redis.Nil):
+			items[index].isGone = true
+		case redis.HasErrorPrefix(err, "WRONGTYPE"):
+			items[index].skipReason = reasonTypeChanged
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+func readType(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+	command := pipeline.Type(ctx, it.key)
+	return func() error {
+		switch typeName := command.Val(); typeName {
+		case "none":
+			it.isGone = true
+		case "string", "hash":
+			it.isHash = typeName == "hash"
+		default:
+			it.skipReason = "type " + typeName
+		}
+		return command.Err()
+	}
+}
+
+func (i *importer) readSize(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+	queueCommand := pipeline.StrLen
+	if it.isHash {
+		queueCommand = pipeline.HLen
+	}
+	command := queueCommand(ctx, it.key)
+	return func() error {
+		size, err := command.Result()
+		if it.isHash && size > maxUnmeasuredFields {
+			size, err = i.measureHash(ctx, it.key)
+		}
+		if size > maxRecordBytes || len(it.key) > maxKeyBytes {
+			it.skipReason = ReasonTooLarge
+		}
+		return err
+	}
+}
+
+// measureHash returns the bytes of a hash, and stops counting above maxRecordBytes.
+func (i *importer) measureHash(ctx context.Context, key string) (byteCount int64, err error) {
+	iterator := i.client.HScan(ctx, key, 0, "", maxUnmeasuredFields).Iterator()
+	for nameOrValue := range iterator.Vals(ctx) {
+		if byteCount += int64(len(nameOrValue)); byteCount > maxRecordBytes {
+			break
+		}
+	}
+	return byteCount, iterator.Err()
+}
+
+func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+	// The time to live counts from before the request, so that it never grows.
+	now := time.Now().UnixMilli()
+	commandName := "GET"
+	if it.isHash {
+		commandName = "HGETALL"
+	}
+	// Do keeps the order of the fields, and times to live beyond a time.Duration.
+	contents, expiry := pipeline.Do(ctx, commandName, it.key), pipeline.Do(ctx, "PTTL", it.key)
+	return func() error {
+		write, err := decodeContents(contents, it.isHash)
+		if err != nil {
+			return err
+		}
+		timeToLive, err := expiry.Int64()
+		if err != nil {
+			return err
+		}
+		return it.buildRecord(write, now, timeToLive)
+	}
+}
+
+// decodeContents returns the operation that writes the reply of GET or HGETALL.
+func decodeContents(reply *redis.Cmd, isHash bool) (record.Operation, error) {
+	if !isHash {
+		value, err := reply.Text()
+		return record.Set(value, 0), err
+	}
+	pairs, err := reply.StringSlice()
+	if err == nil && len(pairs) == 0 {
+		err = redis.Nil
+	}
+	return record.SetFields(pairs...), err
+}
+
+func (it *item) buildRecord(write record.Operation, now, timeToLive int64) error {
+	if it.isGone = timeToLive == noKey || timeToLive == 0; it.isGone {
+		return nil
+	}
+	operations := []record.Operation{write}
+	if timeToLive != noExpiry {
+		operations = append(operations, record.SetExpiry(timeToLive))
+	}
+	results := make([]record.Result, len(operations))
+	it.record, _ = record.Apply("", operations, record.Context{Now: now, MaxBytes: maxRecordBytes}, results)
+	if results[0].Failure == record.FailureTooLarge {
+		it.skipReason = ReasonTooLarge
+		return nil
+	}
+	return errors.Join(results[0].Err(), results[len(results)-1].Err())
+}
+
+// readFieldExpiry skips a hash whose fields expire by themselves. roamkv has no
+// such expiry, and would keep those fields for ever.
+func (i *importer) readFieldExpiry(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+	if !it.isHash || i.lacksFieldExpiry.Load() {
+		return nil
+	}
+	var names []string
+	for name := range it.record.Fields() {
+		names = append(names, name)
+	}
+	command := pipeline.HPTTL(ctx, it.key, names...)
+	return func() error {
+		if redis.HasErrorPrefix(command.Err(), "unknown command") {
+			i.lacksFieldExpiry.Store(true)
+			return nil
+		}
+		if slices.ContainsFunc(command.Val(), func(timeToLive int64) bool { return timeToLive >= 0 }) {
+			it.skipReason = ReasonFieldExpiry
+		}
+		return command.Err()
+	}
+}
