@@ -16,7 +16,9 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/runner"
 	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/target/etcdtarget"
 	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
+	"github.com/roamkv/roamkv/internal/bench/target/valkeytarget"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
@@ -24,6 +26,8 @@ import (
 // benchTargets maps the values of --target to stores.
 var benchTargets = map[string]target.Target{
 	"roamkv": roamkvtarget.Target{},
+	"valkey": valkeytarget.Target{},
+	"etcd":   etcdtarget.Target{},
 }
 
 type benchOptions struct {
