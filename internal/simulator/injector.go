@@ -67,6 +67,7 @@ func (j *injector) start(isHealthy bool) {
 func (j *injector) heal() {
 	j.round++
 	j.network.quality, j.network.qualityByKind, j.network.intercept = linkQuality{}, [256]*linkQuality{}, nil
+	j.network.slowSender = nil
 	j.invariants.onMapChange, j.clients.onWrite = nil, nil
 	for _, p := range j.listProcesses() {
 		p.onControlWrite = nil
@@ -200,10 +201,14 @@ func (j *injector) degradeNetwork() {
 				lossRate:      drawOne(j.random, 0, 0.5),
 				duplicateRate: drawOne(j.random, 0, 0.7),
 				delayRate:     drawOne(j.random, 0, 0.5),
-				maxDelay:      drawOne(j.random, lease/2, 6*lease),
+				maxDelay:      drawOne(j.random, lease/2, 6*lease, 20*lease),
 			}
 		}
 	}
 	degradeKinds()
 	j.scheduleInRound(j.settings.faultPhase/4, degradeKinds)
+	// In some runs one node's requests are slow, and so outlive what they refer to.
+	if j.drawChance(0.15) {
+		j.network.slowSender = drawOne(j.random, j.nodes...)
+	}
 }

@@ -45,7 +45,10 @@ type network struct {
 	quality    linkQuality
 	// qualityByKind overrides quality for some kinds of message.
 	qualityByKind [256]*linkQuality
-	cuts          []*cut
+	// slowSender, if not nil, is a node whose data frames take up to several
+	// leases, while its leases are unaffected.
+	slowSender *node
+	cuts       []*cut
 	// intercept, if not nil, sees each packet that is sent, and returns true to
 	// take it off the network.
 	intercept func(*packet) bool
@@ -85,6 +88,9 @@ func (n *network) transmit(sent *packet, quality *linkQuality) {
 	latency := c.drawDuration(n.maxLatency/4, n.maxLatency)
 	if c.drawChance(quality.delayRate) {
 		latency += c.drawSkewedDuration(quality.maxDelay)
+	}
+	if sent.source == n.slowSender && sent.getKind() >= wire.FirstReplicationKind && c.drawChance(0.5) {
+		latency += c.drawSkewedDuration(8 * c.settings.leaseDuration)
 	}
 	c.schedule(latency, func() { n.deliver(sent) })
 }

@@ -72,7 +72,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
 	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)
 	s.maxSkew = drawOne(random, 0, 20*time.Millisecond, time.Second)
-	s.roundCount = drawOne(random, 1, 1, 1, 2)
+	s.roundCount = drawOne(random, 1, 1, 1, 1, 1, 1, 2, 3)
 	s.faultPhase = drawOne[time.Duration](random, 5, 8, 14) * s.leaseDuration
 	s.faultsDuringFormation = random.IntN(10) == 0
 	drawLimits(&s.config, random)
