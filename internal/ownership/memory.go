@@ -61,9 +61,13 @@ func (l *Layer) sweepEntries() {
 			l.sweeper.nextIndex = 0
 		}
 		e := l.entrySet[l.sweeper.nextIndex]
-		if l.visitEntry(e, minIdleTime) {
+		isReleased := l.visitEntry(e, minIdleTime)
+		if isReleased {
 			released = append(released, l.releaseEntry(e))
-		} else {
+		}
+		// The newest entry fills a released position. An eviction skips it, or it
+		// would evict only new entries and never reach the unused ones.
+		if !isReleased || minIdleTime == 0 {
 			l.sweeper.nextIndex++
 		}
 		if minIdleTime == 0 && !l.isAbove(evictionPercent) {
