@@ -228,3 +228,25 @@ func TestBusyRecordsDoNotStarveAcquires(t *testing.T) {
 		s.acquireAndIncrement(n, "session")
 	})
 }
+
+// The newest record takes the position of each released one, which is where
+// the sweeper stands.
+func TestEvictionReachesIdleRecords(t *testing.T) {
+	chosen := newQuietSettings(1)
+	chosen.config.Ownership.MaxMemoryBytes = 3400
+	// Loads then finish between two sweeps.
+	chosen.maxLatency, chosen.maxSyncTime = 10*time.Microsecond, 10*time.Microsecond
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		n, busyKey := s.nodes[0], strings.Repeat("k", 600)
+		for index := range 8 {
+			s.readValue(n, fmt.Sprint("idle", index))
+		}
+		// The sweeper visits one record in each 64th of IdleTimeout, and so ends behind the last.
+		s.runFor(chosen.config.Ownership.IdleTimeout * 17 / 128)
+		for range 40 {
+			s.readValue(n, busyKey)
+			s.runFor(tickInterval)
+		}
+		require.Less(t, n.process.core.Stats().Ownership.Loads, uint64(20), "the busy record was evicted instead of the idle ones")
+	})
+}

@@ -1,0 +1,75 @@
+# Simulator
+
+The design's models covered each layer alone. The simulator runs the real code of all layers together, and must be cheap enough for a million schedules in a quarter of an hour. Costs below are from a shared 32-core AMD EPYC virtual machine with other jobs running.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Parallel runs | Worker processes, because etcd raft draws election timeouts from `crypto/rand`; or goroutines | Goroutines. Membership runs its own election timer, so Raft's draw has no effect. The process version was written first and deleted. A test compares the digests of repeated runs. |
+| Cost | Production timeouts, or scaled ones | A 200 ms lease and at most 6 partitions and 10 keys: 15 to 22 ms of CPU a schedule. Handling membership frames was 31% of the first profile, and porcupine 7%. Scripted scenarios use the production settings. |
+| Unknown outcomes in the checker | Leave them open for ever; or bound them | Left open, a run of 15,000 schedules finished 6,100 in 103 s, because some searches were exponential. Every operation now reads the state that it replaces, so an unknown write of a unique value is either closed at its first observer or dropped. The other unknown writes are capped at 6 a key. Then 10,000 schedules took 16 s on 12 cores. |
+| Where core installs a map | On the goroutine that received it; or at the next data tick or data frame | The latter. It adds up to 10 ms on an idle node, but no lease waits for a data mutex. Not measured against the alternative. |
+| Which sends arm the peer monitor | All; or those that expect an answer | The latter. Otherwise every acknowledgement on a quiet link costs a ping and a reply. |
+
+## The first version was too weak
+
+It passed 10,000 schedules at once, which proved little. Removing one safety rule at a time (`go build -overlay`) showed that 600 schedules missed 13 of 21 removals, among them acknowledging before the fsync and reading without a lease. Three causes:
+
+- About five faults were active at a time, so the cluster was mostly unavailable. Most runs now allow one to three.
+- A lost write shows only if its owner fails before the next write. The simulator now inspects the voters' stores at every commit and map change, and has cold keys.
+- A stale read needs a read at the former owner at the right time. Each write is now followed by one.
+
+| Rule removed | First version, 600 schedules | Second version |
+|---|---|---|
+| O7: lease check of a local read | missed | 3 failures in 54 |
+| O7: confirmation | 1 failure | 3 in 134 |
+| R1: acknowledge after the fsync | missed | 3 in 213 |
+| R6: remove unlisted keys | missed | 3 in 132 |
+| R6: keep accepted writes | missed | 2 in 2,500 |
+| R8: read every disk | 2 failures | 3 in 98 |
+| R2: check the number | missed | 2 in 2,500 |
+| M1: drop frames for another incarnation | missed | 1 in 2,500 |
+| O8, O10, O13 (receipt, floor), M3, M6 | 3 failures each, in 12 to 184 | not repeated |
+
+Seven removals still survive 2,500 or more schedules. A scripted test catches each:
+
+| Rule removed | Test |
+|---|---|
+| O2: keep refusing a sequence | `TestRaceRefusedTransferIsDuplicated` |
+| O2: ignore an old transfer | `TestRaceOldTransferArrivesAfterReacquire` |
+| O11: ignore a release during a transfer | `TestRaceAuditReleaseCrossesTransfer` |
+| O13: the floor of a purge | `TestRaceForwardIsRetriedAfterItsReceiptIsGone` |
+| R1: refuse a lower sequence | `TestLowerSequenceIsSuperseded` |
+| R9: wait for every list | `TestPurgeNeedsExactVersionInEveryList` |
+| M1: install the sender's map first | `TestRaceMessageOvertakesMap` |
+
+## Defects found
+
+| Defect | Frequency | Fix | Test |
+|---|---|---|---|
+| **Wrong answer.** A scan used a read quorum. Lagging former voters, or one cut-off voter of two, returned data older than an acknowledged write. A load is safe with a read quorum only because it writes back. | 6 in 6,100 | A scan needs a write quorum, as a confirmation does | `TestRaceLaggingFormerVotersAnswerScan` |
+| A node outside the map never found a leader whose address had changed, although it was among the leader's seeds | 2 in 100,000 | The leader announces itself to one seed per lease | `TestLeaderFindsNodesWithStaleSeeds` |
+| With one coordinator, the leader admitted no third member until it had promoted the second. A draining second member was never promoted and could not leave. | 1 in 150,000 | Draining members do not count | `TestNodeJoinsWhileSecondMemberDrains` |
+| Records without a handle that were read between any two sweeps were never evicted, and refused every acquire on a full node | 1 in 150,000 | From 85% of the limit they are evicted regardless | `TestBusyRecordsDoNotStarveAcquires` |
+| That fix exposed another: the newest record fills a released position, so the sweeper evicted only new records | 2 in about 130,000 | An eviction skips that position | `TestEvictionReachesIdleRecords` |
+
+One more was found while writing the model: outside membership, core answered `ErrFenced` to a retry with a token and a request id, although its first attempt might have run. It now waits for the owner's answer (`TestTokenOutsideMembership`).
+
+## False alarms
+
+- The store check failed 20 of 2,404 schedules at first. A delete can reach the voters and be purged although its owner died before it saw the commit. The check now tracks the tombstones that voters store.
+- With `MaxPendingRequests` at 12, the final phase's own 10 requests and the expiry hints were refused, as documented (1 in 150,000). The small limit is now 24.
+
+## 1,000 nodes
+
+`simulate -fleet 1000`, production settings, 4,096 partitions, nodes started over 5 s. Times are simulated and include no CPU cost. The run took 46 s.
+
+| Event | Victim's record written after | Full redundancy after | Epochs |
+|---|---|---|---|
+| Formation | | 5.3 s | 59 |
+| One node lost | 1.06 s | 7.3 s | 4 |
+| The Raft leader lost | 1.38 s | 7.6 s | 4 |
+| A zone of 10 lost | 0.99 s | 7.3 s | 12 |
+
+No other node was expelled.
