@@ -13,7 +13,9 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/bench/target/etcdtarget"
 	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
+	"github.com/roamkv/roamkv/internal/bench/target/valkeytarget"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 	"github.com/roamkv/roamkv/internal/credentials"
@@ -22,7 +24,9 @@ import (
 
 const workerArgument = "worker"
 
-var testTargets = map[string]target.Target{"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}}
+var testTargets = map[string]target.Target{
+	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "valkey": valkeytarget.Target{}, "etcd": etcdtarget.Target{},
+}
 
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != workerArgument {
@@ -134,6 +138,14 @@ func TestRunCleansUpWhenInterrupted(t *testing.T) {
 }
 
 func TestMachinesShareOneReport(t *testing.T) {
+	requireSharedReport(t, func() *Config {
+		return newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2}`)
+	})
+}
+
+// requireSharedReport runs a benchmark as two machines on this host.
+func requireSharedReport(t *testing.T, buildConfig func() *Config) {
+	t.Helper()
 	const machineCount, portsPerMachine = 2, 1 + 2*target.PortsPerNode
 	firstPort, err := FindFreePorts(machineCount * portsPerMachine)
 	require.NoError(t, err)
@@ -149,7 +161,7 @@ func TestMachinesShareOneReport(t *testing.T) {
 	var errs [machineCount]error
 	var group sync.WaitGroup
 	for index := range machineCount {
-		config := newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2}`)
+		config := buildConfig()
 		config.Machines, config.MachineIndex, config.CredentialsDirectory = machines, index, credentialsDirectory
 		config.ClockUncertainty = 100 * time.Millisecond
 		group.Go(func() { results[index], errs[index] = Run(t.Context(), config) })
