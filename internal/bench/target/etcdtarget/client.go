@@ -54,7 +54,7 @@ func newClient(c *cluster, node int) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &client{cluster: c, reads: peer.NewBatcher[request, reply](), writes: peer.NewBatcher[request, reply]()}
+	created := &client{cluster: c, reads: peer.NewBatcher[request, reply](0), writes: peer.NewBatcher[request, reply](0)}
 	created.memberIndex.Store(int32(node % len(c.memberNodes)))
 	for _, memberNode := range c.memberNodes {
 		member, err := clientv3.New(clientv3.Config{

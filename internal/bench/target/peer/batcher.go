@@ -3,7 +3,9 @@ package peer
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 )
@@ -20,16 +22,20 @@ type Call[Request, Reply any] struct {
 }
 
 // Batcher pipelines automatically: the calls that arrive while every sender is
-// busy form the next batch. It adds no delay.
+// busy form the next batch.
 type Batcher[Request, Reply any] struct {
-	queue   chan *Call[Request, Reply]
-	closed  chan struct{}
-	senders sync.WaitGroup
+	queue       chan *Call[Request, Reply]
+	closed      chan struct{}
+	senders     sync.WaitGroup
+	minInterval time.Duration
 }
 
-// NewBatcher returns a batcher without senders.
-func NewBatcher[Request, Reply any]() *Batcher[Request, Reply] {
-	return &Batcher[Request, Reply]{queue: make(chan *Call[Request, Reply], queueCapacity), closed: make(chan struct{})}
+// NewBatcher returns a batcher without senders. A sender leaves minInterval between
+// the starts of batches that are not full, which trades latency for CPU.
+func NewBatcher[Request, Reply any](minInterval time.Duration) *Batcher[Request, Reply] {
+	return &Batcher[Request, Reply]{
+		queue: make(chan *Call[Request, Reply], queueCapacity), closed: make(chan struct{}), minInterval: minInterval,
+	}
 }
 
 // StartSender adds a sender, which has one batch of up to maxBatchSize calls in
@@ -42,13 +48,19 @@ func (b *Batcher[Request, Reply]) StartSender(maxBatchSize int, send func([]*Cal
 			case <-b.closed:
 				return
 			case first := <-b.queue:
+				// Callers that are already runnable join this batch.
+				runtime.Gosched()
 				batch = b.appendQueuedCalls(append(batch[:0], first), maxBatchSize)
 			}
+			sentAt := time.Now()
 			send(batch)
 			for _, call := range batch {
 				close(call.done)
 			}
 			clear(batch)
+			if len(batch) < maxBatchSize {
+				time.Sleep(b.minInterval - time.Since(sentAt))
+			}
 		}
 	})
 }

@@ -28,7 +28,7 @@ func TestPlacementSpreadsCopiesAndUsesFaultyNodes(t *testing.T) {
 
 func TestBatcherGroupsTheCallsThatWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		batcher := NewBatcher[int, int]()
+		batcher := NewBatcher[int, int](0)
 		release := make(chan struct{})
 		var batchSizes []int
 		batcher.StartSender(3, func(batch []*Call[int, int]) {
@@ -53,7 +53,7 @@ func TestBatcherGroupsTheCallsThatWait(t *testing.T) {
 }
 
 func TestBatcherReportsAnAbandonedCallAsUnknown(t *testing.T) {
-	batcher := NewBatcher[int, int]()
+	batcher := NewBatcher[int, int](0)
 	defer batcher.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	release := make(chan struct{})

@@ -52,7 +52,7 @@ func newClient(c *cluster) *client {
 }
 
 func (c *client) startBatcher(s *shard, connectionCount int, waitCommand []string) *batcher {
-	started := peer.NewBatcher[[]string, rueidis.RedisMessage]()
+	started := peer.NewBatcher[[]string, rueidis.RedisMessage](s.settings.batchInterval)
 	for range connectionCount {
 		sender := &connection{shard: s, waitCommand: waitCommand}
 		c.connections = append(c.connections, sender)

@@ -27,9 +27,11 @@ type settings struct {
 	// readConnectionCount and writeConnectionCount are per worker and shard.
 	readConnectionCount, writeConnectionCount int
 	maxBatchSize                              int
-	ioThreadCount                             int
-	useNativeCommands                         bool
-	nodeTimeout                               time.Duration
+	// batchInterval saves CPU and costs as much latency, so it is 0 unless only CPU is compared.
+	batchInterval     time.Duration
+	ioThreadCount     int
+	useNativeCommands bool
+	nodeTimeout       time.Duration
 }
 
 func parseSettings(plan *target.Plan) (*settings, error) {
@@ -50,6 +52,7 @@ func parseSettings(plan *target.Plan) (*settings, error) {
 	known.IntVar(&s.readConnectionCount, "read-connections", 1, "")
 	known.IntVar(&s.writeConnectionCount, "write-connections", 1, "")
 	known.IntVar(&s.maxBatchSize, "batch", peer.GetMaxBatchSize(plan, 1024), "")
+	known.DurationVar(&s.batchInterval, "batch-interval", 0, "")
 	known.IntVar(&s.ioThreadCount, "io-threads", 1, "")
 	known.BoolVar(&s.useNativeCommands, "native", true, "")
 	known.DurationVar(&s.nodeTimeout, "node-timeout", nodeTimeout, "")
@@ -68,6 +71,7 @@ func parseSettings(plan *target.Plan) (*settings, error) {
 		peer.CheckRange("read-connections", s.readConnectionCount, 1, 64),
 		peer.CheckRange("write-connections", s.writeConnectionCount, 1, 64),
 		peer.CheckRange("batch", s.maxBatchSize, 1, 1024),
+		peer.CheckRange("batch-interval (ms)", int(s.batchInterval.Milliseconds()), 0, 100),
 		peer.CheckRange("io-threads", s.ioThreadCount, 1, 64),
 		peer.CheckRange("node-timeout (ms)", int(s.nodeTimeout.Milliseconds()), 100, 60_000),
 	)
