@@ -52,7 +52,9 @@ Seven removals still survive 2,500 or more schedules. A scripted test catches ea
 | A node outside the map never found a leader whose address had changed, although it was among the leader's seeds | 2 in 100,000 | The leader announces itself to one seed per lease | `TestLeaderFindsNodesWithStaleSeeds` |
 | With one coordinator, the leader admitted no third member until it had promoted the second. A draining second member was never promoted and could not leave. | 1 in 150,000 | Draining members do not count | `TestNodeJoinsWhileSecondMemberDrains` |
 | Records without a handle that were read between any two sweeps were never evicted, and refused every acquire on a full node | 1 in 150,000 | From 85% of the limit they are evicted regardless | `TestBusyRecordsDoNotStarveAcquires` |
-| That fix exposed another: the newest record fills a released position, so the sweeper evicted only new records | 2 in about 130,000 | An eviction skips that position | `TestEvictionReachesIdleRecords` |
+| That fix exposed another: the newest record fills a released position, so the sweeper evicted only new records | 2 in 140,000 | An eviction skips that position | `TestEvictionReachesIdleRecords` |
+
+After these fixes, 138,111 fresh schedules (seeds from 2,000,001, commit 758da5c) ran without a failure in 271 s on 12 cores. The slowest took 8.7 s.
 
 One more was found while writing the model: outside membership, core answered `ErrFenced` to a retry with a token and a request id, although its first attempt might have run. It now waits for the owner's answer (`TestTokenOutsideMembership`).
 

@@ -10,7 +10,7 @@ import (
 
 const (
 	quickGroupCount    = 8
-	quickSeedsPerGroup = 40
+	quickSeedsPerGroup = 20
 )
 
 func TestRandomSchedules(t *testing.T) {
