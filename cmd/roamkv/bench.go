@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,7 @@ var benchTargets = map[string]target.Target{
 type benchOptions struct {
 	config     runner.Config
 	reportPath string
+	htmlPath   string
 	startAt    float64
 }
 
@@ -68,6 +70,7 @@ func (o *benchOptions) addFlags(command *cobra.Command) {
 	flags, config := command.Flags(), &o.config
 	flags.SortFlags = false
 	flags.StringVar(&o.reportPath, "report", "", "write the report as JSON to this `file`")
+	flags.StringVar(&o.htmlPath, "html", "", "write the report, with a timeline of latency and faults, as a web page to this `file`")
 	flags.StringVar(&config.TargetName, "target", "roamkv", "the store: "+strings.Join(listBenchTargets(), ", "))
 	flags.StringToStringVar(&config.TargetOptions, "target-option", nil, "a setting of the target, as `name=value`; repeatable")
 	flags.StringVar(&config.Interface, "interface", "embedded", "how workers call roamkv: embedded or resp")
@@ -115,7 +118,7 @@ func (o *benchOptions) resolve(workloadPath string) (err error) {
 	if o.startAt != 0 {
 		config.StartAt = time.UnixMilli(int64(o.startAt * 1000))
 	}
-	return errors.Join(config.Validate(), checkWritable("report", o.reportPath))
+	return errors.Join(config.Validate(), checkWritable("report", o.reportPath), checkWritable("html", o.htmlPath))
 }
 
 // checkWritable finds a bad output path before the run rather than after it.
@@ -145,7 +148,8 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 	if result == nil {
 		return err
 	}
-	return errors.Join(err, result.WriteSummary(command.OutOrStdout()), writeReport(options.reportPath, result), result.CheckCorrectness())
+	return errors.Join(err, result.WriteSummary(command.OutOrStdout()), writeReport(options.reportPath, result),
+		writeHTMLReport(options.htmlPath, result), result.CheckCorrectness())
 }
 
 func writeReport(path string, result *report.Report) error {
@@ -157,4 +161,15 @@ func writeReport(path string, result *report.Report) error {
 		return err
 	}
 	return os.WriteFile(path, append(encoded, '\n'), 0o600)
+}
+
+func writeHTMLReport(path string, result *report.Report) error {
+	if path == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := result.WriteHTML(&page); err != nil {
+		return err
+	}
+	return os.WriteFile(path, page.Bytes(), 0o600)
 }

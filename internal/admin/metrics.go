@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/resp"
 )
 
@@ -99,6 +100,21 @@ func (m metricSink) addOwnership(stats node.Stats) {
 	m.addCounter("refusals", owner.Refusals, "Requests refused at a limit.")
 	m.addCounter("timeouts", owner.Timeouts, "Requests that timed out.")
 	m.addCounter("unknown_outcomes", owner.UnknownOutcomes, "Writes that ended with an unknown outcome.")
+	m.addLatency("execute", &owner.ExecuteLatency)
+	m.addLatency("acquire", &owner.AcquireLatency)
+}
+
+func (m metricSink) addLatency(action string, histogram *ownership.LatencyHistogram) {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for index, bucketCount := range histogram.Counts {
+		if count += bucketCount; index < ownership.LatencyBoundCount {
+			buckets[ownership.GetLatencyBound(index).Seconds()] = count
+		}
+	}
+	description := prometheus.NewDesc("roamkv_request_duration_seconds",
+		"Latency of the node's requests, failures included. Reads from local memory are not timed.", nil, prometheus.Labels{"action": action})
+	m <- prometheus.MustNewConstHistogram(description, count, histogram.SumSeconds, buckets)
 }
 
 func (m metricSink) addReplication(stats node.Stats) {

@@ -56,6 +56,9 @@ func checkCoordinatorQuorum(current *clustermap.Map, coordinators []membership.C
 
 func (s *Server) drainNode(request *http.Request) (any, error) {
 	name := s.node.Name()
+	if s.config.Drain == nil {
+		return nil, newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
+	}
 	if expected := request.URL.Query().Get("node"); expected != "" && expected != name {
 		return nil, newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expected)
 	}

@@ -174,9 +174,13 @@ func (s *Server) listHotKeys(request *http.Request) (any, error) {
 	if limit < 1 || limit > maxHotKeyCount {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
+	return s.findHotKeys(limit), nil
+}
+
+func (s *Server) findHotKeys(limit int) []HotKey {
 	hotKeys := []HotKey{}
 	for _, hotKey := range s.node.HotKeys(limit) {
 		hotKeys = append(hotKeys, HotKey{Text(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
 	}
-	return hotKeys, nil
+	return hotKeys
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -42,7 +43,7 @@ type Config struct {
 	// Version is the release that the status and the metrics report.
 	Version string
 	// Drain drains the node for an operator, and returns when the node has left.
-	// If nil, it is the node's Drain method.
+	// If nil, drains are refused.
 	Drain func(context.Context) error
 	// GetClientStats, if not nil, adds the Redis protocol's metrics.
 	GetClientStats func() resp.Stats
@@ -58,14 +59,14 @@ type Server struct {
 	listener net.Listener
 	http     *http.Server
 	stopped  chan struct{}
+
+	recoveries recoveryLog
+	goroutines sync.WaitGroup
 }
 
 // Listen starts to serve the HTTP interface of public.
 func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.Drain == nil {
-		config.Drain = public.Drain
-	}
 	listener, err := config.Access.Listen(config.Address, config.Logger)
 	if err != nil {
 		return nil, err
@@ -78,6 +79,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		WriteTimeout:   writeTimeout,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
+	s.goroutines.Go(s.watchRecoveries)
 	go func() {
 		defer close(s.stopped)
 		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
@@ -95,6 +97,9 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /healthz", access.RoleNone, http.HandlerFunc(s.serveHealth))
 	handle("GET /readyz", access.RoleNone, http.HandlerFunc(s.serveReadiness))
 	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
+	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
+	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
+	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
 	handle("GET /v1/status", access.RoleReadOnly, endpoint(s.getStatus))
 	handle("GET /v1/safe-to-stop", access.RoleReadOnly, endpoint(s.checkSafeToStop))
 	handle("GET /v1/hot-keys", access.RoleReadOnly, endpoint(s.listHotKeys))
@@ -126,6 +131,7 @@ func (s *Server) Close() error {
 		err = s.http.Close()
 	}
 	<-s.stopped
+	s.goroutines.Wait()
 	return err
 }
 

@@ -24,7 +24,7 @@ import (
 )
 
 func startServer(t *testing.T, cluster *testcluster.Cluster, config admin.Config) *admin.Server {
-	config.Address = "127.0.0.1:0"
+	config.Address, config.Drain = "127.0.0.1:0", cluster.Node(0).Drain
 	server, err := admin.Listen(config, cluster.Node(0))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
@@ -82,7 +82,7 @@ func TestPasswordsGrantRoles(t *testing.T) {
 	}
 	requireStatusCode(t, http.StatusOK, server, "PUT /v1/record?key=a", "Authorization", "Bearer write")
 	requireStatusCode(t, http.StatusOK, server, "GET /debug/pprof/heap", "Authorization", "Bearer write")
-	for _, path := range []string{"/metrics", "/v1/status", "/v1/safe-to-stop", "/v1/hot-keys", "/v1/locate?key=a", "/v1/record?key=a"} {
+	for _, path := range []string{"/", "/assets/status.js", "/v1/overview", "/metrics", "/v1/status", "/v1/safe-to-stop", "/v1/hot-keys", "/v1/locate?key=a", "/v1/record?key=a"} {
 		requireStatusCode(t, http.StatusUnauthorized, server, "GET "+path)
 		requireStatusCode(t, http.StatusUnauthorized, server, "GET "+path, "Authorization", "Bearer wrong")
 		requireStatusCode(t, http.StatusOK, server, "GET "+path, "Authorization", "Bearer read")
@@ -182,7 +182,8 @@ func TestMetricsFollowPrometheusConventions(t *testing.T) {
 	require.NoError(t, cluster.Node(0).Set(t.Context(), "secret-key", "secret-value"))
 
 	_, body := sendRequest(t, server, "GET /metrics")
-	for _, sample := range []string{"roamkv_ready 1", "roamkv_members 1", "roamkv_owned_records 1", "roamkv_client_commands_total 7"} {
+	for _, sample := range []string{"roamkv_ready 1", "roamkv_members 1", "roamkv_owned_records 1", "roamkv_client_commands_total 7",
+		`roamkv_request_duration_seconds_count{action="execute"} 1`} {
 		require.Contains(t, body, "\n"+sample+"\n")
 	}
 	require.NotContains(t, body, "secret")

@@ -5,7 +5,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -16,7 +15,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/resp"
+	"github.com/roamkv/roamkv/server"
 )
 
 const (
@@ -67,30 +66,14 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 	}
 	d.requestDrain = sync.OnceFunc(func() { close(d.drainRequested) })
 
-	attributes := []any{"version", version, "advertise_address", internal.Address(), "access", settings.Client.Access}
-	adminConfig := admin.Config{
-		Address: settings.HTTPAddress, Access: settings.Client.Access, EnablePprof: settings.EnablePprof,
-		Version: version, Drain: d.drainForOperator, Logger: d.logger,
+	settings.Server.Version, settings.Server.Drain, settings.Server.Logger = version, d.drainForOperator, d.logger
+	listeners, err := server.Listen(started, settings.Server)
+	if err != nil {
+		return err
 	}
-	if settings.hasClientListener() {
-		settings.Client.Version, settings.Client.Logger = version, d.logger
-		server, err := resp.Listen(settings.Client, internal)
-		if err != nil {
-			return fmt.Errorf("listen for Redis clients: %w", err)
-		}
-		defer server.Close()
-		adminConfig.GetClientStats = server.Stats
-		attributes = append(attributes, "client_address", server.Address())
-	}
-	if settings.HTTPAddress != "" {
-		server, err := admin.Listen(adminConfig, started)
-		if err != nil {
-			return fmt.Errorf("listen for HTTP: %w", err)
-		}
-		defer server.Close()
-		attributes = append(attributes, "http_address", server.Address())
-	}
-	d.logger.Info("started", attributes...)
+	defer listeners.Close()
+	d.logger.Info("started", "version", version, "advertise_address", internal.Address(), "access", settings.Server,
+		"client_address", listeners.ClientAddress(), "http_address", listeners.HTTPAddress())
 	return d.serveUntilStopped(signals)
 }
 

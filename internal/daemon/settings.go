@@ -17,6 +17,7 @@ import (
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/resp"
 	"github.com/roamkv/roamkv/internal/transport"
+	"github.com/roamkv/roamkv/server"
 )
 
 // The default addresses follow roamkv.DefaultListenAddress.
@@ -28,10 +29,8 @@ const (
 // Settings configure a node that runs as its own process.
 type Settings struct {
 	Node   roamkv.Config
-	Client resp.Config
+	Server server.Config
 
-	HTTPAddress                        string
-	EnablePprof                        bool
 	PasswordFile, ReadOnlyPasswordFile string
 	DrainTimeout                       time.Duration
 	LogLevel                           slog.Level
@@ -44,7 +43,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	flags.SortFlags = false
 	definePath := func(target *string, name, usage string) { flags.Var((*pathValue)(target), name, usage) }
-	node, client := &s.Node, &s.Client
+	node, listeners := &s.Node, &s.Server
 
 	flags.StringVar(&node.Name, "name", "", "unique name of the node (default: the host name)")
 	flags.StringVar(&node.Zone, "zone", "", "failure domain of the node (default: the host name)")
@@ -54,14 +53,14 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.StringVar(&node.AdvertiseAddress, "advertise-address", "", "`host:port` that other nodes dial (default: the listen address)")
 	flags.StringSliceVar(&node.Join, "join", nil, "advertised `addresses` of some nodes of the cluster, separated by commas")
 
-	flags.StringVar(&client.Address, "client-address", DefaultClientAddress, "`host:port` of the Redis protocol, or \"\" for none")
-	definePath(&client.UnixSocket, "unix-socket", "Unix socket of the Redis protocol")
-	flags.StringVar(&s.HTTPAddress, "http-address", DefaultHTTPAddress, "`host:port` of the HTTP interface, or \"\" for none")
+	flags.StringVar(&listeners.ClientAddress, "client-address", DefaultClientAddress, "`host:port` of the Redis protocol, or \"\" for none")
+	definePath(&listeners.UnixSocket, "unix-socket", "Unix socket of the Redis protocol")
+	flags.StringVar(&listeners.HTTPAddress, "http-address", DefaultHTTPAddress, "`host:port` of the HTTP interface, or \"\" for none")
 	definePath(&s.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports")
 	definePath(&s.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
-	definePath(&client.Access.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")
-	definePath(&client.Access.KeyFile, "tls-key-file", "PEM private key of that certificate")
-	flags.BoolVar(&s.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
+	definePath(&listeners.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")
+	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
+	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
 
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
 	flags.DurationVar(&node.DrainPeriod, "drain-period", 5*time.Second, "time over which a drain ends the node's handles")
@@ -70,9 +69,9 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	defineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
 	defineSize(flags, &node.MaxKeyBytes, "max-key-bytes", 1<<10, "limit on a key; use the same on every node")
 	defineSize(flags, &node.MaxRecordBytes, "max-record-bytes", 1<<20, "limit on a record; use the same on every node")
-	flags.IntVar(&client.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
-	defineSize(flags, &client.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
-	defineSize(flags, &client.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
+	flags.IntVar(&listeners.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
+	defineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
+	defineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "`format` of the log: text or json")
@@ -82,10 +81,9 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 // Resolve reads the password files, and checks everything that can be checked
 // without binding a port or opening the data directory.
 func (s *Settings) Resolve() error {
-	policy := &s.Client.Access
 	var passwordErr, readOnlyErr error
-	policy.Password, passwordErr = ReadPassword(s.PasswordFile)
-	policy.ReadOnlyPassword, readOnlyErr = ReadPassword(s.ReadOnlyPasswordFile)
+	s.Server.Password, passwordErr = ReadPassword(s.PasswordFile)
+	s.Server.ReadOnlyPassword, readOnlyErr = ReadPassword(s.ReadOnlyPasswordFile)
 	problems := []error{renameFields(s.Node.Validate()), passwordErr, readOnlyErr}
 	check := func(setting string, err error) {
 		if err != nil {
@@ -100,12 +98,7 @@ func (s *Settings) Resolve() error {
 		_, err := transport.ResolveAdvertiseAddress(s.Node.AdvertiseAddress, s.Node.ListenAddress)
 		check("advertise-address", err)
 	}
-	if s.hasClientListener() {
-		check("client-address", s.Client.Validate())
-	}
-	if s.HTTPAddress != "" {
-		check("http-address", policy.Validate(s.HTTPAddress))
-	}
+	problems = append(problems, renameFields(s.Server.Validate()))
 	if s.DrainTimeout <= s.Node.DrainPeriod {
 		check("drain-timeout", fmt.Errorf("%v must exceed drain-period, %v", s.DrainTimeout, s.Node.DrainPeriod))
 	}
@@ -113,10 +106,6 @@ func (s *Settings) Resolve() error {
 		check("log-format", fmt.Errorf("%q must be text or json", s.LogFormat))
 	}
 	return errors.Join(problems...)
-}
-
-func (s *Settings) hasClientListener() bool {
-	return s.Client.Address != "" || s.Client.UnixSocket != ""
 }
 
 var fieldPattern = regexp.MustCompile(`(?m)^config: (length of )?(\w+)`)
@@ -128,7 +117,7 @@ func renameFields(err error) error {
 		return nil
 	}
 	return errors.New(fieldPattern.ReplaceAllStringFunc(err.Error(), func(match string) string {
-		words := regexp.MustCompile(`([a-z])([A-Z])`).ReplaceAllString(strings.TrimPrefix(match, "config: "), "$1-$2")
+		words := regexp.MustCompile(`([a-z]|HTTP)([A-Z])`).ReplaceAllString(strings.TrimPrefix(match, "config: "), "$1-$2")
 		return strings.ToLower(words)
 	}))
 }

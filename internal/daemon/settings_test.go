@@ -54,7 +54,7 @@ log_level = "debug"
 		ListenAddress: roamkv.DefaultListenAddress, Timeout: 2 * time.Second, DrainPeriod: 5 * time.Second, IdleRelease: time.Minute,
 		MaxMemoryBytes: 3 << 29, MaxKeyBytes: 512, MaxRecordBytes: 1 << 20,
 	}, settings.Node)
-	require.True(t, settings.EnablePprof)
+	require.True(t, settings.Server.EnablePprof)
 	require.Equal(t, slog.LevelDebug, settings.LogLevel)
 }
 

@@ -43,6 +43,10 @@ type Stats struct {
 	Refusals        uint64
 	Timeouts        uint64
 	UnknownOutcomes uint64
+
+	// ExecuteLatency and AcquireLatency time the admitted requests from Submit to
+	// Done, failures included. Lock-free reads are not submitted.
+	ExecuteLatency, AcquireLatency LatencyHistogram
 }
 
 // Stats takes time in proportion to the number of owned records.

@@ -11,8 +11,9 @@ import (
 type task struct {
 	setIndex
 	// request is nil once the task has completed.
-	request  *Request
-	deadline time.Duration
+	request     *Request
+	submittedAt time.Duration
+	deadline    time.Duration
 	// inDoubt is set while the request may have been applied.
 	inDoubt bool
 	// locateID and locateTimer belong to the outstanding lookup of a Locate.
@@ -36,7 +37,7 @@ func (l *Layer) Submit(request *Request) {
 	}
 	count := len(request.Operations)
 	request.Results = slices.Grow(request.Results[:0], count)[:count]
-	request.task = &task{request: request, deadline: l.now.Monotonic + timeout}
+	request.task = &task{request: request, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + timeout}
 	l.tasks.add(request.task)
 	l.dispatch(request.task)
 }
@@ -153,6 +154,7 @@ func (l *Layer) completeTask(t *task, err error) {
 	if t.isDone() {
 		return
 	}
+	l.recordLatency(t)
 	request := t.request
 	t.request, request.task = nil, nil
 	l.tasks.remove(t)

@@ -1,0 +1,75 @@
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: roamkv
+    rules:
+      # A node without a lease may have an outdated map, so its counts are ignored.
+      - alert: RoamkvPartitionsUnavailable
+        expr: max by (job) (roamkv_partitions_unavailable and roamkv_lease_valid == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no write quorum. 'roamkv status' names the nodes that they wait for."
+      - alert: RoamkvNoLeader
+        expr: max by (job) (roamkv_lease_valid) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node has a lease, so the cluster cannot recover from a failure. Start the coordinators."
+      - alert: RoamkvAllNodesDown
+        expr: max by (job) (up{job=~"roamkv.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers scrapes."
+      - alert: RoamkvDegraded
+        expr: max by (job) (roamkv_cluster_healthy and roamkv_lease_valid == 1) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies or coordinators have been missing or moving for 15 minutes."
+      - alert: RoamkvTooFewNodes
+        expr: max by (job) (roamkv_members and roamkv_lease_valid == 1) < 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has {{ $value }} members, so one more failure stops writes."
+      - alert: RoamkvNodeDown
+        expr: up{job=~"roamkv.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: RoamkvNodeNotReady
+        expr: roamkv_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot serve. Its status page says why."
+      - alert: RoamkvNodeExpelledWhileRunning
+        expr: increase(roamkv_joins_total[30m]) > 1.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejoining. Look for pauses, CPU throttling or packet loss."
+      - alert: RoamkvRequestsFailing
+        expr: rate(roamkv_timeouts_total[5m]) + rate(roamkv_refusals_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} times out or refuses {{ $value | humanize }} requests a second."
+      - alert: RoamkvHighLatency
+        expr: histogram_quantile(0.99, sum by (job, action, le) (rate(roamkv_request_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of {{ $labels.action }} requests is {{ $value | humanizeDuration }}."
+      - alert: RoamkvDiskBacklogged
+        expr: rate(roamkv_replica_dropped_writes_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} cannot keep up with its writes."
+      - alert: RoamkvCertificateExpiring
+        expr: min by (job) (roamkv_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A node certificate expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,171 @@
+package architecture
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	modulePath = "github.com/roamkv/roamkv"
+	moduleRoot = "../.."
+)
+
+// layers lists the packages from the top down. A package may import its own
+// subpackages and the packages of lower rows.
+var layers = [][]string{
+	{"cmd/roamkv", "examples", "internal/architecture", "internal/compatibility"},
+	{"internal/bench", "internal/devcluster", "internal/importer"},
+	{"internal/daemon", "internal/backup"},
+	{"server", "internal/testcluster"},
+	{"internal/admin"},
+	{"internal/resp", "internal/bulk"},
+	{"."},
+	{"internal/node", "internal/simulator"},
+	{"internal/core"},
+	{"internal/ownership"},
+	{"internal/replication"},
+	{"internal/membership"},
+	{"internal/placement", "internal/record"},
+	{"internal/clustermap", "internal/transport", "internal/storage"},
+	{"internal/versioned", "internal/credentials", "internal/access", "internal/history"},
+	{"internal/wire", "internal/clock"},
+}
+
+// purePackages do no I/O, so that the simulator runs them deterministically.
+var purePackages = []string{
+	"internal/core", "internal/ownership", "internal/replication", "internal/membership", "internal/placement",
+	"internal/record", "internal/clustermap", "internal/versioned", "internal/wire", "internal/clock",
+}
+
+// libraryModules are all that an application links by importing the root package.
+var libraryModules = []string{
+	modulePath, "github.com/google/renameio/v2", "github.com/klauspost/cpuid/v2", "github.com/puzpuzpuz/xsync/v4",
+	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/time",
+	"google.golang.org/protobuf",
+}
+
+type sourceFile struct {
+	// name and directory are relative to the module's root.
+	name, directory string
+	syntax          *ast.File
+	imports         []string
+}
+
+// parseSourceFiles returns the module's files for all platforms, without tests.
+func parseSourceFiles(t *testing.T) (files []sourceFile) {
+	require.NoError(t, filepath.WalkDir(moduleRoot, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != moduleRoot && (entry.Name() == "testdata" || entry.Name() == "node_modules" || entry.Name()[0] == '.'):
+			return fs.SkipDir
+		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		file := sourceFile{name: strings.TrimPrefix(name, moduleRoot+"/")}
+		file.directory = path.Dir(file.name)
+		file.syntax, err = parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
+		require.NoError(t, err)
+		for _, specification := range file.syntax.Imports {
+			imported, err := strconv.Unquote(specification.Path.Value)
+			require.NoError(t, err)
+			file.imports = append(file.imports, imported)
+		}
+		files = append(files, file)
+		return nil
+	}))
+	require.NotEmpty(t, files)
+	return files
+}
+
+func isWithin(child, parent string) bool { return strings.HasPrefix(child+"/", parent+"/") }
+
+// trimModulePath returns the directory of one of the module's packages.
+func trimModulePath(importPath string) string {
+	return path.Clean("." + strings.TrimPrefix(importPath, modulePath))
+}
+
+// findLayer returns the row of layers and its entry that contain directory.
+func findLayer(t *testing.T, directory string) (row int, entry string) {
+	for row, entries := range layers {
+		for _, entry := range entries {
+			if isWithin(directory, entry) {
+				return row, entry
+			}
+		}
+	}
+	require.FailNow(t, "add the package to layers", directory)
+	return 0, ""
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for _, file := range parseSourceFiles(t) {
+		row, entry := findLayer(t, file.directory)
+		for _, imported := range file.imports {
+			if isWithin(imported, modulePath) {
+				importedRow, importedEntry := findLayer(t, trimModulePath(imported))
+				assert.True(t, importedRow > row || importedEntry == entry, "%s imports %s, which is not below it", file.name, imported)
+			}
+		}
+	}
+}
+
+func TestProtocolPackagesArePure(t *testing.T) {
+	forbiddenImports := []string{"net", "os", "syscall", "crypto/rand", "golang.org/x/sys"}
+	forbiddenCalls := map[string][]string{
+		"time":    {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
+		"context": {"WithTimeout", "WithDeadline"},
+		"rand":    {"N", "Int", "IntN", "Int32", "Int32N", "Int64", "Int64N", "Uint32", "Uint32N", "Uint64", "Uint64N", "Float64", "Perm", "Shuffle"},
+	}
+	for _, file := range parseSourceFiles(t) {
+		if !slices.Contains(purePackages, file.directory) {
+			continue
+		}
+		for _, imported := range file.imports {
+			isForbidden := slices.ContainsFunc(forbiddenImports, func(forbidden string) bool { return isWithin(imported, forbidden) })
+			isImpure := isWithin(imported, modulePath) && !slices.Contains(purePackages, trimModulePath(imported))
+			assert.False(t, isForbidden || isImpure, "%s imports %s", file.name, imported)
+		}
+		for node := range ast.Preorder(file.syntax) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", file.name)
+			case *ast.SelectorExpr:
+				if qualifier, ok := node.X.(*ast.Ident); ok && slices.Contains(forbiddenCalls[qualifier.Name], node.Sel.Name) {
+					t.Errorf("%s uses %s.%s instead of the injected clock or random source", file.name, qualifier.Name, node.Sel.Name)
+				}
+			}
+		}
+	}
+}
+
+func listLinkedModules(t *testing.T, importPath string) []string {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}", importPath).Output()
+	require.NoError(t, err)
+	modules := strings.Fields(string(output))
+	slices.Sort(modules)
+	require.Contains(t, modules, modulePath)
+	return slices.Compact(modules)
+}
+
+func TestLibraryLinksOnlyListedModules(t *testing.T) {
+	require.Subset(t, libraryModules, listLinkedModules(t, modulePath))
+}
+
+func TestServerLinksNoPeerClientOrCommandLine(t *testing.T) {
+	for _, module := range listLinkedModules(t, modulePath+"/server") {
+		assert.NotRegexp(t, `redis|valkey|etcd/client|grpc|spf13|HdrHistogram|progressbar|testify`, module)
+	}
+}

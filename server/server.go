@@ -1,0 +1,148 @@
+// Package server adds the Redis protocol and the HTTP interface (status page,
+// metrics, probes and the operator's commands) to an embedded node.
+//
+// It is separate from package roamkv so that an application that needs neither
+// does not link the Prometheus client.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/resp"
+)
+
+// Config selects the listeners. The zero value opens none. An address other
+// than loopback requires a password and a certificate. An address without a
+// host, such as ":7402", means 127.0.0.1.
+type Config struct {
+	// ClientAddress is the host:port of the Redis protocol, or empty for none.
+	ClientAddress string
+	// UnixSocket is the path of a Unix socket for the Redis protocol, or empty for none.
+	UnixSocket string
+	// HTTPAddress is the host:port of the HTTP interface, or empty for none.
+	HTTPAddress string
+
+	// Password permits everything, and ReadOnlyPassword only reads. If both
+	// are empty, clients need no password.
+	Password, ReadOnlyPassword string
+	// CertificateFile and KeyFile are PEM files. They turn on TLS for both TCP
+	// ports, and are reloaded when they change.
+	CertificateFile, KeyFile string
+
+	// MaxConnections limits the Redis connections. If zero, it is 10,000.
+	MaxConnections int
+	// MaxRequestBytes limits one Redis command or transaction. If zero, it is 4 MiB.
+	MaxRequestBytes int
+	// MaxOutputBytes limits the replies that wait for one Redis client. If zero, it is 64 MiB.
+	MaxOutputBytes int
+
+	// EnablePprof serves the process's profiles under /debug/pprof/.
+	EnablePprof bool
+	// Drain handles 'roamkv drain'. It should stop the application's intake,
+	// call [roamkv.Node.Drain], and let the process exit. If nil, the command
+	// is refused, since a drained node does not serve again.
+	Drain func(context.Context) error
+
+	// Version is the release that the status, the metrics and INFO report.
+	Version string
+	// Logger is [slog.Default] if nil.
+	Logger *slog.Logger
+}
+
+// Validate checks c and loads its certificate, without listening.
+func (c Config) Validate() error {
+	var problems []error
+	if c.hasClientListener() {
+		if err := c.buildClientConfig().Validate(); err != nil {
+			problems = append(problems, fmt.Errorf("config: ClientAddress: %w", err))
+		}
+	}
+	if c.HTTPAddress != "" {
+		if err := c.buildPolicy().Validate(c.HTTPAddress); err != nil {
+			problems = append(problems, fmt.Errorf("config: HTTPAddress: %w", err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// LogValue implements [slog.LogValuer], and keeps the passwords out of logs.
+func (c Config) LogValue() slog.Value { return c.buildPolicy().LogValue() }
+
+func (c Config) hasClientListener() bool { return c.ClientAddress != "" || c.UnixSocket != "" }
+
+func (c Config) buildPolicy() access.Policy {
+	return access.Policy{Password: c.Password, ReadOnlyPassword: c.ReadOnlyPassword, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}
+}
+
+func (c Config) buildClientConfig() resp.Config {
+	return resp.Config{
+		Address: c.ClientAddress, UnixSocket: c.UnixSocket, Access: c.buildPolicy(),
+		MaxConnections: c.MaxConnections, MaxRequestBytes: c.MaxRequestBytes, MaxOutputBytes: c.MaxOutputBytes,
+		Version: c.Version, Logger: c.Logger,
+	}
+}
+
+// Server is the listeners of one node.
+type Server struct {
+	client *resp.Server
+	http   *admin.Server
+}
+
+// Listen starts to serve embedded. To see why a node is not yet ready, call it
+// right after [roamkv.Start].
+func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	adminConfig := admin.Config{
+		Address: config.HTTPAddress, Access: config.buildPolicy(), EnablePprof: config.EnablePprof,
+		Version: config.Version, Drain: config.Drain, Logger: config.Logger,
+	}
+	s := &Server{}
+	if config.hasClientListener() {
+		if s.client, err = resp.Listen(config.buildClientConfig(), node.From(embedded)); err != nil {
+			return nil, fmt.Errorf("listen for Redis clients: %w", err)
+		}
+		adminConfig.GetClientStats = s.client.Stats
+	}
+	if config.HTTPAddress != "" {
+		if s.http, err = admin.Listen(adminConfig, embedded); err != nil {
+			return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), s.Close())
+		}
+	}
+	return s, nil
+}
+
+// ClientAddress returns the address of the Redis protocol, or "" if there is none.
+func (s *Server) ClientAddress() string {
+	if s.client == nil {
+		return ""
+	}
+	return s.client.Address()
+}
+
+// HTTPAddress returns the address of the HTTP interface, or "" if there is none.
+func (s *Server) HTTPAddress() string {
+	if s.http == nil {
+		return ""
+	}
+	return s.http.Address()
+}
+
+// Close stops the listeners and closes their connections. Call it after
+// [roamkv.Node.Drain] and before [roamkv.Node.Close].
+func (s *Server) Close() (err error) {
+	if s.http != nil {
+		err = s.http.Close()
+	}
+	if s.client != nil {
+		err = errors.Join(err, s.client.Close())
+	}
+	return err
+}

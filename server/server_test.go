@@ -1,0 +1,75 @@
+package server_test
+
+import (
+	"context"
+	"log"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/server"
+)
+
+func ExampleListen() {
+	node, err := roamkv.Open(context.Background(), roamkv.Config{DataDir: "data", CredentialsDir: "credentials"})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	defer node.Close()
+
+	listeners, err := server.Listen(node, server.Config{ClientAddress: "127.0.0.1:7401", HTTPAddress: "127.0.0.1:7402"})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	defer listeners.Close()
+}
+
+func TestEmbeddedNodeServesBothPorts(t *testing.T) {
+	node, ctx := testcluster.Start(t, testcluster.Options{}).Node(0), t.Context()
+	listeners, err := server.Listen(node, server.Config{ClientAddress: ":0", HTTPAddress: ":0", Password: "secret"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listeners.Close()) }()
+	require.NoError(t, node.Set(ctx, "key", "value"))
+
+	redisClient := redis.NewClient(&redis.Options{Addr: listeners.ClientAddress(), Password: "secret"})
+	defer redisClient.Close()
+	require.Equal(t, "value", redisClient.Get(ctx, "key").Val())
+
+	httpClient, err := admin.NewClient(admin.ClientConfig{Address: listeners.HTTPAddress(), Password: "secret"})
+	require.NoError(t, err)
+	status, err := httpClient.GetStatus(ctx)
+	require.NoError(t, err)
+	require.Len(t, status.Nodes, 3)
+
+	_, err = httpClient.DrainNode(ctx, "")
+	require.ErrorContains(t, err, "does not accept drains")
+	require.True(t, node.IsReady())
+}
+
+func TestFailedListenLeavesNoListener(t *testing.T) {
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	config := server.Config{UnixSocket: filepath.Join(t.TempDir(), "s"), HTTPAddress: "0.0.0.0:0"}
+	require.ErrorIs(t, config.Validate(), access.ErrInsecure)
+	_, err := server.Listen(node, config)
+	require.ErrorIs(t, err, access.ErrInsecure)
+	_, err = net.Dial("unix", config.UnixSocket)
+	require.Error(t, err)
+}
+
+func TestLoggedConfigOmitsPasswords(t *testing.T) {
+	var output strings.Builder
+	slog.New(slog.NewTextHandler(&output, nil)).Info("started", "access", server.Config{Password: "secret"})
+	require.Contains(t, output.String(), "access.password=true")
+	require.NotContains(t, output.String(), "secret")
+}
