@@ -22,7 +22,8 @@ type Config struct {
 	// RequestTimeout applies to requests that have no timeout of their own.
 	RequestTimeout time.Duration
 	// RetryInterval is the first wait before a lookup is retried, or a transfer
-	// or report retransmitted. It doubles up to MaxRetryInterval.
+	// or report retransmitted. It doubles up to MaxRetryInterval. An acquire
+	// always waits MaxRetryInterval, which should outlast an expulsion.
 	RetryInterval    time.Duration
 	MaxRetryInterval time.Duration
 	// MaxRetriesPerTick is the budget for lookups that are retried on a timeout.
@@ -50,11 +51,15 @@ type Config struct {
 	// MaxPendingRequests bounds the requests in progress. Requests through a
 	// handle may use twice as many, so that existing sessions come first.
 	MaxPendingRequests int
-	// MaxConcurrentAcquires bounds the acquires that the node has sent and that
-	// are younger than AcquireSlotTimeout. The rest wait their turn locally, so
-	// that a storm builds no queue in front of other traffic.
-	MaxConcurrentAcquires int
-	AcquireSlotTimeout    time.Duration
+	// These bound each stage of the takeovers in flight. The rest wait locally,
+	// so that they build no queue in front of other traffic. See admission.go.
+	MaxConcurrentAcquires    int
+	MaxConcurrentLoads       int
+	MaxConcurrentFirstWrites int
+	// A lookup stops counting towards its limit after AcquireSlotTimeout, and a
+	// load or write after CommitSlotTimeout.
+	AcquireSlotTimeout time.Duration
+	CommitSlotTimeout  time.Duration
 	// MaxQueuedBytes bounds the lookups that wait at this node as a home.
 	MaxQueuedBytes int
 	// MaxBatchCalls and MaxBatchBytes bound a forwarded batch and its reply.
@@ -105,13 +110,16 @@ func DefaultConfig() Config {
 		MaxBatchReceiptBytes:   1 << 20,
 		GenerationRetention:    10 * time.Minute,
 
-		MaxPendingRequests:    1 << 16,
-		MaxConcurrentAcquires: 512,
-		AcquireSlotTimeout:    30 * time.Millisecond,
-		MaxQueuedBytes:        64 << 20,
-		MaxBatchCalls:         1024,
-		MaxBatchBytes:         1 << 20,
-		MaxKeysPerMessage:     1024,
+		MaxPendingRequests:       1 << 16,
+		MaxConcurrentAcquires:    512,
+		MaxConcurrentLoads:       128,
+		MaxConcurrentFirstWrites: 64,
+		AcquireSlotTimeout:       30 * time.Millisecond,
+		CommitSlotTimeout:        100 * time.Millisecond,
+		MaxQueuedBytes:           64 << 20,
+		MaxBatchCalls:            1024,
+		MaxBatchBytes:            1 << 20,
+		MaxKeysPerMessage:        1024,
 
 		Damping: DampingConfig{
 			FreeMoves:     4,

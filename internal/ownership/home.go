@@ -34,6 +34,27 @@ func (s listing) makeClaim(key string) claim {
 type lookupQueue struct {
 	transfer *pendingTransfer
 	waiting  []waitingLookup
+	// generation is the highest that has been served from the queue.
+	generation uint64
+}
+
+// takeNext removes the first lookup, or else an acquire with a higher generation
+// that supersedes it. The superseded acquires are then denied without a move or
+// a commit, so a device that reconnects faster than its record can move builds
+// no backlog.
+func (q *lookupQueue) takeNext() waitingLookup {
+	selected := 0
+	if q.waiting[0].message.Generation > q.generation {
+		for index := range q.waiting {
+			if q.waiting[index].message.Generation > q.waiting[selected].message.Generation {
+				selected = index
+			}
+		}
+	}
+	request := q.waiting[selected]
+	q.waiting[selected], q.waiting = q.waiting[0], q.waiting[1:]
+	q.generation = max(q.generation, request.message.Generation)
+	return request
 }
 
 type waitingLookup struct {
@@ -134,8 +155,7 @@ func (l *Layer) serveQueue(d *directory, key string) {
 		return
 	}
 	for queue.transfer == nil && len(queue.waiting) > 0 {
-		request := queue.waiting[0]
-		queue.waiting = queue.waiting[1:]
+		request := queue.takeNext()
 		l.queuedBytes -= request.estimateSize()
 		if l.now.Monotonic < request.expiresAt && l.clusterMap.IsMember(request.from) {
 			l.serveLookup(d, request)

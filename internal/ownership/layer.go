@@ -58,11 +58,11 @@ type Layer struct {
 	stats  Stats
 
 	// Origin.
-	tasks        indexedSet[*task]
-	origins      map[string]*origin
-	originSet    indexedSet[*origin]
-	locates      map[uint64]*task
-	acquireSlots acquireSlots
+	tasks     indexedSet[*task]
+	origins   map[string]*origin
+	originSet indexedSet[*origin]
+	locates   map[uint64]*task
+	admission admission
 
 	// Home.
 	directories  map[clustermap.PartitionID]*directory
@@ -137,7 +137,7 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *disown:
 		l.handleDisown(from, message)
 	}
-	l.startWaitingAcquires()
+	l.admitWaitingWork()
 }
 
 // InstallMap replaces the cluster map with a newer one.
@@ -175,7 +175,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 		l.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)
-	l.startWaitingAcquires()
+	l.admitWaitingWork()
 }
 
 // Tick fires timeouts and does a bounded amount of background work.
@@ -191,7 +191,7 @@ func (l *Layer) Tick() {
 	l.auditDirectories()
 	l.sweepEntries()
 	l.tickDrain()
-	l.startWaitingAcquires()
+	l.tickAdmission()
 }
 
 // Close ends every handle and request, because the incarnation has ended (M5).

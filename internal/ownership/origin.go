@@ -37,7 +37,7 @@ type origin struct {
 	// deferred holds the transfers and relays that arrived before the record.
 	deferred []wire.Message
 
-	slot slotState
+	slot slot
 }
 
 func (l *Layer) addOrigin(key string) *origin {
@@ -86,6 +86,11 @@ func (l *Layer) advanceOrigin(o *origin) {
 // sendLookup begins an attempt under a new id.
 func (l *Layer) sendLookup(o *origin, message *lookup) {
 	o.lookupID, o.purpose, o.term = l.allocateID(), message.Purpose, l.findPartition(o.key).HomeTerm
+	if o.purpose == purposeAcquire {
+		// Most slow acquires wait for a dead owner's expulsion. A retry would
+		// cancel the id to which the home then grants the record (O9).
+		o.timer.interval = l.config.MaxRetryInterval
+	}
 	o.timer.schedule(l.now.Monotonic, &l.config)
 	message.Key, message.ID = o.key, o.lookupID
 	// The home keeps the attempt's position until a retry can replace it (O3).
@@ -113,7 +118,7 @@ func (l *Layer) findOutstanding(key string, id uint64) *origin {
 func (l *Layer) endAttempt(o *origin) {
 	deferred := o.deferred
 	o.lookupID, o.deferred = 0, nil
-	l.releaseAcquireSlot(o)
+	o.slot.release()
 	l.advanceOrigin(o)
 	for _, message := range deferred {
 		switch message := message.(type) {
@@ -191,7 +196,7 @@ func (l *Layer) handleGrant(o *origin, sequence uint64) {
 	l.stats.Loads++
 	e := l.addEntry(o.key, sequence)
 	l.startWork(e).isLoading = true
-	l.replicator.Load(e.key, sequence)
+	l.admitLoad(e)
 	o.dissolveForward()
 	l.acceptRecord(o, e)
 }
@@ -250,6 +255,9 @@ func (l *Layer) restartLookups(hasRemovals bool) {
 		if o.term != l.findPartition(o.key).HomeTerm || hasRemovals && o.purpose == purposeForward {
 			o.timer = retryTimer{}
 			l.abandonAttempt(o)
+		} else if hasRemovals {
+			// A handover from the removed member may have been dropped (M1).
+			o.timer.dueAt = min(o.timer.dueAt, l.now.Monotonic+l.config.RetryInterval)
 		}
 	}
 }
@@ -257,8 +265,8 @@ func (l *Layer) restartLookups(hasRemovals bool) {
 func (l *Layer) tickOrigins() {
 	budget := l.config.MaxRetriesPerTick
 	l.originSet.visitAll(func(o *origin) {
-		l.expireAcquireSlot(o)
 		switch {
+		case o.lookupID == 0 && o.slot.isWaiting:
 		case o.lookupID == 0:
 			l.advanceOrigin(o)
 		case o.timer.isDue(l.now.Monotonic) && budget > 0:

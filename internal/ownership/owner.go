@@ -60,6 +60,8 @@ type work struct {
 	// acquirer is the task that will get the entry's handle.
 	acquirer *task
 	turn     turnState
+	// slot is held until the first commit after a load or a handover.
+	slot slot
 
 	// transfer, if not nil, is deferred or, with isLeaving, accepted.
 	transfer *transfer
@@ -92,6 +94,7 @@ func (l *Layer) endWork(e *entry) {
 	w := e.work
 	e.work = nil
 	l.workSet.remove(w)
+	w.slot.release()
 	if len(l.freeWork) < maxFreeWork && max(cap(w.uncommitted), cap(w.committing)) <= maxFreeJobs {
 		*w = work{uncommitted: clearJobs(w.uncommitted), committing: clearJobs(w.committing)}
 		l.freeWork = append(l.freeWork, w)
@@ -161,7 +164,7 @@ func (l *Layer) advanceWork(e *entry) {
 	w := e.work
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
-	if w.isDirty && w.sent == nil {
+	if w.isDirty && w.sent == nil && l.admitWrite(e) {
 		w.sent, w.isDirty = l.encodeState(&w.latest), false
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
@@ -253,7 +256,9 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 		l.finishJob(w.entry, j)
 	}
 	w.sent, w.committing = nil, clearJobs(w.committing)
+	w.slot.release()
 	l.advanceWork(w.entry)
+	l.admitWaitingWork()
 }
 
 // OnConfirmed returns the results that waited for confirmation id.

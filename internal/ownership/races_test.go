@@ -142,7 +142,7 @@ func TestRaceRequesterMissesGrantAndRetries(t *testing.T) {
 	acquire := c.submit(nodeA, Request{Action: Acquire})
 	c.intercept(kindAnswer)
 
-	c.tick(DefaultConfig().RetryInterval)
+	c.tick(DefaultConfig().MaxRetryInterval)
 	c.settle()
 
 	require.Equal(t, 2, c.requireSuccess(acquire).AttemptCount)
@@ -171,10 +171,10 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	slowTransfer := c.intercept(kindTransfer)
 	early := c.submit(nodeB, Request{Action: Acquire})
 	c.settle()
-	c.tick(DefaultConfig().RetryInterval / 2)
+	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	late := c.submit(nodeC, Request{Action: Acquire})
-	c.settle()
-	c.tick(DefaultConfig().RetryInterval / 2)
+	c.settleExcept(kindTransfer)
+	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	c.settleExcept(kindTransfer)
 
 	c.deliver(slowTransfer)
@@ -189,7 +189,7 @@ func (c *testCluster) abandonGrant() {
 	acquire := c.submit(nodeA, Request{Action: Acquire})
 	c.intercept(kindAnswer)
 	c.nodes[nodeA].Cancel(&acquire.Request)
-	c.tick(DefaultConfig().RetryInterval)
+	c.tick(DefaultConfig().MaxRetryInterval)
 	require.Equal(c.t, nodeA, c.locate().Owner)
 }
 

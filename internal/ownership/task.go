@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,15 +32,13 @@ func (l *Layer) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
-	timeout := request.Timeout
-	if timeout == 0 {
-		timeout = l.config.RequestTimeout
-	}
+	timeout := cmp.Or(request.Timeout, l.config.RequestTimeout)
 	count := len(request.Operations)
 	request.Results = slices.Grow(request.Results[:0], count)[:count]
 	request.task = &task{request: request, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + timeout}
 	l.tasks.add(request.task)
 	l.dispatch(request.task)
+	l.admitWaitingWork()
 }
 
 // Cancel completes request now, unless it has completed already.

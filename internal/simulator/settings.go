@@ -101,6 +101,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership := &config.Ownership
 	ownership.RequestTimeout, ownership.HandoverTimeout, ownership.TurnTimeout = 3*lease, lease, lease/4
 	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
+	ownership.CommitSlotTimeout = lease / 5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
 	// The history treats a request id as valid for the whole run.
 	ownership.RetryWindow = time.Hour
@@ -146,6 +147,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxBatchCalls = drawOne(random, ownership.MaxBatchCalls, 2)
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
 	ownership.MaxConcurrentAcquires = drawOne(random, ownership.MaxConcurrentAcquires, 1)
+	ownership.MaxConcurrentLoads = drawOne(random, ownership.MaxConcurrentLoads, 1)
+	ownership.MaxConcurrentFirstWrites = drawOne(random, ownership.MaxConcurrentFirstWrites, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
 	ownership.MaxPendingRequests = drawOne(random, ownership.MaxPendingRequests, ownership.MaxPendingRequests, 24)
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)

@@ -8,7 +8,7 @@ import (
 const (
 	// maxGoroutineCount limits the operations in flight. Beyond it the generator
 	// waits, and that wait counts as latency.
-	maxGoroutineCount = 16384
+	maxGoroutineCount = 1 << 17
 	maxIdleCount      = 64
 )
 
