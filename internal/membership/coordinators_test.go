@@ -75,17 +75,72 @@ func TestSingleNodeRestarts(t *testing.T) {
 	require.EqualValues(t, 2, c.nodes[0].self)
 }
 
-func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
-	c := newCluster(t, 1, 3, nil)
-	founder, firstDisk := c.nodes[0], c.nodes[0].disk
-	c.startAll()
+func TestSingleNodeStartsWithOwnAliasAsSeed(t *testing.T) {
+	c := newCluster(t, 1, 1, nil)
+	node := c.nodes[0]
+	node.seeds, c.byAddress["alias:1"] = []string{"alias:1"}, node
+	node.start()
 	c.waitUntilStable()
+}
+
+// requireFounderWaits restarts the founder on oldDisk while the other nodes are down.
+func requireFounderWaits(c *cluster, oldDisk [][]byte, expectedAwaitedCount int) {
+	founder, lastIncarnation := c.nodes[0], c.latestMap.LastIncarnation
 	c.crashAll()
-	founder.restartWithDisk(firstDisk)
-	c.run(100 * time.Millisecond)
+	founder.restartWithDisk(oldDisk)
+	c.run(time.Minute)
+	require.Nil(c.t, c.findLeader())
+	require.Equal(c.t, expectedAwaitedCount, founder.layer.Status().AwaitedNodeCount)
 	c.startAll()
 	c.waitUntilStable()
-	require.Greater(t, founder.self, clustermap.Incarnation(3))
+	require.Greater(c.t, founder.self, lastIncarnation)
+}
+
+func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
+	for _, hasSeeds := range []bool{true, false} {
+		c := newCluster(t, 1, 3, nil)
+		firstDisk := c.nodes[0].disk
+		if !hasSeeds {
+			c.nodes[0].seeds = nil
+		}
+		c.startAll()
+		c.waitUntilStable()
+		requireFounderWaits(c, firstDisk, 2)
+	}
+}
+
+func TestFounderOnDiskFromBeforeGrowthDoesNotForkCluster(t *testing.T) {
+	c := startCluster(t, 1)
+	c.waitUntilPlacedAndStable()
+	founder, oldDisk := c.nodes[0], c.nodes[0].disk
+	founder.seeds = c.addNode("zone1").seeds
+	c.addNode("zone2")
+	c.startAll()
+	c.waitUntilStable()
+	requireFounderWaits(c, oldDisk, 1)
+}
+
+// Each image of the founder's disk is restored at each later moment of the
+// cluster's creation. The harness checks that no epoch gets two maps.
+func TestFounderOnAnyEarlyDiskDoesNotForkCluster(t *testing.T) {
+	const interval, duration = 10 * time.Millisecond, 200 * time.Millisecond
+	for savedAt := time.Duration(0); savedAt < duration; savedAt += interval {
+		for restoredAt := savedAt; restoredAt < duration; restoredAt += interval {
+			c := newCluster(t, 1, 3, nil)
+			founder := c.nodes[0]
+			c.startAll()
+			c.run(savedAt)
+			oldDisk := founder.disk
+			c.run(restoredAt - savedAt)
+			if !slices.ContainsFunc(c.listFollowers(), func(node *testNode) bool {
+				return node != founder && node.layer.coordinator.log.getLastIndex() >= founder.layer.coordinator.log.Commit
+			}) {
+				continue // the founder's disk was the only copy of committed entries
+			}
+			founder.restartWithDisk(oldDisk)
+			c.waitUntilStable()
+		}
+	}
 }
 
 func TestRemovedCoordinatorReturnsWithoutElection(t *testing.T) {

@@ -32,8 +32,14 @@ type discovery struct {
 
 	seeds           []string
 	unansweredSeeds []string
-	attemptCount    int
-	nextAttemptAt   time.Duration
+	// hasOwnAlias is set once a seed has turned out to be another name of this node.
+	hasOwnAlias   bool
+	attemptCount  int
+	nextAttemptAt time.Duration
+}
+
+func (d *discovery) hasOtherSeed() bool {
+	return len(d.seeds) > 1 || len(d.seeds) == 1 && !d.hasOwnAlias
 }
 
 func newDiscovery(config *Config, stored directory, now time.Duration) discovery {
@@ -147,6 +153,10 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	l.adoptDirectory(message.Directory)
 	l.learnLeader(message.Leader)
 	d.unansweredSeeds = slices.DeleteFunc(d.unansweredSeeds, func(seed string) bool { return seed == fromAddress })
+	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
+	if l.coordinator != nil {
+		l.coordinator.noteWitness(message.Name)
+	}
 	// While there is a leader, a second process with a coordinator's name must not
 	// divert that coordinator's traffic.
 	if !l.hasLeader() {

@@ -96,6 +96,9 @@ func newCluster(t testing.TB, seed uint64, nodeCount int, configure func(*Config
 	for index := range nodeCount {
 		c.addNode(fmt.Sprintf("zone%d", index))
 	}
+	if nodeCount == 1 {
+		c.nodes[0].seeds = nil
+	}
 	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 8, InitialNodeCount: uint32(nodeCount), FirstHomeTerm: 1}
 	require.NoError(t, CreateCluster(c.nodes[0].newConfig(), settings, c.nodes[0]))
 	return c

@@ -143,7 +143,17 @@ func (d *leader) handleMapChange(previous *clustermap.Map, change *mapChange, en
 		if member.Incarnation > previous.LastIncarnation {
 			delete(d.joiners, member.Name)
 			d.acceptJoin(member.Address, member.Incarnation)
+			d.warnOfUncheckedDisk(member.Name)
 		}
+	}
+}
+
+// warnOfUncheckedDisk reports the one case in which M6 cannot detect an old
+// disk: a cluster of one node grows, and its founder has no seed to ask.
+func (d *leader) warnOfUncheckedDisk(joinedName string) {
+	l := d.layer
+	if joinedName != l.config.Name && d.hasSoleVoter() && d.getMap().Settings.InitialNodeCount <= 1 && !l.discovery.hasOtherSeed() {
+		l.logger.Warn("the cluster has grown; configure this node's join addresses, or it cannot detect a disk from when it ran alone")
 	}
 }
 

@@ -16,6 +16,10 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
+	// witnesses names the other nodes that have shown their directory, and
+	// awaitedWitnessCount is how many more a sole voter needs.
+	witnesses           map[string]bool
+	awaitedWitnessCount int
 }
 
 func (r *recovery) discardReports() {
@@ -27,7 +31,9 @@ func (r *recovery) discardReports() {
 func (c *coordinator) beginRecovery() {
 	l := c.layer
 	c.stopRaft()
-	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}}
+	c.recovery = &recovery{
+		startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}, witnesses: map[string]bool{},
+	}
 	next := c.identity.Starts.getStart(c.identity.ID)
 	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
@@ -76,8 +82,13 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 		return nil
 	}
 	configurations := listConfigurations(&selected)
+	c.recovery.awaitedWitnessCount = 0
 	for _, configuration := range configurations {
-		isComplete = isComplete && c.hasEnoughReports(configuration.listVoters())
+		if voters := configuration.listVoters(); len(voters) == 1 && voters[0].ID == c.identity.ID {
+			isComplete = isComplete && c.hasEnoughWitnesses(&selected)
+		} else {
+			isComplete = isComplete && c.hasEnoughReports(voters)
+		}
 	}
 	if isComplete {
 		c.finishRecovery(selected)
@@ -128,19 +139,40 @@ func listConfigurations(log *raftLog) []coordinatorList {
 // hasEnoughReports reports whether the other voters that have reported
 // intersect every majority of voters (M6, step 6).
 func (c *coordinator) hasEnoughReports(voters coordinatorList) bool {
-	l, r := c.layer, c.recovery
-	if len(voters) == 1 && voters[0].ID == c.identity.ID {
-		// No quorum can vouch for this log. The seeds get time to show a newer
-		// directory, in case the disk dates from when the cluster had one node.
-		return len(l.discovery.unansweredSeeds) == 0 || l.now.Monotonic-r.startedAt >= l.config.ElectionTimeout
-	}
 	reportCount := 0
 	for _, voter := range voters {
-		if r.reports[voter.ID] != nil {
+		if c.recovery.reports[voter.ID] != nil {
 			reportCount++
 		}
 	}
 	return reportCount >= clustermap.ReadQuorumSize(len(voters))
+}
+
+// noteWitness records that the named node's directory has been adopted, if newer.
+func (c *coordinator) noteWitness(name string) {
+	if r, config := c.recovery, &c.layer.config; r != nil && name != config.Name && len(r.witnesses) < config.MaxMembers {
+		r.witnesses[name] = true
+	}
+}
+
+// hasEnoughWitnesses reports whether a sole voter may trust log. No quorum can
+// vouch for it, and it may date from before the cluster grew. But every node of
+// the grown cluster has a newer directory, so the voter waits to hear from the
+// other initial nodes, without which the cluster could not serve anyway.
+func (c *coordinator) hasEnoughWitnesses(log *raftLog) bool {
+	l, r := c.layer, c.recovery
+	requiredCount := int(mustDecodeState(log.Snapshot).Map.Settings.InitialNodeCount) - 1
+	if l.discovery.hasOtherSeed() {
+		requiredCount = max(requiredCount, 1)
+	}
+	r.awaitedWitnessCount = max(0, requiredCount-len(r.witnesses))
+	// A learner may hold its own promotion, which no directory shows yet.
+	awaitsLearner := slices.ContainsFunc(l.discovery.directory.Coordinators, func(entry Coordinator) bool {
+		return r.witnesses[entry.Name] && r.reports[entry.ID] == nil
+	})
+	// The witnesses may all be new nodes, so the seeds get time to answer too.
+	awaitsSeeds := len(l.discovery.unansweredSeeds) > 0 && l.now.Monotonic-r.startedAt < l.config.ElectionTimeout
+	return r.awaitedWitnessCount == 0 && !awaitsLearner && !awaitsSeeds
 }
 
 // finishRecovery persists log and starts Raft (M6, step 7). The vote for itself

@@ -66,6 +66,9 @@ type Status struct {
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
+	// AwaitedNodeCount is how many more nodes must contact this sole coordinator
+	// before it may start (M6).
+	AwaitedNodeCount int
 	// BlockedPartitions lists the partitions for which no disk qualifies as a
 	// source (R8). Only the leader knows them.
 	BlockedPartitions []clustermap.PartitionID
@@ -111,6 +114,7 @@ func (l *Layer) Status() Status {
 	}
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
+		status.AwaitedNodeCount = l.coordinator.recovery.awaitedWitnessCount
 	}
 	if l.isLeader() {
 		status.BlockedPartitions = l.coordinator.leader.planner.ListBlocked(l.coordinator.state.Map)

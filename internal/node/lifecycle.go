@@ -68,14 +68,17 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 
 // DescribeUnreadiness says what a node that is not ready waits for.
 func (n *Node) DescribeUnreadiness() string {
-	current, awaited := n.core.Map(), n.core.Status().AwaitedCoordinators
+	current, status := n.core.Map(), n.core.Status()
 	switch {
 	case n.getDiskError() != nil:
 		return n.getDiskError().Error()
 	case n.core.IsDraining():
 		return "it is draining"
-	case len(awaited) > 0:
-		return fmt.Sprintf("it waits for the coordinators %q to start", awaited)
+	case len(status.AwaitedCoordinators) > 0:
+		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
+	case status.AwaitedNodeCount > 0:
+		return fmt.Sprintf("it created the cluster, and waits for %d more of the other nodes to start; a node that runs alone takes no join addresses",
+			status.AwaitedNodeCount)
 	case current == nil || n.core.Self() == 0:
 		return n.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:

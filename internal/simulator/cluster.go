@@ -67,6 +67,9 @@ func (c *cluster) configure(chosen settings) {
 	if err != nil {
 		c.fail("create the cluster: %v", err)
 	}
+	if chosen.savesFirstDisk {
+		founder.backup = founder.disk.clone(0)
+	}
 }
 
 func (c *cluster) addNode() *node {

@@ -100,15 +100,19 @@ func TestRollingRestartKeepsRecordsAvailable(t *testing.T) {
 	})
 }
 
-// The waiting nodes' only seed has moved, and missed their attempts.
+// The waiting node's seeds have all moved, and missed their attempts.
 func TestLeaderFindsNodesWithStaleSeeds(t *testing.T) {
-	runScript(t, newQuietSettings(3), func(s *script) {
-		s.startNode(s.nodes[1])
+	chosen := newQuietSettings(3)
+	chosen.initialNodeCount = 2
+	runScript(t, chosen, func(s *script) {
 		s.startNode(s.nodes[2])
 		s.assignAddress(s.nodes[0])
-		heal := s.cutBothWays(s.nodes[:1], s.nodes)
+		s.assignAddress(s.nodes[1])
+		heal := s.cutBothWays(s.nodes[2:], s.nodes[:2])
 		s.startNode(s.nodes[0])
-		s.await("a leader", func() bool { return s.findLeader() != nil })
+		s.startNode(s.nodes[1])
+		s.await("the first two nodes", func() bool { return s.nodes[0].process.core.IsReady() && s.nodes[1].process.core.IsReady() })
+		s.runFor(2 * s.settings.leaseDuration)
 		heal()
 		s.awaitHealth()
 	})

@@ -20,7 +20,9 @@ type settings struct {
 	memoryDurability     bool
 	// initialNodeCount members must join before partitions are placed.
 	initialNodeCount int
-	firstHomeTerm    uint64
+	// savesFirstDisk makes the founder's old disk one that names it the sole voter (M6).
+	savesFirstDisk bool
+	firstHomeTerm  uint64
 	// config lacks only each node's identity.
 	config        core.Config
 	leaseDuration time.Duration
@@ -65,6 +67,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.zoneCount = drawOne(random, maxSmallNodeCount, maxSmallNodeCount, 3, 3, 2)
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
 	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, 1+random.IntN(s.nodeCount))
+	s.savesFirstDisk = random.IntN(2) == 0
 	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
