@@ -1,0 +1,256 @@
+package faulttest
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/faulttest/call"
+)
+
+// fault lasts until repairAll.
+type fault struct {
+	name   string
+	inject func(*node)
+}
+
+var faults = []fault{
+	{"kill", (*node).kill},
+	{"pause", (*node).pause},
+	{"isolate", func(n *node) { n.cluster.network.isolateNodes(pickOne([]linkState{linkDropping, linkDelaying}), n) }},
+}
+
+// roles names the nodes that matter to one record.
+type roles struct {
+	location
+	session                         session
+	owner, requester, voter, leader *node
+}
+
+// assignRoles writes a new record on a node other than its home, so that every
+// message of a move crosses the network.
+func (c *cluster) assignRoles() roles {
+	key := newKey("aimed")
+	r := roles{leader: c.findLeader(), location: c.locateKey(key)}
+	r.owner = c.pickNode(r.home)
+	r.requester = c.pickNode(r.home, r.owner)
+	r.voter = pickOne(excludeNodes(r.voters, r.home))
+	r.session = r.owner.openSession(key)
+	return r
+}
+
+// target selects the node of a fault, given the message that triggers it.
+type target struct {
+	name       string
+	selectNode func(roles, message) *node
+}
+
+var (
+	ownerTarget     = target{"owner", func(r roles, _ message) *node { return r.owner }}
+	homeTarget      = target{"home", func(r roles, _ message) *node { return r.home }}
+	voterTarget     = target{"voter", func(r roles, _ message) *node { return r.voter }}
+	leaderTarget    = target{"leader", func(r roles, _ message) *node { return r.leader }}
+	requesterTarget = target{"requester", func(r roles, _ message) *node { return r.requester }}
+	senderTarget    = target{"sender", func(_ roles, m message) *node { return m.from }}
+	recipientTarget = target{"recipient", func(_ roles, m message) *node { return m.to }}
+)
+
+// probeRecord uses the old handle, moves the record, and uses both handles. Any
+// call may fail; the history check decides whether the replies are consistent.
+func (r roles) probeRecord() {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	probes.Go(func() { r.session.execute(call.Increment) })
+	if reply := r.requester.execute(call.Request{Action: call.Acquire, Key: r.session.key}); reply.Outcome == call.Succeeded {
+		session{r.requester, r.session.key, reply.Token}.execute(call.Increment)
+	}
+	probes.Go(func() { r.session.execute(call.Get) })
+	probes.Go(func() { r.session.execute(call.Increment) })
+}
+
+// One fault must never stop the cluster, so every shared key makes progress before the repair.
+func TestFaultDuringHandover(t *testing.T) {
+	t.Parallel()
+	for _, durability := range durabilities {
+		for _, f := range faults {
+			t.Run(fmt.Sprint(durability, "/", f.name), func(t *testing.T) {
+				runScenario(t, clusterOptions{durability: durability}, func(c *cluster) {
+					for _, aimed := range []target{ownerTarget, homeTarget, requesterTarget, voterTarget, leaderTarget} {
+						c.interruptHandover(f, aimed)
+					}
+				})
+			})
+		}
+	}
+}
+
+func (c *cluster) interruptHandover(f fault, aimed target) {
+	messageType := pickOne([]string{"ownership.transfer", "ownership.handover"})
+	c.logEvent("%s the %s at a %s", f.name, aimed.name, messageType)
+	r := c.assignRoles()
+	victim, key := aimed.selectNode(r, message{}), r.session.key
+	hasFired := c.network.armTrigger(
+		func(m message) bool { return bytes.Contains(m.frame, []byte(key)) && m.hasType(messageType) },
+		func(message) { f.inject(victim) })
+	r.probeRecord()
+	c.waitUntil("a move sends a "+messageType, func() bool {
+		return hasFired() || c.pickNode().execute(call.Request{Action: call.Acquire, Key: key}).IsRetryable() && hasFired()
+	})
+	c.waitUntilExpelled(victim)
+	c.pickNode(victim).openSession(key)
+	c.waitForProgress()
+	// The old handle is read at once, before a resumed owner can learn of its expulsion.
+	victim.resume()
+	r.session.execute(call.Get)
+	r.session.execute(call.Increment)
+	c.repairAll()
+}
+
+// The first fault kills the home, and the second comes while the members report to its successor.
+func TestFaultDuringRebuild(t *testing.T) {
+	t.Parallel()
+	runInterruptions(t, "ownership.report", []target{ownerTarget, recipientTarget, voterTarget, leaderTarget}, func(r roles) {
+		r.home.kill()
+	})
+}
+
+// A voter returns with an empty disk, and the second fault comes while it copies.
+func TestFaultDuringCopy(t *testing.T) {
+	t.Parallel()
+	targets := []target{senderTarget, recipientTarget, ownerTarget, homeTarget, leaderTarget}
+	runInterruptions(t, "replication.FetchReply", targets, func(r roles) {
+		c := r.voter.cluster
+		r.voter.kill()
+		r.voter.wipeDisk()
+		c.waitUntilExpelled(r.voter)
+		r.voter.start()
+	})
+}
+
+// runInterruptions aims each fault at each target, at the first message of messageType after begin.
+func runInterruptions(t *testing.T, messageType string, targets []target, begin func(roles)) {
+	for _, f := range faults {
+		for _, aimed := range targets {
+			t.Run(f.name+"/"+aimed.name, func(t *testing.T) {
+				runScenario(t, clusterOptions{}, func(c *cluster) {
+					r := c.assignRoles()
+					isBegun := make(chan struct{})
+					hasFired := c.network.armTrigger(
+						func(m message) bool { return isClosed(isBegun) && m.hasType(messageType) },
+						func(m message) { f.inject(aimed.selectNode(r, m)) })
+					begin(r)
+					close(isBegun)
+					c.waitUntil("a node sends a "+messageType, hasFired)
+					r.probeRecord()
+					time.Sleep(faultDuration)
+				})
+			})
+		}
+	}
+}
+
+func TestTwoFaultsInQuickSuccession(t *testing.T) {
+	t.Parallel()
+	secondVoter := target{"voter", func(r roles, _ message) *node { return pickOne(excludeNodes(r.voters, r.voter)) }}
+	pairs := [][2]target{
+		{ownerTarget, homeTarget}, {ownerTarget, voterTarget}, {voterTarget, secondVoter},
+		{leaderTarget, ownerTarget}, {homeTarget, leaderTarget},
+	}
+	for _, pair := range pairs {
+		t.Run(pair[0].name+"+"+pair[1].name, func(t *testing.T) {
+			runScenario(t, clusterOptions{}, func(c *cluster) {
+				// The second fault comes before, at and after the first expulsion.
+				for index, delay := range []time.Duration{0, 500 * time.Millisecond, 700 * time.Millisecond} {
+					r := c.assignRoles()
+					faults[index].inject(pair[0].selectNode(r, message{}))
+					time.Sleep(delay)
+					pickOne(faults).inject(pair[1].selectNode(r, message{}))
+					r.probeRecord()
+					time.Sleep(faultDuration)
+					c.repairAll()
+				}
+			})
+		})
+	}
+}
+
+// A returns with a disk that lacks B's write, and must not serve the older value.
+func TestKillWriteKillRestart(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: nodeCount}, func(c *cluster) {
+				key := newKey("aimed")
+				voters := c.locateKey(key).voters
+				a, b := voters[0], voters[1]
+				a.openSession(key)
+				a.kill()
+				b.openSession(key)
+				b.kill()
+				a.start()
+				for deadline := time.Now().Add(2 * faultDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
+					a.execute(call.Request{Action: call.Get, Key: key})
+				}
+			})
+		})
+	}
+}
+
+func TestPartitions(t *testing.T) {
+	t.Parallel()
+	partitions := map[string]func(c *cluster, side, others []*node){
+		"split":    func(c *cluster, side, others []*node) { c.network.isolateNodes(linkDelaying, side[0], others[0]) },
+		"outbound": func(c *cluster, side, others []*node) { c.network.setLinks(side, others, linkDropping) },
+		"inbound":  func(c *cluster, side, others []*node) { c.network.setLinks(others, side, linkDropping) },
+		"one link": func(c *cluster, side, others []*node) {
+			c.network.setLinks(side, others[:1], linkDropping)
+			c.network.setLinks(others[:1], side, linkDropping)
+		},
+	}
+	for name, cutLinks := range partitions {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, clusterOptions{durability: pickOne(durabilities)}, func(c *cluster) {
+				for _, aimed := range []target{ownerTarget, leaderTarget} {
+					r := c.assignRoles()
+					victim := aimed.selectNode(r, message{})
+					cutLinks(c, []*node{victim}, excludeNodes(c.nodes, victim))
+					r.probeRecord()
+					time.Sleep(faultDuration)
+					if name != "split" {
+						c.waitForProgress()
+					}
+					c.repairAll()
+				}
+			})
+		})
+	}
+}
+
+// Every node creates the same new keys at once, while one of them fails.
+func TestRaceForNewKeys(t *testing.T) {
+	t.Parallel()
+	for _, durability := range durabilities {
+		t.Run(string(durability), func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: 8, durability: durability}, func(c *cluster) {
+				const keyCount = 60
+				for index := range keyCount {
+					key := newKey("new")
+					var racers sync.WaitGroup
+					for _, n := range c.listRunning() {
+						action := pickOne([]call.Action{call.Acquire, call.Increment, call.Lock})
+						racers.Go(func() {
+							reply := n.execute(call.Request{Action: action, Key: key, Value: newValue(), TimeToLive: time.Minute})
+							session{n, key, reply.Token}.execute(call.Increment)
+						})
+					}
+					if index == keyCount/2 {
+						c.pickNode().kill()
+					}
+					racers.Wait()
+				}
+			})
+		})
+	}
+}

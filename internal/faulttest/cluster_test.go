@@ -1,0 +1,317 @@
+package faulttest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/admin"
+)
+
+const (
+	// waitTimeout only ends a test that is stuck. It asserts no speed.
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 25 * time.Millisecond
+	// faultDuration outlasts an election followed by an expulsion.
+	faultDuration = 1500 * time.Millisecond
+	// toleratedPause is the longest pause that must not expel a node.
+	toleratedPause = 250 * time.Millisecond
+	partitionCount = 64
+	seedCount      = 3
+)
+
+var durabilities = []roamkv.Durability{roamkv.DiskDurability, roamkv.MemoryDurability}
+
+type clusterOptions struct {
+	// nodeCount is 5 if zero. spareCount more nodes exist, but are not started.
+	nodeCount, spareCount int
+	durability            roamkv.Durability
+	// timeout is the nodes' operation timeout, or 2 s if zero.
+	timeout time.Duration
+}
+
+// cluster is a set of real processes, their network and their clients.
+type cluster struct {
+	t         *testing.T
+	options   clusterOptions
+	directory string
+	nodes     []*node
+	network   *network
+	history   *history
+	load      *load
+
+	goroutines sync.WaitGroup
+	closers    []io.Closer
+}
+
+// runScenario injects the faults of script into a loaded cluster, repairs them,
+// and checks the history.
+func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
+	c := createCluster(t, options)
+	c.repairAll()
+	c.runRound(script)
+}
+
+func (c *cluster) runRound(script func(*cluster)) {
+	c.startLoad()
+	c.waitForProgress()
+	script(c)
+	c.repairAll()
+	c.waitForProgress()
+	c.load.stop()
+	c.verifyRecords()
+	c.history.check(c.t, c.directory)
+}
+
+// createCluster creates a cluster without starting its nodes. A failed test keeps its files.
+func createCluster(t *testing.T, options clusterOptions) *cluster {
+	if testing.Short() {
+		t.Skip("the fault suite does not run with -short")
+	}
+	t.Parallel()
+	options.nodeCount, options.timeout = cmp.Or(options.nodeCount, 5), cmp.Or(options.timeout, 2*time.Second)
+	directory, err := os.MkdirTemp("", "roamkv-faulttest")
+	require.NoError(t, err)
+	c := &cluster{t: t, options: options, directory: directory, history: newHistory()}
+	require.NoError(t, runBinary("credentials", "create", c.getCredentialsDirectory()))
+	c.network = newNetwork(c)
+	t.Cleanup(c.stopAll)
+	for index := range options.nodeCount + options.spareCount {
+		added := &node{cluster: c, name: fmt.Sprint("node-", index), isEmbedded: index%3 == 1, isRetired: index >= options.nodeCount}
+		added.address = c.network.openProxy(added)
+		c.nodes = append(c.nodes, added)
+	}
+	require.NoError(t, runBinary(append([]string{
+		"init", "--nodes", strconv.Itoa(options.nodeCount), "--partitions", strconv.Itoa(partitionCount),
+		"--durability", string(cmp.Or(options.durability, roamkv.DiskDurability)),
+	}, c.nodes[0].listIdentityFlags()...)...))
+	return c
+}
+
+func (c *cluster) stopAll() {
+	c.killAll()
+	c.network.healLinks()
+	if c.load != nil {
+		c.load.stop()
+	}
+	for _, closer := range c.closers {
+		closer.Close()
+	}
+	c.goroutines.Wait()
+	if c.t.Failed() {
+		c.t.Logf("the logs, disks and failed histories are in %s", c.directory)
+	} else {
+		require.NoError(c.t, os.RemoveAll(c.directory))
+	}
+}
+
+func (c *cluster) getCredentialsDirectory() string { return filepath.Join(c.directory, "credentials") }
+
+// runBinary runs one roamkv command.
+func runBinary(arguments ...string) error {
+	command := exec.Command(filepath.Join(binaryDirectory, "roamkv"), arguments...)
+	command.Env = []string{}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("roamkv %q: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+func (c *cluster) logEvent(format string, arguments ...any) {
+	c.t.Logf("%s %s", time.Now().Format(timeFormat), fmt.Sprintf(format, arguments...))
+}
+
+func (c *cluster) listSeeds() (addresses []string) {
+	for _, seed := range c.nodes {
+		if !seed.isRetired && len(addresses) < seedCount {
+			addresses = append(addresses, seed.address)
+		}
+	}
+	return addresses
+}
+
+func (c *cluster) listRunning() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.isRunning() })
+}
+
+// pickNode returns a random running node that is not excluded.
+func (c *cluster) pickNode(excluded ...*node) *node {
+	return pickOne(excludeNodes(c.listRunning(), excluded...))
+}
+
+func (c *cluster) findNode(name string) *node {
+	index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == name })
+	require.NotEqual(c.t, -1, index, "no node is named %q", name)
+	return c.nodes[index]
+}
+
+func (c *cluster) killAll() {
+	for _, n := range c.nodes {
+		n.kill()
+	}
+}
+
+// startStopped starts every node that is neither running nor retired.
+func (c *cluster) startStopped() {
+	for _, n := range c.nodes {
+		if !n.isRunning() && !n.isRetired {
+			n.start()
+		}
+	}
+}
+
+// repairAll ends every fault, and waits until the cluster has all its copies.
+func (c *cluster) repairAll() {
+	c.logEvent("repair all faults")
+	c.network.healLinks()
+	for _, n := range c.nodes {
+		n.resume()
+	}
+	for _, n := range c.listRunning() {
+		if n.process.Load().isDraining.Load() {
+			n.waitForExit()
+		}
+	}
+	c.startStopped()
+	c.waitUntilHealthy()
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+		if c.t.Failed() {
+			c.t.FailNow()
+		}
+		if time.Now().After(deadline) {
+			for _, n := range c.listRunning() {
+				c.logEvent("status of %s: %+v", n, n.getStatus())
+			}
+			c.t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
+		}
+	}
+}
+
+// waitUntilHealthy waits until the running nodes are the members, and all report
+// a healthy cluster at one epoch.
+func (c *cluster) waitUntilHealthy() (status admin.Status) {
+	c.t.Helper()
+	c.waitUntil("the cluster is healthy", func() bool {
+		running := c.listRunning()
+		for index, n := range running {
+			previousEpoch := status.Epoch
+			status = n.getStatus()
+			if status.State != admin.StateHealthy || !status.Self.IsReady || status.Leader == "" ||
+				len(status.Nodes) != len(running) || index > 0 && status.Epoch != previousEpoch {
+				return false
+			}
+		}
+		return true
+	})
+	return status
+}
+
+// waitUntilBalanced waits until a healthy cluster has stopped changing its map.
+func (c *cluster) waitUntilBalanced() (status admin.Status) {
+	c.waitUntil("the map stops changing", func() bool {
+		previousEpoch := c.waitUntilHealthy().Epoch
+		time.Sleep(faultDuration)
+		status = c.waitUntilHealthy()
+		return status.Epoch == previousEpoch
+	})
+	return status
+}
+
+// waitUntilExpelled waits until another node's map lacks the target.
+func (c *cluster) waitUntilExpelled(target *node) {
+	c.waitUntil(target.name+" is expelled", func() bool {
+		status := c.pickNode(target).getStatus()
+		return status.Self.IsReady && getIncarnation(status, target) == 0
+	})
+}
+
+func (c *cluster) findLeader() *node { return c.findNode(c.waitUntilHealthy().Leader) }
+
+func (c *cluster) listCoordinators(status admin.Status) (coordinators []*node) {
+	for _, member := range status.Nodes {
+		if member.IsCoordinator {
+			coordinators = append(coordinators, c.findNode(member.Name))
+		}
+	}
+	return coordinators
+}
+
+// location names the nodes that have a duty for one key.
+type location struct {
+	home   *node
+	voters []*node
+}
+
+func (c *cluster) locateKey(key string) (result location) {
+	var located admin.Location
+	c.waitUntil("a node locates "+key, func() bool {
+		var err error
+		located, err = c.pickNode().process.Load().admin.LocateRecord(context.Background(), key)
+		return err == nil && located.Home != ""
+	})
+	for _, name := range located.Replicas {
+		result.voters = append(result.voters, c.findNode(name))
+	}
+	result.home = c.findNode(located.Home)
+	return result
+}
+
+// requireUnlessStalled fails the test if isTrue is false, unless the machine
+// stalled a node other than faulty for longer than roamkv promises to tolerate.
+// The proxies measure that, from network.resetSilence on. The history is checked either way.
+func (c *cluster) requireUnlessStalled(isTrue bool, description string, faulty ...*node) {
+	c.t.Helper()
+	if isTrue {
+		return
+	}
+	const renewalInterval = 100 * time.Millisecond
+	for _, n := range excludeNodes(c.listRunning(), faulty...) {
+		if silence := c.network.getMaxSilence(n); silence > toleratedPause+renewalInterval {
+			c.logEvent("not checked, because %s stalled for %v: %s", n, silence, description)
+			return
+		}
+	}
+	c.t.Fatal("violated: " + description)
+}
+
+// getIncarnation returns 0 if target is not a member.
+func getIncarnation(status admin.Status, target *node) uint64 {
+	for _, member := range status.Nodes {
+		if member.Name == target.name {
+			return member.Incarnation
+		}
+	}
+	return 0
+}
+
+func excludeNodes(nodes []*node, excluded ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+}
+
+func pickOne[T any](choices []T) T { return choices[rand.IntN(len(choices))] }
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,146 @@
+package faulttest
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/faulttest/call"
+)
+
+// requireNoExpulsion requires every node but faulty to have the incarnation that it had in before.
+func (c *cluster) requireNoExpulsion(before admin.Status, faulty ...*node) {
+	after := c.waitUntilHealthy()
+	for _, n := range excludeNodes(c.listRunning(), faulty...) {
+		c.requireUnlessStalled(getIncarnation(after, n) == getIncarnation(before, n),
+			fmt.Sprintf("%s is not expelled, but the departures are %v", n, after.Departures), faulty...)
+	}
+}
+
+// On resuming, the leader finds that every lease has expired by its own clock.
+func TestStalledLeaderExpelsNobody(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		for _, duration := range []time.Duration{350 * time.Millisecond, 600 * time.Millisecond, faultDuration} {
+			c.network.resetSilence()
+			before := c.waitUntilHealthy()
+			leader := c.findNode(before.Leader)
+			leader.pause()
+			time.Sleep(duration)
+			leader.resume()
+			time.Sleep(faultDuration)
+			c.requireNoExpulsion(before, leader)
+		}
+	})
+}
+
+func TestShortPauseExpelsNobody(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		for _, n := range c.nodes {
+			c.network.resetSilence()
+			before := c.waitUntilHealthy()
+			n.pause()
+			time.Sleep(toleratedPause)
+			n.resume()
+			time.Sleep(faultDuration / 2)
+			c.requireNoExpulsion(before)
+		}
+	})
+}
+
+func TestHandleOutlastsHomeAndVoter(t *testing.T) {
+	t.Parallel()
+	for _, f := range faults[:2] {
+		t.Run(f.name, func(t *testing.T) {
+			runScenario(t, clusterOptions{timeout: retryWindow / 2}, func(c *cluster) {
+				for _, isHome := range []bool{true, false} {
+					c.network.resetSilence()
+					r := c.assignRoles()
+					victim := r.home
+					if !isHome {
+						victim = pickOne(excludeNodes(r.voters, r.owner))
+					}
+					useHandle := func() {
+						for _, action := range []call.Action{call.Increment, call.Get} {
+							reply := r.session.execute(action)
+							c.requireUnlessStalled(reply.Outcome == call.Succeeded, fmt.Sprintf("%s through the handle succeeds, but: %+v", action, reply), victim)
+						}
+					}
+					f.inject(victim)
+					c.waitUntil(victim.name+" is expelled", func() bool {
+						useHandle()
+						status := r.owner.getStatus()
+						return status.Self.IsReady && getIncarnation(status, victim) == 0
+					})
+					useHandle()
+					c.repairAll()
+					useHandle()
+				}
+			})
+		})
+	}
+}
+
+// The cluster shrinks to three nodes, by the loss of its leader each time.
+func TestDeadCoordinatorsAreReplaced(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		for range 2 {
+			leader := c.findLeader()
+			leader.isRetired = true
+			leader.kill()
+			c.waitUntil("three live nodes are the coordinators", func() bool { return len(c.listCoordinators(c.waitUntilHealthy())) == 3 })
+			c.waitForProgress()
+		}
+	})
+}
+
+func TestMajorityOfCoordinatorsDown(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 6}, func(c *cluster) {
+		before := c.waitUntilBalanced()
+		c.network.resetSilence()
+		coordinators := c.listCoordinators(before)
+		dead, owner := coordinators[:2], c.pickNode(coordinators...)
+		requester := c.pickNode(dead[0], dead[1], owner)
+		locations := map[session]location{}
+		for range partitionCount / 2 {
+			opened := owner.openSession(newKey("aimed"))
+			locations[opened] = c.locateKey(opened.key)
+		}
+		dead[0].kill()
+		dead[1].kill()
+		time.Sleep(faultDuration)
+		if status := owner.getStatus(); status.Epoch != before.Epoch || !slices.Equal(c.listCoordinators(status), coordinators) {
+			c.requireUnlessStalled(false, "the map does not change, so the records' locations are known", dead...)
+			return
+		}
+
+		var probes sync.WaitGroup
+		for opened, located := range locations {
+			probes.Go(func() { probeWithoutCoordinators(opened, located, requester) })
+		}
+		probes.Wait()
+		require.Equal(t, admin.StateUnknown, owner.getStatus().State)
+	})
+}
+
+// probeWithoutCoordinators requires reads and writes to work if and only if a
+// write quorum is alive, and a move if the home is too.
+func probeWithoutCoordinators(opened session, located location, requester *node) {
+	hasQuorum := len(slices.DeleteFunc(slices.Clone(located.voters), func(n *node) bool { return !n.isRunning() })) >= 2
+	checkCall := func(n *node, request call.Request, isPossible bool) {
+		execute := n.execute
+		if isPossible {
+			execute = n.executeUntilAnswered
+		}
+		if reply := execute(request); isPossible && reply.Outcome != call.Succeeded || !isPossible && !reply.IsRetryable() {
+			n.cluster.t.Errorf("%+v on %s returned %+v, with home %s and voters %v", request, n, reply, located.home, located.voters)
+		}
+	}
+	checkCall(opened.node, opened.newRequest(call.Get), hasQuorum)
+	checkCall(opened.node, opened.newRequest(call.Increment), hasQuorum)
+	checkCall(requester, call.Request{Action: call.Acquire, Key: opened.key}, hasQuorum && located.home.isRunning())
+}

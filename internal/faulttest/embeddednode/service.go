@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"sync"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/faulttest/call"
+)
+
+// pruneInterval is the number of acquires after which ended handles are forgotten.
+const pruneInterval = 1024
+
+type handleID struct {
+	key   string
+	token uint64
+}
+
+// Service runs calls through the public Go interface.
+type Service struct {
+	node *roamkv.Node
+
+	mutex        sync.Mutex
+	handles      map[handleID]*roamkv.Handle
+	acquireCount int
+}
+
+// Execute is the remote procedure. It reports every failure in reply.
+func (s *Service) Execute(request call.Request, reply *call.Reply) error { //nolint:unparam // net/rpc requires the result
+	ctx := context.Background()
+	var err error
+	switch handle := s.findHandle(request); {
+	case request.Action == call.Acquire:
+		reply.Token, err = s.acquireHandle(ctx, request)
+	case request.Token == 0:
+		err = executeByKey(ctx, s.node, request, reply)
+	case handle == nil:
+		err = roamkv.ErrFenced
+	default:
+		if err = executeByHandle(ctx, handle, request, reply); errors.Is(err, roamkv.ErrFenced) && !isLost(handle) {
+			err = errors.New("the handle is fenced, but its Lost channel is open")
+		}
+	}
+	reply.Outcome = call.Succeeded
+	if err != nil && !errors.Is(err, roamkv.ErrLocked) {
+		*reply = call.Reply{Outcome: classifyError(err), Error: err.Error()}
+	}
+	return nil
+}
+
+func classifyError(err error) call.Outcome {
+	switch {
+	case errors.Is(err, roamkv.ErrOutcomeUnknown):
+		return call.Unknown
+	case errors.Is(err, roamkv.ErrUnavailable):
+		return call.Unavailable
+	case errors.Is(err, roamkv.ErrFenced), errors.Is(err, roamkv.ErrStaleGeneration):
+		return call.Fenced
+	}
+	return call.Invalid
+}
+
+func (s *Service) findHandle(request call.Request) *roamkv.Handle {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.handles[handleID{request.Key, request.Token}]
+}
+
+func (s *Service) acquireHandle(ctx context.Context, request call.Request) (uint64, error) {
+	handle, err := s.node.Acquire(ctx, request.Key, roamkv.WithGeneration(request.Generation))
+	if err != nil {
+		return 0, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.acquireCount++; s.acquireCount%pruneInterval == 0 {
+		maps.DeleteFunc(s.handles, func(_ handleID, old *roamkv.Handle) bool { return isLost(old) })
+	}
+	s.handles[handleID{request.Key, handle.Token()}] = handle
+	return handle.Token(), nil
+}
+
+func isLost(handle *roamkv.Handle) bool {
+	select {
+	case <-handle.Lost():
+		return true
+	default:
+		return false
+	}
+}
+
+func executeByKey(ctx context.Context, node *roamkv.Node, request call.Request, reply *call.Reply) (err error) {
+	key, id, value := request.Key, roamkv.WithRequestID(request.RequestID), formatValue(request.Value)
+	switch request.Action {
+	case call.Get:
+		reply.Value, err = parseValue(node.Get(ctx, key))
+	case call.Set:
+		err = node.SetField(ctx, key, call.FieldName, value, id)
+	case call.Increment:
+		reply.Value, err = node.Increment(ctx, key, call.FieldName, 1, id)
+	case call.Update:
+		err = node.Update(ctx, key, newIncrementClosure(reply))
+	case call.CompareAndSwap:
+		reply.IsApplied, err = node.CompareAndSwapField(ctx, key, call.FieldName, formatValue(request.Expected), value, id)
+	case call.Delete:
+		reply.IsApplied, err = node.Delete(ctx, key, id)
+	case call.Expire:
+		reply.IsApplied, err = node.Expire(ctx, key, request.TimeToLive, id)
+	case call.Lock:
+		var lock roamkv.Lock
+		lock, err = node.Lock(ctx, key, call.LockName, value, request.TimeToLive, id)
+		reply.IsApplied, reply.LockToken = err == nil, lock.Token
+	case call.Unlock:
+		reply.IsApplied, err = node.Unlock(ctx, key, call.LockName, request.LockToken, id)
+	default:
+		err = fmt.Errorf("action %q requires a token", request.Action)
+	}
+	return err
+}
+
+func executeByHandle(ctx context.Context, handle *roamkv.Handle, request call.Request, reply *call.Reply) (err error) {
+	value := formatValue(request.Value)
+	switch request.Action {
+	case call.Get:
+		reply.Value, err = parseValue(handle.Get(ctx))
+	case call.Set:
+		err = handle.SetField(ctx, call.FieldName, value)
+	case call.Increment:
+		reply.Value, err = handle.Increment(ctx, call.FieldName, 1)
+	case call.Update:
+		err = handle.Update(ctx, newIncrementClosure(reply))
+	case call.CompareAndSwap:
+		reply.IsApplied, err = handle.CompareAndSwapField(ctx, call.FieldName, formatValue(request.Expected), value)
+	case call.Delete:
+		reply.IsApplied, err = handle.Delete(ctx)
+	case call.Expire:
+		reply.IsApplied, err = handle.Expire(ctx, request.TimeToLive)
+	case call.Lock:
+		var lock roamkv.Lock
+		lock, err = handle.Lock(ctx, call.LockName, value, request.TimeToLive)
+		reply.IsApplied, reply.LockToken = err == nil, lock.Token
+	case call.Unlock:
+		reply.IsApplied, err = handle.Unlock(ctx, call.LockName, request.LockToken)
+	case call.Release:
+		err = handle.Release(ctx)
+	default:
+		err = fmt.Errorf("action %q takes no token", request.Action)
+	}
+	return err
+}
+
+func newIncrementClosure(reply *call.Reply) func(*roamkv.Draft) error {
+	return func(draft *roamkv.Draft) error {
+		reply.Value = draft.Increment(call.FieldName, 1)
+		return nil
+	}
+}
+
+func formatValue(value int64) string { return strconv.FormatInt(value, 10) }
+
+func parseValue(record roamkv.Record, err error) (int64, error) {
+	if err != nil {
+		return 0, err
+	}
+	text, _ := record.Field(call.FieldName)
+	return strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
+}

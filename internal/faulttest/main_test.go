@@ -1,0 +1,43 @@
+package faulttest
+
+import (
+	"flag"
+	"log"
+	"os"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/redis/go-redis/v9/logging"
+)
+
+var raceNodes = flag.Bool("race-nodes", false, "build the nodes with the race detector")
+
+// binaryDirectory holds the executables roamkv and embeddednode.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	logging.Disable()
+	exitCode, err := buildAndRun(m)
+	if err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(exitCode)
+}
+
+func buildAndRun(m *testing.M) (exitCode int, err error) {
+	if testing.Short() {
+		return m.Run(), nil
+	}
+	if binaryDirectory, err = os.MkdirTemp("", "roamkv-faulttest-bin"); err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(binaryDirectory)
+	build := exec.Command("go", "build", "-race="+strconv.FormatBool(*raceNodes), "-o", binaryDirectory, "../../cmd/roamkv", "./embeddednode")
+	build.Stdout, build.Stderr = os.Stdout, os.Stderr
+	if err := build.Run(); err != nil {
+		return 0, err
+	}
+	return m.Run(), nil
+}

@@ -1,0 +1,215 @@
+package faulttest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/faulttest/call"
+)
+
+// restartChanges alter a stopped node. "old disk" requires an earlier saveDisk.
+var restartChanges = []fault{
+	{"same disk", func(*node) {}},
+	{"old disk", (*node).restoreDisk},
+	{"empty disk", (*node).wipeDisk},
+	{"corrupt disk", (*node).corruptDisk},
+	{"new address", (*node).changeAddress},
+}
+
+// saveAllDisks restarts the cluster to copy its disks, and then makes the copies old.
+func (c *cluster) saveAllDisks() {
+	for _, n := range c.listRunning() {
+		n.kill()
+		n.saveDisk()
+		c.repairAll()
+	}
+	c.waitForProgress()
+}
+
+// Every node takes its turn, so the leader and the other coordinators do too.
+func TestRestartEachNode(t *testing.T) {
+	t.Parallel()
+	for index, change := range restartChanges {
+		t.Run(change.name, func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: 4, durability: durabilities[index%2]}, func(c *cluster) {
+				if change.name == "old disk" {
+					c.saveAllDisks()
+				}
+				for turn, n := range c.nodes {
+					n.kill()
+					change.inject(n)
+					if turn%2 == 1 {
+						c.waitUntilExpelled(n)
+					}
+					c.repairAll()
+					c.waitForProgress()
+				}
+			})
+		})
+	}
+}
+
+func TestRestartEachReplicaAsSoonAsReady(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: nodeCount}, func(c *cluster) {
+				for _, n := range slices.Repeat(c.nodes, 2) {
+					n.kill()
+					n.start()
+					n.waitUntilReady()
+				}
+			})
+		})
+	}
+}
+
+func TestRestartAllNodes(t *testing.T) {
+	t.Parallel()
+	for _, change := range restartChanges {
+		t.Run(change.name, func(t *testing.T) {
+			runScenario(t, clusterOptions{}, func(c *cluster) {
+				// The changed node is the leader, and then a node that is no coordinator.
+				for _, isLeader := range []bool{true, false} {
+					changed := c.findLeader()
+					if !isLeader {
+						changed = c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+					}
+					c.killAll()
+					changed.saveDisk()
+					c.repairAll()
+					c.waitForProgress()
+					c.killAll()
+					change.inject(changed)
+					c.repairAll()
+					c.waitForProgress()
+				}
+			})
+		})
+	}
+}
+
+func TestRestartAllNodesOnNewAddresses(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		c.killAll()
+		for _, n := range c.nodes {
+			n.changeAddress()
+		}
+	})
+}
+
+// The founder's disk from when it was the only coordinator must not start a
+// second cluster, however long the others stay unreachable.
+func TestFounderOnFirstDisk(t *testing.T) {
+	t.Parallel()
+	requireNoFork := func(c *cluster) {
+		founder := c.nodes[0]
+		founder.kill()
+		founder.restoreDisk()
+		c.network.isolateNodes(linkDropping, founder)
+		founder.start()
+		c.waitUntil("the founder answers", func() bool { return founder.getStatus().Self.Name != "" })
+		time.Sleep(faultDuration)
+		require.Empty(c.t, founder.getStatus().Leader, "the founder leads a second cluster")
+	}
+	t.Run("created with three nodes", func(t *testing.T) {
+		c := createCluster(t, clusterOptions{nodeCount: 3})
+		c.nodes[0].saveDisk()
+		c.repairAll()
+		c.runRound(requireNoFork)
+	})
+	t.Run("grown from one node", func(t *testing.T) {
+		c := createCluster(t, clusterOptions{nodeCount: 1, spareCount: 2})
+		founder := c.nodes[0]
+		c.repairAll()
+		c.runRound(func(c *cluster) {
+			founder.kill()
+			founder.saveDisk()
+			c.nodes[1].isRetired, c.nodes[2].isRetired = false, false
+			c.repairAll()
+			c.waitUntilBalanced()
+			requireNoFork(c)
+		})
+	})
+}
+
+// The timeout is long, so that any error is a refusal and none is the machine's slowness.
+func TestRollingRestartWithDrain(t *testing.T) {
+	t.Parallel()
+	for index, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: nodeCount, durability: durabilities[index], timeout: retryWindow / 2}, func(c *cluster) {
+				for _, n := range c.nodes {
+					c.drainWithoutErrors(n)
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) drainWithoutErrors(drained *node) {
+	observer := c.pickNode(drained)
+	c.network.resetSilence()
+	displaced, kept := drained.openSession(newKey("displaced")), observer.openSession(newKey("kept"))
+	startedAt := time.Now()
+	drained.beginDrain()
+	drained.waitForExit()
+	c.waitUntilExpelled(drained)
+	departures := observer.getStatus().Departures
+	c.requireUnlessStalled(len(departures) > 0 && departures[len(departures)-1].Reason == "left",
+		fmt.Sprintf("%s leaves without an expulsion, but the departures are %v", drained, departures))
+	c.repairAll()
+	c.waitForProgress()
+
+	require.Equal(c.t, call.Fenced, displaced.executeUntilAnswered(call.Increment).Outcome)
+	c.requireUnlessStalled(kept.execute(call.Increment).Outcome == call.Succeeded, "a handle on another node outlasts the drain", drained)
+	for _, key := range c.load.sharedKeys {
+		failed := c.history.findOperation(key, func(o *operation) bool {
+			return o.Node != drained.name && o.CalledAt.After(startedAt) && o.Reply.IsRetryable()
+		})
+		c.requireUnlessStalled(failed == nil, fmt.Sprint("a drain causes no error on other nodes, but: ", failed), drained)
+	}
+}
+
+func TestAddAndRemoveNodes(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 3, spareCount: 3}, func(c *cluster) {
+		for index, removed := range c.nodes[:3] {
+			c.nodes[3+index].isRetired = false
+			c.repairAll()
+			removed.isRetired = true
+			removed.kill()
+			c.removeNode(removed)
+			c.waitUntilHealthy()
+			c.waitForProgress()
+		}
+	})
+}
+
+// removeNode repeats the operator's command while it is refused, as it is until the target's lease ends.
+func (c *cluster) removeNode(target *node, flags ...string) {
+	c.waitUntil("the removal of "+target.name+" succeeds", func() bool {
+		err := runBinary(append([]string{"remove", target.name, "--address", c.pickNode().process.Load().httpAddress}, flags...)...)
+		c.logEvent("remove %s %q: %v", target, flags, err)
+		return err == nil
+	})
+}
+
+func TestLostDiskAfterFullOutage(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		lost := c.pickNode(c.listCoordinators(c.waitUntilBalanced())...)
+		c.killAll()
+		lost.isRetired = true
+		c.startStopped()
+		c.waitUntil("the status names "+lost.name, func() bool {
+			status := c.pickNode().getStatus()
+			waiting := status.Health.Waiting
+			return status.State == admin.StateUnavailable && len(waiting) == 1 && waiting[0].Node == lost.name && waiting[0].Advice != ""
+		})
+		c.removeNode(lost, "--disk-lost")
+	})
+}
