@@ -255,3 +255,13 @@ func FuzzDecodeFrame(f *testing.F) {
 		require.Equal(t, message, decoded)
 	})
 }
+
+// Membership sets a new incarnation's lease before the data layers have closed
+// the former one.
+func TestLeaseBelongsToOneIncarnation(t *testing.T) {
+	n := newTestNode(t, 1)
+	n.runUntil(t, n.IsReady)
+	require.True(t, n.hasLease(n.Self(), n.Now()))
+	n.lease.Store(&lease{n.Self() + 1, n.Now().Add(time.Hour)})
+	require.False(t, n.hasLease(n.Self(), n.Now()))
+}

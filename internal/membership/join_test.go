@@ -186,3 +186,14 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 	c.waitUntil("the reconfiguration commits", func() bool { return len(reporters[0].current.Partitions[0].Voters) > 0 })
 	require.Nil(t, findFunc(reporters[0].layer.member.reports, func(report syncReport) bool { return report.Partition == 0 }))
 }
+
+// A coordinator's snapshot can be older than the map that its node has fetched.
+func TestOlderFullMapIsIgnored(t *testing.T) {
+	c := startCluster(t, 3)
+	node := c.listFollowers()[0]
+	older := node.current
+	c.addNode("zone3").start()
+	c.waitUntilStable()
+	node.layer.installFullMap(older)
+	require.Greater(t, node.current.Epoch, older.Epoch)
+}

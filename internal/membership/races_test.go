@@ -234,3 +234,92 @@ func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
 		require.Equal(t, log.Commit < 3, slices.ContainsFunc(configurations, func(list coordinatorList) bool { return len(list) == 3 }))
 	}
 }
+
+// M2: the followers answer a round, and their answers reach the leader after it
+// has been replaced. They say nothing about a request that arrives later.
+func TestRaceRoundBeganBeforeRequest(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	leader, node := c.findLeader(), c.listPlainMembers()[0]
+	var delayedAnswers []*packet
+	c.shouldDrop = func(sent *packet) bool {
+		isAnswer := c.isRaftMessage(sent, raftpb.MsgHeartbeatResp)
+		if isAnswer {
+			delayedAnswers = append(delayedAnswers, sent)
+		}
+		return isAnswer
+	}
+	c.waitUntil("the followers answer a round", func() bool { return len(delayedAnswers) > 0 })
+	leader.pause(time.Hour)
+	c.isolate(leader, node)
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+
+	leader.pause(0)
+	leader.layer.Receive(node.address, &leaseRequest{Incarnation: node.self, SentAt: node.Now()})
+	finishedCount := leader.layer.coordinator.leader.rounds.finished
+	for _, answer := range delayedAnswers {
+		leader.layer.Receive(answer.fromAddress, answer.decode(t))
+	}
+	require.Greater(t, leader.layer.coordinator.leader.rounds.finished, finishedCount)
+	c.run(tickInterval)
+	require.False(t, node.hasLease())
+}
+
+// M9: the leader removes a leaving member at once, so a grant that was already
+// on its way must not restore the lease.
+func TestRaceGrantArrivesAfterSurrender(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	var delayedGrant *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if delayedGrant == nil && sent.to == node && sent.kind == leaseReplyKind {
+			delayedGrant = sent
+		}
+		return sent.to == node
+	}
+	c.waitUntil("the leader grants", func() bool { return delayedGrant != nil })
+	node.layer.Leave()
+	c.waitUntil("the node is removed", func() bool { return !c.latestMap.IsMember(node.self) })
+	c.deliver(delayedGrant, c.now)
+	c.run(tickInterval)
+	require.False(t, node.hasLease())
+}
+
+// M6: a coordinator reports, and then restarts on a disk that may be older.
+func TestRaceReporterRestartsDuringRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	restarted, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.isolate(second)
+	restarted.restartWithDisk(restarted.disk)
+	recovering := restarted.layer.coordinator
+	c.waitUntil("the first has reported", func() bool { return len(recovering.recovery.reports) == 1 })
+
+	c.shouldDrop = func(sent *packet) bool {
+		envelope, isEnvelope := sent.decode(t).(*coordinatorMessage)
+		return sent.from == second && sent.to == restarted || isEnvelope && envelope.PayloadKind == logReportPayload
+	}
+	first.restartWithDisk(first.disk)
+	c.run(time.Second)
+	require.Empty(t, recovering.recovery.reports)
+	c.heal()
+	c.waitUntilStable()
+}
+
+// M6: under a start number that it has used before, a coordinator's former votes
+// would count again.
+func TestOldDiskGetsNewStartNumber(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	node := c.listFollowers()[0]
+	id, oldDisk := node.layer.coordinator.identity.ID, node.disk
+	restartOn := func(disk [][]byte) start {
+		node.restartWithDisk(disk)
+		own := node.layer.coordinator
+		c.waitUntil("the coordinator has recovered", func() bool { return own.node != nil })
+		return own.identity.Starts.getStart(id)
+	}
+	restartOn(node.disk)
+	previous := restartOn(node.disk)
+	require.Greater(t, restartOn(oldDisk).Counter, previous.Counter)
+}

@@ -22,14 +22,14 @@ var benchMutations = []struct {
 	{
 		"replaced handles still write",
 		[]Patch{
-			{"internal/ownership/task.go", "return needsHandle &&", "return false && needsHandle &&"},
-			{"internal/ownership/forward.go", "Fenced: request.Token != 0", "Fenced: false"},
+			{"ownership/task.go", "return needsHandle &&", "return false && needsHandle &&"},
+			{"ownership/forward.go", "Fenced: request.Token != 0", "Fenced: false"},
 		},
 		history.AppliedThoughFenced,
 	},
 	{
 		"voters acknowledge writes without storing them",
-		[]Patch{{"internal/replication/voter.go", "!found || held.Version != version", "found && !found"}},
+		[]Patch{{"replication/voter.go", "!found || held.Version != version", "found && !found"}},
 		history.Lost,
 	},
 }
@@ -46,7 +46,7 @@ func runBench(t *testing.T, patches ...Patch) benchResult {
 	if testing.Short() {
 		t.Skip("compiles roamkv and starts processes")
 	}
-	executablePath := buildExecutable(t, patches, "cmd/roamkv", "build")
+	executablePath := buildExecutable(t, patches, "../cmd/roamkv", "build")
 	reportPath := filepath.Join(t.TempDir(), "report.json")
 	command := exec.CommandContext(t.Context(), executablePath, "bench", "testdata/workload.json", "--report", reportPath, "--data-dir", t.TempDir())
 	output, err := command.CombinedOutput()

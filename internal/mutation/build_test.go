@@ -9,9 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// getRootDirectory returns the directory "internal", to which paths are relative.
 func getRootDirectory(t *testing.T) string {
 	t.Helper()
-	rootDirectory, err := filepath.Abs("../..")
+	rootDirectory, err := filepath.Abs("..")
 	require.NoError(t, err)
 	return rootDirectory
 }

@@ -15,7 +15,7 @@ import (
 
 // Patch replaces the only occurrence of Old in a source file with New.
 type Patch struct {
-	// Path is relative to the module's root directory.
+	// Path is relative to the rootDirectory of Apply.
 	Path     string
 	Old, New string
 }

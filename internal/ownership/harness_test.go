@@ -50,6 +50,7 @@ type testNode struct {
 	quorumCalls []func()
 	// isQuorumBlocked keeps them in flight.
 	isQuorumBlocked bool
+	cancelledKeys   []string
 }
 
 func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
@@ -128,7 +129,7 @@ func (r testReplicator) Confirm(key string, sequence, id uint64) {
 }
 
 // Cancel leaves the call in flight, as a network would.
-func (testReplicator) Cancel(string) {}
+func (r testReplicator) Cancel(key string) { r.node.cancelledKeys = append(r.node.cancelledKeys, key) }
 
 // changeMap applies delta, and installs the map on the members.
 func (c *testCluster) changeMap(delta clustermap.Delta) {

@@ -259,6 +259,9 @@ func TestRaceDuplicateGrantRestartsLoad(t *testing.T) {
 func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
+	c.execute(nodeA, record.Set("value", 0))
+	c.execute(nodeA, record.Delete())
+	c.now = c.now.Add(time.Hour)
 	c.purge()
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("fenced", 0)))

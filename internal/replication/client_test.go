@@ -142,6 +142,16 @@ func TestLoadReturnsHighestVersionOfReadQuorum(t *testing.T) {
 		c.takePackets()
 		require.Equal(t, loadResult{copied: makeCopy(2, 2, "new"), found: true}, c.load(replicas, uint64(3+sequence)))
 	}
+
+	// The voter that missed the write answers first.
+	c.takePackets()
+	owner := c.getNode("p")
+	clear(owner.loaded)
+	owner.client.Load("key", 6)
+	c.deliver(among("cp"))
+	require.Empty(t, owner.loaded)
+	c.deliver(among("ap"))
+	require.Equal(t, "new", owner.loaded["key"].copied.Value)
 }
 
 func TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks(t *testing.T) {

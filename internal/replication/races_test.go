@@ -89,7 +89,7 @@ func TestRaceAcknowledgementsUnderDifferentNumbers(t *testing.T) {
 	c.getNode("b").sync()
 	delayed := c.takePackets()
 
-	c.setNext("abc")
+	c.setNext("") // Without next voters, whose majority would be missing too.
 	c.install("o")
 	c.settle(among("oc"))
 	for _, p := range delayed {
@@ -223,4 +223,34 @@ func TestRaceLaggingFormerVotersConfirmExpelledOwnersRead(t *testing.T) {
 	c.runFor(time.Second, allPackets)
 	require.Equal(t, 3, c.sentCounts[KindConfirmReply], "the former voters accept")
 	require.Empty(t, c.getNode("o").confirmed)
+}
+
+// R1: a sync that began before a write arrived does not cover it.
+func TestAcknowledgementWaitsForItsOwnSync(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	owner := c.getNode("o")
+	for _, key := range []string{"synced", "unsynced"} {
+		owner.client.Write(key, makeCopy(1, 1, "value"))
+		c.deliver(allPackets)
+	}
+	for _, node := range c.nodes[:3] {
+		node.voter.OnSynced(node.store.Position() - 1)
+	}
+	c.deliver(allPackets)
+	require.Contains(t, owner.committed, "synced")
+	require.NotContains(t, owner.committed, "unsynced")
+}
+
+// R5: the first source to answer missed a write, and its answer is duplicated.
+func TestCopyNeedsReadQuorumOfDistinctSources(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("ab", "key", makeCopy(1, 1, "saved"))
+	c.setNext("d")
+	c.installEverywhere()
+	c.packets = append(c.packets, c.packets...)
+	c.settle(among("cd"))
+	require.False(t, c.canCommit())
+
+	c.finishReconfiguration()
+	c.requireHeld("d", "key", makeCopy(1, 1, "saved"))
 }

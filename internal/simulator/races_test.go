@@ -166,3 +166,22 @@ func TestRaceMessageOvertakesMap(t *testing.T) {
 		require.Equal(t, 1, acquire.request.AttemptCount)
 	})
 }
+
+// M5: no transfer reaches an expelled owner, so only its expulsion ends the handle.
+func TestExpulsionEndsHandles(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		former := s.listOthers()[0]
+		incarnation := former.process.core.Self()
+		acquire := s.begin(former, &operation{key: "key", action: actionAcquire})
+		require.NoError(t, s.awaitResult(acquire))
+		heal := s.cutBothWays([]*node{former}, s.nodes)
+		s.await("the expulsion", func() bool { return !s.invariants.newest.IsMember(incarnation) })
+		heal()
+		s.awaitHealth()
+		select {
+		case <-acquire.request.Handle.Lost():
+		default:
+			require.Fail(t, "the handle outlived its incarnation")
+		}
+	})
+}

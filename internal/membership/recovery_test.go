@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// makeLog returns a log with one entry for each of terms.
+func makeLog(commit uint64, terms ...uint64) *raftLog {
+	log := &raftLog{Commit: commit}
+	for index, term := range terms {
+		log.Entries = append(log.Entries, &raftpb.Entry{Index: new(uint64(index + 1)), Term: new(term)})
+	}
+	return log
+}
+
+// M6, step 5.
+func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
+	longest, newest := makeLog(2, 1, 1, 1, 1), makeLog(1, 1, 1, 2)
+	c := &coordinator{layer: new(Layer), recovery: &recovery{reports: map[uint64]*raftLog{1: longest, 2: newest}}}
+	selected, hasMarker := c.selectLog()
+	require.True(t, hasMarker)
+	require.Equal(t, newest.Entries, selected.Entries)
+	require.Equal(t, longest.Commit, selected.Commit)
+
+	c.layer.discovery.directory = directory{Index: 3, Term: 3}
+	selected, hasMarker = c.selectLog()
+	require.False(t, hasMarker, "another entry has committed at index 3")
+	require.Equal(t, longest.Commit, selected.Commit)
+}
+
+// M6, step 8, and M1.
+func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
+	voters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	set := coordinatorSet{Marked: directory{Index: 1, LastID: 4, Coordinators: voters}, Current: voters}
+	applyRemoval := func(id, markerIndex uint64) *raftpb.ConfChange {
+		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: Coordinator{ID: id}, Remove: true}).toConfChange())
+		require.NoError(t, err)
+		return set.applyEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data})
+	}
+	require.NotNil(t, applyRemoval(4, 1))
+	require.Nil(t, applyRemoval(3, 1), "the first change has no marker yet")
+	set.applyEntry(&raftpb.Entry{Index: new(uint64(4)), Data: []byte{byte(markerCommand)}})
+	require.Nil(t, applyRemoval(3, 1), "the change was decided on an earlier marker")
+	require.NotNil(t, applyRemoval(3, 4))
+}
+
+// M6: the directory lists the node's name, but an earlier process may have voted
+// under that Raft ID.
+func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	node := c.listFollowers()[0]
+	known := node.layer.discovery.directory
+	node.restartWithDisk(nil)
+	node.layer.Receive(c.findLeader().address, &discoveryMessage{Directory: known})
+	require.Equal(t, known.Index, node.layer.discovery.directory.Index)
+	require.Nil(t, node.layer.coordinator)
+}

@@ -1,0 +1,221 @@
+package mutation
+
+import "slices"
+
+// membershipMutations remove rules M1 to M9.
+var membershipMutations = []mutation{
+	{
+		"M1 a change applies to any epoch", "membership.TestRaceCommitDecidedOnOldNext",
+		forceFalse("clustermap/delta.go", "delta.BaseEpoch != m.Epoch"),
+	},
+	{
+		"M1 a frame for another incarnation is accepted", "simulator.TestRaceGrantDelayedPastRestart",
+		forceFalse("core/endpoint.go", "clustermap.Incarnation(header.To) != e.view.self"),
+	},
+	{
+		"M1 a frame from an expelled incarnation is accepted", "core.TestFramesOfOtherIncarnationsAreRejected",
+		replaceText("core/endpoint.go", "sender == nil {\n\t\treturn false", "sender == nil {\n\t\treturn true"),
+	},
+	{
+		"M1 a frame is handled before its sender's map", "simulator.TestRaceMessageOvertakesMap",
+		forceTrue("core/receive.go", "header.Epoch <= c.installed.Load().getEpoch()"),
+	},
+	{
+		"M1 a map goes back", "membership.TestOlderFullMapIsIgnored",
+		forceFalse("membership/maps.go", "m.hasEpoch(full.Epoch)"),
+	},
+	{
+		"M1 an incarnation is reused", "clustermap.TestApplyRejectsInvalidDelta",
+		forceTrue("clustermap/delta.go", "member.Incarnation > next.LastIncarnation"),
+	},
+	{
+		"M2 a lease is granted without a round", "membership.TestDeposedLeaderGrantsNothing",
+		replaceText("membership/leases.go", "d.rounds.grants = append(d.rounds.grants, grant)", "d.sendLeaseReply(&grant, d.getLeaseDuration())"),
+	},
+	{
+		"M2 a round that began before the request grants it", "membership.TestRaceRoundBeganBeforeRequest",
+		replaceText("membership/leases.go", "d.rounds.started + 1}", "d.rounds.started}"),
+	},
+	{
+		"M2 a leader grants before it has applied its inherited log", "membership.TestRaceNewLeaderInheritsUncommittedExpulsion",
+		slices.Concat(
+			replaceText("membership/raft.go", "if len(entries) == 0 {", "if false {"),
+			forceTrue("membership/raft.go", "c.log.getTerm(c.applied) == c.log.Term"),
+			replaceText("membership/leases.go", "d.rounds.grants = append(d.rounds.grants, grant)", "d.sendLeaseReply(&grant, d.getLeaseDuration())"),
+		),
+	},
+	{
+		"M2 a lease counts from the reply", "membership.TestDelayedGrantCountsFromRequest",
+		replaceText("membership/member.go", "reply.SentAt.Add(", "l.now.Add("),
+	},
+	{
+		"M2 a suspend does not void the lease", "simulator.TestRaceOwnerResumesFromSuspend",
+		forceTrue("clock/clock.go", "i.Wall < deadline.Wall"),
+	},
+	{
+		"M3 no margin for drift", "membership.TestLeaseOnSlowClockExpiresBeforeExpulsion",
+		replaceText("membership/leases.go", "1+d.layer.config.MaxClockDrift", "1"),
+	},
+	{
+		"M3 a member that is being expelled still gets leases", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		slices.Concat(
+			replaceText("membership/leases.go", "entry == nil || entry.removalReason != 0", "entry == nil"),
+			replaceText("membership/leases.go", "; entry != nil && entry.removalReason == 0", "; entry != nil"),
+		),
+	},
+	{
+		"M3 an expulsion does not wait for the lease", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		replaceText("membership/leases.go", "!= 0 && entry.renewedAt <= cutoff", "!= 0 && cutoff == cutoff"),
+	},
+	{
+		"M3 a new leader assumes no leases", "membership.TestDeadCoordinatorsAreReplaced",
+		replaceText("membership/leader.go", "d.synchronizeLeases(0)", "d.synchronizeLeases(-time.Hour)"),
+	},
+	{
+		"M3 a lease table survives another leader's term", "membership.TestReelectedLeaderHonorsLeasesOfInterveningLeader",
+		forceTrue("membership/leases.go", "former.term+1 == term"),
+	},
+	{
+		"M3 silence counts during the leader's stall", "membership.TestStalledLeaderExpelsNobody",
+		replaceText("membership/leases.go", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)", "sinceRound"),
+	},
+	{
+		"M3 no wait in a mass silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",
+		forceFalse("membership/leases.go", "oldest > cutoff-duration"),
+	},
+	{
+		"M4 a drain keeps the home term", "simulator.TestRaceDrainMovesHome",
+		replaceText("placement/homes.go", "if partition.HomeEpoch != draft.Epoch", "if partition.HomeEpoch != draft.Epoch && !draft.IsMember(partition.Home)"),
+	},
+	{
+		"M4 an expelled home keeps its partitions", "placement.TestRandomFaultsKeepRulesAndConverge",
+		replaceText("placement/planner.go", "assignOrphanedHomes(draft)", "if !isPlaced(draft) { assignOrphanedHomes(draft) }"),
+	},
+	{
+		"M4 a former home keeps its directory", "ownership.TestRaceHomeMovesWithoutExpulsion",
+		skipStatement("ownership/rebuild.go", "delete(l.directories, id)"),
+	},
+	{
+		"M5 an expelled node keeps its incarnation", "membership.TestExpelledNodeRejoinsAsNewIncarnation",
+		skipStatement("membership/member.go", "l.resetMember()"),
+	},
+	{
+		"M5 an expelled node does not end its handles", "simulator.TestExpulsionEndsHandles",
+		skipStatement("core/owner.go", "owner.layer.Close()"),
+	},
+	{
+		"M5 a new incarnation's lease is valid for the former one", "core.TestLeaseBelongsToOneIncarnation",
+		forceTrue("core/control.go", "current.self == self"),
+	},
+	{
+		"M6 a restarted coordinator trusts its disk", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
+		forceTrue("membership/recovery.go", "reportCount >= clustermap.ReadQuorumSize(len(voters))"),
+	},
+	{
+		"M6 recovery needs one report fewer", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
+		replaceText("membership/recovery.go", "return reportCount >=", "return reportCount+1 >="),
+	},
+	{
+		"M6 recovery does not vote for itself", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
+		replaceText("membership/recovery.go", "c.log.Vote = c.identity.ID", "c.log.Vote = 0"),
+	},
+	{
+		"M6 recovery ignores higher terms", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
+		skipStatement("membership/recovery.go", "selected.Term = max(selected.Term, log.Term)"),
+	},
+	{
+		"M6 recovery keeps its own log", "membership.TestRaceOldDiskWhileLeaderUsesPreviousConfiguration",
+		forceFalse("membership/recovery.go", "log.isHigherThan(&selected)"),
+	},
+	{
+		"M6 recovery covers only the last configuration", "membership.TestRaceOldDiskWhileLeaderUsesPreviousConfiguration",
+		replaceText("membership/recovery.go", "range configurations {", "range configurations[len(configurations)-1:] {"),
+	},
+	{
+		"M6 recovery ignores the configuration at the marker", "membership.TestRecoveryCoversConfigurationsSinceLastCommittedMarker",
+		replaceText("membership/recovery.go", "{set.Marked.Coordinators, set.Current}", "{set.Current}"),
+	},
+	{
+		"M6 a message with another start vector is accepted", "membership.TestRaceAppendFromFormerStartArrivesLate",
+		replaceText("membership/coordinator.go", "c.send(message.From, noPayload, nil)\n\t\treturn", "c.send(message.From, noPayload, nil)"),
+	},
+	{
+		"M6 a change of the start vector keeps the votes", "membership.TestRaceVoteFromFormerStartArrivesLate",
+		replaceText("membership/coordinator.go", "wasLeader :=", "if c.node != nil { return }; wasLeader :="),
+	},
+	{
+		"M6 a change of the start vector keeps the reports", "membership.TestRaceReporterRestartsDuringRecovery",
+		skipStatement("membership/coordinator.go", "c.recovery.discardReports()"),
+	},
+	{
+		"M6 a coordinator runs under an exceeded start number", "membership.TestOldDiskGetsNewStartNumber",
+		replaceText("membership/coordinator.go", "if wasExceeded {", "if false && wasExceeded {"),
+	},
+	{
+		"M6 recovery takes the longest log", "membership.TestRecoverySelectsLogByTermAndRaisesCommit",
+		replaceText("membership/raft_log.go", "term > otherTerm || term == otherTerm &&", "term+otherTerm > 0 &&"),
+	},
+	{
+		"M6 recovery ignores reported commit indexes", "membership.TestRecoverySelectsLogByTermAndRaisesCommit",
+		skipStatement("membership/recovery.go", "selected.raiseCommit(log.Commit, log.getTerm(log.Commit))"),
+	},
+	{
+		"M6 recovery commits an entry of another term", "membership.TestRecoverySelectsLogByTermAndRaisesCommit",
+		forceFalse("membership/raft_log.go", "r.getTerm(index) != term"),
+	},
+	{
+		"M6 a change of coordinators does not wait for the marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
+		replaceText("membership/directory.go", "|| s.NeedsMarker {", "{"),
+	},
+	{
+		"M6 a change of coordinators applies to any marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
+		forceFalse("membership/directory.go", "change.MarkerIndex != s.Marked.Index"),
+	},
+	{
+		"M6 a wiped coordinator skips recovery", "membership.TestWipedCoordinatorDoesNotSkipRecovery",
+		forceTrue("membership/discovery.go", "own.Incarnation == l.member.incarnation"),
+	},
+	{
+		"M6 a sole voter starts at once", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
+		forceTrue("membership/recovery.go", "len(l.discovery.unansweredSeeds) == 0"),
+	},
+	{
+		"M7 a join evicts the holder of its name", "membership.TestJoinNeverEvictsLiveHolder",
+		replaceText("membership/joins.go", "waiting.lastHeardAt =", "if holder != nil { d.leases.members[holder.Incarnation].removalReason = ReasonSilent }; waiting.lastHeardAt ="),
+	},
+	{
+		"M7 a second process gets the holder's incarnation", "membership.TestJoinNeverEvictsLiveHolder",
+		slices.Concat(
+			forceTrue("membership/joins.go", "d.coordinator.state.Tokens[holder.Incarnation] == request.Token"),
+			replaceText("membership/joins.go", "d.acceptJoin(fromAddress, holder.Incarnation)", "d.layer.host.Send(fromAddress, &joinReply{Token: request.Token, Incarnation: holder.Incarnation, Epoch: d.getMap().Epoch})"),
+		),
+	},
+	{
+		"M7 an empty disk founds a cluster", "membership.TestEmptyDisksNeverFoundCluster",
+		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { state := newFounderState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}); image := raftLog{Term: 1, Commit: 1}; image.restoreSnapshot(1, 1, wire.Append(nil, state)); storedEntries = [][]byte{encodeRecord(directoryRecord, &state.Coordinators.Marked), encodeRecord(identityRecord, &identity{ID: 1}), encodeRecord(raftLogRecord, &image)} }; stored, err := loadRecords("),
+	},
+	{
+		"M7 a peer of another cluster is accepted", "transport.TestOtherClusterIsRefused",
+		forceFalse("transport/handshake.go", "peer.ClusterID != h.ClusterID"),
+	},
+	{
+		"M7 a disk of another cluster is accepted", "storage.TestOpenRefusalsLoseNothing",
+		forceFalse("storage/identity.go", "stored != expected"),
+	},
+	{
+		"M8 complaints are ignored", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		skipStatement("membership/leader.go", "d.selectUnreachableMember()"),
+	},
+	{
+		"M8 a node with a failed disk keeps renewing", "membership.TestFailedDiskStopsRenewingAndCoordinating",
+		forceTrue("membership/layer.go", "!l.diskFailed"),
+	},
+	{
+		"M9 a leaving node keeps its lease", "membership.TestRollingRestartKeepsEveryOtherLease",
+		skipStatement("membership/member.go", "l.host.SetLease(l.maps.self, clock.Instant{})"),
+	},
+	{
+		"M9 a leaving node accepts a late grant", "membership.TestRaceGrantArrivesAfterSurrender",
+		replaceText("membership/member.go", "|| l.departure.leaving ||", "||"),
+	},
+}

@@ -1,0 +1,262 @@
+package mutation
+
+import "slices"
+
+// ownershipMutations remove rules O1 to O13.
+var ownershipMutations = []mutation{
+	{
+		"O1 a transfer keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("ownership/home.go", "d.lastCounter++", "d.lastCounter = 1"),
+	},
+	{
+		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
+		slices.Concat(
+			replaceText("ownership/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
+			forceTrue("ownership/layer.go", "GetTerm(sequence) == l.findPartition(key).HomeTerm"),
+		),
+	},
+	{
+		"O1 a replaced token still writes", "ownership.TestAcquireFencesEarlierHandle",
+		forceTrue("ownership/entry.go", "e.sequence == token"),
+	},
+	{
+		"O2 a refused transfer is accepted later", "ownership.TestRaceRefusedTransferIsDuplicated",
+		forceFalse("ownership/handover.go", "e.refusedSequence >= message.NewSequence"),
+	},
+	{
+		"O2 an old transfer takes a newer record", "ownership.TestRaceOldTransferArrivesAfterReacquire",
+		forceFalse("ownership/handover.go", "e.sequence >= message.NewSequence"),
+	},
+	{
+		"O2 the home accepts an answer for another sequence", "ownership.TestRaceOldTransferAnswerIsDuplicated",
+		forceTrue("ownership/home.go", "pending.message.NewSequence == message.NewSequence"),
+	},
+	{
+		"O2 a handover does not wait for writes", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("ownership/owner.go", "case !w.isIdle():", "case !w.isIdle() && !w.isLeaving:"),
+	},
+	{
+		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
+		slices.Concat(
+			replaceText("ownership/entry.go", "e.readable.Store(nil)", ""),
+			replaceText("ownership/handover.go", "e.readable.Store(nil)", ""),
+		),
+	},
+	{
+		"O2 the handle is not told", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("ownership/handle.go", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
+	},
+	{
+		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
+		forceFalse("ownership/handover.go", "message.Generation < committed.getLedger().Generation"),
+	},
+	{
+		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
+		forceTrue("ownership/home.go", "d.queues[message.Key] == nil"),
+	},
+	{
+		"O3 a retry loses its position", "ownership.TestRaceQueueWaitExceedsRetryInterval",
+		replaceText("ownership/home.go", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
+	},
+	{
+		"O3 a transfer is not retransmitted", "ownership.TestLostTransferIsRetransmitted",
+		skipStatement("ownership/layer.go", "l.retransmitTransfers()"),
+	},
+	{
+		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
+		replaceText("ownership/handover.go", "case isIdle:", "case isIdle || committed != nil:"),
+	},
+	{
+		"O4 a granted record is not loaded", "ownership.TestLoadedCopyIsWrittenBack",
+		replaceText("ownership/owner.go", "if !found {", "if true {"),
+	},
+	{
+		"O5 a grant or handover for any id is accepted", "ownership.TestRaceDuplicateGrantRestartsLoad",
+		forceTrue("ownership/origin.go", "o.lookupID == id"),
+	},
+	{
+		"O5 a transfer waits for any outstanding id", "ownership.TestRaceRequesterMissesGrantAndRetries",
+		replaceText("ownership/origin.go", "l.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
+	},
+	{
+		"O5 a transfer does not wait for the outstanding id", "ownership.TestRaceTransferOvertakesGrant",
+		forceTrue("ownership/handover.go", "!l.deferUntilOwned(message.Claim, message)"),
+	},
+	{
+		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
+		replaceText("ownership/handover.go", "l.advanceWork(e)", "if e.committed == nil { l.giveUpRecord(e) } else { l.advanceWork(e) }"),
+	},
+	{
+		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
+		replaceText("ownership/handover.go", "|| w.hasAcquirer() {", "{"),
+	},
+	{
+		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("ownership/task.go", "case Acquire:\n\t\treturn false", "case Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+	},
+	{
+		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
+		forceFalse("ownership/owner.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
+		"O7 a local read needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
+		forceFalse("ownership/entry.go", "!l.host.HasLease(now)"),
+	},
+	{
+		"O7 an earlier write confirms a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
+		replaceText("ownership/owner.go", "j.needsConfirmation = true\n\t\tw.committing", "w.committing"),
+	},
+	{
+		"O7 an earlier confirmation answers a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
+		replaceText("ownership/owner.go", "range w.confirming {", "range append(w.confirming, w.unconfirmed...) {"),
+	},
+	{
+		"O7 a reply to an earlier confirmation counts", "replication.TestConfirmationCountsOnlyItsOwnID",
+		forceFalse("replication/client.go", "confirmation.id != reply.ID"),
+	},
+	{
+		"O7 a confirmation needs no majority of next", "replication.TestRaceLaggingFormerVotersConfirmExpelledOwnersRead",
+		replaceText("replication/client.go", "confirmation.replied.hasWriteQuorum(", "func(p *clustermap.Partition, _ bool) bool { return confirmation.replied.voters.isMajority(p.Voters, false) }("),
+	},
+	{
+		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",
+		replaceText("ownership/owner.go", "(j.distrustsLease() ||", "("),
+	},
+	{
+		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
+		replaceText("ownership/rebuild.go", "ack.Pages = append(", "for _, named := range page.Claims { d.listings[named.Key] = listing{owner: from, sequence: named.Sequence} }; ack.Pages = append("),
+	},
+	{
+		"O8 a key is unowned before all have reported", "ownership.TestRaceLookupPrecedesOwnersReport simulator.TestRaceDrainMovesHome",
+		forceTrue("ownership/home.go", "len(d.unreported) == 0"),
+	},
+	{
+		"O8 a report of an earlier term counts", "ownership.TestRaceReportOfEarlierTermArrivesLate",
+		forceFalse("ownership/rebuild.go", "d.term != page.ID.Term"),
+	},
+	{
+		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
+		replaceText("ownership/rebuild.go", "; pending != nil {", "; pending != nil && e.committed != nil {"),
+	},
+	{
+		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
+		slices.Concat(
+			forceFalse("ownership/origin.go", "o.term != l.findPartition(o.key).HomeTerm"),
+			forceFalse("ownership/origin.go", "!l.isCurrentTerm(o.key, sequence)"),
+		),
+	},
+	{
+		"O8 a transfer of an earlier term is accepted", "ownership.TestRaceHomeChangesDuringTransfer",
+		forceFalse("ownership/handover.go", "!l.isCurrentTerm(message.Claim.Key, message.NewSequence)"),
+	},
+	{
+		"O8 an accepted transfer outlives its term", "ownership.TestRaceHomeChangesDuringTransfer",
+		skipStatement("ownership/layer.go", "l.cancelOldTransfers()"),
+	},
+	{
+		"O8 the home waits for a member that never reports", "ownership.TestRaceJoinAndHomeChangeShareEpoch simulator.TestRaceJoinAndHomeChangeShareEpoch",
+		replaceText("ownership/rebuild.go", "l.mustReport(member, partition) {", "l.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
+	},
+	{
+		"O8 a node's first map causes no report", "ownership.TestRaceFirstMapFollowsHomeChange",
+		replaceText("ownership/layer.go", "l.startReports(changed)", "if previous.Epoch > 0 { l.startReports(changed) }"),
+	},
+	{
+		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
+		replaceText("ownership/home.go", "pending, transferReleased,", "pending, transferRefused,"),
+	},
+	{
+		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		forceFalse("ownership/home.go", "!l.clusterMap.IsMember(current.owner)"),
+	},
+	{
+		"O10 the home handles a lookup twice", "ownership.TestRaceLookupIsDuplicatedAfterLaterAcquire",
+		forceFalse("ownership/home.go", "message.ID <= l.lastLookupID[from]"),
+	},
+	{
+		"O10 the owner handles a relay twice", "ownership.TestRaceRefusedRelayIsDuplicated",
+		forceTrue("ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+	},
+	{
+		"O10 a duplicated forward runs twice", "ownership.TestRaceForwardedIncrementIsDuplicated",
+		slices.Concat(
+			forceTrue("ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+			forceFalse("ownership/execute.go", "receipt.ID == forwarded.ID"),
+		),
+	},
+	{
+		"O10 a node does not disown a record that it never got", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
+		skipStatement("ownership/owner.go", "l.sendDisowns(message.Claim)"),
+	},
+	{
+		"O10 a retried read sees a later write", "ownership.TestRetriedReadDoesNotSeeLaterWrite",
+		replaceText("ownership/forward.go", "isBlocked :=", "isBlocked := false &&"),
+	},
+	{
+		"O11 the home never audits", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
+		skipStatement("ownership/layer.go", "l.auditDirectories()"),
+	},
+	{
+		"O11 a release applies during a transfer", "ownership.TestRaceAuditReleaseCrossesTransfer",
+		forceTrue("ownership/audit.go", "d.findTransfer(key) == nil"),
+	},
+	{
+		"O11 a release applies to any sequence", "ownership.TestRaceReleaseIsDuplicatedAfterReacquire",
+		forceTrue("ownership/audit.go", "listed.sequence == named.Sequence"),
+	},
+	{
+		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
+		forceFalse("ownership/audit.go", "l.findOutstanding(named.Key, named.LookupID) != nil"),
+	},
+	{
+		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
+		slices.Concat(
+			replaceText("ownership/damping.go", "|| e.isHeld() {", "{"),
+			forceFalse("ownership/handover.go", "e.handle.Load() != nil"),
+		),
+	},
+	{
+		"O12 an offer stands after the record gets a handle", "ownership.TestRaceMoveFollowsAcquire",
+		replaceText("ownership/handover.go", "if message.Purpose == purposeMove {", "if false {"),
+	},
+	{
+		"O12 a contended record moves freely", "ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools",
+		forceFalse("ownership/damping.go", "isContended && !isDominant"),
+	},
+	{
+		"O13 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
+		replaceText("ownership/ledger.go", "candidate.ID == id", "false"),
+	},
+	{
+		"O13 a tombstone drops its receipts", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("ownership/state.go", "s.getLedger().dropExpired(", "if isTombstone { s.getLedger().Requests = nil }; s.getLedger().dropExpired("),
+	},
+	{
+		"O13 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("ownership/state.go", "s.ledger.getLastExpiry()", "0"),
+	},
+	{
+		"O13 a failed conditional write leaves no receipt", "ownership.TestRaceFailedCompareAndSwapIsRetried",
+		replaceText("ownership/execute.go", "if result != statusMemoryFull {", "if result != statusMemoryFull && w.isDirty {"),
+	},
+	{
+		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		forceFalse("ownership/execute.go", "receipt.ID == forwarded.ID"),
+	},
+	{
+		"O13 a batch runs after its origin's next one", "ownership.TestRaceBatchIsDelayedPastItsSuccessor",
+		forceFalse("ownership/execute.go", "receipt.ID > forwarded.ID"),
+	},
+	{
+		"O13 an unanswered batch is sent under a new id", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		skipStatement("ownership/origin.go", "o.forward.hasUnansweredAttempt = true"),
+	},
+	{
+		"O13 a dropped receipt raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
+		forceFalse("ownership/ledger.go", "forwarded.CreatedAt <= g.Floor"),
+	},
+	{
+		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
+		forceFalse("ownership/ledger.go", "forwarded.Number <= g.PurgedNumber"),
+	},
+}

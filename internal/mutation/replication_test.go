@@ -1,0 +1,230 @@
+package mutation
+
+import "slices"
+
+// replicationMutations remove rules R1 to R10.
+var replicationMutations = []mutation{
+	{
+		"R1 a lower sequence is not refused", "replication.TestLowerSequenceIsSuperseded",
+		forceFalse("replication/voter.go", "held.Version.Sequence > claim.Sequence"),
+	},
+	{
+		"R1 a lower counter replaces a higher one", "replication.TestDelayedLowerCounterIsNotStored",
+		forceFalse("replication/voter.go", "held.Version.Compare(version) > 0"),
+	},
+	{
+		"R1 a voter accepts an expelled owner's write", "replication.TestRaceExpelledOwnersWriteArrivesAfterLoad",
+		forceFalse("replication/voter.go", "!v.clusterMap.IsMember(from)"),
+	},
+	{
+		"R1 an acknowledgement precedes the fsync", "replication.TestWriteCommitsAfterTwoSyncs simulator.TestRacePowerLossBeforeAnyReconfiguration",
+		forceTrue("replication/voter.go", "position <= v.syncedPosition"),
+	},
+	{
+		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",
+		forceTrue("replication/acknowledgements.go", "q.pending[index].position <= position"),
+	},
+	{
+		"R1 a load misses unsynced writes", "replication.TestRaceLoadWhileExpelledOwnersWriteAwaitsSync",
+		replaceText("replication/voter.go", "if err == nil &&", "if v.store.Position() > v.syncedPosition { copied, found = versioned.Copy{}, false }; if err == nil &&"),
+	},
+	{
+		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",
+		forceFalse("replication/client.go", "write.copied.Version != acknowledgement.Version"),
+	},
+	{
+		"R1 the log does not sync its writes", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("storage/filesystem.go", "return file.Sync()", "return nil"),
+	},
+	{
+		"R1 the log does not sync its files at start", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("storage/recovery.go", "syncRecoveredFiles() error {", "syncRecoveredFiles() error { if true { return nil };"),
+	},
+	{
+		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
+		forceFalse("replication/voter.go", "number != configuration.Number"),
+	},
+	{
+		"R2 a reply under another number counts", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
+		forceFalse("replication/client.go", "number != outstanding.number"),
+	},
+	{
+		"R2 replies outlive a change of number", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
+		skipStatement("replication/client.go", "outstanding.replied = tally{}"),
+	},
+	{
+		"R2 copy data of an earlier exchange is applied", "replication.TestRaceCopyDataDelayedPastCommitAndPurge",
+		slices.Concat(
+			forceFalse("replication/copy_scheduler.go", "task.configuration.Number != exchange.Number"),
+			forceFalse("replication/copy_scheduler.go", "task.exchangeID != exchange.ID"),
+		),
+	},
+	{
+		"R2 a sync report under another number counts", "placement.TestStaleAndBlockedReportsDoNotCommit",
+		replaceText("placement/planner.go", "if number != state.Number ||", "if number = state.Number;"),
+	},
+	{
+		"R2 a former owner keeps retransmitting", "ownership.TestReleaseCancelsQuorumRequests",
+		skipStatement("ownership/owner.go", "l.replicator.Cancel(e.key)"),
+	},
+	{
+		"R3 one voter is a write quorum", "replication.TestWriteCommitsAfterTwoSyncs",
+		replaceText("replication/quorum.go", ">= clustermap.WriteQuorumSize(len(seats))", ">= 1"),
+	},
+	{
+		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
+		forceTrue("replication/quorum.go", "len(configuration.Next) == 0"),
+	},
+	{
+		"R3 an unsynced write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZonesAndNoSync",
+		forceTrue("replication/quorum.go", "!needsTwoZones"),
+	},
+	{
+		"R3 a write is acknowledged before it commits", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("ownership/owner.go", "w.uncommitted = append(w.uncommitted, j)", "l.finishJob(e, j)"),
+	},
+	{
+		"R3 a read returns state that is still committing", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("ownership/owner.go", "w.committing = append(w.committing, j)", "l.finishJob(e, j)"),
+	},
+	{
+		"R3 a local read sees an uncommitted write", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.Store(w.sent)"),
+	},
+	{
+		"R3 a write that was sent is reported as rejected", "ownership.TestCloseEndsHandlesAndClassifiesRequests",
+		replaceText("ownership/task.go", "if t.inDoubt {", "if false {"),
+	},
+	{
+		"R4 one voter is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
+		replaceText("replication/quorum.go", ">= clustermap.ReadQuorumSize(len(configuration.Voters))", ">= 1"),
+	},
+	{
+		"R4 a load takes the first copy", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
+		forceFalse("replication/client.go", "reply.Copy.Version.Compare(load.copied.Version) > 0"),
+	},
+	{
+		"R4 a reply to an earlier load counts", "replication.TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks",
+		forceFalse("replication/client.go", "load.sequence != reply.Sequence"),
+	},
+	{
+		"R4 a loaded copy is not written back", "ownership.TestLoadedCopyIsWrittenBack",
+		replaceText("ownership/owner.go", "w.markChanged()", "if found { l.setCommitted(w.entry, &copied) } else { w.markChanged() }"),
+	},
+	{
+		"R4 an absent key is not written back", "ownership.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
+		replaceText("ownership/owner.go", "w.markChanged()", "if found { w.markChanged() } else { l.setCommitted(w.entry, &copied) }"),
+	},
+	{
+		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
+		replaceText("replication/scan.go", "hasWriteQuorum(c.getConfiguration(outstanding), false)", "hasReadQuorum(c.getConfiguration(outstanding))"),
+	},
+	{
+		"R5 a copy reads one source", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
+		replaceText("replication/copy.go", "= clustermap.ReadQuorumSize(len(sources))", "= 1"),
+	},
+	{
+		"R5 one source counts twice", "replication.TestCopyNeedsReadQuorumOfDistinctSources",
+		replaceText("replication/copy.go", "if isDuplicate ||", "if false && isDuplicate ||"),
+	},
+	{
+		"R5 a sync is reported before it is durable", "replication.TestSyncIsReportedOnlyWhenDurableAndCurrent",
+		forceTrue("replication/copy_scheduler.go", "v.copies.unsynced[0].position <= v.syncedPosition"),
+	},
+	{
+		"R5 one report commits a reconfiguration", "placement.TestStaleAndBlockedReportsDoNotCommit",
+		replaceText("placement/reports.go", "len(report.synced) == len(partition.Next)", "len(report.synced) > 0"),
+	},
+	{
+		"R5 a commit keeps the number", "placement.TestRandomFaultsKeepRulesAndConverge",
+		replaceText("placement/reconfigure.go", "partition.Number = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
+	},
+	{
+		"R5 a next with an expelled member is kept", "placement.TestRandomFaultsKeepRulesAndConverge",
+		forceFalse("placement/reconfigure.go", "!areAllLive(draft, partition.Next)"),
+	},
+	{
+		"R6 a key that no source holds is kept", "replication.TestRaceAbandonedMemberReturnsAfterDeleteAndPurge",
+		skipStatement("replication/copy.go", "v.removeUnlistedKeys(task, highest, keepsLocal)"),
+	},
+	{
+		"R6 an old local copy above the sources' is kept", "replication.TestCopyRepairsLaggingVoterAndLowersUncommittedCopy",
+		replaceText("replication/copy.go", "candidate.Version != local.Version", "candidate.Version.Compare(local.Version) > 0"),
+	},
+	{
+		"R6 a copy undoes an accepted write", "replication.TestRaceWriteAcceptedDuringCopy",
+		skipStatement("replication/voter.go", "task.recordAcceptedWrite(message.Key)"),
+	},
+	{
+		"R6 a write equal to the old copy does not count", "replication.TestRaceWriteAcceptedDuringCopy",
+		replaceText("replication/voter.go", ".copy; task != nil", ".copy; task != nil && held.Version != version"),
+	},
+	{
+		"R6 a next voter clears its disk first", "replication.TestRacePowerLossDuringCopyWithOneOldDisk",
+		replaceText("replication/copy.go", "return task\n", "if !task.isSource { budget := workBudget(1 << 30); v.discardBatch(partition, &budget) }; return task\n"),
+	},
+	{
+		"R7 a partition falls to one voter", "placement.TestTwoFailuresInSuccession",
+		replaceText("placement/reconfigure.go", "\treturn 2", "\treturn 1"),
+	},
+	{
+		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",
+		replaceText("placement/reconfigure.go", "return listLiveSeats(draft, partition.Voters), nil", "return nil, nil"),
+	},
+	{
+		"R8 a recovery starts before every disk is back", "placement.TestRecoveryWaitsForEveryDisk",
+		forceFalse("placement/layout.go", "!seat.DiskLost"),
+	},
+	{
+		"R8 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
+		forceTrue("replication/copy.go", "isServing(configuration)"),
+	},
+	{
+		"R8 a disk below the copied number is a source", "replication.TestRaceRecoveryWithDiskFromBeforePurge",
+		forceTrue("replication/copy_source.go", "syncMark >= configuration.CopiedNumber"),
+	},
+	{
+		"R8 the first voters write no sync mark", "replication.TestRaceFirstFullRestartBeforeAnyReconfiguration simulator.TestRacePowerLossBeforeAnyReconfiguration",
+		replaceText("replication/copy_scheduler.go", "v.store.SetSyncMark(uint32(task.partition), number)", "v.store.SetSyncMark(uint32(task.partition), number*uint64(min(1, len(task.configuration.Voters))))"),
+	},
+	{
+		"R8 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",
+		forceFalse("replication/copy.go", "len(replies) == 0"),
+	},
+	{
+		"R8 quorums exist during a recovery", "replication.TestNoQuorumBeforePlacementOrDuringRecovery",
+		forceTrue("replication/quorum.go", "!isRecovering(configuration)"),
+	},
+	{
+		"R8 a partly discarded disk keeps its sync mark", "replication.TestDiscardRemovesMarkFirstAfterDelay",
+		skipStatement("replication/discard.go", "v.store.SetSyncMark(uint32(partition), 0)"),
+	},
+	{
+		"R8 a restarted voter discards its former incarnation's data", "replication.TestDataIsKeptWhileNameHasSeat",
+		replaceText("replication/discard.go", "seat.Name == member.Name", "seat.Incarnation == v.self"),
+	},
+	{
+		"R9 an abandoned reconfiguration purges", "replication.TestPurgeWaitsForCommitAndDeadline",
+		forceFalse("replication/purge.go", "configuration.CopiedNumber != task.number"),
+	},
+	{
+		"R9 a purge does not wait for every list", "replication.TestLostTombstoneListPostponesPurge",
+		forceFalse("replication/purge.go", "task.listed.count() < len(voters)"),
+	},
+	{
+		"R9 lists match by key alone", "replication.TestPurgeNeedsExactVersionInEveryList",
+		forceFalse("replication/purge.go", "message.Tombstones[index].Version != own.Version"),
+	},
+	{
+		"R9 a purge removes a later write", "replication.TestPurgeNeedsExactVersionInEveryList",
+		forceTrue("replication/purge.go", "held.Version == tombstone.Version"),
+	},
+	{
+		"R9 a purge ignores the retry window", "replication.TestPurgeWaitsForCommitAndDeadline",
+		forceTrue("replication/purge.go", "header.Deadline <= now"),
+	},
+	{
+		"R10 voters share a zone", "placement.TestBalanceThroughJoinAndLoss",
+		replaceText("placement/layout.go", "registered.zone = zone", "registered.zone = zone[:0]"),
+	},
+}

@@ -1,0 +1,129 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/record"
+)
+
+func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
+	c := newTestCluster(t)
+	c.abandonGrant()
+	first := c.submit(nodeB, Request{Action: Acquire})
+	released := c.intercept(kindTransferAnswer)
+	c.deliver(released)
+	second := c.submit(nodeC, Request{Action: Acquire})
+	slowTransfer := c.intercept(kindTransfer)
+
+	c.deliver(released)
+	c.settle()
+	require.False(t, second.isDone)
+
+	c.deliver(slowTransfer)
+	c.settle()
+	c.requireSuccess(second)
+	require.True(t, isLost(c.requireSuccess(first).Handle))
+}
+
+// A lock-free reader can pause between finding an entry and reading it.
+func TestReadThatBeganBeforeHandoverFindsNothing(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	found := c.nodes[nodeA].findEntry(testKey)
+	c.acquire(nodeB)
+
+	_, isRead := c.nodes[nodeA].readEntry(found)
+
+	require.False(t, isRead)
+}
+
+func TestLostTransferIsRetransmitted(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	acquire := c.submit(nodeB, Request{Action: Acquire})
+	c.intercept(kindTransfer)
+
+	c.runFor(time.Second)
+
+	c.requireSuccess(acquire)
+}
+
+// The owner never learns that the voters have its write. Whatever the next owner
+// reads, the one after it must read the same.
+func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
+	// The owner gives up while the acquire's first lookup is still outstanding.
+	c := newTestCluster(t, func(config *Config) { config.HandoverTimeout = config.RetryInterval / 2 })
+	c.execute(nodeA, record.Set("old", 0))
+	c.nodes[nodeA].isQuorumBlocked = true
+	write := c.submit(nodeA, makeRequest(record.Set("new", 0)))
+	c.stored[testKey] = *c.nodes[nodeA].findEntry(testKey).work.sent
+	acquire := c.submit(nodeB, Request{Action: Acquire})
+	c.runFor(time.Second)
+	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
+	c.requireSuccess(acquire)
+	observed := c.execute(nodeB, record.Get()).Value
+
+	c.expel(nodeB)
+
+	require.Equal(t, observed, c.execute(nodeC, record.Get()).Value)
+}
+
+func TestRaceTransferOvertakesGrant(t *testing.T) {
+	c := newTestCluster(t)
+	first := c.submit(nodeA, Request{Action: Acquire})
+	grant := c.intercept(kindAnswer)
+	second := c.submit(nodeB, Request{Action: Acquire})
+	c.settle()
+
+	c.deliver(grant)
+	c.settle()
+
+	require.Less(t, c.requireSuccess(first).Handle.Token(), c.requireSuccess(second).Handle.Token())
+}
+
+// The owner must judge the transfer by the generation that it is still committing.
+func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Generation: 1}))
+	c.nodes[nodeB].isQuorumBlocked = true
+	newer := c.submit(nodeB, Request{Action: Acquire, Generation: 3})
+	older := c.submit(nodeC, Request{Action: Acquire, Generation: 2})
+	c.settle()
+
+	c.nodes[nodeB].isQuorumBlocked = false
+	c.settle()
+
+	require.ErrorIs(t, older.Err, ErrStaleGeneration)
+	require.False(t, isLost(c.requireSuccess(newer).Handle))
+}
+
+func TestRaceReleaseIsDuplicatedAfterReacquire(t *testing.T) {
+	c := newTestCluster(t)
+	c.abandonGrant()
+	c.submit(nodeB, makeRequest(record.Get()))
+	duplicate := c.intercept(kindDisown)
+	c.deliver(duplicate)
+	handle := c.acquire(nodeA)
+
+	c.deliver(duplicate)
+	c.acquire(nodeC)
+
+	require.True(t, isLost(handle))
+}
+
+func TestRaceMoveFollowsAcquire(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeA, record.Set("value", 0))
+	read := c.submit(nodeB, makeRequest(record.Get()))
+	offer := c.intercept(kindAnswer)
+	handle := c.acquire(nodeA)
+
+	c.deliver(offer)
+	c.settle()
+
+	require.Equal(t, "value", c.requireSuccess(read).Results[0].Value)
+	require.False(t, isLost(handle))
+}
