@@ -78,7 +78,12 @@ func (m *Meter) AddRecord(entries []history.Entry) {
 		}
 		if entry.Returned == history.Never {
 			m.totals.UntimedCount++
-		} else if entry.Completion != 0 {
+			continue
+		}
+		if entry.Outcome == history.OutcomeRefused || entry.Outcome == history.OutcomeUnknown {
+			m.totals.ErrorCount++
+		}
+		if entry.Completion != 0 {
 			m.addOperation(entry)
 		}
 	}

@@ -40,6 +40,9 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 		m.addExpulsion(sample.At)
 	}
 	m.previous.Health = sample.Health
+	if sample.Health.IsLeader {
+		m.markLeaderEvents(sample.At)
+	}
 	if sample.Counters != nil {
 		m.addCounters(sample.Counters, sample.At)
 	}
@@ -64,6 +67,16 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 		growTo(&m.totals.Timeline, m.nextIndex).merge(&share)
 	}
 	m.previous.CPU = sample.CPU
+}
+
+// markLeaderEvents marks the events that hit this node just after it was seen to lead.
+func (m *ProcessMeter) markLeaderEvents(at time.Duration) {
+	for index := range m.load.Events {
+		event := &m.load.Events[index]
+		if lead := event.At.Duration() - at; lead >= 0 && lead <= 2*worker.SampleInterval && event.HasNode(m.node) {
+			m.totals.Events[index].HitsLeader = true
+		}
+	}
 }
 
 func (m *ProcessMeter) addCounters(counters *target.Counters, at time.Duration) {

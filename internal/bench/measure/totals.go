@@ -22,6 +22,8 @@ type Totals struct {
 	HotNodes []Counts
 	// UntimedCount counts the operations in flight on a node that was killed or cut off.
 	UntimedCount int64
+	// ErrorCount counts the calls of the traffic that returned a retryable refusal or an unknown outcome.
+	ErrorCount int64
 	// StaleWrites counts the writes through replaced handles; Completed are those accepted.
 	StaleWrites Counts
 	Cluster     Cluster
@@ -90,6 +92,8 @@ type Event struct {
 	StalledDisplaced, StalledOthers int64
 	// Slices divides the window into periods of StallThreshold.
 	Slices []Slice
+	// HitsLeader is set if one of the event's nodes was the leader.
+	HitsLeader bool
 }
 
 // Slice is a sample of the records that were not displaced: those that were
@@ -104,6 +108,7 @@ func (e *Event) merge(other *Event) {
 	e.StalledDisplaced += other.StalledDisplaced
 	e.StalledOthers += other.StalledOthers
 	e.addSlices(other.Slices)
+	e.HitsLeader = e.HitsLeader || other.HitsLeader
 }
 
 func (e *Event) addSlices(slices []Slice) {
@@ -170,6 +175,7 @@ func (t *Totals) Merge(other *Totals) {
 		t.HotNodes[index].merge(counts)
 	}
 	t.UntimedCount += other.UntimedCount
+	t.ErrorCount += other.ErrorCount
 	t.StaleWrites.merge(other.StaleWrites)
 
 	t.Cluster.Expulsions += other.Cluster.Expulsions

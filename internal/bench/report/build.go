@@ -31,7 +31,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		CheckedOps: verdict.CheckedCalls, Violations: verdict.CountViolations(),
 		ViolationsByClass: verdict.Violations, ViolationExamples: verdict.Examples,
 		UnreadableRecords: int64(summary.KeyCount) - verdict.FinalReads,
-		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount,
+		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount, CallErrors: totals.ErrorCount,
 		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
 
 		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,

@@ -101,3 +101,24 @@ func TestSamplesGiveCostRedundancyAndExpulsions(t *testing.T) {
 	require.EqualValues(t, 3, report.Events[0].RedundancyRestoredSeconds)
 	require.Equal(t, 1, report.FalseExpulsions)
 }
+
+func TestErrorsOtherThanFencingAreCounted(t *testing.T) {
+	var entries []history.Entry
+	for _, outcome := range []history.Outcome{history.OutcomeOK, history.OutcomeFenced, history.OutcomeRefused, history.OutcomeUnknown} {
+		entry := newOperation(0, 0, history.ClassWrite, 1000, 1003)
+		entry.Outcome = outcome
+		entries = append(entries, entry)
+	}
+	require.EqualValues(t, 2, buildReport(t, entries, nil).CallErrors)
+}
+
+func TestEventHitsLeaderOnlyIfItsNodeLedJustBefore(t *testing.T) {
+	hitsLeader := func(node int, at time.Duration) bool {
+		return buildReport(t, nil, func(load *workload.Workload, totals *measure.Totals) {
+			measure.NewProcessMeter(load, totals, node, 0).AddSample(worker.Sample{At: at, Health: target.Health{IsLeader: true}})
+		}).Events[0].HitsLeader
+	}
+	require.True(t, hitsLeader(1, 3900*time.Millisecond))
+	require.False(t, hitsLeader(1, 3*time.Second))
+	require.False(t, hitsLeader(0, 3900*time.Millisecond))
+}

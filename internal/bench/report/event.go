@@ -17,6 +17,7 @@ func (b *builder) buildEvent(index int) Event {
 		Action:                    event.Action,
 		AtSeconds:                 Figure(event.At),
 		WindowEndSeconds:          Figure(event.GetWindowEnd().Seconds()),
+		HitsLeader:                totals.HitsLeader,
 		ResumeSeconds:             Figure(totals.ResumeTime.Seconds()),
 		UnaffectedP99:             buildLatency(&totals.Unaffected).P99,
 		RedundancyRestoredSeconds: b.measureRestoration(event),

@@ -49,8 +49,10 @@ type Report struct {
 	// MissingHistories lists the nodes whose calls could not be checked or timed.
 	MissingHistories []int `json:"missing_histories,omitempty"`
 	UnknownWrites    int64 `json:"unknown_writes"`
-	UntimedOps       int64 `json:"untimed_ops"`
-	StaleWrites      int64 `json:"stale_writes"`
+	// CallErrors counts the calls that returned any error but a fenced token or generation.
+	CallErrors  int64 `json:"call_errors"`
+	UntimedOps  int64 `json:"untimed_ops"`
+	StaleWrites int64 `json:"stale_writes"`
 	// StaleWritesAccepted preceded the takeover, unless they are violations.
 	StaleWritesAccepted int64 `json:"stale_writes_accepted"`
 
@@ -128,6 +130,7 @@ type Event struct {
 	Action                    workload.Action `json:"action"`
 	AtSeconds                 Figure          `json:"at_s"`
 	WindowEndSeconds          Figure          `json:"window_end_s"`
+	HitsLeader                bool            `json:"hits_leader"`
 	DisplacedDevices          int             `json:"displaced_devices"`
 	ResumeSeconds             Figure          `json:"resume_s"`
 	MaxStallSeconds           Figure          `json:"max_stall_s"`

@@ -77,7 +77,11 @@ func (r *Report) writeEvents(text *strings.Builder) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "event\tat (s)\tdisplaced\tresume (s)\tmax stall (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
 	for _, event := range r.Events {
-		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\t%.1f%%\t%s\t%s\t%.0f\t\n", event.Action, event.AtSeconds, event.DisplacedDevices,
+		action := string(event.Action)
+		if event.HitsLeader {
+			action += " (leader)"
+		}
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\t%.1f%%\t%s\t%s\t%.0f\t\n", action, event.AtSeconds, event.DisplacedDevices,
 			formatFigure(event.ResumeSeconds, 2), formatFigure(event.MaxStallSeconds, 2), 100*event.StalledFraction,
 			formatMicroseconds(event.UnaffectedP99), formatFigure(event.RedundancyRestoredSeconds, 1), event.TakeoversPerSecond)
 	}
@@ -85,8 +89,8 @@ func (r *Report) writeEvents(text *strings.Builder) {
 }
 
 func (r *Report) writeChecks(text *strings.Builder) {
-	fmt.Fprintf(text, "\nChecked %d calls: %d violations, %d false expulsions, at most %d hops per lookup\n",
-		r.CheckedOps, r.Violations, r.FalseExpulsions, r.MaxHops)
+	fmt.Fprintf(text, "\nChecked %d calls: %d violations, %d false expulsions, %d errors other than fencing, at most %d hops per lookup\n",
+		r.CheckedOps, r.Violations, r.FalseExpulsions, r.CallErrors, r.MaxHops)
 	if len(r.MissingHistories) > 0 {
 		fmt.Fprintf(text, "The calls of nodes %v are missing, so the check is partial\n", r.MissingHistories)
 	}

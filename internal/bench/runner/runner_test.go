@@ -75,7 +75,7 @@ func newConfig(t *testing.T, events string) *Config {
 	}
 	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 200, "duration_s": 1.5, "ops_per_s": 300,
 		"moves_per_s": 40, "stale_writer_fraction": 1, "remote_op_fraction": 0.1, "churn_per_s": 10, "reconnect_spread_s": 0.2,
-		"hot_keys": {"count": 1, "nodes": 3, "ops_per_s": 60, "write_fraction": 0.9}, "events": [` + events + `]}`))
+		"hot_keys": {"count": 1, "nodes": 3, "ops_per_s": 60, "write_fraction": 0.9, "holder": 3}, "events": [` + events + `]}`))
 	require.NoError(t, err)
 	return &Config{
 		Workload: load, Target: roamkvtarget.Target{}, TargetName: "roamkv", Interface: "embedded", Durability: "disk",

@@ -122,6 +122,8 @@ type Health struct {
 	Epoch uint64
 	// IsDegraded is set while some record has too few live copies.
 	IsDegraded bool
+	// IsLeader is set on the node that decides the membership.
+	IsLeader bool
 }
 
 // Counters are cumulative since the worker started.

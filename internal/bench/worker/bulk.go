@@ -19,6 +19,11 @@ func (w *worker) loadDevices(ctx context.Context) error {
 	for key := uint32(w.config.Node); int(key) < w.load.Records; key += uint32(w.load.Nodes) {
 		sessions = append(sessions, w.connectDevice(key, key, schedule.FirstGeneration))
 	}
+	if hot := &w.load.HotKeys; hot.Holder != nil && *hot.Holder == w.config.Node {
+		for index := range hot.Count {
+			sessions = append(sessions, &session{key: w.load.GetHotKey(index), generation: schedule.FirstGeneration})
+		}
+	}
 	return w.runBulk(ctx, len(sessions), &w.loadedKeys, func(index int) operation {
 		return operation{class: history.ClassLoad, kind: history.KindUpdate, key: sessions[index].key, session: sessions[index]}
 	})

@@ -59,6 +59,9 @@ func (w *Workload) validate() error {
 			checkRange("hot_keys.ops_per_s", w.HotKeys.OpsPerSecond, 0, maxRate),
 			checkRange("hot_keys.write_fraction", w.HotKeys.WriteFraction, 0, 1))
 	}
+	if holder := w.HotKeys.Holder; holder != nil {
+		problems = append(problems, checkRange("hot_keys.holder", *holder, 0, w.Nodes-1))
+	}
 	if err := errors.Join(problems...); err != nil {
 		return err
 	}

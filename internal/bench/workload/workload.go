@@ -66,6 +66,9 @@ type HotKeys struct {
 	Nodes         int     `json:"nodes"`
 	OpsPerSecond  float64 `json:"ops_per_s"`
 	WriteFraction float64 `json:"write_fraction"`
+	// Holder, if set, is the node that acquires the records before the traffic,
+	// so that an event can name their owner.
+	Holder *int `json:"holder,omitempty"`
 }
 
 // ReadFile reads and validates the workload file at path.

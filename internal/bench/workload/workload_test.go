@@ -47,6 +47,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"write_mix": {}`:             "write_mix has no positive weight",
 		`"value_bytes": {"max": 100}`: "value_bytes.max is 100",
 
+		`"hot_keys": {"count": 1, "nodes": 1, "holder": 9}`:                         "hot_keys.holder is 9",
 		`"hot_keys": {"count": 1, "nodes": 5}`:                                      "hot_keys.nodes is 5",
 		`"events": [{"action": "reboot"}]`:                                          `events[0]: action is "reboot"`,
 		`"events": [{"action": "pause", "nodes": [1]}]`:                             "requires duration_s",

@@ -45,7 +45,7 @@ func (o *observer) GetHealth() target.Health {
 			return countLiveVoters(current, partition) < o.copyCount
 		})
 	}
-	o.health.Incarnation = uint64(o.internal.Self())
+	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
 	return o.health
 }
 
