@@ -198,6 +198,25 @@ func TestKillWriteKillRestart(t *testing.T) {
 	}
 }
 
+// The owner can still reach one copy, its own. That must not acknowledge a write.
+func TestIsolatedOwnerIsVoter(t *testing.T) {
+	t.Parallel()
+	for _, durability := range durabilities {
+		t.Run(string(durability), func(t *testing.T) {
+			runScenario(t, clusterOptions{durability: durability}, func(c *cluster) {
+				key := newKey("aimed")
+				owner := pickOne(c.locateKey(key).voters)
+				stale := owner.openSession(key)
+				c.network.isolateNodes(linkDropping, owner)
+				stale.execute(call.Increment)
+				c.pickNode(owner).openSession(key)
+				stale.execute(call.Get)
+				stale.execute(call.Increment)
+			})
+		})
+	}
+}
+
 func TestPartitions(t *testing.T) {
 	t.Parallel()
 	partitions := map[string]func(c *cluster, side, others []*node){

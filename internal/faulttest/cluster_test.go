@@ -29,7 +29,6 @@ const (
 	faultDuration = 1500 * time.Millisecond
 	// toleratedPause is the longest pause that must not expel a node.
 	toleratedPause = 250 * time.Millisecond
-	partitionCount = 64
 	seedCount      = 3
 )
 
@@ -38,7 +37,9 @@ var durabilities = []roamkv.Durability{roamkv.DiskDurability, roamkv.MemoryDurab
 type clusterOptions struct {
 	// nodeCount is 5 if zero. spareCount more nodes exist, but are not started.
 	nodeCount, spareCount int
-	durability            roamkv.Durability
+	// partitionCount is 64 if zero.
+	partitionCount int
+	durability     roamkv.Durability
 	// timeout is the nodes' operation timeout, or 2 s if zero.
 	timeout time.Duration
 }
@@ -95,7 +96,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 		c.nodes = append(c.nodes, added)
 	}
 	require.NoError(t, runBinary(append([]string{
-		"init", "--nodes", strconv.Itoa(options.nodeCount), "--partitions", strconv.Itoa(partitionCount),
+		"init", "--nodes", strconv.Itoa(options.nodeCount), "--partitions", strconv.Itoa(cmp.Or(options.partitionCount, 64)),
 		"--durability", string(cmp.Or(options.durability, roamkv.DiskDurability)),
 	}, c.nodes[0].listIdentityFlags()...)...))
 	return c

@@ -106,7 +106,7 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		dead, owner := coordinators[:2], c.pickNode(coordinators...)
 		requester := c.pickNode(dead[0], dead[1], owner)
 		locations := map[session]location{}
-		for range partitionCount / 2 {
+		for range 32 {
 			opened := owner.openSession(newKey("aimed"))
 			locations[opened] = c.locateKey(opened.key)
 		}

@@ -95,7 +95,7 @@ func TestRestartAllNodes(t *testing.T) {
 }
 
 func TestRestartAllNodesOnNewAddresses(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
+	runScenario(t, clusterOptions{partitionCount: 4096}, func(c *cluster) {
 		c.killAll()
 		for _, n := range c.nodes {
 			n.changeAddress()
