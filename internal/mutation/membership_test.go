@@ -39,7 +39,7 @@ var membershipMutations = []mutation{
 	{
 		"M2 a leader grants before it has applied its inherited log", "membership.TestRaceNewLeaderInheritsUncommittedExpulsion",
 		slices.Concat(
-			replaceText("membership/raft.go", "if len(entries) == 0 {", "if false {"),
+			replaceText("membership/raft.go", "if len(entries) == 0 {", "if len(entries) == 0 && c.role.RaftState != raft.StateLeader {"),
 			forceTrue("membership/raft.go", "c.log.getTerm(c.applied) == c.log.Term"),
 			replaceText("membership/leases.go", "d.rounds.grants = append(d.rounds.grants, grant)", "d.sendLeaseReply(&grant, d.getLeaseDuration())"),
 		),
@@ -177,7 +177,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M6 a sole voter starts at once", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
-		forceTrue("membership/recovery.go", "len(l.discovery.unansweredSeeds) == 0"),
+		forceTrue("membership/recovery.go", "c.hasEnoughWitnesses(&selected)"),
 	},
 	{
 		"M7 a join evicts the holder of its name", "membership.TestJoinNeverEvictsLiveHolder",

@@ -41,6 +41,26 @@ var replicationMutations = []mutation{
 		replaceText("storage/recovery.go", "syncRecoveredFiles() error {", "syncRecoveredFiles() error { if true { return nil };"),
 	},
 	{
+		"R1 the log retires a segment before it syncs", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("storage/compaction.go", "durable first.\n\tif _, err := l.commitPending();", "durable first.\n\tif err := error(nil);"),
+	},
+	{
+		"R1 the log does not sync a new segment's name", "storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("storage/segment.go", "l.options.FileSystem.SyncDirectory(l.path)", "error(nil)"),
+	},
+	{
+		"R1 the log keeps the header of a torn batch", "storage.TestTruncatedBatchCannotBeCompletedLater",
+		replaceText("storage/batch.go", "min(batchHeaderBytes, size-end)", "0"),
+	},
+	{
+		"R1 the log takes corruption for a torn tail", "storage.TestOnlyLastBatchCanBeTorn",
+		forceFalse("storage/batch.go", "bytes.Contains(window, tag)"),
+	},
+	{
+		"R1 the log accepts missing batches", "storage.TestDamageIsDetectedOrHarmless",
+		forceFalse("storage/recovery.go", "previousEnd != l.durableEnd"),
+	},
+	{
 		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
 		forceFalse("replication/voter.go", "number != configuration.Number"),
 	},
