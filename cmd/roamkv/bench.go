@@ -84,6 +84,7 @@ func (o *benchOptions) addFlags(command *cobra.Command) {
 
 	flags.StringSliceVar(&config.Machines, "machines", nil, "run on many machines: the `host:port` of each, in the same order everywhere")
 	flags.IntVar(&config.MachineIndex, "machine-index", 0, "this machine's index in --machines")
+	flags.BoolVar(&config.IsFirstMachineDedicated, "dedicated-first-machine", false, "run no nodes on the first machine, so that an external event can kill all of them")
 	flags.StringVar(&config.ListenHost, "listen-host", "", "the `host` to listen on (default: this machine's host in --machines)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials-dir", "", "the `directory` of the credentials that all machines share")
 	flags.DurationVar(&config.ClockUncertainty, "clock-uncertainty", 25*time.Millisecond, "how far the machines' clocks may diverge during the run")

@@ -26,7 +26,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 	b := builder{load: load, schedule: summary, totals: totals}
 	report := &Report{
 		Name: load.Name, Target: plan.Target, TargetOptions: plan.Options, Interface: plan.Interface, Durability: plan.Durability,
-		Machines: len(plan.Machines), Workload: load,
+		Machines: plan.CountNodeMachines(), Workload: load,
 
 		CheckedOps: verdict.CheckedCalls, Violations: verdict.CountViolations(),
 		ViolationsByClass: verdict.Violations, ViolationExamples: verdict.Examples,

@@ -41,6 +41,9 @@ type Config struct {
 	// local, and the remaining fields are not used.
 	Machines     []string
 	MachineIndex int
+	// IsFirstMachineDedicated keeps nodes off the first machine, so that an
+	// external event can kill every node.
+	IsFirstMachineDedicated bool
 	// ListenHost is the host on which to listen. If empty, it is that in Machines.
 	ListenHost           string
 	CredentialsDirectory string
@@ -73,13 +76,22 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--machine-index is %d, but --machines has %d addresses", c.MachineIndex, len(c.Machines))
 	case c.IsResumed && c.MachineIndex == 0:
 		return errors.New("--resume needs a --machine-index above 0, because the first machine coordinates the run")
-	case len(c.Machines) > zoneCount:
+	case c.IsFirstMachineDedicated && len(c.Machines) < 2:
+		return fmt.Errorf("--machines has %d addresses, but --dedicated-first-machine needs at least 2", len(c.Machines))
+	case len(c.Machines)-c.getFirstNodeMachine() > zoneCount:
 		return fmt.Errorf("--machines has %d addresses, but the workload has only %d zones", len(c.Machines), zoneCount)
 	case len(c.Machines) > 0 && (c.CredentialsDirectory == "" || c.DataDirectory == ""):
 		return errors.New("--machines needs --credentials-dir and --data-dir")
 	}
 	_, err := parseMachines(c.Machines)
 	return err
+}
+
+func (c *Config) getFirstNodeMachine() int {
+	if c.IsFirstMachineDedicated {
+		return 1
+	}
+	return 0
 }
 
 func parseMachines(addresses []string) ([]target.Machine, error) {

@@ -67,7 +67,7 @@ func (r *runner) compareSettings(ctx context.Context) error {
 	for machine := range r.plan.Machines {
 		r.roster.Machines = append(r.roster.Machines, machine)
 	}
-	own, err := json.Marshal([]any{r.load, r.plan.Target, r.plan.Options, r.plan.Interface, r.plan.Durability, r.plan.Machines})
+	own, err := json.Marshal([]any{r.load, r.plan.Target, r.plan.Options, r.plan.Interface, r.plan.Durability, r.plan.Machines, r.plan.FirstNodeMachine})
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (r *runner) compareSettings(ctx context.Context) error {
 		return err
 	}
 	if leaders != string(own) {
-		return errors.New("the workload, --target, --target-option, --interface, --durability or --machines differs from that of the first machine")
+		return errors.New("the workload, --target, --target-option, --interface, --durability, --machines or --dedicated-first-machine differs from that of the first machine")
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 func (r *runner) loadRecords(ctx context.Context) error {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	total := int64(r.load.Records / len(r.plan.Machines))
+	total := int64(r.load.Records / r.plan.CountNodeMachines())
 	return r.showProgress("loading the records", total, func() int64 { return r.monitor.getState().loadedKeys }, func() error {
 		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
 			if !s.isInitial() {

@@ -113,7 +113,7 @@ func (r *runner) buildPlan() (err error) {
 	config := r.config
 	r.plan = &target.Plan{
 		Workload: r.load, Target: config.TargetName, Interface: config.Interface, Durability: config.Durability,
-		Options: config.TargetOptions, MachineIndex: config.MachineIndex, IsResumed: config.IsResumed,
+		Options: config.TargetOptions, MachineIndex: config.MachineIndex, FirstNodeMachine: config.getFirstNodeMachine(), IsResumed: config.IsResumed,
 		DataDirectory: filepath.Join(r.workspace.data, "nodes"), CredentialsDirectory: config.CredentialsDirectory,
 	}
 	if r.plan.Machines, err = parseMachines(config.Machines); err != nil {

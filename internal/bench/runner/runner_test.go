@@ -143,10 +143,18 @@ func TestMachinesShareOneReport(t *testing.T) {
 	})
 }
 
+func TestDedicatedFirstMachineSharesReport(t *testing.T) {
+	requireSharedReport(t, func() *Config {
+		config := newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2}`)
+		config.IsFirstMachineDedicated = true
+		return config
+	})
+}
+
 // requireSharedReport runs a benchmark as two machines on this host.
 func requireSharedReport(t *testing.T, buildConfig func() *Config) {
 	t.Helper()
-	const machineCount, portsPerMachine = 2, 1 + 2*target.PortsPerNode
+	const machineCount, portsPerMachine = 2, 1 + 4*target.PortsPerNode
 	firstPort, err := FindFreePorts(machineCount * portsPerMachine)
 	require.NoError(t, err)
 	var machines []string

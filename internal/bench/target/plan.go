@@ -30,6 +30,9 @@ type Plan struct {
 	// Options holds the values of --target-option. Deploy refuses unknown names.
 	Options  map[string]string
 	Machines []Machine
+	// FirstNodeMachine is the index of the first machine that runs nodes: 0, or 1
+	// if the first machine only coordinates the run.
+	FirstNodeMachine int
 	// MachineIndex is the index of this machine in Machines.
 	MachineIndex int
 	// ListenHost is the host on which this machine's processes listen.
@@ -43,7 +46,12 @@ type Plan struct {
 }
 
 // FindMachine returns the index of the machine that runs node.
-func (p *Plan) FindMachine(node int) int { return node / p.Workload.NodesPerZone % len(p.Machines) }
+func (p *Plan) FindMachine(node int) int {
+	return p.FirstNodeMachine + node/p.Workload.NodesPerZone%p.CountNodeMachines()
+}
+
+// CountNodeMachines returns the number of machines that run nodes.
+func (p *Plan) CountNodeMachines() int { return len(p.Machines) - p.FirstNodeMachine }
 
 // ListNodes returns the nodes of a machine, including those that events add.
 func (p *Plan) ListNodes(machine int) []int {
@@ -59,7 +67,7 @@ func (p *Plan) ListNodes(machine int) []int {
 // GetPort returns one of the ports of node. offset is below PortsPerNode.
 func (p *Plan) GetPort(node, offset int) int {
 	perZone := p.Workload.NodesPerZone
-	localIndex := node/perZone/len(p.Machines)*perZone + node%perZone
+	localIndex := node/perZone/p.CountNodeMachines()*perZone + node%perZone
 	return p.Machines[p.FindMachine(node)].Port + 1 + localIndex*PortsPerNode + offset
 }
 
