@@ -171,7 +171,7 @@ func TestRecoveryNamesAwaitedCoordinator(t *testing.T) {
 	c.nodes[1].start()
 	c.run(3 * time.Second)
 	require.Nil(t, c.findLeader())
-	require.Equal(t, []string{"node2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
+	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
 
 	c.nodes[2].address = "replacement:1"
 	c.nodes[2].restartWithDisk(nil)

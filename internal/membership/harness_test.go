@@ -113,8 +113,8 @@ func startCluster(t testing.TB, nodeCount int) *cluster {
 }
 
 func (c *cluster) addNode(zone string) *testNode {
-	name := fmt.Sprintf("node%d", len(c.nodes))
-	node := &testNode{cluster: c, name: name, zone: zone, address: name + ":1", seeds: []string{"node0:1", "node1:1", "node2:1"}, clockRate: 1}
+	name := fmt.Sprintf("node-%d", len(c.nodes))
+	node := &testNode{cluster: c, name: name, zone: zone, address: name + ":1", seeds: []string{"node-0:1", "node-1:1", "node-2:1"}, clockRate: 1}
 	c.nodes = append(c.nodes, node)
 	return node
 }

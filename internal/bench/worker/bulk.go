@@ -3,6 +3,8 @@ package worker
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,11 +32,15 @@ func (w *worker) loadDevices(ctx context.Context) error {
 }
 
 // readFinalValues stops at the first record that cannot be read. The report
-// counts the unread ones.
+// counts the unread ones, and the log has the stacks at that moment.
 func (w *worker) readFinalValues(ctx context.Context, firstKey, endKey uint32) {
-	_ = w.runBulk(ctx, int(endKey-firstKey), &w.readKeys, func(index int) operation {
+	err := w.runBulk(ctx, int(endKey-firstKey), &w.readKeys, func(index int) operation {
 		return operation{class: history.ClassFinalRead, kind: history.KindRead, key: firstKey + uint32(index)}
 	})
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "the final read stopped:", err)
+		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // only an aid
+	}
 }
 
 // runBulk runs count operations in a closed loop, until one fails.
