@@ -44,7 +44,9 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 		partition: l.clusterMap.HashKey(key), key: key, sequence: sequence,
 		arrivedAt: l.now.Monotonic, sweptAt: l.now.Monotonic,
 	}
+	// The sweeper treats the arrival as a use, but it is no operation.
 	e.useCount.Store(1)
+	l.stats.Operations--
 	l.entries.Store(key, e)
 	l.entrySet.add(e)
 	l.ownedBytes += e.estimateSize()

@@ -60,6 +60,7 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	fenced := isFenced(request, w.entry)
 	switch {
 	case request.Action == Acquire:
+		l.stats.Operations++
 		return l.executeAcquire(w, request)
 	case request.Action == Execute && request.RequestID != "":
 		t.inDoubt = true

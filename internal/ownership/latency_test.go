@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/record"
 )
 
 func TestLatencyBoundsAreInclusive(t *testing.T) {
@@ -19,4 +21,23 @@ func TestLatencyBoundsAreInclusive(t *testing.T) {
 		expected.Counts[expectedIndex] = 1
 		require.Equal(t, expected, actual, "duration %v", duration)
 	}
+}
+
+func TestRequestThatMovesRecordCountsOnce(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeA, record.Increment(1))
+	c.execute(nodeB, record.Increment(1))
+	c.acquire(nodeA)
+
+	countRequests := func(histogram LatencyHistogram) (total uint64) {
+		for _, count := range histogram.Counts {
+			total += count
+		}
+		return total
+	}
+	stats := c.nodes[nodeA].Stats()
+	require.Equal(t, uint64(2), stats.Operations)
+	require.Equal(t, uint64(1), countRequests(stats.ExecuteLatency))
+	require.Equal(t, uint64(1), countRequests(stats.AcquireLatency))
+	require.Equal(t, uint64(1), c.nodes[nodeB].Stats().Operations)
 }

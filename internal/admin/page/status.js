@@ -11,9 +11,9 @@ const pollMilliseconds = 2000;
 const timeoutMilliseconds = 5000;
 const maxRowCount = 10;
 const maxListedNameCount = 4;
-// Beyond these counts, nodes show only their names, and zones get narrower.
+// Beyond this count, nodes show only their names.
 const maxDetailedNodeCount = 12;
-const maxWideZoneCount = 32;
+const collator = new Intl.Collator("en", { numeric: true });
 
 /** @param {string[]} names */
 function formatNames(names) {
@@ -73,12 +73,12 @@ function renderTotals({ nodes, partitions, health }) {
  */
 function createNode(member, status) {
   const role = member.name === status.leader ? "★ " : member.coordinator ? "◆ " : "";
-  const details = `${member.address} · ${formatCount(member.homes)} homes · ${formatCount(member.replicas)} replicas`;
+  const details = `${member.address} · ${formatCount(member.homes)}\u00a0homes · ${formatCount(member.replicas)}\u00a0replicas`;
   const node = createElement("li", "node", role, member.draining ? "↓ " : "", member.name, createElement("span", "muted", details));
   node.classList.toggle("self", member.name === status.self.name);
   node.classList.toggle("coordinator", member.coordinator);
   node.classList.toggle("draining", member.draining);
-  node.title = details;
+  node.title = `${member.zone} · ${details}`;
   return node;
 }
 
@@ -88,13 +88,15 @@ function renderZones(status) {
   const createZone = (name, nodes) => createElement("div", "card",
     createElement("h3", "", name, createElement("small", "", nodes.length > 1 ? `${nodes.length} nodes` : "")),
     createElement("ul", "nodes", ...nodes));
-  const zones = [...Map.groupBy(status.nodes, (member) => member.zone)]
-    .map(([zone, members]) => createZone(zone, members.map((member) => createNode(member, status))));
+  const members = status.nodes.toSorted((a, b) => collator.compare(a.zone, b.zone) || collator.compare(a.name, b.name));
+  const isCompact = members.length > maxDetailedNodeCount;
+  const isMerged = isCompact && new Set(members.map((member) => member.zone)).size === members.length;
+  const zones = [...Map.groupBy(members, (member) => (isMerged ? "Each in a zone of its own" : member.zone))]
+    .map(([zone, group]) => createZone(zone, group.map((member) => createNode(member, status))));
   if (status.health.waiting) {
     zones.unshift(createZone("Not running", status.health.waiting.map(({ node }) => createElement("li", "node awaited", `✕ ${node}`))));
   }
-  getElement("zones").classList.toggle("compact", status.nodes.length > maxDetailedNodeCount);
-  getElement("zones").classList.toggle("many-zones", zones.length > maxWideZoneCount);
+  getElement("zones").classList.toggle("compact", isCompact);
   setChildren("zones", ...zones);
 }
 
