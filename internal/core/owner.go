@@ -104,7 +104,7 @@ type clientHost struct {
 
 func (h *clientHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
 	owner := &h.core.owner
-	owner.send(h.core.host, to, lane, message, to != owner.sender)
+	owner.send(h.core.host, to, lane, message, to != owner.sender && lane != wire.BackgroundLane)
 }
 
 // ownershipHost implements ownership.Host for one incarnation, so that the

@@ -13,6 +13,13 @@ import (
 // DecodeFrame returns the header and the message of frame, which it does not
 // retain. An error wraps wire.ErrMalformed.
 func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
+	return decodeFrame(frame, 0)
+}
+
+// decodeFrame does not copy the value of a write whose epoch is at most
+// installedEpoch. Such a write is delivered at once, and the voter passes the
+// value straight to its store. Writes would otherwise make most of the garbage.
+func decodeFrame(frame []byte, installedEpoch uint64) (wire.Header, wire.Message, error) {
 	header, body, err := wire.SplitFrame(frame)
 	if err != nil {
 		return header, nil, fmt.Errorf("frame header: %w", err)
@@ -21,7 +28,11 @@ func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
 	if message == nil {
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
-	if err := wire.Decode(body, message); err != nil {
+	decode := wire.Decode
+	if header.Kind == replication.KindWriteRequest && header.Epoch > 0 && header.Epoch <= installedEpoch {
+		decode = wire.DecodeAliased
+	}
+	if err := decode(body, message); err != nil {
 		return header, nil, fmt.Errorf("message of kind %d: %w", header.Kind, err)
 	}
 	return header, message, nil
@@ -45,7 +56,8 @@ func newMessage(kind wire.Kind) wire.Message {
 // Receive handles one frame and does not retain it. It fails only if the frame
 // is malformed. A membership frame may wait for the membership log's fsync.
 func (c *Core) Receive(fromAddress string, frame []byte) error {
-	header, message, err := DecodeFrame(frame)
+	installedEpoch := c.installed.Load().getEpoch()
+	header, message, err := decodeFrame(frame, installedEpoch)
 	switch {
 	case err != nil:
 		c.counters.malformedFrames.Add(1)
@@ -55,7 +67,7 @@ func (c *Core) Receive(fromAddress string, frame []byte) error {
 		c.receiveMembership(fromAddress, message)
 	case header.Kind == pingKind:
 		c.receivePing(fromAddress, header, message.(*ping))
-	case header.Epoch <= c.installed.Load().getEpoch():
+	case header.Epoch <= installedEpoch:
 		c.deliver(header, message)
 	default:
 		c.receiveFromNewerEpoch(fromAddress, header, message, len(frame))

@@ -2,6 +2,7 @@ package core
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -20,17 +21,30 @@ type voterPlane struct {
 	layer *replication.Voter
 	// syncedPosition outlives an incarnation, as the store does.
 	syncedPosition uint64
+	// awaitsSync is layer.AwaitsSync() as of the last unlock.
+	awaitsSync atomic.Bool
 	// isTicking tells retransmitted requests from replies, which are all that a
 	// voter sends otherwise and which nobody answers.
 	isTicking   bool
 	expiryHints mailbox[string]
 }
 
+func (p *voterPlane) unlock() {
+	if awaitsSync := p.layer != nil && p.layer.AwaitsSync(); awaitsSync != p.awaitsSync.Load() {
+		p.awaitsSync.Store(awaitsSync)
+	}
+	p.mutex.Unlock()
+}
+
+// AwaitsSync reports whether another node waits for the replica store's next
+// sync. It takes no lock.
+func (c *Core) AwaitsSync() bool { return c.voter.awaitsSync.Load() }
+
 // OnSynced tells the node that its replica store is durable up to position.
 func (c *Core) OnSynced(position uint64) {
 	voter := &c.voter
 	voter.mutex.Lock()
-	defer voter.mutex.Unlock()
+	defer voter.unlock()
 	voter.syncedPosition = max(voter.syncedPosition, position)
 	if voter.layer != nil {
 		voter.layer.OnSynced(voter.syncedPosition)
@@ -39,7 +53,7 @@ func (c *Core) OnSynced(position uint64) {
 
 func (p *voterPlane) receive(header wire.Header, message wire.Message) bool {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	if !p.admit(header) {
 		return false
 	}
@@ -50,7 +64,7 @@ func (p *voterPlane) receive(header wire.Header, message wire.Message) bool {
 func (c *Core) tickVoter() {
 	voter := &c.voter
 	voter.mutex.Lock()
-	defer voter.mutex.Unlock()
+	defer voter.unlock()
 	if voter.layer != nil {
 		voter.isTicking = true
 		voter.layer.Tick()
@@ -61,7 +75,7 @@ func (c *Core) tickVoter() {
 func (c *Core) installInVoter(next *view) {
 	voter := &c.voter
 	voter.mutex.Lock()
-	defer voter.mutex.Unlock()
+	defer voter.unlock()
 	switch next.self {
 	case 0:
 		voter.view, voter.layer = nil, nil

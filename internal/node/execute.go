@@ -53,7 +53,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	waiter := completions.Get().(*completion)
 	request.Done, request.Unordered = waiter.onDone, true
 	n.core.Submit(request)
-	n.Flush()
+	n.flushSoon()
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():

@@ -97,10 +97,12 @@ func (n *Node) runControlLoop() {
 func (n *Node) runDataLoop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for tickCount := 0; ; {
 		select {
 		case <-ticker.C:
+			tickCount++
 			n.core.TickData()
+			n.tickBackground(tickCount)
 		case <-n.dataSignal:
 		case <-n.closed:
 			return

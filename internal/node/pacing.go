@@ -18,27 +18,23 @@ const (
 	// delivers on a caller's goroutine. An acquire of a new key takes six.
 	maxLoopbackRounds = 16
 
-	// diskSyncInterval is the least time between the starts of two fsyncs
-	// while acknowledgements wait for them. A lone write syncs at once, and
-	// under load the writes of one interval share an fsync. See
-	// journal/group-commit.md.
-	diskSyncInterval = time.Millisecond
-
-	// memorySyncInterval replaces diskSyncInterval in a cluster with memory
-	// durability, where only reconfigurations wait for an fsync.
-	memorySyncInterval = 50 * time.Millisecond
-
+	// pacedSyncInterval lets the writes of a busy node share an fsync.
+	pacedSyncInterval = 2 * time.Millisecond
+	// backgroundSyncTicks is the number of ticks between fsyncs that no
+	// acknowledgement waits for: those of spare copies and of memory durability.
+	backgroundSyncTicks = 5
 	// syncRetryInterval follows an fsync that failed.
 	syncRetryInterval = 250 * time.Millisecond
 )
 
-// getSyncInterval returns the least time between the starts of two fsyncs.
+// getSyncInterval returns the least time between the starts of two fsyncs. It
+// is 0 unless the transport has found that waiting costs no throughput. See
+// journal/group-commit.md.
 func (n *Node) getSyncInterval() time.Duration {
-	current := n.core.Map()
-	if current != nil && current.Settings.MemoryDurability && !n.replicas.IsBacklogged() {
-		return memorySyncInterval
+	if n.transport.IsPacing() && !n.replicas.IsBacklogged() {
+		return pacedSyncInterval
 	}
-	return diskSyncInterval
+	return 0
 }
 
 // Flush sends what Submit has buffered. It never waits for a peer or the disk.
@@ -54,7 +50,27 @@ func (n *Node) Flush() {
 // flushOutput starts the I/O that the core has requested.
 func (n *Node) flushOutput() {
 	n.transport.Flush()
-	if n.needsSync() {
+	n.requestAwaitedSync()
+}
+
+// flushSoon is Flush for a caller that submits one request at a time. Under load
+// it leaves the sockets to the transport, which writes many callers' frames at once.
+func (n *Node) flushSoon() {
+	n.deliverDataLoopback()
+	n.transport.FlushSoon()
+	n.requestAwaitedSync()
+}
+
+func (n *Node) requestAwaitedSync() {
+	if n.core.AwaitsSync() || n.replicas.IsBacklogged() {
+		n.syncSignal.raise()
+	}
+}
+
+// tickBackground starts the I/O that nobody waits for.
+func (n *Node) tickBackground(tickCount int) {
+	n.transport.TickBackground()
+	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.raise()
 	}
 }

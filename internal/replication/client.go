@@ -16,6 +16,8 @@ type ClientStats struct {
 	Writes, Loads, Confirmations uint64
 	// Retransmissions counts the requests sent again after a timeout.
 	Retransmissions uint64
+	// Hedges counts the writes that asked their third voter.
+	Hedges uint64
 	// StaleNumbers counts the refusals of an old configuration number (R2).
 	StaleNumbers uint64
 	// Outstanding is the number of requests in progress.
@@ -27,6 +29,7 @@ type ClientStats struct {
 // retried until it completes or is cancelled. Only Receive calls the Listener.
 type Client struct {
 	config     Config
+	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
 	sender     Sender
 	listener   Listener
@@ -36,6 +39,7 @@ type Client struct {
 	scans          map[uint64]*request
 	queue          requestQueue
 	pool           requestPool
+	slowVoters     []slowVoter
 	lastScanID     uint64
 	closed         bool
 	stats          ClientStats
@@ -45,9 +49,10 @@ type Client struct {
 }
 
 // NewClient returns the Client of one incarnation. Call SetListener next.
-func NewClient(config Config, _ clustermap.Incarnation, clusterMap *clustermap.Map, sender Sender) *Client {
+func NewClient(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, sender Sender) *Client {
 	return &Client{
 		config:         config,
+		self:           self,
 		clusterMap:     clusterMap,
 		sender:         sender,
 		writesAndLoads: make(map[string]*request),
@@ -113,9 +118,13 @@ func (c *Client) Tick() {
 			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
 			continue
 		}
-		c.stats.Retransmissions++
-		overdue.timeout = min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
-		c.transmit(overdue, now)
+		if overdue.spare != 0 && overdue.replied.voters != 0 {
+			c.hedge(overdue, now)
+		} else {
+			c.stats.Retransmissions++
+			overdue.spare, overdue.timeout = 0, min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
+			c.transmit(overdue, now)
+		}
 		heap.Fix(&c.queue, 0)
 	}
 }
@@ -175,6 +184,9 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 		c.removeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
+	} else if write.spare != 0 {
+		write.retransmitAt = min(write.retransmitAt, c.sender.Now().Monotonic+c.config.HedgeTimeout)
+		heap.Fix(&c.queue, write.queueIndex)
 	}
 }
 
@@ -279,6 +291,8 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	outstanding.replied = tally{}
 	outstanding.timeout = c.config.RetransmitTimeout
 	switch outstanding.kind {
+	case writeKind:
+		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
 	case loadKind:
 		outstanding.copied, outstanding.found = versioned.Copy{}, false
 	case scanKind:
@@ -299,12 +313,18 @@ func (c *Client) transmit(outstanding *request, now time.Duration) {
 	var buffer [8]clustermap.Incarnation
 	message := c.makeMessage(outstanding)
 	for _, target := range c.appendTargets(buffer[:0], outstanding) {
-		c.sender.Send(target, lane, message)
+		if target != outstanding.spare {
+			c.sender.Send(target, lane, message)
+		}
+	}
+	if outstanding.spare != 0 {
+		c.writeRequest.IsSpare = true
+		c.sender.Send(outstanding.spare, wire.BackgroundLane, &c.writeRequest)
 	}
 }
 
-// appendTargets is the send policy. A request goes to every live replica that
-// can count towards its quorum and has not replied.
+// appendTargets lists every live replica that can count towards the quorum of
+// a request and has not replied.
 func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *request) []clustermap.Incarnation {
 	configuration := c.getConfiguration(outstanding)
 	if !isServing(configuration) {

@@ -78,6 +78,11 @@ func newEmptyCluster(t testing.TB, config Config, settings clustermap.Settings, 
 // newCluster returns nodes a to f, of which a, b and c are the voters of the
 // only partition. Tests use nodes o and p as owners.
 func newCluster(t testing.TB, config Config) *testCluster {
+	config.HedgeTimeout = 0 // The scripts decide which voters acknowledge.
+	return newHedgingCluster(t, config)
+}
+
+func newHedgingCluster(t testing.TB, config Config) *testCluster {
 	c := newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 1}, "abcdefop")
 	c.reconfigure("abc")
 	return c

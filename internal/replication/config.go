@@ -3,12 +3,19 @@ package replication
 import "time"
 
 // Config holds the timeouts and limits of Client and Voter. Start from
-// DefaultConfig: every field must be positive.
+// DefaultConfig: every field but HedgeTimeout must be positive.
 type Config struct {
 	// RetransmitTimeout is the delay before a request is first sent again. It
 	// doubles with each attempt, up to MaxRetransmitTimeout.
 	RetransmitTimeout    time.Duration
 	MaxRetransmitTimeout time.Duration
+	// HedgeTimeout is how long a write waits for its second acknowledgement
+	// before it asks the third voter. The voter that was late then stays the
+	// third for SlowVoterPenalty. A HedgeTimeout of 0 asks all three at once,
+	// which lets a test choose the quorum, and costs about a fifth more CPU
+	// (journal/write-path.md).
+	HedgeTimeout     time.Duration
+	SlowVoterPenalty time.Duration
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
 	// MaxScans limits the scans that are outstanding at one Client.
@@ -53,6 +60,8 @@ func DefaultConfig() Config {
 	return Config{
 		RetransmitTimeout:          100 * time.Millisecond,
 		MaxRetransmitTimeout:       time.Second,
+		HedgeTimeout:               10 * time.Millisecond,
+		SlowVoterPenalty:           500 * time.Millisecond,
 		MaxRetransmitsPerTick:      256,
 		MaxScans:                   1024,
 		MaxPendingAcknowledgements: 1 << 17,

@@ -114,6 +114,9 @@ func (e *Exchange) Code(c *wire.Codec) {
 // WriteRequest asks a replica to store a copy (R1).
 type WriteRequest struct {
 	Number uint64
+	// IsSpare is set if the sender expects a quorum without the receiver, and so
+	// needs no acknowledgement.
+	IsSpare bool
 	Entry
 }
 
@@ -123,6 +126,7 @@ func (*WriteRequest) Kind() wire.Kind { return KindWriteRequest }
 // Code implements wire.Codable.
 func (m *WriteRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Number)
+	wire.Bool(c, &m.IsSpare)
 	m.Entry.Code(c)
 }
 

@@ -58,7 +58,8 @@ type Store interface {
 	// Get returns the copy of key. An error means a bad disk, which the store
 	// itself reports to the node.
 	Get(partition uint32, key string) (versioned.Copy, bool, error)
-	// Put replaces the copy of key, even with a lower version (R6).
+	// Put replaces the copy of key, even with a lower version (R6). It must not
+	// retain copied.Value, which may refer to a network buffer.
 	Put(partition uint32, key string, copied versioned.Copy)
 	// Remove deletes the copy of key.
 	Remove(partition uint32, key string)

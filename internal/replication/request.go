@@ -32,6 +32,8 @@ type request struct {
 	// number is the configuration number under which replies count (R2).
 	number  uint64
 	replied tally
+	// spare is the voter that a write has not asked for an acknowledgement, or 0.
+	spare clustermap.Incarnation
 
 	timeout      time.Duration
 	retransmitAt time.Duration

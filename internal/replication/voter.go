@@ -123,6 +123,11 @@ func (v *Voter) OnSynced(position uint64) {
 	v.reportSyncedCopies()
 }
 
+// AwaitsSync reports whether an acknowledgement or a sync report waits for OnSynced.
+func (v *Voter) AwaitsSync() bool {
+	return len(v.acknowledgements.pending) > 0 || len(v.copies.unsynced) > 0
+}
+
 // Stats returns the current counters.
 func (v *Voter) Stats() VoterStats {
 	stats := v.stats
@@ -186,7 +191,9 @@ func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) 
 		task.recordAcceptedWrite(message.Key)
 	}
 	v.stats.AcceptedWrites++
-	v.acknowledge(from, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
+	if !message.IsSpare {
+		v.acknowledge(from, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
+	}
 }
 
 // acknowledge sends acknowledgement once everything in the store is durable,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/access"
+	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -147,10 +148,12 @@ func (c *connection) retainInput(input []byte, consumed int) []byte {
 func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	commandCount := uint64(0)
+	var window [ownership.MaxPrefetchKeys][]string
 	for !c.isClosing {
-		arguments, size, err := c.parser.parse(input[consumed:], c.getRequestLimit())
-		if err != nil {
+		commands, size, err := c.parseWindow(window[:0], input[consumed:])
+		consumed += size
+		c.runWindow(commands)
+		if err != nil && !c.isClosing {
 			c.server.protocolErrors.Add(1)
 			c.getWriter().writeError(err)
 			c.isClosing = true
@@ -158,16 +161,51 @@ func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
 		if size == 0 {
 			break
 		}
-		consumed += size
-		if len(arguments) > 0 {
-			commandCount++
-			c.dispatch(arguments)
-			c.applyBackpressure()
-		}
 	}
-	c.server.commands.Add(commandCount)
 	c.flush()
 	return consumed, !c.isClosing
+}
+
+// parseWindow parses commands up to the capacity of window. Before
+// authentication it parses one, which may raise the limit for the next.
+func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]string, consumed int, err error) {
+	c.parser.releaseArguments()
+	for len(window) < cap(window) && (len(window) == 0 || c.role != access.RoleNone) {
+		arguments, size, err := c.parser.parse(input[consumed:], c.getRequestLimit())
+		if size == 0 {
+			return window, consumed, err
+		}
+		if consumed += size; len(arguments) > 0 {
+			window = append(window, arguments)
+		}
+	}
+	return window, consumed, nil
+}
+
+func (c *connection) runWindow(commands [][]string) {
+	c.server.commands.Add(uint64(len(commands)))
+	if len(commands) > 1 {
+		var keys [ownership.MaxPrefetchKeys]string
+		for index, arguments := range commands {
+			keys[index] = guessKey(arguments)
+		}
+		c.server.node.Prefetch(keys[:len(commands)])
+	}
+	for _, arguments := range commands {
+		if c.isClosing {
+			return
+		}
+		c.dispatch(arguments)
+		c.applyBackpressure()
+	}
+}
+
+// guessKey returns the argument that is most likely a key.
+func guessKey(arguments []string) string {
+	if len(arguments) > 3 && len(arguments[0]) == len(fencedPrefix.name) {
+		return arguments[3]
+	}
+	return arguments[min(1, len(arguments)-1)]
 }
 
 func (c *connection) getRequestLimit() int {

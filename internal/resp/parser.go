@@ -37,7 +37,7 @@ type parser struct {
 // empty command has no arguments.
 //
 // The arguments alias input and the parser. Whatever outlives the next read or
-// the next call must be copied.
+// releaseArguments must be copied.
 func (p *parser) parse(input []byte, maxBytes int) (arguments []string, size int, err error) {
 	if len(input) == 0 {
 		return nil, 0, nil
@@ -62,13 +62,16 @@ func (p *parser) parse(input []byte, maxBytes int) (arguments []string, size int
 			return nil, 0, err
 		}
 	}
-	p.arguments = p.arguments[:0]
+	first := len(p.arguments)
 	for _, argument := range p.spans {
 		p.arguments = append(p.arguments, unsafe.String(&input[argument.start], argument.end-argument.start))
 	}
 	size, p.offset = p.offset, 0
-	return p.arguments, size, nil
+	return p.arguments[first:], size, nil
 }
+
+// releaseArguments lets the parser reuse the memory of the returned arguments.
+func (p *parser) releaseArguments() { p.arguments = p.arguments[:0] }
 
 func (p *parser) parseBulk(input []byte, maxBytes int) (isComplete bool, err error) {
 	if p.offset == len(input) {
@@ -120,7 +123,7 @@ func parseLength(input []byte, start int) (length int64, end int, isValid bool) 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
 func (p *parser) parseInline(input []byte, maxBytes int) (arguments []string, size int, err error) {
-	length := bytes.IndexByte(input[p.offset:min(len(input), maxBytes)], '\n')
+	length := bytes.IndexByte(input[:min(len(input), maxBytes)][min(p.offset, maxBytes):], '\n')
 	if length < 0 {
 		if len(input) >= maxBytes {
 			return nil, 0, protocolError(fmt.Sprintf("the inline command exceeds the limit of %d bytes", maxBytes))
@@ -129,8 +132,8 @@ func (p *parser) parseInline(input []byte, maxBytes int) (arguments []string, si
 		return nil, 0, nil
 	}
 	size, p.offset = p.offset+length+1, 0
-	if p.arguments, err = splitInline(p.arguments[:0], string(input[:size])); err != nil {
+	if arguments, err = splitInline(nil, string(input[:size])); err != nil {
 		return nil, 0, err
 	}
-	return p.arguments, size, nil
+	return arguments, size, nil
 }

@@ -26,6 +26,7 @@ func parseStream(input string, fragmentSize, maxBytes int) (commands [][]string,
 			if len(arguments) > 0 {
 				commands = append(commands, cloneArguments(arguments))
 			}
+			p.releaseArguments()
 			buffer = buffer[size:]
 		}
 	}

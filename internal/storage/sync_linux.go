@@ -4,18 +4,122 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Sync uses fdatasync, which skips the file system's journal when only
 // existing blocks were overwritten. Other systems use (*os.File).Sync.
 func (f osFile) Sync() error {
-	for {
-		err := syscall.Fdatasync(int(f.Fd()))
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, syscall.EINTR) {
-			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	isSubmitted, err := syncAsynchronously(f.Fd())
+	for isPending := !isSubmitted; isPending; isPending = errors.Is(err, syscall.EINTR) {
+		err = syscall.Fdatasync(int(f.Fd()))
+	}
+	if err != nil {
+		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// asyncSyncer runs one fdatasync at a time through the kernel's asynchronous I/O
+// interface. A goroutine then waits in the runtime's poller. In a blocking call
+// it would make the runtime wake two more threads to take over its processor,
+// which costs more than the sync. See journal/group-commit.md.
+type asyncSyncer struct {
+	context uintptr
+	// completion is an eventfd that the kernel signals.
+	completion *os.File
+	raw        syscall.RawConn
+	request    *controlBlock
+	event      completionEvent
+}
+
+// controlBlock is struct iocb of linux/aio_abi.h. The fields that depend on the
+// byte order are both 0.
+type controlBlock struct {
+	_                [2]uint64
+	opcode           uint16
+	_                int16
+	descriptor       uint32
+	_                [4]uint64
+	flags            uint32
+	resultDescriptor uint32
+}
+
+// completionEvent is struct io_event.
+type completionEvent struct {
+	_      [2]uint64
+	result int64
+	_      int64
+}
+
+const (
+	opcodeDataSync       = 3 // IOCB_CMD_FDSYNC
+	flagResultDescriptor = 1 // IOCB_FLAG_RESFD
+)
+
+// idleSyncers keeps syncers for reuse, because destroying one takes milliseconds.
+var idleSyncers = make(chan *asyncSyncer, 64)
+
+// syncAsynchronously returns false if the kernel lacks or refuses the interface.
+func syncAsynchronously(descriptor uintptr) (isSubmitted bool, err error) {
+	var s *asyncSyncer
+	select {
+	case s = <-idleSyncers:
+	default:
+		if s = newAsyncSyncer(); s == nil {
+			return false, nil
 		}
 	}
+	isSubmitted, err = s.sync(descriptor)
+	select {
+	case idleSyncers <- s:
+	default:
+		s.destroy()
+	}
+	return isSubmitted, err
+}
+
+func newAsyncSyncer() *asyncSyncer {
+	s := new(asyncSyncer)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.context)), 0); errno != 0 {
+		return nil
+	}
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err == nil {
+		s.completion = os.NewFile(uintptr(descriptor), "eventfd")
+		s.raw, err = s.completion.SyscallConn()
+	}
+	if err != nil {
+		s.destroy()
+		return nil
+	}
+	s.request = &controlBlock{opcode: opcodeDataSync, flags: flagResultDescriptor, resultDescriptor: uint32(descriptor)}
+	return s
+}
+
+func (s *asyncSyncer) destroy() {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, s.context, 0, 0)
+	s.completion.Close()
+}
+
+// sync never reads the eventfd: each completion is a new edge for the poller.
+func (s *asyncSyncer) sync(descriptor uintptr) (isSubmitted bool, err error) {
+	s.request.descriptor = uint32(descriptor)
+	err = s.raw.Read(func(uintptr) (isDone bool) {
+		if !isSubmitted {
+			count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))
+			isSubmitted = errno == 0 && count == 1
+			return !isSubmitted
+		}
+		var noWait unix.Timespec
+		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1,
+			uintptr(unsafe.Pointer(&s.event)), uintptr(unsafe.Pointer(&noWait)), 0)
+		return errno == 0 && count == 1
+	})
+	if err == nil && isSubmitted && s.event.result < 0 {
+		err = syscall.Errno(-s.event.result)
+	}
+	return isSubmitted, err
 }

@@ -59,6 +59,7 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
+	conn = established.socket
 	reply := t.newHello()
 	if peer.DialedAddress != t.Address() || peer.Address == t.Address() {
 		// The peer dialled an alias, such as a seed's host name. It may dial the
@@ -67,7 +68,7 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 			conn.Close()
 			return err
 		}
-		established.startReader()
+		established.startReading()
 		return nil
 	}
 
@@ -123,5 +124,7 @@ func (c *connection) sendHello(message hello) error {
 	if err := writeHello(c.tls, message); err != nil {
 		return err
 	}
-	return c.socket.writeOutput()
+	// A new socket always has room for it.
+	_, err := c.socket.tryWriteOutput()
+	return err
 }

@@ -32,5 +32,3 @@ type readBuffers struct {
 	ciphertext [64 << 10]byte
 	plaintext  [16 << 10]byte // one TLS record
 }
-
-var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}

@@ -1,11 +1,10 @@
 package transport
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,18 +26,18 @@ type connection struct {
 	// Guarded by link.mutex.
 	isWriting, isFlushRequested bool
 
-	// Used only by the reader.
-	parser          frameParser
-	batchFrameCount uint64
+	// Used only by the poller.
+	parser     frameParser
+	frameCount uint64
 }
 
-// fail makes the reader close the connection. Only the reader closes the
-// socket: closing waits for the reader, and fail may be running on it.
+// fail makes the poller close the connection, so that it never reads a
+// descriptor that has been closed.
 func (c *connection) fail(err error) {
 	if !c.failure.CompareAndSwap(nil, &err) {
 		return
 	}
-	_ = c.socket.SetDeadline(time.Unix(1, 0))
+	c.socket.interrupt()
 	if c.link != nil {
 		c.link.detach(c)
 	}
@@ -89,39 +88,26 @@ func (c *connection) writeBlocking(queue *buffer) {
 	}
 }
 
-// startReader reads on a new goroutine, whose stack the handshake has not grown.
-func (c *connection) startReader() {
-	c.transport.counters.handshakes.Add(1)
-	if !c.transport.startGoroutine(c.runReader) {
-		c.socket.Close()
-	}
-}
-
-func (c *connection) runReader() {
+// startReading passes an established connection to the poller of its lane.
+func (c *connection) startReading() {
 	t := c.transport
+	t.counters.handshakes.Add(1)
 	t.connectionsMutex.Lock()
 	t.connections[c] = struct{}{}
 	t.connectionsMutex.Unlock()
-	stop := context.AfterFunc(t.ctx, func() { c.fail(t.ctx.Err()) })
-	defer stop()
-
-	// The whole life of the connection is one RawConn.Read: each call discards the
-	// poller's readiness, and so would need a read that fails with EAGAIN.
-	err := c.socket.raw.Read(func(descriptor uintptr) bool {
-		err := c.readAvailable(descriptor)
-		if err != nil {
-			c.fail(err)
-		}
-		return err != nil
-	})
-	if err != nil {
+	if err := t.pollers[c.socket.lane].add(c); err != nil {
 		c.fail(err)
+		c.close()
 	}
+}
+
+// close releases a connection that has failed. Only its poller calls it.
+func (c *connection) close() {
+	t := c.transport
 	c.socket.Close()
 	t.connectionsMutex.Lock()
 	delete(t.connections, c)
 	t.connectionsMutex.Unlock()
-
 	if err := *c.failure.Load(); errors.Is(err, wire.ErrMalformed) {
 		t.counters.malformedFrames.Add(1)
 		t.config.Logger.Error("closed a peer connection after a malformed frame", "peer", c.peerAddress, "error", err)
@@ -130,31 +116,26 @@ func (c *connection) runReader() {
 	}
 }
 
-// readAvailable reads and handles input until the socket has no more.
+// readOnce makes one read and handles its frames. It reports whether the socket
+// may have more input, and fails the connection on an error.
 //
-// A short read proves that, so it is not confirmed by another system call. An
-// end of stream that arrived with the last bytes is then noticed late: at the
-// next write or keep-alive probe.
-func (c *connection) readAvailable(descriptor uintptr) error {
-	buffers := readBuffersPool.Get().(*readBuffers)
-	defer readBuffersPool.Put(buffers)
-	for c.failure.Load() == nil {
-		count, err := c.socket.readInput(descriptor, buffers.ciphertext[:])
-		// The handshake may have left records in the TLS layer, so it is drained
-		// even if the socket was empty.
-		if err := c.handleInput(buffers.plaintext[:]); err != nil {
-			return err
-		}
-		if err != nil || count < len(buffers.ciphertext) {
-			return err
-		}
+// A short read proves that there is no more, except for an end of stream.
+func (c *connection) readOnce(descriptor uintptr, buffers *readBuffers) (hasMore bool) {
+	if c.failure.Load() != nil {
+		return false
 	}
-	return io.ErrClosedPipe
+	count, readErr := c.socket.readInput(descriptor, buffers.ciphertext[:])
+	// The handshake may have left records in the TLS layer, so it is drained
+	// even if the socket was empty.
+	if err := cmp.Or(c.handleInput(buffers.plaintext[:]), readErr); err != nil {
+		c.fail(err)
+		return false
+	}
+	return count == len(buffers.ciphertext)
 }
 
 // handleInput decrypts the socket's input and passes its frames to the handler.
 func (c *connection) handleInput(plaintext []byte) error {
-	defer c.endBatch()
 	for {
 		count, err := c.tls.Read(plaintext)
 		if err := c.parser.parseChunk(plaintext[:count], c.handleFrame); err != nil {
@@ -173,7 +154,7 @@ func (c *connection) handleFrame(frame []byte) error {
 	if c.transport.isFiltered(c.peerAddress, false) {
 		return nil
 	}
-	c.batchFrameCount++
+	c.frameCount++
 	err := c.transport.config.Handler.HandleFrame(c.peerAddress, frame)
 	if err != nil && !errors.Is(err, wire.ErrMalformed) {
 		return fmt.Errorf("%w: %w", wire.ErrMalformed, err)
@@ -181,10 +162,18 @@ func (c *connection) handleFrame(frame []byte) error {
 	return err
 }
 
-func (c *connection) endBatch() {
-	if c.batchFrameCount > 0 {
-		c.transport.counters.framesReceived.Add(c.batchFrameCount)
-		c.batchFrameCount = 0
-		c.transport.config.Handler.HandleBatchEnd()
+// takeFrameCount returns the number of frames handled since its last call.
+func (c *connection) takeFrameCount() uint64 {
+	count := c.frameCount
+	c.frameCount = 0
+	return count
+}
+
+// endBatch tells the handler that a poller has handled frameCount frames, and
+// has no more at hand.
+func (t *Transport) endBatch(frameCount uint64) {
+	if frameCount > 0 {
+		t.counters.framesReceived.Add(frameCount)
+		t.config.Handler.HandleBatchEnd()
 	}
 }

@@ -82,13 +82,17 @@ func readHello(reader io.Reader) (hello, error) {
 
 // runHandshake runs exchange, which sets the connection's tls and peerAddress,
 // under the handshake timeout and scheduler. It closes conn on an error.
-func (t *Transport) runHandshake(conn net.Conn, lane wire.Lane, exchange func(*connection) error) (_ *connection, err error) {
+func (t *Transport) runHandshake(conn net.Conn, lane wire.Lane, exchange func(*connection) error) (established *connection, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	defer func() {
 		if !stop() {
 			err = fmt.Errorf("handshake did not finish within %v: %w", handshakeTimeout, ctx.Err())
+		}
+		if err == nil {
+			err = established.socket.detach()
+			conn = established.socket
 		}
 		if err != nil {
 			conn.Close()
@@ -99,7 +103,7 @@ func (t *Transport) runHandshake(conn net.Conn, lane wire.Lane, exchange func(*c
 		return nil, err
 	}
 	defer socket.endHandshake()
-	established := &connection{transport: t, socket: socket}
+	established = &connection{transport: t, socket: socket}
 	return established, exchange(established)
 }
 

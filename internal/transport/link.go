@@ -23,9 +23,12 @@ type link struct {
 	frameCount int     // in queue
 	connection *connection
 
-	isDirty   bool // the link is on the transport's dirty stack
-	nextDirty *link
-	isRemoved bool // the link is no longer in the transport's map
+	// queuedAtTick is the background tick at which queue got its first frame.
+	queuedAtTick uint64
+	isBackground bool // the link is in the transport's background list
+	isDirty      bool // the link is on the transport's dirty stack
+	nextDirty    *link
+	isRemoved    bool // the link is no longer in the transport's map
 
 	dialState   dialState
 	dialError   error
@@ -34,7 +37,7 @@ type link struct {
 }
 
 // enqueueFrame requires the mutex.
-func (l *link) enqueueFrame(frame []byte) {
+func (l *link) enqueueFrame(frame []byte, isBackground bool) {
 	counters := &l.transport.counters
 	if l.queue.getLength() >= maxLinkQueueBytes ||
 		l.lane != wire.ControlLane && counters.queuedBytes.Load() >= maxTotalQueueBytes {
@@ -42,11 +45,15 @@ func (l *link) enqueueFrame(frame []byte) {
 		return
 	}
 	if l.queue == nil {
-		l.queue = acquireBuffer()
+		l.queue, l.queuedAtTick = acquireBuffer(), l.transport.background.tick.Load()
 	}
 	l.queue.bytes = appendDelimited(l.queue.bytes, frame)
 	l.frameCount++
 	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
+	if isBackground && len(l.queue.bytes) < maxBackgroundBytes {
+		l.transport.background.add(l)
+		return
+	}
 	if l.isDirty {
 		return
 	}
@@ -161,7 +168,7 @@ func (l *link) attachAndUnlock(connection *connection) {
 	connection.isWriting = true
 	queue := l.takeQueueToSend()
 	l.mutex.Unlock()
-	connection.startReader()
+	connection.startReading()
 	l.writeInline(connection, queue)
 }
 

@@ -23,6 +23,7 @@ type socket struct {
 	net.Conn
 	raw      syscall.RawConn
 	counters *counters
+	polling  pollState
 
 	// scheduler is nil after the handshake.
 	scheduler *handshakeScheduler
@@ -155,11 +156,13 @@ func (s *socket) writeUnsent(descriptor uintptr) bool {
 // writeOutput blocks until the kernel has accepted all output.
 func (s *socket) writeOutput() error {
 	for s.takeOutput() {
-		count, err := s.Conn.Write(s.unsent.bytes)
+		isComplete, err := s.tryWriteOutput()
+		if err == nil && !isComplete {
+			err = s.waitUntilWritable()
+		}
 		if err != nil {
 			return err
 		}
-		s.consumeUnsent(count)
 	}
 	return nil
 }

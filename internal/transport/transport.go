@@ -6,7 +6,7 @@
 //
 // System calls and thread wake-ups dominate the cost of a message. So Send only
 // buffers, Flush writes on its caller's goroutine, and the handler runs on the
-// reader's. An idle connection has one parked goroutine and no buffers of its own.
+// poller's. An idle connection has no buffers of its own.
 package transport
 
 import (
@@ -23,13 +23,13 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// Handler receives frames. Its methods run concurrently, each on the goroutine
-// that reads one connection. They may call Send and Flush, but not Close.
+// Handler receives frames. Its methods run on the goroutine that polls a lane,
+// and so concurrently. They may call Send and Flush, but not Close.
 type Handler interface {
 	// HandleFrame must not retain frame. An error means that frame is malformed:
 	// it is logged, and the connection is closed.
 	HandleFrame(fromAddress string, frame []byte) error
-	// HandleBatchEnd follows the last frame of each read from a socket.
+	// HandleBatchEnd follows the last frame of those that were ready together.
 	HandleBatchEnd()
 }
 
@@ -50,11 +50,14 @@ type Config struct {
 
 // Transport is a node's listener and connections. It is safe for concurrent use.
 type Transport struct {
-	config    Config
-	listener  net.Listener
-	scheduler *handshakeScheduler
-	counters  counters
-	filter    atomic.Pointer[func(address string, outbound bool) bool]
+	config     Config
+	listener   net.Listener
+	scheduler  *handshakeScheduler
+	pollers    [wire.LaneCount]*poller
+	background backgroundLinks
+	pacer      pacer
+	counters   counters
+	filter     atomic.Pointer[func(address string, outbound bool) bool]
 	// dirtyLinks holds, per lane, a stack of the links that await a Flush.
 	dirtyLinks [wire.LaneCount]atomic.Pointer[link]
 
@@ -102,6 +105,11 @@ func Listen(config Config) (*Transport, error) {
 		connections: map[*connection]struct{}{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for lane := range wire.LaneCount {
+		if t.pollers[lane], err = startPoller(t, lane); err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+	}
 	t.startGoroutine(t.acceptConnections)
 	t.startGoroutine(t.runMaintenance)
 	return t, nil
@@ -132,7 +140,8 @@ func ResolveAdvertiseAddress(advertiseAddress, listenAddress string) (string, er
 func (t *Transport) Address() string { return t.config.AdvertiseAddress }
 
 // Send copies frame to the queue for address and lane, or drops it if that
-// queue is full. It never blocks. The frame leaves at the next Flush.
+// queue is full. It never blocks. The frame leaves at the next Flush, or on
+// the background lane as TickBackground says.
 func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
 	if len(frame) == 0 || len(frame) > wire.MaxFrameBytes {
 		t.config.Logger.Error("dropped a frame of invalid size", "peer", address, "bytes", len(frame), "max_bytes", wire.MaxFrameBytes)
@@ -142,8 +151,12 @@ func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
 	if t.isFiltered(address, true) {
 		return
 	}
+	isBackground := lane == wire.BackgroundLane
+	if isBackground {
+		lane = wire.DataLane
+	}
 	link := t.lockLink(linkKey{address, lane})
-	link.enqueueFrame(frame)
+	link.enqueueFrame(frame, isBackground)
 	link.mutex.Unlock()
 }
 

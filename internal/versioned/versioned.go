@@ -61,6 +61,6 @@ type Copy struct {
 // Code implements wire.Codable.
 func (copied *Copy) Code(c *wire.Codec) {
 	copied.Header.Code(c)
-	wire.String(c, &copied.Value)
+	wire.Payload(c, &copied.Value)
 	wire.String(c, &copied.Metadata)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"unsafe"
 )
 
 // ErrMalformed reports input that is not a valid encoding.
@@ -22,7 +23,9 @@ type Codable interface {
 type Codec struct {
 	buffer   []byte
 	decoding bool
-	err      error
+	// isAliasing lets Payload refer to the input.
+	isAliasing bool
+	err        error
 }
 
 // codecPool saves an allocation for each message: a Codec escapes to the heap
@@ -49,9 +52,16 @@ func Append(buffer []byte, value Codable) []byte {
 }
 
 // Decode fills value from input, which must hold exactly one encoding.
-func Decode(input []byte, value Codable) error {
+func Decode(input []byte, value Codable) error { return decode(input, value, false) }
+
+// DecodeAliased is Decode, except that the fields visited with Payload refer to
+// input. They are valid only while input is unchanged.
+func DecodeAliased(input []byte, value Codable) error { return decode(input, value, true) }
+
+func decode(input []byte, value Codable, isAliasing bool) error {
 	codec := borrowCodec(input, true)
 	defer codec.release()
+	codec.isAliasing = isAliasing
 	value.Code(codec)
 	if len(codec.buffer) > 0 {
 		codec.Fail("%d trailing bytes", len(codec.buffer))
@@ -123,6 +133,16 @@ func String[T ~string](c *Codec, field *T) {
 		return
 	}
 	*field, c.buffer = T(c.buffer[:length]), c.buffer[length:]
+}
+
+// Payload is String for a large field, which DecodeAliased does not copy.
+func Payload(c *Codec, field *string) {
+	if !c.isAliasing {
+		String(c, field)
+		return
+	}
+	length := c.visitLength(0)
+	*field, c.buffer = unsafe.String(unsafe.SliceData(c.buffer), length), c.buffer[length:]
 }
 
 // Bytes visits a byte slice, encoded like a string.

@@ -58,6 +58,20 @@ func TestMalformedInputIsRejected(t *testing.T) {
 	}
 }
 
+type payloadSample struct{ Value string }
+
+func (s *payloadSample) Code(c *Codec) { Payload(c, &s.Value) }
+
+func TestOnlyDecodeAliasedRefersToInput(t *testing.T) {
+	input := Append(nil, &payloadSample{"ab"})
+	var copied, aliased payloadSample
+	require.NoError(t, DecodeAliased(input, &aliased))
+	require.NoError(t, Decode(input, &copied))
+	input[1] = 'X'
+	require.Equal(t, []string{"ab", "Xb"}, []string{copied.Value, aliased.Value})
+	require.ErrorIs(t, DecodeAliased(input[:2], &aliased), ErrMalformed)
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(testEncoding)
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -48,6 +48,10 @@ const (
 	LaneCount
 )
 
+// BackgroundLane is the data lane for a frame that nobody waits for. Such a
+// frame leaves with the next one for its peer, or after a short delay.
+const BackgroundLane = LaneCount
+
 // Header precedes every message.
 type Header struct {
 	Kind     Kind

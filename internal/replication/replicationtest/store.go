@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -62,6 +63,7 @@ func (s *Store) Put(partition uint32, key string, copied versioned.Copy) {
 	if s.copies[partition] == nil {
 		s.copies[partition] = make(map[string]versioned.Copy)
 	}
+	copied.Value = strings.Clone(copied.Value)
 	s.copies[partition][key] = copied
 }
 

@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// A write asks two of its three voters for an acknowledgement. The third, the
+// spare, gets its copy in the background, and is asked only if one of the two is
+// late. Safety does not depend on the choice. See journal/write-path.md.
+
+// slowVoter was recently late with an acknowledgement.
+type slowVoter struct {
+	incarnation clustermap.Incarnation
+	until       time.Duration
+}
+
+// chooseSpare returns the voter that a write can do without, or 0 if it should
+// ask all. That is a slow voter, or else the newest other than this node. Owners
+// thus agree on a spare, which then seldom syncs.
+func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Duration) clustermap.Incarnation {
+	voters := configuration.Voters
+	if c.config.HedgeTimeout == 0 || len(voters) != 3 || len(configuration.Next) > 0 || !isServing(configuration) {
+		return 0
+	}
+	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })
+	spare, slowCount := -1, 0
+	for index := range voters {
+		switch candidate := voters[index].Incarnation; {
+		case c.isSlow(candidate) || !c.clusterMap.IsMember(candidate):
+			spare = index
+			slowCount++
+		case slowCount == 0 && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation):
+			spare = index
+		}
+	}
+	const allVoters = seatSet(0b111)
+	if slowCount > 1 || !(allVoters&^(1<<spare)).isMajority(voters, true) {
+		return 0
+	}
+	return voters[spare].Incarnation
+}
+
+func (c *Client) isSlow(voter clustermap.Incarnation) bool {
+	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
+}
+
+// hedge asks the spare, because one voter has answered and the other is late.
+// If both are late the cause is usually overload, which a hedge would worsen.
+func (c *Client) hedge(write *request, now time.Duration) {
+	for index, seat := range c.getConfiguration(write).Voters {
+		if !write.replied.voters.contains(index) && seat.Incarnation != write.spare && !c.isSlow(seat.Incarnation) {
+			c.slowVoters = append(c.slowVoters, slowVoter{seat.Incarnation, now + c.config.SlowVoterPenalty})
+		}
+	}
+	c.stats.Hedges++
+	c.sender.Send(write.spare, wire.DataLane, c.makeMessage(write))
+	write.spare, write.retransmitAt = 0, now+write.timeout
+}

@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWriteReachesThreeVotersAndTwoAcknowledge(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	written := makeCopy(1, 1, "value")
+	c.getNode("o").client.Write("key", written)
+	c.settle(allPackets)
+
+	require.Equal(t, written.Version, c.getNode("o").committed["key"])
+	require.Equal(t, 2, c.sentCounts[KindWriteReply])
+	c.requireHeld("abc", "key", written)
+}
+
+func TestLateVoterIsHedgedAndThenAvoided(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	owner := c.getNode("o")
+	owner.client.Write("first", makeCopy(1, 1, "value"))
+	c.settle(among("obc"))
+	require.Empty(t, owner.committed)
+
+	c.runFor(DefaultConfig().HedgeTimeout, among("obc"))
+	require.Contains(t, owner.committed, "first")
+
+	owner.client.Write("second", makeCopy(1, 1, "value"))
+	c.settle(among("obc"))
+	require.Contains(t, owner.committed, "second")
+	require.Equal(t, uint64(1), owner.client.Stats().Hedges)
+}
+
+func TestWriteWithoutAnyAnswerIsNotHedged(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.runFor(DefaultConfig().RetransmitTimeout-10*time.Millisecond, among("o"))
+	require.Equal(t, 3, c.sentCounts[KindWriteRequest])
+
+	c.runFor(10*time.Millisecond, among("obc"))
+	require.Contains(t, owner.committed, "key")
+	require.Zero(t, owner.client.Stats().Hedges)
+}

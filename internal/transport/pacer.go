@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// pacingInterval is the least time between two polls. An idle runtime sleeps
+	// in whole milliseconds, so a short interval costs no extra wake-ups: it lets
+	// the poll share whichever wake-up comes first.
+	pacingInterval = 100 * time.Microsecond
+	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
+	// write at once.
+	maxPromptFlushes = 4
+	// measurementWindow is the time over which the pacer measures the frame rate.
+	measurementWindow = 50 * time.Millisecond
+	// minPacedRate is the frames per second from which a round finds several.
+	minPacedRate = 1000
+	// minRetainedShare is the share of the frame rate that pacing must retain.
+	minRetainedShare = 0.6
+	// After maxPacedTime the pacer measures the unpaced rate again.
+	maxPacedTime = 5 * time.Second
+	// maxTrialDelay bounds the back-off after pacing has lowered the rate.
+	maxTrialDelay = 2 * time.Second
+)
+
+// pacer decides whether the data lane is polled on a timer instead of on every
+// packet, as a network card moderates its interrupts. A wake-up costs several
+// times as much CPU as the frame that causes it.
+//
+// Pacing adds up to a millisecond to each hop. Traffic from many independent
+// devices does not notice, but clients that wait for each reply would slow down.
+// So the pacer tries it, and keeps it only while the frame rate holds.
+// See journal/write-path.md.
+type pacer struct {
+	isPacing atomic.Bool
+	// flushCount counts the calls of FlushSoon since the last round.
+	flushCount atomic.Int32
+
+	// Only the poller's goroutine uses the rest.
+	windowStart time.Duration
+	frameCount  uint64
+	unpacedRate float64
+	// switchAt is the earliest start of pacing or, while pacing, its latest end.
+	switchAt   time.Duration
+	trialDelay time.Duration
+}
+
+// recordRound counts the frames of one poll, and reports whether the next one
+// should follow a timer.
+func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
+	p.frameCount += frameCount
+	if elapsed := now - p.windowStart; elapsed >= measurementWindow {
+		p.isPacing.Store(p.decide(float64(p.frameCount)/elapsed.Seconds(), now))
+		p.windowStart, p.frameCount = now, 0
+	}
+	p.flushCount.Store(0)
+	return p.isPacing.Load()
+}
+
+func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
+	switch {
+	case !p.isPacing.Load():
+		if rate < minPacedRate || now < p.switchAt {
+			return false
+		}
+		p.unpacedRate, p.switchAt = rate, now+maxPacedTime
+		return true
+	case rate < minRetainedShare*p.unpacedRate:
+		p.switchAt = now + p.trialDelay
+		p.trialDelay = min(max(4*p.trialDelay, measurementWindow), maxTrialDelay)
+		return false
+	case now >= p.switchAt:
+		return false
+	default:
+		p.trialDelay /= 2
+		return true
+	}
+}
+
+// IsPacing reports whether the node's traffic is dense, and indifferent to a
+// millisecond of delay.
+func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
+
+// FlushSoon is Flush, except that while the transport is pacing, all but the
+// first few calls between two polls leave the writing to the next poll.
+func (t *Transport) FlushSoon() {
+	if t.pacer.flushCount.Add(1) <= maxPromptFlushes || !t.IsPacing() {
+		t.Flush()
+	}
+}

@@ -1,0 +1,246 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// poller reads all connections of one lane on one goroutine, so that the frames
+// that are ready together share their replies' system calls.
+//
+// It has its own epoll instance, because the runtime's wakes a thread for every
+// packet even if no goroutine waits for it. The runtime watches only the gate,
+// which the poller closes while it polls on a timer (see pacer).
+//
+//	runtime's epoll <- gate (epoll) <- sockets (epoll) <- connections
+type poller struct {
+	transport *Transport
+	lane      wire.Lane
+	sockets   int
+	gate      *os.File
+	gateFD    int
+
+	mutex       sync.Mutex
+	connections map[int32]*connection // nil once the poller has stopped
+
+	// Only the poller's goroutine uses these.
+	events  [256]unix.EpollEvent
+	buffers *readBuffers
+	// unfinished holds the connections that filled the buffer on their last read.
+	unfinished []*connection
+}
+
+// pollState is the part of a socket that its poller maintains.
+type pollState struct {
+	descriptor int
+	// writable receives a signal when a full socket has room again, or has failed.
+	writable chan struct{}
+	// isUnfinished and isHungUp belong to the poller's goroutine.
+	isUnfinished, isHungUp bool
+}
+
+func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
+	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err := errors.Join(socketsErr, gateErr, unix.SetNonblock(gate, true),
+		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	if err != nil {
+		unix.Close(sockets)
+		unix.Close(gate)
+		return nil, fmt.Errorf("create epoll instances: %w", err)
+	}
+	p := &poller{
+		transport: t, lane: lane, sockets: sockets, gate: os.NewFile(uintptr(gate), "epoll"), gateFD: gate,
+		connections: map[int32]*connection{}, buffers: new(readBuffers),
+	}
+	t.startGoroutine(p.run)
+	return p, nil
+}
+
+func (p *poller) add(c *connection) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return net.ErrClosed
+	}
+	// A new socket is writable, so this also schedules its first read.
+	descriptor := c.socket.polling.descriptor
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
+	}
+	p.connections[event.Fd] = c
+	return nil
+}
+
+func (p *poller) run() {
+	t := p.transport
+	defer p.stop()
+	defer context.AfterFunc(t.ctx, func() { _ = p.gate.SetReadDeadline(time.Unix(1, 0)) })()
+	origin := time.Now()
+	gate, err := p.gate.SyscallConn()
+	pollRound := func(uintptr) (isPacing bool) {
+		frameCount := p.pollUntilEmpty()
+		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(origin))
+	}
+	for err == nil {
+		// All waits are inside one Read, because each Read discards the readiness
+		// that the runtime has seen.
+		err = gate.Read(pollRound)
+		p.setGateOpen(false)
+		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
+			time.Sleep(pacingInterval)
+			isPacing = pollRound(0)
+			t.Flush()
+		}
+		p.setGateOpen(true)
+	}
+}
+
+func (p *poller) setGateOpen(isOpen bool) {
+	var event unix.EpollEvent
+	if isOpen {
+		event.Events = unix.EPOLLIN
+	}
+	// Both descriptors belong to the poller, and a modification allocates nothing.
+	_ = unix.EpollCtl(p.gateFD, unix.EPOLL_CTL_MOD, p.sockets, &event)
+}
+
+// pollUntilEmpty reads until no socket is known to have input, and returns the
+// number of frames. Each pass reads each socket once, so none starves.
+func (p *poller) pollUntilEmpty() (total uint64) {
+	for isComplete := false; !isComplete; {
+		ready := p.collectEvents()
+		reading := p.unfinished
+		p.unfinished = p.unfinished[:0]
+		var frameCount uint64
+		for _, c := range reading {
+			p.readConnection(c)
+			frameCount += c.takeFrameCount()
+		}
+		clear(reading[len(p.unfinished):])
+		p.transport.endBatch(frameCount)
+		total += frameCount
+		isComplete = ready < len(p.events) && len(p.unfinished) == 0
+	}
+	return total
+}
+
+// collectEvents adds the ready connections to unfinished, and returns the number of events.
+func (p *poller) collectEvents() int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	if errno != 0 {
+		return len(p.events) // Interrupted: poll again.
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, event := range p.events[:count] {
+		c := p.connections[event.Fd]
+		state := &c.socket.polling
+		if event.Events&unix.EPOLLOUT != 0 {
+			state.signalWritable()
+		}
+		state.isHungUp = state.isHungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+		if !state.isUnfinished {
+			state.isUnfinished = true
+			p.unfinished = append(p.unfinished, c)
+		}
+	}
+	return int(count)
+}
+
+func (p *poller) readConnection(c *connection) {
+	state := &c.socket.polling
+	hasMore := c.readOnce(uintptr(state.descriptor), p.buffers)
+	switch {
+	case c.failure.Load() != nil:
+		p.remove(c)
+	case hasMore || state.isHungUp:
+		p.unfinished = append(p.unfinished, c)
+	default:
+		state.isUnfinished = false
+	}
+}
+
+func (p *poller) remove(c *connection) {
+	descriptor := c.socket.polling.descriptor
+	p.mutex.Lock()
+	delete(p.connections, int32(descriptor))
+	p.mutex.Unlock()
+	// Closing is not enough while a writer, or a child process, holds the socket.
+	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, descriptor, nil)
+	c.close()
+	c.socket.polling.signalWritable()
+}
+
+func (p *poller) stop() {
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	for _, c := range connections {
+		c.fail(net.ErrClosed)
+		p.remove(c)
+	}
+	p.gate.Close()
+	unix.Close(p.sockets)
+}
+
+// detachedConn is a socket that the runtime does not poll. The file counts the
+// users of its descriptor, so a concurrent Close is safe.
+type detachedConn struct {
+	net.Conn
+	file *os.File
+}
+
+func (c detachedConn) Close() error { return c.file.Close() }
+
+// detach replaces the socket's descriptor with a duplicate that the runtime
+// does not know. os.NewFile registers only descriptors in non-blocking mode.
+func (s *socket) detach() error {
+	var descriptor int
+	var duplicateErr error
+	err := s.raw.Control(func(original uintptr) {
+		descriptor, duplicateErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = errors.Join(err, duplicateErr); err != nil {
+		return fmt.Errorf("duplicate socket: %w", err)
+	}
+	closeErr, blockErr := s.Conn.Close(), unix.SetNonblock(descriptor, false)
+	file := os.NewFile(uintptr(descriptor), "socket")
+	var raw syscall.RawConn
+	raw, err = file.SyscallConn()
+	s.Conn, s.raw = detachedConn{s.Conn, file}, raw
+	s.polling = pollState{descriptor: descriptor, writable: make(chan struct{}, 1)}
+	return errors.Join(closeErr, blockErr, err, unix.SetNonblock(descriptor, true))
+}
+
+// interrupt wakes the socket's poller and writer.
+func (s *socket) interrupt() {
+	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
+}
+
+func (s *pollState) signalWritable() {
+	select {
+	case s.writable <- struct{}{}:
+	default:
+	}
+}
+
+// waitUntilWritable may return early. The next write reports any failure.
+func (s *socket) waitUntilWritable() error {
+	<-s.polling.writable
+	return nil
+}
