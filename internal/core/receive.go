@@ -29,7 +29,7 @@ func decodeFrame(frame []byte, installedEpoch uint64) (wire.Header, wire.Message
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
 	decode := wire.Decode
-	if header.Kind == replication.KindWriteRequest && header.Epoch > 0 && header.Epoch <= installedEpoch {
+	if header.Kind == replication.KindWriteRequest && 0 < header.Epoch && installedEpoch >= header.Epoch {
 		decode = wire.DecodeAliased
 	}
 	if err := decode(body, message); err != nil {

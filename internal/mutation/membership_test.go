@@ -18,7 +18,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M1 a frame is handled before its sender's map", "simulator.TestRaceMessageOvertakesMap",
-		forceTrue("core/receive.go", "header.Epoch <= c.installed.Load().getEpoch()"),
+		forceTrue("core/receive.go", "header.Epoch <= installedEpoch"),
 	},
 	{
 		"M1 a map goes back", "membership.TestOlderFullMapIsIgnored",

@@ -34,7 +34,8 @@ func TestBackgroundFrameLeavesWithNextFrameOrAfterTicks(t *testing.T) {
 	directory := createCredentials(t)
 	sender, receiver := startPeer(t, directory), startPeer(t, directory)
 	sender.Send(receiver.Address(), wire.BackgroundLane, []byte("background"))
-	sender.sendAndFlush(receiver.Address(), "urgent")
+	sender.Send(receiver.Address(), wire.DataLane, []byte("urgent"))
+	sender.Flush()
 	require.Equal(t, "background", receiver.receiveFrame(t).frame)
 	require.Equal(t, "urgent", receiver.receiveFrame(t).frame)
 
