@@ -53,7 +53,8 @@ func Start(config Config) (*Node, error) {
 // ctx ends, if the node is closed, or if a running node has the same name.
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
 
-// IsReady reports whether the node is a member and can serve. It suits a
+// IsReady reports whether the node is a member and can serve, and whether the
+// records that it stored before a restart have two current copies. It suits a
 // readiness probe.
 func (n *Node) IsReady() bool { return n.internal.IsReady() }
 

@@ -104,9 +104,12 @@ func (c *Core) Map() *clustermap.Map { return c.announced.Load().clusterMap }
 func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
 
 // IsReady reports whether the node is a member with a valid lease, is not
-// draining, and every partition has a home and voters.
+// draining, and every partition has a home and voters. After a restart it also
+// waits until the node's former copies are on two other disks, or again on its
+// own, so that an operator who replaces disks in turn loses nothing.
 func (c *Core) IsReady() bool {
-	return c.installed.Load().isPlaced && !c.isDraining.Load() && c.HasLease()
+	installed := c.installed.Load()
+	return installed.isPlaced && installed.isRestored && !c.isDraining.Load() && c.HasLease()
 }
 
 // HasLease reports whether the incarnation that Self returns may read locally.

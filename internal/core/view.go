@@ -21,6 +21,19 @@ func (a *announcement) getEpoch() uint64 {
 	return a.clusterMap.Epoch
 }
 
+// isReplacingFormerSeat reports whether a partition is still copying what an
+// earlier incarnation of this member stored. Until it has, a write may be on
+// only one other disk, because this one may be old or empty. A partition that
+// waits for an absent node (R8) does not count.
+func (a *announcement) isReplacingFormerSeat() bool {
+	name := a.clusterMap.FindMember(a.self).Name
+	return slices.ContainsFunc(a.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
+		return len(partition.Next) > 0 && slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool {
+			return seat.Name == name && seat.Incarnation != a.self
+		})
+	})
+}
+
 // view is an announcement with the indexes that the data path needs. It is
 // immutable.
 type view struct {
@@ -31,17 +44,21 @@ type view struct {
 	// isPlaced is set if the node is a member and every partition has a home
 	// and voters.
 	isPlaced bool
+	// isRestored is set from the first placed map in which no partition is
+	// replacing a seat of this node's earlier process.
+	isRestored bool
 }
 
 // newView indexes announced. Peers keep their state from previous.
 func newView(announced *announcement, previous *view) *view {
-	next := &view{announcement: announced}
+	next := &view{announcement: announced, isRestored: previous.isRestored}
 	if announced.self == 0 {
 		return next
 	}
 	next.isPlaced = !slices.ContainsFunc(announced.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
 		return partition.Home == 0 || len(partition.Voters) == 0
 	})
+	next.isRestored = next.isRestored || next.isPlaced && !announced.isReplacingFormerSeat()
 
 	members := announced.clusterMap.Members
 	var inherited map[clustermap.Incarnation]*peer

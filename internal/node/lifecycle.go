@@ -49,7 +49,7 @@ func CreateCluster(config Config, settings clustermap.Settings) (err error) {
 }
 
 // IsReady reports whether the node is a member with a lease, is not draining,
-// and every partition has been placed.
+// every partition has been placed, and the copies from before a restart are restored.
 func (n *Node) IsReady() bool { return n.core.IsReady() }
 
 // WaitUntilReady waits for IsReady. It fails early if the node cannot join.
@@ -84,7 +84,7 @@ func (n *Node) DescribeUnreadiness() string {
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
 	default:
-		return "it waits for a lease or for the placement of partitions"
+		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
 	}
 }
 

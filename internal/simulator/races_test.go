@@ -147,6 +147,24 @@ func TestRacePowerLossBeforeAnyReconfiguration(t *testing.T) {
 	})
 }
 
+// An operator replaces each disk as soon as the previous node is ready.
+func TestRaceDisksAreReplacedInTurn(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(3), func(s *script) {
+		s.acquireAndIncrement(s.nodes[0], "key")
+		for _, n := range s.nodes {
+			held := s.holdMessages("replication.CompareReply")
+			s.stopNode(n, true)
+			n.disk = newEmptyDisk()
+			s.startNode(n)
+			s.await("a lease", n.process.core.HasLease)
+			require.False(t, n.process.core.IsReady())
+			s.releaseMessages(held)
+			s.await("readiness", n.process.core.IsReady)
+		}
+		require.EqualValues(t, 1, s.readValue(s.nodes[1], "key"))
+	})
+}
+
 // M1: a home that has not installed its term would drop the lookup.
 func TestRaceMessageOvertakesMap(t *testing.T) {
 	chosen := newStaticSettings(6)
