@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -200,6 +201,23 @@ func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {
 	node.layer.SetUnreachable([]clustermap.Incarnation{c.listFollowers()[0].self, c.listFollowers()[1].self})
 	c.waitUntilExpelled(node.self)
 	require.Len(t, c.latestMap.Members, 4)
+}
+
+// The first complaint of a node that receives nothing can name a single, healthy peer.
+func TestComplaintWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
+	c := startCluster(t, 5)
+	node, newest := c.listFollowers()[0], c.listPlainMembers()[0]
+	require.Less(t, node.self, newest.self)
+	expected := slices.DeleteFunc(c.listIncarnations(), func(incarnation clustermap.Incarnation) bool { return incarnation == node.self })
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
+	c.run(time.Second)
+	node.layer.SetUnreachable([]clustermap.Incarnation{newest.self})
+	c.run(5 * time.Second)
+	var remaining []clustermap.Incarnation
+	for _, member := range c.latestMap.Members {
+		remaining = append(remaining, member.Incarnation)
+	}
+	require.ElementsMatch(t, expected, remaining)
 }
 
 func TestBriefComplaintExpelsNobody(t *testing.T) {

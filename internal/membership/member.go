@@ -92,7 +92,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Leaving: l.departure.leaving,
-		Unreachable: m.unreachable, Reports: m.reports,
+		Unreachable: l.listComplaints(), Reports: m.reports,
 	}
 	m.lastRequestAt = l.now.Monotonic
 	l.stats.LeaseRequests++
@@ -203,6 +203,17 @@ func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, bloc
 // lease period (M8).
 func (l *Layer) SetUnreachable(peers []clustermap.Incarnation) {
 	l.member.unreachable = slices.Clone(peers[:min(len(peers), maxComplaints)])
+}
+
+// listComplaints returns the members to report as unreachable. A member that
+// misses the leader's grants as well as its peers' answers is itself the one
+// that cannot be reached, and must not get a healthy peer expelled (M8).
+func (l *Layer) listComplaints() []clustermap.Incarnation {
+	m := &l.member
+	if len(m.unreachable) > 0 && !l.now.Before(m.expiresAt) {
+		return []clustermap.Incarnation{m.incarnation}
+	}
+	return m.unreachable
 }
 
 // Drain asks the leader to move this node's homes, voter seats and coordinator
