@@ -228,10 +228,12 @@ func TestPartitions(t *testing.T) {
 			c.network.setLinks(others[:1], side, linkDropping)
 		},
 	}
+	// Each has a new cluster, because an expulsion for complaints can commit after
+	// the links have healed, and would then be a second fault.
 	for name, cutLinks := range partitions {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, clusterOptions{durability: pickOne(durabilities)}, func(c *cluster) {
-				for _, aimed := range []target{ownerTarget, leaderTarget} {
+		for _, aimed := range []target{ownerTarget, leaderTarget} {
+			t.Run(name+"/"+aimed.name, func(t *testing.T) {
+				runScenario(t, clusterOptions{durability: pickOne(durabilities)}, func(c *cluster) {
 					r := c.assignRoles()
 					victim := aimed.selectNode(r, message{})
 					cutLinks(c, []*node{victim}, excludeNodes(c.nodes, victim))
@@ -240,10 +242,9 @@ func TestPartitions(t *testing.T) {
 					if name != "split" {
 						c.waitForProgress()
 					}
-					c.repairAll()
-				}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -10,15 +12,33 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
 var processAttributes *syscall.SysProcAttr
+
+// portCursor starts at a random value, which keeps concurrent test binaries apart.
+var portCursor atomic.Uint32
+
+// pickAddress returns a free loopback address. The suite takes thousands, so its
+// range is below that of other packages' tests, whose stopped nodes need theirs back.
+func pickAddress(t *testing.T) string {
+	const firstPort, portCount = 2000, 4000
+	portCursor.CompareAndSwap(0, rand.Uint32N(portCount))
+	for range portCount {
+		address := fmt.Sprint("127.0.0.1:", firstPort+portCursor.Add(1)%portCount)
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			return address
+		}
+	}
+	t.Fatalf("no port from %d to %d is free", firstPort, firstPort+portCount-1)
+	return ""
+}
 
 // node is a name, a zone and a disk, on which processes run one after another.
 type node struct {
@@ -67,8 +87,8 @@ func (n *node) start() {
 	c, t := n.cluster, n.cluster.t
 	n.waitForExit()
 	c.logEvent("start %s", n)
-	p := &process{peerAddress: testcluster.PickAddress(t), httpAddress: testcluster.PickAddress(t), exited: make(chan struct{})}
-	clientAddress := testcluster.PickAddress(t)
+	p := &process{peerAddress: pickAddress(t), httpAddress: pickAddress(t), exited: make(chan struct{})}
+	clientAddress := pickAddress(t)
 	arguments := append(n.listIdentityFlags(),
 		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,
 		"--join", strings.Join(c.listSeeds(), ","), "--timeout", c.options.timeout.String(),
@@ -98,6 +118,11 @@ func (n *node) start() {
 
 func (n *node) maintainConnection(p *process, address string) {
 	for ; p.isRunning(); time.Sleep(pollInterval) {
+		// An earlier dial could reach pickAddress's listener, which a concurrent
+		// fork keeps open until its exec.
+		if n.getStatus().Self.Name != n.name {
+			continue
+		}
 		if socket, err := net.Dial("tcp", address); err == nil {
 			established := newConnection(socket, n.isEmbedded, n.cluster.options.timeout+time.Second)
 			defer established.Close()

@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -54,18 +53,22 @@ func TestRestartEachNode(t *testing.T) {
 	}
 }
 
+// With many partitions, the copies take longer than a restart.
 func TestRestartEachReplicaAsSoonAsReady(t *testing.T) {
 	t.Parallel()
-	for _, nodeCount := range []int{3, 5} {
-		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			runScenario(t, clusterOptions{nodeCount: nodeCount}, func(c *cluster) {
-				for _, n := range slices.Repeat(c.nodes, 2) {
-					n.kill()
-					n.start()
-					n.waitUntilReady()
-				}
+	for _, change := range []fault{{"same disk", func(*node) {}}, {"empty disk", (*node).wipeDisk}} {
+		for _, nodeCount := range []int{3, 5} {
+			t.Run(fmt.Sprintf("%s/%d nodes", change.name, nodeCount), func(t *testing.T) {
+				runScenario(t, clusterOptions{nodeCount: nodeCount, partitionCount: 4096}, func(c *cluster) {
+					for _, n := range c.nodes {
+						n.kill()
+						change.inject(n)
+						n.start()
+						n.waitUntilReady()
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

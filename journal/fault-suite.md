@@ -1,0 +1,59 @@
+# The fault suite
+
+## Problem
+
+The simulator runs the protocol layers, but not the node, the storage engine, the transport or the client interfaces, and the model that
+checks it was written beside the code. `internal/faulttest` is a second check, written from the documentation by a model that wrote none of
+the product. It sees only what clients see.
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| A proxy that terminates TLS with the test cluster's credentials | A plain TCP proxy | A plain proxy cannot tell who dials, and one connection carries both directions, so it cannot make one-way or partial partitions. Seeing frames also lets a fault start while a given handover, report or copy is in transit. |
+| Each cluster mixes `roamkv serve` and embedded nodes | One run per interface | Half the runs, and request ids are retried from one interface to the other. |
+| An unknown outcome steps the model to both states, applied and not | Only to the applied state | Most such operations never ran, and the search need not backtrack for them. A history of 10,000 operations is checked in under 100 ms. |
+| Records that are written once and left idle | Only contended keys | On a contended key, the next write hides a lost one. |
+| Proxies measure each node's silence | Longer leases in tests | The tests keep the default lease. "Nobody is expelled" is waived, with a log line, only for a measured stall. |
+
+## Defects found
+
+| Defect | Found by | Fix | Scripted test |
+|---|---|---|---|
+| The founder, restored to a disk from when it was the sole voter and cut off for 300 ms, led a second cluster. If the cluster had grown from one node, clients saw two histories of one record. | Known; `TestFounderOnFirstDisk` reproduced it | A sole voter waits to hear from the other initial nodes, or from one if it began alone and has seeds. | `TestFounderOn*DoesNotForkCluster` |
+| A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former seat. | `TestRaceDisksAreReplacedInTurn` |
+| A node that could send but not receive complained of one peer first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease complains only of itself. | `TestComplaintWithoutLeaseCountsOnlyAgainstItsSender` |
+
+The suite found no history that was not linearizable, other than in the fork, and no data race in the nodes.
+
+### Options for the sole voter
+
+- *Wait for every seed.* Rejected: a seed list may name nodes that do not exist yet, or aliases, so a first start could wait forever.
+- *Wait for the other initial nodes.* Chosen. It costs nothing, because the cluster cannot serve without them.
+- *Also wait for the log of every learner in the founder's log.* Wrong: 5 of 6,000 simulator seeds never recovered, because a learner whose
+  marker has not committed does not know that it is one. The founder now waits only for learners in the directory.
+
+One case has no solution. The founder of a one-node cluster that has no seeds cannot tell its old disk from a plain restart. It warns when
+the cluster grows.
+
+## Mistakes in the suite
+
+- Two partitions ran one after the other on one cluster. An expulsion that the leader had already decided committed after the links healed
+  and the status was healthy. It made the next cut link a second fault, which may stall a partition. Each case now has its own cluster.
+- The suite took its ports from the range of the other packages' tests, and took one from a stopped node there. It has its own range now.
+- A client dialled before its node listened, and lost its only connection. The likely cause is the port probe's listener, which a concurrent
+  fork keeps open. Clients now wait for the node's status.
+- Run in the background, paused nodes got SIGHUP when the shell exited. Each node now has its own process group.
+
+## Can it fail?
+
+Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerRejectsViolations` covers the model by itself.
+
+| Change | Test | Result |
+|---|---|---|
+| Reads ignore the lease | `TestFaultDuringHandover/disk/isolate` | 2 keys not linearizable |
+| Voters acknowledge without storing | `TestKillWriteKillRestart` | 17 keys not linearizable |
+| Request ids are not found | `TestKillWriteKillRestart` | A repeat returned another result |
+| A new home ignores the reported owners | `TestFaultDuringRebuild/kill/voter` | A node's assertion failed |
+| One copy acknowledges a write | `TestPartitions/split` | **Survived** one run |
+| The same | `TestIsolatedOwnerIsVoter`, added for it | 1 key not linearizable |
