@@ -8,7 +8,7 @@ the lowest latency, but on a fast disk it then syncs almost once per write.
 ## Options
 
 The sync loop starts an fsync at once if the previous one began at least an interval ago, and otherwise waits out the interval. So a
-lone write never waits. The interval is `diskSyncInterval` in `internal/node/pacing.go`.
+lone write never waits. 
 
 Three nodes in one process with `GOMAXPROCS=4`, TLS on loopback, one shared virtual disk, 3,000 open-loop writes/s of 1 KB for 3 s.
 The machine (AMD EPYC, KVM) had a load average of about 10 from other work. CPU includes all three nodes and the load generator.
@@ -21,7 +21,7 @@ Each row shows three runs, which alternated between the rows.
 | 2 ms | 337, 312, 333 | 0.42, 0.44, 0.42 | 2.5, 2.3, 2.4 | 7.8, 5.3, 6.1 |
 | 4 ms | 292, 278, 279 | 0.23, 0.23, 0.23 | 3.5, 3.4, 3.4 | 8.1, 5.9, 5.9 |
 
-## Choice
+## First choice
 
 1 ms. It gives most of the saving, and is the longest interval whose p99 is near the 5 ms target for a write.
 
@@ -33,3 +33,38 @@ A finer timer was not tried.
 
 The first version stopped syncing after any error. That kept a node out of the cluster after its full disk had been cleared. The loop
 now retries, and the log decides which errors are permanent.
+
+## Asynchronous fdatasync
+
+A microbenchmark of one 4 KB commit a millisecond cost 593 µs of CPU with `write` and `fdatasync`, 504 µs with `O_DIRECT|O_DSYNC`, and
+215 µs for the same direct write as a raw system call (`GOMAXPROCS=1`, busy machine). So most of the cost was the Go runtime: a
+blocking call wakes its monitor thread, which hands the processor to a third thread. A raw blocking call is no answer, because a slow disk
+would stop the host application's garbage collector.
+
+Linux AIO can run `fdatasync` on a kernel thread and signal an eventfd, so the goroutine waits in the runtime's poller.
+24 nodes at 50,000 operations/s on an idle machine, writes to three voters, single runs:
+
+| | Ops per CPU-second | Write p99 ms |
+|---|---|---|
+| Blocking | 3,400 | 21.9 |
+| Asynchronous | 4,400 | 14.3 |
+| Blocking, paced polling | 4,400 | 23.3 |
+| Asynchronous, paced polling | 7,100 | 11.3 |
+| The same, with the `pwrite` as a raw call too | 7,200 | 12.0 |
+
+The raw `pwrite` gained nothing and was dropped. **Part of this gain is accounting:** the kernel thread's time is charged to no process,
+and adds 1.1 to 1.6 cores here. `scripts/bench-variant` therefore also prints the whole machine's CPU. io_uring would charge the
+process, but container runtimes commonly block it; it was not tried.
+
+## The interval as built
+
+With two-voter writes and paced polling, single runs:
+
+| Interval | Ops per CPU-second | Machine cores | p99 ms, all operations |
+|---|---|---|---|
+| 0 | 7,500 | 9.5 | 11.1 |
+| 2 ms | 7,500, 8,100, 8,400 (three polling intervals) | 8.4, 7.8, 7.6 | 15.4, 13.8, 15.7 |
+| 4 ms | 8,900 | 6.6 | 17.0 |
+
+It is 2 ms while the transport is pacing, and otherwise 0, so that a client that waits for each reply never waits for a timer. A voter
+that owes no acknowledgement syncs every 50 ms, which also covers `memory` durability.

@@ -218,7 +218,7 @@ func (s *socket) detach() error {
 	if err = errors.Join(err, duplicateErr); err != nil {
 		return fmt.Errorf("duplicate socket: %w", err)
 	}
-	closeErr, blockErr := s.Conn.Close(), unix.SetNonblock(descriptor, false)
+	closeErr, blockErr := s.Close(), unix.SetNonblock(descriptor, false)
 	file := os.NewFile(uintptr(descriptor), "socket")
 	var raw syscall.RawConn
 	raw, err = file.SyscallConn()
