@@ -18,6 +18,8 @@ type ClientStats struct {
 	Retransmissions uint64
 	// Hedges counts the writes that asked their third voter.
 	Hedges uint64
+	// Deferrals counts the requests that waited for the congestion window.
+	Deferrals uint64
 	// StaleNumbers counts the refusals of an old configuration number (R2).
 	StaleNumbers uint64
 	// Outstanding is the number of requests in progress.
@@ -38,6 +40,7 @@ type Client struct {
 	confirmations  map[string]*request
 	scans          map[uint64]*request
 	queue          requestQueue
+	window         congestionWindow
 	pool           requestPool
 	slowVoters     []slowVoter
 	lastScanID     uint64
@@ -95,16 +98,26 @@ func (c *Client) Cancel(key string) {
 func (c *Client) InstallMap(clusterMap *clustermap.Map) {
 	c.clusterMap = clusterMap
 	now := c.sender.Now().Monotonic
+	var overdue []*request
 	for _, outstanding := range c.queue {
-		if outstanding.number != clusterMap.Partitions[outstanding.partition].Number {
+		switch {
+		case outstanding.number == clusterMap.Partitions[outstanding.partition].Number:
+		case outstanding.holdsSlot:
 			c.beginAttempt(outstanding, now)
+		default:
+			overdue = append(overdue, outstanding)
 		}
 	}
 	heap.Init(&c.queue)
+	for _, outstanding := range overdue {
+		heap.Remove(&c.queue, outstanding.queueIndex)
+		c.sendOrEnqueue(outstanding, now)
+	}
 }
 
 // Tick retransmits overdue requests, with exponential back-off.
 func (c *Client) Tick() {
+	defer c.sendWaitingRequests()
 	if len(c.queue) == 0 {
 		return
 	}
@@ -118,9 +131,13 @@ func (c *Client) Tick() {
 			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
 			continue
 		}
-		if overdue.spare != 0 && overdue.replied.voters != 0 {
+		switch lossDeadline := c.getLossDeadline(overdue); {
+		case overdue.spare != 0 && overdue.replied.voters != 0:
 			c.hedge(overdue, now)
-		} else {
+		case overdue.holdsSlot && now < lossDeadline:
+			overdue.retransmitAt = lossDeadline
+		default:
+			c.window.releaseSlot(overdue)
 			c.stats.Retransmissions++
 			overdue.spare, overdue.timeout = 0, min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
 			c.transmit(overdue, now)
@@ -136,7 +153,7 @@ func (c *Client) Close() {
 	clear(c.confirmations)
 	clear(c.scans)
 	cancelled := c.queue
-	c.queue = nil
+	c.queue, c.window = nil, congestionWindow{}
 	for _, outstanding := range cancelled {
 		if outstanding.kind == scanKind {
 			outstanding.scan.done(ScanPage{}, ErrClosed)
@@ -147,7 +164,7 @@ func (c *Client) Close() {
 // Stats returns the current counters.
 func (c *Client) Stats() ClientStats {
 	stats := c.stats
-	stats.Outstanding = len(c.queue)
+	stats.Outstanding = len(c.queue) + len(c.window.waiting)
 	return stats
 }
 
@@ -169,6 +186,7 @@ func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *StaleNumber:
 		c.stats.StaleNumbers++
 	}
+	c.sendWaitingRequests()
 }
 
 func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgement *Acknowledgement) {
@@ -181,7 +199,7 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 	}
 	// An unsynced write survives the loss of a zone only if two zones have it.
 	if write.replied.hasWriteQuorum(c.getConfiguration(write), c.clusterMap.Settings.MemoryDurability) {
-		c.removeRequest(write)
+		c.completeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
 	} else if write.spare != 0 {
@@ -200,7 +218,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	}
 	if load.replied.hasReadQuorum(c.getConfiguration(load)) {
 		copied, found := load.copied, load.found
-		c.removeRequest(load)
+		c.completeRequest(load)
 		c.stats.Loads++
 		c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
 	}
@@ -212,7 +230,7 @@ func (c *Client) handleConfirmReply(from clustermap.Incarnation, reply *ConfirmR
 		return
 	}
 	if c.countReply(confirmation, from, reply.Number) && confirmation.replied.hasWriteQuorum(c.getConfiguration(confirmation), false) {
-		c.removeRequest(confirmation)
+		c.completeRequest(confirmation)
 		c.stats.Confirmations++
 		c.listener.OnConfirmed(reply.Key, reply.ID)
 	}
@@ -234,7 +252,7 @@ func (c *Client) handleSuperseded(refusal *Superseded) {
 // countReply adds a reply to the request's tally, and reports whether it was
 // new. A quorum consists of replies under one number (R2).
 func (c *Client) countReply(outstanding *request, from clustermap.Incarnation, number uint64) bool {
-	if number != outstanding.number {
+	if outstanding.isWaiting || number != outstanding.number {
 		return false
 	}
 	previous := outstanding.replied
@@ -265,8 +283,7 @@ func (c *Client) startKeyRequest(byKey map[string]*request, fields request) {
 func (c *Client) startRequest(fields request) *request {
 	started := c.pool.get()
 	*started = fields
-	c.beginAttempt(started, c.sender.Now().Monotonic)
-	heap.Push(&c.queue, started)
+	c.sendOrEnqueue(started, c.sender.Now().Monotonic)
 	return started
 }
 
@@ -280,7 +297,12 @@ func (c *Client) removeRequest(finished *request) {
 	case scanKind:
 		delete(c.scans, finished.id)
 	}
-	heap.Remove(&c.queue, finished.queueIndex)
+	if finished.isWaiting {
+		heap.Remove(&c.window.waiting, finished.queueIndex)
+	} else {
+		heap.Remove(&c.queue, finished.queueIndex)
+	}
+	c.window.releaseSlot(finished)
 	c.pool.put(finished)
 }
 
@@ -304,7 +326,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 // transmit sends a request and sets its retransmitAt. The caller restores the
 // order of the queue.
 func (c *Client) transmit(outstanding *request, now time.Duration) {
-	outstanding.retransmitAt = now + outstanding.timeout
+	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
 	lane := wire.DataLane
 	if outstanding.kind == scanKind {
 		lane = wire.BulkLane

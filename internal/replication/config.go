@@ -18,6 +18,9 @@ type Config struct {
 	SlowVoterPenalty time.Duration
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
+	// MaxRequestsInFlight limits the writes, loads and confirmations that a
+	// Client has sent and that are not overdue. The rest wait in the Client.
+	MaxRequestsInFlight int
 	// MaxScans limits the scans that are outstanding at one Client.
 	MaxScans int
 	// MaxPendingAcknowledgements limits the writes that await a sync at a Voter.
@@ -63,6 +66,7 @@ func DefaultConfig() Config {
 		HedgeTimeout:               10 * time.Millisecond,
 		SlowVoterPenalty:           500 * time.Millisecond,
 		MaxRetransmitsPerTick:      256,
+		MaxRequestsInFlight:        512,
 		MaxScans:                   1024,
 		MaxPendingAcknowledgements: 1 << 17,
 

@@ -35,6 +35,10 @@ type request struct {
 	// spare is the voter that a write has not asked for an acknowledgement, or 0.
 	spare clustermap.Incarnation
 
+	// isWaiting and holdsSlot are the request's state in the congestionWindow.
+	isWaiting, holdsSlot bool
+
+	sentAt       time.Duration
 	timeout      time.Duration
 	retransmitAt time.Duration
 	queueIndex   int

@@ -134,6 +134,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
 	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
 	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)
+	replication.MaxRequestsInFlight = drawOne(random, replication.MaxRequestsInFlight, replication.MaxRequestsInFlight, 2)
 	replication.MaxPageKeys = drawOne(random, replication.MaxPageKeys, 1, 2)
 	replication.MaxPageBytes = drawOne(random, replication.MaxPageBytes, 64)
 	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)

@@ -199,7 +199,10 @@ func (s *supervisor) saveStaleCopy() error {
 	if _, err := os.Stat(s.plan.GetNodeDirectory(s.node)); !isNeeded || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return copyDirectory(s.workspace.getStaleCopyPath(s.node), s.plan.GetNodeDirectory(s.node))
+	err := copyDirectory(s.workspace.getStaleCopyPath(s.node), s.plan.GetNodeDirectory(s.node))
+	// An external power loss would otherwise turn the old disk into a damaged one.
+	syscall.Sync()
+	return err
 }
 
 func (s *supervisor) replaceDisk(disk workload.Disk) error {

@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"container/heap"
+	"time"
+)
+
+// Under overload, requests must queue at their owner, where later writes to a
+// key coalesce and abandoned ones are cancelled. In sockets they would delay
+// every lookup, and be retransmitted although they were never lost. See
+// journal/scaling.md.
+
+const (
+	// latencySmoothing is the inverse weight of one sample in the mean latency.
+	latencySmoothing = 16
+	// latencyMargin times the mean latency passes before a request counts as lost.
+	latencyMargin = 4
+)
+
+// congestionWindow limits the requests that are in flight and not yet overdue.
+// An overdue one leaves the window, so that dead voters do not hold back the rest.
+type congestionWindow struct {
+	heldCount int
+	// waiting is in order of arrival, which retransmitAt holds meanwhile.
+	waiting requestQueue
+	// meanLatency runs from a request's latest transmission to its quorum, so a
+	// lost message does not inflate it.
+	meanLatency time.Duration
+}
+
+func (w *congestionWindow) releaseSlot(holder *request) {
+	if holder.holdsSlot {
+		holder.holdsSlot = false
+		w.heldCount--
+	}
+}
+
+func (w *congestionWindow) enqueue(waiter *request, now time.Duration) {
+	waiter.isWaiting, waiter.retransmitAt = true, now
+	heap.Push(&w.waiting, waiter)
+}
+
+// sendOrEnqueue starts a request that is in neither queue. Scans have a lane and
+// a limit of their own.
+func (c *Client) sendOrEnqueue(started *request, now time.Duration) {
+	switch {
+	case started.kind == scanKind:
+		c.beginAttempt(started, now)
+		heap.Push(&c.queue, started)
+	case len(c.window.waiting) == 0 && c.window.heldCount < c.config.MaxRequestsInFlight:
+		c.sendInWindow(started, now)
+	default:
+		c.stats.Deferrals++
+		c.window.enqueue(started, now)
+	}
+}
+
+func (c *Client) sendInWindow(started *request, now time.Duration) {
+	started.isWaiting, started.holdsSlot = false, true
+	c.window.heldCount++
+	c.beginAttempt(started, now)
+	heap.Push(&c.queue, started)
+}
+
+// sendWaitingRequests fills the slots that have become free.
+func (c *Client) sendWaitingRequests() {
+	for len(c.window.waiting) > 0 && c.window.heldCount < c.config.MaxRequestsInFlight {
+		c.sendInWindow(heap.Pop(&c.window.waiting).(*request), c.sender.Now().Monotonic)
+	}
+}
+
+// completeRequest removes a request that has reached its quorum.
+func (c *Client) completeRequest(finished *request) {
+	latency := c.sender.Now().Monotonic - finished.sentAt
+	c.window.meanLatency += (latency - c.window.meanLatency) / latencySmoothing
+	c.removeRequest(finished)
+}
+
+// getLossDeadline returns the time until which a request is more probably
+// queued behind others than lost.
+func (c *Client) getLossDeadline(outstanding *request) time.Duration {
+	return outstanding.sentAt + min(latencyMargin*c.window.meanLatency, c.config.MaxRetransmitTimeout)
+}
