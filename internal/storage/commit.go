@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// maxIdleBufferBytes limits the buffer that is kept after a burst.
-const maxIdleBufferBytes = 512 << 10
+const (
+	// maxIdleBufferBytes limits the buffer that is kept after a burst.
+	maxIdleBufferBytes = 512 << 10
+	// peakDecayBatches is about the number of small batches that end a burst.
+	peakDecayBatches = 128
+)
 
 // batchBuffer is a batch in memory whose location is already fixed.
 type batchBuffer struct {
@@ -15,6 +19,14 @@ type batchBuffer struct {
 }
 
 func (b *batchBuffer) getEnd() location { return b.start + location(len(b.data)) }
+
+// reserve makes room for byteCount more bytes by doubling. append grows a large
+// slice by a quarter, which in a burst copies it five times over.
+func (b *batchBuffer) reserve(byteCount int) {
+	if cap(b.data)-len(b.data) < byteCount {
+		b.data = append(make([]byte, 0, 2*len(b.data)+byteCount), b.data...)
+	}
+}
 
 // copyEntry fills encoded from the given location, if the batch contains it.
 func (b *batchBuffer) copyEntry(encoded []byte, at location) bool {
@@ -102,7 +114,8 @@ func (l *Log) writeBatch() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.durableEnd, l.writing.data = batch.getEnd(), batch.data[:0]
-	if int64(cap(batch.data)) > max(maxIdleBufferBytes, 8*l.averageBatchBytes) {
+	l.peakBatchBytes = max(len(batch.data), l.peakBatchBytes-l.peakBatchBytes/peakDecayBatches)
+	if cap(batch.data) > max(maxIdleBufferBytes, 4*l.peakBatchBytes) {
 		l.writing.data = nil
 	}
 	l.counters.Syncs++

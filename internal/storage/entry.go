@@ -26,6 +26,9 @@ import (
 // its length as a varint, then its bytes.
 const entryHeaderBytes = 9
 
+// maxEntryOverheadBytes bounds an entry without the contents of its strings.
+const maxEntryOverheadBytes = entryHeaderBytes + 8*binary.MaxVarintLen64
+
 type entryKind uint8
 
 const (

@@ -31,8 +31,10 @@ type Log struct {
 	durableEnd       location
 	// averageBatchBytes is a moving average.
 	averageBatchBytes int64
-	counters          Stats
-	err               error
+	// peakBatchBytes is the size of the largest recent batch.
+	peakBatchBytes int
+	counters       Stats
+	err            error
 
 	position, reportedPosition atomic.Uint64
 	isBacklogged               atomic.Bool
@@ -132,6 +134,7 @@ func (l *Log) mutate(e *entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	at := l.pending.getEnd()
+	l.pending.reserve(maxEntryOverheadBytes + len(e.key) + len(e.copied.Value) + len(e.copied.Metadata))
 	l.pending.data = appendEntry(l.pending.data, e)
 	l.index.applyEntry(e, at, int64(l.pending.getEnd()-at))
 	l.position.Add(1)
