@@ -55,28 +55,38 @@ func (m *shardedMap) getValue(key string) string {
 	return shard.values[key]
 }
 
-func loadRecords(b *testing.B, node *roamkv.Node) (keys []string, handles []*roamkv.Handle) {
-	keys, handles = make([]string, benchmarkRecordCount), make([]*roamkv.Handle, benchmarkRecordCount)
-	value := strings.Repeat("v", benchmarkValueBytes)
+// runConcurrently calls run for each index below count.
+func runConcurrently(b *testing.B, count int, run func(index int) error) {
 	var group errgroup.Group
 	group.SetLimit(256)
-	for index := range keys {
-		keys[index] = fmt.Sprint("device:", index)
-		group.Go(func() (err error) {
-			if handles[index], err = node.Acquire(b.Context(), keys[index]); err != nil {
-				return err
-			}
-			return handles[index].Set(b.Context(), value)
-		})
+	for index := range count {
+		group.Go(func() error { return run(index) })
 	}
 	require.NoError(b, group.Wait())
+}
+
+func loadRecords(b *testing.B, node *roamkv.Node, firstNumber, count int) (keys []string, handles []*roamkv.Handle) {
+	keys, handles = make([]string, count), make([]*roamkv.Handle, count)
+	runConcurrently(b, count, func(index int) (err error) {
+		keys[index] = fmt.Sprint("device:", firstNumber+index)
+		handles[index], err = node.Acquire(b.Context(), keys[index])
+		return err
+	})
+	overwriteRecords(b, handles, 1)
 	return keys, handles
+}
+
+func overwriteRecords(b *testing.B, handles []*roamkv.Handle, passCount int) {
+	value := strings.Repeat("v", benchmarkValueBytes)
+	runConcurrently(b, passCount*len(handles), func(index int) error {
+		return handles[index%len(handles)].Set(b.Context(), value)
+	})
 }
 
 // BenchmarkLocalRead compares a read of an owned record with a read of a Go map.
 func BenchmarkLocalRead(b *testing.B) {
 	node, ctx := testcluster.Start(b, testcluster.Options{}).Node(0), b.Context()
-	keys, handles := loadRecords(b, node)
+	keys, handles := loadRecords(b, node, 0, benchmarkRecordCount)
 	baseline, start := newShardedMap(keys), time.Now()
 	run := func(name string, read func(index int) string) {
 		b.Run(name, func(b *testing.B) {
@@ -109,7 +119,7 @@ func BenchmarkLocalRead(b *testing.B) {
 // BenchmarkWrite measures 64 concurrent writers per core on three nodes.
 func BenchmarkWrite(b *testing.B) {
 	node, ctx := testcluster.Start(b, testcluster.Options{}).Node(0), b.Context()
-	_, handles := loadRecords(b, node)
+	_, handles := loadRecords(b, node, 0, benchmarkRecordCount)
 	value := strings.Repeat("w", benchmarkValueBytes)
 	b.ReportAllocs()
 	b.SetParallelism(64)

@@ -38,13 +38,13 @@ var ownershipMutations = []mutation{
 	{
 		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
-			replaceText("ownership/entry.go", "e.readable.Store(nil)", ""),
-			replaceText("ownership/handover.go", "e.readable.Store(nil)", ""),
+			replaceText("ownership/entry.go", "e.readable.clear()", ""),
+			replaceText("ownership/handover.go", "e.readable.clear()", ""),
 		),
 	},
 	{
 		"O2 the handle is not told", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("ownership/handle.go", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
+		replaceText("ownership/handle.go", "e.lost.Swap(closedChannel)", "e.lost.Swap(nil)"),
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
@@ -84,7 +84,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
-		replaceText("ownership/handover.go", "l.advanceWork(e)", "if e.committed == nil { l.giveUpRecord(e) } else { l.advanceWork(e) }"),
+		replaceText("ownership/handover.go", "l.advanceWork(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advanceWork(e) }"),
 	},
 	{
 		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
@@ -136,7 +136,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
-		replaceText("ownership/rebuild.go", "; pending != nil {", "; pending != nil && e.committed != nil {"),
+		replaceText("ownership/rebuild.go", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
@@ -212,7 +212,7 @@ var ownershipMutations = []mutation{
 		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
 		slices.Concat(
 			replaceText("ownership/damping.go", "|| e.isHeld() {", "{"),
-			forceFalse("ownership/handover.go", "e.handle.Load() != nil"),
+			forceFalse("ownership/handover.go", "e.hasCurrentHandle.Load()"),
 		),
 	},
 	{

@@ -103,7 +103,7 @@ func (l *Layer) reserveAcquireSlot(o *origin) bool {
 // startWaitingWrites advances e later.
 func (l *Layer) admitWrite(e *entry) bool {
 	switch w, writes := e.work, &l.admission.firstWrites; {
-	case e.committed == nil || e.committed.Version.Sequence == e.sequence:
+	case !e.hasCommitted() || e.committed.Version.Sequence == e.sequence:
 		return true
 	case w.slot.isHeld(), w.slot.isWaiting:
 	case writes.hasFreeSlot(l.config.MaxConcurrentFirstWrites):

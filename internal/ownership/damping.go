@@ -92,5 +92,5 @@ func (e *entry) countMove(reason purpose) uint32 {
 
 // isHeld reports whether e has a handle or is about to get one.
 func (e *entry) isHeld() bool {
-	return e.handle.Load() != nil || e.work != nil && e.work.hasAcquirer()
+	return e.hasCurrentHandle.Load() || e.work != nil && e.work.hasAcquirer()
 }

@@ -56,7 +56,7 @@ func (l *Layer) tickDrain() {
 		}
 		if e.work == nil {
 			released = append(released, l.releaseEntry(e))
-		} else if e.committed != nil && e.work.transfer == nil {
+		} else if e.hasCommitted() && e.work.transfer == nil {
 			l.stopServing(e)
 			l.advanceWork(e)
 		}

@@ -13,26 +13,34 @@ import (
 // There is one for each connected device, so what only a busy record needs is
 // in work.
 type entry struct {
+	// A local read needs only the first five fields, so they are adjacent.
+	layer *Layer
+	// readable is the committed record while the node serves it.
+	readable readableRecord
+	sequence uint64
+	// hasCurrentHandle is set from the end of an acquire until its handle ends.
+	hasCurrentHandle atomic.Bool
+	// useCount counts operations. The sweeper notes it at each visit.
+	useCount atomic.Uint32
+
 	setIndex
 	partition clustermap.PartitionID
 	key       string
-	sequence  uint64
+	work      *work
+	// committed is zero until a load has been written back.
+	committed versioned.Copy
 	// refusedSequence is the highest transfer that the node has refused (O2).
 	refusedSequence uint64
-	// committed is nil until a load has been written back.
-	committed *versioned.Copy
-	// readable is committed while the node serves the record, and otherwise nil.
-	readable atomic.Pointer[versioned.Copy]
-	handle   atomic.Pointer[Handle]
-	work     *work
 
-	// useCount counts operations. The sweeper notes it at each visit.
-	useCount      atomic.Uint32
-	sweptUseCount uint32
+	// lost is nil until someone asks for the channel or the handle ends.
+	lost   atomic.Pointer[chan struct{}]
+	onLost func()
+
 	sweptAt       time.Duration
+	sweptUseCount uint32
 
-	arrivedAt   time.Duration
 	recentMoves uint32
+	arrivedAt   time.Duration
 	contention  *contention
 }
 
@@ -41,7 +49,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 		panic("ownership: a record was granted to the node that owns it")
 	}
 	e := &entry{
-		partition: l.clusterMap.HashKey(key), key: key, sequence: sequence,
+		layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence,
 		arrivedAt: l.now.Monotonic, sweptAt: l.now.Monotonic,
 	}
 	// The sweeper treats the arrival as a use, but it is no operation.
@@ -55,13 +63,13 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 
 // removeEntry gives up the record and fails the jobs that it still has.
 func (l *Layer) removeEntry(e *entry) {
-	e.readable.Store(nil)
+	e.readable.clear()
 	l.revokeHandle(e)
 	l.entries.Delete(e.key)
 	l.entrySet.remove(e)
 	l.ownedBytes -= e.estimateSize()
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
-	e.committed = nil
+	e.committed = versioned.Copy{}
 	if e.work != nil {
 		l.abortWork(e)
 	}
@@ -70,18 +78,26 @@ func (l *Layer) removeEntry(e *entry) {
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	l.ownedBytes -= e.estimateSize()
-	e.committed = copied
+	e.committed = *copied
 	l.ownedBytes += e.estimateSize()
 	if e.isServing() {
-		e.readable.Store(copied)
+		e.publishCommitted()
 	}
 }
+
+func (e *entry) publishCommitted() {
+	if e.hasCommitted() {
+		e.readable.store(record.Record(e.committed.Value))
+	}
+}
+
+func (e *entry) hasCommitted() bool { return e.committed.Version != versioned.Version{} }
 
 // isServing reports whether the record takes new operations.
 func (e *entry) isServing() bool { return e.work == nil || !e.work.isLeaving }
 
 func (e *entry) hasHandle(token uint64) bool {
-	return e.sequence == token && e.handle.Load() != nil
+	return e.sequence == token && e.hasCurrentHandle.Load()
 }
 
 func (l *Layer) findEntry(key string) *entry {
@@ -127,15 +143,14 @@ func (l *Layer) readHeldEntry(e *entry, token uint64) (record.Record, bool) {
 // readEntry checks the lease after it takes the value, so that a pause between
 // the two cannot produce a stale read (O7).
 func (l *Layer) readEntry(e *entry) (record.Record, bool) {
-	copied := e.readable.Load()
-	if copied == nil {
+	value, isServed := e.readable.load()
+	if !isServed {
 		return "", false
 	}
 	now := l.host.Now()
 	if !l.host.HasLease(now) || l.closed.Load() {
 		return "", false
 	}
-	value := record.Record(copied.Value)
 	// An expiry must commit as a write before anyone observes it.
 	if expiry := value.NextExpiry(); expiry != 0 && expiry <= now.UnixMilli() {
 		return "", false

@@ -1,20 +1,14 @@
 package ownership
 
 import (
-	"sync/atomic"
-
 	"github.com/roamkv/roamkv/internal/record"
 )
 
 // Handle is the right to use a record under one token, until the next acquire
 // on any node. It is safe for concurrent use.
-type Handle struct {
-	layer *Layer
-	entry *entry
-	// lost is nil until someone asks for the channel or the handle ends.
-	lost   atomic.Pointer[chan struct{}]
-	onLost func()
-}
+//
+// An entry has at most one handle in its life, so the two share their memory.
+type Handle entry
 
 var closedChannel = func() *chan struct{} {
 	channel := make(chan struct{})
@@ -23,10 +17,10 @@ var closedChannel = func() *chan struct{} {
 }()
 
 // Key returns the record's key.
-func (h *Handle) Key() string { return h.entry.key }
+func (h *Handle) Key() string { return h.key }
 
 // Token returns the fencing token.
-func (h *Handle) Token() uint64 { return h.entry.sequence }
+func (h *Handle) Token() uint64 { return h.sequence }
 
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {
@@ -40,26 +34,26 @@ func (h *Handle) Lost() <-chan struct{} {
 // Read returns the committed record if the handle is current and the node can
 // answer from memory. Otherwise the caller must submit the read.
 func (h *Handle) Read() (record.Record, bool) {
-	return h.layer.readHeldEntry(h.entry, h.Token())
+	return h.layer.readHeldEntry((*entry)(h), h.Token())
 }
 
 func (l *Layer) createHandle(e *entry, request *Request) {
-	request.Handle = &Handle{layer: l, entry: e, onLost: request.OnLost}
-	e.handle.Store(request.Handle)
+	request.Handle, e.onLost = (*Handle)(e), request.OnLost
+	e.hasCurrentHandle.Store(true)
 	l.stats.Handles++
 }
 
 // revokeHandle ends the handle of e, if it has one, and tells its holder.
 func (l *Layer) revokeHandle(e *entry) {
-	h := e.handle.Swap(nil)
-	if h == nil {
+	if !e.hasCurrentHandle.Swap(false) {
 		return
 	}
 	l.stats.Handles--
-	if channel := h.lost.Swap(closedChannel); channel != nil {
+	if channel := e.lost.Swap(closedChannel); channel != nil {
 		close(*channel)
 	}
-	if h.onLost != nil {
-		h.onLost()
+	if e.onLost != nil {
+		e.onLost()
+		e.onLost = nil
 	}
 }

@@ -34,7 +34,7 @@ func (l *Layer) answerTransfer(message *transfer, result transferResult) {
 // from each other for ever without one of them using it (O5).
 func (l *Layer) decideTransfer(e *entry) {
 	w := e.work
-	if w.transfer == nil || w.isLeaving || e.committed == nil || w.hasAcquirer() {
+	if w.transfer == nil || w.isLeaving || !e.hasCommitted() || w.hasAcquirer() {
 		return
 	}
 	if !l.mustRefuse(e, w.transfer) {
@@ -50,12 +50,12 @@ func (w *work) hasAcquirer() bool { return w.acquirer != nil && !w.acquirer.isDo
 
 func (l *Layer) mustRefuse(e *entry, message *transfer) bool {
 	if message.Purpose == purposeMove {
-		return e.handle.Load() != nil || !e.isOfferedTo(message.Attempt.Origin)
+		return e.hasCurrentHandle.Load() || !e.isOfferedTo(message.Attempt.Origin)
 	}
 	if message.Generation == 0 {
 		return false
 	}
-	committed := newState(e.committed)
+	committed := newState(&e.committed)
 	return message.Generation < committed.getLedger().Generation
 }
 
@@ -67,7 +67,7 @@ func (l *Layer) stopServing(e *entry) {
 	if w.abandonAt == 0 {
 		w.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
 	}
-	e.readable.Store(nil)
+	e.readable.clear()
 	l.runQueuedJobs(e)
 	l.revokeHandle(e)
 }
@@ -85,7 +85,7 @@ func (l *Layer) giveUpRecord(e *entry) {
 		l.stats.MovesOut++
 		l.host.Send(message.Attempt.Origin, &handover{
 			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
-			Copy: *committed, RecentMoves: e.countMove(message.Purpose),
+			Copy: committed, RecentMoves: e.countMove(message.Purpose),
 		})
 		l.answerTransfer(message, transferHandedOver)
 	default:
@@ -99,7 +99,7 @@ func (l *Layer) cancelOldTransfers() {
 	l.workSet.visitAll(func(w *work) {
 		if e := w.entry; w.transfer != nil && !l.isCurrentTerm(e.key, w.transfer.NewSequence) {
 			w.transfer, w.isLeaving, w.abandonAt = nil, false, 0
-			e.readable.Store(e.committed)
+			e.publishCommitted()
 			l.runJob(e, job{})
 		}
 	})

@@ -162,8 +162,7 @@ func (l *Layer) handleHandover(message *handover) {
 	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
 	e := l.addEntry(o.key, message.Sequence)
 	e.recentMoves = message.RecentMoves
-	copied := message.Copy
-	l.setCommitted(e, &copied)
+	l.setCommitted(e, &message.Copy)
 	l.acceptRecord(o, e)
 }
 

@@ -82,8 +82,8 @@ func (l *Layer) startWork(e *entry) *work {
 		e.work = new(work)
 	}
 	e.work.entry = e
-	if e.committed != nil {
-		e.work.latest = newState(e.committed)
+	if e.hasCommitted() {
+		e.work.latest = newState(&e.committed)
 	}
 	l.workSet.add(e.work)
 	return e.work

@@ -1,6 +1,10 @@
 package ownership
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/roamkv/roamkv/internal/record"
+)
 
 // MaxPrefetchKeys is the number of keys that one Prefetch loads.
 const MaxPrefetchKeys = 32
@@ -11,17 +15,14 @@ const MaxPrefetchKeys = 32
 func (l *Layer) Prefetch(keys []string) {
 	const cacheLineBytes, maxValueBytes = 64, 256
 	var entries [MaxPrefetchKeys]*entry
-	var values [MaxPrefetchKeys]string
+	var values [MaxPrefetchKeys]record.Record
 	keys = keys[:min(len(keys), MaxPrefetchKeys)]
 	for index, key := range keys {
 		entries[index] = l.findEntry(key)
 	}
 	for index, e := range entries[:len(keys)] {
-		if e == nil {
-			continue
-		}
-		if copied := e.readable.Load(); copied != nil {
-			values[index] = copied.Value
+		if e != nil {
+			values[index], _ = e.readable.load()
 		}
 	}
 	var sum byte

@@ -106,9 +106,9 @@ type OwnedRecord struct {
 func (l *Layer) ListOwned() []OwnedRecord {
 	owned := make([]OwnedRecord, len(l.entrySet))
 	for index, e := range l.entrySet {
-		owned[index] = OwnedRecord{Key: e.key, Sequence: e.sequence, IsServing: e.readable.Load() != nil, HasHandle: e.handle.Load() != nil}
-		if e.committed != nil {
-			owned[index].Committed = e.committed.Header
+		_, isServing := e.readable.load()
+		owned[index] = OwnedRecord{
+			Key: e.key, Sequence: e.sequence, IsServing: isServing, HasHandle: e.hasCurrentHandle.Load(), Committed: e.committed.Header,
 		}
 	}
 	return owned
