@@ -57,3 +57,17 @@ Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerR
 | A new home ignores the reported owners | `TestFaultDuringRebuild/kill/voter` | A node's assertion failed |
 | One copy acknowledges a write | `TestPartitions/split` | **Survived** one run |
 | The same | `TestIsolatedOwnerIsVoter`, added for it | 1 key not linearizable |
+
+## Runs
+
+On a shared virtual machine with 32 cores, at a load average of 30 to 100.
+
+| Run | Result |
+|---|---|
+| All scenarios, 32 at a time | Passed in 57 s, with 575 s of CPU |
+| All scenarios on 2 cores | Passed in 7 min 44 s |
+| Four soak clusters for 12 minutes each, before the last two fixes | 204 rounds and 1.3 million successful operations without a violation |
+
+In the soak, the nodes that never restarted stayed near 80 goroutines and below 13 MB of heap. Their tombstones rose for 10 minutes, which is
+how long a deleted record keeps its generation, and then stayed near 4,900. The soak's limit on tombstones covers 30 minutes of keys, so only
+a longer run can fail on it.
