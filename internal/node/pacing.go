@@ -69,6 +69,10 @@ func (n *Node) requestAwaitedSync() {
 
 // tickBackground starts the I/O that nobody waits for.
 func (n *Node) tickBackground(tickCount int) {
+	// Pacing adds little to a write that waits for a disk, but it would triple
+	// the latency for which memory durability is chosen (journal/write-path.md).
+	current := n.core.Map()
+	n.transport.AllowPacing(current != nil && !current.Settings.MemoryDurability)
 	n.transport.TickBackground()
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.raise()

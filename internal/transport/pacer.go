@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 const (
@@ -34,7 +37,9 @@ const (
 // So the pacer tries it, and keeps it only while the frame rate holds.
 // See journal/write-path.md.
 type pacer struct {
-	isPacing atomic.Bool
+	isAllowed, isPacing atomic.Bool
+	// isFlushPending is set while a caller of FlushSoon is about to flush.
+	isFlushPending atomic.Bool
 	// flushCount counts the calls of FlushSoon since the last round.
 	flushCount atomic.Int32
 
@@ -61,6 +66,8 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 
 func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	switch {
+	case !p.isAllowed.Load():
+		return false
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
 			return false
@@ -83,10 +90,22 @@ func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 // millisecond of delay.
 func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
 
-// FlushSoon is Flush, except that while the transport is pacing, all but the
-// first few calls between two polls leave the writing to the next poll.
+// AllowPacing says whether the node may trade latency for CPU. At first it may not.
+func (t *Transport) AllowPacing(isAllowed bool) { t.pacer.isAllowed.Store(isAllowed) }
+
+// FlushSoon is Flush for callers that each send little. The first few calls
+// between two polls write at once. Later ones share a write: the next poll's
+// while pacing, and otherwise that of a caller who first lets the others run.
 func (t *Transport) FlushSoon() {
-	if t.pacer.flushCount.Add(1) <= maxPromptFlushes || !t.IsPacing() {
+	p := &t.pacer
+	switch {
+	case t.dirtyLinks[wire.DataLane].Load() == nil:
+	case p.flushCount.Add(1) <= maxPromptFlushes:
+		t.Flush()
+	case p.isPacing.Load():
+	case p.isFlushPending.CompareAndSwap(false, true):
+		runtime.Gosched()
+		p.isFlushPending.Store(false)
 		t.Flush()
 	}
 }
