@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -9,7 +10,10 @@ const (
 	// maxGoroutineCount limits the operations in flight. Beyond it the generator
 	// waits, and that wait counts as latency.
 	maxGoroutineCount = 1 << 17
-	maxIdleCount      = 64
+	maxIdleCount      = 1024
+	// yieldInterval keeps a generator that is behind from filling the run queue
+	// with new goroutines, in front of the store's own.
+	yieldInterval = 128
 )
 
 // pool runs operations on reused goroutines, whose stacks have already grown.
@@ -32,9 +36,12 @@ func (p *pool) submit(op operation) {
 			p.queue <- op
 			return
 		}
-		p.goroutineCount.Add(1)
 		p.goroutines.Add(1)
+		count := p.goroutineCount.Add(1)
 		go p.serve(op)
+		if count%yieldInterval == 0 {
+			runtime.Gosched()
+		}
 	}
 }
 
