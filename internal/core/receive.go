@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
@@ -10,8 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/replication"
 	"github.com/roamkv/roamkv/internal/wire"
 )
-
-var isAliasingOff = os.Getenv("X_ALIAS") == "0"
 
 // DecodeFrame returns the header and the message of frame, which it does not
 // retain. An error wraps wire.ErrMalformed.
@@ -32,7 +29,7 @@ func decodeFrame(frame []byte, installedEpoch uint64) (wire.Header, wire.Message
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
 	decode := wire.Decode
-	if !isAliasingOff && header.Kind == replication.KindWriteRequest && 0 < header.Epoch && installedEpoch >= header.Epoch {
+	if header.Kind == replication.KindWriteRequest && 0 < header.Epoch && installedEpoch >= header.Epoch {
 		decode = wire.DecodeAliased
 	}
 	if err := decode(body, message); err != nil {

@@ -194,13 +194,6 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 	if write == nil || write.kind != writeKind || write.copied.Version != acknowledgement.Version {
 		return
 	}
-	if prototype != "" {
-		if write.id++; write.id == 2 {
-			c.removeRequest(write)
-			c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
-		}
-		return
-	}
 	if !c.countReply(write, from, acknowledgement.Number) {
 		return
 	}
@@ -338,9 +331,6 @@ func (c *Client) transmit(outstanding *request, now time.Duration) {
 	if outstanding.kind == scanKind {
 		lane = wire.BulkLane
 		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
-	}
-	if c.transmitPrototype(outstanding) {
-		return
 	}
 	var buffer [8]clustermap.Incarnation
 	message := c.makeMessage(outstanding)

@@ -23,7 +23,7 @@ type slowVoter struct {
 // thus agree on a spare, which then seldom syncs.
 func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Duration) clustermap.Incarnation {
 	voters := configuration.Voters
-	if prototype != "" || asksAll || c.config.HedgeTimeout == 0 || len(voters) != 3 || len(configuration.Next) > 0 || !isServing(configuration) {
+	if c.config.HedgeTimeout == 0 || len(voters) != 3 || len(configuration.Next) > 0 || !isServing(configuration) {
 		return 0
 	}
 	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })

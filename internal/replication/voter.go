@@ -169,13 +169,7 @@ func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
 func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) {
 	partition, version := v.clusterMap.HashKey(message.Key), message.Copy.Version
 	configuration := v.checkNumber(from, partition, message.Number)
-	if configuration != nil && prototype == "log" && !message.IsSpare {
-		// A log append: the one key keeps the index out of the measurement.
-		v.store.Put(0, "log", message.Copy)
-		v.acknowledge(from, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
-		return
-	}
-	if configuration == nil || prototype == "" && !v.servesWrites(configuration) {
+	if configuration == nil || !v.servesWrites(configuration) {
 		return
 	}
 	held, found := v.store.GetHeader(uint32(partition), message.Key)

@@ -59,16 +59,11 @@ const (
 	flagResultDescriptor = 1 // IOCB_FLAG_RESFD
 )
 
-var isAsyncOff = os.Getenv("X_AIO") == "0"
-
 // idleSyncers keeps syncers for reuse, because destroying one takes milliseconds.
 var idleSyncers = make(chan *asyncSyncer, 64)
 
 // syncAsynchronously returns false if the kernel lacks or refuses the interface.
 func syncAsynchronously(descriptor uintptr) (isSubmitted bool, err error) {
-	if isAsyncOff {
-		return false, nil
-	}
 	var s *asyncSyncer
 	select {
 	case s = <-idleSyncers:

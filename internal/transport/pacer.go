@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,6 @@ const (
 	// maxTrialDelay bounds the back-off after pacing has lowered the rate.
 	maxTrialDelay = 2 * time.Second
 )
-
-var pacingMode = os.Getenv("X_PACE")
 
 // pacer decides whether the data lane is polled on a timer instead of on every
 // packet, as a network card moderates its interrupts. A wake-up costs several
@@ -69,7 +66,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 
 func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	switch {
-	case pacingMode == "0" || pacingMode == "" && !p.isAllowed.Load():
+	case !p.isAllowed.Load():
 		return false
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
