@@ -13,6 +13,10 @@ const (
 	// backoffMemoryFactor is how long the leader remembers a back-off after its
 	// end, in the same unit.
 	backoffMemoryFactor = 64
+	// A member that is in complaints with less than this fraction of the members
+	// stays until they have lasted sparseComplaintLeases lease durations.
+	promptComplaintDivisor = 8
+	sparseComplaintLeases  = 20
 )
 
 // complaint says that a member has reported target as unreachable since a table time.
@@ -45,11 +49,11 @@ func (d *leader) recordComplaints(entry *lease, targets []clustermap.Incarnation
 }
 
 // countComplaints returns in how many complaints each member appears, on either
-// side. Only complaints that have lasted a lease duration between two renewing
-// members count: M3 deals with a member that has stopped.
-func (d *leader) countComplaints() map[clustermap.Incarnation]int {
+// side. Only complaints that have lasted minAge between two renewing members
+// count: M3 deals with a member that has stopped.
+func (d *leader) countComplaints(minAge time.Duration) map[clustermap.Incarnation]int {
 	counts := map[clustermap.Incarnation]int{}
-	cutoff := d.getTableTime() - d.getLeaseDuration()
+	cutoff := d.getTableTime() - minAge
 	for incarnation, entry := range d.leases.members {
 		for _, complaint := range entry.complaints {
 			if complaint.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(complaint.target) {
@@ -61,6 +65,23 @@ func (d *leader) countComplaints() map[clustermap.Incarnation]int {
 	return counts
 }
 
+// countActionableComplaints is countComplaints for the members whose complaints
+// are many enough or old enough. In a large cluster a few failed pairs stall
+// almost nothing, and congestion causes them routinely. An expulsion would
+// displace a whole node's devices, and so add to the congestion.
+func (d *leader) countActionableComplaints() map[clustermap.Incarnation]int {
+	counts := d.countComplaints(d.getLeaseDuration())
+	if len(counts) == 0 {
+		return counts
+	}
+	minCount := min(len(d.leases.members)/promptComplaintDivisor, maxComplaints)
+	maps.DeleteFunc(counts, func(_ clustermap.Incarnation, count int) bool { return count < minCount })
+	if len(counts) > 0 {
+		return counts
+	}
+	return d.countComplaints(sparseComplaintLeases * d.getLeaseDuration())
+}
+
 // selectUnreachableMember stops granting to the member in most complaints, or to
 // the newest of several (M8). It then waits for that expulsion to take effect.
 func (d *leader) selectUnreachableMember() {
@@ -69,7 +90,7 @@ func (d *leader) selectUnreachableMember() {
 		return
 	}
 	state.nextCheckAt = now + d.getLeaseDuration()/renewalsPerLease
-	counts := d.countComplaints()
+	counts := d.countActionableComplaints()
 	if len(counts) == 0 {
 		return
 	}

@@ -250,3 +250,14 @@ func TestLogErrorStopsLayer(t *testing.T) {
 	c.waitUntilExpelled(node.self)
 	require.ErrorIs(t, node.layer.Status().LogError, node.diskError)
 }
+
+func TestSparseComplaintInLargeClusterMustPersist(t *testing.T) {
+	c := startCluster(t, 2*promptComplaintDivisor)
+	incarnations, members := c.listIncarnations(), c.listPlainMembers()
+	members[0].layer.SetUnreachable([]clustermap.Incarnation{members[1].self})
+	lease := DefaultConfig().LeaseDuration
+	c.run((sparseComplaintLeases - 1) * lease)
+	require.Equal(t, incarnations, c.listIncarnations())
+	c.run(4 * lease)
+	require.EqualValues(t, 1, members[2].layer.Stats().Expulsions)
+}

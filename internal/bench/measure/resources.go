@@ -60,6 +60,9 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	if m.node != Server {
 		share.WorkerCount = 1
 	}
+	if sample.Health.IsLeader {
+		share.LeaderCPU = share.CPU
+	}
 	for ; m.nextIndex < endIndex; m.nextIndex++ {
 		if m.nextIndex == endIndex-1 {
 			share.Epoch, share.IsDegraded = sample.Health.Epoch, sample.Health.IsDegraded

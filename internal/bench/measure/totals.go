@@ -126,7 +126,9 @@ type Interval struct {
 	// Completed and Takeovers count those that ended in it.
 	Completed, Takeovers int64
 
-	CPU           time.Duration
+	CPU time.Duration
+	// LeaderCPU is the part of CPU that the Raft leader's process used.
+	LeaderCPU     time.Duration
 	ResidentBytes int64
 	WorkerCount   int
 	// IsDegraded is the view of the highest Epoch that any node had.
@@ -139,6 +141,7 @@ func (i *Interval) merge(other *Interval) {
 	i.Completed += other.Completed
 	i.Takeovers += other.Takeovers
 	i.CPU += other.CPU
+	i.LeaderCPU += other.LeaderCPU
 	i.ResidentBytes += other.ResidentBytes
 	i.WorkerCount += other.WorkerCount
 	if other.Epoch > i.Epoch {

@@ -83,12 +83,15 @@ func (b *builder) measureWindow(window int) (length time.Duration) {
 
 func (b *builder) buildSteady() Steady {
 	var sum measure.Interval
+	intervalCount := 0
 	for index, interval := range b.totals.Timeline {
 		start := time.Duration(index) * worker.SampleInterval
 		last := start + worker.SampleInterval - 1
 		if last < b.load.Duration.Duration() && b.load.FindWindow(start) == workload.Steady && b.load.FindWindow(last) == workload.Steady {
 			sum.Completed += interval.Completed
 			sum.CPU += interval.CPU
+			sum.LeaderCPU += interval.LeaderCPU
+			intervalCount++
 			sum.ResidentBytes += interval.ResidentBytes
 			sum.WorkerCount += interval.WorkerCount
 		}
@@ -97,6 +100,7 @@ func (b *builder) buildSteady() Steady {
 	return Steady{
 		Seconds:         Figure(length.Seconds()),
 		OpsPerCPUSecond: divide(sum.Completed, sum.CPU.Seconds()),
+		LeaderCores:     divide(sum.LeaderCPU, time.Duration(intervalCount)*worker.SampleInterval),
 		CoresPerNode:    divide(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
 		RSSMBPerNode:    divide(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
 		Traffic:         buildTraffic(&b.totals.Steady, length),

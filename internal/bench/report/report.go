@@ -111,6 +111,7 @@ type Steady struct {
 	Seconds         Figure `json:"duration_s"`
 	OpsPerCPUSecond Figure `json:"ops_per_cpu_s"`
 	CoresPerNode    Figure `json:"cores_per_node"`
+	LeaderCores     Figure `json:"leader_cores"`
 	RSSMBPerNode    Figure `json:"rss_mb_per_node"`
 	Traffic
 }

@@ -37,8 +37,8 @@ func (r *Report) writeSteady(text *strings.Builder) {
 	steady := &r.Steady
 	fmt.Fprintf(text, "Steady state (%.1f s): %.0f of %.0f offered ops/s, %.0f moves/s, %.1f%% local, %d failed, %d retries\n",
 		steady.Seconds, steady.OpsPerSecond, steady.OfferedOpsPerSecond, steady.MovesPerSecond, 100*steady.LocalFraction, steady.FailedOps, steady.Retries)
-	fmt.Fprintf(text, "Cost: %.0f ops per CPU-second; per node %.3f cores, %.0f MB of memory, %.0f MB of disk\n\n",
-		steady.OpsPerCPUSecond, steady.CoresPerNode, steady.RSSMBPerNode, r.DiskMBPerNode)
+	fmt.Fprintf(text, "Cost: %.0f ops per CPU-second; per node %.3f cores (leader %.3f), %.0f MB of memory, %.0f MB of disk\n\n",
+		steady.OpsPerCPUSecond, steady.CoresPerNode, steady.LeaderCores, steady.RSSMBPerNode, r.DiskMBPerNode)
 
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax\tservice p50\tservice p99\t")
