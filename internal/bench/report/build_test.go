@@ -91,12 +91,13 @@ func TestSamplesGiveCostRedundancyAndExpulsions(t *testing.T) {
 			sample := worker.Sample{At: at, CPU: time.Minute + at/4, ResidentBytes: 10 * bytesPerMB}
 			server.AddSample(sample)
 			sample.Health = target.Health{
-				Incarnation: 1 + uint64(at/(9*time.Second)), Epoch: uint64(at), IsDegraded: 4500*time.Millisecond < at && at < 7*time.Second,
+				IsLeader: true, Incarnation: 1 + uint64(at/(9*time.Second)), Epoch: uint64(at), IsDegraded: 4500*time.Millisecond < at && at < 7*time.Second,
 			}
 			node.AddSample(sample)
 		}
 	})
 	require.EqualValues(t, 0.5, report.Steady.CoresPerNode)
+	require.EqualValues(t, 0.25, report.Steady.LeaderCores)
 	require.EqualValues(t, 20, report.Steady.RSSMBPerNode)
 	require.EqualValues(t, 3, report.Events[0].RedundancyRestoredSeconds)
 	require.Equal(t, 1, report.FalseExpulsions)
