@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"cmp"
 	"fmt"
 	"io"
@@ -76,6 +77,10 @@ func newServeCommand() *cobra.Command {
 		if command.Context().Err() != nil {
 			return nil // a signal came before Notify
 		}
+		// The command's context ends at the first signal, and a drain continues after it.
+		ctx, stopScaling := context.WithCancel(context.WithoutCancel(command.Context()))
+		defer stopScaling()
+		go daemon.ScaleProcessors(ctx)
 		return daemon.Run(settings, getBuildInfo().Version, settings.NewLogger(command.ErrOrStderr()), signals)
 	}
 	return command
