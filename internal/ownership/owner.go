@@ -47,8 +47,9 @@ type work struct {
 	// isDirty is set if latest has not been sent.
 	isDirty   bool
 	isLoading bool
-	// sent is the write in flight, or nil.
-	sent *versioned.Copy
+	// sent is the write in flight, or nil. It points to sentBuffer.
+	sent       *versioned.Copy
+	sentBuffer versioned.Copy
 
 	queued      []job // waiting for the load or for a turn
 	uncommitted []job // waiting for latest to be sent
@@ -90,7 +91,7 @@ func (l *Layer) startWork(e *entry) *work {
 }
 
 func (l *Layer) endWork(e *entry) {
-	const maxFreeWork, maxFreeJobs = 256, 4
+	const maxFreeWork, maxFreeJobs = 1024, 4
 	w := e.work
 	e.work = nil
 	l.workSet.remove(w)
@@ -165,7 +166,8 @@ func (l *Layer) advanceWork(e *entry) {
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
 	if w.isDirty && w.sent == nil && l.admitWrite(e) {
-		w.sent, w.isDirty = l.encodeState(&w.latest), false
+		w.sentBuffer = l.encodeState(&w.latest)
+		w.sent, w.isDirty = &w.sentBuffer, false
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
 		l.replicator.Write(e.key, *w.sent)

@@ -48,7 +48,7 @@ func (w *work) markChanged() {
 }
 
 // encodeState returns the copy of s that voters store.
-func (l *Layer) encodeState(s *state) *versioned.Copy {
+func (l *Layer) encodeState(s *state) versioned.Copy {
 	// Metadata this short is not worth decoding to look for expired receipts.
 	const maxUntrimmedBytes = 24
 	isTombstone := !s.record.Exists()
@@ -56,7 +56,7 @@ func (l *Layer) encodeState(s *state) *versioned.Copy {
 		s.getLedger().dropExpired(l.now.UnixMilli())
 		s.metadata = l.encodeString(s.ledger)
 	}
-	copied := &versioned.Copy{
+	copied := versioned.Copy{
 		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},
 		Value:    string(s.record),
 		Metadata: s.metadata,

@@ -126,7 +126,8 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 			return c.answerLocally(found, arguments[1:], current)
 		}
 	}
-	parsed := parseInvocation(found, cloneArguments(arguments[1:]))
+	arguments = cloneArguments(arguments)
+	parsed := parseInvocation(found, arguments[1:])
 	if parsed.err != nil {
 		return parsed.err
 	}
@@ -134,7 +135,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	pending.invocations = append(pending.invocations, parsed)
 	pending.request.Operations = append(pending.request.Operations, parsed.operation)
 	pending.size = measureArguments(arguments)
-	c.submitOperations(pending, strings.Clone(key), options)
+	c.submitOperations(pending, arguments[0], options)
 	return nil
 }
 
