@@ -78,6 +78,16 @@ type admission struct {
 	loads window[*entry]
 	// firstWrites covers the first write after a handover.
 	firstWrites window[*entry]
+	// peakLoadBacklog is the most loads that have waited since none did.
+	peakLoadBacklog int
+}
+
+// getLoadLimit widens the window for a backlog so large, as after the loss of a
+// zone, that throughput matters more than the latency of other traffic.
+func (l *Layer) getLoadLimit() int {
+	const maxRoundCount, maxFactor = 24, 10
+	limit := l.config.MaxConcurrentLoads
+	return min(max(l.admission.peakLoadBacklog/maxRoundCount, limit), maxFactor*limit)
 }
 
 // getAcquireLimit shrinks the window by the records that have arrived and still
@@ -119,7 +129,11 @@ func (l *Layer) admitLoad(e *entry) {
 	if loads := &l.admission.loads; loads.hasFreeSlot(l.config.MaxConcurrentLoads) {
 		l.startLoad(e)
 	} else {
+		if len(loads.waiting) == 0 {
+			l.admission.peakLoadBacklog = 0
+		}
 		loads.enqueue(e, &e.work.slot)
+		l.admission.peakLoadBacklog = max(l.admission.peakLoadBacklog, len(loads.waiting))
 	}
 }
 
@@ -156,7 +170,7 @@ func (l *Layer) startWaitingWrites() {
 
 func (l *Layer) startWaitingLoads() {
 	for {
-		switch e, found := l.admission.loads.dequeue(l.config.MaxConcurrentLoads); {
+		switch e, found := l.admission.loads.dequeue(l.getLoadLimit()); {
 		case !found:
 			return
 		case e.work == nil: // The record has left.

@@ -43,6 +43,30 @@ func TestLoadsArePacedAndHandoversBypassThem(t *testing.T) {
 	}
 }
 
+func TestLargeBacklogWidensTheLoadWindow(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 1 })
+	c.nodes[nodeA].isQuorumBlocked = true
+
+	c.submitAcquires(400, Request{})
+	c.settle()
+
+	require.Len(t, c.nodes[nodeA].quorumCalls, 10)
+}
+
+func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[nodeA].isQuorumBlocked = true
+	acquires := c.submitAcquires(5000, Request{Timeout: 10 * time.Millisecond})
+
+	for range 3 {
+		c.tick(10 * time.Millisecond)
+	}
+
+	for _, acquire := range acquires {
+		require.ErrorIs(t, acquire.Err, ErrUnavailable)
+	}
+}
+
 func TestBlockedLoadsGiveUpTheirSlots(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true

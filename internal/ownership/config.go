@@ -112,8 +112,8 @@ func DefaultConfig() Config {
 
 		MaxPendingRequests:       1 << 16,
 		MaxConcurrentAcquires:    512,
-		MaxConcurrentLoads:       128,
-		MaxConcurrentFirstWrites: 64,
+		MaxConcurrentLoads:       48,
+		MaxConcurrentFirstWrites: 48,
 		AcquireSlotTimeout:       30 * time.Millisecond,
 		CommitSlotTimeout:        100 * time.Millisecond,
 		MaxQueuedBytes:           64 << 20,

@@ -56,6 +56,8 @@ type Layer struct {
 	// lastID numbers lookups, relays and confirmations.
 	lastID uint64
 	stats  Stats
+	// visitBudget grows with each tick until it covers the requests in progress.
+	visitBudget int
 
 	// Origin.
 	tasks     indexedSet[*task]
@@ -183,9 +185,15 @@ func (l *Layer) Tick() {
 	if !l.begin() {
 		return
 	}
-	l.tickTasks()
-	l.tickOrigins()
-	l.tickWork()
+	// Visiting every request costs a tenth of a core at 12,000 of them, just when
+	// the node is overloaded. Their timeouts then fire a few ticks late instead.
+	const maxVisitsPerTick = 4096
+	if l.visitBudget += maxVisitsPerTick; l.visitBudget >= len(l.tasks)+len(l.originSet)+len(l.workSet) {
+		l.visitBudget = 0
+		l.tickTasks()
+		l.tickOrigins()
+		l.tickWork()
+	}
 	l.retransmitTransfers()
 	l.sendDueReports()
 	l.auditDirectories()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -15,6 +16,10 @@ import (
 
 	"github.com/roamkv/roamkv/internal/wire"
 )
+
+// minYieldFrames is the size of a round that indicates a busy node. A yield
+// wakes an idle processor, which would cost a quiet node too much.
+const minYieldFrames = 12
 
 // poller reads all connections of one lane on one goroutine, so that the frames
 // that are ready together share their replies' system calls.
@@ -92,6 +97,11 @@ func (p *poller) run() {
 	gate, err := p.gate.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
+		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.IsPacing() {
+			// A timer puts the poller in front of all runnable goroutines, so on a
+			// busy processor it would starve the sync loop. See journal/recovery-time.md.
+			runtime.Gosched()
+		}
 		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(origin))
 	}
 	for err == nil {
