@@ -50,7 +50,8 @@ func Start(config Config) (*Node, error) {
 }
 
 // WaitUntilReady waits until the node is a member and can serve. It fails if
-// ctx ends, if the node is closed, or if a running node has the same name.
+// ctx ends, if the node is closed, if a running node has the same name, or if
+// two nodes of a new cluster have called [CreateCluster].
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
 
 // IsReady reports whether the node is a member and can serve, and whether the

@@ -91,8 +91,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create a cluster in the data directory of its first node",
 		Long: `Create a cluster in the data directory of its first node, given that node's settings.
-Run it once in the life of the cluster, on one node. Never put it in a start script: on
-a node that has lost its disk, it would create a second cluster.
+Run it once in the life of the cluster, on one node. Every other node, and a node that
+has lost its disk, needs only 'roamkv serve'.
 
 ` + settingsHelp,
 		Args: cobra.NoArgs,

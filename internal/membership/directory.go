@@ -76,6 +76,14 @@ func (d *directory) isRetired(id uint64) bool {
 	return id <= d.LastID && d.Coordinators.findByID(id) == nil
 }
 
+// permitsID reports whether the named node may still serve as the coordinator id.
+// The ID belongs to another name only if the cluster was created a second time,
+// because every founder takes ID 1 (M7).
+func (d *directory) permitsID(id uint64, name string) bool {
+	entry := d.Coordinators.findByID(id)
+	return !d.isRetired(id) && (entry == nil || entry.Name == name)
+}
+
 // coordinatorChange adds, replaces or removes one coordinator.
 type coordinatorChange struct {
 	// MarkerIndex is the marker on which the change was decided (M1).

@@ -156,6 +156,7 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
 		l.coordinator.noteWitness(message.Name)
+		l.coordinator.checkFounder(&message.Directory)
 	}
 	// While there is a leader, a second process with a coordinator's name must not
 	// divert that coordinator's traffic.
@@ -186,7 +187,7 @@ func (l *Layer) adoptDirectory(newer directory) {
 	}
 	l.discovery.directory = newer
 	mustRewrite := l.appendCount >= l.config.MaxLogEntries
-	if l.coordinator != nil && newer.isRetired(l.coordinator.identity.ID) {
+	if l.coordinator != nil && !newer.permitsID(l.coordinator.identity.ID, l.config.Name) {
 		l.logger.Info("node is no longer a coordinator", "raft_id", l.coordinator.identity.ID)
 		l.coordinator, mustRewrite = nil, true
 	}

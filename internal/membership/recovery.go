@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ type recovery struct {
 	// awaitedWitnessCount is how many more a sole voter needs.
 	witnesses           map[string]bool
 	awaitedWitnessCount int
+	// creationError keeps a founder that knows of another founder from starting (M7).
+	creationError error
 }
 
 func (r *recovery) discardReports() {
@@ -155,6 +158,17 @@ func (c *coordinator) noteWitness(name string) {
 	}
 }
 
+// checkFounder detects that shown is another node's first directory. Of two
+// first directories neither is newer, so only the operator can choose (M7).
+func (c *coordinator) checkFounder(shown *directory) {
+	l := c.layer
+	founder := shown.Coordinators.findByID(c.identity.ID)
+	if c.recovery != nil && shown.Index == l.discovery.directory.Index && founder != nil && founder.Name != l.config.Name {
+		c.recovery.creationError = fmt.Errorf("%w, on node %q and on node %q; empty the data directory of the one that never served",
+			ErrCreatedTwice, l.config.Name, founder.Name)
+	}
+}
+
 // hasEnoughWitnesses reports whether a sole voter may trust log. No quorum can
 // vouch for it, and it may date from before the cluster grew. But every node of
 // the grown cluster has a newer directory, so the voter waits to hear from the
@@ -172,7 +186,7 @@ func (c *coordinator) hasEnoughWitnesses(log *raftLog) bool {
 	})
 	// The witnesses may all be new nodes, so the seeds get time to answer too.
 	awaitsSeeds := len(l.discovery.unansweredSeeds) > 0 && l.now.Monotonic-r.startedAt < l.config.ElectionTimeout
-	return r.awaitedWitnessCount == 0 && !awaitsLearner && !awaitsSeeds
+	return r.awaitedWitnessCount == 0 && !awaitsLearner && !awaitsSeeds && r.creationError == nil
 }
 
 // finishRecovery persists log and starts Raft (M6, step 7). The vote for itself

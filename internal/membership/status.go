@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,10 @@ import (
 
 // ErrNameInUse reports that another running node has this node's name (M7).
 var ErrNameInUse = errors.New("node name is in use")
+
+// ErrCreatedTwice reports that two nodes have each created a cluster with the
+// same ID (M7).
+var ErrCreatedTwice = errors.New("the cluster was created twice")
 
 // maxRecentExpulsions limits Status.Expulsions.
 const maxRecentExpulsions = 64
@@ -72,7 +77,8 @@ type Status struct {
 	// BlockedPartitions lists the partitions for which no disk qualifies as a
 	// source (R8). Only the leader knows them.
 	BlockedPartitions []clustermap.PartitionID
-	// JoinError wraps ErrNameInUse while a live node holds this node's name.
+	// JoinError wraps ErrNameInUse while a live node holds this node's name, and
+	// ErrCreatedTwice while this founder knows of another.
 	JoinError error
 	// LogError is the failure of the Log that stopped the layer.
 	LogError error
@@ -115,6 +121,7 @@ func (l *Layer) Status() Status {
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
 		status.AwaitedNodeCount = l.coordinator.recovery.awaitedWitnessCount
+		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
 	}
 	if l.isLeader() {
 		status.BlockedPartitions = l.coordinator.leader.planner.ListBlocked(l.coordinator.state.Map)

@@ -1,6 +1,6 @@
 # Creates the cluster on the volume of pod roamkv-0. Run it once, by hand, before
-# roamkv.yaml. Keep it out of continuous delivery: on a replaced volume it would
-# create a second cluster. Afterwards delete the job only, never the claim.
+# roamkv.yaml. Keep it out of continuous delivery: a replaced volume does not
+# need it. Afterwards delete the job only, never the claim.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:
