@@ -34,11 +34,16 @@ func TestOtherAddressesRequirePasswordAndTLS(t *testing.T) {
 	var tlsOnly access.Policy
 	accesstest.WriteCertificate(t, &tlsOnly)
 	complete := tlsOnly
-	complete.Password = "secret"
+	complete.Password = "0123456789abcdef"
+	shortPassword, shortReadOnlyPassword := complete, complete
+	shortPassword.Password, shortReadOnlyPassword.ReadOnlyPassword = complete.Password[1:], complete.Password[1:]
+	require.NoError(t, shortPassword.Validate("127.0.0.1:0"))
 	for _, address := range []string{"0.0.0.0:0", "[::]:0", "192.0.2.1:6379"} {
 		for _, policy := range []access.Policy{{}, {Password: "secret"}, tlsOnly} {
 			require.ErrorIs(t, policy.Validate(address), access.ErrInsecure)
 		}
+		require.ErrorIs(t, shortPassword.Validate(address), access.ErrShortPassword)
+		require.ErrorIs(t, shortReadOnlyPassword.Validate(address), access.ErrShortPassword)
 		require.NoError(t, complete.Validate(address))
 	}
 

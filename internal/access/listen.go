@@ -16,6 +16,14 @@ import (
 // or without TLS.
 var ErrInsecure = errors.New("an address other than loopback requires a password and a TLS certificate")
 
+// minPasswordBytes makes guessing a random password infeasible. Throttling
+// failed attempts instead would let one client lock out others at its address.
+const minPasswordBytes = 16
+
+// ErrShortPassword reports a password that other hosts could guess.
+var ErrShortPassword = fmt.Errorf(
+	"an address other than loopback requires passwords of at least %d bytes; 'openssl rand -hex 32' generates one", minPasswordBytes)
+
 // Validate checks, without listening, that the policy is valid for the TCP
 // address and that its certificate loads.
 func (p Policy) Validate(address string) error {
@@ -69,8 +77,10 @@ func (p Policy) prepareListener(address string) (*net.TCPAddr, *certificateSourc
 	if resolved.IP == nil {
 		resolved.IP = net.IPv4(127, 0, 0, 1)
 	}
-	if !resolved.IP.IsLoopback() && (!p.RequiresPassword() || !p.UsesTLS()) {
-		return nil, nil, fmt.Errorf("listen address %q: %w", address, ErrInsecure)
+	if !resolved.IP.IsLoopback() {
+		if err := p.validateForOtherHosts(); err != nil {
+			return nil, nil, fmt.Errorf("listen address %q: %w", address, err)
+		}
 	}
 	if !p.UsesTLS() {
 		return resolved, nil, nil
@@ -80,6 +90,18 @@ func (p Policy) prepareListener(address string) (*net.TCPAddr, *certificateSourc
 		return nil, nil, err
 	}
 	return resolved, certificates, nil
+}
+
+func (p Policy) validateForOtherHosts() error {
+	if !p.RequiresPassword() || !p.UsesTLS() {
+		return ErrInsecure
+	}
+	for _, password := range []string{p.Password, p.ReadOnlyPassword} {
+		if password != "" && len(password) < minPasswordBytes {
+			return ErrShortPassword
+		}
+	}
+	return nil
 }
 
 // ListenUnix listens, without TLS, on a Unix socket that only the current user
