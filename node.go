@@ -70,5 +70,6 @@ func (n *Node) Drain(ctx context.Context) error { return n.internal.Drain(ctx) }
 
 // Close stops the node and releases its goroutines, sockets and files.
 // Operations in progress fail, and every handle is lost. Calling it again has
-// no effect.
+// no effect. If the disk hangs, Close returns an error after 10 seconds, and
+// the files are released once the disk responds.
 func (n *Node) Close() error { return n.internal.Close() }

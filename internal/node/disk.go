@@ -11,6 +11,9 @@ import (
 // Until then, writes commit on the other voters.
 const diskTimeout = 5 * time.Second
 
+// closeTimeout covers an fsync in progress and the final one.
+const closeTimeout = 2 * diskTimeout
+
 // runSyncLoop implements group commit: each fsync covers every mutation made
 // since the previous one began.
 func (n *Node) runSyncLoop() {
@@ -68,7 +71,7 @@ func (n *Node) syncReplicas() (position uint64, err error) {
 }
 
 // SetSyncHook injects disk faults: hook runs before each fsync of the replica
-// log, and may block it or fail it. Close waits for hook to return.
+// log, and may block it or fail it.
 func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }
 
 // checkDisk stops the node from renewing its lease and coordinating while its

@@ -11,6 +11,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -112,15 +113,29 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 
 // Close stops the node. Requests in progress fail, and handles are lost.
 // Further calls return the same result.
+//
+// A system call on a hung disk cannot be cancelled. After closeTimeout, Close
+// returns an error and the rest of the shutdown continues in the background.
 func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.core.Close()
 		close(n.closed)
-		transportErr := n.transport.Close()
-		n.loops.Wait()
-		n.closeErr = errors.Join(transportErr, n.directory.Close())
+		released := make(chan error, 1)
+		go func() { released <- n.releaseResources() }()
+		select {
+		case n.closeErr = <-released:
+		case <-time.After(closeTimeout):
+			n.closeErr = fmt.Errorf("close node %q: the disk did not respond within %v; %s stays locked until it does",
+				n.config.Name, closeTimeout, n.config.DataDir)
+		}
 	})
 	return n.closeErr
+}
+
+func (n *Node) releaseResources() error {
+	transportErr := n.transport.Close()
+	n.loops.Wait()
+	return errors.Join(transportErr, n.directory.Close())
 }
 
 // Name returns the node's name.

@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/testcluster"
@@ -60,6 +61,28 @@ func TestNodeWithHungDiskIsExpelledAndRejoins(t *testing.T) {
 	stored, err := cluster.Node(0).Get(ctx, "key")
 	require.NoError(t, err)
 	require.Equal(t, "value", stored.Value())
+}
+
+func TestCloseReturnsOnHungDisk(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Durability: roamkv.MemoryDurability})
+	cluster.StopAll()
+	hung, err := roamkv.Open(t.Context(), cluster.Config(0))
+	require.NoError(t, err)
+	syncStarted, resumed := make(chan struct{}), make(chan struct{})
+	node.From(hung).SetSyncHook(sync.OnceValue(func() error {
+		close(syncStarted)
+		<-resumed
+		return nil
+	}))
+	require.NoError(t, hung.Set(t.Context(), "key", "value"))
+	<-syncStarted
+	require.ErrorContains(t, hung.Close(), "the disk did not respond")
+
+	close(resumed)
+	require.Eventually(t, func() bool {
+		restarted, err := roamkv.Start(cluster.Config(0))
+		return err == nil && restarted.Close() == nil
+	}, testcluster.Timeout, testcluster.PollInterval, "the data directory must be released")
 }
 
 func TestOnlyDiskDurabilityWaitsForFsync(t *testing.T) {
