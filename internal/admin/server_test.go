@@ -228,6 +228,10 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	cluster.Stop(2)
 	waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == 2 && len(status.Departures) > 0 })
 	require.False(t, isSafeToStop())
+	status := waitForStatus(t, client, func(status admin.Status) bool {
+		return status.Health.IsSettled && len(cluster.Internal(0).Status().Coordinators) == 2
+	})
+	require.NotEqual(t, admin.StateHealthy, status.State)
 	_, err = client.DrainNode(ctx, "")
 	requireCode(t, admin.CodeRefused, err)
 	_, err = client.RemoveNode(ctx, "node-2", false)

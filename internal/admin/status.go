@@ -30,8 +30,9 @@ const (
 	StateUnknown State = "unknown"
 )
 
-// faultTolerantCoordinatorCount is the fewest coordinators that survive a failure.
-const faultTolerantCoordinatorCount = 3
+// faultTolerantNodeCount is the fewest members, and the fewest coordinators,
+// that survive a failure.
+const faultTolerantNodeCount = 3
 
 // Status is one node's view of itself and its cluster.
 type Status struct {
@@ -142,11 +143,13 @@ func (s *Status) describeCluster(current *clustermap.Map, coordinators []members
 	if len(absent) > 0 {
 		s.addWarning("the coordinators %q are not running; start them, or remove them with 'roamkv remove'", absent)
 	}
-	lacksCoordinators := len(absent) > 0 || len(live) < faultTolerantCoordinatorCount && len(current.Members) >= faultTolerantCoordinatorCount
+	lacksCoordinators := len(absent) > 0 || len(live) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
+	// The map of a cluster that has lost one of three nodes settles on two copies.
+	lacksNodes := len(current.Members) < faultTolerantNodeCount && len(current.Members) != int(current.Settings.InitialNodeCount)
 	switch {
 	case s.Health.UnavailablePartitions > 0:
 		s.State = StateUnavailable
-	case !s.Health.IsSettled || lacksCoordinators:
+	case !s.Health.IsSettled || lacksCoordinators || lacksNodes:
 		s.State = StateDegraded
 	default:
 		s.State = StateHealthy
