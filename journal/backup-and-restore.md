@@ -16,6 +16,7 @@ contents had expired. `ScanPage.Retained` now carries both.
 
 "Only if absent" is too weak a condition for a repeated restore: it would bring back a key that a client has since deleted, and replace a lock on a key without contents.
 Each write requires the zero revision instead, which only a key that was never written has.
+A purged tombstone has it too, so a restore also refuses a cluster that has records, unless the operator passes `--resume`.
 
 ## Tokens
 

@@ -76,10 +76,11 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Write the records of a backup to a new cluster",
 		Long: `Write the records of a backup to a new cluster. Create that cluster with
 'roamkv init --token-floor N', where N is what 'roamkv restore --check FILE' prints, so
-that fencing tokens keep rising. A restore never overwrites a key, so repeat it if it
-was interrupted.`,
+that fencing tokens keep rising. The cluster must have no records. If a restore is
+interrupted, finish it with --resume before clients use the cluster.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
+	isResume := command.Flags().Bool("resume", false, "accept a cluster that has records, and write only the keys that it lacks")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
 		file, err := backup.Open(command.Context(), path, display.showProgress)
 		if err != nil {
@@ -90,9 +91,15 @@ was interrupted.`,
 		if *isCheck {
 			return printSummary(command, file.Summary)
 		}
-		report, err := file.Restore(command.Context(), target, display.showProgress)
-		if err != nil {
-			return explainInterruption(err, report.WrittenCount)
+		restore := file.Restore
+		if *isResume {
+			restore = file.Resume
+		}
+		report, err := restore(command.Context(), target, display.showProgress)
+		if errors.Is(err, backup.ErrNotEmpty) {
+			return withExitCode(exitNegative, fmt.Errorf("%w; to finish an interrupted restore, pass --resume", err))
+		} else if err != nil {
+			return explainInterruption(err, report.WrittenCount, "the command with --resume")
 		}
 		display.endLine()
 		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
@@ -100,7 +107,7 @@ was interrupted.`,
 		}
 		if report.TooLarge.Count > 0 {
 			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q; "+
-				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
+				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore with --resume", report.TooLarge.Count, report.TooLarge.ExampleKeys))
 		}
 		return nil
 	})
@@ -113,9 +120,9 @@ func describeCounts(writtenCount, existingCount, expiredCount int64) string {
 }
 
 // explainInterruption keeps the exit code from claiming that nothing was applied.
-func explainInterruption(err error, writtenCount int64) error {
+func explainInterruption(err error, writtenCount int64, retryCommand string) error {
 	if writtenCount == 0 && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat the command to finish", err, writtenCount))
+	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat %s to finish", err, writtenCount, retryCommand))
 }

@@ -70,6 +70,9 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	stored, err := target.Get(t.Context(), "key")
 	require.NoError(t, err)
 	require.Equal(t, "value", stored.Value())
+
+	require.Contains(t, runTransfer(t, exitNegative, targetWriter, "restore", path), "--resume")
+	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", "--resume", path), "Wrote 0 records. 1 keys were already written")
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

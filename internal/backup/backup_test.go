@@ -47,6 +47,10 @@ func restoreBackup(t *testing.T, file *backup.File, target *roamkv.Node) backup.
 	return must(file.Restore(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress))(t)
 }
 
+func resumeRestore(t *testing.T, file *backup.File, target *roamkv.Node) backup.Report {
+	return must(file.Resume(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress))(t)
+}
+
 // loadRecords writes recordCount strings, and returns them by key.
 func loadRecords(t *testing.T, target *roamkv.Node, recordCount, valueBytes int) map[string]string {
 	values := map[string]string{}
@@ -160,9 +164,12 @@ func TestRepeatedRestoreFinishesAndKeepsNewerData(t *testing.T) {
 	expected["device:1"] = "newer"
 	delete(expected, "device:2")
 
-	report := restoreBackup(t, file, target.Node(2))
+	_, err = file.Restore(ctx, backuptest.Connect(t, target.Node(2)), backuptest.IgnoreProgress)
+	require.ErrorIs(t, err, backup.ErrNotEmpty)
+
+	report := resumeRestore(t, file, target.Node(2))
 	require.EqualValues(t, recordCount, report.WrittenCount+report.ExistingCount)
-	require.Equal(t, backup.Report{ExistingCount: recordCount}, restoreBackup(t, file, target.Node(2)))
+	require.Equal(t, backup.Report{ExistingCount: recordCount}, resumeRestore(t, file, target.Node(2)))
 	requireValues(t, writer, expected)
 }
 

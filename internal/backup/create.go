@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/bulk"
-	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -20,9 +18,6 @@ const (
 	// termMargin is how often a partition may change its home after a backup
 	// before its tokens reach the backup's token floor.
 	termMargin = 1 << 16
-
-	readConcurrency    = 8
-	partitionsPerRange = 32
 )
 
 // Create writes the cluster's records to a file with mode 0600. The file
@@ -69,7 +64,7 @@ func syncDirectory(path string) error {
 	return directory.Sync()
 }
 
-// exporter reads ranges of partitions concurrently, into one file.
+// exporter writes concurrently read pages to one file.
 type exporter struct {
 	source   Connection
 	terms    admin.Terms
@@ -84,13 +79,7 @@ type exporter struct {
 
 func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
 	startedAt := time.Now().UTC()
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(readConcurrency)
-	for first := clustermap.PartitionID(0); first < e.terms.PartitionCount; first += partitionsPerRange {
-		cursor := bulk.Cursor{Partition: first, EndPartition: min(first+partitionsPerRange, e.terms.PartitionCount)}
-		group.Go(func() error { return e.exportRange(groupContext, cursor) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := e.source.visitPages(ctx, e.terms, e.writePage); err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{
@@ -101,24 +90,6 @@ func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
 		TokenFloor:  computeTokenFloor(max(e.terms.HighestTerm, e.highestTerm)),
 	}
 	return summary, e.writer.writeSummary(summary)
-}
-
-func (e *exporter) exportRange(ctx context.Context, cursor bulk.Cursor) error {
-	for !cursor.IsDone() {
-		var page bulk.Page
-		err := e.source.retryCall(ctx, func(ctx context.Context) (err error) {
-			page, err = e.source.Client.ReadPage(ctx, e.terms.ClusterID, cursor)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		if err := e.writePage(cursor, page); err != nil {
-			return err
-		}
-		cursor = page.Next
-	}
-	return nil
 }
 
 func (e *exporter) writePage(start bulk.Cursor, page bulk.Page) error {

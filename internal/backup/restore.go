@@ -2,12 +2,18 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/roamkv/roamkv/internal/bulk"
 )
+
+// ErrNotEmpty reports a restore into a cluster that has records. Its clients may
+// have deleted keys of the backup, and once their tombstones are purged (R9) such
+// keys cannot be told from ones that were never written.
+var ErrNotEmpty = errors.New("the cluster already has records, and a restore could bring back keys that its clients have deleted")
 
 // File is an open backup that has been verified.
 type File struct {
@@ -31,11 +37,36 @@ func Open(ctx context.Context, path string, progress Progress) (*File, error) {
 	return f, nil
 }
 
-// Restore writes the backup's records to the cluster, as [Load] does.
+// Restore writes the backup's records to an empty cluster. It returns
+// [ErrNotEmpty] for any other.
 func (f *File) Restore(ctx context.Context, target Connection, progress Progress) (Report, error) {
+	return Load(ctx, target, f.Summary.TokenFloor, func(ctx context.Context, send func(*bulk.Batch) error) error {
+		if err := target.checkEmpty(ctx); err != nil {
+			return err
+		}
+		_, err := f.visitBatches("Restoring", progress, send)
+		return err
+	})
+}
+
+// Resume writes the records that an earlier Restore did not, as [Load] does.
+func (f *File) Resume(ctx context.Context, target Connection, progress Progress) (Report, error) {
 	return Load(ctx, target, f.Summary.TokenFloor, func(_ context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, send)
 		return err
+	})
+}
+
+func (c Connection) checkEmpty(ctx context.Context) error {
+	terms, err := c.checkNode(ctx)
+	if err != nil {
+		return err
+	}
+	return c.visitPages(ctx, terms, func(_ bulk.Cursor, page bulk.Page) error {
+		if page.RecordCount > 0 {
+			return ErrNotEmpty
+		}
+		return nil
 	})
 }
 
