@@ -28,7 +28,7 @@ B was rejected on paper and never built.
 
 A. Time to resume and takeovers per second rank above CPU, and A is the only option with moves that touch no disk, recovery that asks known nodes, and writes that ignore one slow voter. C saves about 25% of the CPU, but pacing the fsyncs saved as much in the prototype without weakening anything.
 
-The price is batching. An owner writes to voters all over the cluster, so at 240 nodes a link carries about 13 writes/s. Sending to two voters with a hedge to the third is not yet measured; the policy is `Client.appendTargets`.
+The price is batching. An owner writes to voters all over the cluster, so at 240 nodes a link carries about 13 writes/s. A write therefore asks two voters and hedges to the third (R3); the policy is `Client.appendTargets`.
 
 ## Copying by differences
 

@@ -21,6 +21,7 @@ the product. It sees only what clients see.
 | Defect | Found by | Fix | Scripted test |
 |---|---|---|---|
 | The founder, restored to a disk from when it was the sole voter and cut off for 300 ms, led a second cluster. If the cluster had grown from one node, clients saw two histories of one record. | Known; `TestFounderOnFirstDisk` reproduced it | A sole voter waits to hear from the other initial nodes, or from one if it began alone and has seeds. | `TestFounderOn*DoesNotForkCluster` |
+| `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Code review, then a scripted test | A node whose ID the directory gives to another name deletes its log. A founder that hears of another founder does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
 | A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former seat. | `TestRaceDisksAreReplacedInTurn` |
 | A node that could send but not receive complained of one peer first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease complains only of itself. | `TestComplaintWithoutLeaseCountsOnlyAgainstItsSender` |
 

@@ -67,7 +67,7 @@ One more was found while writing the model: outside membership, core answered `E
 
 `simulate -fleet 1000`, production settings, 4,096 partitions, nodes started over 5 s. Times are simulated and include no CPU cost. The run took 46 s.
 
-| Event | Victim's record written after | Full redundancy after | Epochs |
+| Event | Lost node's record written after | Full redundancy after | Epochs |
 |---|---|---|---|
 | Formation | | 5.3 s | 59 |
 | One node lost | 1.06 s | 7.3 s | 4 |

@@ -20,8 +20,8 @@ import (
 )
 
 // Config selects the listeners. The zero value opens none. An address other
-// than loopback requires a password and a certificate. An address without a
-// host, such as ":7402", means 127.0.0.1.
+// than loopback requires a certificate, and passwords of at least 16 bytes. An
+// address without a host, such as ":7402", means 127.0.0.1.
 type Config struct {
 	// ClientAddress is the host:port of the Redis protocol, or empty for none.
 	ClientAddress string

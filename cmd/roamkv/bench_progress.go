@@ -3,11 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 )
 
 // benchProgress prints one line for each phase, and on a terminal a bar for the current one.
@@ -19,8 +17,7 @@ type benchProgress struct {
 }
 
 func newBenchProgress(output io.Writer) *benchProgress {
-	file, isFile := output.(*os.File)
-	return &benchProgress{output: output, isTerminal: isFile && term.IsTerminal(int(file.Fd())), startedAt: time.Now()}
+	return &benchProgress{output: output, isTerminal: isTerminal(output), startedAt: time.Now()}
 }
 
 func (p *benchProgress) BeginPhase(description string, total int64) {

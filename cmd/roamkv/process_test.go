@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/devcluster"
+	"github.com/roamkv/roamkv/internal/freeport"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
@@ -96,26 +95,11 @@ func waitUntilHealthy(t *testing.T, httpAddress string, nodeCount int) {
 	})
 }
 
-// pickBasePort returns the first of portCount free ports. They are below those
-// of testcluster.PickAddress and below the ephemeral range.
-func pickBasePort(t *testing.T, portCount int) string {
-	for range 100 {
-		basePort, freeCount := 2000+rand.IntN(5000), 0
-		for offset := range portCount {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+offset)); err == nil && listener.Close() == nil {
-				freeCount++
-			}
-		}
-		if freeCount == portCount {
-			return strconv.Itoa(basePort)
-		}
-	}
-	require.FailNow(t, "found no free ports")
-	return ""
-}
-
 func startDev(t *testing.T, directory string) (*process, []devcluster.Node) {
-	dev := startProcess(t, "dev", "--data-dir", directory, "--base-port", pickBasePort(t, 3*devcluster.PortsPerNode))
+	// The range is apart from those of other tests, whose stopped nodes need their ports back.
+	basePort, err := freeport.Range{First: 6000, End: 7000}.Find(3 * devcluster.PortsPerNode)
+	require.NoError(t, err)
+	dev := startProcess(t, "dev", "--data-dir", directory, "--base-port", strconv.Itoa(basePort))
 	var content []byte
 	waitUntil(t, func() bool {
 		content, _ = os.ReadFile(filepath.Join(directory, devcluster.ManifestFile))

@@ -3,11 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 )
 
 // progressDisplay draws one bar for each phase of a transfer.
@@ -19,7 +17,7 @@ type progressDisplay struct {
 }
 
 func newProgressDisplay(output io.Writer) *progressDisplay {
-	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(output) {
 		return &progressDisplay{output: output}
 	}
 	return &progressDisplay{}

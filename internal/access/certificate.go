@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
@@ -54,4 +55,21 @@ func (s *certificateSource) reload() (changed bool, err error) {
 	}
 	s.certificatePEM, s.keyPEM, s.current = certificatePEM, keyPEM, &certificate
 	return true, nil
+}
+
+// LoadAuthorities returns the certificates of a PEM file, for a client's
+// tls.Config.RootCAs. If path is empty it returns nil, which selects the system's.
+func LoadAuthorities(path string) (*x509.CertPool, error) {
+	if path == "" {
+		return nil, nil
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(contents) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return authorities, nil
 }

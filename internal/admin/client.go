@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,10 +10,11 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/access"
 )
 
 const maxResponseBytes = 64 << 20
@@ -53,16 +53,11 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if base.Scheme == "http" && config.Password != "" && !isLoopbackHost(base.Host) {
 		return nil, fmt.Errorf("address %q would send the password without TLS; use https", config.Address)
 	}
-	tlsConfig := &tls.Config{}
-	if config.AuthorityFile != "" {
-		authorities, err := os.ReadFile(config.AuthorityFile)
-		if err != nil {
-			return nil, err
-		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(authorities) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", config.AuthorityFile)
-		}
+	authorities, err := access.LoadAuthorities(config.AuthorityFile)
+	if err != nil {
+		return nil, err
 	}
+	tlsConfig := &tls.Config{RootCAs: authorities}
 	return &Client{base: *base, password: config.Password, http: http.Client{
 		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

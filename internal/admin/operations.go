@@ -62,7 +62,7 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 	if expected := request.URL.Query().Get("node"); expected != "" && expected != name {
 		return nil, newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expected)
 	}
-	if current := s.node.Map(); current != nil && !CanHandOver(current, name) {
+	if current := s.node.Map(); current != nil && !placement.CanHandOver(current, name) {
 		return nil, newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
 	}
 	s.config.Logger.Info("an operator requested a drain", "remote_address", request.RemoteAddr)
@@ -70,19 +70,6 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 		return nil, newError(CodeOutcomeUnknown, "%v", err)
 	}
 	return Action{name}, nil
-}
-
-// CanHandOver reports whether enough members remain for the named node to finish
-// a drain. A partition never goes below two voters (R7).
-func CanHandOver(current *clustermap.Map, name string) bool {
-	const minVoterCount = 2
-	remainingCount := 0
-	for _, member := range current.Members {
-		if member.Name != name && !member.Draining {
-			remainingCount++
-		}
-	}
-	return remainingCount >= minVoterCount
 }
 
 func (s *Server) removeNode(request *http.Request) (any, error) {

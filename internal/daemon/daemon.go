@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/placement"
 	"github.com/roamkv/roamkv/server"
 )
 
@@ -174,7 +174,7 @@ func (d *daemon) drainNode(ctx context.Context) error {
 		}
 		switch {
 		case stats.Ownership.Handles > 0: // they still end at the pace of the drain period
-		case current != nil && !admin.CanHandOver(current, internal.Name()):
+		case current != nil && !placement.CanHandOver(current, internal.Name()):
 			return errors.New("too few other nodes remain to take over")
 		case time.Since(leaseSeenAt) > maxTimeWithoutLease:
 			return errors.New("the coordinators do not answer")

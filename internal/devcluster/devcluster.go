@@ -15,15 +15,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/freeport"
 )
 
 const (
@@ -174,7 +173,7 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
 }
 
 func (c Config) formatAddress(portOffset int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(c.BasePort+portOffset))
+	return freeport.FormatAddress(c.BasePort + portOffset)
 }
 
 func (c Config) describeNode(index int) Node {
@@ -207,12 +206,8 @@ func (c Config) describeNode(index int) Node {
 // checkPorts keeps the readiness check from mistaking another process for a node.
 func (c Config) checkPorts() error {
 	portCount := c.NodeCount * PortsPerNode
-	for offset := range portCount {
-		listener, err := net.Listen("tcp", c.formatAddress(offset))
-		if err != nil {
-			return fmt.Errorf("ports %d to %d must be free; choose another base port: %w", c.BasePort, c.BasePort+portCount-1, err)
-		}
-		listener.Close()
+	if err := freeport.Check(c.BasePort, portCount); err != nil {
+		return fmt.Errorf("ports %d to %d must be free; choose another base port: %w", c.BasePort, c.BasePort+portCount-1, err)
 	}
 	return nil
 }

@@ -90,19 +90,19 @@ func (c *cluster) interruptHandover(f fault, aimed target) {
 	messageType := pickOne([]string{"ownership.transfer", "ownership.handover"})
 	c.logEvent("%s the %s at a %s", f.name, aimed.name, messageType)
 	r := c.assignRoles()
-	victim, key := aimed.selectNode(r, message{}), r.session.key
+	faultyNode, key := aimed.selectNode(r, message{}), r.session.key
 	hasFired := c.network.armTrigger(
 		func(m message) bool { return bytes.Contains(m.frame, []byte(key)) && m.hasType(messageType) },
-		func(message) { f.inject(victim) })
+		func(message) { f.inject(faultyNode) })
 	r.probeRecord()
 	c.waitUntil("a move sends a "+messageType, func() bool {
 		return hasFired() || c.pickNode().execute(call.Request{Action: call.Acquire, Key: key}).IsRetryable() && hasFired()
 	})
-	c.waitUntilExpelled(victim)
-	c.pickNode(victim).openSession(key)
+	c.waitUntilExpelled(faultyNode)
+	c.pickNode(faultyNode).openSession(key)
 	c.waitForProgress()
 	// The old handle is read at once, before a resumed owner can learn of its expulsion.
-	victim.resume()
+	faultyNode.resume()
 	r.session.execute(call.Get)
 	r.session.execute(call.Increment)
 	c.repairAll()
@@ -235,8 +235,8 @@ func TestPartitions(t *testing.T) {
 			t.Run(name+"/"+aimed.name, func(t *testing.T) {
 				runScenario(t, clusterOptions{durability: pickOne(durabilities)}, func(c *cluster) {
 					r := c.assignRoles()
-					victim := aimed.selectNode(r, message{})
-					cutLinks(c, []*node{victim}, excludeNodes(c.nodes, victim))
+					faultyNode := aimed.selectNode(r, message{})
+					cutLinks(c, []*node{faultyNode}, excludeNodes(c.nodes, faultyNode))
 					r.probeRecord()
 					time.Sleep(faultDuration)
 					if name != "split" {

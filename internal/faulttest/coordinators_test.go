@@ -60,21 +60,21 @@ func TestHandleOutlastsHomeAndVoter(t *testing.T) {
 				for _, isHome := range []bool{true, false} {
 					c.network.resetSilence()
 					r := c.assignRoles()
-					victim := r.home
+					faultyNode := r.home
 					if !isHome {
-						victim = pickOne(excludeNodes(r.voters, r.owner))
+						faultyNode = pickOne(excludeNodes(r.voters, r.owner))
 					}
 					useHandle := func() {
 						for _, action := range []call.Action{call.Increment, call.Get} {
 							reply := r.session.execute(action)
-							c.requireUnlessStalled(reply.Outcome == call.Succeeded, fmt.Sprintf("%s through the handle succeeds, but: %+v", action, reply), victim)
+							c.requireUnlessStalled(reply.Outcome == call.Succeeded, fmt.Sprintf("%s through the handle succeeds, but: %+v", action, reply), faultyNode)
 						}
 					}
-					f.inject(victim)
-					c.waitUntil(victim.name+" is expelled", func() bool {
+					f.inject(faultyNode)
+					c.waitUntil(faultyNode.name+" is expelled", func() bool {
 						useHandle()
 						status := r.owner.getStatus()
-						return status.Self.IsReady && getIncarnation(status, victim) == 0
+						return status.Self.IsReady && getIncarnation(status, faultyNode) == 0
 					})
 					useHandle()
 					c.repairAll()

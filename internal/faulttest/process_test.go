@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/freeport"
 )
 
 var processAttributes *syscall.SysProcAttr
@@ -31,9 +31,8 @@ func pickAddress(t *testing.T) string {
 	const firstPort, portCount = 2000, 4000
 	portCursor.CompareAndSwap(0, rand.Uint32N(portCount))
 	for range portCount {
-		address := fmt.Sprint("127.0.0.1:", firstPort+portCursor.Add(1)%portCount)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
-			return address
+		if port := firstPort + int(portCursor.Add(1)%portCount); freeport.Check(port, 1) == nil {
+			return freeport.FormatAddress(port)
 		}
 	}
 	t.Fatalf("no port from %d to %d is free", firstPort, firstPort+portCount-1)

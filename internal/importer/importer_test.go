@@ -3,7 +3,6 @@ package importer
 import (
 	"fmt"
 	"maps"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -207,10 +206,4 @@ func TestNewSourceRefusesInvalidConfig(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
-}
-
-func TestLibraryLinksNoRedisClient(t *testing.T) {
-	dependencies, err := exec.Command("go", "list", "-deps", "github.com/roamkv/roamkv").Output()
-	require.NoError(t, err)
-	require.NotContains(t, string(dependencies), "github.com/redis/")
 }

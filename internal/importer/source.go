@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +16,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"github.com/roamkv/roamkv/internal/access"
 )
 
 // SourceConfig selects a Redis or Valkey server, or any node of a cluster.
@@ -71,16 +71,11 @@ func NewSource(config SourceConfig) (*Source, error) {
 }
 
 func loadTLSConfig(config SourceConfig) (*tls.Config, error) {
-	tlsConfig := &tls.Config{ServerName: config.ServerName}
-	if config.AuthorityFile != "" {
-		authorities, err := os.ReadFile(config.AuthorityFile)
-		if err != nil {
-			return nil, err
-		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(authorities) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", config.AuthorityFile)
-		}
+	authorities, err := access.LoadAuthorities(config.AuthorityFile)
+	if err != nil {
+		return nil, err
 	}
+	tlsConfig := &tls.Config{ServerName: config.ServerName, RootCAs: authorities}
 	if config.CertificateFile != "" || config.KeyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
 		if err != nil {

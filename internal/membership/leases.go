@@ -81,15 +81,15 @@ func (d *leader) getTableTime() time.Duration {
 }
 
 // synchronizeLeases makes the table list exactly the members. It assumes that an
-// unlisted member was granted a lease just now (M3), and allows it grace on top.
-func (d *leader) synchronizeLeases(grace time.Duration) {
+// unlisted member was granted a lease just now (M3), and adds extension to that lease.
+func (d *leader) synchronizeLeases(extension time.Duration) {
 	current := d.getMap()
 	maps.DeleteFunc(d.leases.members, func(incarnation clustermap.Incarnation, _ *lease) bool {
 		return !current.IsMember(incarnation)
 	})
 	for _, member := range current.Members {
 		if d.leases.members[member.Incarnation] == nil {
-			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + grace}
+			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + extension}
 		}
 	}
 }

@@ -20,9 +20,9 @@ func getLastExpulsion(t *testing.T, node *testNode) Expulsion {
 // The limits are in simulated time, with fsyncs of 50 ms.
 func TestExpulsionDelay(t *testing.T) {
 	tests := []struct {
-		name          string
-		selectVictims func(*cluster) []*testNode
-		limit         time.Duration
+		name              string
+		selectFaultyNodes func(*cluster) []*testNode
+		limit             time.Duration
 	}{
 		{"member", func(c *cluster) []*testNode { return c.listPlainMembers()[:1] }, 620 * time.Millisecond},
 		{"follower", func(c *cluster) []*testNode { return c.listFollowers()[:1] }, 620 * time.Millisecond},
@@ -34,10 +34,10 @@ func TestExpulsionDelay(t *testing.T) {
 			c := startCluster(t, 12)
 			c.waitUntilPlacedAndStable()
 			c.syncLatency = 50 * time.Millisecond
-			victims := test.selectVictims(c)
-			incarnation := victims[0].self
-			for _, victim := range victims {
-				victim.crash()
+			faultyNodes := test.selectFaultyNodes(c)
+			incarnation := faultyNodes[0].self
+			for _, faultyNode := range faultyNodes {
+				faultyNode.crash()
 			}
 			survivors := c.listIncarnations()
 			require.Less(t, c.waitUntilExpelled(incarnation), test.limit)

@@ -185,7 +185,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R7 a partition falls to one voter", "placement.TestTwoFailuresInSuccession",
-		replaceText("placement/reconfigure.go", "\treturn 2", "\treturn 1"),
+		replaceText("placement/reconfigure.go", "\treturn minVoterCount", "\treturn 1"),
 	},
 	{
 		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",

@@ -18,6 +18,8 @@ import (
 const (
 	// replicaCount is the number of voters of a healthy partition.
 	replicaCount = 3
+	// minVoterCount is the floor of a partition that has had that many voters (R7).
+	minVoterCount = 2
 	// repairStepCount is the number of batches in one round of repairs.
 	repairStepCount = 64
 	never           = time.Duration(math.MaxInt64)

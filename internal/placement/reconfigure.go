@@ -105,13 +105,13 @@ func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *cluste
 	return seats
 }
 
-// computeMinVoterCount returns 2 (R7), or 1 for a partition of a development
+// computeMinVoterCount returns minVoterCount, or 1 for a partition of a development
 // cluster that has never had a second voter and has no second member.
 func computeMinVoterCount(m *clustermap.Map, partition *clustermap.Partition) int {
 	if m.Settings.InitialNodeCount <= 1 && len(m.Members) <= 1 && len(partition.Voters) <= 1 {
 		return 1
 	}
-	return 2
+	return minVoterCount
 }
 
 // startMoves begins optional reconfigurations of healthy partitions. A node

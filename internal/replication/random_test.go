@@ -171,8 +171,8 @@ func (s *schedule) beginRandomReconfiguration() {
 
 // injectFault replaces one node or all. An expelled node may keep running on a
 // copy of its disk, until it learns of its expulsion.
-func (s *schedule) injectFault(victim *testNode) {
-	names := victim.member.Name
+func (s *schedule) injectFault(faultyNode *testNode) {
+	names := faultyNode.member.Name
 	if s.random.IntN(4) == 0 {
 		names = randomNodeNames
 	}

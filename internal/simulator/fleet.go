@@ -16,7 +16,7 @@ const (
 )
 
 // RunFleet forms a cluster of nodeCount nodes with the production settings. It
-// then kills a node, the Raft leader and a zone, each while the victim holds a
+// then kills a node, the Raft leader and a zone, each while the faulty node holds a
 // record, and writes the simulated recovery times to report.
 func RunFleet(seed uint64, nodeCount int, report io.Writer) error {
 	if minCount := 2 * fleetNodesPerZone * fullCopyCount; nodeCount < minCount {
@@ -73,10 +73,10 @@ func (f *fleet) form() {
 	})
 }
 
-func (f *fleet) crash(name string, victims ...*node) {
-	f.takeOver(victims[0].process, name)
-	f.measure("loss of "+name, len(victims), func() {
-		for _, n := range victims {
+func (f *fleet) crash(name string, faultyNodes ...*node) {
+	f.takeOver(faultyNodes[0].process, name)
+	f.measure("loss of "+name, len(faultyNodes), func() {
+		for _, n := range faultyNodes {
 			f.stopNode(n, true)
 			n.isRemoved = true
 		}

@@ -132,14 +132,14 @@ func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {
 		owner := s.findLeader()
 		token := s.acquireAndIncrement(owner, key)
 		for _, isHome := range []bool{true, false} {
-			victim := s.getHome(key)
+			faultyNode := s.getHome(key)
 			for _, seat := range s.getPartition(key).Voters {
-				if voter := s.findNode(seat.Incarnation); victim == owner || !isHome && voter != owner {
-					victim = voter
+				if voter := s.findNode(seat.Incarnation); faultyNode == owner || !isHome && voter != owner {
+					faultyNode = voter
 				}
 			}
-			s.stopNode(victim, true)
-			victim.isRemoved = true
+			s.stopNode(faultyNode, true)
+			faultyNode.isRemoved = true
 			for deadline := s.now + 10*time.Second; s.now < deadline; s.runFor(20 * time.Millisecond) {
 				startedAt := s.now
 				s.execute(owner.process, &operation{key: key, action: actionIncrement, token: token})
@@ -154,16 +154,16 @@ func TestRecordsMoveWithoutCoordinators(t *testing.T) {
 	chosen := newProductionSettings(8)
 	chosen.partitionCount = 64
 	runOnHealthyCluster(t, chosen, func(s *script) {
-		victims := s.findLeader().process.core.Status().Coordinators[:2]
-		isVictim := func(incarnation clustermap.Incarnation) bool {
+		faultyNodes := s.findLeader().process.core.Status().Coordinators[:2]
+		isFaultyNode := func(incarnation clustermap.Incarnation) bool {
 			name := s.findNode(incarnation).name
-			return name == victims[0].Name || name == victims[1].Name
+			return name == faultyNodes[0].Name || name == faultyNodes[1].Name
 		}
 		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
-			return !isVictim(partition.Home) && !isVictim(partition.Voters[0].Incarnation) && !isVictim(partition.Voters[1].Incarnation)
+			return !isFaultyNode(partition.Home) && !isFaultyNode(partition.Voters[0].Incarnation) && !isFaultyNode(partition.Voters[1].Incarnation)
 		})
 		for _, p := range s.listProcesses() {
-			if isVictim(p.core.Self()) {
+			if isFaultyNode(p.core.Self()) {
 				s.stopNode(p.node, true)
 			}
 		}

@@ -119,14 +119,6 @@ func (c *Cluster) Internal(index int) *node.Node { return node.From(c.nodes[inde
 // Config returns the configuration of the node at index.
 func (c *Cluster) Config(index int) roamkv.Config { return c.configs[index] }
 
-// FindIndex returns the index of the node with the given name.
-func (c *Cluster) FindIndex(name string) int {
-	c.t.Helper()
-	index := slices.IndexFunc(c.configs, func(config roamkv.Config) bool { return config.Name == name })
-	require.NotEqual(c.t, -1, index, "no node has the name %q", name)
-	return index
-}
-
 // Add starts one more node, waits until it is ready, and returns its index.
 func (c *Cluster) Add() int {
 	c.t.Helper()

@@ -36,7 +36,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 
 		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,
 		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
-		DiskMBPerNode: divide(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
+		DiskMBPerNode: computeRatio(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
 	}
@@ -50,8 +50,8 @@ type number interface {
 	~int | ~int64 | ~uint64 | ~float64
 }
 
-// divide returns 0 if denominator is 0.
-func divide[Numerator, Denominator number](numerator Numerator, denominator Denominator) Figure {
+// computeRatio returns 0 if denominator is 0.
+func computeRatio[Numerator, Denominator number](numerator Numerator, denominator Denominator) Figure {
 	if denominator == 0 {
 		return 0
 	}
@@ -62,7 +62,7 @@ func convertDuration(duration, unit time.Duration) Figure {
 	if duration == measure.Infinite {
 		return Never
 	}
-	return divide(duration, unit)
+	return computeRatio(duration, unit)
 }
 
 // measureWindow returns how much of the traffic's duration belongs to window.
@@ -99,10 +99,10 @@ func (b *builder) buildSteady() Steady {
 	length := b.measureWindow(workload.Steady)
 	return Steady{
 		Seconds:         Figure(length.Seconds()),
-		OpsPerCPUSecond: divide(sum.Completed, sum.CPU.Seconds()),
-		LeaderCores:     divide(sum.LeaderCPU, time.Duration(intervalCount)*worker.SampleInterval),
-		CoresPerNode:    divide(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
-		RSSMBPerNode:    divide(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
+		OpsPerCPUSecond: computeRatio(sum.Completed, sum.CPU.Seconds()),
+		LeaderCores:     computeRatio(sum.LeaderCPU, time.Duration(intervalCount)*worker.SampleInterval),
+		CoresPerNode:    computeRatio(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
+		RSSMBPerNode:    computeRatio(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
 		Traffic:         buildTraffic(&b.totals.Steady, length),
 	}
 }
@@ -114,15 +114,15 @@ func buildTraffic(window *measure.Window, length time.Duration) Traffic {
 		localCount += max(0, class.FirstAttempts-class.Superseded)
 	}
 	return Traffic{
-		OfferedOpsPerSecond:        divide(all.Offered, length.Seconds()),
-		OpsPerSecond:               divide(all.Completed, length.Seconds()),
-		OfferedMovesPerSecond:      divide(takeovers.Offered, length.Seconds()),
-		MovesPerSecond:             divide(takeovers.Completed, length.Seconds()),
-		LocalFraction:              divide(localCount, all.Offered-window[history.ClassHot].Offered),
+		OfferedOpsPerSecond:        computeRatio(all.Offered, length.Seconds()),
+		OpsPerSecond:               computeRatio(all.Completed, length.Seconds()),
+		OfferedMovesPerSecond:      computeRatio(takeovers.Offered, length.Seconds()),
+		MovesPerSecond:             computeRatio(takeovers.Completed, length.Seconds()),
+		LocalFraction:              computeRatio(localCount, all.Offered-window[history.ClassHot].Offered),
 		FailedOps:                  all.Latency.InfiniteCount,
 		SupersededOps:              all.Superseded,
 		Retries:                    all.Retries,
-		OneAttemptTakeoverFraction: divide(takeovers.FirstAttempts, takeovers.Offered),
+		OneAttemptTakeoverFraction: computeRatio(takeovers.FirstAttempts, takeovers.Offered),
 		Latency:                    buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.Latency }),
 		ServiceTime:                buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.ServiceTime }),
 	}
@@ -153,7 +153,7 @@ func (b *builder) buildHot() Hot {
 		hot.CompletedByNode = append(hot.CompletedByNode, counts.Completed)
 	}
 	if hot.OfferedOps > 0 {
-		hot.MovesPerSecond = divide(b.totals.Cluster.ImplicitMoves, b.load.Duration)
+		hot.MovesPerSecond = computeRatio(b.totals.Cluster.ImplicitMoves, b.load.Duration)
 	}
 	return hot
 }
@@ -166,13 +166,13 @@ func (b *builder) buildTimeline() []Interval {
 		latency := buildLatency(&interval.Latency)
 		timeline[index] = Interval{
 			AtSeconds:           Figure(float64(index) * seconds),
-			OfferedOpsPerSecond: divide(latency.Count, seconds),
-			OpsPerSecond:        divide(interval.Completed, seconds),
-			MovesPerSecond:      divide(interval.Takeovers, seconds),
+			OfferedOpsPerSecond: computeRatio(latency.Count, seconds),
+			OpsPerSecond:        computeRatio(interval.Completed, seconds),
+			MovesPerSecond:      computeRatio(interval.Takeovers, seconds),
 			FailedOps:           interval.Latency.InfiniteCount,
 			P50:                 latency.P50, P99: latency.P99, Max: latency.Max,
-			Cores:        divide(interval.CPU, worker.SampleInterval),
-			RSSMBPerNode: divide(interval.ResidentBytes, interval.WorkerCount) / bytesPerMB,
+			Cores:        computeRatio(interval.CPU, worker.SampleInterval),
+			RSSMBPerNode: computeRatio(interval.ResidentBytes, interval.WorkerCount) / bytesPerMB,
 			Nodes:        interval.WorkerCount,
 			IsDegraded:   interval.IsDegraded,
 		}

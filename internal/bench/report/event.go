@@ -35,7 +35,7 @@ func (b *builder) buildEvent(index int) Event {
 	if measure.LosesOwner(event) {
 		otherCount -= built.DisplacedDevices
 	}
-	built.StalledFraction = min(1, divide(Figure(totals.StalledDisplaced)+estimateStalls(totals, otherCount), b.load.Records))
+	built.StalledFraction = min(1, computeRatio(Figure(totals.StalledDisplaced)+estimateStalls(totals, otherCount), b.load.Records))
 	return built
 }
 
@@ -45,7 +45,7 @@ func estimateStalls(totals *measure.Event, recordCount int) Figure {
 	estimate := Figure(totals.StalledOthers)
 	for _, slice := range totals.Slices {
 		if slice.WrittenCount >= minSliceSize {
-			estimate = max(estimate, divide(slice.StalledCount, slice.WrittenCount)*Figure(recordCount))
+			estimate = max(estimate, computeRatio(slice.StalledCount, slice.WrittenCount)*Figure(recordCount))
 		}
 	}
 	return estimate
@@ -93,5 +93,5 @@ func (b *builder) measureTakeoverRate(event *workload.Event) Figure {
 	for index := firstIndex; index < min(endIndex, len(b.totals.Timeline)); index++ {
 		count += b.totals.Timeline[index].Takeovers
 	}
-	return divide(count, float64(endIndex-firstIndex)*worker.SampleInterval.Seconds())
+	return computeRatio(count, float64(endIndex-firstIndex)*worker.SampleInterval.Seconds())
 }

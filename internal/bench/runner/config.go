@@ -3,7 +3,6 @@ package runner
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"strconv"
@@ -112,29 +111,4 @@ func (c *Config) getWorkerThreads(localNodeCount int) int {
 		return c.WorkerThreads
 	}
 	return max(1, runtime.GOMAXPROCS(0)/localNodeCount)
-}
-
-const loopbackHost = "127.0.0.1"
-
-// FindFreePorts returns the first of count consecutive free loopback ports. They
-// are below the ephemeral range, so that no outgoing connection takes the port
-// of a stopped node.
-func FindFreePorts(count int) (int, error) {
-	const lowestPort, highestPort, maxAttempts = 10000, 32000, 50
-	for attempt := 0; attempt < maxAttempts && count < highestPort-lowestPort; attempt++ {
-		if first := lowestPort + rand.IntN(highestPort-lowestPort-count); arePortsFree(first, count) {
-			return first, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d consecutive free ports between %d and %d", count, lowestPort, highestPort)
-}
-
-func arePortsFree(first, count int) bool {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
-		if err != nil || listener.Close() != nil {
-			return false
-		}
-	}
-	return true
 }

@@ -30,9 +30,9 @@ type roster struct {
 	Homes        []target.Homes
 }
 
-// decide is a barrier. Every machine contributes a value, the leader combines
+// runBarrier has every machine contribute a value, the leader combines
 // those that arrive before gatherCtx ends, and every machine gets the decision.
-func decide[Value, Decision any](
+func runBarrier[Value, Decision any](
 	ctx, gatherCtx context.Context, r *runner, name string, value Value, combine func([]exchange.Contribution[Value]) (Decision, error),
 ) (decision Decision, err error) {
 	if err := r.exchange.PublishValue(name, value); err != nil {
@@ -56,7 +56,7 @@ func joinErrors[Value any](contributions []exchange.Contribution[Value]) (err er
 }
 
 func (r *runner) waitForMachines(ctx context.Context, name string) error {
-	_, err := decide(ctx, ctx, r, name, true, func(arrivals []exchange.Contribution[bool]) (bool, error) {
+	_, err := runBarrier(ctx, ctx, r, name, true, func(arrivals []exchange.Contribution[bool]) (bool, error) {
 		return true, joinErrors(arrivals)
 	})
 	return err
@@ -105,7 +105,7 @@ func (r *runner) synchronizeClock(ctx context.Context) error {
 func (r *runner) agreeOnStart(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	r.start, err = decide(ctx, ctx, r, "loaded", true, func(arrivals []exchange.Contribution[bool]) (time.Duration, error) {
+	r.start, err = runBarrier(ctx, ctx, r, "loaded", true, func(arrivals []exchange.Contribution[bool]) (time.Duration, error) {
 		delay := 3 * worker.SampleInterval
 		if len(arrivals) > 1 {
 			delay = time.Second
@@ -138,7 +138,7 @@ func (r *runner) agreeOnRoster(ctx context.Context) (err error) {
 		gatherCtx, cancel = context.WithTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
 		defer cancel()
 	}
-	r.roster, err = decide(ctx, gatherCtx, r, "finished", own, r.combineRosters)
+	r.roster, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineRosters)
 	return err
 }
 
@@ -169,7 +169,7 @@ func (r *runner) combineRosters(parts []exchange.Contribution[roster]) (roster, 
 func (r *runner) shareReport(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	r.report, err = decide(ctx, ctx, r, "totals", r.totals, func(parts []exchange.Contribution[*measure.Totals]) (*report.Report, error) {
+	r.report, err = runBarrier(ctx, ctx, r, "totals", r.totals, func(parts []exchange.Contribution[*measure.Totals]) (*report.Report, error) {
 		if err := joinErrors(parts); err != nil {
 			return nil, err
 		}

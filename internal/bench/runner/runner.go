@@ -27,6 +27,7 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/freeport"
 )
 
 type runner struct {
@@ -120,11 +121,11 @@ func (r *runner) buildPlan() (err error) {
 		return err
 	}
 	if len(r.plan.Machines) == 0 {
-		port, err := FindFreePorts(1 + r.load.CountAllNodes()*target.PortsPerNode)
+		port, err := freeport.Default.Find(1 + r.load.CountAllNodes()*target.PortsPerNode)
 		if err != nil {
 			return err
 		}
-		r.plan.Machines = []target.Machine{{Host: loopbackHost, Port: port}}
+		r.plan.Machines = []target.Machine{{Host: freeport.Host, Port: port}}
 	}
 	r.plan.ListenHost = cmp.Or(config.ListenHost, r.plan.Machines[config.MachineIndex].Host)
 	if r.plan.CredentialsDirectory == "" {

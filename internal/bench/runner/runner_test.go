@@ -19,6 +19,7 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/freeport"
 	"github.com/roamkv/roamkv/internal/history"
 )
 
@@ -155,11 +156,11 @@ func TestDedicatedFirstMachineSharesReport(t *testing.T) {
 func requireSharedReport(t *testing.T, buildConfig func() *Config) {
 	t.Helper()
 	const machineCount, portsPerMachine = 2, 1 + 4*target.PortsPerNode
-	firstPort, err := FindFreePorts(machineCount * portsPerMachine)
+	firstPort, err := freeport.Default.Find(machineCount * portsPerMachine)
 	require.NoError(t, err)
 	var machines []string
 	for index := range machineCount {
-		machines = append(machines, fmt.Sprintf("%s:%d", loopbackHost, firstPort+index*portsPerMachine))
+		machines = append(machines, fmt.Sprintf("%s:%d", freeport.Host, firstPort+index*portsPerMachine))
 	}
 	credentialsDirectory := t.TempDir()
 	_, err = credentials.Create(credentialsDirectory)

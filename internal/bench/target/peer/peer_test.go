@@ -80,11 +80,3 @@ func TestStartServersReportsAMissingProgram(t *testing.T) {
 	_, err := StartServers(t.Context(), "valkey-server", nil, nil)
 	require.ErrorIs(t, err, exec.ErrNotFound)
 }
-
-func TestLibraryLinksNoPeerClient(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", "github.com/roamkv/roamkv").Output()
-	require.NoError(t, err)
-	for _, prefix := range []string{"github.com/redis/", "go.etcd.io/etcd/", "google.golang.org/grpc"} {
-		require.NotContains(t, string(output), prefix)
-	}
-}

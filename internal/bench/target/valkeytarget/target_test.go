@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/bench/runner"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/peer"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/freeport"
 )
 
 func TestSlotsMatchTheClusterSpecification(t *testing.T) {
@@ -34,7 +34,7 @@ func startCluster(ctx context.Context, t *testing.T) (target.Deployment, *client
 		t.Skip("starts valkey-server from PATH")
 	}
 	const nodeCount = 9
-	port, err := runner.FindFreePorts(1 + nodeCount*target.PortsPerNode)
+	port, err := freeport.Default.Find(1 + nodeCount*target.PortsPerNode)
 	require.NoError(t, err)
 	plan := &target.Plan{
 		Workload: &workload.Workload{Nodes: nodeCount, NodesPerZone: 3, ValueBytes: workload.ByteRange{Max: 8}},

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster in the data directory of its first node",
+		Long: `Create a cluster in the data directory of its first node, given that node's settings.
+Run it once in the life of the cluster, on one node. Every other node, and a node that
+has lost its disk, needs only 'roamkv serve'.
+
+` + settingsHelp,
+		Args: cobra.NoArgs,
+	}
+	var options roamkv.ClusterOptions
+	command.Flags().IntVar(&options.Nodes, "nodes", 3, "nodes that must join before the cluster serves")
+	command.Flags().IntVar(&options.Partitions, "partitions", 4096, "groups into which keys are hashed; at least four per node of the largest size")
+	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
+		"when a write is acknowledged: once two zones have it on disk, or in memory")
+	addTokenFloorFlag(command, &options.TokenFloor)
+	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
+		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))
+	addJSONFlag(command)
+	flags := addNodeFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := flags.loadSettings()
+		if err != nil {
+			return err
+		}
+		if options.Nodes < 1 || options.Partitions < 1 {
+			return withExitCode(exitUsage, fmt.Errorf("--nodes is %d and --partitions is %d, but both must be positive", options.Nodes, options.Partitions))
+		}
+		settings.Node.Logger = settings.NewLogger(command.ErrOrStderr())
+		if err := roamkv.CreateCluster(settings.Node, options); err != nil {
+			return err
+		}
+		result := map[string]any{"data_dir": settings.Node.DataDir, "nodes": options.Nodes, "partitions": options.Partitions, "durability": options.Durability}
+		return printMessage(command, result, "Created a cluster in %s. Run 'roamkv serve' on each node; the cluster serves once %d have joined.",
+			settings.Node.DataDir, options.Nodes)
+	}
+	return command
+}
+
+func addTokenFloorFlag(command *cobra.Command, tokenFloor *uint64) {
+	command.Flags().Uint64Var(tokenFloor, "token-floor", 0, "make every fencing token higher than this; 'roamkv restore --check' prints it")
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/roamkv/roamkv/internal/daemon"
+)
+
+const settingsHelp = `Each setting is also an environment variable and a key of the TOML file: --data-dir is
+ROAMKV_DATA_DIR and data_dir. Flags override the environment, which overrides the file.`
+
+// nodeFlags are the settings of a node, which serve and init share.
+type nodeFlags struct {
+	settings   daemon.Settings
+	flags      *pflag.FlagSet
+	configFile string
+}
+
+func addNodeFlags(command *cobra.Command) *nodeFlags {
+	f := &nodeFlags{}
+	f.flags = f.settings.DefineFlags()
+	command.Flags().SortFlags = false
+	command.Flags().StringVar(&f.configFile, "config", "", "TOML `file` of settings (ROAMKV_CONFIG)")
+	command.Flags().AddFlagSet(f.flags)
+	return f
+}
+
+func (f *nodeFlags) loadSettings() (daemon.Settings, error) {
+	err := daemon.ApplyEnvironment(f.flags)
+	if path := cmp.Or(f.configFile, os.Getenv(daemon.EnvironmentPrefix+"CONFIG")); err == nil && path != "" {
+		err = daemon.ApplyFile(f.flags, path)
+	}
+	if err == nil {
+		err = f.settings.Resolve()
+	}
+	return f.settings, withExitCode(exitUsage, err)
+}
+
+func (f *nodeFlags) printSettings(output io.Writer) error {
+	rows := newTable(output)
+	rows.addRow("SETTING", "VALUE")
+	f.flags.VisitAll(func(flag *pflag.Flag) { rows.addRow(flag.Name, cmp.Or(flag.Value.String(), "-")) })
+	defer fmt.Fprintln(output, "\nThe configuration is valid.")
+	return rows.flush()
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/membership"
+)
+
+// ErrClusterExists is returned by CreateCluster for a used data directory.
+var ErrClusterExists = errors.New("data directory already belongs to a cluster")
+
+// CreateCluster writes the state of a cluster's first node to its empty data
+// directory (M7). It takes settings.ClusterID from the credentials.
+func CreateCluster(config Config, settings clustermap.Settings) (err error) {
+	loaded, err := credentials.Load(config.CredentialsDir)
+	if err != nil {
+		return err
+	}
+	settings.ClusterID = loaded.ClusterID()
+	directory, err := openDirectory(config, settings.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+
+	controlLog, storedEntries := directory.Control()
+	if len(storedEntries) > 0 || directory.Replicas().Stats().Keys > 0 {
+		return fmt.Errorf("%w: %s", ErrClusterExists, config.DataDir)
+	}
+	coreConfig := config.buildCoreConfig(settings.ClusterID, cmp.Or(config.AdvertiseAddress, config.ListenAddress))
+	return membership.CreateCluster(coreConfig.Membership, settings, controlLog)
+}

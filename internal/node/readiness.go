@@ -1,0 +1,57 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+)
+
+// IsReady reports whether the node is a member with a lease, is not draining,
+// every partition has been placed, and the copies from before a restart are restored.
+func (n *Node) IsReady() bool { return n.core.IsReady() }
+
+// WaitUntilReady waits for IsReady. It fails early if the node cannot join.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	var joinErr error
+	err := n.waitUntil(ctx, func() bool {
+		status := n.core.Status()
+		joinErr = cmp.Or(status.JoinError, status.LogError)
+		return joinErr != nil || n.core.IsReady()
+	})
+	if err != nil {
+		return fmt.Errorf("node %q is not ready (%s): %w", n.config.Name, n.DescribeUnreadiness(), err)
+	}
+	return joinErr
+}
+
+// DescribeUnreadiness says what a node that is not ready waits for.
+func (n *Node) DescribeUnreadiness() string {
+	current, status := n.core.Map(), n.core.Status()
+	switch {
+	case n.getDiskError() != nil:
+		return n.getDiskError().Error()
+	case n.core.IsDraining():
+		return "it is draining"
+	case len(status.AwaitedCoordinators) > 0:
+		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
+	case status.AwaitedNodeCount > 0:
+		return fmt.Sprintf("it created the cluster, and waits for %d more of the other nodes to start; a node that runs alone takes no join addresses",
+			status.AwaitedNodeCount)
+	case current == nil || n.core.Self() == 0:
+		return n.describeFailedJoin()
+	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:
+		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
+	default:
+		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
+	}
+}
+
+func (n *Node) describeFailedJoin() string {
+	description := "it has not joined; check that the cluster was created, that most of its coordinators are running, and that the credentials match"
+	for _, seed := range n.config.Join {
+		if err := n.transport.GetDialError(seed); err != nil {
+			description += fmt.Sprintf("; %s: %v", seed, err)
+		}
+	}
+	return description
+}
