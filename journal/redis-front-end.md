@@ -1,7 +1,7 @@
 # The Redis front end
 
 The target is Valkey's operations per CPU-second for pipelined commands on keys at their owner. **It is not met**: reads
-reach about 0.6x to 0.9x, and writes about 0.25x.
+reach 0.75x to 1.0x at pipeline 64 and 0.55x to 0.75x at pipeline 8, and writes about 0.2x. `scripts/bench-redis` measures it.
 
 ## Design
 
@@ -32,6 +32,59 @@ commands ahead and follows each link for all their keys at once. What remains at
 
 `SET` of 100 B at pipeline 64 ran at 56-77, against 265-291 for Valkey with `appendfsync always` and 689-784 without
 persistence. The time is below the front end: `Flush` 33%, the sync loop 26%, `Submit` 22%.
+
+## Idle processors
+
+The measurements above set `GOMAXPROCS`, which hid the largest cost. With the default of 32, a `GET` at pipeline 8 ran at 0.25x.
+While a processor is idle, the scheduler wakes a thread for almost every runnable goroutine, and that thread spins before it
+sleeps. `roamkv serve` now fits `GOMAXPROCS` to its CPU time ten times a second, unless the environment sets it.
+
+`scripts/bench-redis OLD NEW`: thousands of commands per CPU-second, three alternating runs, load average about 30, Valkey with
+`appendfsync always`. The last two columns are a separate run.
+
+| Command, pipeline | 32 processors | Fitted | Valkey | `GOMAXPROCS=1` | Valkey |
+|---|---|---|---|---|---|
+| `GET` 100 B, 8 | 97-111 | 256-297 | 383-403 | 326-362 | 380-408 |
+| `GET` 100 B, 64 | 465-529 | 781-826 | 800-870 | 806-877 | 870-909 |
+| `GET` 1 KB, 8 | 90-95 | 202-221 | 353-380 | 263-293 | 323-331 |
+| `GET` 1 KB, 64 | 322-334 | 493-599 | 571-662 | 552-599 | 610-621 |
+| `SET` 100 B, 64 | 32-34 | 47-52 | 202-298 | 69-73 | 255-291 |
+| `SET` 1 KB, 64 | | | | 44-51 | 83-86 |
+
+Each change by itself, for `GET` at pipeline 8 and `SET` at 64, of 100 B:
+
+| Change | `GET` | `SET` |
+|---|---|---|
+| [The shorter read path](local-read.md) | 85-92 to 89-94 | 31-33 to 32-33 |
+| Fitting `GOMAXPROCS` | 87-93 to 183-208 | 30-37 to 45-50 |
+| Thresholds of 0.95 and 0.85, from 0.9 and 0.75 | 193-245 to 200-239 | 43-46 to 45-47 |
+| Two allocations fewer per write, and a larger pool | 200-239 to 236-258 (noise: reads are unchanged) | 45-47 to 47-55 |
+
+Only the second is clearly above the noise. It does not reach the figures of one processor, because a closed-loop client
+saturates one, and the second then adds more spinning than throughput.
+
+It has a cost near saturation. `SET` of 1 KB on the three processes of `roamkv dev`, before and after:
+
+| Clients, pipeline | CPU seconds | Thousands per second | p99 ms |
+|---|---|---|---|
+| 1, 1 | 1.7-1.9 to 1.0 | 0.7-0.9 to 0.9-1.0 | 3.2-5.4 to 3.2 |
+| 50, 1 | 8.7-9.2 to 4.0-4.3 | 10.1-16.7 to 10.0-11.4 | 6-11 to 10-12 |
+| 8, 64 | 8.1-8.2 to 5.5-5.6 | 40-45 to 36-42 | 13-17 to 15-26 |
+
+## Why writes miss
+
+On one processor a `SET` of 100 B takes 14 µs, against 3.7 µs, and its profile is flat: submitting 21%, the acknowledgement and
+the commit 20%, the voter 13%, replies 12%, compaction 9%. A write on a single node still passes through ownership, replication
+and storage, and each looks up the key or its partition in tables that are not in the cache. The storage index alone is 15%.
+
+The first guesses were wrong. The top of the profile has `time.Now` at 2% and mutexes at 1%, so one lock acquisition and one clock
+read per batch were not built. Encoding the frames that a node sends to itself is 5% and decoding them 4%. No single part is more than a
+fifth. A path that skips replication on one node would gain more, but no real cluster would use it.
+
+## The command line
+
+`roamkv get` and `roamkv set` take 15 to 20 ms (medians of 20 runs). `roamkv version` takes 16 ms and `valkey-cli --version` 6 ms
+on the same machine, so nearly all of it is the start of the process. No package's initialization exceeds 1.1 ms.
 
 ## Comparing with Valkey
 
