@@ -186,6 +186,26 @@ func TestDevOutlivesItsNodesAndRestartsItsCluster(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, devcluster.ManifestFile))
 }
 
+// A killed process keeps its lock and its ports for tens of milliseconds.
+func TestCommandWaitsForExitOfKilledProcess(t *testing.T) {
+	_, nodes := startDev(t, t.TempDir())
+	requireExitCode(t, exitSuccess, "set", "key", "value", "--address", nodes[0].HTTPAddress)
+	for index, node := range nodes[:2] {
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		if index == 1 {
+			// The lock goes with the directory, so only the ports are in use.
+			require.NoError(t, os.Rename(node.DataDir, node.DataDir+".lost"))
+		}
+		restarted := startProcess(t, node.Command[1:]...)
+		waitUntil(t, func() bool {
+			exitCode, _ := captureCommand(t, "", "get", "key", "--address", node.HTTPAddress)
+			return exitCode == exitSuccess || restarted.hasExited()
+		})
+		require.False(t, restarted.hasExited())
+		waitUntilHealthy(t, node.HTTPAddress, 3)
+	}
+}
+
 func TestOperatorCreatesRollsAndStopsCluster(t *testing.T) {
 	directory := t.TempDir()
 	seeds := []string{testcluster.PickAddress(t), testcluster.PickAddress(t), testcluster.PickAddress(t)}

@@ -15,6 +15,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/storage"
 	"github.com/roamkv/roamkv/server"
 )
 
@@ -25,6 +26,10 @@ const (
 	// maxTimeWithoutLease outlasts an election. After it, a drain assumes that
 	// the coordinators are gone and that nobody will take over.
 	maxTimeWithoutLease = 5 * time.Second
+	// inUseTimeout outlasts the exit of a killed predecessor, which keeps its
+	// lock and its ports until the kernel has freed its memory.
+	inUseTimeout       = 2 * time.Second
+	inUseRetryInterval = 20 * time.Millisecond
 )
 
 type daemon struct {
@@ -51,7 +56,7 @@ func (s *Settings) NewLogger(output io.Writer) *slog.Logger {
 // request or after SIGTERM. Any other signal, or a second one, stops it at once.
 func Run(settings Settings, version string, logger *slog.Logger, signals <-chan os.Signal) (err error) {
 	settings.Node.Logger = logger
-	started, err := roamkv.Start(settings.Node)
+	started, err := retryWhileInUse(func() (*roamkv.Node, error) { return roamkv.Start(settings.Node) })
 	if err != nil {
 		return err
 	}
@@ -67,7 +72,7 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 	d.requestDrain = sync.OnceFunc(func() { close(d.drainRequested) })
 
 	settings.Server.Version, settings.Server.Drain, settings.Server.Logger = version, d.drainForOperator, d.logger
-	listeners, err := server.Listen(started, settings.Server)
+	listeners, err := retryWhileInUse(func() (*server.Server, error) { return server.Listen(started, settings.Server) })
 	if err != nil {
 		return err
 	}
@@ -75,6 +80,18 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 	d.logger.Info("started", "version", version, "advertise_address", internal.Address(), "access", settings.Server,
 		"client_address", listeners.ClientAddress(), "http_address", listeners.HTTPAddress())
 	return d.serveUntilStopped(signals)
+}
+
+// retryWhileInUse repeats open for up to inUseTimeout while another process holds
+// the data directory or a port.
+func retryWhileInUse[T any](open func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(inUseTimeout); ; time.Sleep(inUseRetryInterval) {
+		opened, err := open()
+		isInUse := errors.Is(err, storage.ErrLocked) || errors.Is(err, syscall.EADDRINUSE)
+		if !isInUse || time.Now().After(deadline) {
+			return opened, err
+		}
+	}
 }
 
 func (d *daemon) serveUntilStopped(signals <-chan os.Signal) error {
