@@ -27,6 +27,7 @@ type Config struct {
 	MaxWaitingRequests int
 
 	// PingInterval is the time between checks of the peers that owe an answer.
+	// It and the two timeouts below apply once for every 125 members.
 	PingInterval time.Duration
 	// PeerTimeout is how long a peer may ignore pings before the node reports
 	// it as unreachable (M8).

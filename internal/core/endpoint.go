@@ -51,7 +51,7 @@ func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, me
 		return
 	}
 	if expectsAnswer {
-		receiver.expectFrame()
+		receiver.expectFrame(e.view.clusterMap)
 	}
 	header := wire.Header{From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
 	e.writer.write(host, receiver.address, lane, header, message)

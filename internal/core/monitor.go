@@ -12,6 +12,18 @@ import (
 
 const pingKind = wire.FirstCoreKind
 
+// membersPerMonitorScale is the number of members for which the monitor's
+// settings apply unscaled.
+const membersPerMonitorScale = 125
+
+// getMonitorScale returns the factor on the monitor's interval and timeouts,
+// and the number of unanswered frames that start a probe. In a large cluster a
+// pair talks so seldom that every one-way message would otherwise cost a ping,
+// and a slow node would be pinged by all the others. See journal/scaling.md.
+func getMonitorScale(clusterMap *clustermap.Map) int64 {
+	return 1 + int64(len(clusterMap.Members)-1)/membersPerMonitorScale
+}
+
 // ping asks a silent peer for any frame (M8), or answers such a request.
 type ping struct {
 	// Lane carries the ping and its reply.
@@ -38,12 +50,14 @@ type peer struct {
 	// number of checks since it began to owe one. Counting checks rather than
 	// time keeps a pause of this node from counting against the peer.
 	silence atomic.Int64
+	// unansweredCount counts the frames sent since the peer's last, until silence begins.
+	unansweredCount atomic.Int64
 	// wasHeard is set by the first frame from the peer.
 	wasHeard atomic.Bool
 }
 
-func (p *peer) expectFrame() {
-	if p.silence.Load() == 0 {
+func (p *peer) expectFrame(clusterMap *clustermap.Map) {
+	if p.silence.Load() == 0 && p.unansweredCount.Add(1) >= getMonitorScale(clusterMap) {
 		p.silence.Store(1)
 	}
 }
@@ -51,6 +65,9 @@ func (p *peer) expectFrame() {
 func (p *peer) recordFrame() {
 	if p.silence.Load() != 0 {
 		p.silence.Store(0)
+	}
+	if p.unansweredCount.Load() != 0 {
+		p.unansweredCount.Store(0)
 	}
 	if !p.wasHeard.Load() {
 		p.wasHeard.Store(true)
@@ -88,6 +105,7 @@ func (c *Core) checkPeers(now time.Duration) {
 
 	var unreachable []clustermap.Incarnation
 	if current := c.installed.Load(); current.self != 0 {
+		monitor.nextCheckAt = now + c.config.PingInterval*time.Duration(getMonitorScale(current.clusterMap))
 		for index := range current.clusterMap.Members {
 			incarnation := current.clusterMap.Members[index].Incarnation
 			if incarnation != current.self && !c.probePeer(current, incarnation) {
@@ -103,7 +121,7 @@ func (c *Core) checkPeers(now time.Duration) {
 }
 
 // probePeer pings a peer if it is silent, and reports whether it still counts
-// as reachable.
+// as reachable. Its times are unscaled.
 func (c *Core) probePeer(current *view, incarnation clustermap.Incarnation) bool {
 	target := current.peers[incarnation]
 	silentFor := time.Duration(target.countSilentCheck()) * c.config.PingInterval

@@ -41,6 +41,8 @@ func (l *link) startDial() {
 
 func (l *link) dialPeer() (*connection, error) {
 	t := l.transport
+	slot := t.dialWindow.acquireSlot(t.ctx, l.lane, connectSlotTimeout)
+	defer slot.close()
 	if !l.advanceDial(dialConnecting) {
 		return nil, errDuplicate
 	}
@@ -49,6 +51,7 @@ func (l *link) dialPeer() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	slot.extend(handshakeSlotTimeout)
 	established, err := t.runHandshake(conn, l.lane, l.exchangeAsDialer)
 	if err != nil && !errors.Is(err, errDuplicate) {
 		t.counters.handshakeFailures.Add(1)

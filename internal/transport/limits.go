@@ -20,6 +20,12 @@ const (
 	maxInboundHandshakes = 4096
 	handshakeTimeout     = 10 * time.Second
 
+	// maxConcurrentDials is the size of the dialWindow. A dial leaves it after
+	// connectSlotTimeout without a connection, or after handshakeSlotTimeout with one.
+	maxConcurrentDials   = 32
+	connectSlotTimeout   = 300 * time.Millisecond
+	handshakeSlotTimeout = 2 * time.Second
+
 	// connectTimeout ends an attempt before the kernel's SYN back-off grows, so
 	// that a peer is reached within about a second after a partition heals.
 	connectTimeout = 1500 * time.Millisecond

@@ -52,6 +52,7 @@ type Config struct {
 type Transport struct {
 	config     Config
 	listener   net.Listener
+	dialWindow dialWindow
 	scheduler  *handshakeScheduler
 	pollers    [wire.LaneCount]*poller
 	background backgroundLinks
@@ -100,6 +101,7 @@ func Listen(config Config) (*Transport, error) {
 	t := &Transport{
 		config:      config,
 		listener:    listener,
+		dialWindow:  make(dialWindow, maxConcurrentDials),
 		scheduler:   newHandshakeScheduler(min(maxRunningHandshakes, max(1, runtime.GOMAXPROCS(0)/2))),
 		links:       map[linkKey]*link{},
 		connections: map[*connection]struct{}{},

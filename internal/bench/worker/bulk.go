@@ -45,12 +45,13 @@ func (w *worker) readFinalValues(ctx context.Context, firstKey, endKey uint32) {
 
 // runBulk runs count operations in a closed loop, until one fails.
 func (w *worker) runBulk(ctx context.Context, count int, progress *atomic.Int64, build func(index int) operation) error {
-	const maxConcurrency, maxBytesInFlight = 128, 4 << 20
+	// In a closed loop, the operations of the whole cluster end up waiting at its slowest machine.
+	const maxConcurrency, maxClusterConcurrency, maxBytesInFlight = 128, 12_000, 4 << 20
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var nextIndex atomic.Int64
 	var group sync.WaitGroup
-	for range min(maxConcurrency, maxBytesInFlight/w.load.ValueBytes.Max) {
+	for range min(maxConcurrency, max(1, maxClusterConcurrency/w.load.Nodes), maxBytesInFlight/w.load.ValueBytes.Max) {
 		group.Go(func() {
 			var currentKey atomic.Uint32
 			timer := time.AfterFunc(bulkTimeout, func() {

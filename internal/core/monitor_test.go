@@ -1,0 +1,24 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+func TestLargeClusterProbesOnlyAfterSeveralUnansweredFrames(t *testing.T) {
+	for memberCount, expected := range map[int]int{3: 1, 125: 1, 240: 2, 1000: 8} {
+		clusterMap := &clustermap.Map{Members: make([]clustermap.Member, memberCount)}
+		var target peer
+		for range 2 {
+			frameCount := 0
+			for ; target.silence.Load() == 0; frameCount++ {
+				target.expectFrame(clusterMap)
+			}
+			require.Equal(t, expected, frameCount, "%d members", memberCount)
+			target.recordFrame()
+		}
+	}
+}
