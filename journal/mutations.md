@@ -15,9 +15,9 @@ All tests passed, and so did the simulator's schedules. That says nothing about 
 
 ## Result
 
-There are 171 mutations, and each fails the tests that it names. No defect in the product turned up, by mutation or by reading the code of each rule.
+There are 173 mutations, and each fails the tests that it names. No defect in the product turned up, by mutation or by reading the code of each rule.
 
-The simulator can reach 162 of them; the others are in the storage and transport packages. Seeds 1 to 1,500 caught 101, and the 320 seeds of the quick set caught 94. Of the 27 races below, 1,500 seeds caught 18. So a clean run of the simulator does not replace the scripts. Some survivors only cost time, or are covered by a second rule, but the schedules also miss real ones: most of M6, the confirmations of O7, and the purge (R6, R9).
+The simulator can reach 162 of them; the others are in the storage and transport packages, or need a cluster to be created twice. Seeds 1 to 1,500 caught 101, and the 320 seeds of the quick set caught 94. Of the 27 races below, 1,500 seeds caught 18. So a clean run of the simulator does not replace the scripts. Some survivors only cost time, or are covered by a second rule, but the schedules also miss real ones: most of M6, the confirmations of O7, and the purge (R6, R9).
 
 The benchmark's checker was shown to fail too. In a run of 4 nodes, 200 records and 2 s with one kill:
 
@@ -116,6 +116,8 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | M7 | A join evicts the holder of its name | `membership.TestJoinNeverEvictsLiveHolder` | - |
 | M7 | A second process gets the holder's incarnation | `membership.TestJoinNeverEvictsLiveHolder` | 1 |
 | M7 | An empty disk founds a cluster | `membership.TestEmptyDisksNeverFoundCluster` | 1 |
+| M7 | A second founder keeps the first founder's Raft ID | `membership.TestSecondCreationJoinsExistingCluster` | n/a |
+| M7 | A founder starts although it knows of another | `membership.TestCreationOnEveryNodeStartsNoCluster` | n/a |
 | M7 | A peer of another cluster is accepted | `transport.TestOtherClusterIsRefused` | n/a |
 | M7 | A disk of another cluster is accepted | `storage.TestOpenRefusalsLoseNothing` | n/a |
 | M8 | Complaints are ignored | `membership.TestNodeInMostComplaintsIsExpelledWithBackoff` | - |

@@ -12,7 +12,7 @@ a writer goroutine exists only while a socket is backed up. The handler runs on 
 
 ## Measurements
 
-Two processes on loopback, TLS on, one 1 KB frame and its echo about every millisecond, 2,500 frames a run, variants alternating. The figures are the echoing
+Two processes on loopback, TLS on, one 1 KB frame and its echo about every millisecond, 2,500 frames a run, in alternation. The figures are the echoing
 process's CPU per frame, from `getrusage`. The machine was a shared 32-core AMD EPYC guest at a load average near 38, hence the spread.
 
 | Variant | CPU µs, `GOMAXPROCS=1` | CPU µs, `GOMAXPROCS=4` | Voluntary context switches per frame |
@@ -25,8 +25,8 @@ process's CPU per frame, from `getrusage`. The machine was a shared 32-core AMD 
   non-blocking, so the scheduler need not be told. Any other ordinary system call on the same path, such as a file write, can be expected to pay that wake-up again.
   macOS has no raw system calls and uses the ordinary ones.
 - **Skipping the confirming read gained nothing measurable.** That was a wrong guess: the wake-up costs far more than the call. It does take a round trip from three
-  system calls per end to two (`BenchmarkRoundTrip`: 22 µs, both ends in one process on one thread). It has a price: an end of stream that arrives together with the last bytes is noticed only
-  at the next write, whose frames are lost and retransmitted. If that shows up in rolling restarts, read until `count == 0` in `readAvailable`.
+  system calls per end to two (`BenchmarkRoundTrip`: 22 µs, both ends in one process on one thread). With a reader for each connection it had a price: an end of stream that arrived together with the last bytes was noticed only
+  at the next write, whose frames were lost and retransmitted.
 - **An idle connection costs 15 KB of heap and stack per end** (`BenchmarkIdleConnections`), and one parked goroutine.
 
 ## Options not built

@@ -30,6 +30,9 @@ func TestEmptyDisksNeverFoundCluster(t *testing.T) {
 	c.run(5 * time.Second)
 	require.Nil(t, c.findLeader())
 	require.Nil(t, c.latestMap)
+	for _, node := range c.nodes {
+		require.Empty(t, node.layer.Status().Coordinators)
+	}
 }
 
 func TestAnyMemberServesAsSeed(t *testing.T) {

@@ -195,6 +195,14 @@ var membershipMutations = []mutation{
 		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { state := newFounderState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}); image := raftLog{Term: 1, Commit: 1}; image.restoreSnapshot(1, 1, wire.Append(nil, state)); storedEntries = [][]byte{encodeRecord(directoryRecord, &state.Coordinators.Marked), encodeRecord(identityRecord, &identity{ID: 1}), encodeRecord(raftLogRecord, &image)} }; stored, err := loadRecords("),
 	},
 	{
+		"M7 a second founder keeps the first founder's Raft ID", "membership.TestSecondCreationJoinsExistingCluster",
+		forceTrue("membership/directory.go", "entry == nil || entry.Name == name"),
+	},
+	{
+		"M7 a founder starts although it knows of another", "membership.TestCreationOnEveryNodeStartsNoCluster",
+		forceTrue("membership/recovery.go", "r.creationError == nil"),
+	},
+	{
 		"M7 a peer of another cluster is accepted", "transport.TestOtherClusterIsRefused",
 		forceFalse("transport/handshake.go", "peer.ClusterID != h.ClusterID"),
 	},
