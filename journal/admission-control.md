@@ -1,0 +1,51 @@
+# Admission control
+
+## Problem
+
+Takeovers arrive by the thousand after a crash, in a drain and in a reconnect storm. Each costs two commits. Started at once, they
+queue in sockets and on disks in front of the writes of existing sessions. The first design limited only lookups, to 512 in 30 ms:
+17,000 a second for each node, far above what a node can commit, so it limited nothing.
+
+The set-up is that of `recovery-time.md`, and figures are single runs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One window of 64 from the lookup to the commit, whose slots expire after four mean handover times | Failed (busy). Lookups that waited for the dead owner filled it, and ordinary moves fell from 1,900 to 750 a second until the expulsion. An origin cannot tell a dead owner from a slow cluster |
+| **A window for each stage** | Chosen. Lookups are cheap and keep their wide window. Loads, and first writes after a handover, have 48 slots each. Records that wait for their first write shrink the lookup window, which is the back-pressure |
+
+A first write is one whose record's committed version has an older sequence, so the rule needs no state and covers acquires without a generation.
+Loads have their own window so that ordinary moves do not wait behind a crash's backlog.
+
+| Load window in a crash, with the fsync starvation fixed | Resume | Others' p99 |
+|---|---|---|
+| 48 | 0.90 s | 39 ms |
+| 128 | 0.91 s | 75 ms |
+| 512 | 0.88 s | 126 ms |
+
+A narrow window turns latency into lost throughput: on a busy machine, with writes at 7 to 15 ms before the fault, the crash took 1.6 s
+with a window of 128 and 2.0 s with 64. So a backlog of over 24 windows widens it, up to ten times.
+
+Expired work is dropped: a load that nobody waits for releases its record, and an acquire that has waited for 80% of its timeout is refused. In a
+first-in, first-out queue under long overload, every acquire would otherwise start just before its deadline.
+
+## A device that moves faster than its record
+
+In `move-churn-24` the most active device moves 100 times a second. On a busy machine its acquires queued at the home, each took its turn
+and two commits, and the slowest took 14 s. The home now serves the highest generation first, and the owner denies the others without a move. With
+this change, the windows and a `tmpfs` (so not by itself), the slowest took 1.2 s.
+
+## Result
+
+| Workload | Figure | Target |
+|---|---|---|
+| `storm-24`, ten times the moves | 19,940 of 20,000 takeovers/s; other devices' p99 18 ms | 90%; 50 ms |
+| 120,000 takeovers/s offered for 3 s, first-write window 32 | 72,600 a second; other devices' p99 77 ms | 90% of the peak; 50 ms |
+| The same, window 16 | 33,800 a second; 99 ms | |
+| `storm-overload-24`, 144,000 a second (busy) | 47,000 a second; 510 ms. Without garbage collection, 57,000 and 359 ms | |
+| `move-churn-24` | 99.99% in one attempt, at most 4 hops, p99 30 ms with a median of 12.5 ms | 99.9%; 25 ms |
+
+No healthy node was expelled in any of them. The latency target in overload is missed, and a narrower window does not help, so the queue is not
+in the network. The suspect, not confirmed, is the backlog of callers: over 7,000 waiting goroutines on each node, whose stacks must be allocated
+and scanned on its one processor. Growing them took 10% of the profile after a zone's loss.
