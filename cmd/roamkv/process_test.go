@@ -86,7 +86,8 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, processTimeout, 20*time.Millisecond)
 }
 
-func waitUntilHealthy(t *testing.T, httpAddress string, nodeCount int) {
+func waitUntilHealthy(t *testing.T, httpAddress string) {
+	const nodeCount = 3
 	t.Helper()
 	waitUntil(t, func() bool {
 		var status admin.Status
@@ -157,7 +158,7 @@ func TestRedisCLIResumesSessionAfterCrashAndLostDisk(t *testing.T) {
 	require.Equal(t, "3", increment(nodes[2], acquire(nodes[2])))
 	require.NoError(t, os.RemoveAll(nodes[0].DataDir))
 	startProcess(t, nodes[0].Command[1:]...)
-	waitUntilHealthy(t, nodes[0].HTTPAddress, 3)
+	waitUntilHealthy(t, nodes[0].HTTPAddress)
 
 	killNode(t, nodes[2])
 	require.Equal(t, "4", increment(nodes[0], acquire(nodes[0])))
@@ -202,7 +203,7 @@ func TestCommandWaitsForExitOfKilledProcess(t *testing.T) {
 			return exitCode == exitSuccess || restarted.hasExited()
 		})
 		require.False(t, restarted.hasExited())
-		waitUntilHealthy(t, node.HTTPAddress, 3)
+		waitUntilHealthy(t, node.HTTPAddress)
 	}
 }
 
@@ -236,7 +237,7 @@ log_level = "debug"
 
 	startNode := func(index int) *process { return startProcess(t, "serve", "--config", getConfigFile(index)) }
 	nodes := []*process{startNode(0), startNode(1), startNode(2)}
-	waitUntilHealthy(t, httpAddresses[0], 3)
+	waitUntilHealthy(t, httpAddresses[0])
 	requireExitCode(t, exitSuccess, "set", "key", "secret-value", "--address", httpAddresses[0])
 	requireExitCode(t, exitSuccess, "safe-to-stop", "--address", httpAddresses[0])
 	requireExitCode(t, exitNegative, "safe-to-stop", "edge-0", "edge-1", "--address", httpAddresses[0])
@@ -258,7 +259,7 @@ log_level = "debug"
 		require.NotContains(t, log, "secret")
 		nodes[index] = startNode(index)
 		for _, address := range httpAddresses {
-			waitUntilHealthy(t, address, 3)
+			waitUntilHealthy(t, address)
 		}
 	}
 	require.Equal(t, "secret-value\n", requireExitCode(t, exitSuccess, "get", "key", "--address", httpAddresses[2]))
