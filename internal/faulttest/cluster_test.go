@@ -274,24 +274,6 @@ func (c *cluster) locateKey(key string) (result location) {
 	return result
 }
 
-// requireUnlessStalled fails the test if isTrue is false, unless the machine
-// stalled a node other than faulty for longer than roamkv promises to tolerate.
-// The proxies measure that, from network.resetSilence on. The history is checked either way.
-func (c *cluster) requireUnlessStalled(isTrue bool, description string, faulty ...*node) {
-	c.t.Helper()
-	if isTrue {
-		return
-	}
-	const renewalInterval = 100 * time.Millisecond
-	for _, n := range excludeNodes(c.listRunning(), faulty...) {
-		if silence := c.network.getMaxSilence(n); silence > toleratedPause+renewalInterval {
-			c.logEvent("not checked, because %s stalled for %v: %s", n, silence, description)
-			return
-		}
-	}
-	c.t.Fatal("violated: " + description)
-}
-
 // getIncarnation returns 0 if target is not a member.
 func getIncarnation(status admin.Status, target *node) uint64 {
 	for _, member := range status.Nodes {

@@ -39,5 +39,8 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	if err := build.Run(); err != nil {
 		return 0, err
 	}
+	if err := startStallProbe(binaryDirectory); err != nil {
+		return 0, err
+	}
 	return m.Run(), nil
 }

@@ -71,6 +71,8 @@ type network struct {
 	// heardAt and maxSilence describe the frames that each node sent on the control lane.
 	heardAt    map[*node]time.Time
 	maxSilence map[*node]time.Duration
+	// silenceResetAt belongs to the test's goroutine.
+	silenceResetAt time.Time
 }
 
 func newNetwork(c *cluster) *network {
@@ -253,6 +255,7 @@ func (n *network) resetSilence() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.maxSilence)
+	n.silenceResetAt = time.Now()
 }
 
 func (n *network) getMaxSilence(sender *node) time.Duration {

@@ -43,11 +43,7 @@ func TestSoak(t *testing.T) {
 	t.Parallel()
 	for _, durability := range durabilities {
 		t.Run(string(durability), func(t *testing.T) {
-			c := createCluster(t, clusterOptions{nodeCount: 6, durability: durability})
-			c.repairAll()
-			c.nodes[0].kill()
-			c.nodes[0].saveDisk()
-			c.repairAll()
+			c := createClusterForRandomFaults(t, durability)
 			keyCounts := map[time.Time]int{}
 			for deadline := time.Now().Add(*soakDuration); ; c.history = newHistory() {
 				c.runRound(func(c *cluster) {
@@ -65,12 +61,25 @@ func TestSoak(t *testing.T) {
 	}
 }
 
+// createClusterForRandomFaults starts a cluster, and saves the disk that injectRandomFaults restores.
+func createClusterForRandomFaults(t *testing.T, durability roamkv.Durability) *cluster {
+	c := createCluster(t, clusterOptions{nodeCount: 6, durability: durability})
+	c.repairAll()
+	c.nodes[0].kill()
+	c.nodes[0].saveDisk()
+	c.repairAll()
+	return c
+}
+
+// getSurvivor returns the node that injectRandomFaults never stops.
+func (c *cluster) getSurvivor() *node { return c.nodes[len(c.nodes)-1] }
+
 // injectRandomFaults stays within the assumptions: one bad disk at a time and,
 // with memory durability, one crash at a time. The last node never restarts, so
 // that its leaks accumulate.
 func (c *cluster) injectRandomFaults() {
 	mayCrashMany := c.options.durability == roamkv.DiskDurability
-	survivor := c.nodes[len(c.nodes)-1]
+	survivor := c.getSurvivor()
 	crashed := c.pickNode(survivor)
 	crash := func() {
 		change := pickOne(restartChanges)
