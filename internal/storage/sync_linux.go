@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -107,7 +108,7 @@ func (s *asyncSyncer) destroy() {
 // sync never reads the eventfd: each completion is a new edge for the poller.
 func (s *asyncSyncer) sync(descriptor uintptr) (isSubmitted bool, err error) {
 	s.request.descriptor = uint32(descriptor)
-	err = s.raw.Read(func(uintptr) (isDone bool) {
+	poll := func(uintptr) (isDone bool) {
 		if !isSubmitted {
 			count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))
 			isSubmitted = errno == 0 && count == 1
@@ -117,7 +118,19 @@ func (s *asyncSyncer) sync(descriptor uintptr) (isSubmitted bool, err error) {
 		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1,
 			uintptr(unsafe.Pointer(&s.event)), uintptr(unsafe.Pointer(&noWait)), 0)
 		return errno == 0 && count == 1
-	})
+	}
+	// A runtime that is never idle notices the eventfd up to 10 ms late, but it
+	// runs timers on time. See journal/recovery-time.md.
+	const firstInterval, maxInterval = 500 * time.Microsecond, 100 * time.Millisecond
+	for start := time.Now(); ; {
+		interval := min(max(firstInterval, time.Since(start)/4), maxInterval)
+		if err = s.completion.SetReadDeadline(time.Now().Add(interval)); err == nil {
+			err = s.raw.Read(poll)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
 	if err == nil && isSubmitted && s.event.result < 0 {
 		err = syscall.Errno(-s.event.result)
 	}
