@@ -152,12 +152,15 @@ func (k *scanChecker) writeAndScan(client *redis.Client) {
 		}
 	}
 	counts := map[string]int{}
-	iterator := client.Scan(ctx, 0, "scanned-*", 100).Iterator()
-	for iterator.Next(ctx) {
-		counts[iterator.Val()]++
-	}
-	if iterator.Err() != nil {
-		return
+	for cursor, isLastPage := uint64(0), false; !isLastPage; {
+		page, next, err := client.Scan(ctx, cursor, "scanned-*", 100).Result()
+		if err != nil {
+			return
+		}
+		for _, key := range page {
+			counts[key]++
+		}
+		cursor, isLastPage = next, next == 0
 	}
 	k.scanCount++
 	for _, key := range k.liveKeys {

@@ -16,11 +16,8 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// CheckPlan refuses the flags and events that need a store inside the workers.
+// CheckPlan refuses the events that need a store inside the workers.
 func CheckPlan(plan *target.Plan) error {
-	if plan.Interface != "embedded" {
-		return fmt.Errorf("--interface %s applies only to --target roamkv, not %s", plan.Interface, plan.Target)
-	}
 	for index, event := range plan.Workload.Events {
 		var unsupported string
 		switch {
