@@ -132,3 +132,16 @@ func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
 
 // ReadQuorumSize returns the fewest of voterCount seats that intersect every majority.
 func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
+
+// membersPerSizeFactor is the largest member count whose size factor is 1.
+const membersPerSizeFactor = 125
+
+// GetSizeFactor returns one for every 125 members begun, and 1 for a nil map.
+// Messages that every member may send to one node at once are that much rarer,
+// so that their total rate does not grow with the cluster.
+func (m *Map) GetSizeFactor() int {
+	if m == nil {
+		return 1
+	}
+	return 1 + max(len(m.Members)-1, 0)/membersPerSizeFactor
+}

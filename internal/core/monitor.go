@@ -12,18 +12,6 @@ import (
 
 const pingKind = wire.FirstCoreKind
 
-// membersPerMonitorScale is the number of members for which the monitor's
-// settings apply unscaled.
-const membersPerMonitorScale = 125
-
-// getMonitorScale returns the factor on the monitor's interval and timeouts,
-// and the number of unanswered frames that start a probe. In a large cluster a
-// pair talks so seldom that every one-way message would otherwise cost a ping,
-// and a slow node would be pinged by all the others. See journal/scaling.md.
-func getMonitorScale(clusterMap *clustermap.Map) int64 {
-	return 1 + int64(len(clusterMap.Members)-1)/membersPerMonitorScale
-}
-
 // ping asks a silent peer for any frame (M8), or answers such a request.
 type ping struct {
 	// Lane carries the ping and its reply.
@@ -56,8 +44,11 @@ type peer struct {
 	wasHeard atomic.Bool
 }
 
+// expectFrame counts a frame that needs an answer. In a large cluster a pair
+// talks so seldom that every one-way message would cost a ping, so a probe
+// begins only after several. See journal/scaling.md.
 func (p *peer) expectFrame(clusterMap *clustermap.Map) {
-	if p.silence.Load() == 0 && p.unansweredCount.Add(1) >= getMonitorScale(clusterMap) {
+	if p.silence.Load() == 0 && p.unansweredCount.Add(1) >= int64(clusterMap.GetSizeFactor()) {
 		p.silence.Store(1)
 	}
 }
@@ -105,7 +96,7 @@ func (c *Core) checkPeers(now time.Duration) {
 
 	var unreachable []clustermap.Incarnation
 	if current := c.installed.Load(); current.self != 0 {
-		monitor.nextCheckAt = now + c.config.PingInterval*time.Duration(getMonitorScale(current.clusterMap))
+		monitor.nextCheckAt = now + c.config.PingInterval*time.Duration(current.clusterMap.GetSizeFactor())
 		for index := range current.clusterMap.Members {
 			incarnation := current.clusterMap.Members[index].Incarnation
 			if incarnation != current.self && !c.probePeer(current, incarnation) {

@@ -37,6 +37,10 @@ type coordinator struct {
 	leader *leader
 	// formerLeases is the lease table of this node's last term as leader.
 	formerLeases *leaseTable
+
+	campaigns campaignSeries
+	// tickCredit accumulates until the leader ticks Raft.
+	tickCredit time.Duration
 }
 
 // peer is what another coordinator said in its latest message.

@@ -112,14 +112,31 @@ func (l *Layer) tickDiscovery() {
 	if l.now.Monotonic < d.nextAttemptAt {
 		return
 	}
-	var targets []string
-	for offset := range min(seedsPerAttempt, len(d.seeds)) {
-		targets = append(targets, d.seeds[(d.attemptCount*seedsPerAttempt+offset)%len(d.seeds)])
-	}
-	coordinators, maxInterval := d.directory.Coordinators, 2*l.config.retryInterval()
+	coordinators, maxInterval, sizeFactor := d.directory.Coordinators, 2*l.config.retryInterval(), time.Duration(1)
 	if len(coordinators) > 0 && l.coordinator == nil && coordinators.findByName(l.config.Name) == nil {
 		index := d.attemptCount % len(coordinators)
 		coordinators, maxInterval = coordinators[index:index+1], l.config.LeaseDuration
+		sizeFactor = time.Duration(l.maps.current.GetSizeFactor())
+	}
+	if d.attemptCount++; sizeFactor > 1 {
+		// A new leader announces itself to all members. Their questions, each on a
+		// new connection, would only delay its election.
+		d.nextAttemptAt = l.now.Monotonic + sizeFactor*maxInterval + l.drawDuration(sizeFactor*maxInterval)
+		if d.attemptCount == 1 {
+			return
+		}
+	} else {
+		d.nextAttemptAt = l.now.Monotonic + min(time.Duration(d.attemptCount)*l.config.retryInterval()/4, maxInterval)
+	}
+	l.askForLeader(coordinators)
+}
+
+// askForLeader sends to coordinators and to the seeds of the current attempt.
+func (l *Layer) askForLeader(coordinators []Coordinator) {
+	d := &l.discovery
+	var targets []string
+	for offset := range min(seedsPerAttempt, len(d.seeds)) {
+		targets = append(targets, d.seeds[((d.attemptCount-1)*seedsPerAttempt+offset)%len(d.seeds)])
 	}
 	for index := range coordinators {
 		targets = append(targets, l.resolveAddress(&coordinators[index]))
@@ -131,8 +148,6 @@ func (l *Layer) tickDiscovery() {
 			l.host.Send(target, message)
 		}
 	}
-	d.attemptCount++
-	d.nextAttemptAt = l.now.Monotonic + min(time.Duration(d.attemptCount)*l.config.retryInterval()/4, maxInterval)
 }
 
 func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {

@@ -30,6 +30,8 @@ type member struct {
 	// relayAnswered is set.
 	relayIndex    int
 	relayAnswered bool
+	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
+	nextRelayAt time.Duration
 
 	unreachable []clustermap.Incarnation
 	// reports is sorted by partition.
@@ -103,9 +105,10 @@ func (l *Layer) sendLeaseRequest() {
 	relays := slices.DeleteFunc(l.discovery.directory.Coordinators.listVoters(), func(entry Coordinator) bool {
 		return entry.Name == l.discovery.leader.Name || entry.Name == l.config.Name
 	})
-	if len(relays) == 0 {
+	if len(relays) == 0 || !m.relayAnswered && l.now.Monotonic < m.nextRelayAt {
 		return
 	}
+	m.nextRelayAt = l.now.Monotonic + time.Duration(l.maps.current.GetSizeFactor()-1)*m.leaseDuration/renewalsPerLease
 	if !m.relayAnswered {
 		m.relayIndex++
 	}

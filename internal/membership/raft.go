@@ -66,13 +66,16 @@ func (c *coordinator) stopLeading() {
 
 func (c *coordinator) resetElectionTimer() {
 	l := c.layer
-	c.leaderDeadline = l.now.Monotonic + l.config.ElectionTimeout
-	c.campaignAt = c.leaderDeadline + l.drawDuration(l.config.ElectionTimeout/3)
+	timeout := c.getElectionTimeout()
+	c.leaderDeadline = l.now.Monotonic + timeout
+	c.campaignAt = c.leaderDeadline + l.drawDuration(timeout/3)
 }
 
 func (c *coordinator) campaign() {
 	l := c.layer
-	c.campaignAt = l.now.Monotonic + l.config.ElectionTimeout/2 + l.drawDuration(l.config.ElectionTimeout/2)
+	c.recordCampaign()
+	timeout := c.getElectionTimeout()
+	c.campaignAt = l.now.Monotonic + timeout/2 + l.drawDuration(timeout/2)
 	_ = c.node.Campaign() // A learner cannot campaign.
 }
 
@@ -91,7 +94,7 @@ func (c *coordinator) tickRaft() {
 			if c.leader != nil {
 				c.leader.startRound()
 			}
-			c.node.Tick()
+			c.tickLeaderRaft()
 		}
 	case now >= c.campaignAt:
 		_ = c.node.ForgetLeader() // It fails only with lease-based reads.

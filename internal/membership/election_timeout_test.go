@@ -1,0 +1,47 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// largeNodeCount has a size factor of 3.
+const largeNodeCount = 251
+
+func TestRepeatedCampaignsRaiseElectionTimeoutOnlyInLargeCluster(t *testing.T) {
+	base := DefaultConfig().ElectionTimeout
+	for nodeCount, expectedFactor := range map[int]float64{5: 1, largeNodeCount: 3} {
+		c := startCluster(t, nodeCount)
+		follower := c.listFollowers()[0]
+		follower.layer.coordinator.campaigns = campaignSeries{}
+		c.isolate(follower)
+		c.run(4 * time.Second)
+		require.InEpsilon(t, expectedFactor*float64(base), float64(follower.layer.coordinator.getElectionTimeout()), 0.01)
+	}
+}
+
+func TestCampaignSeriesEnds(t *testing.T) {
+	series := campaignSeries{count: 5, endsAt: time.Second}
+	require.Equal(t, 5, series.getCount(time.Second-1))
+	require.Zero(t, series.getCount(time.Second))
+}
+
+func TestLargeClusterWithoutLeaderSeldomAsksForOne(t *testing.T) {
+	c := startCluster(t, largeNodeCount)
+	coordinators := append(c.listFollowers(), c.findLeader())
+	discoveryCount := 0
+	c.shouldDrop = func(sent *packet) bool {
+		isFromCoordinator := slices.Contains(coordinators, sent.from)
+		if !isFromCoordinator && sent.kind == new(discoveryMessage).Kind() {
+			discoveryCount++
+		}
+		return isFromCoordinator
+	}
+	c.run(1500 * time.Millisecond)
+	require.Less(t, discoveryCount, largeNodeCount)
+	c.heal()
+	c.waitUntilStable()
+}
