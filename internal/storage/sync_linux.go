@@ -73,7 +73,11 @@ func syncAsynchronously(descriptor uintptr) (isSubmitted bool, err error) {
 			return false, nil
 		}
 	}
-	isSubmitted, err = s.sync(descriptor)
+	if isSubmitted, err = s.sync(descriptor); err != nil {
+		// Its request may still be in flight, and would complete the next one early.
+		s.destroy()
+		return isSubmitted, err
+	}
 	select {
 	case idleSyncers <- s:
 	default:
