@@ -31,6 +31,7 @@ const (
 	// MemoryDurability acknowledges a write once two zones have it in memory,
 	// and syncs it about 50 ms later. It survives the loss of any one zone.
 	// If two zones crash or lose power together, the latest writes can be lost.
+	// A cluster of one node syncs before it acknowledges.
 	MemoryDurability Durability = "memory"
 )
 

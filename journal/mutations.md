@@ -133,6 +133,7 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | R1 | A lower counter replaces a higher one | `replication.TestDelayedLowerCounterIsNotStored` | 10 |
 | R1 | A voter accepts an expelled owner's write | `replication.TestRaceExpelledOwnersWriteArrivesAfterLoad` | - |
 | R1 | An acknowledgement precedes the fsync | `replication.TestWriteCommitsAfterTwoSyncs`, `simulator.TestRacePowerLossBeforeAnyReconfiguration` | 20 |
+| R1 | A sole voter acknowledges from memory (added later; not in the counts above) | `replication.TestSoleVoterSyncsDespiteMemoryDurability` | not run |
 | R1 | Any fsync releases every acknowledgement | `replication.TestAcknowledgementWaitsForItsOwnSync` | 48 |
 | R1 | An acknowledgement of another version counts | `replication.TestAcknowledgementOfReplacedWriteDoesNotCount` | 4 |
 | R1 | The log does not sync its writes | `storage.TestCrashKeepsPrefixThatCoversLastSync` | n/a |

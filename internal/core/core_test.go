@@ -58,7 +58,7 @@ func newTestNode(t testing.TB, maxWaitingRequests int) *testNode {
 	identity.Random = rand.New(rand.NewPCG(1, 2))
 	n := &testNode{store: replicationtest.NewStore()}
 	n.frames.limit = 1 << 20
-	settings := clustermap.Settings{ClusterID: "test", PartitionCount: 2, InitialNodeCount: 1, FirstHomeTerm: 1, MemoryDurability: true}
+	settings := clustermap.Settings{ClusterID: "test", PartitionCount: 2, InitialNodeCount: 1, FirstHomeTerm: 1}
 	require.NoError(t, membership.CreateCluster(*identity, settings, n))
 	var err error
 	n.Core, err = New(config, n, n.store, n, n.entries)
@@ -74,6 +74,13 @@ func (n *testNode) deliverFrames(t testing.TB) {
 	}
 }
 
+func (n *testNode) syncStore() {
+	n.voter.mutex.Lock()
+	position := n.store.Sync()
+	n.voter.mutex.Unlock()
+	n.OnSynced(position)
+}
+
 func (n *testNode) runUntil(t testing.TB, condition func() bool) {
 	for range 1000 {
 		if condition() {
@@ -83,7 +90,7 @@ func (n *testNode) runUntil(t testing.TB, condition func() bool) {
 		n.TickMembership()
 		n.TickData()
 		n.deliverFrames(t)
-		n.OnSynced(n.store.Sync())
+		n.syncStore()
 	}
 	require.FailNow(t, "the condition did not hold within 10 simulated seconds")
 }
@@ -184,6 +191,8 @@ func TestDataPathIgnoresBlockedMembership(t *testing.T) {
 	n.SetDiskFailed(true)
 	n.TickData()
 	n.deliverFrames(t)
+	n.syncStore()
+	n.deliverFrames(t)
 	require.True(t, isDone.Load())
 	require.NoError(t, request.Err)
 }
@@ -217,6 +226,7 @@ func TestConcurrentUse(t *testing.T) {
 				n.TickData()
 				n.TickMembership()
 				n.deliverFrames(t)
+				n.syncStore()
 				n.ReadLocal("key")
 				n.Stats()
 			}

@@ -30,6 +30,8 @@ const (
 	// toleratedPause is the longest pause that must not expel a node.
 	toleratedPause = 250 * time.Millisecond
 	seedCount      = 3
+	// memoryCrashInterval is five times what memory durability assumes between two crashes.
+	memoryCrashInterval = 250 * time.Millisecond
 )
 
 var durabilities = []roamkv.Durability{roamkv.DiskDurability, roamkv.MemoryDurability}
@@ -42,6 +44,8 @@ type clusterOptions struct {
 	durability     roamkv.Durability
 	// timeout is the nodes' operation timeout, or 2 s if zero.
 	timeout time.Duration
+	// crashInterval is the least time between two kills.
+	crashInterval time.Duration
 }
 
 // cluster is a set of real processes, their network and their clients.
@@ -53,6 +57,10 @@ type cluster struct {
 	network   *network
 	history   *history
 	load      *load
+
+	// nextCrashAt is the earliest time of the next kill. crashMutex guards it.
+	crashMutex  sync.Mutex
+	nextCrashAt time.Time
 
 	goroutines sync.WaitGroup
 	closers    []io.Closer
@@ -84,6 +92,9 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	t.Parallel()
 	options.nodeCount, options.timeout = cmp.Or(options.nodeCount, 5), cmp.Or(options.timeout, 2*time.Second)
+	if options.durability == "" && *prefersMemory {
+		options.durability, options.crashInterval = roamkv.MemoryDurability, memoryCrashInterval
+	}
 	directory, err := os.MkdirTemp("", "roamkv-faulttest")
 	require.NoError(t, err)
 	c := &cluster{t: t, options: options, directory: directory, history: newHistory()}

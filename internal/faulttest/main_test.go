@@ -11,7 +11,10 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-var raceNodes = flag.Bool("race-nodes", false, "build the nodes with the race detector")
+var (
+	raceNodes     = flag.Bool("race-nodes", false, "build the nodes with the race detector")
+	prefersMemory = flag.Bool("memory", false, "use memory durability in the scenarios that name no durability")
+)
 
 // binaryDirectory holds the executables roamkv and embeddednode.
 var binaryDirectory string

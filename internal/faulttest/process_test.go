@@ -143,7 +143,15 @@ func (n *node) sendSignal(signal syscall.Signal) {
 	}
 }
 
-func (n *node) kill()   { n.sendSignal(syscall.SIGKILL) }
+func (n *node) kill() {
+	c := n.cluster
+	c.crashMutex.Lock()
+	defer c.crashMutex.Unlock()
+	time.Sleep(time.Until(c.nextCrashAt))
+	n.sendSignal(syscall.SIGKILL)
+	c.nextCrashAt = time.Now().Add(c.options.crashInterval)
+}
+
 func (n *node) pause()  { n.sendSignal(syscall.SIGSTOP) }
 func (n *node) resume() { n.sendSignal(syscall.SIGCONT) }
 

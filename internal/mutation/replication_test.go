@@ -21,6 +21,10 @@ var replicationMutations = []mutation{
 		forceTrue("replication/voter.go", "position <= v.syncedPosition"),
 	},
 	{
+		"R1 a sole voter acknowledges from memory", "replication.TestSoleVoterSyncsDespiteMemoryDurability",
+		forceTrue("replication/voter.go", "len(configuration.Voters) > 1"),
+	},
+	{
 		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",
 		forceTrue("replication/acknowledgements.go", "q.pending[index].position <= position"),
 	},

@@ -64,7 +64,7 @@ func TestNodeWithHungDiskIsExpelledAndRejoins(t *testing.T) {
 }
 
 func TestCloseReturnsOnHungDisk(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Durability: roamkv.MemoryDurability})
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	cluster.StopAll()
 	hung, err := roamkv.Open(t.Context(), cluster.Config(0))
 	require.NoError(t, err)
@@ -74,9 +74,11 @@ func TestCloseReturnsOnHungDisk(t *testing.T) {
 		<-resumed
 		return nil
 	}))
-	require.NoError(t, hung.Set(t.Context(), "key", "value"))
+	written := make(chan error)
+	go func() { written <- hung.Set(t.Context(), "key", "value") }()
 	<-syncStarted
 	require.ErrorContains(t, hung.Close(), "the disk did not respond")
+	require.Error(t, <-written)
 
 	close(resumed)
 	require.Eventually(t, func() bool {

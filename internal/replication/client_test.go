@@ -82,6 +82,17 @@ func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 	}
 }
 
+func TestSoleVoterSyncsDespiteMemoryDurability(t *testing.T) {
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "ao")
+	c.reconfigure("a")
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.deliver(allPackets)
+	require.Empty(t, owner.committed)
+	c.settle(allPackets)
+	require.Len(t, owner.committed, 1)
+}
+
 func TestStaleNumberIsResentWithoutTimeout(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.setNext("abd")

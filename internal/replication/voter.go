@@ -192,15 +192,16 @@ func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) 
 	}
 	v.stats.AcceptedWrites++
 	if !message.IsSpare {
-		v.acknowledge(from, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
+		v.acknowledge(from, configuration, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
 	}
 }
 
 // acknowledge sends acknowledgement once everything in the store is durable,
-// which covers the write even if an earlier message stored it.
-func (v *Voter) acknowledge(to clustermap.Incarnation, acknowledgement Acknowledgement) {
+// which covers the write even if an earlier message stored it. Memory durability
+// relies on a second voter instead, if there is one.
+func (v *Voter) acknowledge(to clustermap.Incarnation, configuration *clustermap.Partition, acknowledgement Acknowledgement) {
 	position := v.store.Position()
-	if position <= v.syncedPosition || v.clusterMap.Settings.MemoryDurability {
+	if position <= v.syncedPosition || v.clusterMap.Settings.MemoryDurability && len(configuration.Voters) > 1 {
 		v.acknowledgements.sendNow(to, acknowledgement, v.host)
 		return
 	}
