@@ -298,3 +298,27 @@ func FuzzOpen(f *testing.F) {
 		require.Equal(t, recovered.controlEntries, reopened.controlEntries)
 	})
 }
+
+// forgetSyncs makes the files below directory as volatile as a fresh copy of them.
+func forgetSyncs(directory *inode) {
+	for _, child := range directory.children {
+		child.durableData = nil
+		forgetSyncs(child)
+	}
+}
+
+func TestOpenMakesCopiedDirectoryDurable(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	fileSystem := newCrashFileSystem(random)
+	d, state := mustOpen(t, fileSystem), newLogState()
+	for len(d.Replicas().segments) < 2 || d.Replicas().active == d.Replicas().segments[0] {
+		state.mutateRandomly(random, d.Replicas(), 1000)
+		syncLog(t, d.Replicas())
+		require.NoError(t, d.Replicas().runMaintenance())
+	}
+	require.NoError(t, d.Close())
+
+	forgetSyncs(fileSystem.root)
+	mustOpen(t, fileSystem)
+	requireDurable(t, fileSystem.root)
+}

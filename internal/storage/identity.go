@@ -48,7 +48,8 @@ func checkIdentity(fileSystem FileSystem, path string, expected identity) error 
 		return fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
 			ErrWrongOwner, stored.NodeName, stored.ClusterID, expected.NodeName, expected.ClusterID)
 	}
-	return nil
+	// The directory may be a fresh copy, and losing this file would discard both logs (R1).
+	return file.Sync()
 }
 
 func writeIdentity(fileSystem FileSystem, path string, owner identity) error {

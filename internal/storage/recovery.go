@@ -127,14 +127,18 @@ func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
 }
 
 // syncRecoveredFiles truncates a torn tail, and syncs what a killed process
-// may have left in the page cache (R1). Sealed segments are already durable,
-// because a later batch follows them.
+// may have left in the page cache (R1). Sealed segments are synced too, because
+// the directory may be a fresh copy.
 func (l *Log) syncRecoveredFiles() error {
 	for _, s := range l.segments {
+		var err error
 		if s.number >= l.active.number {
-			if err := truncateTail(s.file, s.end, s.size); err != nil {
-				return err
-			}
+			err = truncateTail(s.file, s.end, s.size)
+		} else {
+			err = s.file.Sync()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return l.manifestFile.Sync()
