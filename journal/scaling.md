@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator formed 1,000 nodes, but it has no queues. Real machines do. These were virtual, with 2 to 3 ms of idle round trip and a user-space tunnel that saturates one core at
-about 40,000 packets a second, and some were much slower than others. Every failure below is the same one: overload made the protocol send more. No run had a violation.
+about 40,000 packets a second, and some were much slower than others. Every failure below is the same one: overload made the protocol send more. No run that reached its check had a violation.
 Each figure is a single run, and later runs include all earlier changes, so the gains are not separated.
 
 ## What failed, in order

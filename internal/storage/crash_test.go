@@ -311,7 +311,7 @@ func TestOpenMakesCopiedDirectoryDurable(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	fileSystem := newCrashFileSystem(random)
 	d, state := mustOpen(t, fileSystem), newLogState()
-	for len(d.Replicas().segments) < 2 || d.Replicas().active == d.Replicas().segments[0] {
+	for d.Replicas().active == d.Replicas().segments[0] || d.Replicas().active.end == 0 {
 		state.mutateRandomly(random, d.Replicas(), 1000)
 		syncLog(t, d.Replicas())
 		require.NoError(t, d.Replicas().runMaintenance())
