@@ -14,7 +14,7 @@ the product. It sees only what clients see.
 | Each cluster mixes `roamkv serve` and embedded nodes | One run per interface | Half the runs, and request ids are retried from one interface to the other. |
 | An unknown outcome steps the model to both states, applied and not | Only to the applied state | Most such operations never ran, and the search need not backtrack for them. A history of 10,000 operations is checked in under 100 ms. |
 | Records that are written once and left idle | Only contended keys | On a contended key, the next write hides a lost one. |
-| Proxies measure each node's silence | Longer leases in tests | The tests keep the default lease. "Nobody is expelled" is waived, with a log line, only for a measured stall. |
+| Proxies measure each node's silence | Longer leases in tests | The tests keep the default lease. "Nobody is expelled" is waived, with a log line, only if a probe in the test process was delayed too. |
 
 ## Defects found
 
@@ -24,8 +24,11 @@ the product. It sees only what clients see.
 | `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Code review, then a scripted test | A node whose ID the directory gives to another name deletes its log. A founder that hears of another founder does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
 | A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former seat. | `TestRaceDisksAreReplacedInTurn` |
 | A node that could send but not receive complained of one peer first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease complains only of itself. | `TestComplaintWithoutLeaseCountsOnlyAgainstItsSender` |
+| A one-node cluster with `memory` durability lost the writes of its last 50 ms in a single crash. The documented assumption spoke only of two zones. | `TestFounderOnFirstDisk`, once `-memory` ran every scenario in that mode | A sole voter syncs before it acknowledges. | `TestSoleVoterSyncsDespiteMemoryDurability` |
+| A node's `command`, run right after `kill -9`, exited with "in use by another process". A killed node's sockets stayed open for 77 ms in one measurement. Every test had waited for the exit. | A script written from the documentation | `serve` waits up to 2 s for the lock and the ports. | `TestCommandWaitsForExitOfKilledProcess` |
+| After a failed wait, an asynchronous syncer returned to the pool, where its request could have completed a later `fdatasync` early. No cause of such a failure is known. | Code review | It is destroyed. | `TestFailedSyncerIsNotReused` |
 
-The suite found no history that was not linearizable, other than in the fork, and no data race in the nodes.
+The suite found no history that was not linearizable, other than in the fork and the one-node cluster, and no data race in the nodes.
 
 ### Options for the sole voter
 
@@ -41,6 +44,9 @@ the cluster grows.
 
 - Two partitions ran one after the other on one cluster. An expulsion that the leader had already decided committed after the links healed
   and the status was healthy. It made the next cut link a second fault, which may stall a partition. Each case now has its own cluster.
+- At first a node's silence alone waived "nobody is expelled". With nodes patched to stay silent for 700 ms after a pause, all five were
+  expelled and `TestShortPauseExpelsNobody` passed. With the probe, it fails. On two cores with `-race-nodes` and six clusters at a time, the
+  tests that have the waiver passed and used it once.
 - The suite took its ports from the range of the other packages' tests, and took one from a stopped node there. It has its own range now.
 - A client dialled before its node listened, and lost its only connection. The likely cause is the port probe's listener, which a concurrent
   fork keeps open. Clients now wait for the node's status.
@@ -56,6 +62,8 @@ Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerR
 | Voters acknowledge without storing | `TestKillWriteKillRestart` | 17 keys not linearizable |
 | Request ids are not found | `TestKillWriteKillRestart` | A repeat returned another result |
 | A new home ignores the reported owners | `TestFaultDuringRebuild/kill/voter` | A node's assertion failed |
+| The lease lasts 200 ms | `TestShortPauseExpelsNobody` | A node was expelled |
+| Silence counts during the leader's stall | `TestStalledLeaderExpelsNobody` | **Survived** two runs; only the test of that name in `internal/membership` covers the rule |
 | One copy acknowledges a write | `TestPartitions/split` | **Survived** one run |
 | The same | `TestIsolatedOwnerIsVoter`, added for it | 1 key not linearizable |
 

@@ -50,6 +50,7 @@ Seven removals still survive 2,500 or more schedules. A scripted test catches ea
 |---|---|---|---|
 | **Wrong answer.** A scan used a read quorum. Lagging former voters, or one cut-off voter of two, returned data older than an acknowledged write. A load is safe with a read quorum only because it writes back. | 6 in 6,100 | A scan needs a write quorum, as a confirmation does | `TestRaceLaggingFormerVotersAnswerScan` |
 | A node outside the map never found a leader whose address had changed, although it was among the leader's seeds | 2 in 100,000 | The leader announces itself to one seed per lease | `TestLeaderFindsNodesWithStaleSeeds` |
+| A restarted coordinator had every report, but all from before the newest marker, and never asked again. A drain had meanwhile left it one of two voters, so no leader was ever elected. | 1 in 60,000 | It repeats its requests until the highest log has the marker | `TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain` |
 | With one coordinator, the leader admitted no third member until it had promoted the second. A draining second member was never promoted and could not leave. | 1 in 150,000 | Draining members do not count | `TestNodeJoinsWhileSecondMemberDrains` |
 | Records without a handle that were read between any two sweeps were never evicted, and refused every acquire on a full node | 1 in 150,000 | From 85% of the limit they are evicted regardless | `TestBusyRecordsDoNotStarveAcquires` |
 | That fix exposed another: the newest record fills a released position, so the sweeper evicted only new records | 2 in 140,000 | An eviction skips that position | `TestEvictionReachesIdleRecords` |

@@ -60,3 +60,20 @@ func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
 	require.Equal(t, known.Index, node.layer.discovery.directory.Index)
 	require.Nil(t, node.layer.coordinator)
 }
+
+// M6, step 5: the directory can advance after every voter has reported. If the
+// others then need this coordinator for a majority, nobody can replace it.
+func TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	node := c.listFollowers()[0]
+	node.restartWithDisk(node.disk)
+	restarted := node.layer.coordinator
+	restarted.log = raftLog{}
+	for _, voter := range node.layer.discovery.directory.Coordinators {
+		if voter.ID != restarted.identity.ID {
+			restarted.recovery.reports[voter.ID] = new(raftLog)
+		}
+	}
+	c.waitUntil("the coordinator has recovered", func() bool { return restarted.node != nil })
+}
