@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -142,4 +143,28 @@ func BenchmarkTakeover(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		acquireHandle(b, cluster.Node(index%2), "key")
 	}
+}
+
+// BenchmarkBareMove moves records between three nodes at saturation, with no
+// write, and reports the CPU time of all three for each move.
+func BenchmarkBareMove(b *testing.B) {
+	cluster := testcluster.Start(b, testcluster.Options{})
+	keys, _ := loadRecords(b, cluster.Node(0), 0, benchmarkRecordCount)
+	readCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	const callerCount = 256
+	start, passCount := readCPUTime(), 0
+	for b.Loop() {
+		passCount++
+		runConcurrently(b, callerCount, func(first int) (err error) {
+			for index := first; index < len(keys) && err == nil; index += callerCount {
+				_, err = cluster.Node(passCount%cluster.Len()).Acquire(b.Context(), keys[index])
+			}
+			return err
+		})
+	}
+	b.ReportMetric(float64((readCPUTime()-start).Microseconds())/float64(passCount*len(keys)), "cpu-µs/move")
 }
