@@ -109,6 +109,22 @@ func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
 	}
 }
 
+func TestFounderOnFirstDiskDoesNotTrustNewNodes(t *testing.T) {
+	c := newCluster(t, 1, 3, nil)
+	founder, firstDisk := c.nodes[0], c.nodes[0].disk
+	c.startAll()
+	c.waitUntilStable()
+	c.crashAll()
+	founder.restartWithDisk(firstDisk)
+	c.addNode("zone3").start()
+	c.addNode("zone4").start()
+	c.run(time.Minute)
+	require.Nil(t, c.findLeader())
+
+	c.startAll()
+	c.waitUntilStable()
+}
+
 func TestFounderOnDiskFromBeforeGrowthDoesNotForkCluster(t *testing.T) {
 	c := startCluster(t, 1)
 	c.waitUntilPlacedAndStable()

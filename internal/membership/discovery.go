@@ -42,6 +42,15 @@ func (d *discovery) hasOtherSeed() bool {
 	return len(d.seeds) > 1 || len(d.seeds) == 1 && !d.hasOwnAlias
 }
 
+// countAnsweredSeeds returns the number of other nodes that answered as seeds.
+func (d *discovery) countAnsweredSeeds() int {
+	count := len(d.seeds) - len(d.unansweredSeeds)
+	if d.hasOwnAlias {
+		count--
+	}
+	return max(count, 0)
+}
+
 func newDiscovery(config *Config, stored directory, now time.Duration) discovery {
 	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
 	return discovery{
@@ -145,6 +154,7 @@ func (l *Layer) askForLeader(coordinators []Coordinator) {
 	message := l.newDiscoveryMessage(true)
 	for _, target := range slices.Compact(targets) {
 		if target != l.config.Address {
+			message.DialedAddress = target
 			l.host.Send(target, message)
 		}
 	}
@@ -167,7 +177,9 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d := &l.discovery
 	l.adoptDirectory(message.Directory)
 	l.learnLeader(message.Leader)
-	d.unansweredSeeds = slices.DeleteFunc(d.unansweredSeeds, func(seed string) bool { return seed == fromAddress })
+	d.unansweredSeeds = slices.DeleteFunc(d.unansweredSeeds, func(seed string) bool {
+		return seed == fromAddress || !message.ExpectsReply && seed == message.DialedAddress
+	})
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
 		l.coordinator.noteWitness(message.Name)
@@ -187,6 +199,7 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	}
 	if message.ExpectsReply {
 		reply := l.newDiscoveryMessage(false)
+		reply.DialedAddress = message.DialedAddress
 		if l.coordinator != nil {
 			reply.ResumeID = l.coordinator.findMissingID(message.Name)
 		}

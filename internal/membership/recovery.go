@@ -63,6 +63,10 @@ func (c *coordinator) tickRecovery() {
 	if c.recovery == nil {
 		return
 	}
+	// Reports that predate the directory can never suffice, so they are requested again.
+	if _, hasMarker := c.selectLog(); !hasMarker {
+		clear(r.reports)
+	}
 	recipients := slices.Concat(append(configurations, l.discovery.directory.Coordinators)...)
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		recipients = append(recipients, *c.findCoordinator(id))
@@ -191,8 +195,11 @@ func (c *coordinator) hasEnoughWitnesses(log *raftLog) bool {
 	awaitsLearner := slices.ContainsFunc(l.discovery.directory.Coordinators, func(entry Coordinator) bool {
 		return r.witnesses[entry.Name] && r.reports[entry.ID] == nil
 	})
-	// The witnesses may all be new nodes, so the seeds get time to answer too.
-	awaitsSeeds := len(l.discovery.unansweredSeeds) > 0 && l.now.Monotonic-r.startedAt < l.config.ElectionTimeout
+	// A new node has no directory to show, and looks like an initial one. So as
+	// many witnesses as possible must be seeds, and the other seeds get time too.
+	unansweredCount := len(l.discovery.unansweredSeeds)
+	r.awaitedWitnessCount = max(r.awaitedWitnessCount, min(unansweredCount, requiredCount-l.discovery.countAnsweredSeeds()))
+	awaitsSeeds := unansweredCount > 0 && l.now.Monotonic-r.startedAt < l.config.ElectionTimeout
 	return r.awaitedWitnessCount == 0 && !awaitsLearner && !awaitsSeeds && r.creationError == nil
 }
 

@@ -35,7 +35,7 @@ func (n *Node) DescribeUnreadiness() string {
 	case len(status.AwaitedCoordinators) > 0:
 		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
 	case status.AwaitedNodeCount > 0:
-		return fmt.Sprintf("it created the cluster, and waits for %d more of the other nodes to start; a node that runs alone takes no join addresses",
+		return fmt.Sprintf("it created the cluster, and waits for %d more of the other nodes to start; check its join addresses, of which a node that runs alone takes none",
 			status.AwaitedNodeCount)
 	case current == nil || n.core.Self() == 0:
 		return n.describeFailedJoin()

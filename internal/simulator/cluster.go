@@ -30,6 +30,7 @@ type node struct {
 	process *process
 	// isRemoved is set if the node is not expected to return.
 	isRemoved bool
+	hasJoined bool
 }
 
 // cluster is the whole simulated system.
@@ -110,14 +111,23 @@ func (c *cluster) countNodes() (count int) {
 	return count
 }
 
+// listSeeds returns the join addresses of n. Those of the founder name only
+// initial nodes and nodes that have joined, as M6 assumes.
+func (c *cluster) listSeeds(n *node) (seeds []string) {
+	for index, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
+		if n != c.nodes[0] || !seed.isRemoved && (index < c.settings.nodeCount || seed.hasJoined) {
+			seeds = append(seeds, seed.address)
+		}
+	}
+	return seeds
+}
+
 func (c *cluster) buildConfig(n *node) core.Config {
 	config := c.settings.config
 	identity := &config.Membership
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = n.name, n.zone, n.address, clusterID
 	identity.Random = rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
-	for _, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
-		identity.Seeds = append(identity.Seeds, seed.address)
-	}
+	identity.Seeds = c.listSeeds(n)
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config
@@ -137,7 +147,7 @@ func (c *cluster) startNode(n *node) {
 	c.tracef("%s starts at %s", n.name, n.address)
 	n.clock.resume()
 	n.clock.monotonicOffset = c.drawDuration(0, time.Second) - n.clock.getElapsed()
-	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
+	p := &process{cluster: c, node: n, address: n.address, seeds: c.listSeeds(n), disk: n.disk}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	var err error
 	p.core, err = core.New(c.buildConfig(n), p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)

@@ -115,3 +115,14 @@ func (j *injector) declareLostByMistake(n *node) {
 	}
 	j.scheduleRepair(func() { j.startNode(n) })
 }
+
+// updateFounderSeeds plays the operator of a founder that is still the sole
+// voter, and reports that it waits for join addresses which have since changed (M6).
+func (c *cluster) updateFounderSeeds() {
+	founder := c.nodes[0]
+	if p := founder.process; p != nil && !slices.Equal(p.seeds, c.listSeeds(founder)) && p.core.Status().AwaitedNodeCount > 0 {
+		c.counters["founders given new join addresses"]++
+		c.stopNode(founder, false)
+		c.startNode(founder)
+	}
+}

@@ -25,6 +25,7 @@ type process struct {
 	cluster *cluster
 	node    *node
 	address string
+	seeds   []string
 	core    *core.Core
 	disk    *disk
 

@@ -64,7 +64,10 @@ func runSchedule(c *cluster) {
 		injector.heal()
 		c.runFor(c.drawSkewedDuration(2 * c.settings.leaseDuration))
 		clients.stop()
-		c.awaitHealth()
+		c.waitUntil(convergenceTimeout, func() error {
+			c.updateFounderSeeds()
+			return c.checkHealth()
+		})
 	}
 	c.tracef("verification begins")
 	c.invariants.checkAllReplicas()
