@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/faulttest/call"
 )
@@ -76,7 +77,12 @@ func TestRestartAllNodes(t *testing.T) {
 	t.Parallel()
 	for _, change := range restartChanges {
 		t.Run(change.name, func(t *testing.T) {
-			runScenario(t, clusterOptions{}, func(c *cluster) {
+			// With memory durability, a crash can lose one copy of a write and the bad disk the other.
+			var options clusterOptions
+			if change.name != "same disk" && change.name != "new address" {
+				options.durability = roamkv.DiskDurability
+			}
+			runScenario(t, options, func(c *cluster) {
 				// The changed node is the leader, and then a node that is no coordinator.
 				for _, isLeader := range []bool{true, false} {
 					changed := c.findLeader()
