@@ -71,18 +71,11 @@ func (c *coordinator) tickRecovery() {
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		recipients = append(recipients, *c.findCoordinator(id))
 	}
-	// Reports from before the directory's marker can never suffice, so they are requested again.
-	_, hasMarker := c.selectLog()
 	r.awaitedNames = nil
 	for index, recipient := range recipients {
-		if recipient.ID == c.identity.ID || recipients[:index].findByID(recipient.ID) != nil {
-			continue
-		}
-		isMissing := r.reports[recipient.ID] == nil
-		if isMissing {
+		isDuplicate := recipients[:index].findByID(recipient.ID) != nil
+		if recipient.ID != c.identity.ID && r.reports[recipient.ID] == nil && !isDuplicate {
 			r.awaitedNames = append(r.awaitedNames, recipient.Name)
-		}
-		if isMissing || !hasMarker {
 			c.sendTo(&recipient, logRequestPayload, nil)
 		}
 	}
