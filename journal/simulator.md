@@ -76,3 +76,20 @@ One more was found while writing the model: outside membership, core answered `E
 | A zone of 10 lost | 0.99 s | 7.3 s | 12 |
 
 No other node was expelled.
+
+## The first million
+
+Seeds 10,000,000 to 11,039,999 gave nine failures, of two kinds. Shorter runs had shown neither.
+
+| Kind | Cause | Fix |
+|---|---|---|
+| No leader, for ever | A restarted coordinator collected its reports, and then learned of a configuration that none of them contained. It never asked again | It drops reports that lack the known marker |
+| Two maps for one epoch | The founder came back on its first disk while every other node was unreachable, and took new, empty nodes for the initial ones | Its witnesses must be its seeds |
+
+The second cannot be closed by the founder alone: a first start among initial nodes that have moved looks exactly like an old disk among new
+nodes. Waiting for every seed was tried, and blocked clusters that list nodes which do not exist yet. The rule as built prefers waiting
+to forking, and assumes that the founder's join addresses name initial nodes or members. The simulator now gives the founder only such
+addresses, and plays the operator who updates them when it reports that it waits. A first version of that left a lone node that moves
+with no seed in common with its first peer, and failed about 200 schedules by itself.
+
+Seeds 20,000,000 to 21,039,999 then ran without a failure.

@@ -115,7 +115,9 @@ func (c *cluster) countNodes() (count int) {
 // initial nodes and nodes that have joined, as M6 assumes.
 func (c *cluster) listSeeds(n *node) (seeds []string) {
 	for index, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
-		if n != c.nodes[0] || !seed.isRemoved && (index < c.settings.nodeCount || seed.hasJoined) {
+		// A lone node that moves must name its first peer, or they have no seed in common.
+		isInitial := index < max(c.settings.nodeCount, 2)
+		if n != c.nodes[0] || !seed.isRemoved && (isInitial || seed.hasJoined) {
 			seeds = append(seeds, seed.address)
 		}
 	}
