@@ -48,6 +48,9 @@ the cluster grows.
   expelled and `TestShortPauseExpelsNobody` passed. With the probe, it fails. On two cores with `-race-nodes` and six clusters at a time, the
   tests that have the waiver passed and used it once.
 - The suite took its ports from the range of the other packages' tests, and took one from a stopped node there. It has its own range now.
+- Concurrent runs of the suite still took each other's ports, which ended a soak and failed 17 scenarios of one run. In one of those, clients seem to have reached another cluster's node of the same name. Each now has its own loopback address.
+- `-memory` first ran the full outage with a bad disk too, and lost a write that a crashed node and the replaced disk had acknowledged.
+  Only `disk` durability promises that case. Those scenarios now name it, and the guarantees state the assumption.
 - A client dialled before its node listened, and lost its only connection. The likely cause is the port probe's listener, which a concurrent
   fork keeps open. Clients now wait for the node's status.
 - Run in the background, paused nodes got SIGHUP when the shell exited. Each node now has its own process group.
@@ -76,7 +79,9 @@ On a shared virtual machine with 32 cores, at a load average of 30 to 100.
 | All scenarios, 32 at a time | Passed in 57 s, with 575 s of CPU |
 | All scenarios on 2 cores | Passed in 7 min 44 s |
 | Four soak clusters for 12 minutes each, before the last two fixes | 204 rounds and 1.3 million successful operations without a violation |
+| All scenarios at 588d84a, by default and with `-memory` | Passed: 83 histories each, with 301,000 and 322,000 successful operations |
+| All scenarios at bb4dbf5 with `-race-nodes` | Passed: 83 histories and 316,000 operations, no data race |
+| The soak at a77827f, planned for an hour | 392 rounds and 2.5 million operations without a violation. **A port collision ended it** after 36 minutes with `disk` and 53 with `memory` |
 
-In the soak, the nodes that never restarted stayed near 80 goroutines and below 13 MB of heap. Their tombstones rose for 10 minutes, which is
-how long a deleted record keeps its generation, and then stayed near 4,900. The soak's limit on tombstones covers 30 minutes of keys, so only
-a longer run can fail on it.
+These three runs of all scenarios never used the waiver. In the soak no node exceeded 73 goroutines, 14 MB of heap, 7 MB of disk or 23
+directory entries. Tombstones rose for 10 minutes, which is how long a deleted record keeps its generation, and then stayed below 5,200.

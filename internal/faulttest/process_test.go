@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,9 @@ import (
 
 var processAttributes *syscall.SysProcAttr
 
+// nodeHost is the loopback address on which nodes listen.
+var nodeHost = freeport.Host
+
 // portCursor starts at a random value, which keeps concurrent test binaries apart.
 var portCursor atomic.Uint32
 
@@ -31,8 +35,9 @@ func pickAddress(t *testing.T) string {
 	const firstPort, portCount = 2000, 4000
 	portCursor.CompareAndSwap(0, rand.Uint32N(portCount))
 	for range portCount {
-		if port := firstPort + int(portCursor.Add(1)%portCount); freeport.Check(port, 1) == nil {
-			return freeport.FormatAddress(port)
+		address := net.JoinHostPort(nodeHost, strconv.Itoa(firstPort+int(portCursor.Add(1)%portCount)))
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			return address
 		}
 	}
 	t.Fatalf("no port from %d to %d is free", firstPort, firstPort+portCount-1)
