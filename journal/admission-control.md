@@ -44,6 +44,7 @@ this change, the windows and a `tmpfs` (so not by itself), the slowest took 1.2 
 | 120,000 takeovers/s offered for 3 s, first-write window 32 | 72,600 a second; other devices' p99 77 ms | 90% of the peak; 50 ms |
 | The same, window 16 | 33,800 a second; 99 ms | |
 | `storm-overload-24`, 144,000 a second (busy) | 47,000 a second; 510 ms. Without garbage collection, 57,000 and 359 ms | |
+| With the fsync's completion also polled on a timer: 80,000 and 144,000 a second offered | 79,100 and 80,200 a second; 31 and 160 ms. With two processors a node, the second gave 85,200 and 93 ms | |
 | `move-churn-24` | 99.99% in one attempt, at most 4 hops, p99 30 ms with a median of 12.5 ms | 99.9%; 25 ms |
 
 No healthy node was expelled in any of them. The latency target in overload is missed, and a narrower window does not help, so the queue is not

@@ -91,3 +91,5 @@ The 240 processes shared one machine, at a tenth of the fleet's load per node, s
 - More processors were expected to help. `GOMAXPROCS=4` took paced `memory` from 9,500 to 5,300, since each hand-off wakes a thread. A host
   application with many idle processors will see the higher cost.
 - The kernel's sampled CPU figures in `/proc/stat` read lower than the processes' own. Only idle time is measured exactly.
+- With `memory`, p99 jumps from 5 ms at 75,000 operations/s to 16 to 19 ms from 100,000. Garbage collection was the suspect, but `GOGC=off` gave
+  21 ms at 150,000/s. A second processor gave 8 ms, so something blocks the only one, perhaps the log's `pwrite`. It was not found.
