@@ -64,7 +64,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
-		replaceText("ownership/handover.go", "case isIdle:", "case isIdle || committed != nil:"),
+		replaceText("ownership/handover.go", "case isIdle:", "case isIdle || committed.Version.Sequence != 0:"),
 	},
 	{
 		"O4 a granted record is not loaded", "ownership.TestLoadedCopyIsWrittenBack",
