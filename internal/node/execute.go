@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 // ReadLocal returns the record if this node owns it and may answer from memory.
@@ -29,13 +30,13 @@ func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
 
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
-	done   signal
+	done   wakeup.Signal
 	onDone func(*ownership.Request)
 }
 
 var completions = sync.Pool{New: func() any {
-	done := newSignal()
-	return &completion{done: done, onDone: func(*ownership.Request) { done.raise() }}
+	done := wakeup.NewSignal()
+	return &completion{done: done, onDone: func(*ownership.Request) { done.Raise() }}
 }}
 
 // Execute runs request to completion and returns its error. It overwrites

@@ -21,7 +21,7 @@ func (h host) Send(address string, lane wire.Lane, frame []byte) {
 		n.transport.Send(address, lane, frame)
 	case lane == wire.ControlLane:
 		n.controlLoopback.push(frame)
-		n.controlSignal.raise()
+		n.controlSignal.Raise()
 	default:
 		n.dataLoopback.push(frame)
 	}
@@ -38,7 +38,7 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	if !isControlFrame(frame) {
 		n.deliverDataLoopback()
 	} else if n.dataLoopback.hasFrames.Load() {
-		n.dataSignal.raise()
+		n.dataSignal.Raise()
 	}
 	return err
 }
@@ -64,7 +64,7 @@ func (n *Node) receiveFromSelf(frame []byte) {
 
 func (n *Node) deliverDataLoopback() {
 	if n.dataLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
-		n.dataSignal.raise()
+		n.dataSignal.Raise()
 	}
 }
 
@@ -83,10 +83,10 @@ func (n *Node) runControlLoop() {
 			return
 		}
 		if n.controlLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
-			n.controlSignal.raise()
+			n.controlSignal.Raise()
 		}
 		if n.dataLoopback.hasFrames.Load() {
-			n.dataSignal.raise()
+			n.dataSignal.Raise()
 		}
 		n.flushOutput()
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/storage"
 	"github.com/roamkv/roamkv/internal/transport"
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 // Node is a running member of a cluster. It is safe for concurrent use.
@@ -36,7 +37,7 @@ type Node struct {
 	replicas  *storage.Log
 
 	controlLoopback, dataLoopback         loopback
-	controlSignal, dataSignal, syncSignal signal
+	controlSignal, dataSignal, syncSignal wakeup.Signal
 
 	diskMonitor diskMonitor
 	diskError   atomic.Pointer[error]
@@ -66,9 +67,9 @@ func Start(config Config) (*Node, error) {
 		logger:        config.Logger,
 		directory:     directory,
 		replicas:      directory.Replicas(),
-		controlSignal: newSignal(),
-		dataSignal:    newSignal(),
-		syncSignal:    newSignal(),
+		controlSignal: wakeup.NewSignal(),
+		dataSignal:    wakeup.NewSignal(),
+		syncSignal:    wakeup.NewSignal(),
 		closed:        make(chan struct{}),
 	}
 	n.diskMonitor.timeoutTicks = int(diskTimeout / tickInterval)

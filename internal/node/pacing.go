@@ -63,7 +63,7 @@ func (n *Node) flushSoon() {
 
 func (n *Node) requestAwaitedSync() {
 	if n.core.AwaitsSync() || n.replicas.IsBacklogged() {
-		n.syncSignal.raise()
+		n.syncSignal.Raise()
 	}
 }
 
@@ -75,7 +75,7 @@ func (n *Node) tickBackground(tickCount int) {
 	n.transport.AllowPacing(current != nil && !current.Settings.MemoryDurability)
 	n.transport.TickBackground()
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
-		n.syncSignal.raise()
+		n.syncSignal.Raise()
 	}
 }
 
