@@ -38,6 +38,7 @@ const (
 const (
 	defaultNodeCount      = 3
 	defaultPartitionCount = 4096
+	maxNodesPerVoter      = 64
 	maxPartitionCount     = 1 << 16
 	maxInitialNodeCount   = 1 << 16
 	// maxTokenFloor leaves the cluster half of all tokens.
@@ -57,6 +58,12 @@ type ClusterOptions struct {
 
 	// Durability is [DiskDurability] if empty.
 	Durability Durability
+
+	// NodesPerVoter concentrates the copies of records on one node in this many,
+	// and on at least six. The cluster chooses them. Writes then cost less CPU in
+	// total, but those nodes need that many times the disk, and limit the peak
+	// rate. If zero, it is 1: every node stores copies. See docs/scaling.md.
+	NodesPerVoter int
 
 	// TokenFloor makes every fencing token of the cluster higher than this one.
 	// Set it when the cluster replaces another whose tokens are still in use.
@@ -84,6 +91,7 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 	err := errors.Join(
 		checkRange("Nodes", o.Nodes, maxInitialNodeCount),
 		checkRange("Partitions", o.Partitions, maxPartitionCount),
+		checkRange("NodesPerVoter", o.NodesPerVoter, maxNodesPerVoter),
 		checkRange("TokenFloor", o.TokenFloor, maxTokenFloor),
 	)
 	if err != nil {
@@ -98,5 +106,6 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		InitialNodeCount: uint32(cmp.Or(o.Nodes, defaultNodeCount)),
 		MemoryDurability: durability == MemoryDurability,
 		FirstHomeTerm:    ownership.GetTerm(o.TokenFloor) + 1,
+		NodesPerVoter:    uint32(o.NodesPerVoter),
 	}, nil
 }

@@ -38,6 +38,9 @@ func printStatus(output io.Writer, status admin.Status) error {
 		rows.addRow("Cluster:", fmt.Sprintf("%s, epoch %d, %s durability", status.ClusterID, status.Epoch, status.Durability))
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
 			status.Partitions, health.UnavailablePartitions, health.DegradedPartitions, health.ReconfiguringPartitions))
+		if status.NodesPerVoter > 1 {
+			rows.addRow("Voters:", fmt.Sprintf("one node in %d", status.NodesPerVoter))
+		}
 		rows.addRow("Leader:", cmp.Or(status.Leader, "none known"))
 	}
 	rows.addRow("Seen from:", fmt.Sprintf("%s (owned records %d, handles %d, replicas %d, disk %s)",

@@ -41,8 +41,10 @@ type Status struct {
 	Epoch      uint64            `json:"epoch"`
 	Partitions int               `json:"partitions"`
 	Durability roamkv.Durability `json:"durability"`
-	Leader     string            `json:"leader"`
-	Self       Self              `json:"self"`
+	// NodesPerVoter is the number of members for each one that stores copies.
+	NodesPerVoter int    `json:"nodes_per_voter"`
+	Leader        string `json:"leader"`
+	Self          Self   `json:"self"`
 	// Nodes lists the members, by zone and name.
 	Nodes []Member `json:"nodes"`
 	// Health has the counts of partitions, the nodes they wait for, and all warnings.
@@ -132,7 +134,7 @@ func (s *Status) addWarning(format string, arguments ...any) {
 
 func (s *Status) describeCluster(current *clustermap.Map, coordinators []membership.Coordinator) {
 	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
-	s.Durability = roamkv.DiskDurability
+	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
 	if current.Settings.MemoryDurability {
 		s.Durability = roamkv.MemoryDurability
 	}

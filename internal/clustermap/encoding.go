@@ -7,8 +7,21 @@ func (s *Settings) Code(c *wire.Codec) {
 	wire.String(c, &s.ClusterID)
 	wire.Uint(c, &s.PartitionCount)
 	wire.Uint(c, &s.InitialNodeCount)
-	wire.Bool(c, &s.MemoryDurability)
+	s.codeOptions(c)
 	wire.Uint(c, &s.FirstHomeTerm)
+}
+
+// codeOptions visits one integer: MemoryDurability in bit 0, and NodesPerVoter
+// above it. Format 1 has only bit 0, and so decodes with NodesPerVoter 0.
+func (s *Settings) codeOptions(c *wire.Codec) {
+	options := s.NodesPerVoter << 1
+	if s.MemoryDurability {
+		options |= 1
+	}
+	wire.Uint(c, &options)
+	if c.Decoding() {
+		s.MemoryDurability, s.NodesPerVoter = options&1 == 1, options>>1
+	}
 }
 
 // Code implements wire.Codable.

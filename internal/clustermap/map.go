@@ -27,6 +27,9 @@ type Settings struct {
 	// FirstHomeTerm is at least 1. A cluster that restores a backup starts
 	// above the backup's terms, so that fencing tokens keep rising.
 	FirstHomeTerm uint64
+	// NodesPerVoter is the number of members for each one that holds seats (R11).
+	// 0 means 1.
+	NodesPerVoter uint32
 }
 
 // Member is one incarnation of a node.

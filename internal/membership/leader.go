@@ -109,6 +109,9 @@ func (d *leader) proposeMapChange() {
 		return
 	}
 	input.Joiners, input.LostDisks = d.listJoiners(), d.listLostDisks()
+	for _, entry := range d.coordinator.state.Coordinators.Current {
+		input.Coordinators = append(input.Coordinators, entry.Name)
+	}
 	delta := d.planner.Plan(current, input)
 	if delta == nil {
 		return

@@ -251,4 +251,8 @@ var replicationMutations = []mutation{
 		"R10 voters share a zone", "placement.TestBalanceThroughJoinAndLoss",
 		replaceText("placement/layout.go", "registered.zone = zone", "registered.zone = zone[:0]"),
 	},
+	{
+		"R10 the selection ignores zones", "placement.TestSelectionSize",
+		replaceText("placement/selection.go", "entry.zoneRank = zoneCounts[entry.zone]", "entry.zoneRank = 0"),
+	},
 }

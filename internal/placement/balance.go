@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // maxLevelingMoves bounds the time that one rebalancing step takes at the leader.
@@ -10,9 +11,9 @@ const maxLevelingMoves = 256
 
 // rebalance moves groups between available nodes and returns the number of
 // moves. No move reduces a group's zone count.
-func (l *layout) rebalance() int {
+func (l *layout) rebalance(now time.Duration) int {
 	zones := map[string]bool{}
-	for _, member := range l.available {
+	for _, member := range l.receivers {
 		zones[member.zone] = true
 	}
 	var movable []*group
@@ -31,12 +32,17 @@ func (l *layout) rebalance() int {
 			moveCount++
 		}
 	}
+	if slices.ContainsFunc(l.groups, func(g group) bool { return g.isFrozen }) {
+		// The nodes that these groups wait for will be selected again when they return.
+		return moveCount
+	}
+	moveCount += l.retireSurplus(movable, now)
 	return moveCount + l.levelLoads(movable)
 }
 
 // restoreFormer returns a slot to the node that still has its data.
 func (l *layout) restoreFormer(g *group) bool {
-	if !g.former.isAvailable() {
+	if !g.former.canReceive() {
 		return false
 	}
 	gain := g.computeZoneGain(g.formerSlot, g.former)
@@ -67,7 +73,7 @@ func (l *layout) levelLoads(movable []*group) int {
 			groupsOf[holder] = append(groupsOf[holder], g)
 		}
 	}
-	byLoad := slices.Clone(l.available)
+	byLoad := slices.Clone(l.receivers)
 	sortByLoad := func() { slices.SortStableFunc(byLoad, func(a, b *node) int { return cmp.Compare(a.load, b.load) }) }
 	sortByLoad()
 	moveCount := 0

@@ -158,7 +158,7 @@ func BenchmarkPlan(b *testing.B) {
 	b.Run("rebalancing step with uneven zones", func(b *testing.B) {
 		uneven := newSettledCluster(b, 1000, 450, 4096)
 		for b.Loop() {
-			uneven.planner.layout.rebalance()
+			uneven.planner.layout.rebalance(uneven.now)
 		}
 	})
 }

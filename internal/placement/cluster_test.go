@@ -49,7 +49,12 @@ func newEmptyCluster(t require.TestingT, initialNodeCount, partitionCount int) *
 }
 
 func newSettledCluster(t require.TestingT, nodeCount, nodesPerZone, partitionCount int) *testCluster {
+	return newSubsetCluster(t, nodeCount, nodesPerZone, partitionCount, 1)
+}
+
+func newSubsetCluster(t require.TestingT, nodeCount, nodesPerZone, partitionCount int, nodesPerVoter uint32) *testCluster {
 	c := newEmptyCluster(t, nodeCount, partitionCount)
+	c.current.Settings.NodesPerVoter = nodesPerVoter
 	c.apply(Input{Joiners: makeJoiners(0, nodeCount, nodesPerZone)})
 	c.settle()
 	c.fullCopyCount = 0

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -18,6 +20,7 @@ const minGroupsPerNode = 8
 // node is a disk, known by name because it outlives incarnations.
 type node struct {
 	name, zone string
+	nameHash   uint64
 	// incarnation is 0 while the node is not a member.
 	incarnation clustermap.Incarnation
 	isDraining  bool
@@ -27,9 +30,15 @@ type node struct {
 	isNewcomer bool
 	// load is the number of partitions assigned to the node.
 	load int
+	// isFormer is set if some assignment names the node as its former holder.
+	isFormer bool
+	// isSelected is set if the node should hold seats (R11).
+	isSelected bool
 }
 
 func (n *node) isAvailable() bool { return n != nil && n.incarnation != 0 && !n.isDraining }
+func (n *node) canReceive() bool  { return n.isAvailable() && n.isSelected }
+func (n *node) isSurplus() bool   { return n.isAvailable() && !n.isSelected && n.load > 0 }
 
 // assignment names the nodes that should hold a partition.
 type assignment struct {
@@ -68,8 +77,12 @@ type layout struct {
 	// unknown stands for the nodes that gave up seats under an earlier leader.
 	unknown *node
 
-	// update derives the remaining fields.
-	available []*node
+	// retireAt is when the surplus nodes lose their slots.
+	retireAt time.Duration
+
+	// update derives the remaining fields. receivers lists the nodes that are
+	// available and selected.
+	receivers []*node
 	groups    []group
 	groupSize int
 }
@@ -81,6 +94,7 @@ func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout 
 		assignments: make([]assignment, len(draft.Partitions)),
 		nodes:       map[string]*node{},
 		unknown:     &node{reservedUntil: now + config.ReplacementDelay},
+		retireAt:    never,
 	}
 	for id, partition := range draft.Partitions {
 		if partition.Number == 0 {
@@ -106,7 +120,7 @@ func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout 
 func (l *layout) registerNode(name, zone string) *node {
 	registered := l.nodes[name]
 	if registered == nil {
-		registered = &node{name: name, isNewcomer: true}
+		registered = &node{name: name, nameHash: xxh3.HashString(name), isNewcomer: true}
 		l.nodes[name] = registered
 	}
 	registered.zone = zone
@@ -115,8 +129,10 @@ func (l *layout) registerNode(name, zone string) *node {
 
 // update follows the members of draft and fills vacancies. It reports whether
 // the layout may have become unbalanced.
-func (l *layout) update(draft *clustermap.Map, now time.Duration) bool {
-	isChanged := l.updateNodes(draft, now)
+func (l *layout) update(draft *clustermap.Map, input Input) bool {
+	isChanged := l.updateNodes(draft, input.Now)
+	l.computeLoads()
+	isChanged = l.selectNodes(draft, input) || isChanged
 	for id, partition := range draft.Partitions {
 		isFrozen := needsRecovery(draft, partition) && l.listRecoverySources(partition) == nil
 		isChanged = isChanged || isFrozen != l.assignments[id].isFrozen
@@ -124,7 +140,7 @@ func (l *layout) update(draft *clustermap.Map, now time.Duration) bool {
 	}
 	l.buildGroups()
 	for index := range l.groups {
-		isChanged = l.fillVacancies(&l.groups[index], now) || isChanged
+		isChanged = l.fillVacancies(&l.groups[index], input.Now) || isChanged
 	}
 	return isChanged
 }
@@ -137,23 +153,40 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			isChanged = true
 		}
 	}
-	l.available = l.available[:0]
 	for _, member := range draft.Members {
 		known := l.registerNode(member.Name, member.Zone)
 		if known.incarnation != member.Incarnation || known.isDraining != member.Draining {
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
 			isChanged = true
 		}
-		if known.isAvailable() {
-			l.available = append(l.available, known)
-		}
 	}
 	return isChanged
 }
 
-// buildGroups recomputes the groups and loads, and forgets the absent nodes
-// that no assignment mentions. Group sizes are powers of two, so that growth of
-// the cluster splits groups and moves nothing by itself.
+// computeLoads recomputes the loads, and forgets the absent nodes that no
+// assignment mentions.
+func (l *layout) computeLoads() {
+	l.unknown.load = 0
+	for _, known := range l.nodes {
+		known.load, known.isFormer = 0, false
+	}
+	for _, assigned := range l.assignments {
+		if assigned.former != nil {
+			assigned.former.isFormer = true
+		}
+		for _, holder := range assigned.slots {
+			if holder != nil {
+				holder.load++
+			}
+		}
+	}
+	maps.DeleteFunc(l.nodes, func(_ string, known *node) bool {
+		return known.incarnation == 0 && known.load == 0 && !known.isFormer
+	})
+}
+
+// buildGroups recomputes the groups. Their sizes are powers of two, so that
+// growth of the cluster splits groups and moves nothing by itself.
 func (l *layout) buildGroups() {
 	l.groupSize = 1 << (bits.Len(uint(max(1, l.computeFairLoad()/minGroupsPerNode))) - 1)
 	l.groups = l.groups[:0]
@@ -163,25 +196,10 @@ func (l *layout) buildGroups() {
 		}
 		l.groups[len(l.groups)-1].size++
 	}
-	for _, known := range l.nodes {
-		known.load = 0
-	}
-	formerNodes := map[*node]bool{}
-	for _, g := range l.groups {
-		formerNodes[g.former] = true
-		for _, holder := range g.slots {
-			if holder != nil {
-				holder.load += g.size
-			}
-		}
-	}
-	maps.DeleteFunc(l.nodes, func(_ string, known *node) bool {
-		return known.incarnation == 0 && known.load == 0 && !formerNodes[known]
-	})
 }
 
 func (l *layout) computeFairLoad() int {
-	return replicaCount * len(l.assignments) / max(replicaCount, len(l.available))
+	return replicaCount * len(l.assignments) / max(replicaCount, len(l.receivers))
 }
 
 // fillVacancies replaces the unavailable nodes of g. It honours a reservation
@@ -218,8 +236,8 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 func (l *layout) chooseNode(g *group, slot int) *node {
 	var best *node
 	var bestConflicts int
-	start, _ := bits.Mul64(rand.NewPCG(uint64(g.first), uint64(slot)).Uint64(), uint64(len(l.available)))
-	for _, candidates := range [][]*node{l.available[start:], l.available[:start]} {
+	start, _ := bits.Mul64(rand.NewPCG(uint64(g.first), uint64(slot)).Uint64(), uint64(len(l.receivers)))
+	for _, candidates := range [][]*node{l.receivers[start:], l.receivers[:start]} {
 		for _, candidate := range candidates {
 			if best != nil && bestConflicts == 0 && candidate.load >= best.load || slices.Contains(g.slots[:], candidate) {
 				continue
@@ -237,7 +255,7 @@ func (l *layout) chooseNode(g *group, slot int) *node {
 // coming back, or nil.
 func (l *layout) chooseNewcomer(g *group, slot int) *node {
 	fairLoad := l.computeFairLoad()
-	for _, candidate := range l.available {
+	for _, candidate := range l.receivers {
 		if candidate.isNewcomer && candidate.load < fairLoad &&
 			!slices.Contains(g.slots[:], candidate) && g.countZoneConflicts(slot, candidate) == 0 {
 			return candidate
@@ -275,14 +293,17 @@ func (l *layout) assignSlot(g *group, slot int, holder *node) {
 	}
 }
 
-// findNextExpiry returns the time at which the next reservation ends.
+// findNextExpiry returns the time at which the next reservation ends, or surplus
+// nodes retire.
 func (l *layout) findNextExpiry(now time.Duration) time.Duration {
 	earliest := never
 	if l == nil {
 		return earliest
 	}
-	if l.unknown.reservedUntil > now {
-		earliest = l.unknown.reservedUntil
+	for _, deadline := range []time.Duration{l.unknown.reservedUntil, l.retireAt} {
+		if deadline > now {
+			earliest = min(earliest, deadline)
+		}
 	}
 	for _, known := range l.nodes {
 		if !known.isAvailable() && known.reservedUntil > now {

@@ -1,10 +1,11 @@
 // Package placement decides each partition's home and voters. It is the
-// coordinator's side of rules M4, M9, R5 and R7 to R10 of docs/protocol.md.
+// coordinator's side of rules M4, M9, R5 and R7 to R11 of docs/protocol.md.
 //
-// A Planner works in two stages. The layout (layout.go, balance.go) names the
-// nodes that should hold each partition. It is advice that lives in the leader's
-// memory, and safety never depends on it. The reconfiguration rules
-// (reconfigure.go) then take each partition one legal step toward the layout.
+// A Planner works in two stages. The layout (layout.go, selection.go,
+// balance.go) names the nodes that should hold each partition. It is advice that
+// lives in the leader's memory, and safety never depends on it. The
+// reconfiguration rules (reconfigure.go) then take each partition one legal step
+// toward the layout.
 package placement
 
 import (
@@ -33,6 +34,12 @@ type Config struct {
 	// DrainDelay is how long the seats of a draining node stay reserved while
 	// it is still a member.
 	DrainDelay time.Duration
+	// MinVoterNodeCount is the fewest nodes that are selected to hold seats, if
+	// that many exist (R11).
+	MinVoterNodeCount int
+	// RetirementDelay is how long a node that is no longer selected keeps its
+	// seats, so that a temporary drop in the member count moves no data.
+	RetirementDelay time.Duration
 	// RebalanceDelay is the time from a membership change to the first
 	// rebalancing step, and RebalanceInterval the time between steps.
 	RebalanceDelay, RebalanceInterval time.Duration
@@ -50,6 +57,8 @@ func DefaultConfig() Config {
 	return Config{
 		ReplacementDelay:  6 * time.Second,
 		DrainDelay:        30 * time.Second,
+		MinVoterNodeCount: 6,
+		RetirementDelay:   5 * time.Minute,
 		RebalanceDelay:    2 * time.Second,
 		RebalanceInterval: 250 * time.Millisecond,
 		MaxHomeMoves:      128,
@@ -70,6 +79,8 @@ type Input struct {
 	Removed, Draining []clustermap.Incarnation
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
+	// Coordinators names the nodes that are the last choice for seats (R11).
+	Coordinators []string
 }
 
 // Planner computes the changes of the map during one leader term. It is not
@@ -202,12 +213,12 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	markLostDisks(draft, input.LostDisks)
 	assignOrphanedHomes(draft)
-	if p.layout.update(draft, now) {
+	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
 	}
 	if now >= p.rebalanceAt {
 		p.rebalanceAt = never
-		if p.layout.rebalance()+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
+		if p.layout.rebalance(now)+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
 			p.rebalanceAt = now + p.config.RebalanceInterval
 		}
 	}

@@ -165,7 +165,8 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodes := makeJoiners(0, 1+random.IntN(9), 1+random.IntN(3))
 	c := newEmptyCluster(t, 1+random.IntN(len(nodes)), 1+random.IntN(48))
-	c.config.RepairInterval = time.Minute
+	c.current.Settings.NodesPerVoter = uint32(seed % 3 * 2)
+	c.config.RepairInterval, c.config.MinVoterNodeCount, c.config.RetirementDelay = time.Minute, replicaCount, 5*time.Second
 	c.changeLeader()
 	for range 150 {
 		var input Input
@@ -208,7 +209,7 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 }
 
 func TestRandomFaultsKeepRulesAndConverge(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(900) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			final := runRandomFaults(t, seed)
 			require.True(t, Diagnose(final).IsSettled, "%+v", Diagnose(final))

@@ -63,7 +63,7 @@ func (c *cluster) configure(chosen settings) {
 	founder := c.nodes[0]
 	err := membership.CreateCluster(c.buildConfig(founder).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
-		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm,
+		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm, NodesPerVoter: chosen.nodesPerVoter,
 	}, founder.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)

@@ -23,6 +23,7 @@ type settings struct {
 	// savesFirstDisk makes the founder's old disk one that names it the sole voter (M6).
 	savesFirstDisk bool
 	firstHomeTerm  uint64
+	nodesPerVoter  uint32
 	// config lacks only each node's identity.
 	config        core.Config
 	leaseDuration time.Duration
@@ -79,6 +80,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.faultPhase = drawOne[time.Duration](random, 5, 8, 14) * s.leaseDuration
 	s.faultsDuringFormation = random.IntN(10) == 0
 	drawLimits(&s.config, random)
+	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
 	return s
 }
 
@@ -129,6 +131,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)
 	placement.RepairInterval = drawOne(random, placement.RepairInterval, 4*lease, 2*lease, lease/2)
 	placement.MaxHomeMoves = drawOne(random, placement.MaxHomeMoves, 1)
+	placement.MinVoterNodeCount = drawOne(random, placement.MinVoterNodeCount, 4, 3, 3)
+	placement.RetirementDelay = drawOne(random, placement.RetirementDelay, 2*lease, lease/4)
 
 	replication := &config.Replication
 	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)

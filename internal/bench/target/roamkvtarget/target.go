@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/roamkv/roamkv"
@@ -33,19 +34,30 @@ type Target struct{}
 
 // Deploy creates the cluster on the machine of node 0.
 func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, error) {
-	if len(plan.Options) > 0 {
-		return nil, fmt.Errorf("--target-option is %v, but the target roamkv has no options", plan.Options)
+	options, err := buildClusterOptions(plan)
+	if err != nil {
+		return nil, err
 	}
 	if plan.FindMachine(0) != plan.MachineIndex || plan.IsResumed {
 		return deployment{}, nil
 	}
 	config := buildConfig(plan, 0)
 	config.Logger = slog.New(slog.DiscardHandler)
-	options := roamkv.ClusterOptions{Nodes: plan.Workload.Nodes, Durability: roamkv.Durability(plan.Durability)}
 	if err := roamkv.CreateCluster(config, options); err != nil {
 		return nil, fmt.Errorf("create the cluster: %w", err)
 	}
 	return deployment{}, nil
+}
+
+func buildClusterOptions(plan *target.Plan) (roamkv.ClusterOptions, error) {
+	options := roamkv.ClusterOptions{Nodes: plan.Workload.Nodes, Durability: roamkv.Durability(plan.Durability)}
+	for name, value := range plan.Options {
+		var err error
+		if options.NodesPerVoter, err = strconv.Atoi(value); err != nil || name != "nodes-per-voter" {
+			return options, fmt.Errorf("--target-option is %s=%s, but the target roamkv has only nodes-per-voter=INTEGER", name, value)
+		}
+	}
+	return options, nil
 }
 
 // Connect starts the node.
