@@ -40,9 +40,7 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 		m.addExpulsion(sample.At)
 	}
 	m.previous.Health = sample.Health
-	if sample.Health.IsLeader {
-		m.markLeaderEvents(sample.At)
-	}
+	m.markEvents(sample.Health, sample.At)
 	if sample.Counters != nil {
 		m.addCounters(sample.Counters, sample.At)
 	}
@@ -63,6 +61,9 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	if sample.Health.IsLeader {
 		share.LeaderCPU = share.CPU
 	}
+	if sample.Health.IsVoter {
+		share.VoterCPU, share.VoterResidentBytes, share.VoterCount = share.CPU, share.ResidentBytes, 1
+	}
 	for ; m.nextIndex < endIndex; m.nextIndex++ {
 		if m.nextIndex == endIndex-1 {
 			share.Epoch, share.IsDegraded = sample.Health.Epoch, sample.Health.IsDegraded
@@ -72,12 +73,13 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	m.previous.CPU = sample.CPU
 }
 
-// markLeaderEvents marks the events that hit this node just after it was seen to lead.
-func (m *ProcessMeter) markLeaderEvents(at time.Duration) {
+// markEvents records the roles of this node in the events that hit it just after at.
+func (m *ProcessMeter) markEvents(health target.Health, at time.Duration) {
 	for index := range m.load.Events {
 		event := &m.load.Events[index]
 		if lead := event.At.Duration() - at; lead >= 0 && lead <= 2*worker.SampleInterval && event.HasNode(m.node) {
-			m.totals.Events[index].HitsLeader = true
+			totals := &m.totals.Events[index]
+			totals.HitsLeader, totals.HitsVoter = totals.HitsLeader || health.IsLeader, totals.HitsVoter || health.IsVoter
 		}
 	}
 }

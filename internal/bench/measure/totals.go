@@ -92,8 +92,8 @@ type Event struct {
 	StalledDisplaced, StalledOthers int64
 	// Slices divides the window into periods of StallThreshold.
 	Slices []Slice
-	// HitsLeader is set if one of the event's nodes was the leader.
-	HitsLeader bool
+	// HitsLeader and HitsVoter are set if one of the event's nodes had that role.
+	HitsLeader, HitsVoter bool
 }
 
 // Slice is a sample of the records that were not displaced: those that were
@@ -109,6 +109,7 @@ func (e *Event) merge(other *Event) {
 	e.StalledOthers += other.StalledOthers
 	e.addSlices(other.Slices)
 	e.HitsLeader = e.HitsLeader || other.HitsLeader
+	e.HitsVoter = e.HitsVoter || other.HitsVoter
 }
 
 func (e *Event) addSlices(slices []Slice) {
@@ -131,19 +132,31 @@ type Interval struct {
 	LeaderCPU     time.Duration
 	ResidentBytes int64
 	WorkerCount   int
+	// The Voter fields are the parts of those above from nodes that store copies.
+	VoterCPU           time.Duration
+	VoterResidentBytes int64
+	VoterCount         int
 	// IsDegraded is the view of the highest Epoch that any node had.
 	Epoch      uint64
 	IsDegraded bool
+}
+
+// AddResources adds the CPU time, memory and process counts of other.
+func (i *Interval) AddResources(other *Interval) {
+	i.CPU += other.CPU
+	i.LeaderCPU += other.LeaderCPU
+	i.ResidentBytes += other.ResidentBytes
+	i.WorkerCount += other.WorkerCount
+	i.VoterCPU += other.VoterCPU
+	i.VoterResidentBytes += other.VoterResidentBytes
+	i.VoterCount += other.VoterCount
 }
 
 func (i *Interval) merge(other *Interval) {
 	i.Latency.Merge(&other.Latency)
 	i.Completed += other.Completed
 	i.Takeovers += other.Takeovers
-	i.CPU += other.CPU
-	i.LeaderCPU += other.LeaderCPU
-	i.ResidentBytes += other.ResidentBytes
-	i.WorkerCount += other.WorkerCount
+	i.AddResources(other)
 	if other.Epoch > i.Epoch {
 		i.Epoch, i.IsDegraded = other.Epoch, other.IsDegraded
 	}

@@ -89,11 +89,8 @@ func (b *builder) buildSteady() Steady {
 		last := start + worker.SampleInterval - 1
 		if last < b.load.Duration.Duration() && b.load.FindWindow(start) == workload.Steady && b.load.FindWindow(last) == workload.Steady {
 			sum.Completed += interval.Completed
-			sum.CPU += interval.CPU
-			sum.LeaderCPU += interval.LeaderCPU
+			sum.AddResources(&interval)
 			intervalCount++
-			sum.ResidentBytes += interval.ResidentBytes
-			sum.WorkerCount += interval.WorkerCount
 		}
 	}
 	length := b.measureWindow(workload.Steady)
@@ -103,6 +100,8 @@ func (b *builder) buildSteady() Steady {
 		LeaderCores:     computeRatio(sum.LeaderCPU, time.Duration(intervalCount)*worker.SampleInterval),
 		CoresPerNode:    computeRatio(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
 		RSSMBPerNode:    computeRatio(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
+		CoresPerVoter:   computeRatio(sum.VoterCPU, time.Duration(sum.VoterCount)*worker.SampleInterval),
+		RSSMBPerVoter:   computeRatio(sum.VoterResidentBytes, sum.VoterCount) / bytesPerMB,
 		Traffic:         buildTraffic(&b.totals.Steady, length),
 	}
 }

@@ -18,6 +18,7 @@ func (b *builder) buildEvent(index int) Event {
 		AtSeconds:                 Figure(event.At),
 		WindowEndSeconds:          Figure(event.GetWindowEnd().Seconds()),
 		HitsLeader:                totals.HitsLeader,
+		HitsVoter:                 totals.HitsVoter,
 		ResumeSeconds:             Figure(totals.ResumeTime.Seconds()),
 		UnaffectedP99:             buildLatency(&totals.Unaffected).P99,
 		RedundancyRestoredSeconds: b.measureRestoration(event),

@@ -112,6 +112,8 @@ type Steady struct {
 	OpsPerCPUSecond Figure `json:"ops_per_cpu_s"`
 	CoresPerNode    Figure `json:"cores_per_node"`
 	LeaderCores     Figure `json:"leader_cores"`
+	CoresPerVoter   Figure `json:"cores_per_voter"`
+	RSSMBPerVoter   Figure `json:"rss_mb_per_voter"`
 	RSSMBPerNode    Figure `json:"rss_mb_per_node"`
 	Traffic
 }
@@ -132,6 +134,7 @@ type Event struct {
 	AtSeconds                 Figure          `json:"at_s"`
 	WindowEndSeconds          Figure          `json:"window_end_s"`
 	HitsLeader                bool            `json:"hits_leader"`
+	HitsVoter                 bool            `json:"hits_voter"`
 	DisplacedDevices          int             `json:"displaced_devices"`
 	ResumeSeconds             Figure          `json:"resume_s"`
 	MaxStallSeconds           Figure          `json:"max_stall_s"`

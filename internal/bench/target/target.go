@@ -124,6 +124,8 @@ type Health struct {
 	IsDegraded bool
 	// IsLeader is set on the node that decides the membership.
 	IsLeader bool
+	// IsVoter is set on a node that stores copies of records.
+	IsVoter bool
 }
 
 // Counters are cumulative since the worker started.

@@ -44,6 +44,10 @@ func (o *observer) GetHealth() target.Health {
 		o.health.IsDegraded = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
 			return countLiveVoters(current, partition) < o.copyCount
 		})
+		self := o.internal.Self()
+		o.health.IsVoter = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
+			return clustermap.HasSeat(partition.Voters, self)
+		})
 	}
 	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
 	return o.health
