@@ -40,13 +40,13 @@ var layers = [][]string{
 	{"internal/placement", "internal/record"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
 	{"internal/versioned", "internal/credentials", "internal/access", "internal/history"},
-	{"internal/wire", "internal/clock", "internal/freeport", "internal/wakeup"},
+	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup"},
 }
 
 // purePackages do no I/O, so that the simulator runs them deterministically.
 var purePackages = []string{
 	"internal/core", "internal/ownership", "internal/replication", "internal/membership", "internal/placement",
-	"internal/record", "internal/clustermap", "internal/versioned", "internal/wire", "internal/clock",
+	"internal/record", "internal/clustermap", "internal/versioned", "internal/wire", "internal/clock", "internal/keytable",
 }
 
 // libraryModules are all that an application links by importing the root package.

@@ -124,7 +124,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
-		replaceText("ownership/rebuild.go", "ack.Pages = append(", "for _, named := range page.Claims { d.listings[named.Key] = listing{owner: from, sequence: named.Sequence} }; ack.Pages = append("),
+		replaceText("ownership/rebuild.go", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
 	},
 	{
 		"O8 a key is unowned before all have reported", "ownership.TestRaceLookupPrecedesOwnersReport simulator.TestRaceDrainMovesHome",

@@ -27,8 +27,8 @@ func (l *Layer) auditDirectories() {
 		l.auditor.nextPartition = (l.auditor.nextPartition + 1) % clustermap.PartitionID(len(l.clusterMap.Partitions))
 	}
 	claims := claimsByNode{}
-	for _, key := range slices.Sorted(maps.Keys(d.listings)) {
-		if listed := d.listings[key]; l.clusterMap.IsMember(listed.owner) {
+	for key, listed := range d.listings.all() {
+		if l.clusterMap.IsMember(listed.owner) {
 			claims[listed.owner] = append(claims[listed.owner], listed.makeClaim(key))
 		} else {
 			d.removeListing(key)
@@ -68,7 +68,7 @@ func (l *Layer) handleDisown(from clustermap.Incarnation, message *disown) {
 		if d == nil {
 			continue
 		}
-		if listed := d.listings[named.Key]; listed.owner == from && listed.sequence == named.Sequence {
+		if listed := d.listings.get(named.Key); listed.owner == from && listed.sequence == named.Sequence {
 			d.removeListing(named.Key)
 		}
 	}
@@ -78,7 +78,7 @@ func (l *Layer) handleDisown(from clustermap.Incarnation, message *disown) {
 // may then be gone because it has handed over.
 func (d *directory) removeListing(key string) {
 	if d.findTransfer(key) == nil {
-		delete(d.listings, key)
+		d.listings.remove(key)
 	}
 }
 

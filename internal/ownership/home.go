@@ -11,23 +11,12 @@ import (
 type directory struct {
 	term        uint64
 	lastCounter uint64
-	listings    map[string]listing
+	listings    listingTable
 	// queues holds the lookups that wait for a transfer or for the rebuild (O3).
 	queues map[string]*lookupQueue
 	// unreported maps each member that has yet to finish its report to the
 	// index of its next page. The rebuild is complete when it is empty (O8).
 	unreported map[clustermap.Incarnation]uint32
-}
-
-// listing names the owner of one record. It is void if the owner is no member (O9).
-type listing struct {
-	owner    clustermap.Incarnation
-	sequence uint64
-	lookupID uint64
-}
-
-func (s listing) makeClaim(key string) claim {
-	return claim{Key: key, Sequence: s.sequence, LookupID: s.lookupID}
 }
 
 // lookupQueue is the state of a key that cannot be served at once.
@@ -111,11 +100,7 @@ func (l *Layer) handleLookup(from clustermap.Incarnation, message *lookup) {
 
 // isResolved reports whether the directory knows if key has an owner (O8).
 func (d *directory) isResolved(key string) bool {
-	if len(d.unreported) == 0 {
-		return true
-	}
-	_, isListed := d.listings[key]
-	return isListed
+	return len(d.unreported) == 0 || d.listings.get(key).owner != 0
 }
 
 func (d *directory) getQueue(key string) *lookupQueue {
@@ -169,7 +154,7 @@ func (l *Layer) serveQueue(d *directory, key string) {
 // serveLookup handles a lookup of a resolved key with no transfer in flight.
 func (l *Layer) serveLookup(d *directory, request waitingLookup) {
 	message, received := request.message, request.getAttempt()
-	current := d.listings[message.Key]
+	current := d.listings.get(message.Key)
 	if !l.clusterMap.IsMember(current.owner) {
 		current = listing{}
 	}
@@ -178,7 +163,7 @@ func (l *Layer) serveLookup(d *directory, request waitingLookup) {
 		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictLocated, Owner: current.owner, Sequence: current.sequence})
 	case current.owner == 0:
 		sequence := d.allocateSequence()
-		d.listings[message.Key] = listing{owner: request.from, sequence: sequence, lookupID: message.ID}
+		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
 		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
 	case message.Purpose == purposeForward:
 		l.host.Send(current.owner, &relay{
@@ -236,7 +221,7 @@ func (l *Layer) finishTransfer(pending *pendingTransfer, result transferResult, 
 	received := pending.message.Attempt
 	received.Hops = hops
 	if result != transferRefused {
-		d.listings[key] = listing{owner: received.Origin, sequence: sequence, lookupID: received.ID}
+		d.listings.put(key, listing{owner: received.Origin, sequence: sequence, lookupID: received.ID})
 	}
 	switch result {
 	case transferRefused:

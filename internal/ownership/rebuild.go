@@ -36,7 +36,6 @@ func (l *Layer) resetDirectory(id clustermap.PartitionID) {
 	}
 	d := &directory{
 		term:       partition.HomeTerm,
-		listings:   map[string]listing{},
 		queues:     map[string]*lookupQueue{},
 		unreported: map[clustermap.Incarnation]uint32{},
 	}
@@ -66,7 +65,7 @@ func (l *Layer) handleReport(from clustermap.Incarnation, message *report) {
 
 func (l *Layer) applyReportPage(d *directory, from clustermap.Incarnation, page reportPage) {
 	for _, reported := range page.Claims {
-		d.listings[reported.Key] = listing{owner: from, sequence: reported.Sequence}
+		d.listings.put(reported.Key, listing{owner: from, sequence: reported.Sequence})
 		l.serveQueue(d, reported.Key)
 	}
 	d.unreported[from]++

@@ -57,7 +57,7 @@ func (l *Layer) Stats() Stats {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
 	for _, d := range l.directories {
-		stats.DirectoryEntries += len(d.listings)
+		stats.DirectoryEntries += d.listings.len()
 		if len(d.unreported) > 0 {
 			stats.RebuildingPartitions++
 		}

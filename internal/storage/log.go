@@ -64,10 +64,8 @@ type Stats struct {
 func (l *Log) GetHeader(partition uint32, key string) (versioned.Header, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if row := l.index.findRow(partition, key); row != nil {
-		return row.getHeader(), true
-	}
-	return versioned.Header{}, false
+	row, found := l.index.findRow(partition, key)
+	return row.header, found
 }
 
 // Get returns the copy of key. An error means a bad disk, and also sets Err.
@@ -94,13 +92,13 @@ func (l *Log) readEntry(partition uint32, key string) ([]byte, location, error) 
 	l.retireMutex.RLock()
 	defer l.retireMutex.RUnlock()
 	l.mutex.Lock()
-	row := l.index.findRow(partition, key)
-	if row == nil {
+	row, found := l.index.findRow(partition, key)
+	if !found {
 		l.mutex.Unlock()
 		return nil, 0, nil
 	}
 	l.counters.ReadRequests++
-	at, encoded := row.location, make([]byte, row.getLength())
+	at, encoded := row.location, make([]byte, row.length)
 	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
 	file := l.findSegment(at.getSegment()).file
 	l.mutex.Unlock()
@@ -161,8 +159,8 @@ func (l *Log) Range(partition uint32, visit func(key string, header versioned.He
 	if table == nil {
 		return
 	}
-	for index := range table.rows {
-		if row := &table.rows[index]; !visit(table.getKey(row), row.getHeader()) {
+	for key, encoded := range table.rows.All() {
+		if !visit(key, decodeRow(encoded).header) {
 			return
 		}
 	}

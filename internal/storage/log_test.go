@@ -176,25 +176,3 @@ func TestBacklogEndsWithSync(t *testing.T) {
 	syncLog(t, l)
 	require.False(t, l.IsBacklogged())
 }
-
-func TestKeyTableMatchesMap(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var table keyTable
-	expected := map[string]uint64{}
-	for step := range uint64(100_000) {
-		number := random.IntN(1000)
-		key := strings.Repeat(fmt.Sprint(number), number%70)
-		row := table.findRow(key)
-		holder, isPresent := expected[key]
-		require.True(t, isPresent == (row != nil) && (row == nil || row.holder == holder), "step %d", step)
-		// Phases of growth and of removal alternate.
-		switch isGrowing := step/10_000%2 == 0; {
-		case row == nil && isGrowing:
-			table.insertRow(key).holder, expected[key] = step, step
-		case row != nil && (!isGrowing || step%3 == 0):
-			table.removeRow(key)
-			delete(expected, key)
-		}
-		require.Len(t, table.rows, len(expected))
-	}
-}

@@ -1,0 +1,207 @@
+// Package keytable is a hash table from a string to a few integers, for state
+// that a node keeps about every record. It has no pointers for the garbage
+// collector to follow, and takes about a third of the memory of a Go map.
+package keytable
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"iter"
+	"math/bits"
+	"slices"
+	"unsafe"
+)
+
+// Rows are consecutive in one array, and each is a multiple of rowAlignment.
+//
+//	+------------+-----+----------+----------------------+
+//	| key length | key | capacity | fields, then padding |
+//	+------------+-----+----------+----------------------+
+//
+// The key length and the fields are unsigned varints. Trailing fields that are 0
+// are omitted, and the padding is zeros. The capacity is one byte: the length
+// of what follows it, and deletedBit.
+const (
+	rowAlignment = 4
+	deletedBit   = 0x80
+)
+
+// MaxFieldCount is the number of fields that always fit in a row.
+const MaxFieldCount = (deletedBit - rowAlignment) / binary.MaxVarintLen64
+
+// Table maps keys to fields. The zero value is an empty table. It is not safe
+// for concurrent use.
+type Table struct {
+	// slots is probed linearly, and its length is a power of two. A slot is 0,
+	// or one more than the offset of a row in units of rowAlignment.
+	slots []uint32
+	// The bytes of a key in rows never change, so strings may alias them.
+	rows         []byte
+	keyCount     int
+	deletedBytes int
+}
+
+// Row is the encoded fields of one key. It is valid until the table changes.
+type Row []byte
+
+// Decode fills fields. Those beyond the stored ones are 0.
+func (r Row) Decode(fields []uint64) {
+	for index := range fields {
+		var length int
+		fields[index], length = binary.Uvarint(r)
+		r = r[length:]
+	}
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// Len returns the number of keys.
+func (t *Table) Len() int { return t.keyCount }
+
+// Get returns the row of key, or else a row whose fields are all 0.
+func (t *Table) Get(key string) (row Row, found bool) {
+	if t.keyCount == 0 {
+		return nil, false
+	}
+	_, tail := t.findSlot(key)
+	if tail == nil {
+		return nil, false
+	}
+	return tail[1:], true
+}
+
+// Put sets the fields of key, of which there are at most MaxFieldCount. It copies key.
+func (t *Table) Put(key string, fields ...uint64) {
+	var buffer [MaxFieldCount * binary.MaxVarintLen64]byte
+	encoded := buffer[:encodeFields(buffer[:], fields)]
+	if row, found := t.Get(key); found && len(encoded) <= len(row) {
+		clear(row[copy(row, encoded):])
+		return
+	}
+	t.Delete(key)
+	t.appendRow(key, encoded)
+}
+
+// Delete removes key, if it is present.
+func (t *Table) Delete(key string) {
+	if t.keyCount == 0 {
+		return
+	}
+	slot, tail := t.findSlot(key)
+	if tail == nil {
+		return
+	}
+	_, _, size := parseRow(t.getRowsFrom(slot))
+	tail[0] |= deletedBit
+	t.keyCount--
+	t.deletedBytes += size
+	t.clearSlot(slot)
+	if t.keyCount == 0 {
+		*t = Table{}
+	} else if t.deletedBytes > len(t.rows)/2 {
+		t.rebuild(0)
+	}
+}
+
+// All iterates in an order that depends only on the calls made so far. The loop
+// may delete the current key. A key that it keeps pins the table's present memory.
+func (t *Table) All() iter.Seq2[string, Row] {
+	return func(yield func(string, Row) bool) {
+		for rest := t.rows; len(rest) > 0; {
+			key, tail, size := parseRow(rest)
+			if tail[0]&deletedBit == 0 && !yield(key, tail[1:]) {
+				return
+			}
+			rest = rest[size:]
+		}
+	}
+}
+
+// encodeFields returns the length of the encoding without its trailing zeros.
+func encodeFields(buffer []byte, fields []uint64) (length int) {
+	end := 0
+	for _, field := range fields {
+		if end += binary.PutUvarint(buffer[end:], field); field != 0 {
+			length = end
+		}
+	}
+	return length
+}
+
+// parseRow splits the first row of rows. tail begins with the capacity.
+func parseRow(rows []byte) (key string, tail []byte, size int) {
+	keyLength, keyStart := binary.Uvarint(rows)
+	keyEnd := keyStart + int(keyLength)
+	size = keyEnd + 1 + int(rows[keyEnd]&^deletedBit)
+	return unsafe.String(&rows[keyStart], keyLength), rows[keyEnd:size], size
+}
+
+func (t *Table) getRowsFrom(slot int) []byte { return t.rows[int(t.slots[slot]-1)*rowAlignment:] }
+
+func (t *Table) hashKey(key string) int {
+	return int(maphash.String(hashSeed, key) & uint64(len(t.slots)-1))
+}
+
+// findSlot returns the slot of key and the tail of its row, or else an empty slot and nil.
+func (t *Table) findSlot(key string) (slot int, tail []byte) {
+	for slot = t.hashKey(key); t.slots[slot] != 0; slot = (slot + 1) & (len(t.slots) - 1) {
+		if candidate, tail, _ := parseRow(t.getRowsFrom(slot)); candidate == key {
+			return slot, tail
+		}
+	}
+	return slot, nil
+}
+
+// fillSlot indexes the row at offset, whose key has no slot yet.
+func (t *Table) fillSlot(key string, offset int) {
+	slot := t.hashKey(key)
+	for t.slots[slot] != 0 {
+		slot = (slot + 1) & (len(t.slots) - 1)
+	}
+	t.slots[slot] = uint32(offset/rowAlignment + 1)
+}
+
+// clearSlot empties a slot, and moves back the later ones whose probes crossed it.
+func (t *Table) clearSlot(empty int) {
+	mask := len(t.slots) - 1
+	for slot := (empty + 1) & mask; t.slots[slot] != 0; slot = (slot + 1) & mask {
+		key, _, _ := parseRow(t.getRowsFrom(slot))
+		if (slot-t.hashKey(key))&mask >= (slot-empty)&mask {
+			t.slots[empty], empty = t.slots[slot], slot
+		}
+	}
+	t.slots[empty] = 0
+}
+
+// appendRow adds a key that is absent.
+func (t *Table) appendRow(key string, encoded []byte) {
+	var buffer [binary.MaxVarintLen64]byte
+	keyLength := binary.AppendUvarint(buffer[:0], uint64(len(key)))
+	fieldsStart := len(keyLength) + len(key) + 1
+	size := (fieldsStart + len(encoded) + rowAlignment - 1) / rowAlignment * rowAlignment
+	if len(t.rows)+size > cap(t.rows) || t.keyCount >= len(t.slots)*3/4 {
+		t.rebuild(size)
+	}
+	offset := len(t.rows)
+	t.rows = append(append(t.rows, keyLength...), key...)
+	t.rows = append(append(t.rows, byte(size-fieldsStart)), encoded...)
+	t.rows = t.rows[:offset+size] // unused capacity is zeros
+	t.fillSlot(key, offset)
+	t.keyCount++
+}
+
+// rebuild moves the live rows to new arrays, with room for one more row of
+// extraBytes. The rows can then grow by an eighth, where append would waste more.
+func (t *Table) rebuild(extraBytes int) {
+	rest, liveBytes := t.rows, len(t.rows)-t.deletedBytes
+	t.rows, t.deletedBytes = slices.Grow([]byte(nil), liveBytes+liveBytes/8+extraBytes), 0
+	t.slots = make([]uint32, 1<<bits.Len(uint(t.keyCount*4/3+4)))
+	for len(rest) > 0 {
+		key, tail, size := parseRow(rest)
+		if tail[0]&deletedBit == 0 {
+			t.fillSlot(key, len(t.rows))
+			t.rows = append(t.rows, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+}
