@@ -51,7 +51,7 @@ var purePackages = []string{
 
 // libraryModules are all that an application links by importing the root package.
 var libraryModules = []string{
-	modulePath, "github.com/google/renameio/v2", "github.com/klauspost/cpuid/v2", "github.com/puzpuzpuz/xsync/v4",
+	modulePath, "github.com/google/renameio/v2", "github.com/klauspost/cpuid/v2",
 	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/time",
 	"google.golang.org/protobuf",
 }

@@ -55,7 +55,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	// The sweeper treats the arrival as a use, but it is no operation.
 	e.useCount.Store(1)
 	l.stats.Operations--
-	l.entries.Store(key, e)
+	l.entries.add(e)
 	l.entrySet.add(e)
 	l.ownedBytes += e.estimateSize()
 	return e
@@ -65,7 +65,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 func (l *Layer) removeEntry(e *entry) {
 	e.readable.clear()
 	l.revokeHandle(e)
-	l.entries.Delete(e.key)
+	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.ownedBytes -= e.estimateSize()
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
@@ -100,10 +100,7 @@ func (e *entry) hasHandle(token uint64) bool {
 	return e.sequence == token && e.hasCurrentHandle.Load()
 }
 
-func (l *Layer) findEntry(key string) *entry {
-	e, _ := l.entries.Load(key)
-	return e
-}
+func (l *Layer) findEntry(key string) *entry { return l.entries.find(key) }
 
 func (l *Layer) findServingEntry(key string) *entry {
 	if e := l.findEntry(key); e != nil && e.isServing() {

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/puzpuzpuz/xsync/v4"
-
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/versioned"
@@ -74,7 +72,7 @@ type Layer struct {
 	auditor      auditor
 
 	// Owner.
-	entries         *xsync.Map[string, *entry]
+	entries         entryTable
 	entrySet        indexedSet[*entry]
 	workSet         indexedSet[*work]
 	freeWork        []*work
@@ -98,7 +96,6 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		locates:         map[uint64]*task{},
 		directories:     map[clustermap.PartitionID]*directory{},
 		lastLookupID:    map[clustermap.Incarnation]uint64{},
-		entries:         xsync.NewMap[string, *entry](),
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
 	l.InstallMap(clusterMap)
