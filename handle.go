@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
 )
 
 // Handle is the exclusive claim of one session on a record. It keeps the
@@ -21,11 +22,43 @@ type Handle struct {
 // and returns a new handle. The record need not exist. Contention never
 // refuses an acquire: competing calls take turns.
 func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Handle, error) {
-	request := ownership.Request{Action: ownership.Acquire, Key: key}
+	c := calls.Get().(*call)
+	defer c.recycle()
+	return n.acquire(ctx, &c.request, key, options)
+}
+
+// AcquireAndApply is [Node.Acquire] followed by changes, as one atomic step. It
+// also returns the record as it was before the changes. It takes one commit,
+// where an Acquire with a generation and a write take two.
+//
+// If a change fails, none is applied and there is no handle, but earlier handles
+// are fenced. After [ErrOutcomeUnknown], all of the changes may have been applied.
+func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
+	c := calls.Get().(*call)
+	defer c.recycle()
+	request := &c.request
+	request.Operations, request.Results = append(c.operations[:0], record.Read()), c.results[:0]
+	for index := range changes {
+		if err := changes[index].err; err != nil {
+			return nil, Record{}, err
+		}
+		request.Operations = append(request.Operations, changes[index].operation)
+	}
+	if handle, err = n.acquire(ctx, request, key, options); err != nil {
+		return nil, Record{}, err
+	}
+	return handle, Record{request.Results[0].Record()}, nil
+}
+
+func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
+	request.Action, request.Key = ownership.Acquire, key
 	for _, option := range options {
 		request.Generation = option.generation
 	}
-	if err := n.internal.Execute(ctx, &request); err != nil {
+	if err := n.internal.Execute(ctx, request); err != nil {
+		return nil, err
+	}
+	if _, err := summarizeResults(request.Results); err != nil {
 		return nil, err
 	}
 	return &Handle{target{node: n, key: key, handle: request.Handle}}, nil

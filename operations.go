@@ -136,12 +136,21 @@ func (t target) Persist(ctx context.Context, options ...Option) error {
 	return err
 }
 
-// runWithDuration runs the operation that build makes from duration, rounded up
-// to milliseconds. It rejects a duration that is not positive, because an unset
-// variable would otherwise delete the record or keep it for ever.
+// runWithDuration runs the operation that build makes from duration.
 func (t target) runWithDuration(ctx context.Context, duration time.Duration, options []Option, build func(milliseconds int64) record.Operation) (record.Result, error) {
-	if duration <= 0 {
-		return record.Result{}, fmt.Errorf("%w: the duration is %v, but must be positive", ErrInvalidExpiry, duration)
+	milliseconds, err := convertToMilliseconds(duration)
+	if err != nil {
+		return record.Result{}, err
 	}
-	return t.run(ctx, build((duration-1).Milliseconds()+1), options)
+	return t.run(ctx, build(milliseconds), options)
+}
+
+// convertToMilliseconds rounds duration up. It rejects a duration that is not
+// positive, because an unset variable would otherwise delete the record or keep
+// it for ever.
+func convertToMilliseconds(duration time.Duration) (int64, error) {
+	if duration <= 0 {
+		return 0, fmt.Errorf("%w: the duration is %v, but must be positive", ErrInvalidExpiry, duration)
+	}
+	return (duration - 1).Milliseconds() + 1, nil
 }

@@ -33,7 +33,7 @@ func mergeOptions(options []Option) (merged Option) {
 	return merged
 }
 
-// AcquireOption modifies [Node.Acquire].
+// AcquireOption modifies [Node.Acquire] and [Node.AcquireAndApply].
 type AcquireOption struct {
 	generation uint64
 }

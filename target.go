@@ -49,6 +49,11 @@ type call struct {
 
 var calls = sync.Pool{New: func() any { return new(call) }}
 
+func (c *call) recycle() {
+	*c = call{}
+	calls.Put(c)
+}
+
 // run applies one operation.
 func (t target) run(ctx context.Context, operation record.Operation, options []Option) (record.Result, error) {
 	return t.runStep(ctx, mergeOptions(options), ownership.NoTurn, operation)
@@ -79,8 +84,7 @@ func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn,
 		return record.Result{}, err
 	}
 	result, err := summarizeResults(request.Results)
-	*c = call{}
-	calls.Put(c)
+	c.recycle()
 	return result, err
 }
 

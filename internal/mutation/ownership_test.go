@@ -51,6 +51,14 @@ var ownershipMutations = []mutation{
 		forceFalse("ownership/handover.go", "message.Generation < committed.getLedger().Generation"),
 	},
 	{
+		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
+		replaceText("ownership/execute.go", "} else if isChanged {\n\t\tt.inDoubt = true", "} else if isChanged {"),
+	},
+	{
+		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
+		forceFalse("ownership/execute.go", "request.hasFailedOperation()"),
+	},
+	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
 		forceTrue("ownership/home.go", "d.queues[message.Key] == nil"),
 	},

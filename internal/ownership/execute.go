@@ -61,7 +61,7 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	switch {
 	case request.Action == Acquire:
 		l.stats.Operations++
-		return l.executeAcquire(w, request)
+		return l.executeAcquire(w, t)
 	case request.Action == Execute && request.RequestID != "":
 		t.inDoubt = true
 		encoded := l.executeCall(w, &call{Operations: request.Operations, RequestID: request.RequestID, Fenced: fenced})
@@ -82,9 +82,26 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	return l.convertStatus(result, request)
 }
 
-// executeAcquire checks and records the generation. The previous owner has
+// executeAcquire puts the generation and the operations of an acquire into one
+// write, which after a load is also the write-back (R4).
+func (l *Layer) executeAcquire(w *work, t *task) error {
+	request := t.request
+	if err := w.raiseGeneration(request); err != nil {
+		return err
+	}
+	next, isChanged, result := l.applyOperations(w, request.Operations, request.Results)
+	if result != statusApplied || request.hasFailedOperation() {
+		w.acquirer = nil
+	} else if isChanged {
+		t.inDoubt = true
+		l.setRecord(w, next)
+	}
+	return l.convertStatus(result, request)
+}
+
+// raiseGeneration checks and records the generation. The previous owner has
 // checked it too, unless the record was loaded.
-func (l *Layer) executeAcquire(w *work, request *Request) error {
+func (w *work) raiseGeneration(request *Request) error {
 	if request.Generation == 0 {
 		return nil
 	}

@@ -199,7 +199,7 @@ func (l *Layer) finishJob(e *entry, j job) {
 		l.sendAnswer(j.relay.Attempt, answer{Key: e.key, Verdict: verdictExecuted, BatchID: j.relay.Batch.ID, Outcomes: j.outcomes})
 		return
 	}
-	if j.isAcquire() && j.err == nil {
+	if j.isAcquire() && j.task == e.work.acquirer {
 		l.createHandle(e, j.task.request)
 	}
 	l.completeTask(j.task, j.err)

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -37,7 +38,9 @@ const (
 	// Execute runs operations on a record, wherever it is.
 	Execute Action = iota
 	// Acquire moves a record to this node, fences its earlier handle and
-	// returns a new one. An acquire that fails may still have fenced.
+	// returns a new one. An acquire that fails may still have fenced. Its
+	// operations, if any, commit together with its generation. If one of them
+	// fails, none is applied and there is no handle, although Err is nil.
 	Acquire
 	// Release ends a handle.
 	Release
@@ -102,6 +105,10 @@ type Request struct {
 	AttemptCount int
 
 	task *task
+}
+
+func (r *Request) hasFailedOperation() bool {
+	return slices.ContainsFunc(r.Results, func(result record.Result) bool { return result.Failure != record.NoFailure })
 }
 
 // Location describes where a record is.

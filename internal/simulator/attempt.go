@@ -130,7 +130,7 @@ func (a *attempt) classify(err error) outcome {
 	}
 	// The specification lets any handle end at any time, so an acquire or a
 	// release that returned nothing has no effect on it.
-	if o.action == actionRead || o.action >= actionAcquire {
+	if o.action == actionRead || o.action >= actionAcquire && !o.setsValue {
 		return outcomeNotApplied
 	}
 	return outcomeUnknown

@@ -104,9 +104,12 @@ func (r recordState) apply(o *operation) (recordState, bool) {
 	}
 	switch o.action {
 	case actionAcquire:
-		isLegal := o.result.token > r.token && (o.generation == 0 || o.generation >= r.generation)
-		r.token, r.hasHandle, r.generation = o.result.token, true, max(r.generation, o.generation)
-		return r, isLegal
+		isKnown := o.outcome != outcomeUnknown
+		isLegal := (!isKnown || o.result.token > r.token) && (o.generation == 0 || o.generation >= r.generation)
+		r.token, r.hasHandle, r.generation = max(r.token, o.result.token), isKnown, max(r.generation, o.generation)
+		if !isLegal || !o.setsValue {
+			return r, isLegal
+		}
 	case actionRelease:
 		r.hasHandle = false
 		return r, true
@@ -134,7 +137,7 @@ func (r recordState) apply(o *operation) (recordState, bool) {
 func (r recordState) applyWrite(o *operation) (recordState, bool) {
 	exists := r.value != 0
 	switch {
-	case o.action == actionSet:
+	case o.action == actionSet, o.setsValue:
 		r.value, r.expiry = o.getValue(), nil
 	case o.action == actionSetExpiring:
 		r.value, r.expiry = o.getValue(), o

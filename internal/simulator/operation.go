@@ -66,8 +66,10 @@ type operation struct {
 	key    string
 	action action
 	// token is that of the handle, or 0 for an operation by key.
-	token       uint64
-	generation  uint64
+	token      uint64
+	generation uint64
+	// setsValue makes an acquire carry the read and the write of an actionSet.
+	setsValue   bool
 	timeToLive  time.Duration
 	hasID       bool
 	confirmRead bool
@@ -102,7 +104,7 @@ func (o *operation) getValue() int64 { return o.id * valueSpacing }
 
 // isIdentifiable reports whether every effect of o shows o's id to a later read.
 func (o *operation) isIdentifiable() bool {
-	return o.action == actionSet || o.action == actionCompareAndSwap || o.action == actionUpdate || o.action == actionLock
+	return o.setsValue || o.action == actionSet || o.action == actionCompareAndSwap || o.action == actionUpdate || o.action == actionLock
 }
 
 // isAmbiguous reports whether an unknown outcome of o doubles the checker's search.
@@ -111,8 +113,8 @@ func (o *operation) isAmbiguous() bool {
 }
 
 func (o *operation) String() string {
-	return fmt.Sprintf("#%d %s %s token=%#x generation=%d ttl=%v id=%t confirm=%t turn=%d expected=%v",
-		o.id, o.key, actionNames[o.action], o.token, o.generation, o.timeToLive, o.hasID, o.confirmRead, o.turn, o.expected)
+	return fmt.Sprintf("#%d %s %s token=%#x generation=%d sets=%t ttl=%v id=%t confirm=%t turn=%d expected=%v",
+		o.id, o.key, actionNames[o.action], o.token, o.generation, o.setsValue, o.timeToLive, o.hasID, o.confirmRead, o.turn, o.expected)
 }
 
 func (o *operation) describeOutcome() string {
@@ -131,6 +133,9 @@ func (o *operation) buildRequest() ownership.Request {
 	switch o.action {
 	case actionAcquire:
 		request.Action = ownership.Acquire
+		if o.setsValue {
+			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
+		}
 	case actionRelease:
 		request.Action = ownership.Release
 	case actionLocate:
@@ -170,16 +175,17 @@ func (o *operation) buildWrite() []record.Operation {
 
 // parseResult returns the result of a request that succeeded.
 func (o *operation) parseResult(request *ownership.Request) result {
+	var parsed result
+	if len(request.Operations) > 0 {
+		last := &request.Results[len(request.Results)-1]
+		parsed = parseRecord(request.Results[0].Record())
+		parsed.isApplied = last.Applied
+		if o.action == actionLock {
+			parsed.lockVersion = last.Lock().Version
+		}
+	}
 	if o.action == actionAcquire {
-		return result{token: request.Handle.Token()}
-	}
-	if len(request.Operations) == 0 {
-		return result{}
-	}
-	parsed, last := parseRecord(request.Results[0].Record()), &request.Results[len(request.Results)-1]
-	parsed.isApplied = last.Applied
-	if o.action == actionLock {
-		parsed.lockVersion = last.Lock().Version
+		parsed.token = request.Handle.Token()
 	}
 	return parsed
 }

@@ -125,6 +125,7 @@ func (w *workload) startOperation(p *process, k *key) {
 		if k.generation++; w.drawChance(k.requestIDRate) {
 			o.generation = k.generation + w.random.Uint64N(4)
 		}
+		o.setsValue = k.generation%2 == 0
 	case actionRelease:
 		if o.token == 0 {
 			o.action = actionAcquire

@@ -75,6 +75,21 @@ type Client interface {
 	Close() error
 }
 
+// Combiner is a Client that can do a whole takeover in one atomic call.
+type Combiner interface {
+	// AcquireAndWrite is Acquire, Read, and then Update with payload or, if
+	// payload is empty, Increment.
+	AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (Takeover, error)
+}
+
+// Takeover is the result of AcquireAndWrite. After an error only RetryCount is set.
+type Takeover struct {
+	Handle Handle
+	// Previous is the record before the write.
+	Previous   Contents
+	RetryCount int
+}
+
 // Contents is the result of a read. It is zero if the record does not exist.
 type Contents struct {
 	Payload string

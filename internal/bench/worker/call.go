@@ -16,12 +16,7 @@ const lockTimeToLive = 5 * time.Second
 
 // makeCall makes one call and records it.
 func (w *worker) makeCall(ctx context.Context, op *operation, kind history.Kind, record target.Record, token uint64) error {
-	call := history.Entry{Kind: kind, Token: token}
-	var payload string
-	if kind == history.KindUpdate {
-		call.WriteID = w.nextWriteID.Add(1)
-		payload = w.payloads.generate(op.key, call.WriteID)
-	}
+	call, payload := w.prepareCall(op, kind, token)
 	entry := w.beginCall(op, call)
 	var err error
 	switch kind {
@@ -42,6 +37,16 @@ func (w *worker) makeCall(ctx context.Context, op *operation, kind history.Kind,
 		err = record.(target.Handle).Delete(ctx)
 	}
 	return w.endCall(entry, err)
+}
+
+// prepareCall returns the entry of a call and, for an update, its payload.
+func (w *worker) prepareCall(op *operation, kind history.Kind, token uint64) (call history.Entry, payload string) {
+	call = history.Entry{Kind: kind, Token: token}
+	if kind == history.KindUpdate {
+		call.WriteID = w.nextWriteID.Add(1)
+		payload = w.payloads.generate(op.key, call.WriteID)
+	}
+	return call, payload
 }
 
 // tryLocalRead completes a read on the caller's goroutine if that cannot block.

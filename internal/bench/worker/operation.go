@@ -30,6 +30,8 @@ type operation struct {
 
 	retryCount int
 	lastCall   *history.Entry
+	// isWritten is set once the acquire has made the operation's write too.
+	isWritten bool
 }
 
 // runOperation runs op until it ends or ctx does, and records how it ended.
@@ -39,7 +41,7 @@ func (w *worker) runOperation(ctx context.Context, op *operation) {
 	if op.class == history.ClassTakeover {
 		completion = w.retryCall(ctx, op, history.KindRead)
 	}
-	if completion == history.Succeeded {
+	if completion == history.Succeeded && !op.isWritten {
 		completion = w.retryCall(ctx, op, op.kind)
 	}
 	if completion != history.Succeeded {
@@ -81,7 +83,7 @@ func (w *worker) attemptCall(ctx context.Context, op *operation, kind history.Ki
 	}
 	previousCall := op.lastCall
 	handle, err := w.acquireHandle(ctx, op)
-	if err != nil {
+	if err != nil || op.isWritten {
 		return err
 	}
 	if kind == history.KindRead && op.lastCall != previousCall && op.lastCall.Kind == history.KindRead {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // session is one connection of a device. Its operations run concurrently, since
@@ -54,31 +53,17 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	if s.isSuperseded {
 		return nil, target.ErrStaleGeneration
 	}
-	name := w.load.FormatKey(s.key)
-	entry := w.beginCall(op, history.Entry{Kind: history.KindAcquire, Count: s.generation})
-	handle, retryCount, err := w.client.Acquire(ctx, name, uint64(s.generation))
-	op.retryCount += retryCount
+	var handle target.Handle
+	var err error
+	if combiner := w.findCombiner(op); combiner != nil {
+		handle, err = w.acquireAndWrite(ctx, op, combiner)
+	} else {
+		handle, err = w.acquireRecord(ctx, op)
+	}
 	if err != nil {
 		s.isSuperseded = errors.Is(err, target.ErrStaleGeneration)
-		return nil, w.endCall(entry, err)
-	}
-	entry.Token = handle.Token()
-	err = w.endCall(entry, nil)
-	if carrier, isCarrier := handle.(target.ContentsCarrier); isCarrier {
-		w.recordCarriedRead(op, entry, carrier)
+		return nil, err
 	}
 	s.handle.Store(&handle)
-	return &handle, err
-}
-
-// recordCarriedRead records the contents that an acquire returned as a read at the same time.
-func (w *worker) recordCarriedRead(op *operation, acquire *history.Entry, carrier target.ContentsCarrier) {
-	contents, ok := carrier.TakeAcquiredContents()
-	if !ok {
-		return
-	}
-	op.lastCall = w.appendEntry(op, history.Entry{
-		Kind: history.KindRead, Token: acquire.Token, Invoked: acquire.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
-	})
-	_ = w.endCall(op.lastCall, w.storeContents(op.lastCall, contents)) // a corrupt read needs no retry
+	return &handle, nil
 }

@@ -45,6 +45,8 @@ type Workload struct {
 	RejoinDelay         Seconds   `json:"rejoin_delay_s"`
 	HotKeys             HotKeys   `json:"hot_keys"`
 	Events              []Event   `json:"events"`
+	// SeparateTakeoverCalls makes a takeover's acquire, read and write three calls.
+	SeparateTakeoverCalls bool `json:"separate_takeover_calls,omitempty"`
 }
 
 // ByteRange bounds a log-uniform distribution of sizes.

@@ -165,6 +165,18 @@ func (c *client) Acquire(ctx context.Context, key string, generation uint64) (ta
 	return acquired, 0, nil
 }
 
+func (c *client) AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (target.Takeover, error) {
+	acquired, suffix := &record{client: c, key: key}, payloadSuffix
+	if payload == "" {
+		suffix = countSuffix
+	}
+	if err := acquired.acquire(ctx, generation, clientv3.OpPut(key+suffix, payload)); err != nil {
+		return target.Takeover{}, err
+	}
+	previous, _ := acquired.TakeAcquiredContents()
+	return target.Takeover{Handle: acquired, Previous: previous}, nil
+}
+
 func (c *client) Close() error {
 	c.reads.Close()
 	c.writes.Close()

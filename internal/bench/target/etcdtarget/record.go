@@ -51,11 +51,12 @@ func (r *record) decodeRead(response *etcdserverpb.ResponseOp) (contents target.
 	return contents, token
 }
 
-func (r *record) acquire(ctx context.Context, generation uint64) error {
+func (r *record) acquire(ctx context.Context, generation uint64, firstWrite ...clientv3.Op) error {
 	value := fmt.Sprintf("%020d", generation)
 	// A comparison with the value of a missing key is false.
 	isStale := clientv3.Compare(clientv3.Value(r.key+tokenSuffix), ">", value)
-	operation := clientv3.OpTxn([]clientv3.Cmp{isStale}, nil, []clientv3.Op{r.buildRead(tokenSuffix), clientv3.OpPut(r.key+tokenSuffix, value)})
+	steps := append([]clientv3.Op{r.buildRead(tokenSuffix), clientv3.OpPut(r.key+tokenSuffix, value)}, firstWrite...)
+	operation := clientv3.OpTxn([]clientv3.Cmp{isStale}, nil, steps)
 	result, err := r.client.writes.Execute(ctx, request{r.key, operation})
 	if err != nil {
 		return err

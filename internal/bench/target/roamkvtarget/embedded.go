@@ -41,6 +41,22 @@ func (c *embeddedClient) Acquire(ctx context.Context, key string, generation uin
 	return &embeddedHandle{handle, c.internal}, retryCount, nil
 }
 
+// combiningClient implements target.Combiner. It is a separate type so that
+// respClient, which embeds an embeddedClient, does not.
+type combiningClient struct{ *embeddedClient }
+
+func (c combiningClient) AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (result target.Takeover, err error) {
+	changes := []roamkv.Change{roamkv.SetField(payloadField, payload)}
+	if payload == "" {
+		changes[0] = roamkv.Increment(countField, 1)
+	}
+	handle, previous, err := c.public.AcquireAndApply(node.WithRetryCounter(ctx, &result.RetryCount), key, changes, roamkv.WithGeneration(generation))
+	if result.Previous, err = decodeFields(previous, err); err == nil {
+		result.Handle = &embeddedHandle{handle, c.internal}
+	}
+	return result, err
+}
+
 type embeddedHandle struct {
 	handle   *roamkv.Handle
 	internal *node.Node

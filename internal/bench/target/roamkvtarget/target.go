@@ -68,7 +68,7 @@ func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
 	}
 	embedded := newEmbeddedClient(plan, public)
 	if plan.Interface != "resp" {
-		return embedded, nil
+		return combiningClient{embedded}, nil
 	}
 	client, err := newRESPClient(embedded, plan.GetPort(node, respPortOffset))
 	if err != nil {

@@ -87,6 +87,15 @@ func (c *client) Acquire(ctx context.Context, key string, generation uint64) (ta
 	return acquired, 0, nil
 }
 
+func (c *client) AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (target.Takeover, error) {
+	acquired := c.newRecord(key)
+	if err := acquired.acquire(ctx, generation, payload); err != nil {
+		return target.Takeover{}, err
+	}
+	previous, _ := acquired.TakeAcquiredContents()
+	return target.Takeover{Handle: acquired, Previous: previous}, nil
+}
+
 func (c *client) Close() error {
 	for _, s := range c.shards {
 		s.reads.Close()

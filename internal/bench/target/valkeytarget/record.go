@@ -56,8 +56,9 @@ func (r *record) callFenced(ctx context.Context, name string, arguments ...strin
 	return decodeInteger(reply, err)
 }
 
-func (r *record) acquire(ctx context.Context, generation uint64) error {
-	reply, err := r.callFunction(ctx, "acquire", strconv.FormatUint(generation, 10))
+// acquire takes the optional argument of the function of that name: a payload.
+func (r *record) acquire(ctx context.Context, generation uint64, firstWrite ...string) error {
+	reply, err := r.callFunction(ctx, "acquire", append([]string{strconv.FormatUint(generation, 10)}, firstWrite...)...)
 	if err == nil && reply.IsNil() {
 		err = target.ErrStaleGeneration
 	}

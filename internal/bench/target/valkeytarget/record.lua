@@ -9,17 +9,23 @@ local function is_fenced(key, token)
   return token ~= '' and server.call('HEXISTS', key, 'h' .. token) == 0
 end
 
--- The argument is a generation. A false result means that it is stale.
+-- The first argument is a generation. A false result means that it is stale. The
+-- optional second one is a payload to write, or '' to increment the count. The
+-- result precedes that write.
 server.register_function('acquire', function(keys, args)
-  local key, generation = keys[1], args[1]
+  local key, generation, write = keys[1], args[1], args[2]
   local fields = server.call('HMGET', key, 't', 'g', 'p')
   if fields[2] and tonumber(fields[2]) > tonumber(generation) then return false end
   local previous, payload = fields[1] or '0', fields[3]
   local token = tostring(previous + 1)
   local count = server.call('HGET', key, 'c' .. previous) or COUNT_BIAS
   server.call('HDEL', key, 'h' .. previous, 'c' .. previous)
-  server.call('HSET', key, 't', token, 'g', generation, 'h' .. token, '', 'c' .. token, count)
-  if not payload then server.call('HSET', key, 'p', '') end
+  local next_count = write == '' and string.format('%d', count + 1) or count
+  if not payload or write and write ~= '' then
+    server.call('HSET', key, 't', token, 'g', generation, 'h' .. token, '', 'c' .. token, next_count, 'p', write or '')
+  else
+    server.call('HSET', key, 't', token, 'g', generation, 'h' .. token, '', 'c' .. token, next_count)
+  end
   return {count, payload or '', token}
 end)
 

@@ -92,4 +92,13 @@ func TestFencingSurvivesAFailover(t *testing.T) {
 	unchanged, err := connected.SelectKey("key").Read(ctx)
 	require.NoError(t, err)
 	require.Equal(t, contents, unchanged)
+
+	for _, payload := range []string{"third", ""} {
+		takeover, err := connected.AcquireAndWrite(ctx, "key", 3, payload)
+		require.NoError(t, err)
+		require.Equal(t, contents, takeover.Previous)
+		contents, err = takeover.Handle.Read(ctx)
+		require.NoError(t, err)
+	}
+	require.Equal(t, target.Contents{Payload: "third", Count: 2}, contents)
 }

@@ -1,0 +1,74 @@
+package worker
+
+import (
+	"context"
+
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/history"
+)
+
+// findCombiner returns the client if it should acquire, read and write for op in
+// one call, and otherwise nil. A lock always takes calls of its own.
+func (w *worker) findCombiner(op *operation) target.Combiner {
+	isFirstWrite := op.class == history.ClassTakeover || op.class == history.ClassCreate
+	if !isFirstWrite || w.load.SeparateTakeoverCalls || op.kind != history.KindUpdate && op.kind != history.KindIncrement {
+		return nil
+	}
+	combiner, _ := w.client.(target.Combiner)
+	return combiner
+}
+
+// acquireAndWrite makes one combined call, and records it as an acquire, a read
+// and a write over the same interval. If the call fails, only the write is
+// recorded, without a token.
+func (w *worker) acquireAndWrite(ctx context.Context, op *operation, combiner target.Combiner) (target.Handle, error) {
+	call, payload := w.prepareCall(op, op.kind, 0)
+	write := w.beginCall(op, call)
+	result, err := combiner.AcquireAndWrite(ctx, w.load.FormatKey(op.key), uint64(op.session.generation), payload)
+	op.retryCount += result.RetryCount
+	if err != nil {
+		_ = w.endCall(write, err)
+		return nil, err
+	}
+	token := result.Handle.Token()
+	acquire := w.appendEntry(op, history.Entry{
+		Kind: history.KindAcquire, Token: token, Count: op.session.generation,
+		Invoked: write.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
+	})
+	_ = w.endCall(acquire, nil)
+	w.recordCarriedRead(op, acquire, result.Previous)
+
+	write.Token, write.RetryCount = token, acquire.RetryCount
+	if op.kind == history.KindIncrement {
+		write.Count = uint32(result.Previous.Count + 1)
+	}
+	op.lastCall, op.isWritten = write, true
+	return result.Handle, w.endCall(write, nil)
+}
+
+// acquireRecord makes one acquire without a write, and records it.
+func (w *worker) acquireRecord(ctx context.Context, op *operation) (target.Handle, error) {
+	entry := w.beginCall(op, history.Entry{Kind: history.KindAcquire, Count: op.session.generation})
+	handle, retryCount, err := w.client.Acquire(ctx, w.load.FormatKey(op.key), uint64(op.session.generation))
+	op.retryCount += retryCount
+	if err != nil {
+		_ = w.endCall(entry, err)
+		return nil, err
+	}
+	entry.Token = handle.Token()
+	_ = w.endCall(entry, nil)
+	if carrier, isCarrier := handle.(target.ContentsCarrier); isCarrier {
+		if contents, ok := carrier.TakeAcquiredContents(); ok {
+			w.recordCarriedRead(op, entry, contents)
+		}
+	}
+	return handle, nil
+}
+
+// recordCarriedRead records the contents that an acquire returned as a read at the same time.
+func (w *worker) recordCarriedRead(op *operation, acquire *history.Entry, contents target.Contents) {
+	op.lastCall = w.appendEntry(op, history.Entry{
+		Kind: history.KindRead, Token: acquire.Token, Invoked: acquire.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
+	})
+	_ = w.endCall(op.lastCall, w.storeContents(op.lastCall, contents)) // a corrupt read needs no retry
+}
