@@ -68,6 +68,11 @@ type ClusterOptions struct {
 	// TokenFloor makes every fencing token of the cluster higher than this one.
 	// Set it when the cluster replaces another whose tokens are still in use.
 	TokenFloor uint64
+
+	// AwaitedBackup is the id of a backup, which 'roamkv restore --check' prints.
+	// If it is not empty, the cluster accepts that backup, and operations wait
+	// and fail with [ErrUnavailable] until 'roamkv restore' has written all of it.
+	AwaitedBackup string
 }
 
 // CreateCluster writes a new cluster to the empty DataDir of its first node.
@@ -106,6 +111,7 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		InitialNodeCount: uint32(cmp.Or(o.Nodes, defaultNodeCount)),
 		MemoryDurability: durability == MemoryDurability,
 		FirstHomeTerm:    ownership.GetTerm(o.TokenFloor) + 1,
+		AwaitedBackup:    o.AwaitedBackup,
 		NodesPerVoter:    uint32(o.NodesPerVoter),
 	}, nil
 }

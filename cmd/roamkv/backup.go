@@ -59,13 +59,18 @@ are from different moments. The file is not encrypted, and only its owner can re
 }
 
 func printSummary(command *cobra.Command, summary backup.Summary) error {
-	return printResult(command, summary, func(output io.Writer) error {
+	origin := summary.GetOrigin()
+	result := struct {
+		ID string `json:"id"`
+		backup.Summary
+	}{origin.BackupID, summary}
+	return printResult(command, result, func(output io.Writer) error {
 		rows := newTable(output)
 		rows.addRow("Cluster", summary.ClusterID)
 		rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
 		rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
 		rows.addRow("Records", summary.RecordCount)
-		rows.addRow("Token floor", summary.TokenFloor)
+		rows.addRow("Flags of init", origin.FormatInitFlags())
 		return rows.flush()
 	})
 }
@@ -74,13 +79,12 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Write the records of a backup to a new cluster",
-		Long: `Write the records of a backup to a new cluster. Create that cluster with
-'roamkv init --token-floor N', where N is what 'roamkv restore --check FILE' prints, so
-that fencing tokens keep rising. The cluster must have no records. If a restore is
-interrupted, finish it with --resume before clients use the cluster.`,
+		Long: `Write the records of a backup to a new cluster. Create that cluster with the flags of
+'roamkv init' that 'roamkv restore --check FILE' prints. It then accepts only this backup,
+keeps fencing tokens rising, and serves no client until the restore has finished. If a
+restore is interrupted, repeat it.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
-	isResume := command.Flags().Bool("resume", false, "accept a cluster that has records, and write only the keys that it lacks")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
 		file, err := backup.Open(command.Context(), path, display.showProgress)
 		if err != nil {
@@ -91,23 +95,17 @@ interrupted, finish it with --resume before clients use the cluster.`,
 		if *isCheck {
 			return printSummary(command, file.Summary)
 		}
-		restore := file.Restore
-		if *isResume {
-			restore = file.Resume
-		}
-		report, err := restore(command.Context(), target, display.showProgress)
-		if errors.Is(err, backup.ErrNotEmpty) {
-			return withExitCode(exitNegative, fmt.Errorf("%w; to finish an interrupted restore, pass --resume", err))
-		} else if err != nil {
-			return explainInterruption(err, report.WrittenCount, "the command with --resume")
+		report, err := file.Restore(command.Context(), target, display.showProgress)
+		if err != nil {
+			return explainInterruption(err, report.WrittenCount)
 		}
 		display.endLine()
 		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
 			return err
 		}
 		if report.TooLarge.Count > 0 {
-			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q; "+
-				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore with --resume", report.TooLarge.Count, report.TooLarge.ExampleKeys))
+			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so it serves no client yet; "+
+				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
 		}
 		return nil
 	})
@@ -120,9 +118,9 @@ func describeCounts(writtenCount, existingCount, expiredCount int64) string {
 }
 
 // explainInterruption keeps the exit code from claiming that nothing was applied.
-func explainInterruption(err error, writtenCount int64, retryCommand string) error {
+func explainInterruption(err error, writtenCount int64) error {
 	if writtenCount == 0 && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat %s to finish", err, writtenCount, retryCommand))
+	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat the command to finish", err, writtenCount))
 }

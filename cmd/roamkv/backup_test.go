@@ -53,11 +53,11 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	require.EqualValues(t, 1, summary.RecordCount)
 	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", path), "--overwrite")
 	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", "--overwrite", filepath.Dir(path)), "not a regular file")
-	runTransfer(t, exitSuccess, sourceReader, "backup", "--overwrite", path)
-	require.Contains(t, runTransfer(t, exitSuccess, sourceReader, "restore", "--check", path), fmt.Sprint(summary.TokenFloor))
+	require.NoError(t, json.Unmarshal([]byte(runTransfer(t, exitSuccess, sourceReader, "backup", "--json", "--overwrite", path)), &summary))
+	require.Contains(t, runTransfer(t, exitSuccess, sourceReader, "restore", "--check", path), summary.GetOrigin().FormatInitFlags())
 	require.Contains(t, runTransfer(t, exitNegative, sourceWriter, "restore", path), fmt.Sprint("--token-floor ", summary.TokenFloor))
 
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.TokenFloor).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.GetOrigin()).Node(0)
 	targetReader, targetWriter := serveWithPasswords(t, target)
 	require.Contains(t, runTransfer(t, exitFailure, targetReader, "restore", path), "read-only password")
 	contents, err := os.ReadFile(path)
@@ -71,8 +71,7 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "value", stored.Value())
 
-	require.Contains(t, runTransfer(t, exitNegative, targetWriter, "restore", path), "--resume")
-	require.Contains(t, runTransfer(t, exitSuccess, targetWriter, "restore", "--resume", path), "Wrote 0 records. 1 keys were already written")
+	require.Contains(t, runTransfer(t, exitNegative, targetWriter, "restore", path), "has finished its restore")
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

@@ -43,7 +43,7 @@ import, and then exits with code 3.`,
 		}
 		report, err := importer.Import(command.Context(), source, *pattern, target, display.showProgress)
 		if err != nil {
-			return explainInterruption(err, report.WrittenCount, "the command")
+			return explainInterruption(err, report.WrittenCount)
 		}
 		display.endLine()
 		if err := printResult(command, report, func(output io.Writer) error { return printImportReport(output, report) }); err != nil {

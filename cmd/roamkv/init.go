@@ -25,7 +25,7 @@ has lost its disk, needs only 'roamkv serve'.
 	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
 		"when a write is acknowledged: once two zones have it on disk, or in memory")
 	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 1, "store the copies on one node in this many, and on at least six")
-	addTokenFloorFlag(command, &options.TokenFloor)
+	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor)
 	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))
 	addJSONFlag(command)
@@ -49,6 +49,7 @@ has lost its disk, needs only 'roamkv serve'.
 	return command
 }
 
-func addTokenFloorFlag(command *cobra.Command, tokenFloor *uint64) {
+func addRestoreFlags(command *cobra.Command, awaitedBackup *string, tokenFloor *uint64) {
+	command.Flags().StringVar(awaitedBackup, "restore", "", "serve no client until the backup with this `id` is restored; 'roamkv restore --check' prints it")
 	command.Flags().Uint64Var(tokenFloor, "token-floor", 0, "make every fencing token higher than this; 'roamkv restore --check' prints it")
 }

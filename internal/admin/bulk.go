@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -35,11 +36,56 @@ func (c *Client) ReadPage(ctx context.Context, clusterID string, cursor bulk.Cur
 	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
 }
 
-// WriteBatch calls [bulk.WriteBatch] on the node, unless its cluster could issue
-// a fencing token that is not above tokenFloor.
-func (c *Client) WriteBatch(ctx context.Context, tokenFloor uint64, batch *bulk.Batch) (bulk.Outcome, error) {
-	query := url.Values{"token_floor": {strconv.FormatUint(tokenFloor, 10)}}
-	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", query, string(batch.Encode()))
+// Origin identifies the backup that a batch is from. It is zero for an import.
+type Origin struct {
+	BackupID   string
+	TokenFloor uint64
+}
+
+// FormatInitFlags returns the flags of 'roamkv init' for a cluster that accepts the backup.
+func (o Origin) FormatInitFlags() string {
+	return fmt.Sprintf("--restore %s --token-floor %d", o.BackupID, o.TokenFloor)
+}
+
+func (o Origin) encodeQuery() url.Values {
+	return url.Values{"backup_id": {o.BackupID}, "token_floor": {strconv.FormatUint(o.TokenFloor, 10)}}
+}
+
+func parseOrigin(query url.Values) (Origin, error) {
+	tokenFloor, err := parseParameter(query, "token_floor", 0, func(text string) (uint64, error) {
+		return strconv.ParseUint(text, 10, 64)
+	})
+	return Origin{BackupID: query.Get("backup_id"), TokenFloor: tokenFloor}, err
+}
+
+// checkCluster requires a cluster that awaits exactly this backup, or none for an
+// import, and that issues only fencing tokens above the floor.
+func (o Origin) checkCluster(settings clustermap.Settings) error {
+	var problem string
+	switch {
+	case o.BackupID == "" && settings.AwaitedBackup != "":
+		return newError(CodeRefused, "this cluster accepts no other writes until backup %s is restored", settings.AwaitedBackup)
+	case o.BackupID != "" && settings.AwaitedBackup == "":
+		problem = "this cluster has finished its restore or never awaited one, so its clients may have deleted keys of the backup"
+	case o.BackupID != settings.AwaitedBackup:
+		problem = fmt.Sprintf("this cluster awaits backup %s, not %s", settings.AwaitedBackup, o.BackupID)
+	case settings.FirstHomeTerm <= ownership.GetTerm(o.TokenFloor):
+		problem = "this cluster could repeat fencing tokens of the cluster that was backed up"
+	default:
+		return nil
+	}
+	return newError(CodeRefused, "%s; to restore this backup, create a new cluster with 'roamkv init %s'", problem, o.FormatInitFlags())
+}
+
+// WriteBatch calls [bulk.WriteBatch] on the node, unless its cluster does not accept origin.
+func (c *Client) WriteBatch(ctx context.Context, origin Origin, batch *bulk.Batch) (bulk.Outcome, error) {
+	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", origin.encodeQuery(), string(batch.Encode()))
+}
+
+// EndRestore lets clients into a cluster that has every record of origin. It is safe to repeat.
+func (c *Client) EndRestore(ctx context.Context, origin Origin) error {
+	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", origin.encodeQuery(), "")
+	return err
 }
 
 // getReadyMap returns the map of a node that is a member of a serving cluster.
@@ -79,9 +125,7 @@ func (s *Server) readPage(request *http.Request) (any, error) {
 }
 
 func (s *Server) writeBatch(request *http.Request) (any, error) {
-	tokenFloor, err := parseParameter(request.URL.Query(), "token_floor", 0, func(text string) (uint64, error) {
-		return strconv.ParseUint(text, 10, 64)
-	})
+	origin, err := parseOrigin(request.URL.Query())
 	if err != nil {
 		return nil, err
 	}
@@ -97,9 +141,23 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current.Settings.FirstHomeTerm <= ownership.GetTerm(tokenFloor) {
-		return nil, newError(CodeRefused, "this cluster could repeat fencing tokens of the cluster that was backed up; "+
-			"create a new one with 'roamkv init --token-floor %d' (in Go, ClusterOptions.TokenFloor) and restore into that", tokenFloor)
+	if err := origin.checkCluster(current.Settings); err != nil {
+		return nil, err
 	}
-	return bulk.WriteBatch(s.node, batch), nil
+	return bulk.WriteBatch(s.node, batch, origin.BackupID != ""), nil
+}
+
+func (s *Server) endRestore(request *http.Request) (any, error) {
+	origin, err := parseOrigin(request.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.getReadyMap()
+	if err != nil || current.Settings.AwaitedBackup == "" {
+		return struct{}{}, err
+	}
+	if err := origin.checkCluster(current.Settings); err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.node.EndRestore(request.Context())
 }

@@ -109,6 +109,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, endpoint(s.readPage))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))
+	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, endpoint(s.endRestore))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
 	if s.config.EnablePprof {

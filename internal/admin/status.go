@@ -139,6 +139,9 @@ func (s *Status) describeCluster(current *clustermap.Map, coordinators []members
 		s.Durability = roamkv.MemoryDurability
 	}
 	s.Health = placement.Diagnose(current)
+	if current.Settings.AwaitedBackup != "" {
+		s.addWarning("the cluster serves no client until 'roamkv restore' has written all of backup %s", current.Settings.AwaitedBackup)
+	}
 
 	live, absent := splitCoordinators(current, coordinators)
 	s.Nodes = listMembers(current, live)

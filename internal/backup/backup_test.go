@@ -47,14 +47,10 @@ func restoreBackup(t *testing.T, file *backup.File, target *roamkv.Node) backup.
 	return must(file.Restore(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress))(t)
 }
 
-func resumeRestore(t *testing.T, file *backup.File, target *roamkv.Node) backup.Report {
-	return must(file.Resume(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress))(t)
-}
-
 // loadRecords writes recordCount strings, and returns them by key.
 func loadRecords(t *testing.T, target *roamkv.Node, recordCount, valueBytes int) map[string]string {
 	values := map[string]string{}
-	must(backup.Load(t.Context(), backuptest.Connect(t, target), 0, func(_ context.Context, send func(*bulk.Batch) error) error {
+	must(backup.Load(t.Context(), backuptest.Connect(t, target), admin.Origin{}, func(_ context.Context, send func(*bulk.Batch) error) error {
 		batch := new(bulk.Batch)
 		for index := range recordCount {
 			key := fmt.Sprint("device:", index)
@@ -107,7 +103,7 @@ func TestRestoreKeepsContentsExpiryAndLocks(t *testing.T) {
 	require.NoError(t, handle.Set(ctx, "still held"))
 	require.Equal(t, source.Config(0).Name, must(writer.Locate(ctx, "hash"))(t).Owner, "a backup must move nothing")
 
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.TokenFloor)
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
 	require.Equal(t, backup.Report{WrittenCount: 7}, restoreBackup(t, file, target.Node(0)))
 	target.RestartAll()
 	reader := target.Node(1)
@@ -133,44 +129,70 @@ func TestTokensRiseAboveThoseIssuedAfterTheBackup(t *testing.T) {
 	oldToken := must(source.Node(0).Acquire(ctx, "key"))(t).Token()
 	oldLock := must(source.Node(0).Lock(ctx, "key", "lock", "worker", time.Hour))(t)
 
-	tooLow := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.TokenFloor-1).Node(0)
+	lowOrigin := file.Summary.GetOrigin()
+	lowOrigin.TokenFloor--
+	tooLow := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, lowOrigin).Node(0)
 	_, err := file.Restore(ctx, backuptest.Connect(t, tooLow), backuptest.IgnoreProgress)
-	require.ErrorContains(t, err, fmt.Sprintf("roamkv init --token-floor %d", file.Summary.TokenFloor))
-	requireValues(t, tooLow, nil)
+	require.ErrorContains(t, err, "could repeat fencing tokens")
+	require.ErrorContains(t, err, "roamkv init "+file.Summary.GetOrigin().FormatInitFlags())
+	require.Zero(t, node.From(tooLow).Stats().Storage.Keys)
 
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.TokenFloor).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
 	restoreBackup(t, file, target)
 	require.Greater(t, must(target.Acquire(ctx, "key"))(t).Token(), oldToken)
 	require.Greater(t, must(target.Lock(ctx, "key", "lock", "worker", time.Hour))(t).Token, oldLock.Token)
 	require.Greater(t, createBackup(t, target, backuptest.IgnoreProgress).Summary.TokenFloor, file.Summary.TokenFloor)
 }
 
-func TestRepeatedRestoreFinishesAndKeepsNewerData(t *testing.T) {
+// requireNoService requires that a client can neither read nor write.
+func requireNoService(t *testing.T, served *roamkv.Node) {
+	for name, call := range map[string]func(context.Context) error{
+		"get":     func(ctx context.Context) error { _, err := served.Get(ctx, "device:1"); return err },
+		"set":     func(ctx context.Context) error { return served.Set(ctx, "device:1", "newer") },
+		"delete":  func(ctx context.Context) error { _, err := served.Delete(ctx, "device:2"); return err },
+		"acquire": func(ctx context.Context) error { _, err := served.Acquire(ctx, "device:3"); return err },
+		"scan":    func(ctx context.Context) error { _, err := node.From(served).Scan(ctx, 0, "", true); return err },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		require.ErrorIs(t, call(ctx), roamkv.ErrUnavailable, name)
+		cancel()
+	}
+}
+
+// A purged tombstone looks like a key that was never restored, so clients and the
+// restore must never overlap.
+func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	t.Parallel()
 	const recordCount = 3000
 	ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expected := loadRecords(t, source, recordCount, 10)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.TokenFloor)
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
 
 	interrupted, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	_, err := file.Restore(interrupted, backuptest.Connect(t, target.Node(0)), func(string, int64, int64) { interrupt() })
 	require.ErrorIs(t, err, context.Canceled)
-	writer := target.Node(1)
-	require.NoError(t, writer.Set(ctx, "device:1", "newer"))
-	require.NoError(t, writer.Set(ctx, "device:2", "newer"))
-	must(writer.Delete(ctx, "device:2"))(t)
-	expected["device:1"] = "newer"
-	delete(expected, "device:2")
+	requireNoService(t, target.Node(0))
+	target.RestartAll()
+	requireNoService(t, target.Node(1))
+	connection := backuptest.Connect(t, target.Node(2))
+	_, err = createBackup(t, source, backuptest.IgnoreProgress).Restore(ctx, connection, backuptest.IgnoreProgress)
+	require.ErrorContains(t, err, "this cluster awaits backup "+file.Summary.GetOrigin().BackupID)
+	_, err = connection.Client.WriteBatch(ctx, admin.Origin{}, new(bulk.Batch))
+	require.ErrorContains(t, err, "accepts no other writes")
 
-	_, err = file.Restore(ctx, backuptest.Connect(t, target.Node(2)), backuptest.IgnoreProgress)
-	require.ErrorIs(t, err, backup.ErrNotEmpty)
-
-	report := resumeRestore(t, file, target.Node(2))
+	report := restoreBackup(t, file, target.Node(2))
 	require.EqualValues(t, recordCount, report.WrittenCount+report.ExistingCount)
-	require.Equal(t, backup.Report{ExistingCount: recordCount}, resumeRestore(t, file, target.Node(2)))
-	requireValues(t, writer, expected)
+	require.True(t, must(target.Node(1).Delete(ctx, "device:2"))(t))
+	delete(expected, "device:2")
+	target.RestartAll()
+	_, err = file.Restore(ctx, backuptest.Connect(t, target.Node(2)), backuptest.IgnoreProgress)
+	require.ErrorContains(t, err, "has finished its restore")
+	// A batch that passed the HTTP interface's check before the end is refused too.
+	delayed := &bulk.Batch{Entries: []bulk.Entry{{Key: "purged", Record: record.NewString("value")}}}
+	require.Equal(t, []int{0}, bulk.WriteBatch(target.Internal(2), delayed, true).Failed)
+	requireValues(t, target.Node(1), expected)
 }
 
 func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
@@ -179,8 +201,9 @@ func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
 	expected := loadRecords(t, source, 4000, 2000)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
 	options := testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = 1 << 20 }}
-	target := backuptest.StartCluster(t, options, file.Summary.TokenFloor).Node(0)
+	target := backuptest.StartCluster(t, options, file.Summary.GetOrigin()).Node(0)
 	restoreBackup(t, file, target)
+	require.Zero(t, node.From(target).Stats().Ownership.OwnedRecords)
 	requireValues(t, target, expected)
 }
 
@@ -194,9 +217,11 @@ func TestLargestRecordsAndSmallerLimits(t *testing.T) {
 	require.NoError(t, source.Set(t.Context(), "largest", expected["largest"]))
 	file := createBackup(t, source, backuptest.IgnoreProgress)
 
-	report := restoreBackup(t, file, backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.TokenFloor).Node(0))
+	limited := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
+	report := restoreBackup(t, file, limited)
+	requireNoService(t, limited)
 	require.Equal(t, backup.Report{WrittenCount: 3, TooLarge: backup.Skipped{Count: 1, ExampleKeys: []admin.Text{"largest"}}}, report)
-	target := backuptest.StartCluster(t, large, file.Summary.TokenFloor).Node(0)
+	target := backuptest.StartCluster(t, large, file.Summary.GetOrigin()).Node(0)
 	restoreBackup(t, file, target)
 	requireValues(t, target, expected)
 }
@@ -223,7 +248,7 @@ func TestBackupUnderWritesAndCrashHasEveryAcknowledgedWrite(t *testing.T) {
 	countAtStart, crashed := acknowledgedCount.Load(), source.Internal(3)
 	file := createBackup(t, source.Node(0), func(string, int64, int64) { crashed.SetFilter(func(string, bool) bool { return true }) })
 	stopWriting()
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.TokenFloor).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
 	restoreBackup(t, file, target)
 	requireValues(t, target, expected)
 	require.GreaterOrEqual(t, must(target.Increment(ctx, "counter", "count", 0))(t), countAtStart)
@@ -234,7 +259,7 @@ func TestRestoreSurvivesCrashOfAnotherNode(t *testing.T) {
 	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expected := loadRecords(t, source, 3000, 10)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.TokenFloor)
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
 	must(file.Restore(t.Context(), backuptest.Connect(t, target.Node(0)), func(string, int64, int64) { target.Isolate(2) }))(t)
 	requireValues(t, target.Node(1), expected)
 }
@@ -257,7 +282,7 @@ func TestRecordsThatExpireBeforeTheRestoreAreNotWritten(t *testing.T) {
 	t.Parallel()
 	target := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expired, _ := record.Apply("", []record.Operation{record.Set("value", 1)}, record.Context{Now: 1}, make([]record.Result, 1))
-	report := must(backup.Load(t.Context(), backuptest.Connect(t, target), 0, func(_ context.Context, send func(*bulk.Batch) error) error {
+	report := must(backup.Load(t.Context(), backuptest.Connect(t, target), admin.Origin{}, func(_ context.Context, send func(*bulk.Batch) error) error {
 		return send(&bulk.Batch{Entries: []bulk.Entry{{Key: "expired", Record: expired}}})
 	}))(t)
 	require.Equal(t, backup.Report{ExpiredCount: 1}, report)
@@ -273,6 +298,6 @@ func TestNodeRefusesInvalidRequests(t *testing.T) {
 	require.ErrorContains(t, err, `cluster_id is "another"`)
 	_, err = client.ReadPage(ctx, terms.ClusterID, bulk.Cursor{EndPartition: terms.PartitionCount + 1})
 	require.ErrorContains(t, err, "end_partition is at most")
-	_, err = client.WriteBatch(ctx, 0, &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
+	_, err = client.WriteBatch(ctx, admin.Origin{}, &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
 	require.ErrorContains(t, err, "malformed record")
 }

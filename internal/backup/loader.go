@@ -40,15 +40,14 @@ type Report struct {
 }
 
 // Load writes the batches that produce passes to send, several at once, and
-// never overwrites a key. It writes nothing unless all the cluster's fencing
-// tokens are above tokenFloor. send is safe for concurrent use, and blocks
-// while the cluster is busy.
-func Load(ctx context.Context, target Connection, tokenFloor uint64, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
-	l := loader{target: target, tokenFloor: tokenFloor}
+// never overwrites a key. It writes nothing unless the cluster accepts origin.
+// send is safe for concurrent use, and blocks while the cluster is busy.
+func Load(ctx context.Context, target Connection, origin admin.Origin, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
+	l := loader{target: target, origin: origin}
 	if _, err := target.checkNode(ctx); err != nil {
 		return Report{}, err
 	}
-	// An empty batch checks the role and tokenFloor, even if there are no records.
+	// An empty batch checks the role and origin, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
 	}
@@ -65,8 +64,8 @@ func Load(ctx context.Context, target Connection, tokenFloor uint64, produce fun
 }
 
 type loader struct {
-	target     Connection
-	tokenFloor uint64
+	target Connection
+	origin admin.Origin
 
 	mutex  sync.Mutex
 	report Report
@@ -78,7 +77,7 @@ func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
 	for {
 		var outcome bulk.Outcome
 		err := l.target.retryCall(ctx, func(ctx context.Context) (err error) {
-			outcome, err = l.target.Client.WriteBatch(ctx, l.tokenFloor, batch)
+			outcome, err = l.target.Client.WriteBatch(ctx, l.origin, batch)
 			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(batch.Entries) {
 				return &admin.Error{Code: admin.CodeUnavailable, Message: outcome.Failure}
 			}

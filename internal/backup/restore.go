@@ -2,18 +2,15 @@ package backup
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"os"
 
+	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/bulk"
 )
-
-// ErrNotEmpty reports a restore into a cluster that has records. Its clients may
-// have deleted keys of the backup, and once their tombstones are purged (R9) such
-// keys cannot be told from ones that were never written.
-var ErrNotEmpty = errors.New("the cluster already has records, and a restore could bring back keys that its clients have deleted")
 
 // File is an open backup that has been verified.
 type File struct {
@@ -37,37 +34,26 @@ func Open(ctx context.Context, path string, progress Progress) (*File, error) {
 	return f, nil
 }
 
-// Restore writes the backup's records to an empty cluster. It returns
-// [ErrNotEmpty] for any other.
+// Restore writes the backup's records to a cluster that awaits them, and then lets
+// its clients in, unless a record was too large. It continues an earlier Restore
+// that did not get that far.
 func (f *File) Restore(ctx context.Context, target Connection, progress Progress) (Report, error) {
-	return Load(ctx, target, f.Summary.TokenFloor, func(ctx context.Context, send func(*bulk.Batch) error) error {
-		if err := target.checkEmpty(ctx); err != nil {
-			return err
-		}
+	origin := f.Summary.GetOrigin()
+	report, err := Load(ctx, target, origin, func(_ context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, send)
 		return err
 	})
-}
-
-// Resume writes the records that an earlier Restore did not, as [Load] does.
-func (f *File) Resume(ctx context.Context, target Connection, progress Progress) (Report, error) {
-	return Load(ctx, target, f.Summary.TokenFloor, func(_ context.Context, send func(*bulk.Batch) error) error {
-		_, err := f.visitBatches("Restoring", progress, send)
-		return err
-	})
-}
-
-func (c Connection) checkEmpty(ctx context.Context) error {
-	terms, err := c.checkNode(ctx)
-	if err != nil {
-		return err
+	if err != nil || report.TooLarge.Count > 0 {
+		return report, err
 	}
-	return c.visitPages(ctx, terms, func(_ bulk.Cursor, page bulk.Page) error {
-		if page.RecordCount > 0 {
-			return ErrNotEmpty
-		}
-		return nil
-	})
+	return report, target.retryCall(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, origin) })
+}
+
+// GetOrigin returns what a cluster must be created with to accept the backup.
+func (s Summary) GetOrigin() admin.Origin {
+	const idBytes = 8
+	digest := sha256.Sum256(fmt.Append(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano()))
+	return admin.Origin{BackupID: hex.EncodeToString(digest[:idBytes]), TokenFloor: s.TokenFloor}
 }
 
 // Close closes the file.

@@ -27,23 +27,27 @@ type Outcome struct {
 
 // WriteBatch writes, concurrently, each entry whose key the cluster has never
 // written. Requiring the zero revision, rather than an absent record, also
-// preserves a newer deletion or lock. It returns within the request timeout.
-func WriteBatch(target *node.Node, batch *Batch) Outcome {
+// preserves a newer deletion or lock. It returns within the request timeout,
+// and leaves none of the records in the node's memory.
+func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 	var pending sync.WaitGroup
 	onDone := func(*ownership.Request) { pending.Done() }
 	requests := make([]*ownership.Request, len(batch.Entries))
+	keys := make([]string, 0, len(batch.Entries))
 	now := time.Now().UnixMilli()
 	for index, entry := range batch.Entries {
 		if entry.isExpired(now) {
 			continue
 		}
 		operations := []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(entry.Record)}
-		requests[index] = &ownership.Request{Key: entry.Key, Operations: operations, Unordered: true, Done: onDone}
+		requests[index] = &ownership.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
+		keys = append(keys, entry.Key)
 		pending.Add(1)
 		target.Submit(requests[index])
 	}
 	target.Flush()
 	pending.Wait()
+	target.EvictRecords(keys)
 
 	var outcome Outcome
 	for index, request := range requests {

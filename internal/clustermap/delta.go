@@ -15,6 +15,8 @@ type Delta struct {
 	// Members lists the changed members and, in ascending order, the new ones.
 	Members    []Member
 	Partitions []PartitionChange
+	// EndsRestore clears Settings.AwaitedBackup (M10).
+	EndsRestore bool
 }
 
 // PartitionChange replaces one partition.
@@ -30,6 +32,9 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	}
 	next := *m
 	next.Epoch++
+	if delta.EndsRestore {
+		next.Settings.AwaitedBackup = ""
+	}
 	if len(delta.Removed)+len(delta.Members) > 0 {
 		next.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool {
 			return slices.Contains(delta.Removed, member.Incarnation)

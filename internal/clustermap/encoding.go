@@ -11,16 +11,24 @@ func (s *Settings) Code(c *wire.Codec) {
 	wire.Uint(c, &s.FirstHomeTerm)
 }
 
-// codeOptions visits one integer: MemoryDurability in bit 0, and NodesPerVoter
-// above it. Format 1 has only bit 0, and so decodes with NodesPerVoter 0.
+// codeOptions visits one integer: MemoryDurability in bit 0, NodesPerVoter in bits
+// 1 to 32, and in bit 33 whether AwaitedBackup follows. Format 1 has only bit 0,
+// and so decodes with NodesPerVoter 0.
 func (s *Settings) codeOptions(c *wire.Codec) {
-	options := s.NodesPerVoter << 1
+	const awaitedBackupFlag = 1 << 33
+	options := uint64(s.NodesPerVoter) << 1
 	if s.MemoryDurability {
 		options |= 1
 	}
+	if s.AwaitedBackup != "" {
+		options |= awaitedBackupFlag
+	}
 	wire.Uint(c, &options)
 	if c.Decoding() {
-		s.MemoryDurability, s.NodesPerVoter = options&1 == 1, options>>1
+		s.MemoryDurability, s.NodesPerVoter = options&1 == 1, uint32(options>>1)
+	}
+	if options&awaitedBackupFlag != 0 {
+		wire.String(c, &s.AwaitedBackup)
 	}
 }
 
@@ -77,7 +85,8 @@ func (p *PartitionChange) Code(c *wire.Codec) {
 	p.Partition.Code(c)
 }
 
-// Code implements wire.Codable.
+// Code implements wire.Codable. It omits EndsRestore, which the enclosing
+// encoding visits last.
 func (d *Delta) Code(c *wire.Codec) {
 	wire.Uint(c, &d.BaseEpoch)
 	wire.Slice(c, &d.Removed, wire.Uint)

@@ -16,7 +16,7 @@ type Incarnation uint64
 // PartitionID is the index of a partition in the map.
 type PartitionID uint32
 
-// Settings are fixed when the cluster is created.
+// Settings are chosen when the cluster is created. Only AwaitedBackup changes later.
 type Settings struct {
 	ClusterID      string
 	PartitionCount uint32
@@ -27,6 +27,9 @@ type Settings struct {
 	// FirstHomeTerm is at least 1. A cluster that restores a backup starts
 	// above the backup's terms, so that fencing tokens keep rising.
 	FirstHomeTerm uint64
+	// AwaitedBackup is the id of the backup that the cluster restores before it
+	// serves clients. It is empty from the end of that restore on (M10).
+	AwaitedBackup string
 	// NodesPerVoter is the number of members for each one that holds seats (R11).
 	// 0 means 1.
 	NodesPerVoter uint32

@@ -19,7 +19,7 @@ type ownerPlane struct {
 	// layer and client are nil while the node is not a member.
 	layer  *ownership.Layer
 	client *replication.Client
-	// published is layer, for lock-free reads.
+	// published is layer, for lock-free reads, or nil until the cluster is restored.
 	published atomic.Pointer[ownership.Layer]
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
@@ -66,9 +66,14 @@ func (c *Core) installInOwner(next *view) {
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	if owner.layer != nil && next.self == owner.getSelf() {
+		awaitedRestore := owner.awaitsRestore()
 		owner.view = next
 		owner.client.InstallMap(next.clusterMap)
 		owner.layer.InstallMap(next.clusterMap)
+		if awaitedRestore && !owner.awaitsRestore() {
+			owner.published.Store(owner.layer)
+			c.resubmitWaitingRequests()
+		}
 		return
 	}
 	if owner.layer != nil {
@@ -93,7 +98,9 @@ func (c *Core) startOwner(first *view) {
 	if c.isDraining.Load() {
 		owner.layer.Drain(0)
 	}
-	owner.published.Store(owner.layer)
+	if !owner.awaitsRestore() {
+		owner.published.Store(owner.layer)
+	}
 }
 
 // clientHost implements replication.Sender under the owner mutex.

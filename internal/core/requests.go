@@ -16,10 +16,9 @@ var (
 	errClosed    = fmt.Errorf("%w: the node is closed", ownership.ErrUnavailable)
 	errDrained   = fmt.Errorf("%w: the node has left the cluster", ownership.ErrUnavailable)
 	errNotMember = fmt.Errorf("%w: the node is not a member of the cluster", ownership.ErrUnavailable)
-	errCancelled = fmt.Errorf("%w: the request was cancelled before the node joined the cluster", ownership.ErrUnavailable)
 )
 
-// waitingRequest was submitted while the node was not a member.
+// waitingRequest was submitted while the node was not a member, or before the end of a restore.
 type waitingRequest struct {
 	request  *ownership.Request
 	deadline time.Duration
@@ -36,8 +35,10 @@ func (c *Core) Submit(request *ownership.Request) {
 func (c *Core) submitLocked(request *ownership.Request) {
 	owner := &c.owner
 	switch {
-	case owner.layer != nil:
+	case owner.layer != nil && request.IsRestore == owner.awaitsRestore():
 		owner.layer.Submit(request)
+	case owner.layer != nil && request.IsRestore:
+		failRequest(request, errRestoreEnded)
 	case request.Action == ownership.Release || request.Token != 0 && request.RequestID == "":
 		// Handles end with their incarnation (M5). A request with an id may have
 		// run before that, which only the record's owner can tell (O13).
@@ -47,7 +48,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 	case c.isDraining.Load():
 		failRequest(request, errDrained)
 	case len(owner.waiting) >= c.config.MaxWaitingRequests:
-		failRequest(request, errNotMember)
+		failRequest(request, owner.getWaitError())
 	default:
 		timeout := cmp.Or(request.Timeout, c.config.Ownership.RequestTimeout)
 		owner.waiting = append(owner.waiting, waitingRequest{request, c.host.Now().Monotonic + timeout})
@@ -59,14 +60,12 @@ func (c *Core) Cancel(request *ownership.Request) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	if owner.layer != nil {
-		owner.layer.Cancel(request)
-		return
-	}
 	index := slices.IndexFunc(owner.waiting, func(waiting waitingRequest) bool { return waiting.request == request })
 	if index >= 0 {
 		owner.waiting = slices.Delete(owner.waiting, index, index+1)
-		failRequest(request, errCancelled)
+		failRequest(request, owner.getWaitError())
+	} else if owner.layer != nil {
+		owner.layer.Cancel(request)
 	}
 }
 
@@ -75,7 +74,7 @@ func (c *Core) expireWaitingRequests(now time.Duration) {
 		if now < waiting.deadline {
 			return false
 		}
-		failRequest(waiting.request, errNotMember)
+		failRequest(waiting.request, c.owner.getWaitError())
 		return true
 	})
 }
@@ -118,8 +117,8 @@ func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
 func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(replication.ScanPage, error)) {
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
-	if c.owner.client == nil {
-		done(replication.ScanPage{}, errNotMember)
+	if c.owner.client == nil || c.owner.awaitsRestore() {
+		done(replication.ScanPage{}, c.owner.getWaitError())
 		return
 	}
 	c.owner.client.Scan(partition, afterKey, withValues, timeout, done)

@@ -46,8 +46,9 @@ type Config struct {
 	Directory string
 	NodeCount int
 	BasePort  int
-	// TokenFloor is [roamkv.ClusterOptions.TokenFloor]. Only a new cluster accepts one.
-	TokenFloor uint64
+	// TokenFloor and AwaitedBackup are those of [roamkv.ClusterOptions]. Only a new cluster accepts them.
+	TokenFloor    uint64
+	AwaitedBackup string
 	// OnExit is called when a node's process ends, other than by Stop.
 	OnExit func(node Node, state *os.ProcessState)
 }

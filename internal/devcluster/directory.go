@@ -36,8 +36,8 @@ func (c Config) createCluster(founder Node) error {
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		err = c.writeFounder(founder)
-	case err == nil && c.TokenFloor != 0:
-		err = fmt.Errorf("a token floor applies only to a new cluster, but %s already holds one", c.Directory)
+	case err == nil && (c.TokenFloor != 0 || c.AwaitedBackup != ""):
+		err = fmt.Errorf("a restore or a token floor applies only to a new cluster, but %s already holds one", c.Directory)
 	case err == nil:
 		err = c.checkNodeCount(path, string(content))
 	}
@@ -55,7 +55,7 @@ func (c Config) writeFounder(founder Node) error {
 	err := roamkv.CreateCluster(roamkv.Config{
 		Name: founder.Name, Zone: founder.Zone, DataDir: founder.DataDir,
 		CredentialsDir: c.getCredentialsDir(), ListenAddress: founder.PeerAddress,
-	}, roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor})
+	}, roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup})
 	if errors.Is(err, roamkv.ErrClusterExists) {
 		return nil
 	}

@@ -163,7 +163,7 @@ func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message)
 		l.handleLeaseReply(fromAddress, message)
 	case *coordinatorMessage:
 		l.handleCoordinatorMessage(fromAddress, message)
-	case *joinRequest, *leaseRequest, *removalRequest:
+	case *joinRequest, *leaseRequest, *removalRequest, *restoreEnd:
 		l.routeToLeader(fromAddress, message)
 	}
 }

@@ -23,6 +23,8 @@ type leader struct {
 	joiners     map[string]*joiner
 	complaints  complaintState
 	removals    []operatorRemoval
+	// isRestoreComplete is set once a node has reported the end of the restore (M10).
+	isRestoreComplete bool
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -85,6 +87,8 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 		d.handleLeaseRequest(fromAddress, message)
 	case *removalRequest:
 		d.handleRemovalRequest(fromAddress, message)
+	case *restoreEnd:
+		d.isRestoreComplete = true
 	}
 }
 
@@ -112,7 +116,7 @@ func (d *leader) proposeMapChange() {
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	delta := d.planner.Plan(current, input)
+	delta := d.addRestoreEnd(d.planner.Plan(current, input))
 	if delta == nil {
 		return
 	}

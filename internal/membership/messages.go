@@ -19,6 +19,7 @@ const (
 	removalRequestKind
 	removalReplyKind
 	coordinatorKind
+	restoreEndKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -46,6 +47,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(removalReply)
 	case coordinatorKind:
 		return new(coordinatorMessage)
+	case restoreEndKind:
+		return new(restoreEnd)
 	default:
 		return nil
 	}

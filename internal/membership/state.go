@@ -39,6 +39,7 @@ func (m *mapChange) Code(c *wire.Codec) {
 	m.Delta.Code(c)
 	wire.Slice(c, &m.Reasons, wire.Uint)
 	wire.Slice(c, &m.Tokens, wire.Uint)
+	wire.TrailingBool(c, &m.Delta.EndsRestore)
 	if len(m.Reasons) != len(m.Delta.Removed) || len(m.Tokens) != len(m.Delta.Members) {
 		c.Fail("map change has %d reasons for %d removals and %d tokens for %d members",
 			len(m.Reasons), len(m.Delta.Removed), len(m.Tokens), len(m.Delta.Members))

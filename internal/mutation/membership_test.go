@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-// membershipMutations remove rules M1 to M9.
+// membershipMutations remove rules M1 to M10.
 var membershipMutations = []mutation{
 	{
 		"M1 a change applies to any epoch", "membership.TestRaceCommitDecidedOnOldNext",
@@ -225,5 +225,9 @@ var membershipMutations = []mutation{
 	{
 		"M9 a leaving node accepts a late grant", "membership.TestRaceGrantArrivesAfterSurrender",
 		replaceText("membership/member.go", "|| l.departure.leaving ||", "||"),
+	},
+	{
+		"M10 clients and a restore overlap", "backup.TestClientsAndRestoreExcludeEachOther",
+		forceTrue("core/requests.go", "request.IsRestore == owner.awaitsRestore()"),
 	},
 }

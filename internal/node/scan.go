@@ -118,11 +118,11 @@ func (n *Node) scanPartition(ctx context.Context, partition clustermap.Partition
 	}
 }
 
-// waitForPartitionCount waits until the node is a member, and so has a map.
+// waitForPartitionCount waits until the node serves clients, and so has a map.
 func (n *Node) waitForPartitionCount(ctx context.Context) (clustermap.PartitionID, error) {
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
-	if err := n.waitUntil(ctx, func() bool { return n.core.Self() != 0 }); err != nil {
+	if err := n.waitUntil(ctx, n.core.ServesClients); err != nil {
 		return 0, err
 	}
 	return clustermap.PartitionID(len(n.core.Map().Partitions)), nil

@@ -83,7 +83,27 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 			return false
 		}
 	}
-	if e.work != nil || e.isHeld() || l.now.Monotonic-e.sweptAt < minIdleTime {
+	return l.now.Monotonic-e.sweptAt >= minIdleTime && l.prepareRelease(e)
+}
+
+// EvictRecords releases those of keys that are owned, idle and without a handle,
+// for a caller that will not use them again (O11).
+func (l *Layer) EvictRecords(keys []string) {
+	if !l.begin() {
+		return
+	}
+	var released []claim
+	for _, key := range keys {
+		if e := l.findEntry(key); e != nil && l.prepareRelease(e) {
+			released = append(released, l.releaseEntry(e))
+		}
+	}
+	l.sendDisowns(released...)
+}
+
+// prepareRelease reports whether e can be released now.
+func (l *Layer) prepareRelease(e *entry) bool {
+	if e.work != nil || e.isHeld() {
 		return false
 	}
 	// An idle expiry must have started before the record leaves memory.

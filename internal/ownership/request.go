@@ -85,6 +85,8 @@ type Request struct {
 	// Unordered declares that the client submits nothing that must follow this
 	// request before it completes. It allows larger forwarded batches.
 	Unordered bool
+	// IsRestore marks a write of the backup that the cluster awaits (M10).
+	IsRestore bool
 	Turn      Turn
 	// Timeout is Config.RequestTimeout if 0.
 	Timeout time.Duration

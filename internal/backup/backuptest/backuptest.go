@@ -30,8 +30,8 @@ func Connect(t testing.TB, served *roamkv.Node) backup.Connection {
 	return backup.Connection{Client: client, Timeout: 2 * testcluster.Timeout}
 }
 
-// StartCluster returns an empty cluster whose tokens are above tokenFloor.
-func StartCluster(t testing.TB, options testcluster.Options, tokenFloor uint64) *testcluster.Cluster {
+// StartCluster returns an empty cluster that awaits the backup of origin.
+func StartCluster(t testing.TB, options testcluster.Options, origin admin.Origin) *testcluster.Cluster {
 	t.Helper()
 	const defaultPartitionCount = 7
 	cluster := testcluster.Start(t, options)
@@ -40,7 +40,8 @@ func StartCluster(t testing.TB, options testcluster.Options, tokenFloor uint64) 
 		require.NoError(t, os.RemoveAll(cluster.Config(index).DataDir))
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
-		Nodes: cluster.Len(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount), TokenFloor: tokenFloor,
+		Nodes: cluster.Len(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
+		TokenFloor: origin.TokenFloor, AwaitedBackup: origin.BackupID,
 	}))
 	cluster.RestartAll()
 	cluster.WaitUntilSettled()
