@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"unsafe"
 )
@@ -29,14 +30,32 @@ func cutField(hash string) (name, value, rest string) {
 }
 
 func findField(hash, name string) fieldPosition {
-	for rest := hash; rest != ""; {
+	for rest := skipOtherFields(hash, name); rest != ""; {
 		candidate, value, after := cutField(rest)
 		if candidate == name {
 			return fieldPosition{before: hash[:len(hash)-len(rest)], value: value, after: after, found: true}
 		}
-		rest = after
+		rest = skipOtherFields(after, name)
 	}
 	return fieldPosition{before: hash}
+}
+
+// skipOtherFields removes the leading fields whose lengths have one byte each
+// and whose name differs from name in its length or its last byte. It is the
+// inner loop of every search, and makes no call.
+func skipOtherFields(hash, name string) string {
+	const maxOneByteLength = 0x7f
+	start := 0
+	for start < len(hash) && name != "" {
+		nameLength := int(hash[start])
+		nameEnd := start + 1 + nameLength
+		if nameLength > maxOneByteLength || nameEnd >= len(hash) || hash[nameEnd] > maxOneByteLength ||
+			nameLength == len(name) && hash[nameEnd-1] == name[len(name)-1] {
+			break
+		}
+		start = nameEnd + 1 + int(hash[nameEnd])
+	}
+	return hash[min(start, len(hash)):]
 }
 
 func isValidHash(hash string) bool {
@@ -106,9 +125,21 @@ func (e *editor) setFields(operation *Operation) Result {
 	if count := len(operation.Fields); count == 0 || count%2 != 0 {
 		return newFailure(FailureInvalidOperation, "%d strings are not pairs of a field name and a value", count)
 	}
+	if len(operation.Fields) == 2 {
+		return e.setPair(operation.Fields[0], operation.Fields[1])
+	}
 	var scratch [scratchBytes]byte
 	hash, addedCount := appendMergedFields(scratch[:0], e.contents, operation.Fields)
 	return e.commitContents(Result{Found: e.exists(), Number: int64(addedCount)}, TypeHash, viewString(hash))
+}
+
+// setPair is setFields for one field, which copies the hash only once.
+func (e *editor) setPair(name, value string) Result {
+	field, result := findField(e.contents, name), Result{Found: e.exists()}
+	if !field.found {
+		result.Number = 1
+	}
+	return e.commitField(result, field, name, value)
 }
 
 // appendMergedFields appends hash with pairs applied. Existing fields keep
@@ -120,14 +151,17 @@ func appendMergedFields(buffer []byte, hash string, pairs []string) (merged []by
 	if len(pairs) > len(isWritten) {
 		isWritten = make([]bool, len(pairs))
 	}
-	for hash != "" {
-		var name, value string
-		name, value, hash = cutField(hash)
+	buffer = slices.Grow(buffer, len(hash)+measureStrings(pairs))
+	for rest := hash; rest != ""; {
+		name, _, after := cutField(rest)
 		if index, found := names.findLast(name); found {
-			value, isWritten[index] = pairs[index+1], true
+			buffer = append(buffer, hash[:len(hash)-len(rest)]...)
+			buffer = appendString(appendString(buffer, name), pairs[index+1])
+			hash, isWritten[index] = after, true
 		}
-		buffer = appendString(appendString(buffer, name), value)
+		rest = after
 	}
+	buffer = append(buffer, hash...)
 	for first := 0; first+1 < len(pairs); first += 2 {
 		if index, _ := names.findLast(pairs[first]); !isWritten[index] {
 			buffer = appendString(appendString(buffer, pairs[index]), pairs[index+1])
@@ -138,10 +172,17 @@ func appendMergedFields(buffer []byte, hash string, pairs []string) (merged []by
 	return buffer, addedCount
 }
 
+func measureStrings(values []string) (encodedSize int) {
+	for _, value := range values {
+		encodedSize += getEncodedSize(value)
+	}
+	return encodedSize
+}
+
 func (e *editor) deleteFields(operation *Operation) Result {
 	names := newNameIndex(operation.Fields, 1)
 	var scratch [scratchBytes]byte
-	hash, result := scratch[:0], Result{Found: e.exists()}
+	hash, result := slices.Grow(scratch[:0], len(e.contents)), Result{Found: e.exists()}
 	for name, value := range e.record.Fields() {
 		if _, found := names.findLast(name); found {
 			result.Number++
