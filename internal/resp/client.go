@@ -51,14 +51,14 @@ func (c *connection) runAuth(arguments []string, _ requestOptions) error {
 		return replyError("ERR AUTH <password> called without any password configured for the default user. " +
 			"Are you sure your configuration is correct?")
 	}
-	if err := c.authenticate(arguments[len(arguments)-1]); err != nil {
+	if err := c.checkPassword(arguments[len(arguments)-1]); err != nil {
 		return err
 	}
 	c.getWriter().writeOK()
 	return nil
 }
 
-func (c *connection) authenticate(password string) error {
+func (c *connection) checkPassword(password string) error {
 	role := c.server.config.Access.Authenticate(password)
 	if role == access.RoleNone {
 		c.server.authenticationFailures.Add(1)
@@ -99,11 +99,11 @@ func (c *connection) applyHelloOptions(options []string, name *string) (err erro
 	for len(options) > 0 && err == nil {
 		switch option := strings.ToUpper(options[0]); {
 		case option == "AUTH" && len(options) > 2:
-			err, options = c.authenticate(options[2]), options[3:]
+			err, options = c.checkPassword(options[2]), options[3:]
 		case option == "SETNAME" && len(options) > 1:
 			err, options = setClientAttribute(name, "Client names", options[1]), options[2:]
 		default:
-			err = newError("ERR Syntax error in HELLO option '%s'", truncate(options[0]))
+			err = newError("ERR Syntax error in HELLO option '%s'", truncateArgument(options[0]))
 		}
 	}
 	return err
@@ -170,7 +170,7 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 }
 
 func newSubcommandError(name, subcommand string) error {
-	return newError("ERR unknown subcommand or wrong number of arguments for '%s' in '%s'", truncate(subcommand), name)
+	return newError("ERR unknown subcommand or wrong number of arguments for '%s' in '%s'", truncateArgument(subcommand), name)
 }
 
 func (c *connection) runQuit([]string, requestOptions) error {

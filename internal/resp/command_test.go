@@ -40,7 +40,7 @@ func FuzzRecordCommands(f *testing.F) {
 			var w replyWriter
 			parsed.writeResult(&w, &results[0])
 			client := testClient{t: t, reader: bufio.NewReader(bytes.NewReader(w.buffer))}
-			client.receive()
+			client.receiveReply()
 			_, err := client.reader.ReadByte()
 			require.ErrorIs(t, err, io.EOF)
 		}
@@ -57,7 +57,7 @@ func TestEveryCommandIsDocumented(t *testing.T) {
 }
 
 func TestCommandsAcrossKeysAreRefused(t *testing.T) {
-	client := connect(t, startSingleNode(t, Config{}))
+	client := connectClient(t, startSingleNode(t, Config{}))
 	client.requireReply("SET a 1", okReply)
 	for _, line := range []string{"DEL a b", "EXISTS a b", "MGET a b", "MSET a 2 b 2", "RENAME a b", "FLUSHALL"} {
 		client.requireError(line, "CROSSSLOT")
@@ -75,9 +75,9 @@ func TestCommandsAcrossKeysAreRefused(t *testing.T) {
 }
 
 func TestConnectionCommands(t *testing.T) {
-	client := connect(t, startSingleNode(t, Config{Version: "1.2.3"}))
+	client := connectClient(t, startSingleNode(t, Config{Version: "1.2.3"}))
 	client.sendRaw("ECHO \"a b\"\r\n")
-	require.Equal(t, "a b", client.receive())
+	require.Equal(t, "a b", client.receiveReply())
 	client.requireError("SELECT 1", "ERR DB index")
 	client.requireError("HELLO 4", "NOPROTO")
 	client.requireError("AUTH secret", "ERR AUTH <password> called without")
@@ -85,22 +85,22 @@ func TestConnectionCommands(t *testing.T) {
 	client.requireReply("CLIENT SETINFO LIB-NAME test", okReply)
 	client.requireError("CLIENT KILL x", "ERR unknown subcommand")
 	client.requireReply("COMMAND COUNT", int64(len(commandList)))
-	require.Len(t, client.call("COMMAND"), len(commandList))
-	require.Contains(t, client.call("INFO"), "roamkv_version:1.2.3\r\n")
+	require.Len(t, client.callCommand("COMMAND"), len(commandList))
+	require.Contains(t, client.callCommand("INFO"), "roamkv_version:1.2.3\r\n")
 	client.requireReply("INFO cluster", "# Cluster\r\ncluster_enabled:0\r\n")
 
-	client.send("HSET h a 1", "HGETALL h", "HELLO 3 SETNAME edge", "HGETALL h", "CLIENT INFO", "RESET", "HGETALL h", "QUIT", "PING")
+	client.sendCommands("HSET h a 1", "HGETALL h", "HELLO 3 SETNAME edge", "HGETALL h", "CLIENT INFO", "RESET", "HGETALL h", "QUIT", "PING")
 	require.Equal(t, []any{int64(1), []any{"a", "1"}}, client.receiveElements(2))
-	require.Subset(t, client.receive(), mapReply{"server", "roamkv", "proto", int64(3)})
-	require.Equal(t, mapReply{"a", "1"}, client.receive())
-	require.Contains(t, client.receive(), "name=edge db=0 resp=3 lib-name=test")
+	require.Subset(t, client.receiveReply(), mapReply{"server", "roamkv", "proto", int64(3)})
+	require.Equal(t, mapReply{"a", "1"}, client.receiveReply())
+	require.Contains(t, client.receiveReply(), "name=edge db=0 resp=3 lib-name=test")
 	require.Equal(t, []any{statusReply("RESET"), []any{"a", "1"}, okReply}, client.receiveElements(3))
 	client.requireClosed()
 }
 
 func TestScanReturnsEveryKeyOnce(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	clients := []*testClient{connect(t, servers[0]), connect(t, servers[1]), connect(t, servers[2])}
+	clients := []*testClient{connectClient(t, servers[0]), connectClient(t, servers[1]), connectClient(t, servers[2])}
 	var expected []any
 	for _, suffix := range strings.Split("abcdefghijklmnopqrstuvwxyz", "") {
 		clients[0].requireReply("HSET device:"+suffix+" a 1", int64(1))
@@ -113,15 +113,15 @@ func TestScanReturnsEveryKeyOnce(t *testing.T) {
 
 	scanAll := func(options string) (keys []any) {
 		for cursor, pageCount := "0", 0; pageCount == 0 || cursor != "0"; pageCount++ {
-			page := clients[pageCount%len(clients)].call("SCAN " + cursor + " " + options).([]any)
+			page := clients[pageCount%len(clients)].callCommand("SCAN " + cursor + " " + options).([]any)
 			cursor, keys = page[0].(string), append(keys, page[1].([]any)...)
 		}
 		return keys
 	}
 	require.ElementsMatch(t, expected, scanAll("MATCH device:* COUNT 3"))
 	require.Equal(t, []any{"text"}, scanAll("TYPE string"))
-	require.ElementsMatch(t, append(expected, "text"), clients[1].call("KEYS *"))
-	clients[1].send("SET last 1", "DBSIZE", "DEL last")
+	require.ElementsMatch(t, append(expected, "text"), clients[1].callCommand("KEYS *"))
+	clients[1].sendCommands("SET last 1", "DBSIZE", "DEL last")
 	require.Equal(t, []any{okReply, int64(len(expected) + 2), int64(1)}, clients[1].receiveElements(3))
 	clients[1].requireError("SCAN 99999", "ERR invalid cursor")
 	require.Contains(t, getLocation(clients[1], "text")["owner"], "node-0", "a scan must move nothing")

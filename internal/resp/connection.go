@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 const (
@@ -69,7 +70,7 @@ type connection struct {
 func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *connection {
 	c := &connection{
 		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket,
-		inbox: &inbox{wake: newSignal()},
+		inbox: &inbox{wake: wakeup.NewSignal()},
 	}
 	if tlsConfig != nil {
 		c.stream = tls.Server(socket, tlsConfig)
@@ -80,10 +81,10 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 	return c
 }
 
-// serve runs the connection until it has closed.
-func (c *connection) serve() {
+// serveClient runs the connection until it has closed.
+func (c *connection) serveClient() {
 	defer c.server.openConnections.Add(-1)
-	defer context.AfterFunc(c.server.ctx, c.abort)()
+	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
 	stopResponder := make(chan struct{})
 	var responder sync.WaitGroup
 	responder.Go(func() { c.runResponder(stopResponder) })
@@ -96,7 +97,7 @@ func (c *connection) serve() {
 	c.mutex.Lock()
 	c.waitUntilIdle()
 	c.releaseHandles()
-	c.flush()
+	c.flushOutput()
 	c.mutex.Unlock()
 	close(stopResponder)
 	responder.Wait()
@@ -162,7 +163,7 @@ func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
 			break
 		}
 	}
-	c.flush()
+	c.flushOutput()
 	return consumed, !c.isClosing
 }
 
@@ -171,7 +172,7 @@ func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
 func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]string, consumed int, err error) {
 	c.parser.releaseArguments()
 	for len(window) < cap(window) && (len(window) == 0 || c.role != access.RoleNone) {
-		arguments, size, err := c.parser.parse(input[consumed:], c.getRequestLimit())
+		arguments, size, err := c.parser.parseCommand(input[consumed:], c.getRequestLimit())
 		if size == 0 {
 			return window, consumed, err
 		}
@@ -195,7 +196,7 @@ func (c *connection) runWindow(commands [][]string) {
 		if c.isClosing {
 			return
 		}
-		c.dispatch(arguments)
+		c.dispatchCommand(arguments)
 		c.applyBackpressure()
 	}
 }
@@ -225,8 +226,8 @@ func (c *connection) setRole(role access.Role) {
 	_ = c.socket.SetReadDeadline(deadline) // fails only if closed, which Read reports
 }
 
-// flush starts the submitted requests and sends the replies that are ready.
-func (c *connection) flush() {
+// flushOutput starts the submitted requests and sends the replies that are ready.
+func (c *connection) flushOutput() {
 	if c.needsNodeFlush {
 		c.needsNodeFlush = false
 		c.server.node.Flush()
@@ -236,7 +237,7 @@ func (c *connection) flush() {
 			c.handleWriteError(err)
 		}
 	}
-	c.output.reset(maxRetainedBytes)
+	c.output.resetBuffer(maxRetainedBytes)
 }
 
 func (c *connection) handleWriteError(err error) {
@@ -250,8 +251,8 @@ func (c *connection) handleWriteError(err error) {
 	_ = c.socket.Close()
 }
 
-// abort makes both goroutines finish promptly.
-func (c *connection) abort() {
+// abortCalls makes both goroutines finish promptly.
+func (c *connection) abortCalls() {
 	_ = c.socket.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

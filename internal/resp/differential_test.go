@@ -137,13 +137,13 @@ func TestRepliesMatchValkey(t *testing.T) {
 	for seed := range uint64(sequenceCount) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			g := generator{Rand: rand.New(rand.NewPCG(seed, 0)), key: fmt.Sprint("key", seed), templates: templates}
-			valkey, roamkv := dial(t, "unix", valkeyPath), connect(t, servers[0])
+			valkey, roamkv := dialAddress(t, "unix", valkeyPath), connectClient(t, servers[0])
 			if seed%2 == 1 {
-				valkey.call("HELLO 3")
-				roamkv.call("HELLO 3")
+				valkey.callCommand("HELLO 3")
+				roamkv.callCommand("HELLO 3")
 			}
 			if seed%3 == 0 { // a handle elsewhere makes every command a forwarded one
-				connect(t, servers[1]).callForString("ROAM.ACQUIRE " + g.key)
+				connectClient(t, servers[1]).callForString("ROAM.ACQUIRE " + g.key)
 			}
 			commands := g.generateSequence(sequenceLength)
 			for batch := range slices.Chunk(commands, 1+g.IntN(40)) {
@@ -162,7 +162,7 @@ func compareBatch(t *testing.T, valkey, roamkv *testClient, commands [][]string)
 	valkey.sendRaw(encoded)
 	roamkv.sendRaw(encoded)
 	for index, arguments := range commands {
-		expected, actual := valkey.receive(), roamkv.receive()
+		expected, actual := valkey.receiveReply(), roamkv.receiveReply()
 		if number, _ := expected.(int64); number > 0 && slices.Contains(timeTemplates, arguments[0]+" <key>") {
 			require.InDelta(t, expected, actual, float64(testcluster.Timeout.Milliseconds()), "%q", commands[:index+1])
 		} else {

@@ -24,8 +24,8 @@ type requestOptions struct {
 	requestID string
 }
 
-// dispatch runs one command, whose arguments alias the input buffer.
-func (c *connection) dispatch(arguments []string) {
+// dispatchCommand runs one command, whose arguments alias the input buffer.
+func (c *connection) dispatchCommand(arguments []string) {
 	found, arguments, options, err := c.resolveCommand(arguments)
 	switch {
 	case err != nil:
@@ -98,13 +98,13 @@ func (c *connection) rejectUnknownCommand(arguments []string) error {
 		}
 		quoted += "'" + argument[:min(len(argument), maxQuotedBytes-len(quoted))] + "' "
 	}
-	return newError("ERR unknown command '%s', with args beginning with: %s", truncate(arguments[0]), quoted)
+	return newError("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]), quoted)
 }
 
 func parseToken(argument string) (uint64, error) {
 	token, err := strconv.ParseUint(argument, 10, 64)
 	if err != nil {
-		return 0, newError("ERR token '%s' is not an unsigned integer", truncate(argument))
+		return 0, newError("ERR token '%s' is not an unsigned integer", truncateArgument(argument))
 	}
 	if token == 0 { // which the node would take for no token at all
 		return 0, fmt.Errorf("%w: token 0 is never current", ownership.ErrFenced)
@@ -141,7 +141,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
-	c.submit(pending)
+	c.submitCall(pending)
 }
 
 func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {

@@ -38,7 +38,7 @@ func newArityError(name string) error {
 	return newError("ERR wrong number of arguments for '%s' command", strings.ToLower(name))
 }
 
-func truncate(argument string) string { return argument[:min(len(argument), maxQuotedBytes)] }
+func truncateArgument(argument string) string { return argument[:min(len(argument), maxQuotedBytes)] }
 
 var errorPrefixes = []struct {
 	class  error

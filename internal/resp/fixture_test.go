@@ -88,9 +88,11 @@ type testClient struct {
 	reader *bufio.Reader
 }
 
-func connect(t testing.TB, server *Server) *testClient { return dial(t, "tcp", server.Address()) }
+func connectClient(t testing.TB, server *Server) *testClient {
+	return dialAddress(t, "tcp", server.Address())
+}
 
-func dial(t testing.TB, network, address string) *testClient {
+func dialAddress(t testing.TB, network, address string) *testClient {
 	t.Helper()
 	dialed, err := net.Dial(network, address)
 	require.NoError(t, err)
@@ -111,8 +113,8 @@ func (c *testClient) sendRaw(data string) {
 	require.NoError(c.t, err)
 }
 
-// send sends commands, whose arguments are separated by spaces, in one write.
-func (c *testClient) send(commands ...string) {
+// sendCommands sends commands, whose arguments are separated by spaces, in one write.
+func (c *testClient) sendCommands(commands ...string) {
 	c.t.Helper()
 	var encoded strings.Builder
 	for _, line := range commands {
@@ -121,20 +123,20 @@ func (c *testClient) send(commands ...string) {
 	c.sendRaw(encoded.String())
 }
 
-func (c *testClient) call(line string) any {
+func (c *testClient) callCommand(line string) any {
 	c.t.Helper()
-	c.send(line)
-	return c.receive()
+	c.sendCommands(line)
+	return c.receiveReply()
 }
 
 func (c *testClient) requireReply(line string, expected any) {
 	c.t.Helper()
-	require.Equal(c.t, expected, c.call(line), line)
+	require.Equal(c.t, expected, c.callCommand(line), line)
 }
 
 func (c *testClient) requireError(line, prefix string) {
 	c.t.Helper()
-	requireErrorReply(c.t, c.call(line), prefix)
+	requireErrorReply(c.t, c.callCommand(line), prefix)
 }
 
 func requireErrorReply(t testing.TB, reply any, prefix string) {
@@ -146,7 +148,7 @@ func requireErrorReply(t testing.TB, reply any, prefix string) {
 // callForString returns the bulk string reply of a command, such as a token.
 func (c *testClient) callForString(line string) string {
 	c.t.Helper()
-	reply := c.call(line)
+	reply := c.callCommand(line)
 	require.IsType(c.t, "", reply, "%s: %v", line, reply)
 	return reply.(string)
 }
@@ -158,7 +160,7 @@ func (c *testClient) runTransaction(commands ...string) any {
 	for _, line := range commands {
 		c.requireReply(line, statusReply("QUEUED"))
 	}
-	return c.call("EXEC")
+	return c.callCommand("EXEC")
 }
 
 func (c *testClient) requireClosed() {
@@ -167,7 +169,7 @@ func (c *testClient) requireClosed() {
 	require.ErrorIs(c.t, err, io.EOF)
 }
 
-func (c *testClient) receive() any {
+func (c *testClient) receiveReply() any {
 	c.t.Helper()
 	line, err := c.reader.ReadString('\n')
 	require.NoError(c.t, err)
@@ -206,7 +208,7 @@ func (c *testClient) receive() any {
 func (c *testClient) receiveElements(count int64) []any {
 	elements := make([]any, count)
 	for index := range elements {
-		elements[index] = c.receive()
+		elements[index] = c.receiveReply()
 	}
 	return elements
 }

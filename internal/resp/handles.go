@@ -44,7 +44,7 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 		pending.acquisition.key = request.Key
 		request.OnLost = pending.acquisition.bindOnLost(c.inbox, &c.server.notices)
 	}
-	c.submit(pending)
+	c.submitCall(pending)
 	return nil
 }
 
@@ -55,7 +55,7 @@ func parseAcquireOptions(arguments []string) (generation uint64, tracked acquisi
 			rest = rest[1:]
 			// The node would take 0 for no generation, and skip the check.
 			if generation, err = strconv.ParseUint(rest[0], 10, 64); err != nil || generation == 0 {
-				return 0, tracked, newError("ERR generation '%s' is not a positive integer", truncate(rest[0]))
+				return 0, tracked, newError("ERR generation '%s' is not a positive integer", truncateArgument(rest[0]))
 			}
 		case option == "QUEUE" && len(rest) > 1:
 			rest = rest[1:]
@@ -78,7 +78,7 @@ func parseAcquireOptions(arguments []string) (generation uint64, tracked acquisi
 func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func() {
 	return func() {
 		if a.queueName != "" {
-			queues.add(a.queueName, a.notice)
+			queues.addNotice(a.queueName, a.notice)
 		}
 		if a.isPushed || a.isAutoReleased {
 			inbox.addLost(a)
@@ -118,7 +118,7 @@ func (c *connection) handleLostHandles() {
 // releaseHandles releases the handles that end with the connection. A release
 // that fails finds its handle already ended, or the node leaving.
 func (c *connection) releaseHandles() {
-	c.inbox.close()
+	c.inbox.stopNotices()
 	for tracked := range c.autoReleased {
 		c.server.node.Submit(&ownership.Request{
 			Action: ownership.Release, Key: tracked.key, Token: tracked.token, Done: func(*ownership.Request) {},

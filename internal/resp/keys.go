@@ -75,7 +75,7 @@ func (u timeUnit) parseExpire(arguments []string) (record.Operation, error) {
 	for _, option := range arguments[1:] {
 		condition, isKnown := expireConditions[strings.ToUpper(option)]
 		if !isKnown {
-			return record.Operation{}, newError("ERR Unsupported option %s", truncate(option))
+			return record.Operation{}, newError("ERR Unsupported option %s", truncateArgument(option))
 		}
 		conditions |= condition
 	}
@@ -108,9 +108,9 @@ type expiryOption struct {
 	unit           timeUnit
 }
 
-// accept takes the option and the first of rest, unless the option is unknown,
+// acceptOption takes the option and the first of rest, unless the option is unknown,
 // lacks its argument or conflicts with an earlier one.
-func (e *expiryOption) accept(name string, rest []string) bool {
+func (e *expiryOption) acceptOption(name string, rest []string) bool {
 	unit, isKnown := timeUnitsByOption[name]
 	if !isKnown || len(rest) == 0 || (e.name != "" && e.name != name) {
 		return false

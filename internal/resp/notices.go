@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 const (
@@ -28,7 +30,7 @@ type notice struct {
 
 // inbox is how callbacks under the node's lock reach a connection's responder.
 type inbox struct {
-	wake signal
+	wake wakeup.Signal
 
 	mutex    sync.Mutex
 	lost     []*acquisition
@@ -40,7 +42,7 @@ func (i *inbox) addLost(tracked *acquisition) {
 	defer i.mutex.Unlock()
 	if !i.isClosed {
 		i.lost = append(i.lost, tracked)
-		i.wake.raise()
+		i.wake.Raise()
 	}
 }
 
@@ -52,7 +54,7 @@ func (i *inbox) takeLost() []*acquisition {
 	return lost
 }
 
-func (i *inbox) close() {
+func (i *inbox) stopNotices() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.lost, i.isClosed = nil, true
@@ -74,7 +76,7 @@ type noticeQueues struct {
 	// queues has no empty queue.
 	queues      map[string]*noticeQueue
 	noticeCount int
-	// added is closed by the next add. It is nil if nobody waits.
+	// added is closed by the next addNotice. It is nil if nobody waits.
 	added chan struct{}
 }
 
@@ -84,7 +86,7 @@ type noticeQueue struct {
 	readAt time.Time
 }
 
-func (n *noticeQueues) add(name string, lost notice) {
+func (n *noticeQueues) addNotice(name string, lost notice) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.noticeCount == maxQueuedNotices || (n.queues[name] == nil && len(n.queues) == maxNoticeQueues) {
@@ -115,9 +117,9 @@ func (n *noticeQueues) dropStalestQueue() {
 	delete(n.queues, stalest)
 }
 
-// take removes the oldest notices of a queue. If there are none, it returns a
+// takeNotices removes the oldest notices of a queue. If there are none, it returns a
 // channel that is closed when there may be.
-func (n *noticeQueues) take(name string) ([]notice, <-chan struct{}) {
+func (n *noticeQueues) takeNotices(name string) ([]notice, <-chan struct{}) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	queue := n.queues[name]
@@ -140,7 +142,7 @@ func (n *noticeQueues) take(name string) ([]notice, <-chan struct{}) {
 // waitForNotices takes notices from a queue, and returns nil if ctx ends first.
 func (n *noticeQueues) waitForNotices(ctx context.Context, name string) []notice {
 	for {
-		taken, added := n.take(name)
+		taken, added := n.takeNotices(name)
 		if taken != nil {
 			return taken
 		}
@@ -167,7 +169,7 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 	}
 	milliseconds, err := parseInteger(arguments[1])
 	if err != nil || milliseconds < 0 {
-		return newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncate(arguments[1]))
+		return newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(arguments[1]))
 	}
 	timeout := maxNoticeWait
 	if milliseconds > 0 && milliseconds < timeout.Milliseconds() {

@@ -32,13 +32,13 @@ type parser struct {
 	arguments     []string
 }
 
-// parse parses the command at the start of input and returns its size, or 0 if
+// parseCommand parses the command at the start of input and returns its size, or 0 if
 // it is incomplete; the next call must then pass the same bytes and more. An
 // empty command has no arguments.
 //
 // The arguments alias input and the parser. Whatever outlives the next read or
 // releaseArguments must be copied.
-func (p *parser) parse(input []byte, maxBytes int) (arguments []string, size int, err error) {
+func (p *parser) parseCommand(input []byte, maxBytes int) (arguments []string, size int, err error) {
 	if len(input) == 0 {
 		return nil, 0, nil
 	}

@@ -16,7 +16,7 @@ func parseStream(input string, fragmentSize, maxBytes int) (commands [][]string,
 		size := min(fragmentSize, len(input))
 		buffer, input = append(buffer, input[:size]...), input[size:]
 		for {
-			arguments, size, err := p.parse(buffer, maxBytes)
+			arguments, size, err := p.parseCommand(buffer, maxBytes)
 			if err != nil {
 				return commands, err
 			}

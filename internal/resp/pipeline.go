@@ -38,23 +38,23 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any {
 	created := new(call)
-	created.request.Done = func(*ownership.Request) { created.complete() }
+	created.request.Done = func(*ownership.Request) { created.markDone() }
 	return created
 }}
 
-// complete runs under the node's lock. The call may be reused once it is done.
-func (pending *call) complete() {
+// markDone runs under the node's lock. The call may be reused once it is done.
+func (pending *call) markDone() {
 	if pending.acquisition != nil && pending.request.Handle != nil {
 		pending.acquisition.token = pending.request.Handle.Token()
 	}
 	wake := pending.inbox.wake
 	pending.isDone.Store(true)
-	wake.raise()
+	wake.Raise()
 }
 
-// recycle pools the call with its small buffers. The node may still refer to
+// returnToPool pools the call with its small buffers. The node may still refer to
 // the operations of a request that failed, so such a call is dropped.
-func (pending *call) recycle() {
+func (pending *call) returnToPool() {
 	request := &pending.request
 	if request.Err != nil || len(pending.invocations) > 1 {
 		return
@@ -62,7 +62,7 @@ func (pending *call) recycle() {
 	clear(request.Operations)
 	clear(request.Results)
 	clear(pending.invocations)
-	pending.following.reset(maxPooledBytes)
+	pending.following.resetBuffer(maxPooledBytes)
 	*pending = call{
 		request:     ownership.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
 		invocations: pending.invocations[:0],
@@ -82,7 +82,7 @@ type pipeline struct {
 	keyCounts map[string]int
 }
 
-func (p *pipeline) push(pending *call) {
+func (p *pipeline) pushCall(pending *call) {
 	if p.tail == nil {
 		p.head = pending
 	} else {
@@ -140,10 +140,10 @@ func (c *connection) newCall(respond func(*connection, *call)) *call {
 	return pending
 }
 
-// submit queues the call and starts its request.
-func (c *connection) submit(pending *call) {
+// submitCall queues the call and starts its request.
+func (c *connection) submitCall(pending *call) {
 	pending.isSubmitted, c.needsNodeFlush = true, true
-	c.pipeline.push(pending)
+	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
 }
 
@@ -152,20 +152,20 @@ func (c *connection) submit(pending *call) {
 func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
 	var writeReply func(*replyWriter)
 	pending := c.newCall(func(c *connection, _ *call) { writeReply(&c.output) })
-	c.pipeline.push(pending)
+	c.pipeline.pushCall(pending)
 	go func() {
 		writeReply, pending.request.Err = run()
-		pending.complete()
+		pending.markDone()
 	}()
 }
 
 // applyBackpressure keeps the memory of the connection bounded.
 func (c *connection) applyBackpressure() {
 	if len(c.output.buffer) >= outputFlushBytes {
-		c.flush()
+		c.flushOutput()
 	}
 	for c.pipeline.isFull() {
-		c.flush()
+		c.flushOutput()
 		c.drained.Wait()
 	}
 }
@@ -173,7 +173,7 @@ func (c *connection) applyBackpressure() {
 // waitUntilIdle waits until every earlier command has its reply.
 func (c *connection) waitUntilIdle() {
 	for c.pipeline.count > 0 {
-		c.flush()
+		c.flushOutput()
 		c.drained.Wait()
 	}
 }
@@ -189,7 +189,7 @@ func (c *connection) runResponder(stop <-chan struct{}) {
 		c.mutex.Lock()
 		c.writeCompletedCalls()
 		c.handleLostHandles()
-		c.flush()
+		c.flushOutput()
 		c.drained.Signal()
 		c.mutex.Unlock()
 	}
@@ -203,9 +203,9 @@ func (c *connection) writeCompletedCalls() {
 			done.respond(c, done)
 		}
 		c.output.buffer = append(c.output.buffer, done.following.buffer...)
-		done.recycle()
+		done.returnToPool()
 		if len(c.output.buffer) >= outputFlushBytes {
-			c.flush()
+			c.flushOutput()
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
 func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
 	socket, err := newSocket(accepted, &s.config)
 	if s.openConnections.Add(1) <= int64(s.config.MaxConnections) && err == nil {
-		s.goroutines.Go(newConnection(s, socket, tlsConfig).serve)
+		s.goroutines.Go(newConnection(s, socket, tlsConfig).serveClient)
 		return
 	}
 	s.openConnections.Add(-1)

@@ -21,13 +21,13 @@ import (
 func TestPipelineKeepsTheOrderOfEachKey(t *testing.T) {
 	const roundCount = 3 * maxPipelineCalls
 	_, servers := startThreeNodes(t)
-	client := connect(t, servers[0])
-	connect(t, servers[1]).callForString("ROAM.ACQUIRE key0")
+	client := connectClient(t, servers[0])
+	connectClient(t, servers[1]).callForString("ROAM.ACQUIRE key0")
 	var commands []string
 	for round := range roundCount {
 		commands = append(commands, fmt.Sprint("INCR key", round%3), fmt.Sprint("GET key", round%3), fmt.Sprint("ECHO ", round))
 	}
-	client.send(commands...)
+	client.sendCommands(commands...)
 	for round := range roundCount {
 		count := int64(round/3 + 1)
 		require.Equal(t, []any{count, fmt.Sprint(count), fmt.Sprint(round)}, client.receiveElements(3))
@@ -36,13 +36,13 @@ func TestPipelineKeepsTheOrderOfEachKey(t *testing.T) {
 
 func TestSlowRecordDoesNotDelayOtherKeys(t *testing.T) {
 	cluster, servers := startThreeNodes(t)
-	client, observer := connect(t, servers[0]), connect(t, servers[0])
+	client, observer := connectClient(t, servers[0]), connectClient(t, servers[0])
 	client.requireReply("SET fast 0", okReply)
-	connect(t, servers[1]).callForString("ROAM.ACQUIRE slow")
+	connectClient(t, servers[1]).callForString("ROAM.ACQUIRE slow")
 	slowOwner := cluster.Internal(1).Address()
 	cluster.Internal(0).SetFilter(func(address string, _ bool) bool { return address == slowOwner })
 
-	client.send("INCR slow", "INCR fast", "INCR fast")
+	client.sendCommands("INCR slow", "INCR fast", "INCR fast")
 	observer.waitForReply("GET fast", "2")
 	cluster.Heal(0)
 	require.Equal(t, []any{int64(1), int64(1), int64(2)}, client.receiveElements(3))
@@ -50,10 +50,10 @@ func TestSlowRecordDoesNotDelayOtherKeys(t *testing.T) {
 
 func TestFailuresHaveTheirErrorClass(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.Timeout = 2 * time.Second }})
-	client := connect(t, startServer(t, cluster, 0, Config{}))
+	client := connectClient(t, startServer(t, cluster, 0, Config{}))
 	client.waitForReply("SET owned 1", okReply)
 	cluster.Stop(1, 2)
-	client.send("INCR owned", "ROAM.ACQUIRE other", "WATCH watched", "MULTI", "INCR watched", "EXEC")
+	client.sendCommands("INCR owned", "ROAM.ACQUIRE other", "WATCH watched", "MULTI", "INCR watched", "EXEC")
 	replies := client.receiveElements(6)
 	requireErrorReply(t, replies[0], "UNKNOWN")
 	requireErrorReply(t, replies[1], "TRYAGAIN")
@@ -63,10 +63,10 @@ func TestFailuresHaveTheirErrorClass(t *testing.T) {
 
 func TestCloseCancelsCommandsInProgress(t *testing.T) {
 	cluster, servers := startThreeNodes(t)
-	client := connect(t, servers[0])
+	client := connectClient(t, servers[0])
 	cluster.Stop(1, 2)
-	client.send("PING", "INCR a", "ROAM.LOST q 0", "DBSIZE")
-	require.Equal(t, statusReply("PONG"), client.receive())
+	client.sendCommands("PING", "INCR a", "ROAM.LOST q 0", "DBSIZE")
+	require.Equal(t, statusReply("PONG"), client.receiveReply())
 	require.NoError(t, servers[0].Close())
 	client.requireClosed()
 	require.Zero(t, servers[0].Stats().OpenConnections)
@@ -74,7 +74,7 @@ func TestCloseCancelsCommandsInProgress(t *testing.T) {
 
 func TestPasswordsSelectRoles(t *testing.T) {
 	server := startSingleNode(t, Config{Access: access.Policy{Password: "writer", ReadOnlyPassword: "reader"}})
-	client := connect(t, server)
+	client := connectClient(t, server)
 	client.requireError("GET a", "NOAUTH")
 	client.requireError("HELLO 3", "NOAUTH")
 	client.requireError("AUTH wrong", "WRONGPASS")
@@ -82,12 +82,12 @@ func TestPasswordsSelectRoles(t *testing.T) {
 	client.requireReply("AUTH writer", okReply)
 	client.requireReply("SET a 1", okReply)
 
-	require.IsType(t, mapReply{}, client.call("HELLO 3 AUTH default reader"))
+	require.IsType(t, mapReply{}, client.callCommand("HELLO 3 AUTH default reader"))
 	client.requireReply("GET a", "1")
 	for _, line := range []string{"SET a 2", "GETEX a EX 1", "ROAM.ACQUIRE a", "ROAM.FENCED 1 DEL a", "ROAM.ONCE id GET a", "ROAM.LOST q 1"} {
 		client.requireError(line, "NOPERM")
 	}
-	client.send("MULTI", "DEL a", "EXEC", "GET a", "RESET", "GET a")
+	client.sendCommands("MULTI", "DEL a", "EXEC", "GET a", "RESET", "GET a")
 	replies := client.receiveElements(6)
 	requireErrorReply(t, replies[2], "EXECABORT")
 	require.Equal(t, "1", replies[3])
@@ -95,7 +95,7 @@ func TestPasswordsSelectRoles(t *testing.T) {
 	require.Equal(t, uint64(2), server.Stats().AuthenticationFailures)
 
 	client.sendRaw("*2\r\n$4\r\nAUTH\r\n$20000\r\n")
-	requireErrorReply(t, client.receive(), "ERR Protocol error")
+	requireErrorReply(t, client.receiveReply(), "ERR Protocol error")
 	client.requireClosed()
 }
 
@@ -104,18 +104,18 @@ func TestLargePipelineOverEveryTransport(t *testing.T) {
 	tlsConfig := accesstest.WriteCertificate(t, &policy)
 	path := createSocketPath(t)
 	server := startSingleNode(t, Config{UnixSocket: path, Access: policy})
-	secure := connect(t, server)
+	secure := connectClient(t, server)
 	secure.Conn = tls.Client(secure.Conn, tlsConfig)
 	secure.reader = bufio.NewReader(secure.Conn)
 
 	// Both directions exceed the kernel's buffers before the client reads anything.
 	value := strings.Repeat("0123456789", 100_000)
-	for _, client := range []*testClient{secure, dial(t, "unix", path)} {
+	for _, client := range []*testClient{secure, dialAddress(t, "unix", path)} {
 		client.sendRaw(encodeCommand("SET", "a", value) + strings.Repeat(encodeCommand("GET", "a")+encodeCommand("ECHO", value), 12))
 		require.NoError(t, client.Conn.(interface{ CloseWrite() error }).CloseWrite())
-		require.Equal(t, okReply, client.receive())
+		require.Equal(t, okReply, client.receiveReply())
 		for range 24 {
-			require.True(t, client.receive() == value)
+			require.True(t, client.receiveReply() == value)
 		}
 		client.requireClosed()
 	}
@@ -126,7 +126,7 @@ func TestLargePipelineOverEveryTransport(t *testing.T) {
 
 func TestSizeLimitsLoseNothing(t *testing.T) {
 	server := startSingleNode(t, Config{})
-	client := connect(t, server)
+	client := connectClient(t, server)
 	client.requireReply("SET a "+strings.Repeat("x", 1<<20), okReply)
 	client.requireError("APPEND a x", "ERR size limit exceeded: the record would have 1048577 bytes")
 	client.requireError("SETRANGE a 9223372036854775807 x", "ERR size limit exceeded")
@@ -139,34 +139,34 @@ func TestSizeLimitsLoseNothing(t *testing.T) {
 	requireErrorReply(t, replies[maxTransactionCommands+1], "ERR the transaction exceeds")
 	requireErrorReply(t, replies[maxTransactionCommands+2], "EXECABORT")
 
-	client.send("SET b 1", "SET a "+strings.Repeat("x", 2*DefaultMaxRequestBytes))
-	require.Equal(t, okReply, client.receive())
-	requireErrorReply(t, client.receive(), "ERR Protocol error: an argument of 8388608 bytes")
+	client.sendCommands("SET b 1", "SET a "+strings.Repeat("x", 2*DefaultMaxRequestBytes))
+	require.Equal(t, okReply, client.receiveReply())
+	requireErrorReply(t, client.receiveReply(), "ERR Protocol error: an argument of 8388608 bytes")
 	client.requireClosed()
 
-	browser := connect(t, server)
+	browser := connectClient(t, server)
 	browser.sendRaw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nDEL a\r\n")
-	requireErrorReply(t, browser.receive(), "ERR Protocol error")
+	requireErrorReply(t, browser.receiveReply(), "ERR Protocol error")
 	browser.requireClosed()
-	connect(t, server).requireReply("STRLEN a", int64(1<<20))
+	connectClient(t, server).requireReply("STRLEN a", int64(1<<20))
 }
 
 func TestConnectionLimit(t *testing.T) {
 	server := startSingleNode(t, Config{MaxConnections: 1})
-	first := connect(t, server)
+	first := connectClient(t, server)
 	first.requireReply("PING", statusReply("PONG"))
-	second := connect(t, server)
-	requireErrorReply(t, second.receive(), "ERR max number of clients reached")
+	second := connectClient(t, server)
+	requireErrorReply(t, second.receiveReply(), "ERR max number of clients reached")
 	second.requireClosed()
 
 	require.NoError(t, first.Close())
 	require.Eventually(t, func() bool { return server.Stats().OpenConnections == 0 }, testcluster.Timeout, testcluster.PollInterval)
-	connect(t, server).requireReply("PING", statusReply("PONG"))
+	connectClient(t, server).requireReply("PING", statusReply("PONG"))
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	server := startSingleNode(t, Config{MaxOutputBytes: 1 << 20, WriteTimeout: 10 * time.Millisecond})
-	client := connect(t, server)
+	client := connectClient(t, server)
 	client.requireReply("SET a "+strings.Repeat("x", 1<<20), okReply)
 	client.sendRaw(strings.Repeat("GET a\r\n", 500))
 	require.Eventually(t, func() bool {
@@ -179,7 +179,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 
 func TestLocalReadsDoNotAllocate(t *testing.T) {
 	server := startSingleNode(t, Config{})
-	client := connect(t, server)
+	client := connectClient(t, server)
 	token := client.callForString("ROAM.ACQUIRE h")
 	client.requireReply("HSET h a 1", int64(1))
 	client.requireReply("SET s 1", okReply)

@@ -14,7 +14,7 @@ import (
 
 func getLocation(client *testClient, key string) map[any]any {
 	client.t.Helper()
-	pairs, location := client.call("ROAM.LOCATE "+key).([]any), make(map[any]any)
+	pairs, location := client.callCommand("ROAM.LOCATE "+key).([]any), make(map[any]any)
 	for index := 0; index < len(pairs); index += 2 {
 		location[pairs[index]] = pairs[index+1]
 	}
@@ -25,17 +25,17 @@ func getLocation(client *testClient, key string) map[any]any {
 func (c *testClient) waitForReply(line string, expected any) {
 	c.t.Helper()
 	deadline := time.Now().Add(testcluster.Timeout)
-	for ticks := time.Tick(testcluster.PollInterval); c.call(line) != expected; <-ticks {
+	for ticks := time.Tick(testcluster.PollInterval); c.callCommand(line) != expected; <-ticks {
 		require.True(c.t, time.Now().Before(deadline), "%s never returned %v", line, expected)
 	}
 }
 
 func TestTakeoverFencesThePreviousToken(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	first, second := connect(t, servers[0]), connect(t, servers[1])
+	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
 	require.Nil(t, getLocation(first, "d")["owner"])
 	oldToken := first.callForString("ROAM.ACQUIRE d GENERATION 1")
-	connect(t, servers[0]).requireReply("ROAM.FENCED "+oldToken+" HINCRBY d n 1", int64(1))
+	connectClient(t, servers[0]).requireReply("ROAM.FENCED "+oldToken+" HINCRBY d n 1", int64(1))
 	first.requireReply("ROAM.FENCED "+oldToken+" HGET d n", "1")
 	second.requireError("ROAM.FENCED "+oldToken+" HGET d n", "FENCED")
 
@@ -60,7 +60,7 @@ func TestTakeoverFencesThePreviousToken(t *testing.T) {
 
 func TestOnceReturnsTheFirstReplyOnAnyNode(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	first, second := connect(t, servers[0]), connect(t, servers[1])
+	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
 	token := first.callForString("ROAM.ACQUIRE d")
 	first.requireReply("ROAM.ONCE a ROAM.FENCED "+token+" INCR d", int64(1))
 	second.callForString("ROAM.ACQUIRE d")
@@ -78,20 +78,20 @@ func TestOnceReturnsTheFirstReplyOnAnyNode(t *testing.T) {
 
 func TestTransactionsCombineWithTokensAndRequestIDs(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	first, second := connect(t, servers[0]), connect(t, servers[1])
+	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
 	fenced := "ROAM.FENCED " + first.callForString("ROAM.ACQUIRE d") + " "
 
 	first.requireReply("WATCH d", okReply)
 	expected := []any{int64(1), int64(2)}
 	require.Equal(t, expected, first.runTransaction(fenced+"HINCRBY d a 1", "ROAM.ONCE id HINCRBY d b 2"))
-	second.send("MULTI", "HINCRBY d a 1", "HINCRBY d b 2", "ROAM.ONCE id EXEC")
+	second.sendCommands("MULTI", "HINCRBY d a 1", "HINCRBY d b 2", "ROAM.ONCE id EXEC")
 	require.Equal(t, expected, second.receiveElements(4)[3])
 
 	first.requireReply("WATCH d", okReply)
 	second.requireReply("HINCRBY d b 1", int64(3))
 	require.Equal(t, nullArray{}, first.runTransaction("HINCRBY d a 1"))
 
-	first.send("MULTI", "ROAM.ONCE x HINCRBY d a 1", "ROAM.ONCE y HINCRBY d a 1", "EXEC")
+	first.sendCommands("MULTI", "ROAM.ONCE x HINCRBY d a 1", "ROAM.ONCE y HINCRBY d a 1", "EXEC")
 	requireErrorReply(t, first.receiveElements(4)[3], "EXECABORT")
 
 	second.callForString("ROAM.ACQUIRE d")
@@ -101,11 +101,11 @@ func TestTransactionsCombineWithTokensAndRequestIDs(t *testing.T) {
 
 func TestLocksAndCompareAndSwap(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	first, second := connect(t, servers[0]), connect(t, servers[1])
+	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
 	token := first.callForString("ROAM.LOCK d upload alice 3600000")
 	second.callForString("ROAM.ACQUIRE d")
 	second.requireReply("ROAM.LOCK d upload bob 3600000", nil)
-	require.Subset(t, second.call("ROAM.GETLOCK d upload"), []any{"holder", "alice", "token", token})
+	require.Subset(t, second.callCommand("ROAM.GETLOCK d upload"), []any{"holder", "alice", "token", token})
 	require.Equal(t, []any{okReply, int64(1)}, first.runTransaction("ROAM.REQUIRELOCK d upload "+token, "HSET d a 1"))
 	second.requireReply("ROAM.UNLOCK d upload other", int64(0))
 	first.requireReply("ROAM.UNLOCK d upload "+token, int64(1))
@@ -123,7 +123,7 @@ func TestLocksAndCompareAndSwap(t *testing.T) {
 
 func TestDisconnectReleasesHandleAndStartsIdleExpiry(t *testing.T) {
 	server := startSingleNode(t, Config{})
-	holder, observer := connect(t, server), connect(t, server)
+	holder, observer := connectClient(t, server), connectClient(t, server)
 	keptToken := holder.callForString("ROAM.ACQUIRE kept")
 	token := holder.callForString("ROAM.ACQUIRE d AUTORELEASE QUEUE q")
 	holder.requireReply("SET d 1", okReply)
@@ -131,7 +131,7 @@ func TestDisconnectReleasesHandleAndStartsIdleExpiry(t *testing.T) {
 	observer.requireReply("ROAM.GETIDLE d", int64(1))
 	observer.requireReply("PTTL d", int64(-1))
 
-	holder.send("ROAM.LOST other 0") // a blocked client is seen to disconnect too
+	holder.sendCommands("ROAM.LOST other 0") // a blocked client is seen to disconnect too
 	require.NoError(t, holder.Close())
 	observer.requireReply("ROAM.LOST q 0", []any{[]any{"d", token}})
 	observer.waitForReply("EXISTS d", int64(0))
@@ -140,31 +140,61 @@ func TestDisconnectReleasesHandleAndStartsIdleExpiry(t *testing.T) {
 
 func TestTakeoverNotices(t *testing.T) {
 	_, servers := startThreeNodes(t)
-	holder, waiter, taker := connect(t, servers[0]), connect(t, servers[0]), connect(t, servers[1])
+	holder, waiter, taker := connectClient(t, servers[0]), connectClient(t, servers[0]), connectClient(t, servers[1])
 	holder.requireError("ROAM.ACQUIRE d PUSH", "ERR the PUSH option requires RESP3")
-	holder.call("HELLO 3")
+	holder.callCommand("HELLO 3")
 	token := holder.callForString("ROAM.ACQUIRE d PUSH QUEUE q")
 	waiter.requireReply("ROAM.LOST q 1", []any{})
-	waiter.send("ROAM.LOST q 0")
+	waiter.sendCommands("ROAM.LOST q 0")
 	taker.callForString("ROAM.ACQUIRE d")
-	require.Equal(t, pushReply{"roam.lost", "d", token}, holder.receive())
-	require.Equal(t, []any{[]any{"d", token}}, waiter.receive())
+	require.Equal(t, pushReply{"roam.lost", "d", token}, holder.receiveReply())
+	require.Equal(t, []any{[]any{"d", token}}, waiter.receiveReply())
 
-	holder.send("ROAM.ACQUIRE e PUSH", "ROAM.ACQUIRE e")
+	holder.sendCommands("ROAM.ACQUIRE e PUSH", "ROAM.ACQUIRE e")
 	replies := holder.receiveElements(3)
 	require.Contains(t, replies[1:], pushReply{"roam.lost", "e", replies[0]}, "a notice must follow its token")
 }
 
 func TestNoticeQueuesDropTheStalestQueue(t *testing.T) {
 	var queues noticeQueues
-	queues.add("abandoned", notice{key: "old"})
+	queues.addNotice("abandoned", notice{key: "old"})
 	queues.queues["abandoned"].readAt = time.Time{}
 	for index := range maxNoticeQueues {
-		queues.add(fmt.Sprint(index), notice{token: uint64(index)})
+		queues.addNotice(fmt.Sprint(index), notice{token: uint64(index)})
 	}
 	require.Equal(t, maxNoticeQueues, queues.noticeCount)
-	taken, _ := queues.take("abandoned")
+	taken, _ := queues.takeNotices("abandoned")
 	require.Empty(t, taken)
-	taken, _ = queues.take("7")
+	taken, _ = queues.takeNotices("7")
 	require.Equal(t, []notice{{token: 7}}, taken)
+}
+
+func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
+	const idCount = 2500 // of 128 bytes, of which a record remembers about 1,750
+	_, servers := startThreeNodes(t)
+	owner, other := connectClient(t, servers[0]), connectClient(t, servers[1])
+	owner.callForString("ROAM.ACQUIRE d")
+	commands := make([]string, idCount)
+	for index := range commands {
+		commands[index] = fmt.Sprintf("ROAM.ONCE %0128d INCR d", index)
+	}
+
+	firstReplies, refusalCount := make(map[int]any), 0
+	for _, client := range []*testClient{other, owner, other} {
+		client.sendCommands(commands...)
+		for index := range commands {
+			reply := client.receiveReply()
+			if first, isApplied := firstReplies[index]; isApplied {
+				require.Equal(t, first, reply, "request id %d", index)
+			} else if _, isApplied = reply.(int64); isApplied {
+				firstReplies[index] = reply
+			} else {
+				requireErrorReply(t, reply, "TRYAGAIN unavailable: the record remembers 262144 bytes of request ids")
+				refusalCount++
+			}
+		}
+	}
+
+	require.Positive(t, refusalCount)
+	other.requireReply("INCR d", int64(len(firstReplies)+1))
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 const backlogChunkBytes = 64 << 10
@@ -23,7 +25,7 @@ type socket struct {
 	maxBacklog   int
 	writeTimeout time.Duration
 	// progress is raised whenever the backlog shrinks or sending fails.
-	progress signal
+	progress wakeup.Signal
 
 	mutex sync.Mutex
 	// unsent is the argument and the result of sendUnsent, which is bound to
@@ -42,7 +44,7 @@ func newSocket(accepted net.Conn, config *Config) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: accepted, raw: raw, maxBacklog: config.MaxOutputBytes, writeTimeout: config.WriteTimeout, progress: newSignal()}
+	s := &socket{Conn: accepted, raw: raw, maxBacklog: config.MaxOutputBytes, writeTimeout: config.WriteTimeout, progress: wakeup.NewSignal()}
 	s.sendCallback = s.sendUnsent
 	return s, nil
 }
@@ -89,7 +91,7 @@ func (s *socket) drainBacklog() {
 		s.mutex.Lock()
 		s.backlogBytes -= size
 		s.err = errors.Join(s.err, err)
-		s.progress.raise()
+		s.progress.Raise()
 	}
 	s.backlog = bytes.Buffer{}
 }
@@ -110,16 +112,4 @@ func (s *socket) waitForBacklog(maxBytes int) error {
 		}
 	}
 	return s.err
-}
-
-// signal wakes one goroutine. Raising it never blocks.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

@@ -62,7 +62,7 @@ func parseSet(arguments []string) (operation record.Operation, err error) {
 			operation.Flags |= record.ReturnPrevious
 		case option == "KEEPTTL" && expiry.name == "":
 			operation.Flags |= record.KeepExpiry
-		case operation.Flags&record.KeepExpiry == 0 && expiry.accept(option, rest[1:]):
+		case operation.Flags&record.KeepExpiry == 0 && expiry.acceptOption(option, rest[1:]):
 			rest = rest[1:]
 		default:
 			return operation, errSyntax
@@ -112,7 +112,7 @@ func parseGetExpiring(arguments []string) (record.Operation, error) {
 		switch option := strings.ToUpper(rest[0]); {
 		case option == "PERSIST" && expiry.name == "":
 			operation = record.Persist().With(record.ReturnPrevious)
-		case operation.Kind != record.KindPersist && expiry.accept(option, rest[1:]):
+		case operation.Kind != record.KindPersist && expiry.acceptOption(option, rest[1:]):
 			rest = rest[1:]
 		default:
 			return operation, errSyntax

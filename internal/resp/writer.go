@@ -13,8 +13,8 @@ type replyWriter struct {
 	isRESP3 bool
 }
 
-// reset empties the buffer, and frees it if it grew beyond maxCapacity.
-func (w *replyWriter) reset(maxCapacity int) {
+// resetBuffer empties the buffer, and frees it if it grew beyond maxCapacity.
+func (w *replyWriter) resetBuffer(maxCapacity int) {
 	if w.buffer = w.buffer[:0]; cap(w.buffer) > maxCapacity {
 		w.buffer = nil
 	}
