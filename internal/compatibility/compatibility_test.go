@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,11 @@ const (
 	century        = 100 * 365 * 24 * time.Hour
 )
 
+// Since format 2, one record is large enough to be stored as a chain of patches.
+const patchCount = 5
+
+var paddingValue = strings.Repeat("padding", 1000)
+
 var hashFields = map[string]string{"user": "zoë", "empty": "", "\x00": "binary name"}
 
 func TestNodeOpensDataDirectoryOfEveryFormat(t *testing.T) {
@@ -45,6 +51,11 @@ func TestNodeOpensDataDirectoryOfEveryFormat(t *testing.T) {
 			_, err = reader.Acquire(ctx, "counter", roamkv.WithGeneration(4))
 			require.ErrorIs(t, err, roamkv.ErrStaleGeneration)
 			requireRecords(t, reader)
+			if format >= 2 {
+				patched, err := reader.Get(ctx, "patched")
+				require.NoError(t, err)
+				require.Equal(t, map[string]string{"padding": paddingValue, "count": fmt.Sprint(patchCount)}, maps.Collect(patched.Fields()))
+			}
 		})
 	}
 }

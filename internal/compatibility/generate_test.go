@@ -55,6 +55,10 @@ func writeRecords(t *testing.T, writer *roamkv.Node) {
 	requireNoError(writer.Lock(ctx, "locked", "migration", "worker-1", century))
 	require.NoError(t, writer.Set(ctx, "deleted", "value"))
 	requireNoError(writer.Delete(ctx, "deleted"))
+	require.NoError(t, writer.SetField(ctx, "patched", "padding", paddingValue))
+	for range patchCount {
+		requireNoError(writer.Increment(ctx, "patched", "count", 1))
+	}
 	requireNoError(writer.Increment(ctx, "counter", "count", 7, roamkv.WithRequestID(requestID)))
 	requireNoError(writer.Acquire(ctx, "counter", roamkv.WithGeneration(5)))
 }

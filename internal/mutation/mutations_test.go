@@ -97,7 +97,7 @@ func TestNamedTestsExist(t *testing.T) {
 }
 
 func TestEveryRuleHasMutation(t *testing.T) {
-	for layer, ruleCount := range map[string]int{"M": 9, "R": 10, "O": 13} {
+	for layer, ruleCount := range map[string]int{"M": 9, "R": 11, "O": 13} {
 		for number := 1; number <= ruleCount; number++ {
 			prefix := fmt.Sprintf("%s%d ", layer, number)
 			if !slices.ContainsFunc(allMutations, func(m mutation) bool { return strings.HasPrefix(m.name, prefix) }) {

@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-// replicationMutations remove rules R1 to R10.
+// replicationMutations remove rules R1 to R11.
 var replicationMutations = []mutation{
 	{
 		"R1 a lower sequence is not refused", "replication.TestLowerSequenceIsSuperseded",
@@ -254,5 +254,37 @@ var replicationMutations = []mutation{
 	{
 		"R10 the selection ignores zones", "placement.TestSelectionSize",
 		replaceText("placement/selection.go", "entry.zoneRank = zoneCounts[entry.zone]", "entry.zoneRank = 0"),
+	},
+	{
+		"R11 a patch is stored on another version", "storage.TestPatchNeedsItsExactBase",
+		forceTrue("storage/chain.go", "row.header.Version == patch.Base"),
+	},
+	{
+		"R11 a patch is stored on a value with another checksum", "storage.TestPatchNeedsItsExactBase",
+		forceTrue("storage/chain.go", "row.valueChecksum == uint16(patch.BaseChecksum)"),
+	},
+	{
+		"R11 a refused patch counts as accepted", "replication.TestReplicaWithoutBaseAcknowledgesOnlyWholeValue replication.TestRaceRefusedPatchDoesNotCountAsAcceptedWrite",
+		replaceText("replication/patch.go", "refused})\n\t\treturn false", "refused})\n\t\treturn true"),
+	},
+	{
+		"R11 a lagging spare gets no whole value", "replication.TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit",
+		skipStatement("replication/patch.go", "whole.Copy = c.listener.GetCommitted(refusal.Key)"),
+	},
+	{
+		"R11 a chain has no limit", "storage.TestChainLimitSurvivesRestart",
+		replaceText("storage/chain.go", "> versioned.MaxChainCost {", "> 1<<30 {"),
+	},
+	{
+		"R11 compaction drops the base of a chain", "storage.TestCompactionFlattensChainBeforeRetiringItsBase storage.TestCrashKeepsPrefixThatCoversLastSync",
+		forceFalse("storage/index.go", "row.chain.baseSegment == at.getSegment()"),
+	},
+	{
+		"R11 compaction undoes a concurrent patch", "storage.TestRaceMutationWhileCompactionReadsChain",
+		forceTrue("storage/chain.go", "row.location == readAt"),
+	},
+	{
+		"R11 the log accepts a patch without its base at start", "storage.TestPatchWithoutBaseIsCorruption",
+		replaceText("storage/recovery.go", "count > 0 {", "count < 0 {"),
 	},
 }

@@ -110,7 +110,8 @@ func (r testReplicator) enqueue(key string, sequence uint64, accept func()) {
 	})
 }
 
-func (r testReplicator) Write(key string, copied versioned.Copy) {
+func (r testReplicator) Overwrite(key string, _, written *versioned.Copy) {
+	copied := *written
 	r.enqueue(key, copied.Version.Sequence, func() {
 		r.node.cluster.stored[key] = copied
 		r.node.OnCommitted(key, copied.Version)

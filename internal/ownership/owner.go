@@ -50,6 +50,8 @@ type work struct {
 	// sent is the write in flight, or nil. It points to sentBuffer.
 	sent       *versioned.Copy
 	sentBuffer versioned.Copy
+	// loaded is the result of the load, if there was one.
+	loaded *versioned.Copy
 
 	queued      []job // waiting for the load or for a turn
 	uncommitted []job // waiting for latest to be sent
@@ -111,6 +113,14 @@ func (w *work) isIdle() bool {
 	return !w.isLoading && !w.isDirty && w.sent == nil && len(w.queued)+len(w.unconfirmed)+len(w.confirming) == 0
 }
 
+// getBase returns the copy that a quorum most probably holds (R11).
+func (w *work) getBase() *versioned.Copy {
+	if w.loaded != nil {
+		return w.loaded
+	}
+	return &w.entry.committed
+}
+
 // runJob starts j on an entry that is serving.
 func (l *Layer) runJob(e *entry, j job) {
 	w := l.startWork(e)
@@ -170,7 +180,7 @@ func (l *Layer) advanceWork(e *entry) {
 		w.sent, w.isDirty = &w.sentBuffer, false
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
-		l.replicator.Write(e.key, *w.sent)
+		l.replicator.Overwrite(e.key, w.getBase(), w.sent)
 	}
 	if len(w.unconfirmed) > 0 && len(w.confirming) == 0 {
 		w.confirming, w.unconfirmed, w.confirmID = w.unconfirmed, nil, l.allocateID()
@@ -236,7 +246,7 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 	if w == nil || !w.isLoading || w.entry.sequence != sequence {
 		return
 	}
-	w.isLoading, w.latest = false, newState(&copied)
+	w.isLoading, w.loaded, w.latest = false, &copied, newState(&copied)
 	if !found {
 		// A tombstone and its receipts may have been purged (O13).
 		w.latest = state{}
@@ -257,10 +267,18 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	for _, j := range w.committing {
 		l.finishJob(w.entry, j)
 	}
-	w.sent, w.committing = nil, clearJobs(w.committing)
+	w.sent, w.loaded, w.committing = nil, nil, clearJobs(w.committing)
 	w.slot.release()
 	l.advanceWork(w.entry)
 	l.admitWaitingWork()
+}
+
+// GetCommitted returns the committed copy of key, or the zero Copy.
+func (l *Layer) GetCommitted(key string) versioned.Copy {
+	if e := l.findEntry(key); e != nil {
+		return e.committed
+	}
+	return versioned.Copy{}
 }
 
 // OnConfirmed returns the results that waited for confirmation id.

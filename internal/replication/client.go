@@ -18,6 +18,9 @@ type ClientStats struct {
 	Retransmissions uint64
 	// Hedges counts the writes that asked their third voter.
 	Hedges uint64
+	// Patches counts the writes sent as a patch, and RefusedPatches the replicas
+	// that then asked for the whole value (R11).
+	Patches, RefusedPatches uint64
 	// Deferrals counts the requests that waited for the congestion window.
 	Deferrals uint64
 	// StaleNumbers counts the refusals of an old configuration number (R2).
@@ -183,6 +186,8 @@ func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
 		c.handleScanReply(from, message)
 	case *Superseded:
 		c.handleSuperseded(message)
+	case *BaseMissing:
+		c.handleBaseMissing(from, message)
 	case *StaleNumber:
 		c.stats.StaleNumbers++
 	}
@@ -370,7 +375,7 @@ func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *re
 func (c *Client) makeMessage(outstanding *request) wire.Message {
 	switch outstanding.kind {
 	case writeKind:
-		c.writeRequest = WriteRequest{Number: outstanding.number, Entry: Entry{Key: outstanding.key, Copy: outstanding.copied}}
+		c.writeRequest = outstanding.makeWriteRequest()
 		return &c.writeRequest
 	case loadKind:
 		return &LoadRequest{Claim: outstanding.makeClaim()}

@@ -59,6 +59,7 @@ type testNode struct {
 	voter      *Voter
 	crashed    bool
 
+	written    map[string]versioned.Copy
 	committed  map[string]versioned.Version
 	loaded     map[string]loadResult
 	confirmed  map[string]uint64
@@ -111,7 +112,7 @@ func (c *testCluster) join(name, zone string, store *replicationtest.Store) {
 	member := clustermap.Member{Incarnation: c.getMap().LastIncarnation + 1, Name: name, Zone: zone}
 	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{member}})
 	node := &testNode{
-		cluster: c, member: member, clusterMap: c.getMap(), store: store,
+		cluster: c, member: member, clusterMap: c.getMap(), store: store, written: map[string]versioned.Copy{},
 		committed: map[string]versioned.Version{}, loaded: map[string]loadResult{}, confirmed: map[string]uint64{},
 		superseded: map[string]uint64{}, reports: map[clustermap.PartitionID]syncReport{},
 	}
@@ -378,6 +379,18 @@ func (n *testNode) OnLoaded(key string, _ uint64, copied versioned.Copy, found b
 func (n *testNode) OnConfirmed(key string, id uint64) { n.confirmed[key] = id }
 
 func (n *testNode) OnSuperseded(key string, sequence uint64) { n.superseded[key] = sequence }
+
+func (n *testNode) GetCommitted(key string) versioned.Copy {
+	if copied := n.written[key]; copied.Version == n.committed[key] {
+		return copied
+	}
+	return versioned.Copy{}
+}
+
+func (n *testNode) overwrite(key string, base, copied versioned.Copy) {
+	n.written[key] = copied
+	n.client.Overwrite(key, &base, &copied)
+}
 
 func makeCopy(sequence, counter uint64, value string) versioned.Copy {
 	return versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: sequence, Counter: counter}}, Value: value}

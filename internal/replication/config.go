@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/versioned"
+)
 
 // Config holds the timeouts and limits of Client and Voter. Start from
 // DefaultConfig: every field but HedgeTimeout must be positive.
@@ -16,6 +20,10 @@ type Config struct {
 	// (journal/write-path.md).
 	HedgeTimeout     time.Duration
 	SlowVoterPenalty time.Duration
+	// MeanChainCost is the total cost of the patches between two writes that are
+	// sent whole. A higher one sends less, and makes loads read more. Stores
+	// refuse patches beyond versioned.MaxChainCost (journal/patches.md).
+	MeanChainCost int
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
 	// MaxRequestsInFlight limits the writes, loads and confirmations that a
@@ -65,6 +73,7 @@ func DefaultConfig() Config {
 		MaxRetransmitTimeout:       time.Second,
 		HedgeTimeout:               10 * time.Millisecond,
 		SlowVoterPenalty:           500 * time.Millisecond,
+		MeanChainCost:              versioned.MaxChainCost / 2,
 		MaxRetransmitsPerTick:      256,
 		MaxRequestsInFlight:        512,
 		MaxScans:                   1024,

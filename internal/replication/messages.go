@@ -14,6 +14,7 @@ const (
 	KindScanReply
 	KindSuperseded
 	KindStaleNumber
+	KindBaseMissing
 )
 
 // The kinds of messages to a Voter.
@@ -49,6 +50,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(Superseded)
 	case KindStaleNumber:
 		return new(StaleNumber)
+	case KindBaseMissing:
+		return new(BaseMissing)
 	case KindWriteRequest:
 		return new(WriteRequest)
 	case KindLoadRequest:
@@ -118,6 +121,8 @@ type WriteRequest struct {
 	// needs no acknowledgement.
 	IsSpare bool
 	Entry
+	// Patch, if not zero, takes the place of Copy.Value (R11).
+	Patch versioned.Patch
 }
 
 // Kind implements wire.Message.
@@ -128,6 +133,7 @@ func (m *WriteRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Number)
 	wire.Bool(c, &m.IsSpare)
 	m.Entry.Code(c)
+	m.Patch.Code(c)
 }
 
 // Acknowledgement states that a replica accepted a write under Number (R1).

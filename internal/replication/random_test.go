@@ -22,6 +22,9 @@ var seedCount = flag.Uint64("seeds", 100, "number of schedules that TestRandomSc
 
 const randomNodeNames = "abcde"
 
+// unchangedContents makes a value large enough to be patched.
+var unchangedContents = strings.Repeat("unchanged ", 100)
+
 // keyModel is the ideal ownership layer for one key, and what it has observed.
 type keyModel struct {
 	key   string
@@ -147,13 +150,17 @@ func (s *schedule) writeRandomCopy(model *keyModel) {
 }
 
 func (m *keyModel) write(isTombstone bool) {
+	base := m.written[m.version]
+	if m.version.Counter == 0 {
+		base = m.written[m.loaded]
+	}
 	m.version.Counter++
-	copied := makeCopy(m.version.Sequence, m.version.Counter, fmt.Sprint(m.version))
+	copied := makeCopy(m.version.Sequence, m.version.Counter, fmt.Sprint(m.version)+unchangedContents)
 	if copied.Tombstone = isTombstone; isTombstone {
 		m.deleted = m.version
 	}
 	m.written[m.version] = copied
-	m.owner.client.Write(m.key, copied)
+	m.owner.overwrite(m.key, base, copied)
 }
 
 func (s *schedule) beginRandomReconfiguration() {

@@ -1,5 +1,5 @@
 // Package replication keeps backup copies of records on each partition's
-// voters (rules R1 to R9 of docs/protocol.md).
+// voters (rules R1 to R11 of docs/protocol.md).
 //
 // Client is the side of a record's owner: it writes, loads, confirms and scans
 // through quorums. Voter is the side of a replica: it answers those requests
@@ -36,6 +36,9 @@ type Listener interface {
 	// OnSuperseded reports that a voter holds key under a sequence higher than
 	// sequence. The Client has cancelled its requests under sequence.
 	OnSuperseded(key string, sequence uint64)
+	// GetCommitted returns the latest committed copy of key, or the zero Copy if
+	// this node does not own key (R11).
+	GetCommitted(key string) versioned.Copy
 }
 
 // VoterHost is the environment of a Voter. Its methods must not call the Voter.
@@ -61,6 +64,10 @@ type Store interface {
 	// Put replaces the copy of key, even with a lower version (R6). It must not
 	// retain copied.Value, which may refer to a network buffer.
 	Put(partition uint32, key string, copied versioned.Copy)
+	// PutPatch is Put for a copy whose Value is the result of patch (R11). It does
+	// nothing and returns false unless the copy of key is the patch's base, and
+	// may do so to limit a chain. It must not retain patch.Edits.
+	PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool
 	// Remove deletes the copy of key.
 	Remove(partition uint32, key string)
 	// Range calls visit for each copy in any order, until visit returns false.

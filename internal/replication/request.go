@@ -27,7 +27,9 @@ type request struct {
 	// copied is the copy to write or, if found, the highest one loaded so far.
 	copied versioned.Copy
 	found  bool
-	scan   *scan
+	// patch, if not zero, is sent in place of copied.Value.
+	patch versioned.Patch
+	scan  *scan
 
 	// number is the configuration number under which replies count (R2).
 	number  uint64

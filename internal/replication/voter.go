@@ -183,9 +183,8 @@ func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) 
 		v.stats.DroppedWrites++
 		return
 	}
-	if !found || held.Version != version {
-		v.store.Put(uint32(partition), message.Key, message.Copy)
-		v.trackExpiry(partition, message.Copy.Header)
+	if isNew := !found || held.Version != version; isNew && !v.storeWrite(from, partition, message) {
+		return
 	}
 	if task := v.partitions[partition].copy; task != nil {
 		task.recordAcceptedWrite(message.Key)

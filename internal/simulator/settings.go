@@ -144,6 +144,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)
 	replication.MaxPurgeBytes = drawOne(random, replication.MaxPurgeBytes, 1)
 	replication.MaxPendingAcknowledgements = drawOne(random, replication.MaxPendingAcknowledgements, replication.MaxPendingAcknowledgements, 4)
+	// The records are so small that only a high cost lets them be patched.
+	replication.MeanChainCost = drawOne(random, replication.MeanChainCost, 100, 1000)
 	replication.DiscardDelay = drawOne(random, replication.DiscardDelay, lease, lease/10)
 
 	ownership := &config.Ownership

@@ -104,8 +104,10 @@ func (l *Log) compactOldest(scanner *batchScanner) error {
 
 	var copiedBytes int64
 	for scanner.reset(oldest.file, 0, oldest.end, oldest.tag); scanner.scanBatch(); {
-		err := visitEntries(scanner, oldest.number, func(e *entry, encoded []byte, at location) {
-			copiedBytes += l.relocateEntry(e, encoded, at)
+		err := visitEntries(scanner, oldest.number, func(e *entry, encoded []byte, at location) error {
+			addedBytes, err := l.preserveEntry(e, encoded, at)
+			copiedBytes += addedBytes
+			return err
 		})
 		if err == nil && copiedBytes >= stepBytes {
 			copiedBytes = 0
@@ -130,17 +132,25 @@ func (l *Log) compactOldest(scanner *batchScanner) error {
 	return l.retireSegment(oldest)
 }
 
-// relocateEntry appends an entry again if it is live, and returns the bytes added.
-func (l *Log) relocateEntry(e *entry, encoded []byte, at location) int64 {
+// preserveEntry appends what the current state needs of an entry, and returns
+// the bytes added.
+func (l *Log) preserveEntry(e *entry, encoded []byte, at location) (int64, error) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.index.isLive(e, at) {
-		return 0
+	use := l.index.findUse(e, at)
+	if use == usedAlone {
+		l.index.applyEntry(e, l.pending.getEnd(), int64(len(encoded)))
+		l.pending.data = append(l.pending.data, encoded...)
+		l.counters.CompactedBytes += uint64(len(encoded))
 	}
-	l.index.applyEntry(e, l.pending.getEnd(), int64(len(encoded)))
-	l.pending.data = append(l.pending.data, encoded...)
-	l.counters.CompactedBytes += uint64(len(encoded))
-	return int64(len(encoded))
+	l.mutex.Unlock()
+	switch use {
+	case usedAlone:
+		return int64(len(encoded)), nil
+	case usedByChain:
+		return l.flattenChain(e.partition, e.key, at.getSegment())
+	default:
+		return 0, nil
+	}
 }
 
 // retireSegment takes the oldest segment out of the log, and keeps its file

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -17,7 +18,7 @@ import (
 
 var testOptions = Options{ClusterID: "cluster", NodeName: "node"}
 
-var writeFixture = flag.Bool("write-fixture", false, "create testdata/format-1; do this once for each new format")
+var writeFixture = flag.Bool("write-fixture", false, "create testdata/format-N; do this once for each new format")
 
 // createDirectory writes the contents that requireContents expects.
 func createDirectory(t *testing.T, path string) {
@@ -31,7 +32,13 @@ func createDirectory(t *testing.T, path string) {
 	syncLog(t, d.replicas)
 	require.NoError(t, d.replicas.runMaintenance())
 	for target, copied := range expectedState.copies {
-		d.replicas.Put(target.partition, target.key, copied)
+		base := versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: 1}}, Value: "old " + copied.Value}
+		d.replicas.Put(target.partition, target.key, base)
+		if copied.Tombstone {
+			d.replicas.Put(target.partition, target.key, copied)
+		} else {
+			require.True(t, putAsPatch(d.replicas, target, base, copied))
+		}
 	}
 	d.replicas.Remove(0, "removed")
 	d.replicas.SetSyncMark(1, expectedState.syncMarks[1])
@@ -70,13 +77,19 @@ func requireContents(t *testing.T, path string, hasControl, hasReplicas bool) {
 	require.Equal(t, hasControl && hasReplicas, logs.Len() == 0)
 }
 
-func TestFormat1FixtureOpens(t *testing.T) {
+func TestFixtureOfEveryFormatOpensAndIsRaisedToCurrentFormat(t *testing.T) {
 	if *writeFixture {
-		createDirectory(t, "testdata/format-1")
+		createDirectory(t, fmt.Sprint("testdata/format-", FormatVersion))
 	}
-	path := t.TempDir()
-	require.NoError(t, os.CopyFS(path, os.DirFS("testdata/format-1")))
-	requireContents(t, path, true, true)
+	for format := 1; format <= FormatVersion; format++ {
+		path := t.TempDir()
+		require.NoError(t, os.CopyFS(path, os.DirFS(fmt.Sprint("testdata/format-", format))))
+		requireContents(t, path, true, true)
+		contents, err := os.ReadFile(filepath.Join(path, identityFileName))
+		require.NoError(t, err)
+		require.Contains(t, string(contents), fmt.Sprintf(`"format":%d,`, FormatVersion))
+		requireContents(t, path, true, true)
+	}
 }
 
 func TestOpenRefusalsLoseNothing(t *testing.T) {
@@ -98,7 +111,7 @@ func TestOpenRefusalsLoseNothing(t *testing.T) {
 	identityPath := filepath.Join(path, identityFileName)
 	original, err := os.ReadFile(identityPath)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"checksum": "of another type", "format": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"checksum": "of another type", "format": 1000}`), 0o600))
 	_, err = Open(path, testOptions)
 	require.ErrorIs(t, err, ErrNewerFormat)
 	require.NoError(t, os.WriteFile(identityPath, original, 0o600))

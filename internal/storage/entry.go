@@ -9,7 +9,7 @@ import (
 )
 
 // The payload of a replica log batch is a sequence of entries. An entry does
-// not depend on its location, so compaction copies its bytes.
+// not depend on its own location, so compaction copies its bytes.
 //
 //	0          4        8      9
 //	+----------+--------+------+-----------+--------+
@@ -18,6 +18,8 @@ import (
 //
 //	kind             fields
 //	copy, tombstone  key, sequence, counter, deadline, holder, value, metadata
+//	patch            those of a copy with edits as the value, then the checksum
+//	                 of the result, and the previous entry's location and length
 //	removal          key
 //	sync mark        number
 //
@@ -27,7 +29,7 @@ import (
 const entryHeaderBytes = 9
 
 // maxEntryOverheadBytes bounds an entry without the contents of its strings.
-const maxEntryOverheadBytes = entryHeaderBytes + 8*binary.MaxVarintLen64
+const maxEntryOverheadBytes = entryHeaderBytes + 11*binary.MaxVarintLen64
 
 type entryKind uint8
 
@@ -36,6 +38,7 @@ const (
 	tombstoneKind
 	removalKind
 	syncMarkKind
+	patchKind // since format 2
 )
 
 // entry is one mutation of the replica log.
@@ -45,6 +48,26 @@ type entry struct {
 	key       string
 	copied    versioned.Copy
 	syncMark  uint64
+	// patch takes the place of copied.Value, and changes the entry at previous.
+	// Only its Edits and Checksum are stored.
+	patch    versioned.Patch
+	previous extent
+}
+
+// getContents returns the field that holds the value or its edits.
+func (e *entry) getContents() *string {
+	if e.kind == patchKind {
+		return (*string)(&e.patch.Edits)
+	}
+	return &e.copied.Value
+}
+
+// computeValueChecksum returns the checksum of the value that e stores or produces.
+func (e *entry) computeValueChecksum() uint32 {
+	if e.kind == patchKind {
+		return e.patch.Checksum
+	}
+	return versioned.ComputeChecksum(e.copied.Value)
 }
 
 func appendField[T string | []byte](buffer []byte, field T) []byte {
@@ -56,13 +79,18 @@ func appendEntry(buffer []byte, e *entry) []byte {
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, 0), byte(e.kind))
 	buffer = binary.AppendUvarint(buffer, uint64(e.partition))
 	switch e.kind {
-	case copyKind, tombstoneKind:
+	case copyKind, tombstoneKind, patchKind:
 		buffer = appendField(buffer, e.key)
 		buffer = binary.AppendUvarint(buffer, e.copied.Version.Sequence)
 		buffer = binary.AppendUvarint(buffer, e.copied.Version.Counter)
 		buffer = binary.AppendUvarint(buffer, uint64(e.copied.Deadline))
 		buffer = binary.AppendUvarint(buffer, e.copied.Holder)
-		buffer = appendField(appendField(buffer, e.copied.Value), e.copied.Metadata)
+		buffer = appendField(appendField(buffer, *e.getContents()), e.copied.Metadata)
+		if e.kind == patchKind {
+			buffer = binary.AppendUvarint(buffer, uint64(e.patch.Checksum))
+			buffer = binary.AppendUvarint(buffer, uint64(e.previous.location))
+			buffer = binary.AppendUvarint(buffer, uint64(e.previous.length))
+		}
 	case removalKind:
 		buffer = appendField(buffer, e.key)
 	case syncMarkKind:
@@ -87,12 +115,16 @@ func decodeEntry(input []byte, e *entry) (int, error) {
 	reader := fieldReader{input: input[entryHeaderBytes:length]}
 	*e = entry{kind: entryKind(input[8]), partition: uint32(reader.readUint())}
 	switch e.kind {
-	case copyKind, tombstoneKind:
+	case copyKind, tombstoneKind, patchKind:
 		e.key = reader.readString()
 		e.copied.Version = versioned.Version{Sequence: reader.readUint(), Counter: reader.readUint()}
 		e.copied.Deadline, e.copied.Holder = int64(reader.readUint()), reader.readUint()
 		e.copied.Tombstone = e.kind == tombstoneKind
-		e.copied.Value, e.copied.Metadata = reader.readString(), reader.readString()
+		*e.getContents(), e.copied.Metadata = reader.readString(), reader.readString()
+		if e.kind == patchKind {
+			e.patch.Checksum = uint32(reader.readUint())
+			e.previous = extent{location(reader.readUint()), int64(reader.readUint())}
+		}
 	case removalKind:
 		e.key = reader.readString()
 	case syncMarkKind:
@@ -111,15 +143,17 @@ func isEntryIntact(encoded []byte) bool {
 }
 
 // visitEntries calls visit for each entry of the scanner's current batch.
-func visitEntries(scanner *batchScanner, segment uint32, visit func(e *entry, encoded []byte, at location)) error {
+func visitEntries(scanner *batchScanner, segment uint32, visit func(e *entry, encoded []byte, at location) error) error {
 	var e entry
 	payload, offset := scanner.getPayload()
 	for len(payload) > 0 {
 		length, err := decodeEntry(payload, &e)
+		if err == nil {
+			err = visit(&e, payload[:length], makeLocation(segment, offset))
+		}
 		if err != nil {
 			return err
 		}
-		visit(&e, payload[:length], makeLocation(segment, offset))
 		payload, offset = payload[length:], offset+int64(length)
 	}
 	return nil

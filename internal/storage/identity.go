@@ -6,7 +6,8 @@ import (
 )
 
 // FormatVersion is the version of every file format in a data directory.
-const FormatVersion = 1
+// Format 2 adds patch entries.
+const FormatVersion = 2
 
 const (
 	identityFileName = "identity.json"
@@ -27,6 +28,8 @@ func newIdentity(clusterID, nodeName string) identity {
 	return identity{FormatVersion, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
 }
 
+// checkIdentity also raises an older format, which this release can read but
+// is about to leave, so that an older release refuses the directory.
 func checkIdentity(fileSystem FileSystem, path string, expected identity) error {
 	file, err := fileSystem.Open(path)
 	if err != nil {
@@ -39,6 +42,10 @@ func checkIdentity(fileSystem FileSystem, path string, expected identity) error 
 	}
 	var stored identity
 	err = json.Unmarshal(contents, &stored)
+	isOlder := 0 < stored.Format && stored.Format < FormatVersion
+	if isOlder {
+		stored.Format = FormatVersion
+	}
 	switch {
 	case stored.Format > FormatVersion:
 		return fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, stored.Format, FormatVersion)
@@ -47,6 +54,8 @@ func checkIdentity(fileSystem FileSystem, path string, expected identity) error 
 	case stored != expected:
 		return fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
 			ErrWrongOwner, stored.NodeName, stored.ClusterID, expected.NodeName, expected.ClusterID)
+	case isOlder:
+		return writeIdentity(fileSystem, path, expected)
 	}
 	// The directory may be a fresh copy, and losing this file would discard both logs (R1).
 	return file.Sync()

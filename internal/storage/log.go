@@ -51,13 +51,15 @@ type Log struct {
 type Stats struct {
 	// Keys includes tombstones.
 	Keys, Segments int
-	// LiveBytes is the size of the entries that the current state needs.
+	// LiveBytes is the size of the entries that the current state needs, with
+	// each chain counted as its result.
 	LiveBytes, DiskBytes, UnsyncedBytes int64
 	// Syncs and WrittenBytes count batches, those of compaction included.
 	Syncs, WrittenBytes uint64
 	// CompactedBytes counts the live entries that compaction rewrote.
 	CompactedBytes, CompactedSegments uint64
-	ReadRequests                      uint64
+	// ReadRequests counts the entries read, which for a chain are several.
+	ReadRequests uint64
 }
 
 // GetHeader returns the header of the copy of key, from memory.
@@ -70,43 +72,8 @@ func (l *Log) GetHeader(partition uint32, key string) (versioned.Header, bool) {
 
 // Get returns the copy of key. An error means a bad disk, and also sets Err.
 func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
-	encoded, at, err := l.readEntry(partition, key)
-	if err == nil && encoded == nil {
-		return versioned.Copy{}, false, nil
-	}
-	var e entry
-	if err == nil {
-		_, err = decodeEntry(encoded, &e)
-	}
-	if err == nil && (!isEntryIntact(encoded) || e.partition != partition || e.key != key) {
-		err = ErrCorrupt
-	}
-	if err != nil {
-		return versioned.Copy{}, false, l.recordFailure(fmt.Errorf("read segment %d at offset %d: %w", at.getSegment(), at.getOffset(), err))
-	}
-	return e.copied, true, nil
-}
-
-// readEntry returns the current entry of key in a new buffer, or nil.
-func (l *Log) readEntry(partition uint32, key string) ([]byte, location, error) {
-	l.retireMutex.RLock()
-	defer l.retireMutex.RUnlock()
-	l.mutex.Lock()
-	row, found := l.index.findRow(partition, key)
-	if !found {
-		l.mutex.Unlock()
-		return nil, 0, nil
-	}
-	l.counters.ReadRequests++
-	at, encoded := row.location, make([]byte, row.length)
-	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
-	file := l.findSegment(at.getSegment()).file
-	l.mutex.Unlock()
-	if isBuffered {
-		return encoded, at, nil
-	}
-	_, err := file.ReadAt(encoded, at.getOffset())
-	return encoded, at, err
+	copied, at, err := l.readCopy(partition, key)
+	return copied, at != 0, err
 }
 
 // Put sets the copy of key, whatever its version.
@@ -131,12 +98,23 @@ func (l *Log) SetSyncMark(partition uint32, number uint64) {
 func (l *Log) mutate(e *entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	at := l.pending.getEnd()
-	l.pending.reserve(maxEntryOverheadBytes + len(e.key) + len(e.copied.Value) + len(e.copied.Metadata))
-	l.pending.data = appendEntry(l.pending.data, e)
-	l.index.applyEntry(e, at, int64(l.pending.getEnd()-at))
+	l.appendMutation(e)
+}
+
+func (l *Log) appendMutation(e *entry) {
+	l.appendToPending(e)
 	l.position.Add(1)
 	l.updateBacklog()
+}
+
+// appendToPending adds e to the pending batch and the index, and returns its length.
+func (l *Log) appendToPending(e *entry) int64 {
+	at := l.pending.getEnd()
+	l.pending.reserve(maxEntryOverheadBytes + len(e.key) + len(*e.getContents()) + len(e.copied.Metadata))
+	l.pending.data = appendEntry(l.pending.data, e)
+	length := int64(l.pending.getEnd() - at)
+	l.index.applyEntry(e, at, length)
+	return length
 }
 
 // GetSyncMark returns the partition's sync mark, or 0.

@@ -38,6 +38,7 @@ func (s logState) isEqual(other logState) bool {
 func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 	// Low keys are hot, so that compaction finds both live and dead entries.
 	target := stateKey{random.Uint32N(testPartitionCount), fmt.Sprint("key", random.IntN(1+random.IntN(keyCount)))}
+	base, found := s.copies[target]
 	switch choice := random.IntN(20); {
 	case choice == 0:
 		s.syncMarks[target.partition] = random.Uint64N(3)
@@ -45,6 +46,15 @@ func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 	case choice < 6:
 		delete(s.copies, target)
 		l.Remove(target.partition, target.key)
+	case choice > 11 && found:
+		copied := base
+		copied.Version.Counter++
+		copied.Tombstone, copied.Metadata = false, strings.Repeat("p", random.IntN(3))
+		start := random.IntN(len(base.Value) + 1)
+		copied.Value = base.Value[:start] + fmt.Sprint(random.IntN(1000)) + base.Value[min(start+random.IntN(5), len(base.Value)):]
+		if s.copies[target] = copied; !putAsPatch(l, target, base, copied) {
+			l.Put(target.partition, target.key, copied)
+		}
 	default:
 		s.copies[target] = versioned.Copy{
 			Header: versioned.Header{

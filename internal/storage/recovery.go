@@ -102,6 +102,9 @@ func (l *Log) replaySegments() error {
 	if expected := l.manifest.durableEnd; l.durableEnd < expected && expected.getSegment() >= l.manifest.first {
 		return fmt.Errorf("%w: the log ends before offset %d of segment %d", ErrCorrupt, expected.getOffset(), expected.getSegment())
 	}
+	if count := l.index.brokenChainCount; count > 0 {
+		return fmt.Errorf("%w: the bases of %d patched copies are missing", ErrCorrupt, count)
+	}
 	return nil
 }
 
@@ -109,7 +112,10 @@ func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
 	if s.size, err = s.file.Size(); err != nil {
 		return err
 	}
-	applyEntry := func(e *entry, encoded []byte, at location) { l.index.applyEntry(e, at, int64(len(encoded))) }
+	applyEntry := func(e *entry, encoded []byte, at location) error {
+		l.index.applyEntry(e, at, int64(len(encoded)))
+		return nil
+	}
 	for scanner.reset(s.file, 0, s.size, s.tag); scanner.scanBatch(); s.end = scanner.end {
 		previousEnd := scanner.getPreviousEnd()
 		if previousEnd.getSegment() < l.manifest.first {

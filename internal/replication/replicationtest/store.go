@@ -11,6 +11,9 @@ import (
 	"github.com/roamkv/roamkv/internal/versioned"
 )
 
+// patchRefusalInterval models the limit on chains: a Store refuses one patch in so many.
+const patchRefusalInterval = 16
+
 // Store models a disk whose mutations are visible at once and durable only
 // after a sync. It is deterministic, and not safe for concurrent use.
 type Store struct {
@@ -25,6 +28,7 @@ type Store struct {
 	// undoLog reverts the unsynced mutations, and has the oldest first.
 	undoLog        []undo
 	syncedPosition uint64
+	patchCount     int
 }
 
 // undo is the state that one mutation replaced.
@@ -65,6 +69,25 @@ func (s *Store) Put(partition uint32, key string, copied versioned.Copy) {
 	}
 	copied.Value = strings.Clone(copied.Value)
 	s.copies[partition][key] = copied
+}
+
+// PutPatch implements replication.Store. It panics if the patch was made for
+// another value of its base version, which breaks R1.
+func (s *Store) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
+	base, found := s.copies[partition][key]
+	if !found || base.Version != patch.Base {
+		return false
+	}
+	value, err := versioned.ApplyEdits(base.Value, []versioned.Edits{patch.Edits}, patch.Checksum)
+	if err != nil || versioned.ComputeChecksum(base.Value) != patch.BaseChecksum {
+		panic(fmt.Sprintf("the patch of key %q does not match the value of its base version %v", key, patch.Base))
+	}
+	if s.patchCount++; s.patchCount%patchRefusalInterval == 0 {
+		return false
+	}
+	copied.Value = value
+	s.Put(partition, key, copied)
+	return true
 }
 
 // Remove implements replication.Store.

@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"math/bits"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// A write may carry a patch in place of its value (R11). A version names one
+// value, so a replica that holds the base stores the same copy either way. Any
+// other asks for the whole value. See journal/patches.md.
+
+// Overwrite is Write for a copy that follows base, which is the zero Copy if
+// there is none. It sends only what has changed, if that is much less.
+func (c *Client) Overwrite(key string, base, copied *versioned.Copy) {
+	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: *copied, patch: c.makePatch(base, copied)}
+	if !write.patch.IsZero() {
+		c.stats.Patches++
+	}
+	c.startKeyRequest(c.writesAndLoads, write)
+}
+
+// makePatch returns the zero Patch if copied should be sent whole.
+func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
+	if base.Version == (versioned.Version{}) || copied.Tombstone {
+		return versioned.Patch{}
+	}
+	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost)
+	edits, isShort := versioned.Diff(base.Value, copied.Value, len(copied.Value)*allowedCost/versioned.WholeValueCost)
+	if !isShort || edits.ComputeCost(copied.Metadata) > allowedCost {
+		return versioned.Patch{}
+	}
+	return versioned.NewPatch(base, copied.Value, edits)
+}
+
+// drawAllowedCost returns a number below meanChainCost. A write whose patch
+// costs more is sent whole, so chains end at about meanChainCost although no
+// owner knows their length. Multiples of the golden ratio are spread more
+// evenly than random numbers, so few chains reach the store's limit.
+func drawAllowedCost(version versioned.Version, meanChainCost int) int {
+	const goldenRatioFraction = 0x9e3779b97f4a7c15
+	cost, _ := bits.Mul64((version.Sequence+version.Counter)*goldenRatioFraction, uint64(meanChainCost))
+	return int(cost)
+}
+
+func (r *request) makeWriteRequest() WriteRequest {
+	message := WriteRequest{Number: r.number, Entry: Entry{Key: r.key, Copy: r.copied}, Patch: r.patch}
+	if !r.patch.IsZero() {
+		message.Copy.Value = ""
+	}
+	return message
+}
+
+// handleBaseMissing sends the whole value, unless a later write has replaced it.
+// The write has usually committed if the replica is the spare, which would
+// otherwise refuse the following patches too.
+func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMissing) {
+	c.stats.RefusedPatches++
+	whole := WriteRequest{Number: refusal.Number, IsSpare: true, Entry: Entry{Key: refusal.Key}}
+	if write := c.writesAndLoads[refusal.Key]; write == nil {
+		whole.Copy = c.listener.GetCommitted(refusal.Key)
+	} else if write.kind == writeKind {
+		whole.Copy, whole.IsSpare = write.copied, from == write.spare
+	}
+	if whole.Copy.Version != refusal.Version {
+		return
+	}
+	lane := wire.DataLane
+	if whole.IsSpare {
+		lane = wire.BackgroundLane
+	}
+	c.sender.Send(from, lane, &whole)
+}
+
+// storeWrite stores the copy of message, or else asks for its whole value.
+func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.PartitionID, message *WriteRequest) bool {
+	if message.Patch.IsZero() {
+		v.store.Put(uint32(partition), message.Key, message.Copy)
+	} else if !v.store.PutPatch(uint32(partition), message.Key, message.Copy, message.Patch) {
+		refused := KeyVersion{Key: message.Key, Version: message.Copy.Version}
+		v.host.Send(from, wire.DataLane, &BaseMissing{Number: message.Number, KeyVersion: refused})
+		return false
+	}
+	v.trackExpiry(partition, message.Copy.Header)
+	return true
+}
+
+// BaseMissing refuses a write whose patch the replica cannot store (R11).
+type BaseMissing struct {
+	Number uint64
+	KeyVersion
+}
+
+// Kind implements wire.Message.
+func (*BaseMissing) Kind() wire.Kind { return KindBaseMissing }
+
+// Code implements wire.Codable.
+func (m *BaseMissing) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Number)
+	m.KeyVersion.Code(c)
+}

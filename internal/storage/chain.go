@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/versioned"
+)
+
+// A patch entry points to the entry that it changes, so a key's copy may be a
+// chain that ends in a whole value, its base:
+//
+//	base <- patch <- patch <- index
+//
+// Adding a patch reads nothing. A read follows the chain, and compaction
+// replaces the chain with its result before it retires the base's segment.
+
+// extent is where an entry is.
+type extent struct {
+	location location
+	length   int64
+}
+
+// chainState is what the index knows about a chain. It is zero for a whole value.
+type chainState struct {
+	// cost is the sum of the patches' versioned.Edits.ComputeCost.
+	cost int
+	// baseSegment is 0 if replay did not find the base.
+	baseSegment uint32
+	// flattenedLength is about the length of an entry with the chain's result.
+	flattenedLength int64
+}
+
+func (c chainState) isBroken() bool { return c.cost > 0 && c.baseSegment == 0 }
+
+// extendChain returns the state after patch entry e follows the row.
+func (r *indexRow) extendChain(e *entry, length int64) chainState {
+	edits := e.patch.Edits
+	extended := chainState{
+		cost:            r.chain.cost + edits.ComputeCost(e.copied.Metadata),
+		flattenedLength: length + min(int64(edits.CountResultBytes()-len(edits)), r.getLiveBytes()),
+	}
+	switch {
+	case r.extent != e.previous:
+		// Compaction has retired the base, so a later entry must replace this one.
+	case r.chain.cost == 0:
+		extended.baseSegment = r.location.getSegment()
+	default:
+		extended.baseSegment = r.chain.baseSegment
+	}
+	return extended
+}
+
+// PutPatch sets the copy of key to copied, with the result of patch as its
+// value. It returns false and changes nothing unless the current copy is the
+// patch's base and its chain stays within versioned.MaxChainCost.
+func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	row, found := l.index.findRow(partition, key)
+	// The version alone identifies the base (R1). The checksum keeps a value that
+	// was damaged in its owner's memory from making every replica unreadable.
+	isBase := found && row.header.Version == patch.Base && row.valueChecksum == uint16(patch.BaseChecksum)
+	if !isBase || copied.Tombstone || row.chain.cost+patch.Edits.ComputeCost(copied.Metadata) > versioned.MaxChainCost {
+		return false
+	}
+	l.appendMutation(&entry{kind: patchKind, partition: partition, key: key, copied: copied, patch: patch, previous: row.extent})
+	return true
+}
+
+// readCopy returns the copy of key, and the location of its newest entry or 0
+// if there is none. An error also sets Err.
+func (l *Log) readCopy(partition uint32, key string) (versioned.Copy, location, error) {
+	l.retireMutex.RLock()
+	defer l.retireMutex.RUnlock()
+	l.mutex.Lock()
+	row, found := l.index.findRow(partition, key)
+	l.mutex.Unlock()
+	if !found {
+		return versioned.Copy{}, 0, nil
+	}
+	copied, err := l.readChain(partition, key, row.extent)
+	if err != nil {
+		at := row.location
+		return versioned.Copy{}, 0, l.recordFailure(fmt.Errorf("read the copy in segment %d at offset %d: %w", at.getSegment(), at.getOffset(), err))
+	}
+	return copied, row.location, nil
+}
+
+// readChain returns the copy whose newest entry is at newest.
+func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.Copy, error) {
+	e := entry{partition: partition, key: key}
+	if err := l.readEntry(newest, &e); err != nil || e.kind != patchKind {
+		return e.copied, err
+	}
+	copied, checksum := e.copied, e.patch.Checksum
+	chain := make([]versioned.Edits, 0, versioned.MaxChainCost)
+	for e.kind == patchKind {
+		chain = append(chain, e.patch.Edits)
+		if err := l.readEntry(e.previous, &e); err != nil {
+			return versioned.Copy{}, err
+		}
+	}
+	slices.Reverse(chain)
+	var err error
+	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err != nil {
+		return versioned.Copy{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return copied, nil
+}
+
+// readEntry replaces e with the entry at source, which must have the same
+// partition and key. The caller holds retireMutex.
+func (l *Log) readEntry(source extent, e *entry) error {
+	encoded, at := make([]byte, source.length), source.location
+	l.mutex.Lock()
+	l.counters.ReadRequests++
+	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
+	container := l.findSegment(at.getSegment())
+	l.mutex.Unlock()
+	if container == nil {
+		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, at.getSegment())
+	}
+	if !isBuffered {
+		if _, err := container.file.ReadAt(encoded, at.getOffset()); err != nil {
+			return err
+		}
+	}
+	partition, key := e.partition, e.key
+	if _, err := decodeEntry(encoded, e); err != nil {
+		return err
+	}
+	if !isEntryIntact(encoded) || e.partition != partition || e.key != key {
+		return ErrCorrupt
+	}
+	return nil
+}
+
+// flattenChain appends the result of key's chain if its base is in segment, and
+// returns the bytes added. It reads without the mutex, so it starts again if a
+// patch arrives meanwhile. MaxChainCost limits the attempts.
+func (l *Log) flattenChain(partition uint32, key string, segment uint32) (int64, error) {
+	for {
+		copied, readAt, err := l.readCopy(partition, key)
+		if err != nil {
+			return 0, err
+		}
+		l.mutex.Lock()
+		row, _ := l.index.findRow(partition, key)
+		var length int64
+		if row.chain.baseSegment == segment && row.location == readAt {
+			length = l.appendToPending(&entry{kind: copyKind, partition: partition, key: key, copied: copied})
+			l.counters.CompactedBytes += uint64(length)
+		}
+		l.mutex.Unlock()
+		if length > 0 || row.chain.baseSegment != segment {
+			return length, nil
+		}
+	}
+}
