@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
@@ -18,6 +19,8 @@ import (
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/resp"
 )
+
+const passwordFileName = "password"
 
 // Config selects the listeners. The zero value opens none. An address other
 // than loopback requires a certificate, and passwords of at least 16 bytes. An
@@ -31,8 +34,11 @@ type Config struct {
 	HTTPAddress string
 
 	// Password permits everything, and ReadOnlyPassword only reads. If both
-	// are empty, clients need no password.
+	// are empty, TCP ports require the random password in [Server.PasswordFile].
 	Password, ReadOnlyPassword string
+	// NoPassword instead lets every user and program of this host read and
+	// write all records. It is valid only on loopback addresses.
+	NoPassword bool
 	// CertificateFile and KeyFile are PEM files. They turn on TLS for both TCP
 	// ports, and are reloaded when they change.
 	CertificateFile, KeyFile string
@@ -60,6 +66,9 @@ type Config struct {
 // Validate checks c and loads its certificate, without listening.
 func (c Config) Validate() error {
 	var problems []error
+	if c.NoPassword && c.buildPolicy().RequiresPassword() {
+		problems = append(problems, errors.New("config: NoPassword: it cannot be combined with a password"))
+	}
 	if c.hasClientListener() {
 		if err := c.buildClientConfig().Validate(); err != nil {
 			problems = append(problems, fmt.Errorf("config: ClientAddress: %w", err))
@@ -78,6 +87,11 @@ func (c Config) LogValue() slog.Value { return c.buildPolicy().LogValue() }
 
 func (c Config) hasClientListener() bool { return c.ClientAddress != "" || c.UnixSocket != "" }
 
+// needsGeneratedPassword is false for a Unix socket alone, which only its owner can open.
+func (c Config) needsGeneratedPassword() bool {
+	return !c.NoPassword && !c.buildPolicy().RequiresPassword() && (c.ClientAddress != "" || c.HTTPAddress != "")
+}
+
 func (c Config) buildPolicy() access.Policy {
 	return access.Policy{Password: c.Password, ReadOnlyPassword: c.ReadOnlyPassword, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}
 }
@@ -92,19 +106,30 @@ func (c Config) buildClientConfig() resp.Config {
 
 // Server is the listeners of one node.
 type Server struct {
-	client *resp.Server
-	http   *admin.Server
+	client       *resp.Server
+	http         *admin.Server
+	passwordFile string
 }
 
 // Listen starts to serve embedded. To see why a node is not yet ready, call it
 // right after [roamkv.Start].
 func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Server{}
+	if config.needsGeneratedPassword() {
+		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
+		if config.Password, err = access.LoadOrGeneratePassword(s.passwordFile); err != nil {
+			return nil, err
+		}
+		config.Logger.Info("clients need the generated password", "file", s.passwordFile)
+	}
 	adminConfig := admin.Config{
 		Address: config.HTTPAddress, Access: config.buildPolicy(), EnablePprof: config.EnablePprof,
 		Version: config.Version, Drain: config.Drain, Logger: config.Logger,
 	}
-	s := &Server{}
 	if config.hasClientListener() {
 		if s.client, err = resp.Listen(config.buildClientConfig(), node.From(embedded)); err != nil {
 			return nil, fmt.Errorf("listen for Redis clients: %w", err)
@@ -134,6 +159,11 @@ func (s *Server) HTTPAddress() string {
 	}
 	return s.http.Address()
 }
+
+// PasswordFile returns the path of the generated password, or "" if the
+// configuration needs none. The file is in the node's data directory, has mode
+// 0600, and is kept across restarts.
+func (s *Server) PasswordFile() string { return s.passwordFile }
 
 // Close stops the listeners and closes their connections. Call it after
 // [roamkv.Node.Drain] and before [roamkv.Node.Close].

@@ -5,8 +5,10 @@ import (
 	"log"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -57,12 +59,49 @@ func TestEmbeddedNodeServesBothPorts(t *testing.T) {
 	require.True(t, node.IsReady())
 }
 
+func TestPortsRequireGeneratedPasswordByDefault(t *testing.T) {
+	node, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	passwords := map[string]bool{}
+	for range 2 {
+		listeners, err := server.Listen(node, server.Config{ClientAddress: ":0", HTTPAddress: ":0"})
+		require.NoError(t, err)
+		info, err := os.Stat(listeners.PasswordFile())
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, info.Mode())
+		content, err := os.ReadFile(listeners.PasswordFile())
+		require.NoError(t, err)
+		generated := strings.TrimSpace(string(content))
+		passwords[generated] = true
+
+		for _, password := range []string{"", generated} {
+			redisClient := redis.NewClient(&redis.Options{Addr: listeners.ClientAddress(), Password: password})
+			require.Equal(t, password == generated, redisClient.Exists(ctx, "key").Err() == nil)
+			require.NoError(t, redisClient.Close())
+			httpClient, err := admin.NewClient(admin.ClientConfig{Address: listeners.HTTPAddress(), Password: password})
+			require.NoError(t, err)
+			_, err = httpClient.GetStatus(ctx)
+			require.Equal(t, password == generated, err == nil)
+		}
+		require.NoError(t, listeners.Close())
+	}
+	require.Len(t, passwords, 1, "a restart must keep the password")
+	require.Error(t, server.Config{HTTPAddress: ":0", NoPassword: true, Password: "secret"}.Validate())
+	require.ErrorIs(t, server.Config{HTTPAddress: "0.0.0.0:0", NoPassword: true}.Validate(), access.ErrInsecure)
+}
+
 func TestFailedListenLeavesNoListener(t *testing.T) {
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	config := server.Config{UnixSocket: filepath.Join(t.TempDir(), "s"), HTTPAddress: "0.0.0.0:0"}
 	require.ErrorIs(t, config.Validate(), access.ErrInsecure)
 	_, err := server.Listen(node, config)
 	require.ErrorIs(t, err, access.ErrInsecure)
+
+	occupied, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer occupied.Close()
+	config.HTTPAddress = occupied.Addr().String()
+	_, err = server.Listen(node, config)
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
 	_, err = net.Dial("unix", config.UnixSocket)
 	require.Error(t, err)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -31,7 +32,7 @@ type clientFlags struct {
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, client *admin.Client, arguments []string) error) *clientFlags {
 	f := &clientFlags{flags: pflag.NewFlagSet("client", pflag.ContinueOnError)}
 	f.flags.StringVar(&f.config.Address, "address", daemon.DefaultHTTPAddress, "HTTP `address` of a node: host:port or a URL (ROAMKV_ADDRESS)")
-	f.flags.StringVar(&f.passwordFile, "password-file", "", "`file` with the password (ROAMKV_PASSWORD_FILE)")
+	f.flags.StringVar(&f.passwordFile, "password-file", "", "`file` with the password (ROAMKV_PASSWORD_FILE; default: the generated one of your node at --address)")
 	f.flags.StringVar(&f.config.AuthorityFile, "ca-file", "", "PEM `file` of the authority of the node's TLS certificate (ROAMKV_CA_FILE)")
 	command.Flags().AddFlagSet(f.flags)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for the reply")
@@ -47,7 +48,11 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		return run(ctx, client, arguments)
+		err = run(ctx, client, arguments)
+		if reply, found := errors.AsType[*admin.Error](err); found && reply.Code == admin.CodeUnauthorized && f.passwordFile == "" {
+			return fmt.Errorf("%w; pass --password-file with the node's password_file or, if it has none, the file \"password\" in its data directory", err)
+		}
+		return err
 	}
 	return f
 }
@@ -55,6 +60,9 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration, run fu
 func (f *clientFlags) newClient() (_ *admin.Client, err error) {
 	if err := daemon.ApplyEnvironment(f.flags); err != nil {
 		return nil, err
+	}
+	if f.passwordFile == "" {
+		f.passwordFile = daemon.FindPasswordFile(f.config.Address)
 	}
 	if f.config.Password, err = daemon.ReadPassword(f.passwordFile); err != nil {
 		return nil, err

@@ -77,7 +77,15 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 		return err
 	}
 	defer listeners.Close()
-	d.logger.Info("started", "version", version, "advertise_address", internal.Address(), "access", settings.Server,
+	if listeners.PasswordFile() != "" && listeners.HTTPAddress() != "" {
+		if unregister, err := registerPasswordFile(listeners.HTTPAddress(), listeners.PasswordFile()); err != nil {
+			d.logger.Info("commands need --password-file", "reason", err)
+		} else {
+			defer unregister()
+		}
+	}
+	d.logger.Info("started", "version", version, "advertise_address", internal.Address(), "tls", settings.Server.CertificateFile != "",
+		"no_password", settings.Server.NoPassword,
 		"client_address", listeners.ClientAddress(), "http_address", listeners.HTTPAddress())
 	return d.serveUntilStopped(signals)
 }

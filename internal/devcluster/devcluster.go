@@ -197,6 +197,7 @@ func (c Config) describeNode(index int) Node {
 		"--listen-address", node.PeerAddress,
 		"--client-address", node.ClientAddress,
 		"--http-address", node.HTTPAddress,
+		"--no-password",
 	}
 	for seed := range min(c.NodeCount, maxSeedCount) {
 		node.Command = append(node.Command, "--join", c.formatAddress(seed*PortsPerNode))

@@ -96,7 +96,7 @@ func (n *node) start() {
 	arguments := append(n.listIdentityFlags(),
 		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,
 		"--join", strings.Join(c.listSeeds(), ","), "--timeout", c.options.timeout.String(),
-		"--drain-period", "300ms", "--idle-release", "2s")
+		"--drain-period", "300ms", "--idle-release", "2s", "--no-password")
 	p.command = exec.Command(filepath.Join(binaryDirectory, "roamkv"), append([]string{"serve"}, arguments...)...)
 	if n.isEmbedded {
 		p.command = exec.Command(filepath.Join(binaryDirectory, "embeddednode"), arguments...)

@@ -142,6 +142,9 @@ func (n *Node) releaseResources() error {
 // Name returns the node's name.
 func (n *Node) Name() string { return n.config.Name }
 
+// DataDir returns the path of the data directory.
+func (n *Node) DataDir() string { return n.config.DataDir }
+
 // Address returns the address at which other nodes reach this one.
 func (n *Node) Address() string { return n.address }
 
