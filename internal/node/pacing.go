@@ -18,6 +18,8 @@ const (
 	// delivers on a caller's goroutine. An acquire of a new key takes six.
 	maxLoopbackRounds = 16
 
+	// diskLinger is how long a frame may wait for others to the same peer.
+	diskLinger = 2 * time.Millisecond
 	// pacedSyncInterval lets the writes of a busy node share an fsync.
 	pacedSyncInterval = 2 * time.Millisecond
 	// backgroundSyncTicks is the number of ticks between fsyncs that no
@@ -72,7 +74,9 @@ func (n *Node) tickBackground(tickCount int) {
 	// Pacing adds little to a write that waits for a disk, but it would triple
 	// the latency for which memory durability is chosen (journal/write-path.md).
 	current := n.core.Map()
-	n.transport.AllowPacing(current != nil && !current.Settings.MemoryDurability)
+	if current != nil && !current.Settings.MemoryDurability {
+		n.transport.AllowPacing(diskLinger)
+	}
 	n.transport.TickBackground()
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.Raise()

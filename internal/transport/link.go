@@ -26,9 +26,11 @@ type link struct {
 	// queuedAtTick is the background tick at which queue got its first frame.
 	queuedAtTick uint64
 	isBackground bool // the link is in the transport's background list
-	isDirty      bool // the link is on the transport's dirty stack
+	isDirty      bool // the link is on a linkStack
 	nextDirty    *link
-	isRemoved    bool // the link is no longer in the transport's map
+	// lingerUntil is the earliest time of the next write while pacing.
+	lingerUntil time.Duration
+	isRemoved   bool // the link is no longer in the transport's map
 
 	dialState   dialState
 	dialError   error
@@ -54,15 +56,8 @@ func (l *link) enqueueFrame(frame []byte, isBackground bool) {
 		l.transport.background.add(l)
 		return
 	}
-	if l.isDirty {
-		return
-	}
-	l.isDirty = true
-	for stack := &l.transport.dirtyLinks[l.lane]; ; {
-		l.nextDirty = stack.Load()
-		if stack.CompareAndSwap(l.nextDirty, l) {
-			return
-		}
+	if !l.isDirty {
+		l.transport.dirtyLinks[l.lane].push(l)
 	}
 }
 
@@ -72,16 +67,6 @@ func (l *link) takeQueue() (queue *buffer, frameCount uint64) {
 	l.queue, l.frameCount = nil, 0
 	l.transport.counters.queuedBytes.Add(-int64(queue.getLength()))
 	return queue, frameCount
-}
-
-// flushDirty flushes a link that was taken off the dirty stack, and returns the
-// link that was below it.
-func (l *link) flushDirty() *link {
-	l.mutex.Lock()
-	next := l.nextDirty
-	l.isDirty, l.nextDirty = false, nil
-	l.flushAndUnlock()
-	return next
 }
 
 // flushAndUnlock starts to send the queue, and releases the mutex.

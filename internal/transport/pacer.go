@@ -16,6 +16,8 @@ const (
 	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
 	// write at once.
 	maxPromptFlushes = 4
+	// maxLingeringBytes is a write so large that a larger one would save nothing.
+	maxLingeringBytes = 32 << 10
 	// measurementWindow is the time over which the pacer measures the frame rate.
 	measurementWindow = 50 * time.Millisecond
 	// minPacedRate is the frames per second from which a round finds several.
@@ -37,7 +39,11 @@ const (
 // So the pacer tries it, and keeps it only while the frame rate holds.
 // See journal/write-path.md.
 type pacer struct {
-	isAllowed, isPacing atomic.Bool
+	origin time.Time
+	// linger is the least time between two writes to one link while pacing, as a
+	// time.Duration. 0 forbids pacing.
+	linger   atomic.Int64
+	isPacing atomic.Bool
 	// isFlushPending is set while a caller of FlushSoon is about to flush.
 	isFlushPending atomic.Bool
 	// flushCount counts the calls of FlushSoon since the last round.
@@ -66,7 +72,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 
 func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	switch {
-	case !p.isAllowed.Load():
+	case p.linger.Load() == 0:
 		return false
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
@@ -86,12 +92,28 @@ func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	}
 }
 
+// admitWrite reports whether l may be written now. While pacing, a busy link is
+// written once per linger, and a quiet one, which has nothing to wait for, at
+// once. It requires the mutex of l.
+func (p *pacer) admitWrite(l *link) bool {
+	if l.lane != wire.DataLane || !p.isPacing.Load() {
+		return true
+	}
+	now := time.Since(p.origin)
+	if now < l.lingerUntil && l.queue.getLength() < maxLingeringBytes {
+		return false
+	}
+	l.lingerUntil = now + time.Duration(p.linger.Load())
+	return true
+}
+
 // IsPacing reports whether the node's traffic is dense, and indifferent to a
 // millisecond of delay.
 func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
 
-// AllowPacing says whether the node may trade latency for CPU. At first it may not.
-func (t *Transport) AllowPacing(isAllowed bool) { t.pacer.isAllowed.Store(isAllowed) }
+// AllowPacing lets the node trade latency for CPU, and sets how long a frame
+// may then wait for others to the same peer. At first the node may not.
+func (t *Transport) AllowPacing(linger time.Duration) { t.pacer.linger.Store(int64(linger)) }
 
 // FlushSoon is Flush for callers that each send little. The first few calls
 // between two polls write at once. Later ones share a write: the next poll's
@@ -99,7 +121,7 @@ func (t *Transport) AllowPacing(isAllowed bool) { t.pacer.isAllowed.Store(isAllo
 func (t *Transport) FlushSoon() {
 	p := &t.pacer
 	switch {
-	case t.dirtyLinks[wire.DataLane].Load() == nil:
+	case t.dirtyLinks[wire.DataLane].isEmpty():
 	case p.flushCount.Add(1) <= maxPromptFlushes:
 		t.Flush()
 	case p.isPacing.Load():

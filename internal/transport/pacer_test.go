@@ -13,7 +13,7 @@ import (
 // millisecond, and returns the share of that time in which the pacer paced.
 func measurePacedShare(unpacedFrames, pacedFrames uint64) float64 {
 	var p pacer
-	p.isAllowed.Store(true)
+	p.linger.Store(int64(time.Millisecond))
 	var pacedTime time.Duration
 	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
 		frameCount := unpacedFrames
@@ -47,4 +47,40 @@ func TestBackgroundFrameLeavesWithNextFrameOrAfterTicks(t *testing.T) {
 		sender.TickBackground()
 	}
 	require.Equal(t, "alone", receiver.receiveFrame(t).frame)
+}
+
+func TestPacerWritesABusyLinkOncePerLinger(t *testing.T) {
+	p := pacer{origin: time.Now()}
+	p.linger.Store(int64(time.Hour))
+	data, control := &link{linkKey: linkKey{lane: wire.DataLane}}, &link{linkKey: linkKey{lane: wire.ControlLane}}
+	require.True(t, p.admitWrite(data))
+	require.True(t, p.admitWrite(data), "the pacer is not pacing")
+
+	p.isPacing.Store(true)
+	require.True(t, p.admitWrite(data), "the link was quiet")
+	require.False(t, p.admitWrite(data))
+	require.True(t, p.admitWrite(control))
+	require.True(t, p.admitWrite(control), "leases never linger")
+
+	data.queue = &buffer{bytes: make([]byte, maxLingeringBytes)}
+	require.True(t, p.admitWrite(data), "the queue is large")
+	data.queue = nil
+	p.origin = p.origin.Add(-time.Hour)
+	require.True(t, p.admitWrite(data), "the linger has passed")
+}
+
+func TestLingeringFrameLeavesAfterPacingStops(t *testing.T) {
+	directory := createCredentials(t)
+	sender, receiver := startPeer(t, directory), startPeer(t, directory)
+	sender.Send(receiver.Address(), wire.DataLane, []byte("lingering"))
+	l := sender.lockLink(linkKey{receiver.Address(), wire.DataLane})
+	l.lingerUntil = time.Hour
+	l.mutex.Unlock()
+	sender.pacer.isPacing.Store(true)
+	sender.Flush()
+	require.False(t, sender.lingeringLinks.isEmpty())
+
+	sender.pacer.isPacing.Store(false)
+	sender.TickBackground()
+	require.Equal(t, "lingering", receiver.receiveFrame(t).frame)
 }

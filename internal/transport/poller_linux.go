@@ -93,7 +93,6 @@ func (p *poller) run() {
 	t := p.transport
 	defer p.stop()
 	defer context.AfterFunc(t.ctx, func() { _ = p.gate.SetReadDeadline(time.Unix(1, 0)) })()
-	origin := time.Now()
 	gate, err := p.gate.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
@@ -102,7 +101,7 @@ func (p *poller) run() {
 			// busy processor it would starve the sync loop. See journal/recovery-time.md.
 			runtime.Gosched()
 		}
-		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(origin))
+		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(t.pacer.origin))
 	}
 	for err == nil {
 		// All waits are inside one Read, because each Read discards the readiness
@@ -112,6 +111,7 @@ func (p *poller) run() {
 		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
 			time.Sleep(pacingInterval)
 			isPacing = pollRound(0)
+			t.lingeringLinks.flush()
 			t.Flush()
 		}
 		p.setGateOpen(true)

@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -59,8 +60,10 @@ type Transport struct {
 	pacer      pacer
 	counters   counters
 	filter     atomic.Pointer[func(address string, outbound bool) bool]
-	// dirtyLinks holds, per lane, a stack of the links that await a Flush.
-	dirtyLinks [wire.LaneCount]atomic.Pointer[link]
+	// dirtyLinks holds, per lane, the links that await a Flush.
+	dirtyLinks [wire.LaneCount]linkStack
+	// lingeringLinks were flushed too soon after their last write (see pacer).
+	lingeringLinks linkStack
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -105,6 +108,7 @@ func Listen(config Config) (*Transport, error) {
 		scheduler:   newHandshakeScheduler(min(maxRunningHandshakes, max(1, runtime.GOMAXPROCS(0)/2))),
 		links:       map[linkKey]*link{},
 		connections: map[*connection]struct{}{},
+		pacer:       pacer{origin: time.Now()},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for lane := range wire.LaneCount {
@@ -166,12 +170,7 @@ func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
 // Dialling, and output that a socket does not accept, continue in the background.
 func (t *Transport) Flush() {
 	for lane := range t.dirtyLinks {
-		if t.dirtyLinks[lane].Load() == nil {
-			continue
-		}
-		for link := t.dirtyLinks[lane].Swap(nil); link != nil; {
-			link = link.flushDirty()
-		}
+		t.dirtyLinks[lane].flush()
 	}
 }
 
