@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/roamkv/roamkv/internal/wakeup"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -50,7 +51,7 @@ type poller struct {
 type pollState struct {
 	descriptor int
 	// writable receives a signal when a full socket has room again, or has failed.
-	writable chan struct{}
+	writable wakeup.Signal
 	// isUnfinished and isHungUp belong to the poller's goroutine.
 	isUnfinished, isHungUp bool
 }
@@ -160,7 +161,7 @@ func (p *poller) collectEvents() int {
 		c := p.connections[event.Fd]
 		state := &c.socket.polling
 		if event.Events&unix.EPOLLOUT != 0 {
-			state.signalWritable()
+			state.writable.Raise()
 		}
 		state.isHungUp = state.isHungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 		if !state.isUnfinished {
@@ -192,7 +193,7 @@ func (p *poller) remove(c *connection) {
 	// Closing is not enough while a writer, or a child process, holds the socket.
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, descriptor, nil)
 	c.close()
-	c.socket.polling.signalWritable()
+	c.socket.polling.writable.Raise()
 }
 
 func (p *poller) stop() {
@@ -233,20 +234,13 @@ func (s *socket) detach() error {
 	var raw syscall.RawConn
 	raw, err = file.SyscallConn()
 	s.Conn, s.raw = detachedConn{s.Conn, file}, raw
-	s.polling = pollState{descriptor: descriptor, writable: make(chan struct{}, 1)}
+	s.polling = pollState{descriptor: descriptor, writable: wakeup.NewSignal()}
 	return errors.Join(closeErr, blockErr, err, unix.SetNonblock(descriptor, true))
 }
 
 // interrupt wakes the socket's poller and writer.
 func (s *socket) interrupt() {
 	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
-}
-
-func (s *pollState) signalWritable() {
-	select {
-	case s.writable <- struct{}{}:
-	default:
-	}
 }
 
 // waitUntilWritable may return early. The next write reports any failure.

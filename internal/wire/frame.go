@@ -12,8 +12,8 @@ package wire
 // Version is the newest wire format that this release speaks, and MinVersion
 // the oldest.
 const (
-	Version    = 1
-	MinVersion = 1
+	Version    = 2
+	MinVersion = 2
 )
 
 // MaxFrameBytes is the size limit of one frame.
