@@ -80,12 +80,15 @@ func (l *Log) serveUrgentWork() error {
 	return nil
 }
 
-func (l *Log) needsCompaction() bool {
+func (l *Log) needsCompaction() bool { return l.countExcessBytes() > 0 }
+
+// countExcessBytes returns by how much the sealed segments exceed their limit.
+func (l *Log) countExcessBytes() int64 {
 	var sealedBytes int64
 	for _, s := range l.segments[:l.active.number-l.segments[0].number] {
 		sealedBytes += s.size
 	}
-	return sealedBytes > maxSealedRatio*l.index.liveBytes+l.options.MinSegmentBytes
+	return sealedBytes - maxSealedRatio*l.index.liveBytes - l.options.MinSegmentBytes
 }
 
 // compactOldest appends the live entries of the oldest segment to the log and
@@ -100,6 +103,7 @@ func (l *Log) compactOldest(scanner *batchScanner) error {
 	oldest := l.segments[0]
 	// Steps grow with the foreground's batches, so that compaction keeps up.
 	stepBytes := max(minCompactionStepBytes, min(2*l.averageBatchBytes, l.options.MaxUnsyncedBytes/4))
+	pace := newThrottle(l.countExcessBytes(), l.computeSegmentSize())
 	l.mutex.Unlock()
 
 	var copiedBytes int64
@@ -107,6 +111,7 @@ func (l *Log) compactOldest(scanner *batchScanner) error {
 		err := visitEntries(scanner, oldest.number, func(e *entry, encoded []byte, at location) error {
 			addedBytes, err := l.preserveEntry(e, encoded, at)
 			copiedBytes += addedBytes
+			pace.pauseIfDue()
 			return err
 		})
 		if err == nil && copiedBytes >= stepBytes {

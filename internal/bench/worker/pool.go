@@ -3,7 +3,6 @@ package worker
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 )
 
 const (
@@ -17,50 +16,78 @@ const (
 )
 
 // pool runs operations on reused goroutines, whose stacks have already grown.
+// It reuses the one that became idle last, because that one is in the cache and
+// has credit with the garbage collector.
 type pool struct {
-	run   func(*operation)
-	queue chan operation
+	run        func(*operation)
+	goroutines sync.WaitGroup
 
-	goroutines                sync.WaitGroup
-	goroutineCount, idleCount atomic.Int32
+	mutex          sync.Mutex
+	hasCapacity    sync.Cond
+	idle           []chan operation
+	goroutineCount int
+	isClosed       bool
 }
 
-func newPool(run func(*operation)) *pool { return &pool{run: run, queue: make(chan operation)} }
+func newPool(run func(*operation)) *pool {
+	p := &pool{run: run}
+	p.hasCapacity.L = &p.mutex
+	return p
+}
 
 // submit must be called from one goroutine.
 func (p *pool) submit(op operation) {
-	select {
-	case p.queue <- op:
-	default:
-		if p.goroutineCount.Load() == maxGoroutineCount {
-			p.queue <- op
-			return
-		}
-		p.goroutines.Add(1)
-		count := p.goroutineCount.Add(1)
-		go p.serve(op)
-		if count%yieldInterval == 0 {
-			runtime.Gosched()
-		}
+	p.mutex.Lock()
+	for len(p.idle) == 0 && p.goroutineCount == maxGoroutineCount {
+		p.hasCapacity.Wait()
+	}
+	if last := len(p.idle) - 1; last >= 0 {
+		p.idle[last] <- op
+		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		return
+	}
+	p.goroutineCount++
+	count := p.goroutineCount
+	p.mutex.Unlock()
+	p.goroutines.Add(1)
+	go p.serve(op)
+	if count%yieldInterval == 0 {
+		runtime.Gosched()
 	}
 }
 
 func (p *pool) serve(op operation) {
 	defer p.goroutines.Done()
-	defer p.goroutineCount.Add(-1)
-	for isOpen := true; isOpen; {
+	next := make(chan operation, 1)
+	for isOpen := true; isOpen; op, isOpen = <-next {
 		p.run(&op)
-		if p.idleCount.Load() >= maxIdleCount {
+		if !p.addIdle(next) {
 			return
 		}
-		p.idleCount.Add(1)
-		op, isOpen = <-p.queue
-		p.idleCount.Add(-1)
 	}
+}
+
+// addIdle returns false if the goroutine that receives from next must exit.
+func (p *pool) addIdle(next chan operation) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasCapacity.Signal()
+	if p.isClosed || len(p.idle) == maxIdleCount {
+		p.goroutineCount--
+		return false
+	}
+	p.idle = append(p.idle, next)
+	return true
 }
 
 // close waits for the submitted operations.
 func (p *pool) close() {
-	close(p.queue)
+	p.mutex.Lock()
+	p.isClosed = true
+	for _, next := range p.idle {
+		close(next)
+	}
+	p.mutex.Unlock()
 	p.goroutines.Wait()
 }
