@@ -48,9 +48,16 @@ const (
 // ClusterOptions are the settings that are fixed when a cluster is created.
 type ClusterOptions struct {
 	// Nodes is how many nodes must join before the cluster starts to serve.
-	// More can join at any time. If zero, it is 3. A cluster of one node keeps
-	// one copy of each record, and is meant for development.
+	// If zero, it is 3. More can join at any time, unless it is 1: a cluster of
+	// one node is meant for development. It keeps one copy of each record, has
+	// no [Config.Join], and cannot grow.
 	Nodes int
+
+	// Coordinators holds the [Config.Name] of three of those nodes, or of both if
+	// there are two, including the one that creates the cluster. They form the
+	// cluster together, so that no old copy of one disk can form it again. Any
+	// node can replace them afterwards. A cluster of one node may omit it.
+	Coordinators []string
 
 	// Partitions is the number of groups into which keys are hashed. Allow at
 	// least four for each node that the cluster may grow to. If zero, it is 4096.
@@ -89,7 +96,7 @@ func CreateCluster(config Config, options ClusterOptions) error {
 	if err != nil {
 		return err
 	}
-	return node.CreateCluster(resolved, settings)
+	return node.CreateCluster(resolved, settings, options.Coordinators)
 }
 
 func (o ClusterOptions) resolve() (clustermap.Settings, error) {

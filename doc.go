@@ -19,10 +19,13 @@
 //		Join:           []string{"10.0.0.1:7400", "10.0.0.2:7400", "10.0.0.3:7400"},
 //	}
 //
-// Create the cluster once, on one of its servers. A node never does so by
-// itself, because an empty disk could otherwise start a second cluster:
+// Create the cluster once, on one of its servers, and name its first three
+// nodes. A node never does so by itself, because an empty disk could otherwise
+// start a second cluster:
 //
-//	err := roamkv.CreateCluster(config, roamkv.ClusterOptions{Nodes: 3})
+//	err := roamkv.CreateCluster(config, roamkv.ClusterOptions{
+//		Coordinators: []string{"edge-1", "edge-2", "edge-17"},
+//	})
 //
 // Then, at every start of every server, open the node:
 //

@@ -50,8 +50,9 @@ func Start(config Config) (*Node, error) {
 }
 
 // WaitUntilReady waits until the node is a member and can serve. It fails if
-// ctx ends, if the node is closed, if a running node has the same name, or if
-// two nodes of a new cluster have called [CreateCluster].
+// ctx ends, if the node is closed, if a running node has the same name, if the
+// cluster was created for a single node, or if two nodes of a new
+// cluster have called [CreateCluster].
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
 
 // IsReady reports whether the node is a member and can serve, and whether the

@@ -105,7 +105,7 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 		require.ErrorContains(t, err, "another cluster")
 	})
 	t.Run("second creation", func(t *testing.T) {
-		require.ErrorIs(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{}), roamkv.ErrClusterExists)
+		require.ErrorIs(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{Nodes: 1}), roamkv.ErrClusterExists)
 		require.Error(t, roamkv.CreateCredentials(cluster.Config(0).CredentialsDir))
 	})
 
@@ -129,6 +129,8 @@ func TestCreateClusterRejectsInvalidOptions(t *testing.T) {
 		"Partitions is 70000":  {Partitions: 70000},
 		`Durability is "tape"`: {Durability: "tape"},
 		"TokenFloor is":        {TokenFloor: 1 << 63},
+		"names of 3 of the 5":  {Nodes: 5},
+		"including this node":  {Nodes: 2, Coordinators: []string{"second", "third"}},
 	} {
 		require.ErrorContains(t, roamkv.CreateCluster(config, options), expected)
 	}
@@ -146,8 +148,8 @@ func TestTokensStartAboveTokenFloor(t *testing.T) {
 
 func TestOperationWithoutDeadlineUsesConfiguredTimeout(t *testing.T) {
 	config := newFounderConfig(t)
-	config.Timeout = shortTimeout
-	require.NoError(t, roamkv.CreateCluster(config, roamkv.ClusterOptions{Nodes: 3}))
+	config.Name, config.Timeout = "first", shortTimeout
+	require.NoError(t, roamkv.CreateCluster(config, roamkv.ClusterOptions{Coordinators: []string{"first", "second", "third"}}))
 	node, err := roamkv.Start(config)
 	require.NoError(t, err)
 	defer node.Close()

@@ -37,8 +37,7 @@ The suite found no history that was not linearizable, other than in the fork and
 - *Also wait for the log of every learner in the founder's log.* Wrong: 5 of 6,000 simulator seeds never recovered, because a learner whose
   marker has not committed does not know that it is one. The founder now waits only for learners in the directory.
 
-One case has no solution. The founder of a one-node cluster that has no seeds cannot tell its old disk from a plain restart. It warns when
-the cluster grows.
+These rules left two ways to fork, and `creation.md` describes the one that replaced them.
 
 ## Mistakes in the suite
 

@@ -92,4 +92,4 @@ to forking, and assumes that the founder's join addresses name initial nodes or 
 addresses, and plays the operator who updates them when it reports that it waits. A first version of that left a lone node that moves
 with no seed in common with its first peer, and failed about 200 schedules by itself.
 
-Seeds 20,000,000 to 21,039,999 then ran without a failure.
+Seeds 20,000,000 to 21,039,999 then ran without a failure. `creation.md` describes the rule that later removed the assumption.

@@ -17,10 +17,13 @@ Run it once in the life of the cluster, on one node. Every other node, and a nod
 has lost its disk, needs only 'roamkv serve'.
 
 ` + settingsHelp,
-		Args: cobra.NoArgs,
+		Example: "  roamkv init --config roamkv.toml --coordinators edge-1,edge-2,edge-3",
+		Args:    cobra.NoArgs,
 	}
 	var options roamkv.ClusterOptions
-	command.Flags().IntVar(&options.Nodes, "nodes", 3, "nodes that must join before the cluster serves")
+	command.Flags().IntVar(&options.Nodes, "nodes", 3, "nodes that must join before the cluster serves; a cluster of 1 cannot grow")
+	command.Flags().StringSliceVar(&options.Coordinators, "coordinators", nil,
+		"`names` of three of those nodes (of both, if there are two), this one included, separated by commas")
 	command.Flags().IntVar(&options.Partitions, "partitions", 4096, "groups into which keys are hashed; at least four per node of the largest size")
 	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
 		"when a write is acknowledged: once two zones have it on disk, or in memory")

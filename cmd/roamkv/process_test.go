@@ -232,8 +232,10 @@ log_level = "debug"
 	t.Setenv("ROAMKV_PASSWORD_FILE", filepath.Join(directory, "password"))
 	requireExitCode(t, exitSuccess, "credentials", "create", filepath.Join(directory, "credentials"))
 	require.NotContains(t, requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0)), "secret")
-	requireExitCode(t, exitSuccess, "init", "--config", getConfigFile(0), "--partitions", "16")
-	require.Contains(t, requireExitCode(t, exitFailure, "init", "--config", getConfigFile(0)), "already belongs to a cluster")
+	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0,edge-1,edge-2"}
+	require.Contains(t, requireExitCode(t, exitFailure, "init", "--config", getConfigFile(0)), "expected the names of 3 of the 3 initial nodes")
+	requireExitCode(t, exitSuccess, initArguments...)
+	require.Contains(t, requireExitCode(t, exitFailure, initArguments...), "already belongs to a cluster")
 
 	startNode := func(index int) *process { return startProcess(t, "serve", "--config", getConfigFile(index)) }
 	nodes := []*process{startNode(0), startNode(1), startNode(2)}

@@ -4,7 +4,7 @@
 //
 // Start the first one with -create, which also creates the credentials:
 //
-//	go run ./examples/gateway -name a -create -node 127.0.0.1:7401 -listen 127.0.0.1:9001
+//	go run ./examples/gateway -name a -create a,b,c -node 127.0.0.1:7401 -listen 127.0.0.1:9001
 //
 // Once it runs, start two more, each in a terminal of its own:
 //
@@ -36,7 +36,7 @@ func main() {
 		deviceAddress = flag.String("listen", "127.0.0.1:9001", "address for devices")
 		nodeAddress   = flag.String("node", "127.0.0.1:7401", "address for other gateways")
 		seeds         = flag.String("join", "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403", "node addresses of some gateways")
-		isFounder     = flag.Bool("create", false, "create the cluster; use once, on the first gateway")
+		firstNames    = flag.String("create", "", "create the cluster with these three gateway `names`; use once, on one of them")
 	)
 	flag.Parse()
 	config := roamkv.Config{
@@ -47,18 +47,18 @@ func main() {
 		ListenAddress:  *nodeAddress,
 		Join:           strings.Split(*seeds, ","),
 	}
-	if err := runGateway(config, *deviceAddress, *isFounder); err != nil {
+	if err := runGateway(config, *deviceAddress, *firstNames); err != nil {
 		slog.Error("gateway failed", "error", err)
 		os.Exit(1)
 	}
 }
 
-func runGateway(config roamkv.Config, deviceAddress string, isFounder bool) (err error) {
-	if isFounder {
+func runGateway(config roamkv.Config, deviceAddress, firstNames string) (err error) {
+	if firstNames != "" {
 		if err := roamkv.CreateCredentials(config.CredentialsDir); err != nil {
 			return err
 		}
-		if err := roamkv.CreateCluster(config, roamkv.ClusterOptions{Nodes: len(config.Join)}); err != nil {
+		if err := roamkv.CreateCluster(config, roamkv.ClusterOptions{Coordinators: strings.Split(firstNames, ",")}); err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func newTestNode(t testing.TB, maxWaitingRequests int) *testNode {
 	n := &testNode{store: replicationtest.NewStore()}
 	n.frames.limit = 1 << 20
 	settings := clustermap.Settings{ClusterID: "test", PartitionCount: 2, InitialNodeCount: 1, FirstHomeTerm: 1}
-	require.NoError(t, membership.CreateCluster(*identity, settings, n))
+	require.NoError(t, membership.CreateCluster(*identity, settings, nil, n))
 	var err error
 	n.Core, err = New(config, n, n.store, n, n.entries)
 	require.NoError(t, err)

@@ -116,7 +116,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := errors.Join(c.removeManifest(), c.config.checkPorts()); err != nil {
 		return err
 	}
-	if err := c.config.createCluster(c.Manifest.Nodes[0]); err != nil {
+	if err := c.config.createCluster(c.Manifest.Nodes); err != nil {
 		return err
 	}
 	for index := range c.Manifest.Nodes {

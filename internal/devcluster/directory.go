@@ -14,6 +14,9 @@ import (
 	"github.com/roamkv/roamkv"
 )
 
+// firstCoordinatorCount is the length of [roamkv.ClusterOptions.Coordinators].
+const firstCoordinatorCount = 3
+
 func (c Config) getCredentialsDir() string { return filepath.Join(c.Directory, "credentials") }
 
 func lockDirectory(directory string) (*flock.Flock, error) {
@@ -28,14 +31,14 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 	return lock, err
 }
 
-// createCluster creates the cluster at the first start only. Whether founder's
+// createCluster creates the cluster at the first start only. Whether the first node's
 // data directory is empty says nothing, because it may have been deleted (M7).
-func (c Config) createCluster(founder Node) error {
+func (c Config) createCluster(nodes []Node) error {
 	path := filepath.Join(c.Directory, "node-count")
 	content, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		err = c.writeFounder(founder)
+		err = c.writeFounder(nodes)
 	case err == nil && (c.TokenFloor != 0 || c.AwaitedBackup != ""):
 		err = fmt.Errorf("a restore or a token floor applies only to a new cluster, but %s already holds one", c.Directory)
 	case err == nil:
@@ -48,14 +51,18 @@ func (c Config) createCluster(founder Node) error {
 }
 
 // writeFounder also completes a first start that was interrupted.
-func (c Config) writeFounder(founder Node) error {
+func (c Config) writeFounder(nodes []Node) error {
 	if err := roamkv.CreateCredentials(c.getCredentialsDir()); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
+	}
+	founder, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup}
+	for _, node := range nodes[:min(len(nodes), firstCoordinatorCount)] {
+		options.Coordinators = append(options.Coordinators, node.Name)
 	}
 	err := roamkv.CreateCluster(roamkv.Config{
 		Name: founder.Name, Zone: founder.Zone, DataDir: founder.DataDir,
 		CredentialsDir: c.getCredentialsDir(), ListenAddress: founder.PeerAddress,
-	}, roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup})
+	}, options)
 	if errors.Is(err, roamkv.ErrClusterExists) {
 		return nil
 	}
@@ -63,12 +70,13 @@ func (c Config) writeFounder(founder Node) error {
 }
 
 // checkNodeCount refuses to leave nodes out, because partitions would wait for their disks (R8).
+// A cluster of one node cannot grow either (M7).
 func (c Config) checkNodeCount(path, content string) error {
 	previousCount, err := strconv.Atoi(strings.TrimSpace(content))
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if c.NodeCount < previousCount {
+	if c.NodeCount < previousCount || previousCount == 1 && c.NodeCount > 1 {
 		return fmt.Errorf("%s holds a cluster of %d nodes, which cannot restart with %d", c.Directory, previousCount, c.NodeCount)
 	}
 	return nil

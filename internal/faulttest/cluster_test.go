@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/membership"
 )
 
 const (
@@ -54,9 +56,11 @@ type cluster struct {
 	options   clusterOptions
 	directory string
 	nodes     []*node
-	network   *network
-	history   *history
-	load      *load
+	// seeds, if not nil, are the nodes that join addresses name.
+	seeds   []*node
+	network *network
+	history *history
+	load    *load
 
 	// nextCrashAt is the earliest time of the next kill. crashMutex guards it.
 	crashMutex  sync.Mutex
@@ -106,8 +110,13 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 		added.address = c.network.openProxy(added)
 		c.nodes = append(c.nodes, added)
 	}
+	var coordinatorNames []string
+	for _, n := range c.nodes[:membership.CountFirstCoordinators(options.nodeCount)] {
+		coordinatorNames = append(coordinatorNames, n.name)
+	}
 	require.NoError(t, runBinary(append([]string{
-		"init", "--nodes", strconv.Itoa(options.nodeCount), "--partitions", strconv.Itoa(cmp.Or(options.partitionCount, 64)),
+		"init", "--nodes", strconv.Itoa(options.nodeCount), "--coordinators", strings.Join(coordinatorNames, ","),
+		"--partitions", strconv.Itoa(cmp.Or(options.partitionCount, 64)),
 		"--durability", string(cmp.Or(options.durability, roamkv.DiskDurability)),
 	}, c.nodes[0].listIdentityFlags()...)...))
 	return c
@@ -147,10 +156,12 @@ func (c *cluster) logEvent(format string, arguments ...any) {
 }
 
 func (c *cluster) listSeeds() (addresses []string) {
-	for _, seed := range c.nodes {
-		if !seed.isRetired && len(addresses) < seedCount {
-			addresses = append(addresses, seed.address)
-		}
+	seeds := c.seeds
+	if seeds == nil {
+		seeds = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isRetired })
+	}
+	for _, seed := range seeds[:min(len(seeds), seedCount)] {
+		addresses = append(addresses, seed.address)
 	}
 	return addresses
 }

@@ -112,38 +112,28 @@ func TestRestartAllNodesOnNewAddresses(t *testing.T) {
 	})
 }
 
-// The founder's disk from when it was the only coordinator must not start a
-// second cluster, however long the others stay unreachable.
+// The founder's first disk must not start a second cluster, even among as many
+// new nodes as the cluster began with, which are all that its join addresses name.
 func TestFounderOnFirstDisk(t *testing.T) {
-	t.Parallel()
-	requireNoFork := func(c *cluster) {
-		founder := c.nodes[0]
+	c := createCluster(t, clusterOptions{nodeCount: 3, spareCount: 2})
+	founder, others, spares := c.nodes[0], c.nodes[1:3], c.nodes[3:]
+	founder.saveDisk()
+	c.repairAll()
+	c.runRound(func(c *cluster) {
 		founder.kill()
 		founder.restoreDisk()
-		c.network.isolateNodes(linkDropping, founder)
-		founder.start()
-		c.waitUntil("the founder answers", func() bool { return founder.getStatus().Self.Name != "" })
+		side := append([]*node{founder}, spares...)
+		c.network.isolateNodes(linkDropping, side...)
+		c.seeds = side
+		for _, n := range side {
+			n.isRetired = false
+			n.start()
+			c.waitUntil(n.name+" answers", func() bool { return n.getStatus().Self.Name != "" })
+		}
 		time.Sleep(faultDuration)
-		require.Empty(c.t, founder.getStatus().Leader, "the founder leads a second cluster")
-	}
-	t.Run("created with three nodes", func(t *testing.T) {
-		c := createCluster(t, clusterOptions{nodeCount: 3})
-		c.nodes[0].saveDisk()
-		c.repairAll()
-		c.runRound(requireNoFork)
-	})
-	t.Run("grown from one node", func(t *testing.T) {
-		c := createCluster(t, clusterOptions{nodeCount: 1, spareCount: 2})
-		founder := c.nodes[0]
-		c.repairAll()
-		c.runRound(func(c *cluster) {
-			founder.kill()
-			founder.saveDisk()
-			c.nodes[1].isRetired, c.nodes[2].isRetired = false, false
-			c.repairAll()
-			c.waitUntilBalanced()
-			requireNoFork(c)
-		})
+		for _, n := range side {
+			require.Empty(t, n.getStatus().Leader, "%s is in a second cluster beside that of %s", n, others)
+		}
 	})
 }
 

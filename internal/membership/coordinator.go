@@ -65,8 +65,9 @@ func (c *coordinator) tick() {
 }
 
 func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinatorMessage) {
-	// A removed coordinator that returns learns so without disturbing the others.
-	if l.discovery.directory.isRetired(message.From) {
+	// A removed coordinator that returns, or a second founder, learns so without
+	// disturbing the others.
+	if !l.discovery.directory.permitsID(message.From, message.Name) {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
 		return
 	}
@@ -139,7 +140,7 @@ func (c *coordinator) sendTo(recipient *Coordinator, kind payloadKind, payload [
 	if l.logError != nil {
 		return
 	}
-	l.host.Send(l.resolveAddress(recipient), &coordinatorMessage{
+	l.sendToCoordinator(recipient, &coordinatorMessage{
 		From: c.identity.ID, To: recipient.ID, Name: l.config.Name, Resigning: l.departure.draining,
 		Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
 	})

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,8 +15,132 @@ import (
 // settings differ from those of the first cluster.
 func (n *testNode) createClusterAgain(nodeCount uint32) {
 	n.crash()
+	names := n.cluster.listFirstNames(int(nodeCount))
+	if !slices.Contains(names, n.name) {
+		names[0] = n.name
+	}
 	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 4, InitialNodeCount: nodeCount, FirstHomeTerm: 1}
-	require.NoError(n.cluster.t, CreateCluster(n.newConfig(), settings, n))
+	require.NoError(n.cluster.t, CreateCluster(n.newConfig(), settings, names, n))
+}
+
+func TestCreationValidatesFirstCoordinators(t *testing.T) {
+	require.NoError(t, ValidateFirstCoordinators(nil, "a", 1))
+	require.NoError(t, ValidateFirstCoordinators([]string{"b", "a"}, "a", 2))
+	require.NoError(t, ValidateFirstCoordinators([]string{"a", "b", "c"}, "a", 240))
+	for _, names := range [][]string{nil, {"a", "b"}, {"a", "b", "b"}, {"b", "c", "d"}, {"a", "b", ""}, {"a", "b", "c", "d"}} {
+		require.Error(t, ValidateFirstCoordinators(names, "a", 4), "%q", names)
+	}
+}
+
+func TestClusterFormsOnlyWithItsFirstCoordinators(t *testing.T) {
+	c := newCluster(t, 1, 5, nil)
+	for _, index := range []int{0, 1, 3, 4} {
+		c.nodes[index].start()
+	}
+	c.run(5 * time.Second)
+	require.Nil(t, c.findLeader())
+	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
+	c.startAll()
+	c.waitUntilStable()
+	require.EqualValues(t, defaultVoterCount, c.findLeader().layer.discovery.directory.LastID, "a first coordinator was replaced")
+}
+
+// Nothing but their names distinguishes the new nodes from the initial ones.
+func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
+	for _, nodeCount := range []int{2, 3, 5} {
+		for _, seeds := range [][]string{nil, {"node-1:1"}, {"new-0:1", "new-1:1"}} {
+			c := newCluster(t, 1, nodeCount, nil)
+			founder, firstDisk := c.nodes[0], c.nodes[0].disk
+			c.startAll()
+			c.waitUntilStable()
+			lastIncarnation := c.latestMap.LastIncarnation
+			c.crashAll()
+			founder.seeds = seeds
+			founder.restartWithDisk(firstDisk)
+			for index := range nodeCount {
+				added := c.addNode("new")
+				added.address, added.seeds = fmt.Sprintf("new-%d:1", index), []string{founder.address}
+				added.start()
+			}
+			c.run(10 * time.Second)
+			require.Nil(t, c.findLeader())
+			require.Equal(t, c.listFirstNames(nodeCount)[1:], founder.layer.Status().AwaitedCoordinators)
+
+			c.startAll()
+			c.waitUntilStable()
+			require.Greater(t, founder.self, lastIncarnation)
+		}
+	}
+}
+
+// Each image of the founder's disk is restored at each later moment of the
+// cluster's creation. The harness checks that no epoch gets two maps.
+func TestFounderOnAnyEarlyDiskDoesNotForkCluster(t *testing.T) {
+	const interval, duration = 20 * time.Millisecond, 400 * time.Millisecond
+	for savedAt := time.Duration(0); savedAt < duration; savedAt += interval {
+		for restoredAt := savedAt; restoredAt < duration; restoredAt += interval {
+			c := newCluster(t, 1, 3, nil)
+			founder := c.nodes[0]
+			c.startAll()
+			c.run(savedAt)
+			oldDisk := founder.disk
+			c.run(restoredAt - savedAt)
+			founder.restartWithDisk(oldDisk)
+			c.waitUntilStable()
+		}
+	}
+}
+
+func TestOneNodeClusterAdmitsNoOtherNode(t *testing.T) {
+	c := startCluster(t, 1)
+	added := c.addNode("zone1")
+	added.start()
+	c.run(5 * time.Second)
+	require.Len(t, c.latestMap.Members, 1)
+	require.ErrorIs(t, added.layer.Status().JoinError, ErrOneNodeCluster)
+}
+
+func TestSoleVoterWithSeedsDoesNotRunAlone(t *testing.T) {
+	c := newCluster(t, 1, 1, nil)
+	founder := c.nodes[0]
+	founder.seeds = []string{c.addNode("zone1").address}
+	c.startAll()
+	c.run(5 * time.Second)
+	require.Nil(t, c.findLeader())
+	require.True(t, founder.layer.Status().RefusesToRunAlone)
+}
+
+// An earlier release wrote such a first disk for clusters of any size.
+func TestSoleVoterOfSeveralNodesDoesNotRunAlone(t *testing.T) {
+	c := newCluster(t, 1, 1, nil)
+	founder, config := c.nodes[0], c.nodes[0].newConfig()
+	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 4, InitialNodeCount: 3, FirstHomeTerm: 1}
+	founder.restartWithDisk(encodeFounderRecords(newFounderState(&config, settings, nil)))
+	c.run(5 * time.Second)
+	require.Nil(t, c.findLeader())
+}
+
+// Another coordinator has adopted the first creation's snapshot, but no entry follows it.
+func TestRaceSecondCreationPrecedesFirstElection(t *testing.T) {
+	c := newCluster(t, 1, 3, nil)
+	c.startAll()
+	c.waitUntil("another coordinator has recovered", func() bool { return c.nodes[1].layer.Status().RaftID != 0 })
+	c.nodes[0].createClusterAgain(3)
+	c.startAll()
+	c.waitUntilStable()
+	require.Len(t, c.nodes[0].current.Partitions, 8)
+}
+
+func TestSecondFounderCausesNoElection(t *testing.T) {
+	c := startCluster(t, 4)
+	node, term := c.listPlainMembers()[0], c.findLeader().layer.Status().Term
+	node.createClusterAgain(3)
+	node.start()
+	for _, other := range c.nodes[:defaultVoterCount] {
+		node.layer.observeAddress(other.name, other.address, node.Now().Monotonic)
+	}
+	c.waitUntilStable()
+	require.Equal(t, term, c.findLeader().layer.Status().Term)
 }
 
 // The harness checks that no epoch gets two maps.
@@ -54,4 +180,20 @@ func TestCreationOnEveryNodeStartsNoCluster(t *testing.T) {
 	for _, node := range c.nodes {
 		require.ErrorIs(t, node.layer.Status().JoinError, ErrCreatedTwice)
 	}
+}
+
+func TestFounderThatKnowsOfAnotherCreationDoesNotStart(t *testing.T) {
+	c := newCluster(t, 1, 4, nil)
+	first, second := c.nodes[0], c.nodes[3]
+	second.createClusterAgain(3)
+	first.start()
+	second.start()
+	c.waitUntil("the founders meet", func() bool { return first.layer.Status().JoinError != nil })
+	second.crash()
+	c.nodes[1].start()
+	c.nodes[2].start()
+	c.waitUntil("the others have a leader", func() bool {
+		require.Zero(t, first.layer.Status().RaftID)
+		return c.findLeader() != nil
+	})
 }

@@ -47,6 +47,13 @@ func (list coordinatorList) listVoters() coordinatorList {
 	return slices.DeleteFunc(slices.Clone(list), func(entry Coordinator) bool { return !entry.IsVoter })
 }
 
+func (list coordinatorList) listNames() (names []string) {
+	for _, entry := range list {
+		names = append(names, entry.Name)
+	}
+	return names
+}
+
 func findFunc[T any](elements []T, matches func(T) bool) *T {
 	if index := slices.IndexFunc(elements, matches); index >= 0 {
 		return &elements[index]

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 const (
@@ -30,8 +32,7 @@ type discovery struct {
 	// contactDeadline is when the leader counts as lost, unless it is heard again.
 	contactDeadline time.Duration
 
-	seeds           []string
-	unansweredSeeds []string
+	seeds []string
 	// hasOwnAlias is set once a seed has turned out to be another name of this node.
 	hasOwnAlias   bool
 	attemptCount  int
@@ -42,20 +43,11 @@ func (d *discovery) hasOtherSeed() bool {
 	return len(d.seeds) > 1 || len(d.seeds) == 1 && !d.hasOwnAlias
 }
 
-// countAnsweredSeeds returns the number of other nodes that answered as seeds.
-func (d *discovery) countAnsweredSeeds() int {
-	count := len(d.seeds) - len(d.unansweredSeeds)
-	if d.hasOwnAlias {
-		count--
-	}
-	return max(count, 0)
-}
-
 func newDiscovery(config *Config, stored directory, now time.Duration) discovery {
 	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
 	return discovery{
 		directory: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
-		seeds: seeds, unansweredSeeds: slices.Clone(seeds), nextAttemptAt: now,
+		seeds: seeds, nextAttemptAt: now,
 	}
 }
 
@@ -99,7 +91,8 @@ func (l *Layer) findObservedAddress(name string) (observedAddress, bool) {
 	return observed, found && l.now.Monotonic-observed.observedAt < addressLifetimeLeases*l.config.LeaseDuration
 }
 
-// resolveAddress returns the most recent address of a coordinator.
+// resolveAddress returns the most recent address of a coordinator. It is empty
+// for one that was named at the cluster's creation and has not been heard from.
 func (l *Layer) resolveAddress(entry *Coordinator) string {
 	if entry.Name == l.config.Name {
 		return l.config.Address
@@ -108,6 +101,12 @@ func (l *Layer) resolveAddress(entry *Coordinator) string {
 		return observed.address
 	}
 	return entry.Address
+}
+
+func (l *Layer) sendToCoordinator(recipient *Coordinator, message wire.Message) {
+	if address := l.resolveAddress(recipient); address != "" {
+		l.host.Send(address, message)
+	}
 }
 
 // tickDiscovery asks seeds and coordinators for the leader while there is none.
@@ -153,8 +152,7 @@ func (l *Layer) askForLeader(coordinators []Coordinator) {
 	slices.Sort(targets)
 	message := l.newDiscoveryMessage(true)
 	for _, target := range slices.Compact(targets) {
-		if target != l.config.Address {
-			message.DialedAddress = target
+		if target != l.config.Address && target != "" {
 			l.host.Send(target, message)
 		}
 	}
@@ -177,13 +175,9 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d := &l.discovery
 	l.adoptDirectory(message.Directory)
 	l.learnLeader(message.Leader)
-	d.unansweredSeeds = slices.DeleteFunc(d.unansweredSeeds, func(seed string) bool {
-		return seed == fromAddress || !message.ExpectsReply && seed == message.DialedAddress
-	})
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
-		l.coordinator.noteWitness(message.Name)
-		l.coordinator.checkFounder(&message.Directory)
+		l.coordinator.checkCreation(&message.Directory)
 	}
 	// While there is a leader, a second process with a coordinator's name must not
 	// divert that coordinator's traffic.
@@ -199,7 +193,6 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	}
 	if message.ExpectsReply {
 		reply := l.newDiscoveryMessage(false)
-		reply.DialedAddress = message.DialedAddress
 		if l.coordinator != nil {
 			reply.ResumeID = l.coordinator.findMissingID(message.Name)
 		}
@@ -252,7 +245,7 @@ func (l *Layer) adoptCommittedDirectory() {
 	// A removed coordinator may have left the map already.
 	for _, entry := range previous {
 		if committed.isRetired(entry.ID) {
-			l.host.Send(l.resolveAddress(&entry), l.newDiscoveryMessage(false))
+			l.sendToCoordinator(&entry, l.newDiscoveryMessage(false))
 		}
 	}
 }

@@ -24,7 +24,7 @@ func TestNewRejectsBadConfiguration(t *testing.T) {
 		_, err := New(config, node, node, node.disk)
 		require.ErrorContains(t, err, expected)
 	}
-	require.ErrorContains(t, CreateCluster(node.newConfig(), clustermap.Settings{}, node), "PartitionCount is 0")
+	require.ErrorContains(t, CreateCluster(node.newConfig(), clustermap.Settings{}, nil, node), "PartitionCount is 0")
 }
 
 func TestNewRejectsBadRecords(t *testing.T) {

@@ -100,8 +100,16 @@ func newCluster(t testing.TB, seed uint64, nodeCount int, configure func(*Config
 		c.nodes[0].seeds = nil
 	}
 	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 8, InitialNodeCount: uint32(nodeCount), FirstHomeTerm: 1}
-	require.NoError(t, CreateCluster(c.nodes[0].newConfig(), settings, c.nodes[0]))
+	require.NoError(t, CreateCluster(c.nodes[0].newConfig(), settings, c.listFirstNames(nodeCount), c.nodes[0]))
 	return c
+}
+
+// listFirstNames returns the first coordinators of a cluster of initialNodeCount nodes.
+func (c *cluster) listFirstNames(initialNodeCount int) (names []string) {
+	for _, node := range c.nodes[:CountFirstCoordinators(initialNodeCount)] {
+		names = append(names, node.name)
+	}
+	return names
 }
 
 // startCluster returns a stable cluster with the default configuration.

@@ -29,6 +29,11 @@ func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
 		d.acceptJoin(fromAddress, holder.Incarnation)
 		return
 	}
+	// M7: if a cluster of one node could grow, its old disk could run beside it.
+	if d.layer.discovery.directory.excludesNode(request.Name) {
+		d.layer.host.Send(fromAddress, &joinReply{Token: request.Token})
+		return
+	}
 	waiting := d.joiners[request.Name]
 	if waiting == nil && len(d.joiners) >= d.layer.config.MaxMembers {
 		return
@@ -72,9 +77,6 @@ func (d *leader) listJoiners() []placement.Joiner {
 	}
 	current, now := d.getMap(), d.getTableTime()
 	capacity := d.layer.config.MaxMembers - len(current.Members)
-	if d.hasSoleVoter() {
-		capacity = min(capacity, minVoterCount-d.countStayingMembers())
-	}
 	isHeld := make(map[string]bool, len(current.Members))
 	for _, member := range current.Members {
 		isHeld[member.Name] = true

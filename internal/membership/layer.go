@@ -66,31 +66,6 @@ type Layer struct {
 	stats      Stats
 }
 
-// CreateCluster writes the state of a new cluster's first coordinator to log,
-// which must be empty (M7). New on that log starts the cluster.
-func CreateCluster(config Config, settings clustermap.Settings, log Log) error {
-	err := errors.Join(
-		config.validate(),
-		validatePositive("PartitionCount", settings.PartitionCount),
-		validatePositive("FirstHomeTerm", settings.FirstHomeTerm),
-	)
-	if err != nil {
-		return fmt.Errorf("create cluster: %w", err)
-	}
-	if settings.ClusterID != config.ClusterID {
-		return fmt.Errorf("create cluster: settings have ClusterID %q, but the node has %q", settings.ClusterID, config.ClusterID)
-	}
-	state := newFounderState(&config, settings)
-	marked := &state.Coordinators.Marked
-	image := raftLog{Term: marked.Term, Commit: marked.Index}
-	image.restoreSnapshot(marked.Index, marked.Term, wire.Append(nil, state))
-	return log.Replace(
-		encodeRecord(directoryRecord, marked),
-		encodeRecord(identityRecord, &identity{ID: marked.LastID}),
-		encodeRecord(raftLogRecord, &image),
-	)
-}
-
 // New returns the layer of a node whose log holds storedEntries. With none,
 // the node joins through its seeds and never founds a cluster (M7).
 func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, error) {

@@ -109,7 +109,7 @@ func (d *leader) proposeMapChange() {
 	l, current := d.layer, d.getMap()
 	input := placement.Input{Now: l.now.Monotonic}
 	input.Removed, input.Draining = d.listDepartures()
-	if len(input.Removed) == 0 && (l.now.Monotonic < d.nextEpochAt || d.isAwaitingSecondVoter()) {
+	if len(input.Removed) == 0 && l.now.Monotonic < d.nextEpochAt {
 		return
 	}
 	input.Joiners, input.LostDisks = d.listJoiners(), d.listLostDisks()
@@ -150,17 +150,7 @@ func (d *leader) handleMapChange(previous *clustermap.Map, change *mapChange, en
 		if member.Incarnation > previous.LastIncarnation {
 			delete(d.joiners, member.Name)
 			d.acceptJoin(member.Address, member.Incarnation)
-			d.warnOfUncheckedDisk(member.Name)
 		}
-	}
-}
-
-// warnOfUncheckedDisk reports the one case in which M6 cannot detect an old
-// disk: a cluster of one node grows, and its founder has no seed to ask.
-func (d *leader) warnOfUncheckedDisk(joinedName string) {
-	l := d.layer
-	if joinedName != l.config.Name && d.hasSoleVoter() && d.getMap().Settings.InitialNodeCount <= 1 && !l.discovery.hasOtherSeed() {
-		l.logger.Warn("the cluster has grown; configure this node's join addresses, or it cannot detect a disk from when it ran alone")
 	}
 }
 

@@ -40,6 +40,8 @@ type lease struct {
 	renewedAt  time.Duration
 	hasRenewed bool
 	draining   bool
+	// isInMassSilence is set from a mass silence until the member renews (M3).
+	isInMassSilence bool
 	// removalReason is set once the leader has stopped granting to the member.
 	removalReason Reason
 	surrendered   bool
@@ -111,7 +113,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		d.sendLeaseReply(&grant, 0)
 		return
 	}
-	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
+	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
 	entry.draining = entry.draining || request.Draining
 	d.recordComplaints(entry, request.Unreachable)
 	for _, report := range request.Reports {
@@ -161,25 +163,28 @@ func (d *leader) getExpiryCutoff() time.Duration {
 }
 
 // selectSilentMembers stops granting to the members whose leases have expired. In
-// a mass silence it waits one more lease duration, and then selects them together (M3).
+// a mass silence it waits one more lease duration, even if most of its members
+// return meanwhile, and then selects the rest together (M3).
 func (d *leader) selectSilentMembers() {
 	cutoff, duration := d.getExpiryCutoff(), d.getLeaseDuration()
-	var expired []*lease
-	silentCount, oldest := 0, cutoff
+	var silent []*lease
+	oldest, isMassSilence := d.getTableTime(), false
 	for _, entry := range d.leases.members {
 		if entry.removalReason == 0 && entry.renewedAt <= cutoff+duration/2 {
-			silentCount++
-			oldest = min(oldest, entry.renewedAt)
-			if entry.renewedAt <= cutoff {
-				expired = append(expired, entry)
-			}
+			silent = append(silent, entry)
+			oldest, isMassSilence = min(oldest, entry.renewedAt), isMassSilence || entry.isInMassSilence
 		}
 	}
-	if silentCount > max(1, len(d.leases.members)/massSilenceDivisor) && oldest > cutoff-duration {
+	if oldest > cutoff {
 		return
 	}
-	for _, entry := range expired {
-		entry.removalReason = ReasonSilent
+	isMassSilence = isMassSilence || len(silent) > max(1, len(d.leases.members)/massSilenceDivisor)
+	for _, entry := range silent {
+		if isMassSilence && oldest > cutoff-duration {
+			entry.isInMassSilence = true
+		} else if entry.renewedAt <= cutoff {
+			entry.removalReason = ReasonSilent
+		}
 	}
 }
 

@@ -168,6 +168,18 @@ func TestMassSilenceGetsAnotherLeasePeriod(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
+func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
+	c := startCluster(t, 8)
+	incarnations, silent := c.listIncarnations(), c.listPlainMembers()[:3]
+	c.isolate(silent...)
+	c.run(600 * time.Millisecond)
+	c.isolate(silent[0])
+	c.run(200 * time.Millisecond)
+	c.heal()
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
 func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	c := newCluster(t, 1, 6, func(config *Config) { config.LeaseScalingSize = 4 })
 	c.startAll()

@@ -75,6 +75,8 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	m.joinError = nil
 	if reply.HolderAddress != "" {
 		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
+	} else if l.discovery.directory.excludesNode(l.config.Name) {
+		m.joinError = fmt.Errorf("%w: the node at %s admits no other; restore a backup into a new cluster to grow", ErrOneNodeCluster, fromAddress)
 	}
 	if reply.Incarnation == 0 {
 		return
@@ -113,7 +115,7 @@ func (l *Layer) sendLeaseRequest() {
 		m.relayIndex++
 	}
 	m.relayAnswered = false
-	l.host.Send(l.resolveAddress(&relays[(m.relayIndex+int(m.token>>48))%len(relays)]), request)
+	l.sendToCoordinator(&relays[(m.relayIndex+int(m.token>>48))%len(relays)], request)
 }
 
 func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {

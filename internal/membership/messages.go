@@ -88,9 +88,6 @@ type discoveryMessage struct {
 	// ResumeID tells the recipient that it is the coordinator with this ID, and
 	// that the sender has no leader without it.
 	ResumeID uint64
-	// DialedAddress is where the request was sent, and is echoed in the reply. A
-	// seed may be a host name, which the reply's source address does not show.
-	DialedAddress string
 }
 
 func (*discoveryMessage) Kind() wire.Kind { return discoveryKind }
@@ -102,7 +99,6 @@ func (m *discoveryMessage) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Hints, wire.Struct)
 	m.Leader.Code(c)
 	wire.Uint(c, &m.ResumeID)
-	wire.String(c, &m.DialedAddress)
 }
 
 // joinRequest asks the leader for an incarnation. Token is random, and makes

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// minVoterCount is the floor of a cluster that has had a second voter: M6
-	// needs another voter to vouch for a restarted one.
+	// minVoterCount is the floor of a cluster of several nodes: M6 needs
+	// another voter to vouch for a restarted one.
 	minVoterCount     = 2
 	defaultVoterCount = 3
 	largeVoterCount   = 5
@@ -53,28 +53,6 @@ func (d *leader) hasMatched(id, index uint64) bool {
 		hasMatched = hasMatched || peerID == id && progress.Match >= index
 	})
 	return hasMatched
-}
-
-func (d *leader) hasSoleVoter() bool {
-	return len(d.coordinator.state.Coordinators.Marked.Coordinators.listVoters()) < minVoterCount
-}
-
-// isAwaitingSecondVoter reports whether the founder should hold map changes until
-// it has promoted the second member. Then no disk of a cluster that was created
-// with several nodes holds both records and a log with a sole voter, which M6
-// cannot check.
-func (d *leader) isAwaitingSecondVoter() bool {
-	return d.hasSoleVoter() && d.countStayingMembers() >= minVoterCount
-}
-
-// countStayingMembers leaves out draining members, which are never promoted.
-func (d *leader) countStayingMembers() (count int) {
-	for _, member := range d.getMap().Members {
-		if !member.Draining && !d.leases.members[member.Incarnation].draining {
-			count++
-		}
-	}
-	return count
 }
 
 // transferLeadership hands over if this node is draining (M9), and reports
@@ -135,8 +113,11 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	zoneCounts := map[string]int{}
 	mostPerZone := 0
 	for _, voter := range staying {
-		zoneCounts[voter.Zone]++
-		mostPerZone = max(mostPerZone, zoneCounts[voter.Zone])
+		// A first coordinator has no zone until planRelocation records it.
+		if voter.Zone != "" {
+			zoneCounts[voter.Zone]++
+			mostPerZone = max(mostPerZone, zoneCounts[voter.Zone])
+		}
 	}
 	target := d.getTargetVoterCount()
 	if candidate := d.findCandidate(zoneCounts); candidate != nil {
@@ -170,7 +151,8 @@ func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
 	return &coordinatorChange{Coordinator: learner}
 }
 
-// planRelocation records the new address or zone of a voter that has restarted.
+// planRelocation records the address and zone of a voter that has restarted, or
+// that was only named at the creation of the cluster.
 func (d *leader) planRelocation(voters coordinatorList) *coordinatorChange {
 	for _, voter := range voters {
 		member := d.getMap().FindMemberByName(voter.Name)

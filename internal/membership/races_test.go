@@ -220,7 +220,7 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
 	voters := coordinatorList{{ID: 1, IsVoter: true}, {ID: 2, IsVoter: true}, {ID: 3, IsVoter: true}}
 	config := DefaultConfig()
-	state := newFounderState(&config, clustermap.Settings{PartitionCount: 1})
+	state := newFounderState(&config, clustermap.Settings{PartitionCount: 1}, nil)
 	state.Coordinators = coordinatorSet{Marked: directory{Index: 1, Term: 1, LastID: 3, Coordinators: voters}, Current: voters}
 	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: voters[2], Remove: true}).toConfChange())
 	require.NoError(t, err)

@@ -56,9 +56,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 		}
 	}
 	c.startAll()
-	c.waitUntil("there are two voters", func() bool {
-		return len(c.nodes[0].layer.discovery.directory.Coordinators.listVoters()) >= minVoterCount
-	})
+	c.waitUntil("there is a leader", func() bool { return c.findLeader() != nil })
 	c.maxDelay = time.Duration(c.random.IntN(40)) * time.Millisecond
 	c.syncLatency = time.Duration(c.random.IntN(50)) * time.Millisecond
 	c.lossRate = 0.1 * c.random.Float64()

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,11 +16,9 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
-	// witnesses names the other nodes that have shown their directory, and
-	// awaitedWitnessCount is how many more a sole voter needs.
-	witnesses           map[string]bool
-	awaitedWitnessCount int
-	// creationError keeps a founder that knows of another founder from starting (M7).
+	// refusesToRunAlone is set while this sole voter may not start (M7).
+	refusesToRunAlone bool
+	// creationError keeps a coordinator that knows of two creations from starting (M7).
 	creationError error
 }
 
@@ -34,9 +31,7 @@ func (r *recovery) discardReports() {
 func (c *coordinator) beginRecovery() {
 	l := c.layer
 	c.stopRaft()
-	c.recovery = &recovery{
-		startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}, witnesses: map[string]bool{},
-	}
+	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}}
 	next := c.identity.Starts.getStart(c.identity.ID)
 	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
@@ -89,15 +84,16 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 		return nil
 	}
 	configurations := listConfigurations(&selected)
-	c.recovery.awaitedWitnessCount = 0
+	r := c.recovery
+	r.refusesToRunAlone = false
 	for _, configuration := range configurations {
 		if voters := configuration.listVoters(); len(voters) == 1 && voters[0].ID == c.identity.ID {
-			isComplete = isComplete && c.hasEnoughWitnesses(&selected)
+			r.refusesToRunAlone = !c.mayRunAlone(&selected)
 		} else {
 			isComplete = isComplete && c.hasEnoughReports(voters)
 		}
 	}
-	if isComplete {
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil {
 		c.finishRecovery(selected)
 	}
 	return configurations
@@ -107,11 +103,14 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 // the reports prove (M6, step 5). The directory proves that its marker is
 // committed; hasMarker is false if the log lacks it, and so cannot be the highest.
 func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
-	logs := []*raftLog{&c.log}
-	for _, id := range slices.Sorted(maps.Keys(c.recovery.reports)) {
-		logs = append(logs, c.recovery.reports[id])
+	logsByID := maps.Clone(c.recovery.reports)
+	logsByID[c.identity.ID] = &c.log
+	// The founder's log comes last and so loses ties: after a second creation, its
+	// first snapshot differs from the one that the others have adopted (M7).
+	var logs []*raftLog
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(logsByID))) {
+		logs = append(logs, logsByID[id])
 	}
-	selected = c.log
 	for _, log := range logs {
 		if log.isHigherThan(&selected) {
 			selected = *log
@@ -153,47 +152,6 @@ func (c *coordinator) hasEnoughReports(voters coordinatorList) bool {
 		}
 	}
 	return reportCount >= clustermap.ReadQuorumSize(len(voters))
-}
-
-// noteWitness records that the named node's directory has been adopted, if newer.
-func (c *coordinator) noteWitness(name string) {
-	if r, config := c.recovery, &c.layer.config; r != nil && name != config.Name && len(r.witnesses) < config.MaxMembers {
-		r.witnesses[name] = true
-	}
-}
-
-// checkFounder detects that shown is another node's first directory. Of two
-// first directories neither is newer, so only the operator can choose (M7).
-func (c *coordinator) checkFounder(shown *directory) {
-	l := c.layer
-	founder := shown.Coordinators.findByID(c.identity.ID)
-	if c.recovery != nil && shown.Index == l.discovery.directory.Index && founder != nil && founder.Name != l.config.Name {
-		c.recovery.creationError = fmt.Errorf("%w, on node %q and on node %q; empty the data directory of the one that never served",
-			ErrCreatedTwice, l.config.Name, founder.Name)
-	}
-}
-
-// hasEnoughWitnesses reports whether a sole voter may trust log. No quorum can
-// vouch for it, and it may date from before the cluster grew. But every node of
-// the grown cluster has a newer directory, so the voter waits to hear from the
-// other initial nodes, without which the cluster could not serve anyway.
-func (c *coordinator) hasEnoughWitnesses(log *raftLog) bool {
-	l, r := c.layer, c.recovery
-	requiredCount := int(mustDecodeState(log.Snapshot).Map.Settings.InitialNodeCount) - 1
-	if l.discovery.hasOtherSeed() {
-		requiredCount = max(requiredCount, 1)
-	}
-	r.awaitedWitnessCount = max(0, requiredCount-len(r.witnesses))
-	// A learner may hold its own promotion, which no directory shows yet.
-	awaitsLearner := slices.ContainsFunc(l.discovery.directory.Coordinators, func(entry Coordinator) bool {
-		return r.witnesses[entry.Name] && r.reports[entry.ID] == nil
-	})
-	// A new node has no directory to show, and looks like an initial one. So as
-	// many witnesses as possible must be seeds, and the other seeds get time too.
-	unansweredCount := len(l.discovery.unansweredSeeds)
-	r.awaitedWitnessCount = max(r.awaitedWitnessCount, min(unansweredCount, requiredCount-l.discovery.countAnsweredSeeds()))
-	awaitsSeeds := unansweredCount > 0 && l.now.Monotonic-r.startedAt < l.config.ElectionTimeout
-	return r.awaitedWitnessCount == 0 && !awaitsLearner && !awaitsSeeds && r.creationError == nil
 }
 
 // finishRecovery persists log and starts Raft (M6, step 7). The vote for itself

@@ -51,9 +51,11 @@ func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
 // M6: the directory lists the node's name, but an earlier process may have voted
 // under that Raft ID.
 func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startCluster(t, 4)
+	node := c.listPlainMembers()[0]
+	c.listFollowers()[0].crash()
 	c.waitUntilPlacedAndStable()
-	node := c.listFollowers()[0]
+	require.NotNil(t, node.layer.coordinator)
 	known := node.layer.discovery.directory
 	node.restartWithDisk(nil)
 	node.layer.Receive(c.findLeader().address, &discoveryMessage{Directory: known})

@@ -64,16 +64,6 @@ type replicatedState struct {
 	PeakMemberCount   int
 }
 
-func newFounderState(config *Config, settings clustermap.Settings) *replicatedState {
-	founders := coordinatorList{{ID: 1, Name: config.Name, Zone: config.Zone, Address: config.Address, IsVoter: true}}
-	return &replicatedState{
-		Map:               clustermap.New(settings),
-		Coordinators:      coordinatorSet{Marked: directory{Index: 1, Term: 1, LastID: 1, Coordinators: founders}, Current: founders},
-		BaseLeaseDuration: config.LeaseDuration,
-		LeaseScalingSize:  config.LeaseScalingSize,
-	}
-}
-
 func decodeState(snapshot []byte) (*replicatedState, error) {
 	state := &replicatedState{Map: new(clustermap.Map), Tokens: map[clustermap.Incarnation]uint64{}}
 	return state, wire.Decode(snapshot, state)

@@ -13,9 +13,12 @@ import (
 // ErrNameInUse reports that another running node has this node's name (M7).
 var ErrNameInUse = errors.New("node name is in use")
 
-// ErrCreatedTwice reports that two nodes have each created a cluster with the
+// ErrCreatedTwice reports that two different clusters were created with the
 // same ID (M7).
 var ErrCreatedTwice = errors.New("the cluster was created twice")
+
+// ErrOneNodeCluster reports a join of a cluster that was created with one node (M7).
+var ErrOneNodeCluster = errors.New("the cluster was created with one node")
 
 // maxRecentExpulsions limits Status.Expulsions.
 const maxRecentExpulsions = 64
@@ -71,14 +74,15 @@ type Status struct {
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
-	// AwaitedNodeCount is how many more nodes must contact this sole coordinator
-	// before it may start (M6).
-	AwaitedNodeCount int
+	// RefusesToRunAlone is set if this node is the sole voter of its log, but has
+	// seeds or was created with other nodes. It can only join a cluster (M7).
+	RefusesToRunAlone bool
 	// BlockedPartitions lists the partitions for which no disk qualifies as a
 	// source (R8). Only the leader knows them.
 	BlockedPartitions []clustermap.PartitionID
-	// JoinError wraps ErrNameInUse while a live node holds this node's name, and
-	// ErrCreatedTwice while this founder knows of another.
+	// JoinError wraps ErrNameInUse while a live node holds this node's name,
+	// ErrOneNodeCluster if the cluster admits nobody, and ErrCreatedTwice while
+	// this coordinator knows of two creations.
 	JoinError error
 	// LogError is the failure of the Log that stopped the layer.
 	LogError error
@@ -120,7 +124,7 @@ func (l *Layer) Status() Status {
 	}
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
-		status.AwaitedNodeCount = l.coordinator.recovery.awaitedWitnessCount
+		status.RefusesToRunAlone = l.coordinator.recovery.refusesToRunAlone
 		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
 	}
 	if l.isLeader() {

@@ -176,8 +176,36 @@ var membershipMutations = []mutation{
 		forceTrue("membership/discovery.go", "own.Incarnation == l.member.incarnation"),
 	},
 	{
-		"M6 a sole voter starts at once", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
-		forceTrue("membership/recovery.go", "c.hasEnoughWitnesses(&selected)"),
+		"M3 a mass silence ends with its last member but one", "membership.TestLastMemberOfMassSilenceKeepsItsExtension",
+		skipStatement("membership/leases.go", "entry.isInMassSilence = true"),
+	},
+	{
+		"M7 the founder is the only first coordinator", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
+		slices.Concat(
+			forceFalse("membership/creation.go", "name != config.Name"),
+			forceFalse("membership/creation.go", "len(d.Coordinators) == 1"),
+			forceTrue("membership/recovery.go", "c.mayRunAlone(&selected)"),
+		),
+	},
+	{
+		"M7 a cluster of one node grows", "membership.TestOneNodeClusterAdmitsNoOtherNode",
+		forceFalse("membership/joins.go", "d.layer.discovery.directory.excludesNode(request.Name)"),
+	},
+	{
+		"M7 a sole voter with seeds runs alone", "membership.TestSoleVoterWithSeedsDoesNotRunAlone membership.TestSecondCreationJoinsExistingCluster",
+		forceFalse("membership/creation.go", "c.layer.discovery.hasOtherSeed()"),
+	},
+	{
+		"M7 a sole voter of several initial nodes runs alone", "membership.TestSoleVoterOfSeveralNodesDoesNotRunAlone",
+		forceTrue("membership/creation.go", "mustDecodeState(log.Snapshot).Map.Settings.InitialNodeCount <= 1"),
+	},
+	{
+		"M7 the founder's log wins a tie", "membership.TestRaceSecondCreationPrecedesFirstElection",
+		replaceText("membership/recovery.go", "slices.Backward(", "slices.All("),
+	},
+	{
+		"M7 a second founder's start number counts", "membership.TestSecondFounderCausesNoElection",
+		replaceText("membership/coordinator.go", "!l.discovery.directory.permitsID(message.From, message.Name)", "l.discovery.directory.isRetired(message.From)"),
 	},
 	{
 		"M7 a join evicts the holder of its name", "membership.TestJoinNeverEvictsLiveHolder",
@@ -192,14 +220,14 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 an empty disk founds a cluster", "membership.TestEmptyDisksNeverFoundCluster",
-		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { state := newFounderState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}); image := raftLog{Term: 1, Commit: 1}; image.restoreSnapshot(1, 1, wire.Append(nil, state)); storedEntries = [][]byte{encodeRecord(directoryRecord, &state.Coordinators.Marked), encodeRecord(identityRecord, &identity{ID: 1}), encodeRecord(raftLogRecord, &image)} }; stored, err := loadRecords("),
+		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { storedEntries = encodeFounderRecords(newFounderState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}, nil)) }; stored, err := loadRecords("),
 	},
 	{
 		"M7 a second founder keeps the first founder's Raft ID", "membership.TestSecondCreationJoinsExistingCluster",
 		forceTrue("membership/directory.go", "entry == nil || entry.Name == name"),
 	},
 	{
-		"M7 a founder starts although it knows of another", "membership.TestCreationOnEveryNodeStartsNoCluster",
+		"M7 a founder starts although it knows of another", "membership.TestFounderThatKnowsOfAnotherCreationDoesNotStart",
 		forceTrue("membership/recovery.go", "r.creationError == nil"),
 	},
 	{

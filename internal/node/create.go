@@ -15,7 +15,10 @@ var ErrClusterExists = errors.New("data directory already belongs to a cluster")
 
 // CreateCluster writes the state of a cluster's first node to its empty data
 // directory (M7). It takes settings.ClusterID from the credentials.
-func CreateCluster(config Config, settings clustermap.Settings) (err error) {
+func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames []string) (err error) {
+	if err := membership.ValidateFirstCoordinators(coordinatorNames, config.Name, int(settings.InitialNodeCount)); err != nil {
+		return fmt.Errorf("config: %w", err)
+	}
 	loaded, err := credentials.Load(config.CredentialsDir)
 	if err != nil {
 		return err
@@ -32,5 +35,5 @@ func CreateCluster(config Config, settings clustermap.Settings) (err error) {
 		return fmt.Errorf("%w: %s", ErrClusterExists, config.DataDir)
 	}
 	coreConfig := config.buildCoreConfig(settings.ClusterID, cmp.Or(config.AdvertiseAddress, config.ListenAddress))
-	return membership.CreateCluster(coreConfig.Membership, settings, controlLog)
+	return membership.CreateCluster(coreConfig.Membership, settings, coordinatorNames, controlLog)
 }

@@ -34,9 +34,8 @@ func (n *Node) DescribeUnreadiness() string {
 		return "it is draining"
 	case len(status.AwaitedCoordinators) > 0:
 		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
-	case status.AwaitedNodeCount > 0:
-		return fmt.Sprintf("it created the cluster, and waits for %d more of the other nodes to start; check its join addresses, of which a node that runs alone takes none",
-			status.AwaitedNodeCount)
+	case status.RefusesToRunAlone:
+		return "its data directory knows no other node, so it waits to find a running cluster; a cluster of one node takes no join addresses"
 	case current == nil || n.core.Self() == 0:
 		return n.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:

@@ -30,16 +30,17 @@ type node struct {
 	process *process
 	// isRemoved is set if the node is not expected to return.
 	isRemoved bool
-	hasJoined bool
 }
 
 // cluster is the whole simulated system.
 type cluster struct {
 	scheduler
-	settings     settings
-	nodes        []*node
-	network      network
-	invariants   *invariants
+	settings   settings
+	nodes      []*node
+	network    network
+	invariants *invariants
+	// firstDisk is the disk of the first node as of the creation of the cluster.
+	firstDisk    *disk
 	addressCount int
 	counters     map[string]uint64
 	trace        io.Writer
@@ -61,16 +62,18 @@ func (c *cluster) configure(chosen settings) {
 		c.addNode()
 	}
 	founder := c.nodes[0]
+	var coordinatorNames []string
+	for _, n := range c.nodes[:membership.CountFirstCoordinators(chosen.initialNodeCount)] {
+		coordinatorNames = append(coordinatorNames, n.name)
+	}
 	err := membership.CreateCluster(c.buildConfig(founder).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
 		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm, NodesPerVoter: chosen.nodesPerVoter,
-	}, founder.disk)
+	}, coordinatorNames, founder.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)
 	}
-	if chosen.savesFirstDisk {
-		founder.backup = founder.disk.clone(0)
-	}
+	c.firstDisk = founder.disk.clone(0)
 }
 
 func (c *cluster) addNode() *node {
@@ -111,15 +114,10 @@ func (c *cluster) countNodes() (count int) {
 	return count
 }
 
-// listSeeds returns the join addresses of n. Those of the founder name only
-// initial nodes and nodes that have joined, as M6 assumes.
-func (c *cluster) listSeeds(n *node) (seeds []string) {
-	for index, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
-		// A lone node that moves must name its first peer, or they have no seed in common.
-		isInitial := index < max(c.settings.nodeCount, 2)
-		if n != c.nodes[0] || !seed.isRemoved && (isInitial || seed.hasJoined) {
-			seeds = append(seeds, seed.address)
-		}
+// listSeeds returns the current addresses of the first nodes, whether or not they have joined.
+func (c *cluster) listSeeds() (seeds []string) {
+	for _, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
+		seeds = append(seeds, seed.address)
 	}
 	return seeds
 }
@@ -129,7 +127,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity := &config.Membership
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = n.name, n.zone, n.address, clusterID
 	identity.Random = rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
-	identity.Seeds = c.listSeeds(n)
+	identity.Seeds = c.listSeeds()
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config
@@ -149,7 +147,7 @@ func (c *cluster) startNode(n *node) {
 	c.tracef("%s starts at %s", n.name, n.address)
 	n.clock.resume()
 	n.clock.monotonicOffset = c.drawDuration(0, time.Second) - n.clock.getElapsed()
-	p := &process{cluster: c, node: n, address: n.address, seeds: c.listSeeds(n), disk: n.disk}
+	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	var err error
 	p.core, err = core.New(c.buildConfig(n), p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)

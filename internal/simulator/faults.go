@@ -29,6 +29,7 @@ var faults = []fault{
 	{"corrupt disk", 1, (*injector).corruptDisk},
 	{"drain", 3, (*injector).drain},
 	{"join", 2, (*injector).join},
+	{"first disk among new nodes", 1, (*injector).restoreFirstDisk},
 	{"permanent loss", 1, (*injector).destroy},
 	{"return of a disk declared lost", 1, (*injector).declareLostByMistake},
 	{"wall clock jump", 1, (*injector).stepWallClock},

@@ -59,7 +59,7 @@ func (v *invariants) checkProcess(p *process) {
 		return
 	}
 	if first := v.incarnations[self]; first == nil {
-		v.incarnations[self], p.node.hasJoined = p, true
+		v.incarnations[self] = p
 	} else if first != p {
 		v.cluster.fail("M1: two processes, of %s and %s, have incarnation %d", first.node.name, p.node.name, self)
 	}

@@ -68,9 +68,32 @@ func (j *injector) isCoordinator(n *node) bool {
 
 func (j *injector) canShrink() bool { return j.countNodes()-j.drainingCount > fullCopyCount }
 
+func (j *injector) canGrow() bool {
+	return len(j.nodes) < maxSmallNodeCount && j.settings.initialNodeCount > 1
+}
+
 func (j *injector) join(*node) {
-	if len(j.nodes) < maxSmallNodeCount {
+	if j.canGrow() {
 		j.startNode(j.addNode())
+	}
+}
+
+// restoreFirstDisk restarts the founder on its disk from the creation of the
+// cluster. It then reaches only new nodes, which its seeds name (M7).
+func (j *injector) restoreFirstDisk(*node) {
+	founder, formerNodes := j.nodes[0], slices.Clone(j.nodes[1:])
+	if founder.process == nil || !j.takeBadDisk() {
+		return
+	}
+	j.stopNode(founder, true)
+	j.replaceDisk(founder, "old", j.firstDisk.clone(0))
+	side := []*node{founder}
+	for j.canGrow() && len(side) < j.settings.initialNodeCount {
+		side = append(side, j.addNode())
+	}
+	j.addCut(side, formerNodes, true)
+	for _, n := range side {
+		j.startNode(n)
 	}
 }
 
@@ -114,15 +137,4 @@ func (j *injector) declareLostByMistake(n *node) {
 		p.runStep(func() { p.core.RemoveNode(n.name, true, func(error) {}) })
 	}
 	j.scheduleRepair(func() { j.startNode(n) })
-}
-
-// updateFounderSeeds plays the operator of a founder that is still the sole
-// voter, and reports that it waits for join addresses which have since changed (M6).
-func (c *cluster) updateFounderSeeds() {
-	founder := c.nodes[0]
-	if p := founder.process; p != nil && !slices.Equal(p.seeds, c.listSeeds(founder)) && p.core.Status().AwaitedNodeCount > 0 {
-		c.counters["founders given new join addresses"]++
-		c.stopNode(founder, false)
-		c.startNode(founder)
-	}
 }

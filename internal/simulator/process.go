@@ -25,7 +25,6 @@ type process struct {
 	cluster *cluster
 	node    *node
 	address string
-	seeds   []string
 	core    *core.Core
 	disk    *disk
 

@@ -175,6 +175,7 @@ func TestRaceMessageOvertakesMap(t *testing.T) {
 		updates := s.holdMessages("membership.mapUpdate")
 		home.process.core.Drain(time.Minute)
 		s.await("a new home", func() bool { return s.getHome(key) != home })
+		s.runFor(2 * tickInterval) // the leader's data layers install the map at their next tick
 		require.Less(t, s.getHome(key).process.core.Map().Epoch, leader.process.core.Map().Epoch)
 		acquire := s.begin(leader, &operation{key: key, action: actionAcquire})
 		s.runFor(2 * tickInterval)

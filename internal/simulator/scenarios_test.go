@@ -193,8 +193,7 @@ func TestSplitHealsWithoutOperator(t *testing.T) {
 	})
 }
 
-// The draining member cannot become the second coordinator, and cannot give up
-// its seats until another node has joined.
+// The draining member cannot give up its duties until another node has joined.
 func TestNodeJoinsWhileSecondMemberDrains(t *testing.T) {
 	chosen := newQuietSettings(3)
 	chosen.initialNodeCount = 2
@@ -205,7 +204,7 @@ func TestNodeJoinsWhileSecondMemberDrains(t *testing.T) {
 		s.await("the join", func() bool { return second.process.core.Self() != 0 })
 		second.process.core.Drain(0)
 		s.runFor(2 * s.settings.leaseDuration)
-		require.Len(t, s.findLeader().process.core.Status().Coordinators, 1)
+		require.False(t, second.process.core.HasLeft())
 
 		s.startNode(s.nodes[2])
 		s.await("the drain", second.process.core.HasLeft)

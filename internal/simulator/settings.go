@@ -20,10 +20,8 @@ type settings struct {
 	memoryDurability     bool
 	// initialNodeCount members must join before partitions are placed.
 	initialNodeCount int
-	// savesFirstDisk makes the founder's old disk one that names it the sole voter (M6).
-	savesFirstDisk bool
-	firstHomeTerm  uint64
-	nodesPerVoter  uint32
+	firstHomeTerm    uint64
+	nodesPerVoter    uint32
 	// config lacks only each node's identity.
 	config        core.Config
 	leaseDuration time.Duration
@@ -64,11 +62,10 @@ func newQuietSettings(nodeCount int) settings {
 // drawSettings varies every dimension independently, so that rare
 // combinations of limits and timeouts occur.
 func drawSettings(random *rand.Rand) settings {
-	s := newQuietSettings(drawOne(random, 1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7))
+	s := newQuietSettings(drawOne(random, 1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7))
 	s.zoneCount = drawOne(random, maxSmallNodeCount, maxSmallNodeCount, 3, 3, 2)
 	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
-	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, 1+random.IntN(s.nodeCount))
-	s.savesFirstDisk = random.IntN(2) == 0
+	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, min(s.nodeCount, 2+random.IntN(s.nodeCount)))
 	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)

@@ -64,10 +64,7 @@ func runSchedule(c *cluster) {
 		injector.heal()
 		c.runFor(c.drawSkewedDuration(2 * c.settings.leaseDuration))
 		clients.stop()
-		c.waitUntil(convergenceTimeout, func() error {
-			c.updateFounderSeeds()
-			return c.checkHealth()
-		})
+		c.awaitHealth()
 	}
 	c.tracef("verification begins")
 	c.invariants.checkAllReplicas()

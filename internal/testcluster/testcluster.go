@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
@@ -67,13 +68,22 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.addConfig(address)
 	}
 	require.NoError(t, roamkv.CreateCluster(c.configs[0], roamkv.ClusterOptions{
-		Nodes:      nodeCount,
-		Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
-		Durability: options.Durability,
+		Nodes:        nodeCount,
+		Coordinators: c.ListFirstCoordinators(),
+		Partitions:   cmp.Or(options.Partitions, defaultPartitionCount),
+		Durability:   options.Durability,
 	}))
 	c.RestartAll()
 	c.WaitUntilSettled()
 	return c
+}
+
+// ListFirstCoordinators returns the names for [roamkv.ClusterOptions.Coordinators].
+func (c *Cluster) ListFirstCoordinators() (names []string) {
+	for _, config := range c.configs[:membership.CountFirstCoordinators(len(c.configs))] {
+		names = append(names, config.Name)
+	}
+	return names
 }
 
 func (c *Cluster) getCredentialsDir() string { return filepath.Join(c.directory, "credentials") }

@@ -30,7 +30,12 @@ spec:
       containers:
         - name: init
           image: roamkv:latest
-          args: [init, --nodes=3, --name=roamkv-0, --data-dir=/var/lib/roamkv/data, --credentials-dir=/etc/roamkv/credentials]
+          args:
+            - init
+            - --name=roamkv-0
+            - --coordinators=roamkv-0,roamkv-1,roamkv-2
+            - --data-dir=/var/lib/roamkv/data
+            - --credentials-dir=/etc/roamkv/credentials
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -40,7 +40,7 @@ func StartCluster(t testing.TB, options testcluster.Options, origin admin.Origin
 		require.NoError(t, os.RemoveAll(cluster.Config(index).DataDir))
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
-		Nodes: cluster.Len(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
+		Nodes: cluster.Len(), Coordinators: cluster.ListFirstCoordinators(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
 		TokenFloor: origin.TokenFloor, AwaitedBackup: origin.BackupID,
 	}))
 	cluster.RestartAll()

@@ -46,13 +46,14 @@ func main() {
 func startNodes(directory string) (nodes []*roamkv.Node) {
 	credentialsDir := filepath.Join(directory, "credentials")
 	exitOnError(roamkv.CreateCredentials(credentialsDir))
-	for index, name := range []string{"a", "b", "c"} {
+	names := []string{"a", "b", "c"}
+	for index, name := range names {
 		config := roamkv.Config{
 			Name: name, Zone: name, DataDir: filepath.Join(directory, name), CredentialsDir: credentialsDir,
 			ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 		}
 		if index == 0 {
-			exitOnError(roamkv.CreateCluster(config, roamkv.ClusterOptions{Partitions: 64}))
+			exitOnError(roamkv.CreateCluster(config, roamkv.ClusterOptions{Coordinators: names, Partitions: 64}))
 		} else {
 			config.Join = []string{nodes[0].Status().Address}
 		}

@@ -29,6 +29,9 @@ const (
 	lockName     = "session"
 )
 
+// firstCoordinatorCount is the length of [roamkv.ClusterOptions.Coordinators].
+const firstCoordinatorCount = 3
+
 // Target implements target.Target.
 type Target struct{}
 
@@ -43,6 +46,9 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 	}
 	config := buildConfig(plan, 0)
 	config.Logger = slog.New(slog.DiscardHandler)
+	for node := range min(plan.Workload.Nodes, firstCoordinatorCount) {
+		options.Coordinators = append(options.Coordinators, target.FormatNodeName(node))
+	}
 	if err := roamkv.CreateCluster(config, options); err != nil {
 		return nil, fmt.Errorf("create the cluster: %w", err)
 	}
