@@ -30,7 +30,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 a load misses unsynced writes", "replication.TestRaceLoadWhileExpelledOwnersWriteAwaitsSync",
-		replaceText("replication/voter.go", "if err == nil &&", "if v.store.Position() > v.syncedPosition { copied, found = versioned.Copy{}, false }; if err == nil &&"),
+		replaceText("replication/load.go", "if err == nil &&", "if v.store.Position() > v.syncedPosition { reply.Copy, reply.Found = versioned.Copy{}, false }; if err == nil &&"),
 	},
 	{
 		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",
@@ -125,11 +125,19 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R4 a load takes the first copy", "replication.TestLoadReturnsHighestVersionOfReadQuorum",
-		forceFalse("replication/client.go", "reply.Copy.Version.Compare(load.copied.Version) > 0"),
+		forceFalse("replication/load.go", "order > 0"),
+	},
+	{
+		"R4 a load returns a header without its value", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
+		replaceText("replication/load.go", "case load.lacksValue:", "case false:"),
+	},
+	{
+		"R4 a load ignores the witness's version", "replication.TestLoadIsRepeatedIfWitnessHoldsHighestVersion",
+		replaceText("replication/load.go", "reply.Found && (", "reply.Found && !reply.OmitsValue && ("),
 	},
 	{
 		"R4 a reply to an earlier load counts", "replication.TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks",
-		forceFalse("replication/client.go", "load.sequence != reply.Sequence"),
+		forceFalse("replication/load.go", "load.sequence != reply.Sequence"),
 	},
 	{
 		"R4 a loaded copy is not written back", "ownership.TestLoadedCopyIsWrittenBack",

@@ -16,8 +16,10 @@ type ClientStats struct {
 	Writes, Loads, Confirmations uint64
 	// Retransmissions counts the requests sent again after a timeout.
 	Retransmissions uint64
-	// Hedges counts the writes that asked their third voter.
+	// Hedges counts the writes and loads that asked their third voter.
 	Hedges uint64
+	// RepeatedLoads counts the loads whose witness held the highest version.
+	RepeatedLoads uint64
 	// Patches counts the writes sent as a patch, and RefusedPatches the replicas
 	// that then asked for the whole value (R11).
 	Patches, RefusedPatches uint64
@@ -74,12 +76,6 @@ func (c *Client) SetListener(listener Listener) { c.listener = listener }
 // or load of key, so that only the latest version is retransmitted (R2).
 func (c *Client) Write(key string, copied versioned.Copy) {
 	c.startKeyRequest(c.writesAndLoads, request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied})
-}
-
-// Load reads key from a read quorum, for an owner with the given sequence. The
-// caller must write the result back before it uses it (R4).
-func (c *Client) Load(key string, sequence uint64) {
-	c.startKeyRequest(c.writesAndLoads, request{kind: loadKind, key: key, sequence: sequence})
 }
 
 // Confirm asks a write quorum whether this node still owns key under sequence
@@ -207,25 +203,8 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 		c.completeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
-	} else if write.spare != 0 {
-		write.retransmitAt = min(write.retransmitAt, c.sender.Now().Monotonic+c.config.HedgeTimeout)
-		heap.Fix(&c.queue, write.queueIndex)
-	}
-}
-
-func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) {
-	load := c.writesAndLoads[reply.Key]
-	if load == nil || load.kind != loadKind || load.sequence != reply.Sequence || !c.countReply(load, from, reply.Number) {
-		return
-	}
-	if reply.Found && (!load.found || reply.Copy.Version.Compare(load.copied.Version) > 0) {
-		load.copied, load.found = reply.Copy, true
-	}
-	if load.replied.hasReadQuorum(c.getConfiguration(load)) {
-		copied, found := load.copied, load.found
-		c.completeRequest(load)
-		c.stats.Loads++
-		c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
+	} else {
+		c.scheduleHedge(write)
 	}
 }
 
@@ -321,7 +300,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	case writeKind:
 		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
 	case loadKind:
-		outstanding.copied, outstanding.found = versioned.Copy{}, false
+		c.planLoad(outstanding, now)
 	case scanKind:
 		outstanding.scan.replies = nil
 	}
@@ -338,13 +317,12 @@ func (c *Client) transmit(outstanding *request, now time.Duration) {
 		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
 	}
 	var buffer [8]clustermap.Incarnation
-	message := c.makeMessage(outstanding)
 	for _, target := range c.appendTargets(buffer[:0], outstanding) {
 		if target != outstanding.spare {
-			c.sender.Send(target, lane, message)
+			c.sender.Send(target, lane, c.makeMessage(outstanding, target))
 		}
 	}
-	if outstanding.spare != 0 {
+	if outstanding.spare != 0 && outstanding.kind == writeKind {
 		c.writeRequest.IsSpare = true
 		c.sender.Send(outstanding.spare, wire.BackgroundLane, &c.writeRequest)
 	}
@@ -372,13 +350,13 @@ func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *re
 	return targets
 }
 
-func (c *Client) makeMessage(outstanding *request) wire.Message {
+func (c *Client) makeMessage(outstanding *request, target clustermap.Incarnation) wire.Message {
 	switch outstanding.kind {
 	case writeKind:
 		c.writeRequest = outstanding.makeWriteRequest()
 		return &c.writeRequest
 	case loadKind:
-		return &LoadRequest{Claim: outstanding.makeClaim()}
+		return &LoadRequest{Claim: outstanding.makeClaim(), OmitsValue: target == outstanding.witness}
 	case confirmKind:
 		return &ConfirmRequest{Claim: outstanding.makeClaim(), ID: outstanding.id}
 	default:

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 // A write asks two of its three voters for an acknowledgement. The third, the
 // spare, gets its copy in the background, and is asked only if one of the two is
-// late. Safety does not depend on the choice. See journal/write-path.md.
+// late. A load has a spare too. Safety does not depend on the choice. See
+// journal/write-path.md.
 
 // slowVoter was recently late with an acknowledgement.
 type slowVoter struct {
@@ -48,15 +50,23 @@ func (c *Client) isSlow(voter clustermap.Incarnation) bool {
 	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
 }
 
+// scheduleHedge starts the hedge timer of a request that has had a reply.
+func (c *Client) scheduleHedge(outstanding *request) {
+	if outstanding.spare != 0 {
+		outstanding.retransmitAt = min(outstanding.retransmitAt, c.sender.Now().Monotonic+c.config.HedgeTimeout)
+		heap.Fix(&c.queue, outstanding.queueIndex)
+	}
+}
+
 // hedge asks the spare, because one voter has answered and the other is late.
 // If both are late the cause is usually overload, which a hedge would worsen.
-func (c *Client) hedge(write *request, now time.Duration) {
-	for index, seat := range c.getConfiguration(write).Voters {
-		if !write.replied.voters.contains(index) && seat.Incarnation != write.spare && !c.isSlow(seat.Incarnation) {
+func (c *Client) hedge(outstanding *request, now time.Duration) {
+	for index, seat := range c.getConfiguration(outstanding).Voters {
+		if !outstanding.replied.voters.contains(index) && seat.Incarnation != outstanding.spare && !c.isSlow(seat.Incarnation) {
 			c.slowVoters = append(c.slowVoters, slowVoter{seat.Incarnation, now + c.config.SlowVoterPenalty})
 		}
 	}
 	c.stats.Hedges++
-	c.sender.Send(write.spare, wire.DataLane, c.makeMessage(write))
-	write.spare, write.retransmitAt = 0, now+write.timeout
+	c.sender.Send(outstanding.spare, wire.DataLane, c.makeMessage(outstanding, outstanding.spare))
+	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout
 }

@@ -173,29 +173,6 @@ func (m *Claim) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Sequence)
 }
 
-// LoadRequest asks a voter for its copy (R4).
-type LoadRequest struct{ Claim }
-
-// Kind implements wire.Message.
-func (*LoadRequest) Kind() wire.Kind { return KindLoadRequest }
-
-// LoadReply answers a LoadRequest.
-type LoadReply struct {
-	Claim
-	Found bool
-	Copy  versioned.Copy
-}
-
-// Kind implements wire.Message.
-func (*LoadReply) Kind() wire.Kind { return KindLoadReply }
-
-// Code implements wire.Codable.
-func (m *LoadReply) Code(c *wire.Codec) {
-	m.Claim.Code(c)
-	wire.Bool(c, &m.Found)
-	m.Copy.Code(c)
-}
-
 // ConfirmRequest asks a replica whether it would accept a write (O7).
 type ConfirmRequest struct {
 	Claim

@@ -24,9 +24,9 @@ type request struct {
 	sequence  uint64
 	// id identifies a confirmation or a scan.
 	id uint64
-	// copied is the copy to write or, if found, the highest one loaded so far.
+	// copied is the copy to write or the highest one loaded so far.
 	copied versioned.Copy
-	found  bool
+	loadState
 	// patch, if not zero, is sent in place of copied.Value.
 	patch versioned.Patch
 	scan  *scan
@@ -34,7 +34,7 @@ type request struct {
 	// number is the configuration number under which replies count (R2).
 	number  uint64
 	replied tally
-	// spare is the voter that a write has not asked for an acknowledgement, or 0.
+	// spare is the voter that a write or load has not asked for a reply, or 0.
 	spare clustermap.Incarnation
 
 	// isWaiting and holdsSlot are the request's state in the congestionWindow.

@@ -207,19 +207,6 @@ func (v *Voter) acknowledge(to clustermap.Incarnation, configuration *clustermap
 	v.acknowledgements.add(position, to, acknowledgement)
 }
 
-// handleLoad answers with every accepted write, synced or not (R1).
-func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest) {
-	partition := v.clusterMap.HashKey(message.Key)
-	configuration := v.checkNumber(from, partition, message.Number)
-	if configuration == nil || !v.servesReads(configuration) {
-		return
-	}
-	copied, found, err := v.store.Get(uint32(partition), message.Key)
-	if err == nil && v.checkSequence(from, message.Claim, copied.Header) {
-		v.host.Send(from, wire.DataLane, &LoadReply{Claim: message.Claim, Found: found, Copy: copied})
-	}
-}
-
 // handleConfirm applies the checks of a write, and stores nothing (O7).
 func (v *Voter) handleConfirm(from clustermap.Incarnation, message *ConfirmRequest) {
 	partition := v.clusterMap.HashKey(message.Key)
