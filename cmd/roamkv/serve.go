@@ -38,6 +38,7 @@ func newServeCommand() *cobra.Command {
 		ctx, stopScaling := context.WithCancel(context.WithoutCancel(command.Context()))
 		defer stopScaling()
 		go daemon.ScaleProcessors(ctx)
+		go daemon.ScaleGCPercent(ctx)
 		return daemon.Run(settings, getBuildInfo().Version, settings.NewLogger(command.ErrOrStderr()), signals)
 	}
 	return command
