@@ -21,7 +21,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 a refused transfer is accepted later", "ownership.TestRaceRefusedTransferIsDuplicated",
-		forceFalse("ownership/handover.go", "e.refusedSequence >= message.NewSequence"),
+		forceFalse("ownership/handover.go", "e.contention.refusedSequence >= message.NewSequence"),
 	},
 	{
 		"O2 an old transfer takes a newer record", "ownership.TestRaceOldTransferArrivesAfterReacquire",
@@ -39,7 +39,7 @@ var ownershipMutations = []mutation{
 		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
 			replaceText("ownership/entry.go", "e.readable.clear()", ""),
-			replaceText("ownership/handover.go", "e.readable.clear()", ""),
+			replaceText("ownership/handover.go", "e.readable.setVisible(false)", ""),
 		),
 	},
 	{

@@ -113,7 +113,7 @@ func (l *Layer) reserveAcquireSlot(o *origin) bool {
 // startWaitingWrites advances e later.
 func (l *Layer) admitWrite(e *entry) bool {
 	switch w, writes := e.work, &l.admission.firstWrites; {
-	case !e.hasCommitted() || e.committed.Version.Sequence == e.sequence:
+	case !e.hasCommitted() || e.version.Sequence == e.sequence:
 		return true
 	case w.slot.isHeld(), w.slot.isWaiting:
 	case writes.hasFreeSlot(l.config.MaxConcurrentFirstWrites):

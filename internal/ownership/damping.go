@@ -9,9 +9,13 @@ import (
 // This file decides whether a forwarded batch runs at the owner or moves the
 // record to its origin (O12). Only the owner sees all of a record's traffic.
 
-// contention is the traffic of a record that other nodes use, in the present
-// hold time.
+// contention is the state of a record for which other nodes compete.
 type contention struct {
+	// refusedSequence is the highest transfer that the node has refused (O2).
+	refusedSequence uint64
+	recentMoves     uint32
+
+	// These describe the present hold time. callCounts is nil until the first relay.
 	startedAt     time.Duration
 	startUseCount uint32
 	callCounts    map[clustermap.Incarnation]uint32
@@ -19,6 +23,21 @@ type contention struct {
 	// offeredTo is the one node that may move the record with a plain operation.
 	offeredTo      clustermap.Incarnation
 	offerExpiresAt time.Duration
+}
+
+// startContention returns the contention of e, which it creates if there is none.
+func (l *Layer) startContention(e *entry) *contention {
+	if e.contention == nil {
+		e.contention = &contention{lastRelayAt: l.now.Monotonic}
+	}
+	return e.contention
+}
+
+func (e *entry) getRecentMoves() uint32 {
+	if e.contention == nil {
+		return 0
+	}
+	return e.contention.recentMoves
 }
 
 func (e *entry) isOfferedTo(node clustermap.Incarnation) bool {
@@ -32,18 +51,15 @@ func (l *Layer) shouldOffer(e *entry, message *relay) bool {
 	if origin == l.self || e.isHeld() {
 		return false
 	}
-	if e.contention == nil {
-		e.contention = &contention{
-			startedAt: now, startUseCount: e.useCount.Load(), lastRelayAt: e.arrivedAt,
-			callCounts: map[clustermap.Incarnation]uint32{},
-		}
+	c := l.startContention(e)
+	if c.callCounts == nil {
+		c.startedAt, c.startUseCount, c.callCounts = now, e.useCount.Load(), map[clustermap.Incarnation]uint32{}
 	}
-	c := e.contention
 	if now-c.lastRelayAt >= config.CoolDownTime {
-		e.recentMoves = 0
+		c.recentMoves = 0
 	}
 	c.lastRelayAt = now
-	isContended, isDominant := e.recentMoves >= config.FreeMoves, false
+	isContended, isDominant := c.recentMoves >= config.FreeMoves, false
 	if isContended {
 		isDominant = c.countCalls(e, message, now, config)
 	}
@@ -59,7 +75,7 @@ func (l *Layer) shouldOffer(e *entry, message *relay) bool {
 func (c *contention) countCalls(e *entry, message *relay, now time.Duration, config *DampingConfig) bool {
 	origin := message.Attempt.Origin
 	c.callCounts[origin] += uint32(len(message.Batch.Calls))
-	holdTime := config.getHoldTime(e.recentMoves)
+	holdTime := config.getHoldTime(c.recentMoves)
 	if now-c.startedAt < holdTime {
 		return false
 	}
@@ -87,7 +103,7 @@ func (e *entry) countMove(reason purpose) uint32 {
 	if reason == purposeAcquire {
 		return 0
 	}
-	return e.recentMoves + 1
+	return e.getRecentMoves() + 1
 }
 
 // isHeld reports whether e has a handle or is about to get one.

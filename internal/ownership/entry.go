@@ -11,11 +11,11 @@ import (
 
 // entry is a record that this node owns or is loading, under one sequence.
 // There is one for each connected device, so what only a busy record needs is
-// in work.
+// in work. It fills the allocator's size class of 160 bytes.
 type entry struct {
 	// A local read needs only the first five fields, so they are adjacent.
 	layer *Layer
-	// readable is the committed record while the node serves it.
+	// readable is the committed record, which is visible while the node serves it.
 	readable readableRecord
 	sequence uint64
 	// hasCurrentHandle is set from the end of an acquire until its handle ends.
@@ -27,31 +27,29 @@ type entry struct {
 	partition clustermap.PartitionID
 	key       string
 	work      *work
-	// committed is zero until a load has been written back.
-	committed versioned.Copy
-	// refusedSequence is the highest transfer that the node has refused (O2).
-	refusedSequence uint64
+	// version, deadline, holder and metadata are the rest of the committed copy.
+	// They are zero until a load has been written back.
+	version  versioned.Version
+	deadline int64
+	holder   uint64
+	metadata string
 
 	// lost is nil until someone asks for the channel or the handle ends.
 	lost   atomic.Pointer[chan struct{}]
 	onLost func()
 
+	// contention is nil unless other nodes compete for the record.
+	contention *contention
+
 	sweptAt       time.Duration
 	sweptUseCount uint32
-
-	recentMoves uint32
-	arrivedAt   time.Duration
-	contention  *contention
 }
 
 func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	if l.findEntry(key) != nil {
 		panic("ownership: a record was granted to the node that owns it")
 	}
-	e := &entry{
-		layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence,
-		arrivedAt: l.now.Monotonic, sweptAt: l.now.Monotonic,
-	}
+	e := &entry{layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: l.now.Monotonic}
 	// The sweeper treats the arrival as a use, but it is no operation.
 	e.useCount.Store(1)
 	l.stats.Operations--
@@ -63,13 +61,13 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 
 // removeEntry gives up the record and fails the jobs that it still has.
 func (l *Layer) removeEntry(e *entry) {
+	l.ownedBytes -= e.estimateSize()
 	e.readable.clear()
 	l.revokeHandle(e)
 	l.entries.remove(e)
 	l.entrySet.remove(e)
-	l.ownedBytes -= e.estimateSize()
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
-	e.committed = versioned.Copy{}
+	e.version, e.metadata = versioned.Version{}, ""
 	if e.work != nil {
 		l.abortWork(e)
 	}
@@ -78,20 +76,26 @@ func (l *Layer) removeEntry(e *entry) {
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	l.ownedBytes -= e.estimateSize()
-	e.committed = *copied
+	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
+	e.readable.store(record.Record(copied.Value), e.isServing())
 	l.ownedBytes += e.estimateSize()
-	if e.isServing() {
-		e.publishCommitted()
+}
+
+func (e *entry) getCommitted() versioned.Copy {
+	if !e.hasCommitted() {
+		return versioned.Copy{}
+	}
+	value := e.readable.get()
+	return versioned.Copy{
+		Header:   versioned.Header{Version: e.version, Deadline: e.deadline, Holder: e.holder, Tombstone: !value.Exists()},
+		Value:    string(value),
+		Metadata: e.metadata,
 	}
 }
 
-func (e *entry) publishCommitted() {
-	if e.hasCommitted() {
-		e.readable.store(record.Record(e.committed.Value))
-	}
-}
+func (e *entry) publishCommitted() { e.readable.setVisible(e.hasCommitted()) }
 
-func (e *entry) hasCommitted() bool { return e.committed.Version != versioned.Version{} }
+func (e *entry) hasCommitted() bool { return e.version != versioned.Version{} }
 
 // isServing reports whether the record takes new operations.
 func (e *entry) isServing() bool { return e.work == nil || !e.work.isLeaving }

@@ -6,9 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestEntryFitsItsSizeClass(t *testing.T) {
+	require.LessOrEqual(t, unsafe.Sizeof(entry{}), uintptr(160), "put what only a busy record needs in work or contention")
+}
 
 func TestEntryTableMatchesMapAndReadersFindOnlyTheirKey(t *testing.T) {
 	const keyCount = 760 // nearly fills 1,024 slots

@@ -13,7 +13,7 @@ func (l *Layer) handleTransfer(message *transfer) {
 		}
 	case e.sequence >= message.NewSequence:
 		l.answerTransfer(message, transferReleased)
-	case e.refusedSequence >= message.NewSequence:
+	case e.contention != nil && e.contention.refusedSequence >= message.NewSequence:
 		l.answerTransfer(message, transferRefused)
 	case e.work == nil || e.work.transfer == nil:
 		w := l.startWork(e)
@@ -41,7 +41,7 @@ func (l *Layer) decideTransfer(e *entry) {
 		l.stopServing(e)
 		return
 	}
-	e.refusedSequence = w.transfer.NewSequence
+	l.startContention(e).refusedSequence = w.transfer.NewSequence
 	l.answerTransfer(w.transfer, transferRefused)
 	w.transfer, w.abandonAt = nil, 0
 }
@@ -55,7 +55,7 @@ func (l *Layer) mustRefuse(e *entry, message *transfer) bool {
 	if message.Generation == 0 {
 		return false
 	}
-	committed := newState(&e.committed)
+	committed := newState(new(e.getCommitted()))
 	return message.Generation < committed.getLedger().Generation
 }
 
@@ -67,7 +67,7 @@ func (l *Layer) stopServing(e *entry) {
 	if w.abandonAt == 0 {
 		w.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
 	}
-	e.readable.clear()
+	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
 	l.revokeHandle(e)
 }
@@ -75,7 +75,7 @@ func (l *Layer) stopServing(e *entry) {
 // giveUpRecord hands the record over, or else releases it. If its writes have
 // not committed, the next owner must load it (O4).
 func (l *Layer) giveUpRecord(e *entry) {
-	message, committed, isIdle := e.work.transfer, e.committed, e.work.isIdle()
+	message, committed, isIdle := e.work.transfer, e.getCommitted(), e.work.isIdle()
 	l.removeEntry(e)
 	switch {
 	case message == nil:

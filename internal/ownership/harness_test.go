@@ -110,8 +110,7 @@ func (r testReplicator) enqueue(key string, sequence uint64, accept func()) {
 	})
 }
 
-func (r testReplicator) Overwrite(key string, _, written *versioned.Copy) {
-	copied := *written
+func (r testReplicator) Overwrite(key string, _, copied versioned.Copy) {
 	r.enqueue(key, copied.Version.Sequence, func() {
 		r.node.cluster.stored[key] = copied
 		r.node.OnCommitted(key, copied.Version)

@@ -34,7 +34,7 @@ type Host interface {
 // Replicator commits and loads records. It answers later, through the layer's
 // OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
 type Replicator interface {
-	Overwrite(key string, base, copied *versioned.Copy)
+	Overwrite(key string, base, copied versioned.Copy)
 	Load(key string, sequence uint64)
 	Confirm(key string, sequence, id uint64)
 	Cancel(key string)

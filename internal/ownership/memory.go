@@ -29,7 +29,7 @@ func (l *Layer) newMemoryError() error {
 // estimateSize returns the heap bytes that e keeps alive.
 func (e *entry) estimateSize() int64 {
 	const overheadBytes = 288
-	return int64(overheadBytes + len(e.key) + len(e.committed.Value) + len(e.committed.Metadata))
+	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata))
 }
 
 // sweeper visits the entries in turn, and releases those that have no handle

@@ -161,7 +161,9 @@ func (l *Layer) handleHandover(message *handover) {
 	}
 	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
 	e := l.addEntry(o.key, message.Sequence)
-	e.recentMoves = message.RecentMoves
+	if message.RecentMoves > 0 {
+		l.startContention(e).recentMoves = message.RecentMoves
+	}
 	l.setCommitted(e, &message.Copy)
 	l.acceptRecord(o, e)
 }

@@ -86,7 +86,7 @@ func (l *Layer) startWork(e *entry) *work {
 	}
 	e.work.entry = e
 	if e.hasCommitted() {
-		e.work.latest = newState(&e.committed)
+		e.work.latest = newState(new(e.getCommitted()))
 	}
 	l.workSet.add(e.work)
 	return e.work
@@ -114,11 +114,11 @@ func (w *work) isIdle() bool {
 }
 
 // getBase returns the copy that a quorum most probably holds (R11).
-func (w *work) getBase() *versioned.Copy {
+func (w *work) getBase() versioned.Copy {
 	if w.loaded != nil {
-		return w.loaded
+		return *w.loaded
 	}
-	return &w.entry.committed
+	return w.entry.getCommitted()
 }
 
 // runJob starts j on an entry that is serving.
@@ -180,7 +180,7 @@ func (l *Layer) advanceWork(e *entry) {
 		w.sent, w.isDirty = &w.sentBuffer, false
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
-		l.replicator.Overwrite(e.key, w.getBase(), w.sent)
+		l.replicator.Overwrite(e.key, w.getBase(), *w.sent)
 	}
 	if len(w.unconfirmed) > 0 && len(w.confirming) == 0 {
 		w.confirming, w.unconfirmed, w.confirmID = w.unconfirmed, nil, l.allocateID()
@@ -276,7 +276,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 // GetCommitted returns the committed copy of key, or the zero Copy.
 func (l *Layer) GetCommitted(key string) versioned.Copy {
 	if e := l.findEntry(key); e != nil {
-		return e.committed
+		return e.getCommitted()
 	}
 	return versioned.Copy{}
 }

@@ -18,13 +18,24 @@ func TestReadableRecordDistinguishesEmptyFromAbsent(t *testing.T) {
 	_, isPresent := readable.load()
 	require.False(t, isPresent)
 	for _, expected := range []record.Record{"", "value"} {
-		readable.store(expected)
+		readable.store(expected, true)
 		actual, isPresent := readable.load()
 		require.True(t, isPresent)
 		require.Equal(t, expected, actual)
 		readable.clear()
 		_, isPresent = readable.load()
 		require.False(t, isPresent)
+	}
+}
+
+func TestHiddenRecordIsKeptForTheWriter(t *testing.T) {
+	var readable readableRecord
+	readable.store("value", false)
+	for _, isVisible := range []bool{false, true, false} {
+		readable.setVisible(isVisible)
+		_, isPresent := readable.load()
+		require.Equal(t, isVisible, isPresent)
+		require.Equal(t, record.Record("value"), readable.get())
 	}
 }
 
@@ -37,7 +48,7 @@ func TestReadableRecordNeverMixesTwoStores(t *testing.T) {
 	defer isStopped.Store(true)
 	writer.Go(func() {
 		for index := 0; !isStopped.Load(); index++ {
-			readable.store(values[index%len(values)])
+			readable.store(values[index%len(values)], true)
 			if index%64 < len(values) {
 				runtime.Gosched()
 			}

@@ -84,7 +84,7 @@ func (l *Layer) HotKeys(limit int) []HotKey {
 			return cmp.Compare(rate, key.OperationsPerSecond)
 		})
 		if rate > 0 && index < limit {
-			hottest = slices.Insert(hottest, index, HotKey{e.key, rate, e.recentMoves >= l.config.Damping.FreeMoves})
+			hottest = slices.Insert(hottest, index, HotKey{e.key, rate, e.getRecentMoves() >= l.config.Damping.FreeMoves})
 			hottest = hottest[:min(len(hottest), limit)]
 		}
 	}
@@ -108,7 +108,7 @@ func (l *Layer) ListOwned() []OwnedRecord {
 	for index, e := range l.entrySet {
 		_, isServing := e.readable.load()
 		owned[index] = OwnedRecord{
-			Key: e.key, Sequence: e.sequence, IsServing: isServing, HasHandle: e.hasCurrentHandle.Load(), Committed: e.committed.Header,
+			Key: e.key, Sequence: e.sequence, IsServing: isServing, HasHandle: e.hasCurrentHandle.Load(), Committed: e.getCommitted().Header,
 		}
 	}
 	return owned

@@ -389,7 +389,7 @@ func (n *testNode) GetCommitted(key string) versioned.Copy {
 
 func (n *testNode) overwrite(key string, base, copied versioned.Copy) {
 	n.written[key] = copied
-	n.client.Overwrite(key, &base, &copied)
+	n.client.Overwrite(key, base, copied)
 }
 
 func makeCopy(sequence, counter uint64, value string) versioned.Copy {

@@ -14,8 +14,8 @@ import (
 
 // Overwrite is Write for a copy that follows base, which is the zero Copy if
 // there is none. It sends only what has changed, if that is much less.
-func (c *Client) Overwrite(key string, base, copied *versioned.Copy) {
-	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: *copied, patch: c.makePatch(base, copied)}
+func (c *Client) Overwrite(key string, base, copied versioned.Copy) {
+	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
 	if !write.patch.IsZero() {
 		c.stats.Patches++
 	}
