@@ -61,7 +61,8 @@ func (n *Node) acquire(ctx context.Context, request *ownership.Request, key stri
 	if _, err := summarizeResults(request.Results); err != nil {
 		return nil, err
 	}
-	return &Handle{target{node: n, key: key, handle: request.Handle}}, nil
+	// The node has its own copy of key, so the handle does not keep the caller's alive.
+	return &Handle{target{node: n, key: request.Handle.Key(), handle: request.Handle}}, nil
 }
 
 // Key returns the key of the record.
