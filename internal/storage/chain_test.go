@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +72,10 @@ func TestChainLimitSurvivesRestart(t *testing.T) {
 	}
 }
 
+func compactUnthrottled(l *Log) error {
+	return l.compactOldest(&batchScanner{}, throttle{runTime: time.Hour, runStart: time.Now()})
+}
+
 // newLogWithChain returns a log whose first segment has a base, and whose second has its patch.
 func newLogWithChain(t *testing.T) (*crashFileSystem, *Log) {
 	fileSystem := newCrashFileSystem(rand.New(rand.NewPCG(1, 1)))
@@ -86,7 +91,7 @@ func newLogWithChain(t *testing.T) (*crashFileSystem, *Log) {
 
 func TestCompactionFlattensChainBeforeRetiringItsBase(t *testing.T) {
 	fileSystem, l := newLogWithChain(t)
-	require.NoError(t, l.compactOldest(&batchScanner{}))
+	require.NoError(t, compactUnthrottled(l))
 	requireCopy(t, l, makeCounterCopy(2, 3000))
 	fileSystem.root.losePower()
 	requireCopy(t, mustOpen(t, fileSystem).Replicas(), makeCounterCopy(2, 3000))
@@ -119,7 +124,7 @@ func TestRaceMutationWhileCompactionReadsChain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fileSystem, l := newLogWithChain(t)
 			l.segments[0].file = &interceptedFile{l.segments[0].file, func() { race.mutate(l) }}
-			require.NoError(t, l.compactOldest(&batchScanner{}))
+			require.NoError(t, compactUnthrottled(l))
 			requireCopy(t, l, race.expected)
 			requireCopy(t, mustOpen(t, fileSystem).Replicas(), race.expected)
 			require.False(t, isQuarantined(t, fileSystem))

@@ -53,12 +53,12 @@ func (l *Log) runMaintenance() error {
 			return err
 		}
 		l.mutex.Lock()
-		needsCompaction := l.needsCompaction()
+		needsCompaction, pace := l.needsCompaction(), newThrottle(l.countExcessBytes(), l.computeSegmentSize())
 		l.mutex.Unlock()
 		if !needsCompaction {
 			return nil
 		}
-		if err := l.compactOldest(&scanner); err != nil {
+		if err := l.compactOldest(&scanner, pace); err != nil {
 			return err
 		}
 	}
@@ -94,7 +94,7 @@ func (l *Log) countExcessBytes() int64 {
 // compactOldest appends the live entries of the oldest segment to the log and
 // retires the segment. It drops removals: what they removed cannot be in any
 // other segment, because none is older.
-func (l *Log) compactOldest(scanner *batchScanner) error {
+func (l *Log) compactOldest(scanner *batchScanner, pace throttle) error {
 	// The segment's last batch may still be in memory.
 	if _, err := l.commitPending(); err != nil {
 		return err
@@ -103,7 +103,6 @@ func (l *Log) compactOldest(scanner *batchScanner) error {
 	oldest := l.segments[0]
 	// Steps grow with the foreground's batches, so that compaction keeps up.
 	stepBytes := max(minCompactionStepBytes, min(2*l.averageBatchBytes, l.options.MaxUnsyncedBytes/4))
-	pace := newThrottle(l.countExcessBytes(), l.computeSegmentSize())
 	l.mutex.Unlock()
 
 	var copiedBytes int64

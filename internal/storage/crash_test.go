@@ -239,7 +239,7 @@ func TestCorruptionWhileOpenFailsTheLog(t *testing.T) {
 	file := l.active.file.(*inode)
 	file.data[len(file.data)-2] ^= 1
 	require.NoError(t, l.prepareSpare())
-	require.ErrorIs(t, l.compactOldest(&batchScanner{}), ErrCorrupt)
+	require.ErrorIs(t, compactUnthrottled(l), ErrCorrupt)
 	_, _, err := l.Get(0, "key")
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorIs(t, l.Err(), ErrCorrupt)

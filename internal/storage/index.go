@@ -130,8 +130,12 @@ const (
 	usedByChain
 )
 
-// findUse returns the use of the entry e at the given location.
+// findUse returns the use of the entry e at the given location, to a caller that
+// has flattened the chains of all earlier entries.
 func (x *logIndex) findUse(e *entry, at location) entryUse {
+	if e.kind == patchKind {
+		return unused // Its base came earlier, and accounts for the whole chain.
+	}
 	if e.kind == syncMarkKind {
 		if table := x.partitions[e.partition]; table != nil && table.syncMarkLocation == at {
 			return usedAlone
