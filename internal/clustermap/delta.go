@@ -52,12 +52,12 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 		}
 	}
 	next.Partitions = slices.Clone(m.Partitions)
+	changed := newInterner()
 	for _, change := range delta.Partitions {
 		if int(change.ID) >= len(next.Partitions) {
 			return nil, fmt.Errorf("delta changes partition %d of %d", change.ID, len(next.Partitions))
 		}
-		partition := change.Partition
-		next.Partitions[change.ID] = &partition
+		next.Partitions[change.ID] = changed.internPartition(&change.Partition)
 	}
 	return &next, nil
 }

@@ -68,11 +68,15 @@ func (m *Map) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.LastIncarnation)
 	wire.Slice(c, &m.Members, wire.Struct)
+	decoded := newInterner()
 	wire.Slice(c, &m.Partitions, func(c *wire.Codec, partition **Partition) {
-		if c.Decoding() {
-			*partition = new(Partition)
+		if !c.Decoding() {
+			(*partition).Code(c)
+			return
 		}
-		(*partition).Code(c)
+		var fields Partition
+		fields.Code(c)
+		*partition = decoded.internPartition(&fields)
 	})
 	if len(m.Partitions) == 0 || len(m.Partitions) != int(m.Settings.PartitionCount) {
 		c.Fail("map has %d partitions, expected %d", len(m.Partitions), m.Settings.PartitionCount)
