@@ -3,11 +3,13 @@ package resp
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/nonblocking"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
@@ -27,6 +29,11 @@ type socket struct {
 	// progress is raised whenever the backlog shrinks or sending fails.
 	progress wakeup.Signal
 
+	// reading belongs to the one goroutine that reads. receiveCallback is
+	// reading.receiveInput, bound once so that a read allocates no closure.
+	reading         readAttempt
+	receiveCallback func(descriptor uintptr) bool
+
 	mutex sync.Mutex
 	// unsent is the argument and the result of sendUnsent, which is bound to
 	// sendCallback once so that a write allocates no closure.
@@ -45,8 +52,34 @@ func newSocket(accepted net.Conn, config *Config) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{Conn: accepted, raw: raw, maxBacklog: config.MaxOutputBytes, writeTimeout: config.WriteTimeout, progress: wakeup.NewSignal()}
-	s.sendCallback = s.sendUnsent
+	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
 	return s, nil
+}
+
+// readAttempt is the argument and the results of one read system call.
+type readAttempt struct {
+	buffer []byte
+	size   int
+	err    error
+}
+
+func (r *readAttempt) receiveInput(descriptor uintptr) (isDone bool) {
+	r.size, r.err = nonblocking.Read(descriptor, r.buffer)
+	return !errors.Is(r.err, syscall.EAGAIN)
+}
+
+// Read is that of net.Conn, without the cost of a blocking system call.
+func (s *socket) Read(buffer []byte) (int, error) {
+	s.reading = readAttempt{buffer: buffer}
+	switch err := s.raw.Read(s.receiveCallback); {
+	case err != nil:
+		return 0, err
+	case s.reading.err != nil:
+		return 0, s.reading.err
+	case s.reading.size == 0 && len(buffer) > 0:
+		return 0, io.EOF
+	}
+	return s.reading.size, nil
 }
 
 // Write sends what the kernel accepts now and queues the rest.
@@ -75,7 +108,7 @@ func (s *socket) Write(data []byte) (int, error) {
 // sendUnsent makes one write that does not block. It ignores errors, because
 // drainBacklog then repeats the write and reports those that last.
 func (s *socket) sendUnsent(descriptor uintptr) bool {
-	size, _ := syscall.Write(int(descriptor), s.unsent)
+	size, _ := nonblocking.Write(descriptor, s.unsent)
 	s.unsent = s.unsent[max(size, 0):]
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/roamkv/roamkv/internal/nonblocking"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 // readInput makes one non-blocking read into scratch, and offers it to crypto/tls.
 func (s *socket) readInput(descriptor uintptr, scratch []byte) (int, error) {
 	s.counters.reads.Add(1)
-	count, err := readNonblocking(descriptor, scratch)
+	count, err := nonblocking.Read(descriptor, scratch)
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		return 0, nil
@@ -144,7 +145,7 @@ func (s *socket) tryWriteOutput() (isComplete bool, err error) {
 }
 
 func (s *socket) writeUnsent(descriptor uintptr) bool {
-	count, err := writeNonblocking(descriptor, s.unsent.bytes)
+	count, err := nonblocking.Write(descriptor, s.unsent.bytes)
 	if err == nil {
 		s.consumeUnsent(count)
 	} else if !errors.Is(err, syscall.EAGAIN) {

@@ -1,0 +1,3 @@
+// Package nonblocking reads and writes descriptors that are in non-blocking mode,
+// such as those of a syscall.RawConn. A call that would wait fails with EAGAIN.
+package nonblocking
