@@ -126,16 +126,15 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 			return c.answerLocally(found, arguments[1:], current)
 		}
 	}
-	arguments = cloneArguments(arguments)
-	parsed := parseInvocation(found, arguments[1:])
+	pending := c.newCall(respondToCommand)
+	parsed := parseInvocation(found, pending.arguments.copyArguments(arguments[1:]))
 	if parsed.err != nil {
 		return parsed.err
 	}
-	pending := c.newCall(respondToCommand)
 	pending.invocations = append(pending.invocations, parsed)
 	pending.request.Operations = append(pending.request.Operations, parsed.operation)
 	pending.size = measureArguments(arguments)
-	c.submitOperations(pending, arguments[0], options)
+	c.submitOperations(pending, strings.Clone(key), options)
 	return nil
 }
 
@@ -187,33 +186,4 @@ func (pending *call) writeResult(w *replyWriter, invoked *invocation, result *re
 		return
 	}
 	invoked.writeResult(w, result)
-}
-
-// cloneArguments copies arguments out of the input buffer, into one string.
-func cloneArguments(arguments []string) []string {
-	if len(arguments) == 0 {
-		return nil
-	}
-	var joined strings.Builder
-	joined.Grow(sumLengths(arguments))
-	clones := make([]string, len(arguments))
-	for index, argument := range arguments {
-		start := joined.Len()
-		joined.WriteString(argument)
-		clones[index] = joined.String()[start:]
-	}
-	return clones
-}
-
-func sumLengths(arguments []string) (size int) {
-	for _, argument := range arguments {
-		size += len(argument)
-	}
-	return size
-}
-
-// measureArguments returns the memory that a copy of arguments occupies.
-func measureArguments(arguments []string) int {
-	const stringHeaderBytes = 16
-	return sumLengths(arguments) + stringHeaderBytes*len(arguments)
 }

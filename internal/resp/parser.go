@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"unicode"
 	"unsafe"
 )
 
@@ -123,6 +124,10 @@ func parseLength(input []byte, start int) (length int64, end int, isValid bool) 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
 func (p *parser) parseInline(input []byte, maxBytes int) (arguments []string, size int, err error) {
+	// A web page can make a browser embed commands in a TLS or STUN packet.
+	if first := input[0]; first < ' ' && !unicode.IsSpace(rune(first)) {
+		return nil, 0, protocolError(fmt.Sprintf("an inline command starts with the control character %#02x", first))
+	}
 	length := bytes.IndexByte(input[:min(len(input), maxBytes)][min(p.offset, maxBytes):], '\n')
 	if length < 0 {
 		if len(input) >= maxBytes {

@@ -12,7 +12,7 @@ const (
 	// while they and the replies queued behind them have this size.
 	maxPipelineCalls = 1024
 	maxPipelineBytes = 8 << 20
-	// maxPooledBytes bounds the buffer that a pooled call keeps.
+	// maxPooledBytes bounds each buffer that a pooled call keeps.
 	maxPooledBytes = 16 << 10
 )
 
@@ -26,6 +26,7 @@ type call struct {
 	respond func(*connection, *call)
 	// invocations are the commands whose results the request returns.
 	invocations []invocation
+	arguments   argumentBuffer
 	// acquisition is set for a ROAM.ACQUIRE whose handle must be tracked.
 	acquisition *acquisition
 
@@ -56,7 +57,7 @@ func (pending *call) markDone() {
 // the operations of a request that failed, so such a call is dropped.
 func (pending *call) returnToPool() {
 	request := &pending.request
-	if request.Err != nil || len(pending.invocations) > 1 {
+	if request.Err != nil || len(pending.invocations) > 1 || measureArguments(pending.arguments.arguments) > maxPooledBytes {
 		return
 	}
 	clear(request.Operations)
@@ -66,6 +67,7 @@ func (pending *call) returnToPool() {
 	*pending = call{
 		request:     ownership.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
 		invocations: pending.invocations[:0],
+		arguments:   pending.arguments,
 		following:   pending.following,
 	}
 	callPool.Put(pending)

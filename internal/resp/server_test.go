@@ -144,10 +144,13 @@ func TestSizeLimitsLoseNothing(t *testing.T) {
 	requireErrorReply(t, client.receiveReply(), "ERR Protocol error: an argument of 8388608 bytes")
 	client.requireClosed()
 
-	browser := connectClient(t, server)
-	browser.sendRaw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nDEL a\r\n")
-	requireErrorReply(t, browser.receiveReply(), "ERR Protocol error")
-	browser.requireClosed()
+	const httpHeader, tlsHeader, stunHeader = "POST / HTTP/1.1\r\nHost: localhost\r\n", "\x16\x03\x01", "\x00\x01"
+	for _, header := range []string{httpHeader, tlsHeader, stunHeader} {
+		browser := connectClient(t, server)
+		browser.sendRaw(header + "\r\nDEL a\r\n")
+		requireErrorReply(t, browser.receiveReply(), "ERR Protocol error")
+		browser.requireClosed()
+	}
 	connectClient(t, server).requireReply("STRLEN a", int64(1<<20))
 }
 
@@ -195,4 +198,18 @@ func TestLocalReadsDoNotAllocate(t *testing.T) {
 		require.NoError(t, err)
 	})
 	require.Less(t, allocationCount, float64(repeatCount))
+}
+
+func TestRecordsDoNotAliasPooledArguments(t *testing.T) {
+	const keyCount = 200
+	_, servers := startThreeNodes(t)
+	owner, other := connectClient(t, servers[0]), connectClient(t, servers[1])
+	for index := range keyCount {
+		owner.callForString(fmt.Sprintf("ROAM.ACQUIRE key%03d", index))
+		writer := []*testClient{owner, other}[index%2]
+		writer.requireReply(fmt.Sprintf("HSET key%03d name%03[1]d value%03[1]d", index), int64(1))
+	}
+	for index := range keyCount {
+		owner.requireReply(fmt.Sprintf("HGET key%03d name%03[1]d", index), fmt.Sprintf("value%03d", index))
+	}
 }
