@@ -148,6 +148,23 @@ func BenchmarkTakeover(b *testing.B) {
 // BenchmarkBareMove moves records between three nodes at saturation, with no
 // write, and reports the CPU time of all three for each move.
 func BenchmarkBareMove(b *testing.B) {
+	measureMoves(b, func(node *roamkv.Node, key string, _ uint64) error {
+		_, err := node.Acquire(b.Context(), key)
+		return err
+	})
+}
+
+// BenchmarkMoveAndWrite is a move that also commits a generation and a first write.
+func BenchmarkMoveAndWrite(b *testing.B) {
+	changes := []roamkv.Change{roamkv.Set(strings.Repeat("v", benchmarkValueBytes))}
+	measureMoves(b, func(node *roamkv.Node, key string, generation uint64) error {
+		_, _, err := node.AcquireAndApply(b.Context(), key, changes, roamkv.WithGeneration(generation))
+		return err
+	})
+}
+
+// measureMoves moves every record to the next node in each iteration.
+func measureMoves(b *testing.B, move func(node *roamkv.Node, key string, generation uint64) error) {
 	cluster := testcluster.Start(b, testcluster.Options{})
 	keys, _ := loadRecords(b, cluster.Node(0), 0, benchmarkRecordCount)
 	readCPUTime := func() time.Duration {
@@ -161,7 +178,7 @@ func BenchmarkBareMove(b *testing.B) {
 		passCount++
 		runConcurrently(b, callerCount, func(first int) (err error) {
 			for index := first; index < len(keys) && err == nil; index += callerCount {
-				_, err = cluster.Node(passCount%cluster.Len()).Acquire(b.Context(), keys[index])
+				err = move(cluster.Node(passCount%cluster.Len()), keys[index], uint64(passCount))
 			}
 			return err
 		})

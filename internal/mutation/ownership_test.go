@@ -48,7 +48,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
-		forceFalse("ownership/handover.go", "message.Generation < committed.getLedger().Generation"),
+		forceFalse("ownership/handover.go", "message.Generation < decodeLedger(e.metadata).Generation"),
 	},
 	{
 		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",

@@ -113,7 +113,7 @@ func DefaultConfig() Config {
 		MaxPendingRequests:       1 << 16,
 		MaxConcurrentAcquires:    512,
 		MaxConcurrentLoads:       48,
-		MaxConcurrentFirstWrites: 48,
+		MaxConcurrentFirstWrites: 128,
 		AcquireSlotTimeout:       30 * time.Millisecond,
 		CommitSlotTimeout:        100 * time.Millisecond,
 		MaxQueuedBytes:           64 << 20,

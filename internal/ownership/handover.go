@@ -55,8 +55,7 @@ func (l *Layer) mustRefuse(e *entry, message *transfer) bool {
 	if message.Generation == 0 {
 		return false
 	}
-	committed := newState(new(e.getCommitted()))
-	return message.Generation < committed.getLedger().Generation
+	return message.Generation < decodeLedger(e.metadata).Generation
 }
 
 // stopServing runs the jobs that the record has accepted, takes no more, and

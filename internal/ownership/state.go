@@ -25,13 +25,21 @@ func newState(copied *versioned.Copy) state {
 
 func (s *state) getLedger() *ledger {
 	if s.ledger == nil {
-		s.ledger = new(ledger)
-		// Only an owner writes metadata, and checksums cover it ever after.
-		if err := wire.Decode([]byte(s.metadata), s.ledger); err != nil && s.metadata != "" {
-			panic(fmt.Sprintf("ownership: a record has invalid metadata: %v", err))
-		}
+		s.ledger = decodeLedger(s.metadata)
 	}
 	return s.ledger
+}
+
+func decodeLedger(metadata string) *ledger {
+	decoded := new(ledger)
+	if metadata == "" {
+		return decoded
+	}
+	// Only an owner writes metadata, and checksums cover it ever after.
+	if err := wire.Decode([]byte(metadata), decoded); err != nil {
+		panic(fmt.Sprintf("ownership: a record has invalid metadata: %v", err))
+	}
+	return decoded
 }
 
 // getNextVersion returns the version that the next change of w.latest will have.
