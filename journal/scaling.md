@@ -35,6 +35,27 @@ can leave dirty, not the identity file or the sealed segments. Nothing acknowled
 - That the disk caused a median write of 24 ms on the first three machines. `fdatasync` took 0.3 ms, and another file system gave 18 ms. It is mostly the round trip, which rises from 2 ms to 15 ms under load.
 - That more cores on a machine would help. 60 machines of 8 cores failed where 120 of 4 passed, because the tunnel is one thread.
 
+## A new leader's handshakes
+
+Leases travel on the control lane, on which a member was connected only to the leader and to whichever nodes it had asked when it joined. After a leader's crash, its successor needed up to 1,000
+TLS handshakes within one lease. One costs 1.2 ms of CPU on each side (`BenchmarkIdleConnections` with `-cpu 1`), and more on a machine with a tunnel. Members whose turn came too late were
+expelled. If they were more than a tenth, the mass silence of M3 also delayed the dead leader's expulsion by a lease. The simulator had no connections, so it showed 1.38 s.
+
+It now charges each side of a first control frame for a handshake, one at a time. Each follower now sends one message to every member in ten leases, which is 100 messages a second at 1,000 nodes.
+Simulated time until the leader's record was written again, and healthy members expelled, from `simulate -fleet 1000 -seed S -handshake T`:
+
+| Handshake | Seed | Before | After |
+|---|---|---|---|
+| 1.5 ms | 1 | 1.68 s, **68 expelled** | 1.67 s |
+| 1.5 ms | 2 | 1.68 s, **48 expelled**, and a partition then waited for the dead node (R8) | 1.71 s |
+| 1.5 ms | 3 | 1.66 s | 1.69 s |
+| 2.5 ms | 1 | 1.79 s | 1.67 s |
+| 2.5 ms | 2 | 1.65 s | 1.70 s |
+| 2.5 ms | 3 | **2.72 s, 10 expelled** | 1.68 s |
+
+The model does not reach 3.9 s: it has no CPU queue other than that of the handshakes. The 11 expulsions of the real run fell outside its traffic, so this is not their cause.
+A coordinator that was promoted less than ten leases ago is still only partly connected.
+
 ## Open
 
 - **Recovery from deep overload is slow.** With two nodes on a machine, a storm and then a 4x burst never drained, and 25 nodes were expelled. In a profile of the same collapse on one machine,
@@ -42,4 +63,4 @@ can leave dirty, not the identity file or the sealed segments. Nothing acknowled
   The next step is a much lower limit on pending requests that follows the measured service rate, with callers that shed load when refused.
 - **One pair of nodes appeared to stop talking, once.** After a leader's crash at 24 nodes, 1% of the lookups never finished, and 47,918 records went unread. That count fits one dead data connection.
   Nobody complained, since pings also use the control lane. The connections' readers have since been replaced by the pollers, and it has not recurred. The cause was not found; the benchmark now logs its stacks when a final read stops.
-- **A leader's crash costs 3.9 s at 1,000 nodes:** 0.7 s for the election and 1.1 s for the lease. The rest was not traced. Candidates are the new leader's handshakes with every member, and the slowest member's rebuild report.
+- **A leader's crash cost 3.9 s at 1,000 nodes:** 0.7 s for the election and 1.1 s for the lease. The rest was not traced on the machines. The section above has a likely cause and its fix, neither confirmed there.

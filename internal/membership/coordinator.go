@@ -39,6 +39,7 @@ type coordinator struct {
 	formerLeases *leaseTable
 
 	campaigns campaignSeries
+	greetings greetings
 	// tickCredit accumulates until the leader ticks Raft.
 	tickCredit time.Duration
 }
@@ -61,6 +62,7 @@ func (c *coordinator) tick() {
 		c.tickRecovery()
 	} else {
 		c.tickRaft()
+		c.greetNextMember()
 	}
 }
 

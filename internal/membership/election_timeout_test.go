@@ -45,3 +45,18 @@ func TestLargeClusterWithoutLeaderSeldomAsksForOne(t *testing.T) {
 	c.heal()
 	c.waitUntilStable()
 }
+
+func TestEveryFollowerContactsEveryMember(t *testing.T) {
+	c := startCluster(t, 30)
+	counts := map[[2]*testNode]int{}
+	c.shouldDrop = func(sent *packet) bool {
+		counts[[2]*testNode{sent.from, sent.to}]++
+		return false
+	}
+	c.run((greetingCycleLeases + 1) * DefaultConfig().LeaseDuration)
+	for _, follower := range c.listFollowers() {
+		for _, member := range c.listPlainMembers() {
+			require.Contains(t, []int{1, 2}, counts[[2]*testNode{follower, member}])
+		}
+	}
+}
