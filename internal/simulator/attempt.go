@@ -86,8 +86,9 @@ func (a *attempt) handleLoss() {
 		return
 	}
 	if token := acquire.result.token; !slices.ContainsFunc(a.history.operations[acquire.key], func(other *operation) bool {
+		isStale := other.generation != 0 && other.generation < acquire.generation
 		return other.action == actionRelease && other.token == token ||
-			other.action == actionAcquire && (other.outcome != outcomeSucceeded || other.result.token > token)
+			other.action == actionAcquire && !isStale && (other.outcome != outcomeSucceeded || other.result.token > token)
 	}) {
 		p.cluster.fail("O12: a handle ended without a release or a later acquire: %v", acquire)
 	}

@@ -148,6 +148,7 @@ func (c *cluster) startNode(n *node) {
 	n.clock.resume()
 	n.clock.monotonicOffset = c.drawDuration(0, time.Second) - n.clock.getElapsed()
 	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
+	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	var err error
 	p.core, err = core.New(c.buildConfig(n), p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
@@ -190,6 +191,8 @@ func (c *cluster) collectStats(p *process) {
 	c.counters["purged tombstones"] += stats.Voter.PurgedTombstones
 	c.counters["copies fetched"] += stats.Voter.FetchedCopies
 	c.counters["expiry hints"] += stats.Voter.ExpiryHints
+	c.counters["patches"] += stats.Client.Patches
+	c.counters["refused patches"] += stats.Client.RefusedPatches
 	c.counters["patches"] += stats.Client.Patches
 	c.counters["refused patches"] += stats.Client.RefusedPatches
 	c.counters["loads"] += stats.Ownership.Loads

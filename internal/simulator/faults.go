@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
@@ -24,6 +25,10 @@ var faults = []fault{
 	{"split", 2, (*injector).split},
 	{"one-way partition", 2, (*injector).cutOneWay},
 	{"partial partition", 3, (*injector).cutLink},
+	{"cut of one kind of message", 4, (*injector).cutKind},
+	{"replies that follow a takeover", 3, (*injector).delayRepliesPastTakeover},
+	{"delete that one next voter misses", 3, (*injector).hideDeleteFromVoter},
+	{"coordinator that changes sides with an old log", 3, (*injector).moveCoordinatorAcrossSplit},
 	{"hung disk", 2, (*injector).hangDisk},
 	{"full disk", 1, (*injector).fillDisk},
 	{"corrupt disk", 1, (*injector).corruptDisk},
@@ -140,15 +145,34 @@ func (j *injector) stallControl(n *node) {
 
 func (j *injector) addCut(sources, targets []*node, isSymmetric bool) {
 	isDelay := j.drawChance(0.3)
-	removeForward, removeBackward := j.network.addCut(&cut{sources: sources, targets: targets, isDelay: isDelay}), func() {}
+	cuts := []*cut{{sources: sources, targets: targets, isDelay: isDelay}}
 	if isSymmetric {
-		removeBackward = j.network.addCut(&cut{sources: targets, targets: sources, isDelay: isDelay})
+		cuts = append(cuts, &cut{sources: targets, targets: sources, isDelay: isDelay})
 	}
-	j.scheduleRepair(func() {
+	j.addCuts(j.drawFaultDuration(), cuts...)
+}
+
+// addCuts returns a function that ends the cuts before duration has passed.
+func (j *injector) addCuts(duration time.Duration, cuts ...*cut) (end func()) {
+	var removals []func()
+	for _, added := range cuts {
+		removals = append(removals, j.network.addCut(added))
+	}
+	return j.scheduleRepairAfter(duration, func() {
 		j.tracef("a cut ends")
-		removeForward()
-		removeBackward()
+		for _, remove := range removals {
+			remove()
+		}
 	})
+}
+
+// cutKind drops or delays one kind of message to or from n.
+func (j *injector) cutKind(n *node) {
+	added := &cut{sources: j.nodes, targets: []*node{n}, kind: j.drawKind(), isDelay: j.drawChance(0.6)}
+	if j.drawChance(0.5) {
+		added.sources, added.targets = added.targets, added.sources
+	}
+	j.addCuts(j.drawFaultDuration(), added)
 }
 
 func (j *injector) isolate(n *node) { j.addCut([]*node{n}, j.nodes, true) }

@@ -12,13 +12,16 @@ const (
 	fleetPartitionCount = 4096
 	fleetNodesPerZone   = 10
 	fleetStartSpread    = 5 * time.Second
-	fleetTimeout        = 2 * time.Minute
+	// fleetSettlingTime lets the coordinators connect to the members.
+	fleetSettlingTime = 5 * time.Second
+	fleetTimeout      = 2 * time.Minute
 )
 
 // RunFleet forms a cluster of nodeCount nodes with the production settings. It
 // then kills a node, the Raft leader and a zone, each while the faulty node holds a
-// record, and writes the simulated recovery times to report.
-func RunFleet(seed uint64, nodeCount int, report io.Writer) error {
+// record, and writes the simulated recovery times to report. handshakeTime is the
+// CPU time of one side of a TLS handshake.
+func RunFleet(seed uint64, nodeCount int, handshakeTime time.Duration, report io.Writer) error {
 	if minCount := 2 * fleetNodesPerZone * fullCopyCount; nodeCount < minCount {
 		return fmt.Errorf("node count is %d, expected at least %d", nodeCount, minCount)
 	}
@@ -27,9 +30,11 @@ func RunFleet(seed uint64, nodeCount int, report io.Writer) error {
 		chosen := newQuietSettings(nodeCount)
 		chosen.zoneCount, chosen.partitionCount, chosen.config = nodeCount/fleetNodesPerZone, fleetPartitionCount, core.DefaultConfig()
 		chosen.leaseDuration, chosen.maxLatency = chosen.config.Membership.LeaseDuration, 400*time.Microsecond
+		chosen.handshakeTime = handshakeTime
 		c.configure(chosen)
 		f := &fleet{workload: newWorkload(c), report: report}
 		f.form()
+		f.runFor(fleetSettlingTime)
 		f.crash("one node", c.nodes[nodeCount-1])
 		f.crash("the Raft leader", c.findLeader())
 		var zone []*node

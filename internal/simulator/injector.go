@@ -88,23 +88,32 @@ func (j *injector) scheduleInRound(delay time.Duration, action func()) {
 	})
 }
 
-// scheduleRepair runs end after a random time, or when the fault phase ends.
-// Many faults are shorter than a lease, and many are longer.
-func (j *injector) scheduleRepair(end func()) {
+// drawFaultDuration makes many faults shorter than a lease, and many longer.
+func (j *injector) drawFaultDuration() time.Duration {
+	lease := j.settings.leaseDuration
+	return drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease))
+}
+
+func (j *injector) scheduleRepair(end func()) { j.scheduleRepairAfter(j.drawFaultDuration(), end) }
+
+// scheduleRepairAfter runs end once: after delay, when the fault phase ends, or
+// when the result is called.
+func (j *injector) scheduleRepairAfter(delay time.Duration, end func()) (repair func()) {
 	j.activeCount++
-	repair := sync.OnceFunc(func() {
+	repair = sync.OnceFunc(func() {
 		j.activeCount--
 		end()
 	})
 	j.repairs = append(j.repairs, repair)
-	lease := j.settings.leaseDuration
-	j.schedule(drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease)), repair)
+	j.schedule(delay, repair)
+	return repair
 }
 
 func (j *injector) scheduleNextFault() {
 	// Two faults often come in quick succession.
 	delay := drawOne(j.random, j.drawDuration(0, 3*j.meanInterval), j.drawDuration(0, 2*j.meanInterval), j.drawSkewedDuration(j.meanInterval))
 	j.scheduleInRound(delay, func() {
+		j.allowNextBadDisk()
 		kind := faults[drawWeighted(j.random, j.weights)]
 		injectSoon := func() {
 			j.scheduleInRound(j.drawSkewedDuration(8*j.settings.maxLatency), func() { j.inject(kind, j.drawTarget()) })
@@ -124,6 +133,13 @@ func (j *injector) scheduleNextFault() {
 		}
 		j.scheduleNextFault()
 	})
+}
+
+// allowNextBadDisk allows another bad disk once the cluster has repaired all faults.
+func (j *injector) allowNextBadDisk() {
+	if !j.mayDamageDisk && j.activeCount == 0 && j.countNodes() > 1 && j.checkHealth() == nil {
+		j.mayDamageDisk = true
+	}
 }
 
 func (j *injector) inject(kind fault, target *node) {

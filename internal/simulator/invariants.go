@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/replication"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -21,6 +22,10 @@ type invariants struct {
 	maps         map[uint64]*clustermap.Map
 	incarnations map[clustermap.Incarnation]*process
 	owners       map[string]*owner
+	// leaders has the process that led each Raft term.
+	leaders map[uint64]*process
+	// values has the first value that a voter stored under each version.
+	values map[replication.KeyVersion]string
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
 	// tombstones has the highest tombstone of each key that a voter has stored.
@@ -46,6 +51,8 @@ func newInvariants(c *cluster) *invariants {
 		tombstones:   map[string]versioned.Version{},
 		commits:      map[string]versioned.Header{},
 		owners:       map[string]*owner{},
+		leaders:      map[uint64]*process{},
+		values:       map[replication.KeyVersion]string{},
 	}
 }
 
@@ -97,6 +104,7 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 	v.newest = next
 	v.cluster.traceMap(next)
 	v.checkAllReplicas()
+	v.checkSyncMarks(previous)
 	runOnce(&v.onMapChange)
 	if previous == nil {
 		return
@@ -110,6 +118,21 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 			v.checkExpelled(p)
 		}
 	}
+}
+
+// checkLeader asserts that each Raft term has one leader (M6).
+func (v *invariants) checkLeader(p *process) {
+	if p.isDead || v.cluster.settings.isLarge() {
+		return
+	}
+	status := p.core.Status()
+	if !status.IsLeader || status.Leader != p.node.name {
+		return
+	}
+	if first := v.leaders[status.Term]; first != nil && first != p {
+		v.cluster.fail("M6: %s and %s both lead term %d", first.node.name, p.node.name, status.Term)
+	}
+	v.leaders[status.Term] = p
 }
 
 // checkExpelled asserts that an expelled incarnation cannot read locally (M3).

@@ -32,9 +32,15 @@ type linkQuality struct {
 // cut drops the packets from any of sources to any of targets.
 type cut struct {
 	sources, targets []*node
+	// kind, unless it is 0, limits the cut to one kind of message.
+	kind wire.Kind
 	// isDelay holds the packets until the cut ends, as TCP often does.
 	isDelay bool
 	held    []*packet
+}
+
+func (c *cut) matches(sent *packet, target *node) bool {
+	return (c.kind == 0 || c.kind == sent.getKind()) && slices.Contains(c.sources, sent.source) && slices.Contains(c.targets, target)
 }
 
 // network delivers packets between processes.
@@ -101,7 +107,7 @@ func (n *network) deliver(sent *packet) {
 		return
 	}
 	for _, active := range n.cuts {
-		if target != sent.source && slices.Contains(active.sources, sent.source) && slices.Contains(active.targets, target) {
+		if target != sent.source && active.matches(sent, target) {
 			n.cluster.tracePacket("cut", sent)
 			if active.isDelay {
 				active.held = append(active.held, sent)

@@ -69,8 +69,10 @@ type operation struct {
 	token      uint64
 	generation uint64
 	// setsValue makes an acquire carry the read and the write of an actionSet.
-	setsValue   bool
-	timeToLive  time.Duration
+	setsValue  bool
+	timeToLive time.Duration
+	// holderWidth pads the holder of a lock, which makes a record large enough for patches.
+	holderWidth int
 	hasID       bool
 	confirmRead bool
 	turn        ownership.Turn
@@ -165,9 +167,9 @@ func (o *operation) buildWrite() []record.Operation {
 	case actionSetIdleTimeout:
 		return []record.Operation{record.SetIdleTimeout(o.timeToLive.Milliseconds())}
 	case actionLock:
-		return []record.Operation{record.AcquireLock(lockName, formatInteger(o.id), o.timeToLive.Milliseconds())}
+		return []record.Operation{record.AcquireLock(lockName, o.formatHolder(o.id), o.timeToLive.Milliseconds())}
 	case actionUnlock:
-		return []record.Operation{record.ReleaseLock(lockName, formatInteger(o.expected.lockHolder), "")}
+		return []record.Operation{record.ReleaseLock(lockName, o.formatHolder(o.expected.lockHolder), "")}
 	default:
 		return nil
 	}
@@ -194,6 +196,8 @@ func parseRecord(current record.Record) result {
 	lock, _ := current.Lock(lockName)
 	return result{observed: snapshot{parseInteger(current.Value()), parseInteger(lock.Holder)}, revision: current.Revision()}
 }
+
+func (o *operation) formatHolder(id int64) string { return fmt.Sprintf("%0*d", o.holderWidth, id) }
 
 func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
 

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clock"
@@ -22,11 +23,12 @@ type stall struct {
 // process is one run of a node, from its start to its crash. It does for a
 // core what package node does with goroutines, sockets and files.
 type process struct {
-	cluster *cluster
-	node    *node
-	address string
-	core    *core.Core
-	disk    *disk
+	cluster     *cluster
+	node        *node
+	address     string
+	core        *core.Core
+	disk        *disk
+	connections connections
 
 	isDead bool
 	// paused stops everything, controlStall only membership (as a slow fsync of
@@ -35,7 +37,8 @@ type process struct {
 	isSyncing                       bool
 	isControlTickPending            bool
 	// isDiskBroken makes writes to the control log fail.
-	isDiskBroken bool
+	isDiskBroken      bool
+	controlWriteCount int
 	// onControlWrite, if not nil, crashes the process at its next write to the control log.
 	onControlWrite func()
 
@@ -52,10 +55,19 @@ func (p *process) Now() clock.Instant { return p.node.clock.Now() }
 
 // Send implements core.Host. A process that crashes in the middle of a step
 // finishes the step, but without effects.
-func (p *process) Send(address string, _ wire.Lane, frame []byte) {
-	if !p.isDead {
-		p.cluster.network.send(p.node, p.address, address, frame)
+func (p *process) Send(address string, lane wire.Lane, frame []byte) {
+	if p.isDead {
+		return
 	}
+	network := &p.cluster.network
+	if target := network.listeners[address]; target != nil && lane == wire.ControlLane {
+		if delay := p.connect(target.process); delay > 0 {
+			queued := slices.Clone(frame)
+			p.cluster.schedule(delay, func() { p.Send(address, lane, queued) })
+			return
+		}
+	}
+	network.send(p.node, p.address, address, frame)
 }
 
 // Append implements membership.Log.
@@ -70,6 +82,7 @@ func (p *process) Replace(entries ...[]byte) error {
 
 // writeControlLog lets a failure or a crash come before or after write.
 func (p *process) writeControlLog(write func() error) error {
+	p.controlWriteCount++
 	if !p.isDiskBroken && p.onControlWrite == nil {
 		return write()
 	}
@@ -142,6 +155,7 @@ func (p *process) startTicks() {
 	tickMembership := func() {
 		p.isControlTickPending = false
 		p.core.TickMembership()
+		p.cluster.invariants.checkLeader(p)
 	}
 	tick = func() {
 		p.core.TickData()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/replication"
 	"github.com/roamkv/roamkv/internal/replication/replicationtest"
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -25,6 +26,32 @@ func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) 
 		tombstones[key] = copied.Version
 	}
 	s.Store.Put(partition, key, copied)
+	s.checkValue(partition, key)
+}
+
+func (s observedStore) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
+	isStored := s.Store.PutPatch(partition, key, copied, patch)
+	s.checkValue(partition, key)
+	return isStored
+}
+
+// Remove checks the voters once the step that purges or discards has ended.
+func (s observedStore) Remove(partition uint32, key string) {
+	s.Store.Remove(partition, key)
+	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
+}
+
+// checkValue asserts that a version names one value, however a voter obtained it (R1).
+func (s observedStore) checkValue(partition uint32, key string) {
+	held, found, err := s.Get(partition, key)
+	if !found || err != nil {
+		return
+	}
+	id := replication.KeyVersion{Key: key, Version: held.Version}
+	if first, isKnown := s.invariants.values[id]; isKnown && first != held.Value {
+		s.invariants.cluster.fail("R1: %+v names two values, %q and %q", id, first, held.Value)
+	}
+	s.invariants.values[id] = held.Value
 }
 
 // recordCommit notes a version that an owner has published.
@@ -64,5 +91,27 @@ func (v *invariants) checkReplicas(key string) {
 	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) {
 		v.cluster.fail("P1: a read quorum lacks a commit: %q committed %+v, and voters %v of epoch %d are behind",
 			key, committed, outdated, v.newest.Epoch)
+	}
+}
+
+// checkSyncMarks asserts that the voters of each reconfiguration that has
+// committed since previous would keep their copy through a power loss (R5).
+func (v *invariants) checkSyncMarks(previous *clustermap.Map) {
+	if previous == nil || v.cluster.settings.isLarge() {
+		return
+	}
+	for id, partition := range v.newest.Partitions {
+		if partition.CopiedNumber == previous.Partitions[id].CopiedNumber {
+			continue
+		}
+		for _, seat := range partition.Voters {
+			p := v.incarnations[seat.Incarnation]
+			if p == nil || p.isDead {
+				continue
+			}
+			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedNumber {
+				v.cluster.fail("R5: %s votes in partition %d with the durable sync mark %d, expected at least %d", seat.Name, id, mark, partition.CopiedNumber)
+			}
+		}
 	}
 }

@@ -121,9 +121,9 @@ func TestLeaderFindsNodesWithStaleSeeds(t *testing.T) {
 func TestFleetFormsAndRecovers(t *testing.T) {
 	t.Parallel()
 	var report strings.Builder
-	require.NoError(t, RunFleet(1, 70, &report))
+	require.NoError(t, RunFleet(1, 70, time.Millisecond, &report))
 	require.Contains(t, report.String(), "loss of a zone: healthy")
-	require.ErrorContains(t, RunFleet(1, 3, &report), "node count is 3")
+	require.ErrorContains(t, RunFleet(1, 3, 0, &report), "node count is 3")
 }
 
 func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {

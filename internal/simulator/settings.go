@@ -27,6 +27,8 @@ type settings struct {
 	leaseDuration time.Duration
 
 	maxLatency, maxSyncTime time.Duration
+	// handshakeTime is the CPU time that a new connection costs on each side.
+	handshakeTime time.Duration
 	// maxUnsynced is the number of mutations at which a store is backlogged.
 	maxUnsynced int
 	// maxDrift and maxSkew bound each clock's error of rate and of wall time.

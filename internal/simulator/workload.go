@@ -26,6 +26,7 @@ type key struct {
 	weights [actionCount]int
 	// The rates are the shares of operations that use a request id or a handle.
 	requestIDRate, handleRate float64
+	holderWidth               int
 
 	lastSeen                     snapshot
 	generation                   uint64
@@ -50,6 +51,9 @@ func newWorkload(c *cluster) *workload {
 			name:          fmt.Sprintf("k%d", index),
 			requestIDRate: drawOne(c.random, 0, 0, 0.5, 1),
 			handleRate:    drawOne(c.random, 0.3, 0.8),
+		}
+		if !w.isMemoryScarce() {
+			k.holderWidth = drawOne(c.random, 0, 250)
 		}
 		for chosen := range k.weights {
 			k.weights[chosen] = drawOne(c.random, 0, 0, 1, 3)
@@ -109,7 +113,7 @@ func (w *workload) drawProcess() *process {
 }
 
 func (w *workload) startOperation(p *process, k *key) {
-	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen}
+	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen, holderWidth: k.holderWidth}
 	if o.isAmbiguous() && k.ambiguousCount >= maxAmbiguousPerKey {
 		o.action = drawOne(w.random, actionRead, actionSet, actionCompareAndSwap)
 	}

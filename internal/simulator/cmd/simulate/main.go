@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/simulator"
 )
@@ -28,6 +29,7 @@ func main() {
 	maxFailures := flag.Int("max-failures", 20, "stop after this many failed seeds")
 	isTraced := flag.Bool("trace", false, "print every step of the first seed")
 	fleetSize := flag.Int("fleet", 0, "run the formation and crash scenario with this many nodes")
+	handshakeTime := flag.Duration("handshake", 1200*time.Microsecond, "with -fleet, the CPU time of one side of a TLS handshake")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -37,7 +39,7 @@ func main() {
 		err = fmt.Errorf("expected no arguments, and positive -count, -workers and -max-failures; got %q", os.Args[1:])
 	case *fleetSize != 0:
 		stop()
-		err = simulator.RunFleet(seeds.first, *fleetSize, os.Stdout)
+		err = simulator.RunFleet(seeds.first, *fleetSize, *handshakeTime, os.Stdout)
 	case *isTraced:
 		stop()
 		err = traceSeed(seeds.first)
