@@ -45,6 +45,7 @@ func TestCheckerRejectsViolations(t *testing.T) {
 	first := increment(0, call.Succeeded, 1)
 	histories := map[string][]step{
 		"lost write":             {first, get(0)},
+		"lost padding":           {succeed(call.Request{Action: call.Set, Value: 1, PaddingID: 2}, call.Reply{}), get(1)},
 		"duplicated write":       {first, get(2)},
 		"unknown applied twice":  {increment(0, call.Unknown, 0), get(0), get(1), get(2)},
 		"refused write applied":  {increment(0, call.Unavailable, 0), get(1)},

@@ -48,6 +48,8 @@ type clusterOptions struct {
 	timeout time.Duration
 	// crashInterval is the least time between two kills.
 	crashInterval time.Duration
+	// isSerial runs the scenario while no other one runs.
+	isSerial bool
 }
 
 // cluster is a set of real processes, their network and their clients.
@@ -61,6 +63,8 @@ type cluster struct {
 	network *network
 	history *history
 	load    *load
+	// waivedChecks describes the failures that requireUnlessStalled attributed to the machine.
+	waivedChecks []string
 
 	// nextCrashAt is the earliest time of the next kill. crashMutex guards it.
 	crashMutex  sync.Mutex
@@ -76,6 +80,9 @@ func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
 	c := createCluster(t, options)
 	c.repairAll()
 	c.runRound(script)
+	if len(c.waivedChecks) > 0 {
+		t.Skipf("the history is correct, but a stall of the machine prevented these checks: %q", c.waivedChecks)
+	}
 }
 
 func (c *cluster) runRound(script func(*cluster)) {
@@ -94,7 +101,9 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	if testing.Short() {
 		t.Skip("the fault suite does not run with -short")
 	}
-	t.Parallel()
+	if !options.isSerial {
+		t.Parallel()
+	}
 	options.nodeCount, options.timeout = cmp.Or(options.nodeCount, 5), cmp.Or(options.timeout, 2*time.Second)
 	if options.durability == "" && *prefersMemory {
 		options.durability, options.crashInterval = roamkv.MemoryDurability, memoryCrashInterval
@@ -106,7 +115,8 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	c.network = newNetwork(c)
 	t.Cleanup(c.stopAll)
 	for index := range options.nodeCount + options.spareCount {
-		added := &node{cluster: c, name: fmt.Sprint("node-", index), isEmbedded: index%3 == 1, isRetired: index >= options.nodeCount}
+		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount}
+		added.isEmbedded, added.scalesProcessors = index%3 == 1, index%3 == 2
 		added.address = c.network.openProxy(added)
 		c.nodes = append(c.nodes, added)
 	}

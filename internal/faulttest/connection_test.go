@@ -63,7 +63,13 @@ func (c redisConnection) execute(request call.Request) call.Reply {
 	}
 	switch request.Action {
 	case call.Get, call.Increment, call.Update:
-		reply.Value, err = command.Int64()
+		if fields, isArray := command.Val().([]any); isArray && len(fields) == 2 {
+			value, _ := fields[0].(string)
+			padding, _ := fields[1].(string)
+			reply, err = call.ParseFields(value, padding)
+		} else {
+			reply.Value, err = command.Int64()
+		}
 	case call.CompareAndSwap, call.Delete, call.Expire, call.Unlock:
 		reply.IsApplied, err = command.Bool()
 	case call.Lock:
@@ -73,7 +79,7 @@ func (c redisConnection) execute(request call.Request) call.Reply {
 		reply.Token, err = command.Uint64()
 	}
 	if err != nil {
-		return call.Reply{Outcome: call.Invalid, Error: fmt.Sprintf("reply %v: %v", command.Val(), err)}
+		return call.Reply{Outcome: call.Invalid, Error: fmt.Sprintf("reply %.100q: %v", fmt.Sprint(command.Val()), err)}
 	}
 	return reply
 }
@@ -88,8 +94,14 @@ func buildCommand(request call.Request) (command []any) {
 	}
 	switch request.Action {
 	case call.Get:
+		if call.IsLargeKey(key) {
+			return append(command, "HMGET", key, call.FieldName, call.PaddingFieldName)
+		}
 		return append(command, "HGET", key, call.FieldName)
 	case call.Set:
+		if request.PaddingID != 0 {
+			return append(command, "HSET", key, call.FieldName, request.Value, call.PaddingFieldName, call.BuildPadding(request.PaddingID))
+		}
 		return append(command, "HSET", key, call.FieldName, request.Value)
 	case call.Increment, call.Update:
 		return append(command, "HINCRBY", key, call.FieldName, 1)

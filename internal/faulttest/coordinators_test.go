@@ -113,8 +113,9 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		dead[0].kill()
 		dead[1].kill()
 		time.Sleep(faultDuration)
-		if status := owner.getStatus(); status.Epoch != before.Epoch || !slices.Equal(c.listCoordinators(status), coordinators) {
-			c.requireUnlessStalled(false, "the map does not change, so the records' locations are known", dead...)
+		// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
+		if !slices.Equal(owner.getStatus().Nodes, before.Nodes) {
+			c.requireUnlessStalled(false, "the members and their duties do not change, so the records' locations are known", dead...)
 			return
 		}
 

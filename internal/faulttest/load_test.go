@@ -16,6 +16,8 @@ import (
 const (
 	sharedKeyCount = 12
 	clientsPerNode = 2
+	// largeKeyInterval makes every fourth shared or idle record large.
+	largeKeyInterval = 4
 	// maxThinkTime and idleRecordInterval pace the clients of shared keys and
 	// the writer of idle records.
 	maxThinkTime       = 20 * time.Millisecond
@@ -43,11 +45,18 @@ type load struct {
 
 func newKey(prefix string) string { return fmt.Sprintf("%s-%08d", prefix, newID()) }
 
+func newLoadKey(prefix string, index int) string {
+	if index%largeKeyInterval == 0 {
+		return newKey(call.LargeKeyPrefix + prefix)
+	}
+	return newKey(prefix)
+}
+
 func (c *cluster) startLoad() {
 	l := &load{cluster: c}
 	c.load = l
-	for range sharedKeyCount {
-		l.sharedKeys = append(l.sharedKeys, newKey("shared"))
+	for index := range sharedKeyCount {
+		l.sharedKeys = append(l.sharedKeys, newLoadKey("shared", index))
 	}
 	for _, n := range c.nodes {
 		for range clientsPerNode {
@@ -107,7 +116,9 @@ func (l *load) drawRequest(key string, view clientView) call.Request {
 		}
 		return request
 	case call.Set:
-		request.Value = newValue()
+		if request.Value = newValue(); call.IsLargeKey(key) && rand.IntN(4) > 0 {
+			request.PaddingID = newID()
+		}
 	case call.CompareAndSwap:
 		request.Value, request.Expected = newValue(), view.value
 	case call.Expire:
@@ -145,7 +156,7 @@ func (l *load) writeIdleRecords() {
 	for index := 0; index < maxIdleRecords && !l.isStopped.Load(); index++ {
 		// Later records come more slowly, so that they span a long scenario too.
 		time.Sleep(idleRecordInterval * time.Duration(1+index/40))
-		key := newKey("idle")
+		key := newLoadKey("idle", index)
 		last := pickOne([]call.Request{
 			{Action: call.Increment},
 			{Action: call.Delete},
@@ -155,9 +166,21 @@ func (l *load) writeIdleRecords() {
 		})
 		last.Key = key
 		l.clients.Go(func() {
-			pickOne(l.cluster.nodes).execute(call.Request{Action: call.Set, Key: key, Value: newValue()})
+			pickOne(l.cluster.nodes).createIdleRecord(key)
 			pickOne(l.cluster.nodes).execute(last)
 		})
+	}
+}
+
+// createIdleRecord follows the write of a large record with small changes.
+func (n *node) createIdleRecord(key string) {
+	if !call.IsLargeKey(key) {
+		n.execute(call.Request{Action: call.Set, Key: key, Value: newValue()})
+		return
+	}
+	n.execute(call.Request{Action: call.Set, Key: key, Value: newValue(), PaddingID: newID()})
+	for range 1 + rand.IntN(3) {
+		n.execute(call.Request{Action: call.Increment, Key: key})
 	}
 }
 

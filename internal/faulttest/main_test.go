@@ -5,6 +5,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -21,12 +22,25 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	raiseParallelism()
 	logging.Disable()
 	exitCode, err := buildAndRun(m)
 	if err != nil {
 		log.Fatal(err)
 	}
 	os.Exit(exitCode)
+}
+
+// raiseParallelism runs more scenarios at once than a small machine has cores,
+// unless -parallel is given. A scenario mostly waits for timeouts, and uses about
+// half a core.
+func raiseParallelism() {
+	const flagName, minParallelism = "test.parallel", 3
+	isSet := false
+	flag.Visit(func(visited *flag.Flag) { isSet = isSet || visited.Name == flagName })
+	if !isSet {
+		_ = flag.Set(flagName, strconv.Itoa(max(minParallelism, runtime.GOMAXPROCS(0)))) // fails only for an unknown flag
+	}
 }
 
 func buildAndRun(m *testing.M) (exitCode int, err error) {

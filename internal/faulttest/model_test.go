@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -17,6 +18,8 @@ const clockTolerance = 20 * time.Millisecond
 type recordState struct {
 	// value is 0 if the record does not exist.
 	value int64
+	// paddingID is 0 if the record has no padding.
+	paddingID int64
 	// expiry and lock are the operations that set them, or nil.
 	expiry, lock  *operation
 	lastLockToken string
@@ -43,7 +46,7 @@ func (s recordState) listSuccessors(o *operation) (successors []any) {
 			found := s
 			found.expiry, found.lock = expiry, lock
 			if expiry != s.expiry {
-				found.value = 0
+				found.value, found.paddingID = 0, 0
 			}
 			if next, isLegal := found.applyOperation(o); isLegal {
 				successors = append(successors, next)
@@ -88,7 +91,7 @@ func (s recordState) applyOperation(o *operation) (next recordState, isLegal boo
 		next.lastLockToken = o.Reply.LockToken
 		return next, o.Reply.IsApplied && o.Reply.LockToken > s.lastLockToken
 	}
-	return next, o.Reply.Value == expected.Value && o.Reply.IsApplied == expected.IsApplied
+	return next, o.Reply.Value == expected.Value && o.Reply.PaddingID == expected.PaddingID && o.Reply.IsApplied == expected.IsApplied
 }
 
 func (s recordState) applyAcquire(o *operation) (next recordState, isLegal bool) {
@@ -108,9 +111,9 @@ func (s recordState) applyAcquire(o *operation) (next recordState, isLegal bool)
 func (s recordState) applyToContents(o *operation) (next recordState, expected call.Reply) {
 	switch request, exists := o.Request, s.value != 0; request.Action {
 	case call.Get:
-		expected.Value = s.value
+		expected.Value, expected.PaddingID = s.value, s.paddingID
 	case call.Set:
-		s.value = request.Value
+		s.value, s.paddingID = request.Value, cmp.Or(request.PaddingID, s.paddingID)
 	case call.Increment, call.Update:
 		s.value++
 		expected.Value = s.value
@@ -119,7 +122,7 @@ func (s recordState) applyToContents(o *operation) (next recordState, expected c
 			s.value = request.Value
 		}
 	case call.Delete:
-		s.value, s.expiry, expected.IsApplied = 0, nil, exists
+		s.value, s.paddingID, s.expiry, expected.IsApplied = 0, 0, nil, exists
 	case call.Expire:
 		if expected.IsApplied = exists; exists {
 			s.expiry = o

@@ -68,11 +68,10 @@ type network struct {
 	nodes     map[string]*node
 	links     map[link]linkState
 	trigger   *trigger
-	// heardAt and maxSilence describe the frames that each node sent on the control lane.
-	heardAt    map[*node]time.Time
-	maxSilence map[*node]time.Duration
-	// silenceResetAt belongs to the test's goroutine.
-	silenceResetAt time.Time
+	// heardAt and silences describe the frames that each node sent on the control
+	// lane. silences has the gaps that exceeded maxToleratedSilence.
+	heardAt  map[*node]time.Time
+	silences map[*node][]interval
 }
 
 func newNetwork(c *cluster) *network {
@@ -80,7 +79,7 @@ func newNetwork(c *cluster) *network {
 	require.NoError(c.t, err)
 	n := &network{
 		cluster: c, credentials: loaded, listeners: map[*node]net.Listener{}, nodes: map[string]*node{},
-		links: map[link]linkState{}, heardAt: map[*node]time.Time{}, maxSilence: map[*node]time.Duration{},
+		links: map[link]linkState{}, heardAt: map[*node]time.Time{}, silences: map[*node][]interval{},
 	}
 	n.healed = sync.NewCond(&n.mutex)
 	return n
@@ -197,7 +196,7 @@ func (n *network) observeMessage(transit message, isControl bool) (matched *trig
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if isControl {
-		n.maxSilence[transit.from] = max(n.maxSilence[transit.from], time.Since(n.heardAt[transit.from]))
+		n.silences[transit.from] = n.appendOpenSilence(n.silences[transit.from], transit.from)
 		n.heardAt[transit.from] = time.Now()
 	}
 	if n.trigger != nil && n.trigger.matches(transit) {
@@ -250,16 +249,23 @@ func (n *network) healLinks() {
 	n.healed.Broadcast()
 }
 
-// resetSilence starts the measurement that getMaxSilence reports.
+// resetSilence starts the measurement that listSilences reports.
 func (n *network) resetSilence() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	clear(n.maxSilence)
-	n.silenceResetAt = time.Now()
+	clear(n.silences)
 }
 
-func (n *network) getMaxSilence(sender *node) time.Duration {
+func (n *network) listSilences(sender *node) []interval {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return max(n.maxSilence[sender], time.Since(n.heardAt[sender]))
+	return n.appendOpenSilence(slices.Clone(n.silences[sender]), sender)
+}
+
+// appendOpenSilence appends the time since the last frame of sender, if it is too long.
+func (n *network) appendOpenSilence(silences []interval, sender *node) []interval {
+	if heardAt, found := n.heardAt[sender]; found && time.Since(heardAt) > maxToleratedSilence {
+		return append(silences, interval{heardAt, time.Now()})
+	}
+	return silences
 }

@@ -21,7 +21,10 @@ import (
 	"github.com/roamkv/roamkv/internal/freeport"
 )
 
-var processAttributes *syscall.SysProcAttr
+var (
+	processAttributes *syscall.SysProcAttr
+	startCommand      = (*exec.Cmd).Start
+)
 
 // nodeHost is the loopback address on which nodes listen.
 var nodeHost = freeport.Host
@@ -33,6 +36,9 @@ var portCursor atomic.Uint32
 // range is below that of other packages' tests, whose stopped nodes need theirs back.
 func pickAddress(t *testing.T) string {
 	const firstPort, portCount = 2000, 4000
+	// A concurrent fork would keep the probe's listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	portCursor.CompareAndSwap(0, rand.Uint32N(portCount))
 	for range portCount {
 		address := net.JoinHostPort(nodeHost, strconv.Itoa(firstPort+int(portCursor.Add(1)%portCount)))
@@ -49,6 +55,8 @@ type node struct {
 	cluster    *cluster
 	name       string
 	isEmbedded bool
+	// scalesProcessors leaves GOMAXPROCS to 'roamkv serve', as in production.
+	scalesProcessors bool
 	// address is that of the node's proxy, which the node advertises.
 	address string
 	// isRetired keeps repairAll from starting the node.
@@ -105,10 +113,12 @@ func (n *node) start() {
 	require.NoError(t, err)
 	defer logFile.Close()
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, processAttributes
-	p.command.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}
+	if p.command.Env = []string{"GORACE=halt_on_error=1"}; !n.scalesProcessors {
+		p.command.Env = append(p.command.Env, "GOMAXPROCS=2")
+	}
 	p.admin, err = admin.NewClient(admin.ClientConfig{Address: p.httpAddress})
 	require.NoError(t, err)
-	require.NoError(t, p.command.Start())
+	require.NoError(t, startCommand(p.command))
 	n.process.Store(p)
 
 	c.goroutines.Go(func() {
@@ -122,8 +132,6 @@ func (n *node) start() {
 
 func (n *node) maintainConnection(p *process, address string) {
 	for ; p.isRunning(); time.Sleep(pollInterval) {
-		// An earlier dial could reach pickAddress's listener, which a concurrent
-		// fork keeps open until its exec.
 		if n.getStatus().Self.Name != n.name {
 			continue
 		}

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,16 +74,27 @@ func TestRestartEachReplicaAsSoonAsReady(t *testing.T) {
 	}
 }
 
+// With few partitions, the restarts follow each other closely.
+func TestRestartEachReplicaTwiceAsSoonAsReady(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, clusterOptions{nodeCount: nodeCount}, func(c *cluster) {
+				for _, n := range slices.Repeat(c.nodes, 2) {
+					n.kill()
+					n.start()
+					n.waitUntilReady()
+				}
+			})
+		})
+	}
+}
+
 func TestRestartAllNodes(t *testing.T) {
 	t.Parallel()
 	for _, change := range restartChanges {
 		t.Run(change.name, func(t *testing.T) {
-			// With memory durability, a crash can lose one copy of a write and the bad disk the other.
-			var options clusterOptions
-			if change.name != "same disk" && change.name != "new address" {
-				options.durability = roamkv.DiskDurability
-			}
-			runScenario(t, options, func(c *cluster) {
+			runScenario(t, clusterOptions{}, func(c *cluster) {
 				// The changed node is the leader, and then a node that is no coordinator.
 				for _, isLeader := range []bool{true, false} {
 					changed := c.findLeader()
@@ -93,6 +105,10 @@ func TestRestartAllNodes(t *testing.T) {
 					changed.saveDisk()
 					c.repairAll()
 					c.waitForProgress()
+					if c.options.durability == roamkv.MemoryDurability {
+						// The other copy of its last writes must be synced before that node crashes.
+						changed.kill()
+					}
 					c.killAll()
 					change.inject(changed)
 					c.repairAll()

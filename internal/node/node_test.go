@@ -77,8 +77,9 @@ func TestCloseReturnsOnHungDisk(t *testing.T) {
 	written := make(chan error)
 	go func() { written <- hung.Set(t.Context(), "key", "value") }()
 	<-syncStarted
+	require.Eventually(t, func() bool { return node.From(hung).Stats().Storage.Keys == 1 }, testcluster.Timeout, testcluster.PollInterval)
 	require.ErrorContains(t, hung.Close(), "the disk did not respond")
-	require.Error(t, <-written)
+	require.ErrorIs(t, <-written, roamkv.ErrOutcomeUnknown, "the write is in the log, and may reach the disk")
 
 	close(resumed)
 	require.Eventually(t, func() bool {

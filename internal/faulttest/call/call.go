@@ -50,7 +50,9 @@ type Request struct {
 	RequestID  string `json:",omitempty"`
 	Generation uint64 `json:",omitempty"`
 	// Value is what Set and CompareAndSwap write, and names the holder of a Lock.
-	Value      int64         `json:",omitempty"`
+	Value int64 `json:",omitempty"`
+	// PaddingID, if not 0, makes Set also write that padding.
+	PaddingID  int64         `json:",omitempty"`
 	Expected   int64         `json:",omitempty"`
 	LockToken  string        `json:",omitempty"`
 	TimeToLive time.Duration `json:",omitempty"`
@@ -61,6 +63,8 @@ type Reply struct {
 	Outcome Outcome
 	// Value is the field after Get, Increment or Update, or 0 if it is absent.
 	Value int64 `json:",omitempty"`
+	// PaddingID is that of the padding that Get found, or 0.
+	PaddingID int64 `json:",omitempty"`
 	// IsApplied is the result of CompareAndSwap, Delete, Expire, Lock and Unlock.
 	IsApplied bool   `json:",omitempty"`
 	Token     uint64 `json:",omitempty"`

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,8 +97,11 @@ func executeByKey(ctx context.Context, node *roamkv.Node, request call.Request, 
 	key, id, value := request.Key, roamkv.WithRequestID(request.RequestID), formatValue(request.Value)
 	switch request.Action {
 	case call.Get:
-		reply.Value, err = parseValue(node.Get(ctx, key))
+		*reply, err = parseRecord(node.Get(ctx, key))
 	case call.Set:
+		if request.PaddingID != 0 {
+			return node.SetFields(ctx, key, buildPaddedFields(request), id)
+		}
 		err = node.SetField(ctx, key, call.FieldName, value, id)
 	case call.Increment:
 		reply.Value, err = node.Increment(ctx, key, call.FieldName, 1, id)
@@ -127,8 +129,11 @@ func executeByHandle(ctx context.Context, handle *roamkv.Handle, request call.Re
 	value := formatValue(request.Value)
 	switch request.Action {
 	case call.Get:
-		reply.Value, err = parseValue(handle.Get(ctx))
+		*reply, err = parseRecord(handle.Get(ctx))
 	case call.Set:
+		if request.PaddingID != 0 {
+			return handle.SetFields(ctx, buildPaddedFields(request))
+		}
 		err = handle.SetField(ctx, call.FieldName, value)
 	case call.Increment:
 		reply.Value, err = handle.Increment(ctx, call.FieldName, 1)
@@ -163,10 +168,15 @@ func newIncrementClosure(reply *call.Reply) func(*roamkv.Draft) error {
 
 func formatValue(value int64) string { return strconv.FormatInt(value, 10) }
 
-func parseValue(record roamkv.Record, err error) (int64, error) {
+func buildPaddedFields(request call.Request) map[string]string {
+	return map[string]string{call.FieldName: formatValue(request.Value), call.PaddingFieldName: call.BuildPadding(request.PaddingID)}
+}
+
+func parseRecord(record roamkv.Record, err error) (call.Reply, error) {
 	if err != nil {
-		return 0, err
+		return call.Reply{}, err
 	}
-	text, _ := record.Field(call.FieldName)
-	return strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
+	value, _ := record.Field(call.FieldName)
+	padding, _ := record.Field(call.PaddingFieldName)
+	return call.ParseFields(value, padding)
 }
