@@ -8,25 +8,29 @@ import (
 	"time"
 )
 
-// This file fits GOGC to the heap. Go's default lets garbage double the heap.
-// Most of a node's heap is values, which the collector does not scan, so
-// collecting a large heap more often costs little. See journal/memory.md.
+// This file fits GOGC to the heap and the load. Go's default lets garbage double
+// the heap. The collector's CPU time is proportional to the allocation rate
+// divided by GOGC, so a node far below its peak can afford a low value. See
+// journal/memory.md.
 
 const (
-	heapSampleInterval = 250 * time.Millisecond
-	// Garbage may reach garbageBytes, within these percentages of the live heap.
-	garbageBytes               = 32 << 20
+	heapSampleInterval         = time.Second
 	minGCPercent, maxGCPercent = 15, 100
+	// minGarbageBytes is too little memory to be worth more frequent collections.
+	minGarbageBytes = 32 << 20
+	// allocationRatePerPercent, in bytes per second, limits the collector to
+	// about a twentieth of a core until GOGC reaches maxGCPercent.
+	allocationRatePerPercent = 1 << 20
 	// gcPercentStep makes changes rare, because each one stops the world.
 	gcPercentStep = 5
 )
 
-func computeGCPercent(liveBytes uint64) int {
-	percent := 100 * garbageBytes / max(liveBytes, 1) / gcPercentStep * gcPercentStep
-	return int(min(max(percent, minGCPercent), maxGCPercent))
+func computeGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
+	percent := max(100*minGarbageBytes/max(liveBytes, 1), allocatedBytesPerSecond/allocationRatePerPercent)
+	return int(min(max(percent-percent%gcPercentStep, minGCPercent), maxGCPercent))
 }
 
-// ScaleGCPercent lowers GOGC as the heap grows, until ctx ends. It does nothing
+// ScaleGCPercent adjusts GOGC, up to Go's default, until ctx ends. It does nothing
 // if the environment sets GOGC. It affects the whole process, so only a main
 // function may call it.
 func ScaleGCPercent(ctx context.Context) {
@@ -36,17 +40,26 @@ func ScaleGCPercent(ctx context.Context) {
 	defer debug.SetGCPercent(maxGCPercent)
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := maxGCPercent; ; {
+	for percent, previous := maxGCPercent, readHeapSample(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		metrics.Read(liveHeap)
-		if next := computeGCPercent(liveHeap[0].Value.Uint64()); next != current {
-			current = next
-			debug.SetGCPercent(next)
+		sample := readHeapSample()
+		rate := float64(sample.allocatedBytes-previous.allocatedBytes) / heapSampleInterval.Seconds()
+		if next := computeGCPercent(sample.liveBytes, uint64(rate)); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
 		}
+		previous = sample
 	}
+}
+
+type heapSample struct{ liveBytes, allocatedBytes uint64 }
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return heapSample{liveBytes: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64()}
 }

@@ -8,8 +8,14 @@ import (
 
 func TestGCPercentFallsAsHeapGrows(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{
-		0: maxGCPercent, garbageBytes: maxGCPercent, 2 * garbageBytes: 50, 3 * garbageBytes: 30, 1 << 40: minGCPercent,
+		0: maxGCPercent, minGarbageBytes: maxGCPercent, 2 * minGarbageBytes: 50, 3 * minGarbageBytes: 30, 1 << 40: minGCPercent,
 	} {
-		assert.Equal(t, expected, computeGCPercent(liveBytes), "%d live bytes", liveBytes)
+		assert.Equal(t, expected, computeGCPercent(liveBytes, 0), "%d live bytes", liveBytes)
+	}
+}
+
+func TestGCPercentRisesWithAllocationRate(t *testing.T) {
+	for multiple, expected := range map[uint64]int{1: minGCPercent, 42: 40, 1000: maxGCPercent} {
+		assert.Equal(t, expected, computeGCPercent(1<<40, multiple*allocationRatePerPercent))
 	}
 }

@@ -28,7 +28,7 @@ func (l *Layer) newMemoryError() error {
 
 // estimateSize returns the heap bytes that e keeps alive.
 func (e *entry) estimateSize() int64 {
-	const overheadBytes = 288
+	const overheadBytes = 224
 	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata))
 }
 
