@@ -46,11 +46,11 @@ Simulated time until the leader's record was written again, and healthy members 
 
 | Handshake | Seed | Before | After |
 |---|---|---|---|
-| 1.5 ms | 1 | 1.68 s, **68 expelled** | 1.67 s |
-| 1.5 ms | 2 | 1.68 s, **48 expelled**, and a partition then waited for the dead node (R8) | 1.71 s |
-| 1.5 ms | 3 | 1.66 s | 1.69 s |
-| 2.5 ms | 1 | 1.79 s | 1.67 s |
-| 2.5 ms | 2 | 1.65 s | 1.70 s |
+| 1.5 ms | 1 | 1.68 s, **68 expelled** | 1.72 s |
+| 1.5 ms | 2 | 1.68 s, **48 expelled**, and a partition then waited for the dead node (R8) | 1.79 s |
+| 1.5 ms | 3 | 1.66 s | 1.70 s |
+| 2.5 ms | 1 | 1.79 s | 1.69 s |
+| 2.5 ms | 2 | 1.65 s | 1.71 s |
 | 2.5 ms | 3 | **2.72 s, 10 expelled** | 1.68 s |
 
 The model does not reach 3.9 s: it has no CPU queue other than that of the handshakes. The 11 expulsions of the real run fell outside its traffic, so this is not their cause.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,9 @@ has lost its disk, needs only 'roamkv serve'.
 		}
 		if options.Nodes < 1 || options.Partitions < 1 {
 			return withExitCode(exitUsage, fmt.Errorf("--nodes is %d and --partitions is %d, but both must be positive", options.Nodes, options.Partitions))
+		}
+		if options.Nodes > 1 && len(options.Coordinators) == 0 {
+			return withExitCode(exitUsage, errors.New("--coordinators is missing; give the names of the first nodes, as in --coordinators edge-1,edge-2,edge-3"))
 		}
 		settings.Node.Logger = settings.NewLogger(command.ErrOrStderr())
 		if err := roamkv.CreateCluster(settings.Node, options); err != nil {

@@ -233,7 +233,7 @@ log_level = "debug"
 	requireExitCode(t, exitSuccess, "credentials", "create", filepath.Join(directory, "credentials"))
 	require.NotContains(t, requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0)), "secret")
 	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0,edge-1,edge-2"}
-	require.Contains(t, requireExitCode(t, exitFailure, "init", "--config", getConfigFile(0)), "expected the names of 3 of the 3 initial nodes")
+	require.Contains(t, requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0)), "--coordinators is missing")
 	requireExitCode(t, exitSuccess, initArguments...)
 	require.Contains(t, requireExitCode(t, exitFailure, initArguments...), "already belongs to a cluster")
 

@@ -172,6 +172,10 @@ var membershipMutations = []mutation{
 		forceFalse("membership/directory.go", "change.MarkerIndex != s.Marked.Index"),
 	},
 	{
+		"M6 recovery keeps reports that precede its directory", "membership.TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain",
+		replaceText("membership/recovery.go", "c.selectLog(); !hasMarker", "c.selectLog(); false && !hasMarker"),
+	},
+	{
 		"M6 a wiped coordinator skips recovery", "membership.TestWipedCoordinatorDoesNotSkipRecovery",
 		forceTrue("membership/discovery.go", "own.Incarnation == l.member.incarnation"),
 	},

@@ -253,11 +253,3 @@ func TestEvictionReachesIdleRecords(t *testing.T) {
 		require.Less(t, n.process.core.Stats().Ownership.Loads, uint64(20), "the busy record was evicted instead of the idle ones")
 	})
 }
-
-// In these schedules a restarted coordinator collects its reports, and only then
-// learns of a configuration that none of them contains.
-func TestRecoveringCoordinatorRequestsOutdatedReportsAgain(t *testing.T) {
-	for _, seed := range []uint64{10363819, 10948452} {
-		require.NoError(t, Run(seed, nil).Err)
-	}
-}
