@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/credentials"
@@ -79,6 +80,7 @@ type ClusterOptions struct {
 	// AwaitedBackup is the id of a backup, which 'roamkv restore --check' prints.
 	// If it is not empty, the cluster accepts that backup, and operations wait
 	// and fail with [ErrUnavailable] until 'roamkv restore' has written all of it.
+	// Its fencing tokens are above those of the cluster that was backed up.
 	AwaitedBackup string
 }
 
@@ -113,12 +115,28 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 	if durability != DiskDurability && durability != MemoryDurability {
 		return clustermap.Settings{}, fmt.Errorf("config: Durability is %q, but must be %q or %q", durability, DiskDurability, MemoryDurability)
 	}
+	firstHomeTerm, err := o.computeFirstHomeTerm()
+	if err != nil {
+		return clustermap.Settings{}, fmt.Errorf("config: AwaitedBackup: %w", err)
+	}
 	return clustermap.Settings{
 		PartitionCount:   uint32(cmp.Or(o.Partitions, defaultPartitionCount)),
 		InitialNodeCount: uint32(cmp.Or(o.Nodes, defaultNodeCount)),
 		MemoryDurability: durability == MemoryDurability,
-		FirstHomeTerm:    ownership.GetTerm(o.TokenFloor) + 1,
+		FirstHomeTerm:    firstHomeTerm,
 		AwaitedBackup:    o.AwaitedBackup,
 		NodesPerVoter:    uint32(o.NodesPerVoter),
 	}, nil
+}
+
+func (o ClusterOptions) computeFirstHomeTerm() (uint64, error) {
+	term := ownership.GetTerm(o.TokenFloor) + 1
+	if o.AwaitedBackup == "" {
+		return term, nil
+	}
+	id, err := clustermap.ParseBackupID(o.AwaitedBackup)
+	if maxTerm := ownership.GetTerm(maxTokenFloor); err == nil && uint64(id.FloorTerm) > maxTerm {
+		err = fmt.Errorf("the backup's floor is term %d, and the limit is %d", id.FloorTerm, maxTerm)
+	}
+	return max(term, id.ComputeFirstHomeTerm(time.Now())), err
 }

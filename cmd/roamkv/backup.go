@@ -59,18 +59,17 @@ are from different moments. The file is not encrypted, and only its owner can re
 }
 
 func printSummary(command *cobra.Command, summary backup.Summary) error {
-	origin := summary.GetOrigin()
 	result := struct {
 		ID string `json:"id"`
 		backup.Summary
-	}{origin.BackupID, summary}
+	}{summary.FormatID(), summary}
 	return printResult(command, result, func(output io.Writer) error {
 		rows := newTable(output)
+		rows.addRow("Id", result.ID)
 		rows.addRow("Cluster", summary.ClusterID)
 		rows.addRow("Started", summary.StartedAt.Format(time.RFC3339))
 		rows.addRow("Finished", summary.FinishedAt.Format(time.RFC3339))
 		rows.addRow("Records", summary.RecordCount)
-		rows.addRow("Flags of init", origin.FormatInitFlags())
 		return rows.flush()
 	})
 }
@@ -79,10 +78,10 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Write the records of a backup to a new cluster",
-		Long: `Write the records of a backup to a new cluster. Create that cluster with the flags of
-'roamkv init' that 'roamkv restore --check FILE' prints. It then accepts only this backup,
-keeps fencing tokens rising, and serves no client until the restore has finished. If a
-restore is interrupted, repeat it.`,
+		Long: `Write the records of a backup to a new cluster. Create that cluster with
+'roamkv init --restore ID', where ID is what 'roamkv restore --check FILE' prints. It then
+accepts only this backup, keeps fencing tokens rising, and serves no client until the restore
+has finished. If a restore is interrupted, repeat it.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,10 +53,10 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", path), "--overwrite")
 	require.Contains(t, runTransfer(t, exitUsage, sourceReader, "backup", "--overwrite", filepath.Dir(path)), "not a regular file")
 	require.NoError(t, json.Unmarshal([]byte(runTransfer(t, exitSuccess, sourceReader, "backup", "--json", "--overwrite", path)), &summary))
-	require.Contains(t, runTransfer(t, exitSuccess, sourceReader, "restore", "--check", path), summary.GetOrigin().FormatInitFlags())
-	require.Contains(t, runTransfer(t, exitNegative, sourceWriter, "restore", path), fmt.Sprint("--token-floor ", summary.TokenFloor))
+	require.Contains(t, runTransfer(t, exitSuccess, sourceReader, "restore", "--check", path), summary.FormatID())
+	require.Contains(t, runTransfer(t, exitNegative, sourceWriter, "restore", path), "--restore "+summary.FormatID())
 
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.GetOrigin()).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.FormatID()).Node(0)
 	targetReader, targetWriter := serveWithPasswords(t, target)
 	require.Contains(t, runTransfer(t, exitFailure, targetReader, "restore", path), "read-only password")
 	contents, err := os.ReadFile(path)

@@ -58,5 +58,5 @@ has lost its disk, needs only 'roamkv serve'.
 
 func addRestoreFlags(command *cobra.Command, awaitedBackup *string, tokenFloor *uint64) {
 	command.Flags().StringVar(awaitedBackup, "restore", "", "serve no client until the backup with this `id` is restored; 'roamkv restore --check' prints it")
-	command.Flags().Uint64Var(tokenFloor, "token-floor", 0, "make every fencing token higher than this; 'roamkv restore --check' prints it")
+	command.Flags().Uint64Var(tokenFloor, "token-floor", 0, "make every fencing token higher than this, for a cluster that replaces another")
 }

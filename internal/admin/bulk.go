@@ -3,15 +3,12 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // Terms describes the home terms of a cluster, which order its fencing tokens (O1).
@@ -36,56 +33,29 @@ func (c *Client) ReadPage(ctx context.Context, clusterID string, cursor bulk.Cur
 	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
 }
 
-// Origin identifies the backup that a batch is from. It is zero for an import.
-type Origin struct {
-	BackupID   string
-	TokenFloor uint64
+// WriteBatch calls [bulk.WriteBatch] on the node, if its cluster awaits the backup
+// with backupID. For an import, backupID is empty and the cluster must await none.
+func (c *Client) WriteBatch(ctx context.Context, backupID string, batch *bulk.Batch) (bulk.Outcome, error) {
+	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", url.Values{"backup_id": {backupID}}, string(batch.Encode()))
 }
 
-// FormatInitFlags returns the flags of 'roamkv init' for a cluster that accepts the backup.
-func (o Origin) FormatInitFlags() string {
-	return fmt.Sprintf("--restore %s --token-floor %d", o.BackupID, o.TokenFloor)
-}
-
-func (o Origin) encodeQuery() url.Values {
-	return url.Values{"backup_id": {o.BackupID}, "token_floor": {strconv.FormatUint(o.TokenFloor, 10)}}
-}
-
-func parseOrigin(query url.Values) (Origin, error) {
-	tokenFloor, err := parseParameter(query, "token_floor", 0, func(text string) (uint64, error) {
-		return strconv.ParseUint(text, 10, 64)
-	})
-	return Origin{BackupID: query.Get("backup_id"), TokenFloor: tokenFloor}, err
-}
-
-// checkCluster requires a cluster that awaits exactly this backup, or none for an
-// import, and that issues only fencing tokens above the floor.
-func (o Origin) checkCluster(settings clustermap.Settings) error {
-	var problem string
-	switch {
-	case o.BackupID == "" && settings.AwaitedBackup != "":
-		return newError(CodeRefused, "this cluster accepts no other writes until backup %s is restored", settings.AwaitedBackup)
-	case o.BackupID != "" && settings.AwaitedBackup == "":
-		problem = "this cluster has finished its restore or never awaited one, so its clients may have deleted keys of the backup"
-	case o.BackupID != settings.AwaitedBackup:
-		problem = fmt.Sprintf("this cluster awaits backup %s, not %s", settings.AwaitedBackup, o.BackupID)
-	case settings.FirstHomeTerm <= ownership.GetTerm(o.TokenFloor):
-		problem = "this cluster could repeat fencing tokens of the cluster that was backed up"
-	default:
-		return nil
-	}
-	return newError(CodeRefused, "%s; to restore this backup, create a new cluster with 'roamkv init %s'", problem, o.FormatInitFlags())
-}
-
-// WriteBatch calls [bulk.WriteBatch] on the node, unless its cluster does not accept origin.
-func (c *Client) WriteBatch(ctx context.Context, origin Origin, batch *bulk.Batch) (bulk.Outcome, error) {
-	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", origin.encodeQuery(), string(batch.Encode()))
-}
-
-// EndRestore lets clients into a cluster that has every record of origin. It is safe to repeat.
-func (c *Client) EndRestore(ctx context.Context, origin Origin) error {
-	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", origin.encodeQuery(), "")
+// EndRestore lets clients into a cluster that has every record of the backup. It is safe to repeat.
+func (c *Client) EndRestore(ctx context.Context, backupID string) error {
+	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", url.Values{"backup_id": {backupID}}, "")
 	return err
+}
+
+func checkBackupID(backupID, awaitedID string) error {
+	const advice = "to restore this backup, create a new cluster with 'roamkv init --restore %s'"
+	switch {
+	case backupID == awaitedID:
+		return nil
+	case backupID == "":
+		return newError(CodeRefused, "this cluster accepts no other writes until backup %s is restored", awaitedID)
+	case awaitedID == "":
+		return newError(CodeRefused, "this cluster has finished its restore or never awaited one, so its clients may have deleted keys of the backup; "+advice, backupID)
+	}
+	return newError(CodeRefused, "this cluster awaits backup %s; "+advice, awaitedID, backupID)
 }
 
 // getReadyMap returns the map of a node that is a member of a serving cluster.
@@ -125,10 +95,7 @@ func (s *Server) readPage(request *http.Request) (any, error) {
 }
 
 func (s *Server) writeBatch(request *http.Request) (any, error) {
-	origin, err := parseOrigin(request.URL.Query())
-	if err != nil {
-		return nil, err
-	}
+	backupID := request.URL.Query().Get("backup_id")
 	encoded, err := io.ReadAll(request.Body)
 	if err != nil {
 		return nil, newError(CodeInvalid, "read the batch, of at most %d bytes: %v", bulk.MaxBatchBytes, err)
@@ -141,22 +108,19 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := origin.checkCluster(current.Settings); err != nil {
+	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
 	}
-	return bulk.WriteBatch(s.node, batch, origin.BackupID != ""), nil
+	return bulk.WriteBatch(s.node, batch, backupID != ""), nil
 }
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
-	origin, err := parseOrigin(request.URL.Query())
-	if err != nil {
-		return nil, err
-	}
+	backupID := request.URL.Query().Get("backup_id")
 	current, err := s.getReadyMap()
 	if err != nil || current.Settings.AwaitedBackup == "" {
 		return struct{}{}, err
 	}
-	if err := origin.checkCluster(current.Settings); err != nil {
+	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
 	}
 	return struct{}{}, s.node.EndRestore(request.Context())

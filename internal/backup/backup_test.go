@@ -50,7 +50,7 @@ func restoreBackup(t *testing.T, file *backup.File, target *roamkv.Node) backup.
 // loadRecords writes recordCount strings, and returns them by key.
 func loadRecords(t *testing.T, target *roamkv.Node, recordCount, valueBytes int) map[string]string {
 	values := map[string]string{}
-	must(backup.Load(t.Context(), backuptest.Connect(t, target), admin.Origin{}, func(_ context.Context, send func(*bulk.Batch) error) error {
+	must(backup.Load(t.Context(), backuptest.Connect(t, target), "", func(_ context.Context, send func(*bulk.Batch) error) error {
 		batch := new(bulk.Batch)
 		for index := range recordCount {
 			key := fmt.Sprint("device:", index)
@@ -103,7 +103,7 @@ func TestRestoreKeepsContentsExpiryAndLocks(t *testing.T) {
 	require.NoError(t, handle.Set(ctx, "still held"))
 	require.Equal(t, source.Config(0).Name, must(writer.Locate(ctx, "hash"))(t).Owner, "a backup must move nothing")
 
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
 	require.Equal(t, backup.Report{WrittenCount: 7}, restoreBackup(t, file, target.Node(0)))
 	target.RestartAll()
 	reader := target.Node(1)
@@ -129,15 +129,12 @@ func TestTokensRiseAboveThoseIssuedAfterTheBackup(t *testing.T) {
 	oldToken := must(source.Node(0).Acquire(ctx, "key"))(t).Token()
 	oldLock := must(source.Node(0).Lock(ctx, "key", "lock", "worker", time.Hour))(t)
 
-	lowOrigin := file.Summary.GetOrigin()
-	lowOrigin.TokenFloor--
-	tooLow := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, lowOrigin).Node(0)
-	_, err := file.Restore(ctx, backuptest.Connect(t, tooLow), backuptest.IgnoreProgress)
-	require.ErrorContains(t, err, "could repeat fencing tokens")
-	require.ErrorContains(t, err, "roamkv init "+file.Summary.GetOrigin().FormatInitFlags())
-	require.Zero(t, node.From(tooLow).Stats().Storage.Keys)
+	unprepared := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	_, err := file.Restore(ctx, backuptest.Connect(t, unprepared), backuptest.IgnoreProgress)
+	require.ErrorContains(t, err, "roamkv init --restore "+file.Summary.FormatID())
+	requireValues(t, unprepared, nil)
 
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
 	require.Greater(t, must(target.Acquire(ctx, "key"))(t).Token(), oldToken)
 	require.Greater(t, must(target.Lock(ctx, "key", "lock", "worker", time.Hour))(t).Token, oldLock.Token)
@@ -167,7 +164,7 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expected := loadRecords(t, source, recordCount, 10)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
 
 	interrupted, interrupt := context.WithCancel(ctx)
 	defer interrupt()
@@ -178,8 +175,8 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	requireNoService(t, target.Node(1))
 	connection := backuptest.Connect(t, target.Node(2))
 	_, err = createBackup(t, source, backuptest.IgnoreProgress).Restore(ctx, connection, backuptest.IgnoreProgress)
-	require.ErrorContains(t, err, "this cluster awaits backup "+file.Summary.GetOrigin().BackupID)
-	_, err = connection.Client.WriteBatch(ctx, admin.Origin{}, new(bulk.Batch))
+	require.ErrorContains(t, err, "this cluster awaits backup "+file.Summary.FormatID())
+	_, err = connection.Client.WriteBatch(ctx, "", new(bulk.Batch))
 	require.ErrorContains(t, err, "accepts no other writes")
 
 	report := restoreBackup(t, file, target.Node(2))
@@ -201,7 +198,7 @@ func TestRestoreExceedingTheMemoryLimit(t *testing.T) {
 	expected := loadRecords(t, source, 4000, 2000)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
 	options := testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = 1 << 20 }}
-	target := backuptest.StartCluster(t, options, file.Summary.GetOrigin()).Node(0)
+	target := backuptest.StartCluster(t, options, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
 	require.Zero(t, node.From(target).Stats().Ownership.OwnedRecords)
 	requireValues(t, target, expected)
@@ -217,11 +214,11 @@ func TestLargestRecordsAndSmallerLimits(t *testing.T) {
 	require.NoError(t, source.Set(t.Context(), "largest", expected["largest"]))
 	file := createBackup(t, source, backuptest.IgnoreProgress)
 
-	limited := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
+	limited := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
 	report := restoreBackup(t, file, limited)
 	requireNoService(t, limited)
 	require.Equal(t, backup.Report{WrittenCount: 3, TooLarge: backup.Skipped{Count: 1, ExampleKeys: []admin.Text{"largest"}}}, report)
-	target := backuptest.StartCluster(t, large, file.Summary.GetOrigin()).Node(0)
+	target := backuptest.StartCluster(t, large, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
 	requireValues(t, target, expected)
 }
@@ -248,7 +245,7 @@ func TestBackupUnderWritesAndCrashHasEveryAcknowledgedWrite(t *testing.T) {
 	countAtStart, crashed := acknowledgedCount.Load(), source.Internal(3)
 	file := createBackup(t, source.Node(0), func(string, int64, int64) { crashed.SetFilter(func(string, bool) bool { return true }) })
 	stopWriting()
-	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
+	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
 	restoreBackup(t, file, target)
 	requireValues(t, target, expected)
 	require.GreaterOrEqual(t, must(target.Increment(ctx, "counter", "count", 0))(t), countAtStart)
@@ -259,7 +256,7 @@ func TestRestoreSurvivesCrashOfAnotherNode(t *testing.T) {
 	source := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expected := loadRecords(t, source, 3000, 10)
 	file := createBackup(t, source, backuptest.IgnoreProgress)
-	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.GetOrigin())
+	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
 	must(file.Restore(t.Context(), backuptest.Connect(t, target.Node(0)), func(string, int64, int64) { target.Isolate(2) }))(t)
 	requireValues(t, target.Node(1), expected)
 }
@@ -282,7 +279,7 @@ func TestRecordsThatExpireBeforeTheRestoreAreNotWritten(t *testing.T) {
 	t.Parallel()
 	target := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 	expired, _ := record.Apply("", []record.Operation{record.Set("value", 1)}, record.Context{Now: 1}, make([]record.Result, 1))
-	report := must(backup.Load(t.Context(), backuptest.Connect(t, target), admin.Origin{}, func(_ context.Context, send func(*bulk.Batch) error) error {
+	report := must(backup.Load(t.Context(), backuptest.Connect(t, target), "", func(_ context.Context, send func(*bulk.Batch) error) error {
 		return send(&bulk.Batch{Entries: []bulk.Entry{{Key: "expired", Record: expired}}})
 	}))(t)
 	require.Equal(t, backup.Report{ExpiredCount: 1}, report)
@@ -298,6 +295,6 @@ func TestNodeRefusesInvalidRequests(t *testing.T) {
 	require.ErrorContains(t, err, `cluster_id is "another"`)
 	_, err = client.ReadPage(ctx, terms.ClusterID, bulk.Cursor{EndPartition: terms.PartitionCount + 1})
 	require.ErrorContains(t, err, "end_partition is at most")
-	_, err = client.WriteBatch(ctx, admin.Origin{}, &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
+	_, err = client.WriteBatch(ctx, "", &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
 	require.ErrorContains(t, err, "malformed record")
 }

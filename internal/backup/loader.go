@@ -40,14 +40,15 @@ type Report struct {
 }
 
 // Load writes the batches that produce passes to send, several at once, and
-// never overwrites a key. It writes nothing unless the cluster accepts origin.
+// never overwrites a key. It writes nothing unless the cluster awaits the backup
+// with backupID, or none if that is empty.
 // send is safe for concurrent use, and blocks while the cluster is busy.
-func Load(ctx context.Context, target Connection, origin admin.Origin, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
-	l := loader{target: target, origin: origin}
+func Load(ctx context.Context, target Connection, backupID string, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
+	l := loader{target: target, backupID: backupID}
 	if _, err := target.checkNode(ctx); err != nil {
 		return Report{}, err
 	}
-	// An empty batch checks the role and origin, even if there are no records.
+	// An empty batch checks the role and backupID, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
 	}
@@ -64,8 +65,8 @@ func Load(ctx context.Context, target Connection, origin admin.Origin, produce f
 }
 
 type loader struct {
-	target Connection
-	origin admin.Origin
+	target   Connection
+	backupID string
 
 	mutex  sync.Mutex
 	report Report
@@ -77,7 +78,7 @@ func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
 	for {
 		var outcome bulk.Outcome
 		err := l.target.retryCall(ctx, func(ctx context.Context) (err error) {
-			outcome, err = l.target.Client.WriteBatch(ctx, l.origin, batch)
+			outcome, err = l.target.Client.WriteBatch(ctx, l.backupID, batch)
 			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(batch.Entries) {
 				return &admin.Error{Code: admin.CodeUnavailable, Message: outcome.Failure}
 			}

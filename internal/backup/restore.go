@@ -2,14 +2,14 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 
-	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/bulk"
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // File is an open backup that has been verified.
@@ -38,22 +38,24 @@ func Open(ctx context.Context, path string, progress Progress) (*File, error) {
 // its clients in, unless a record was too large. It continues an earlier Restore
 // that did not get that far.
 func (f *File) Restore(ctx context.Context, target Connection, progress Progress) (Report, error) {
-	origin := f.Summary.GetOrigin()
-	report, err := Load(ctx, target, origin, func(_ context.Context, send func(*bulk.Batch) error) error {
+	backupID := f.Summary.FormatID()
+	report, err := Load(ctx, target, backupID, func(_ context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, send)
 		return err
 	})
 	if err != nil || report.TooLarge.Count > 0 {
 		return report, err
 	}
-	return report, target.retryCall(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, origin) })
+	return report, target.retryCall(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, backupID) })
 }
 
-// GetOrigin returns what a cluster must be created with to accept the backup.
-func (s Summary) GetOrigin() admin.Origin {
-	const idBytes = 8
-	digest := sha256.Sum256(fmt.Append(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano()))
-	return admin.Origin{BackupID: hex.EncodeToString(digest[:idBytes]), TokenFloor: s.TokenFloor}
+// FormatID returns the id that a cluster must be created with to accept the backup.
+func (s Summary) FormatID() string {
+	return clustermap.BackupID{
+		FloorTerm:  uint32(ownership.GetTerm(s.TokenFloor)),
+		UnixMinute: uint32(s.StartedAt.Unix() / 60),
+		Digest:     crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano())),
+	}.String()
 }
 
 // Close closes the file.

@@ -66,7 +66,7 @@ func TestBackupOfEveryFormatRestores(t *testing.T) {
 			file, err := backup.Open(t.Context(), filepath.Join(extractFixture(t, format), backupFileName), backuptest.IgnoreProgress)
 			require.NoError(t, err)
 			defer file.Close()
-			target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.GetOrigin()).Node(0)
+			target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, file.Summary.FormatID()).Node(0)
 			_, err = file.Restore(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress)
 			require.NoError(t, err)
 			requireRecords(t, target)

@@ -12,7 +12,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/backup"
 	"github.com/roamkv/roamkv/internal/bulk"
 )
@@ -47,7 +46,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 	}
 	defer client.Close()
 	i := importer{client: client, pattern: pattern, progress: progress, report: Report{Skipped: map[string]backup.Skipped{}}}
-	loaded, err := backup.Load(ctx, target, admin.Origin{}, i.readSource)
+	loaded, err := backup.Load(ctx, target, "", i.readSource)
 	i.report.WrittenCount, i.report.ExistingCount = loaded.WrittenCount, loaded.ExistingCount
 	i.report.ExpiredCount += loaded.ExpiredCount
 	if tooLarge := i.report.Skipped[ReasonTooLarge]; loaded.TooLarge.Count > 0 {

@@ -30,8 +30,8 @@ func Connect(t testing.TB, served *roamkv.Node) backup.Connection {
 	return backup.Connection{Client: client, Timeout: 2 * testcluster.Timeout}
 }
 
-// StartCluster returns an empty cluster that awaits the backup of origin.
-func StartCluster(t testing.TB, options testcluster.Options, origin admin.Origin) *testcluster.Cluster {
+// StartCluster returns an empty cluster that awaits the backup with backupID.
+func StartCluster(t testing.TB, options testcluster.Options, backupID string) *testcluster.Cluster {
 	t.Helper()
 	const defaultPartitionCount = 7
 	cluster := testcluster.Start(t, options)
@@ -41,7 +41,7 @@ func StartCluster(t testing.TB, options testcluster.Options, origin admin.Origin
 	}
 	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{
 		Nodes: cluster.Len(), Coordinators: cluster.ListFirstCoordinators(), Partitions: cmp.Or(options.Partitions, defaultPartitionCount),
-		TokenFloor: origin.TokenFloor, AwaitedBackup: origin.BackupID,
+		AwaitedBackup: backupID,
 	}))
 	cluster.RestartAll()
 	cluster.WaitUntilSettled()
