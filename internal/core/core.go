@@ -92,9 +92,9 @@ func (c *Core) TickData() {
 	c.installAnnouncedMap()
 	now := c.host.Now().Monotonic
 	c.tickVoter()
-	c.tickOwner(now)
+	commitLatency := c.tickOwner(now)
 	c.gate.dropExpired(now-c.config.DeferTimeout, &c.counters)
-	c.checkPeers(now)
+	c.checkPeers(now, commitLatency)
 }
 
 // Map returns the newest map that the node knows, or nil before the first.

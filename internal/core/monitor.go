@@ -85,7 +85,7 @@ type peerMonitor struct {
 
 // checkPeers pings the silent peers once per PingInterval, and passes changes
 // in the set of unreachable ones to membership.
-func (c *Core) checkPeers(now time.Duration) {
+func (c *Core) checkPeers(now, commitLatency time.Duration) {
 	monitor := &c.monitor
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
@@ -96,7 +96,7 @@ func (c *Core) checkPeers(now time.Duration) {
 
 	var unreachable []clustermap.Incarnation
 	if current := c.installed.Load(); current.self != 0 {
-		monitor.nextCheckAt = now + c.config.PingInterval*time.Duration(current.clusterMap.GetSizeFactor())
+		monitor.nextCheckAt = now + c.getCheckInterval(current.clusterMap, commitLatency)
 		for index := range current.clusterMap.Members {
 			incarnation := current.clusterMap.Members[index].Incarnation
 			if incarnation != current.self && !c.probePeer(current, incarnation) {
@@ -109,6 +109,15 @@ func (c *Core) checkPeers(now time.Duration) {
 		monitor.unreachable = unreachable
 		c.control.unreachable.Store(new(slices.Clone(unreachable)))
 	}
+}
+
+// getCheckInterval grows with the cluster, and while all answers are slow. In
+// overload every pair would otherwise open a control connection for its pings,
+// and the handshakes would deepen the overload.
+func (c *Core) getCheckInterval(clusterMap *clustermap.Map, commitLatency time.Duration) time.Duration {
+	const latencyMargin, maxCongestionFactor = 4, 4
+	interval := c.config.PingInterval * time.Duration(clusterMap.GetSizeFactor())
+	return min(max(interval, latencyMargin*commitLatency), maxCongestionFactor*interval)
 }
 
 // probePeer pings a peer if it is silent, and reports whether it still counts

@@ -43,7 +43,8 @@ func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
 	return true
 }
 
-func (c *Core) tickOwner(now time.Duration) {
+// tickOwner returns the mean latency of the commits in flight, or 0.
+func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
@@ -54,11 +55,13 @@ func (c *Core) tickOwner(now time.Duration) {
 		}
 		owner.client.Tick()
 		owner.layer.Tick()
+		commitLatency = owner.client.GetMeanLatency()
 	}
 	c.expireWaitingRequests(now)
 	if c.isDraining.Load() {
 		c.isDrained.Store(c.checkDrained())
 	}
+	return commitLatency
 }
 
 func (c *Core) installInOwner(next *view) {

@@ -35,6 +35,9 @@ func (c *Core) Submit(request *ownership.Request) {
 func (c *Core) submitLocked(request *ownership.Request) {
 	owner := &c.owner
 	switch {
+	case owner.layer != nil && c.isOverloadedFor(request):
+		owner.layer.CountRefusal()
+		failRequest(request, errOverloaded)
 	case owner.layer != nil && request.IsRestore == owner.awaitsRestore():
 		owner.layer.Submit(request)
 	case owner.layer != nil && request.IsRestore:

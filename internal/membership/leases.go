@@ -17,6 +17,10 @@ const (
 	// massSilenceDivisor defines a mass silence: more than one member, and more
 	// than this fraction of them (M3).
 	massSilenceDivisor = 10
+	// silenceMemoryLeases is for how many lease durations a member that has ended
+	// a silence still counts towards a mass silence. In overload members are late
+	// in turn, and an expulsion would add to the load.
+	silenceMemoryLeases = 4
 	// maxPendingRounds limits the ReadIndex rounds that await a quorum.
 	maxPendingRounds = 64
 )
@@ -42,6 +46,8 @@ type lease struct {
 	draining   bool
 	// isInMassSilence is set from a mass silence until the member renews (M3).
 	isInMassSilence bool
+	// lateUntil is when the member's last silence of half a lease stops counting.
+	lateUntil time.Duration
 	// removalReason is set once the leader has stopped granting to the member.
 	removalReason Reason
 	surrendered   bool
@@ -113,6 +119,9 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		d.sendLeaseReply(&grant, 0)
 		return
 	}
+	if now, duration := d.getTableTime(), d.getLeaseDuration(); entry.hasRenewed && now-entry.renewedAt >= duration/2 {
+		entry.lateUntil = now + silenceMemoryLeases*duration
+	}
 	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
 	entry.draining = entry.draining || request.Draining
 	d.recordComplaints(entry, request.Unreachable)
@@ -168,17 +177,20 @@ func (d *leader) getExpiryCutoff() time.Duration {
 func (d *leader) selectSilentMembers() {
 	cutoff, duration := d.getExpiryCutoff(), d.getLeaseDuration()
 	var silent []*lease
+	var lateCount int
 	oldest, isMassSilence := d.getTableTime(), false
 	for _, entry := range d.leases.members {
 		if entry.removalReason == 0 && entry.renewedAt <= cutoff+duration/2 {
 			silent = append(silent, entry)
 			oldest, isMassSilence = min(oldest, entry.renewedAt), isMassSilence || entry.isInMassSilence
+		} else if entry.removalReason == 0 && entry.lateUntil > d.getTableTime() {
+			lateCount++
 		}
 	}
 	if oldest > cutoff {
 		return
 	}
-	isMassSilence = isMassSilence || len(silent) > max(1, len(d.leases.members)/massSilenceDivisor)
+	isMassSilence = isMassSilence || len(silent)+lateCount > max(1, len(d.leases.members)/massSilenceDivisor)
 	for _, entry := range silent {
 		if isMassSilence && oldest > cutoff-duration {
 			entry.isInMassSilence = true

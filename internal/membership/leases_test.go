@@ -168,6 +168,23 @@ func TestMassSilenceGetsAnotherLeasePeriod(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
+func TestRecentSilencesCountTowardsMassSilence(t *testing.T) {
+	c := startCluster(t, 8)
+	incarnations, members := c.listIncarnations(), c.listPlainMembers()
+	for index, silence := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		c.isolate(members[index])
+		c.run(silence)
+		c.heal()
+		c.run(200 * time.Millisecond)
+	}
+	c.run(3 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+
+	crashed := members[2].layer.member.incarnation
+	members[2].crash()
+	require.Less(t, c.waitUntilExpelled(crashed), 600*time.Millisecond, "old silences do not count")
+}
+
 func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
 	c := startCluster(t, 8)
 	incarnations, silent := c.listIncarnations(), c.listPlainMembers()[:3]

@@ -11,6 +11,9 @@ type systemClock struct {
 	origin time.Time
 }
 
+// getElapsed returns the monotonic part of Now, at half its cost.
+func (c systemClock) getElapsed() time.Duration { return time.Since(c.origin) }
+
 // Now implements clock.Clock.
 func (c systemClock) Now() clock.Instant {
 	now := time.Now()

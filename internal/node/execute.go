@@ -55,6 +55,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	request.Done, request.Unordered = waiter.onDone, true
 	n.core.Submit(request)
 	n.flushSoon()
+	n.expediteControl()
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():

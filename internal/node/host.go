@@ -37,16 +37,19 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	err := n.core.Receive(fromAddress, frame)
 	if !isControlFrame(frame) {
 		n.deliverDataLoopback()
-	} else if n.dataLoopback.hasFrames.Load() {
-		n.dataSignal.Raise()
 	}
 	return err
 }
 
 // HandleBatchEnd implements transport.Handler.
-func (h host) HandleBatchEnd() {
-	if h.node.isStarted.Load() {
-		h.node.flushOutput()
+func (h host) HandleBatchEnd(lane wire.Lane) {
+	switch n := h.node; {
+	case !n.isStarted.Load():
+	case lane == wire.ControlLane:
+		n.flushControl()
+	default:
+		n.flushOutput()
+		n.expediteControl()
 	}
 }
 
@@ -65,30 +68,6 @@ func (n *Node) receiveFromSelf(frame []byte) {
 func (n *Node) deliverDataLoopback() {
 	if n.dataLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
 		n.dataSignal.Raise()
-	}
-}
-
-// runControlLoop drives membership. It has a goroutine of its own because it
-// may wait for an fsync, and must never wait for data traffic.
-func (n *Node) runControlLoop() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			n.checkDisk()
-			n.core.TickMembership()
-		case <-n.controlSignal:
-		case <-n.closed:
-			return
-		}
-		if n.controlLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
-			n.controlSignal.Raise()
-		}
-		if n.dataLoopback.hasFrames.Load() {
-			n.dataSignal.Raise()
-		}
-		n.flushOutput()
 	}
 }
 

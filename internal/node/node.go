@@ -10,12 +10,15 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/credentials"
@@ -30,6 +33,7 @@ type Node struct {
 	timeout time.Duration
 	address string
 	logger  *slog.Logger
+	clock   systemClock
 
 	core      *core.Core
 	transport *transport.Transport
@@ -38,6 +42,10 @@ type Node struct {
 
 	controlLoopback, dataLoopback         loopback
 	controlSignal, dataSignal, syncSignal wakeup.Signal
+
+	// controlTickedAt is the clock's elapsed time at the last tick of membership.
+	controlTickedAt atomic.Int64
+	substituteTicks *semaphore.Weighted
 
 	diskMonitor diskMonitor
 	diskError   atomic.Pointer[error]
@@ -63,14 +71,16 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:        config,
-		logger:        config.Logger,
-		directory:     directory,
-		replicas:      directory.Replicas(),
-		controlSignal: wakeup.NewSignal(),
-		dataSignal:    wakeup.NewSignal(),
-		syncSignal:    wakeup.NewSignal(),
-		closed:        make(chan struct{}),
+		config:          config,
+		logger:          config.Logger,
+		clock:           systemClock{origin: time.Now()},
+		substituteTicks: semaphore.NewWeighted(maxSubstituteTicks),
+		directory:       directory,
+		replicas:        directory.Replicas(),
+		controlSignal:   wakeup.NewSignal(),
+		dataSignal:      wakeup.NewSignal(),
+		syncSignal:      wakeup.NewSignal(),
+		closed:          make(chan struct{}),
 	}
 	n.diskMonitor.timeoutTicks = int(diskTimeout / tickInterval)
 	if err := n.connectCore(loaded); err != nil {
@@ -89,7 +99,7 @@ func openDirectory(config Config, clusterID string) (*storage.Directory, error) 
 
 // connectCore creates the transport, and then the core, which needs its address.
 func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
-	coreHost := host{systemClock: systemClock{origin: time.Now()}, node: n}
+	coreHost := host{systemClock: n.clock, node: n}
 	n.transport, err = transport.Listen(transport.Config{
 		ListenAddress:    n.config.ListenAddress,
 		AdvertiseAddress: n.config.AdvertiseAddress,
@@ -136,7 +146,8 @@ func (n *Node) Close() error {
 func (n *Node) releaseResources() error {
 	transportErr := n.transport.Close()
 	n.loops.Wait()
-	return errors.Join(transportErr, n.directory.Close())
+	substitutesErr := n.substituteTicks.Acquire(context.Background(), maxSubstituteTicks)
+	return errors.Join(transportErr, substitutesErr, n.directory.Close())
 }
 
 // Name returns the node's name.

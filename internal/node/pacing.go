@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/transport"
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // This file holds the decisions that trade latency for fewer wake-ups, system
@@ -47,6 +48,7 @@ func (n *Node) getSyncInterval() time.Duration {
 func (n *Node) Flush() {
 	n.deliverDataLoopback()
 	n.flushOutput()
+	n.expediteControl()
 }
 
 // flushOutput starts the I/O that the core has requested.
@@ -92,6 +94,6 @@ type flushingLog struct {
 
 // Append implements membership.Log.
 func (l flushingLog) Append(entries ...[]byte) error {
-	l.transport.Flush()
+	l.transport.FlushLane(wire.ControlLane)
 	return l.Log.Append(entries...)
 }

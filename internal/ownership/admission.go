@@ -216,3 +216,6 @@ func (l *Layer) failExpiringAcquires(o *origin) {
 		l.failTask(t, "the acquire waited behind others until its timeout was near")
 	}
 }
+
+// CountRefusal adds a request that the node refused before Submit to Stats.Refusals.
+func (l *Layer) CountRefusal() { l.stats.Refusals++ }

@@ -110,7 +110,7 @@ func DefaultConfig() Config {
 		MaxBatchReceiptBytes:   1 << 20,
 		GenerationRetention:    10 * time.Minute,
 
-		MaxPendingRequests:       1 << 16,
+		MaxPendingRequests:       1 << 15,
 		MaxConcurrentAcquires:    512,
 		MaxConcurrentLoads:       48,
 		MaxConcurrentFirstWrites: 128,

@@ -81,3 +81,18 @@ func (c *Client) completeRequest(finished *request) {
 func (c *Client) getLossDeadline(outstanding *request) time.Duration {
 	return outstanding.sentAt + min(latencyMargin*c.window.meanLatency, c.config.MaxRetransmitTimeout)
 }
+
+// GetMeanLatency returns the recent time from a transmission to its quorum, or 0
+// while no request is in flight.
+func (c *Client) GetMeanLatency() time.Duration {
+	if len(c.queue) == 0 {
+		return 0
+	}
+	return c.window.meanLatency
+}
+
+// EstimateQueueDelay returns how long a new request would wait for a slot. The
+// window completes its requests once per mean latency.
+func (c *Client) EstimateQueueDelay() time.Duration {
+	return c.window.meanLatency * time.Duration(len(c.window.waiting)) / time.Duration(c.config.MaxRequestsInFlight)
+}

@@ -171,9 +171,9 @@ func (c *connection) takeFrameCount() uint64 {
 
 // endBatch tells the handler that a poller has handled frameCount frames, and
 // has no more at hand.
-func (t *Transport) endBatch(frameCount uint64) {
+func (t *Transport) endBatch(lane wire.Lane, frameCount uint64) {
 	if frameCount > 0 {
 		t.counters.framesReceived.Add(frameCount)
-		t.config.Handler.HandleBatchEnd()
+		t.config.Handler.HandleBatchEnd(lane)
 	}
 }

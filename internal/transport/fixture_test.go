@@ -65,7 +65,7 @@ func (p *testPeer) HandleFrame(fromAddress string, frame []byte) error {
 	return nil
 }
 
-func (p *testPeer) HandleBatchEnd() {}
+func (p *testPeer) HandleBatchEnd(wire.Lane) {}
 
 func (p *testPeer) Write(line []byte) (int, error) {
 	p.logMutex.Lock()

@@ -27,13 +27,16 @@ func (p *poller) add(c *connection) error {
 	return nil
 }
 
+// tryRead does nothing, because each connection has its own reader.
+func (p *poller) tryRead() {}
+
 func (p *poller) readUntilFailed(c *connection) {
 	t := p.transport
 	defer context.AfterFunc(t.ctx, func() { c.fail(t.ctx.Err()) })()
 	err := c.socket.raw.Read(func(descriptor uintptr) bool {
 		buffers := readBuffersPool.Get().(*readBuffers)
 		defer readBuffersPool.Put(buffers)
-		for hasMore := true; hasMore; t.endBatch(c.takeFrameCount()) {
+		for hasMore := true; hasMore; t.endBatch(c.socket.lane, c.takeFrameCount()) {
 			hasMore = c.readOnce(descriptor, buffers)
 		}
 		return c.failure.Load() != nil

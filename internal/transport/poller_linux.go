@@ -40,9 +40,11 @@ type poller struct {
 	mutex       sync.Mutex
 	connections map[int32]*connection // nil once the poller has stopped
 
-	// Only the poller's goroutine uses these.
-	events  [256]unix.EpollEvent
-	buffers *readBuffers
+	// readMutex guards the rest.
+	readMutex sync.Mutex
+	isStopped bool
+	events    [256]unix.EpollEvent
+	buffers   *readBuffers
 	// unfinished holds the connections that filled the buffer on their last read.
 	unfinished []*connection
 }
@@ -52,7 +54,7 @@ type pollState struct {
 	descriptor int
 	// writable receives a signal when a full socket has room again, or has failed.
 	writable wakeup.Signal
-	// isUnfinished and isHungUp belong to the poller's goroutine.
+	// isUnfinished and isHungUp are guarded by the poller's readMutex.
 	isUnfinished, isHungUp bool
 }
 
@@ -132,20 +134,40 @@ func (p *poller) setGateOpen(isOpen bool) {
 // number of frames. Each pass reads each socket once, so none starves.
 func (p *poller) pollUntilEmpty() (total uint64) {
 	for isComplete := false; !isComplete; {
-		ready := p.collectEvents()
-		reading := p.unfinished
-		p.unfinished = p.unfinished[:0]
 		var frameCount uint64
-		for _, c := range reading {
-			p.readConnection(c)
-			frameCount += c.takeFrameCount()
-		}
-		clear(reading[len(p.unfinished):])
-		p.transport.endBatch(frameCount)
+		p.readMutex.Lock()
+		frameCount, isComplete = p.readReady()
+		p.readMutex.Unlock()
+		p.transport.endBatch(p.lane, frameCount)
 		total += frameCount
-		isComplete = ready < len(p.events) && len(p.unfinished) == 0
 	}
 	return total
+}
+
+// tryRead is pollUntilEmpty for another goroutine. It ends no batch.
+func (p *poller) tryRead() {
+	if !p.readMutex.TryLock() {
+		return
+	}
+	defer p.readMutex.Unlock()
+	for isComplete := p.isStopped; !isComplete; {
+		var frameCount uint64
+		frameCount, isComplete = p.readReady()
+		p.transport.counters.framesReceived.Add(frameCount)
+	}
+}
+
+// readReady reads each socket that has input once. It requires readMutex.
+func (p *poller) readReady() (frameCount uint64, isComplete bool) {
+	ready := p.collectEvents()
+	reading := p.unfinished
+	p.unfinished = p.unfinished[:0]
+	for _, c := range reading {
+		p.readConnection(c)
+		frameCount += c.takeFrameCount()
+	}
+	clear(reading[len(p.unfinished):])
+	return frameCount, ready < len(p.events) && len(p.unfinished) == 0
 }
 
 // collectEvents adds the ready connections to unfinished, and returns the number of events.
@@ -197,6 +219,9 @@ func (p *poller) remove(c *connection) {
 }
 
 func (p *poller) stop() {
+	p.readMutex.Lock()
+	defer p.readMutex.Unlock()
+	p.isStopped = true
 	p.mutex.Lock()
 	connections := p.connections
 	p.connections = nil

@@ -31,7 +31,7 @@ type Handler interface {
 	// it is logged, and the connection is closed.
 	HandleFrame(fromAddress string, frame []byte) error
 	// HandleBatchEnd follows the last frame of those that were ready together.
-	HandleBatchEnd()
+	HandleBatchEnd(lane wire.Lane)
 }
 
 // Config configures a Transport.
@@ -173,6 +173,14 @@ func (t *Transport) Flush() {
 		t.dirtyLinks[lane].flush()
 	}
 }
+
+// FlushLane is Flush for the control lane or the data lane alone.
+func (t *Transport) FlushLane(lane wire.Lane) { t.dirtyLinks[lane].flush() }
+
+// PollControl handles the control lane's input on the caller's goroutine, unless
+// its poller is reading. On a busy processor the poller runs late, because the
+// runtime puts it behind all other goroutines. The caller must flush the lane.
+func (t *Transport) PollControl() { t.pollers[wire.ControlLane].tryRead() }
 
 // SetFilter injects faults: frames to (outbound) or from an address are dropped
 // while shouldDrop returns true for it. Nil removes the filter.

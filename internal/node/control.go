@@ -1,0 +1,76 @@
+package node
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// Goroutines have no priorities, so in overload the control loop and the control
+// lane's reader wait behind thousands of callers, for longer than a lease lasts.
+// The data path therefore watches the control loop, and starts a substitute for
+// a tick that is overdue. See journal/overload.md.
+
+const (
+	// maxControlDelay is the age of the last tick from which the next is overdue.
+	maxControlDelay = 5 * tickInterval / 2
+	// maxSubstituteTicks limits the substitutes that have begun and not ended,
+	// because they were preempted or wait for the membership log's fsync.
+	maxSubstituteTicks = 16
+)
+
+// runControlLoop drives membership. It has a goroutine of its own because it
+// may wait for an fsync, and must never wait for data traffic.
+func (n *Node) runControlLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			n.controlTickedAt.Store(int64(n.clock.getElapsed()))
+			n.checkDisk()
+			n.tickControl()
+		case <-n.controlSignal:
+			n.flushControl()
+		case <-n.closed:
+			return
+		}
+	}
+}
+
+// tickControl reads before it ticks, so that a peer whose frames have arrived
+// does not count as silent.
+func (n *Node) tickControl() {
+	n.transport.PollControl()
+	n.core.TickMembership()
+	n.flushControl()
+}
+
+func (n *Node) flushControl() {
+	if n.controlLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
+		n.controlSignal.Raise()
+	}
+	n.transport.FlushLane(wire.ControlLane)
+}
+
+// expediteControl starts a substitute if the control loop's tick is overdue. The
+// scheduler runs the newest goroutine next, so call it just before blocking. If
+// another goroutine displaces the substitute, the next caller starts one more.
+func (n *Node) expediteControl() {
+	if n.isControlOverdue(n.controlTickedAt.Load()) {
+		go n.substituteControlTick()
+	}
+}
+
+func (n *Node) isControlOverdue(tickedAt int64) bool {
+	return n.clock.getElapsed()-time.Duration(tickedAt) > maxControlDelay
+}
+
+func (n *Node) substituteControlTick() {
+	tickedAt := n.controlTickedAt.Load()
+	isFirst := n.isControlOverdue(tickedAt) && n.controlTickedAt.CompareAndSwap(tickedAt, int64(n.clock.getElapsed()))
+	if isFirst && n.substituteTicks.TryAcquire(1) {
+		defer n.substituteTicks.Release(1)
+		n.tickControl()
+	}
+}
