@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/transport"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -19,8 +20,6 @@ const (
 	// delivers on a caller's goroutine. An acquire of a new key takes six.
 	maxLoopbackRounds = 16
 
-	// diskLinger is how long a frame may wait for others to the same peer.
-	diskLinger = 2 * time.Millisecond
 	// pacedSyncInterval lets the writes of a busy node share an fsync.
 	pacedSyncInterval = 2 * time.Millisecond
 	// backgroundSyncTicks is the number of ticks between fsyncs that no
@@ -73,15 +72,24 @@ func (n *Node) requestAwaitedSync() {
 
 // tickBackground starts the I/O that nobody waits for.
 func (n *Node) tickBackground(tickCount int) {
-	// Pacing adds little to a write that waits for a disk, but it would triple
-	// the latency for which memory durability is chosen (journal/write-path.md).
-	current := n.core.Map()
-	if current != nil && !current.Settings.MemoryDurability {
-		n.transport.AllowPacing(diskLinger)
-	}
+	n.transport.AllowPacing(choosePacing(n.core.Map()))
 	n.transport.TickBackground()
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.Raise()
+	}
+}
+
+// choosePacing follows the durability: a write that waits for a disk hardly
+// notices a linger, but memory durability is chosen for its latency. See
+// journal/write-path.md.
+func choosePacing(current *clustermap.Map) transport.Pacing {
+	switch {
+	case current == nil:
+		return transport.NoPacing
+	case current.Settings.MemoryDurability:
+		return transport.PaceForLatency
+	default:
+		return transport.PaceForCPU
 	}
 }
 

@@ -312,7 +312,10 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 func (c *Client) transmit(outstanding *request, now time.Duration) {
 	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
 	lane := wire.DataLane
-	if outstanding.kind == scanKind {
+	switch outstanding.kind {
+	case writeKind:
+		lane = wire.LingeringLane
+	case scanKind:
 		lane = wire.BulkLane
 		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
 	}

@@ -21,6 +21,7 @@ type link struct {
 	mutex      sync.Mutex
 	queue      *buffer // delimited frames, or nil if there are none
 	frameCount int     // in queue
+	isUrgent   bool    // queue has a frame that must not linger
 	connection *connection
 
 	// queuedAtTick is the background tick at which queue got its first frame.
@@ -39,7 +40,7 @@ type link struct {
 }
 
 // enqueueFrame requires the mutex.
-func (l *link) enqueueFrame(frame []byte, isBackground bool) {
+func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
 	counters := &l.transport.counters
 	if l.queue.getLength() >= maxLinkQueueBytes ||
 		l.lane != wire.ControlLane && counters.queuedBytes.Load() >= maxTotalQueueBytes {
@@ -52,7 +53,8 @@ func (l *link) enqueueFrame(frame []byte, isBackground bool) {
 	l.queue.bytes = appendDelimited(l.queue.bytes, frame)
 	l.frameCount++
 	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
-	if isBackground && len(l.queue.bytes) < maxBackgroundBytes {
+	l.isUrgent = l.isUrgent || lane == wire.DataLane
+	if lane == wire.BackgroundLane && len(l.queue.bytes) < maxBackgroundBytes {
 		l.transport.background.add(l)
 		return
 	}
@@ -61,10 +63,15 @@ func (l *link) enqueueFrame(frame []byte, isBackground bool) {
 	}
 }
 
+// canLinger requires the mutex.
+func (l *link) canLinger() bool {
+	return !l.isUrgent && l.frameCount < maxLingeringFrames && l.queue.getLength() < maxLingeringBytes
+}
+
 // takeQueue empties the queue. It requires the mutex.
 func (l *link) takeQueue() (queue *buffer, frameCount uint64) {
 	queue, frameCount = l.queue, uint64(l.frameCount)
-	l.queue, l.frameCount = nil, 0
+	l.queue, l.frameCount, l.isUrgent = nil, 0, false
 	l.transport.counters.queuedBytes.Add(-int64(queue.getLength()))
 	return queue, frameCount
 }

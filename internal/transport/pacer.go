@@ -13,11 +13,19 @@ const (
 	// in whole milliseconds, so a short interval costs no extra wake-ups: it lets
 	// the poll share whichever wake-up comes first.
 	pacingInterval = 100 * time.Microsecond
+	// denseInterval is the time between two polls under PaceForLatency from
+	// minDenseRate frames per second, at which so short a round finds several. A
+	// voter's reply then reaches a quieter owner before that owner's next poll.
+	denseInterval = 400 * time.Microsecond
+	minDenseRate  = 6000
 	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
 	// write at once.
 	maxPromptFlushes = 4
-	// maxLingeringBytes is a write so large that a larger one would save nothing.
-	maxLingeringBytes = 32 << 10
+	// lingerInterval is the least time between two writes to one link under
+	// PaceForCPU, until it holds so much that a larger write would save little.
+	lingerInterval     = 3 * time.Millisecond
+	maxLingeringFrames = 8
+	maxLingeringBytes  = 32 << 10
 	// measurementWindow is the time over which the pacer measures the frame rate.
 	measurementWindow = 50 * time.Millisecond
 	// minPacedRate is the frames per second from which a round finds several.
@@ -30,6 +38,19 @@ const (
 	maxTrialDelay = 2 * time.Second
 )
 
+// Pacing is how much latency a node may trade for CPU.
+type Pacing int32
+
+const (
+	// NoPacing handles each packet as it arrives.
+	NoPacing Pacing = iota
+	// PaceForLatency polls on a timer, which is short on a busy node.
+	PaceForLatency
+	// PaceForCPU polls about once a millisecond, and lets the frames of
+	// wire.LingeringLane wait for others to the same peer.
+	PaceForCPU
+)
+
 // pacer decides whether the data lane is polled on a timer instead of on every
 // packet, as a network card moderates its interrupts. A wake-up costs several
 // times as much CPU as the frame that causes it.
@@ -39,10 +60,8 @@ const (
 // So the pacer tries it, and keeps it only while the frame rate holds.
 // See journal/write-path.md.
 type pacer struct {
-	origin time.Time
-	// linger is the least time between two writes to one link while pacing, as a
-	// time.Duration. 0 forbids pacing.
-	linger   atomic.Int64
+	origin   time.Time
+	allowed  atomic.Int32 // a Pacing
 	isPacing atomic.Bool
 	// isFlushPending is set while a caller of FlushSoon is about to flush.
 	isFlushPending atomic.Bool
@@ -53,6 +72,7 @@ type pacer struct {
 	windowStart time.Duration
 	frameCount  uint64
 	unpacedRate float64
+	isDense     bool
 	// switchAt is the earliest start of pacing or, while pacing, its latest end.
 	switchAt   time.Duration
 	trialDelay time.Duration
@@ -63,7 +83,9 @@ type pacer struct {
 func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 	p.frameCount += frameCount
 	if elapsed := now - p.windowStart; elapsed >= measurementWindow {
-		p.isPacing.Store(p.decide(float64(p.frameCount)/elapsed.Seconds(), now))
+		rate := float64(p.frameCount) / elapsed.Seconds()
+		p.isPacing.Store(p.decide(rate, now))
+		p.isDense = rate >= minDenseRate && p.getAllowed() == PaceForLatency
 		p.windowStart, p.frameCount = now, 0
 	}
 	p.flushCount.Store(0)
@@ -72,7 +94,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 
 func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	switch {
-	case p.linger.Load() == 0:
+	case p.getAllowed() == NoPacing:
 		return false
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
@@ -92,18 +114,20 @@ func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 	}
 }
 
-// admitWrite reports whether l may be written now. While pacing, a busy link is
-// written once per linger, and a quiet one, which has nothing to wait for, at
-// once. It requires the mutex of l.
+func (p *pacer) getAllowed() Pacing { return Pacing(p.allowed.Load()) }
+
+// admitWrite reports whether l may be written now. A busy link may have to
+// linger, but not a quiet one, which has nothing to wait for. It requires the
+// mutex of l.
 func (p *pacer) admitWrite(l *link) bool {
-	if l.lane != wire.DataLane || !p.isPacing.Load() {
+	if l.lane != wire.DataLane || !p.isPacing.Load() || p.getAllowed() != PaceForCPU {
 		return true
 	}
 	now := time.Since(p.origin)
-	if now < l.lingerUntil && l.queue.getLength() < maxLingeringBytes {
+	if now < l.lingerUntil && l.canLinger() {
 		return false
 	}
-	l.lingerUntil = now + time.Duration(p.linger.Load())
+	l.lingerUntil = now + lingerInterval
 	return true
 }
 
@@ -111,9 +135,8 @@ func (p *pacer) admitWrite(l *link) bool {
 // millisecond of delay.
 func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
 
-// AllowPacing lets the node trade latency for CPU, and sets how long a frame
-// may then wait for others to the same peer. At first the node may not.
-func (t *Transport) AllowPacing(linger time.Duration) { t.pacer.linger.Store(int64(linger)) }
+// AllowPacing sets how the node may trade latency for CPU. At first it may not.
+func (t *Transport) AllowPacing(pacing Pacing) { t.pacer.allowed.Store(int32(pacing)) }
 
 // FlushSoon is Flush for callers that each send little. The first few calls
 // between two polls write at once. Later ones share a write: the next poll's

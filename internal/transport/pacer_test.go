@@ -13,7 +13,7 @@ import (
 // millisecond, and returns the share of that time in which the pacer paced.
 func measurePacedShare(unpacedFrames, pacedFrames uint64) float64 {
 	var p pacer
-	p.linger.Store(int64(time.Millisecond))
+	p.allowed.Store(int32(PaceForCPU))
 	var pacedTime time.Duration
 	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
 		frameCount := unpacedFrames
@@ -49,38 +49,40 @@ func TestBackgroundFrameLeavesWithNextFrameOrAfterTicks(t *testing.T) {
 	require.Equal(t, "alone", receiver.receiveFrame(t).frame)
 }
 
-func TestPacerWritesABusyLinkOncePerLinger(t *testing.T) {
-	p := pacer{origin: time.Now()}
-	p.linger.Store(int64(time.Hour))
-	data, control := &link{linkKey: linkKey{lane: wire.DataLane}}, &link{linkKey: linkKey{lane: wire.ControlLane}}
-	require.True(t, p.admitWrite(data))
-	require.True(t, p.admitWrite(data), "the pacer is not pacing")
-
-	p.isPacing.Store(true)
-	require.True(t, p.admitWrite(data), "the link was quiet")
-	require.False(t, p.admitWrite(data))
-	require.True(t, p.admitWrite(control))
-	require.True(t, p.admitWrite(control), "leases never linger")
-
-	data.queue = &buffer{bytes: make([]byte, maxLingeringBytes)}
-	require.True(t, p.admitWrite(data), "the queue is large")
-	data.queue = nil
-	p.origin = p.origin.Add(-time.Hour)
-	require.True(t, p.admitWrite(data), "the linger has passed")
+func TestOnlyABusyLinkWithFewLingeringFramesLingers(t *testing.T) {
+	for name, test := range map[string]struct {
+		change           func(*pacer, *link)
+		expectedToLinger bool
+	}{
+		"busy link":        {func(*pacer, *link) {}, true},
+		"quiet link":       {func(_ *pacer, l *link) { l.lingerUntil = 0 }, false},
+		"urgent frame":     {func(_ *pacer, l *link) { l.isUrgent = true }, false},
+		"many frames":      {func(_ *pacer, l *link) { l.frameCount = maxLingeringFrames }, false},
+		"large frame":      {func(_ *pacer, l *link) { l.queue = &buffer{make([]byte, maxLingeringBytes)} }, false},
+		"control lane":     {func(_ *pacer, l *link) { l.lane = wire.ControlLane }, false},
+		"not pacing":       {func(p *pacer, _ *link) { p.isPacing.Store(false) }, false},
+		"pace for latency": {func(p *pacer, _ *link) { p.allowed.Store(int32(PaceForLatency)) }, false},
+	} {
+		p, l := &pacer{origin: time.Now()}, &link{linkKey: linkKey{lane: wire.DataLane}, lingerUntil: time.Hour}
+		p.allowed.Store(int32(PaceForCPU))
+		p.isPacing.Store(true)
+		test.change(p, l)
+		require.Equal(t, test.expectedToLinger, !p.admitWrite(l), name)
+	}
 }
 
 func TestLingeringFrameLeavesAfterPacingStops(t *testing.T) {
 	directory := createCredentials(t)
 	sender, receiver := startPeer(t, directory), startPeer(t, directory)
-	sender.Send(receiver.Address(), wire.DataLane, []byte("lingering"))
+	sender.Send(receiver.Address(), wire.LingeringLane, []byte("lingering"))
 	l := sender.lockLink(linkKey{receiver.Address(), wire.DataLane})
 	l.lingerUntil = time.Hour
 	l.mutex.Unlock()
-	sender.pacer.isPacing.Store(true)
+	paced := &sender.pacer
+	paced.allowed.Store(int32(PaceForCPU))
+	paced.isPacing.Store(true)
 	sender.Flush()
-	require.False(t, sender.lingeringLinks.isEmpty())
-
-	sender.pacer.isPacing.Store(false)
+	paced.isPacing.Store(false)
 	sender.TickBackground()
 	require.Equal(t, "lingering", receiver.receiveFrame(t).frame)
 }

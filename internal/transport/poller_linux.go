@@ -36,6 +36,7 @@ type poller struct {
 	sockets   int
 	gate      *os.File
 	gateFD    int
+	alarm     *alarm
 
 	mutex       sync.Mutex
 	connections map[int32]*connection // nil once the poller has stopped
@@ -59,17 +60,22 @@ type pollState struct {
 }
 
 func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
+	alarm, err := newAlarm()
+	if err != nil {
+		return nil, err
+	}
 	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(socketsErr, gateErr, unix.SetNonblock(gate, true),
+	err = errors.Join(socketsErr, gateErr, unix.SetNonblock(gate, true),
 		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN}))
 	if err != nil {
 		unix.Close(sockets)
 		unix.Close(gate)
+		alarm.file.Close()
 		return nil, fmt.Errorf("create epoll instances: %w", err)
 	}
 	p := &poller{
-		transport: t, lane: lane, sockets: sockets, gate: os.NewFile(uintptr(gate), "epoll"), gateFD: gate,
+		transport: t, lane: lane, sockets: sockets, gate: os.NewFile(uintptr(gate), "epoll"), gateFD: gate, alarm: alarm,
 		connections: map[int32]*connection{}, buffers: new(readBuffers),
 	}
 	t.startGoroutine(p.run)
@@ -112,7 +118,11 @@ func (p *poller) run() {
 		err = gate.Read(pollRound)
 		p.setGateOpen(false)
 		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
-			time.Sleep(pacingInterval)
+			if t.pacer.isDense {
+				p.alarm.sleep(denseInterval)
+			} else {
+				time.Sleep(pacingInterval)
+			}
 			isPacing = pollRound(0)
 			t.lingeringLinks.flush()
 			t.Flush()
@@ -231,6 +241,7 @@ func (p *poller) stop() {
 		p.remove(c)
 	}
 	p.gate.Close()
+	p.alarm.file.Close()
 	unix.Close(p.sockets)
 }
 

@@ -157,12 +157,8 @@ func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
 	if t.isFiltered(address, true) {
 		return
 	}
-	isBackground := lane == wire.BackgroundLane
-	if isBackground {
-		lane = wire.DataLane
-	}
-	link := t.lockLink(linkKey{address, lane})
-	link.enqueueFrame(frame, isBackground)
+	link := t.lockLink(linkKey{address, lane.GetConnectionLane()})
+	link.enqueueFrame(frame, lane)
 	link.mutex.Unlock()
 }
 

@@ -48,9 +48,21 @@ const (
 	LaneCount
 )
 
-// BackgroundLane is the data lane for a frame that nobody waits for. Such a
-// frame leaves with the next one for its peer, or after a short delay.
-const BackgroundLane = LaneCount
+// These name the data lane for a frame that may wait for others to its peer.
+const (
+	// LingeringLane is for a frame that a few milliseconds do not harm.
+	LingeringLane = LaneCount + iota
+	// BackgroundLane is for a frame that nobody waits for.
+	BackgroundLane
+)
+
+// GetConnectionLane returns the lane of the connection that carries l.
+func (l Lane) GetConnectionLane() Lane {
+	if l >= LaneCount {
+		return DataLane
+	}
+	return l
+}
 
 // Header precedes every message.
 type Header struct {
