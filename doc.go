@@ -47,6 +47,8 @@
 //	resumeToken, found := session.Field("resume_token")
 //	messageCount, err := handle.Increment(ctx, "messages", 1)
 //
+// [Node.AcquireAndApply] acquires, reads and writes in one commit.
+//
 // When the device reconnects elsewhere, the handle's operations fail with
 // [ErrFenced], and its Lost channel tells you to close the old connection:
 //

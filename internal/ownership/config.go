@@ -112,8 +112,8 @@ func DefaultConfig() Config {
 
 		MaxPendingRequests:       1 << 15,
 		MaxConcurrentAcquires:    512,
-		MaxConcurrentLoads:       48,
-		MaxConcurrentFirstWrites: 128,
+		MaxConcurrentLoads:       128,
+		MaxConcurrentFirstWrites: 256,
 		AcquireSlotTimeout:       30 * time.Millisecond,
 		CommitSlotTimeout:        100 * time.Millisecond,
 		MaxQueuedBytes:           64 << 20,
