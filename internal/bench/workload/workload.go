@@ -165,3 +165,14 @@ func (w *Workload) GetRemoteRate() float64 {
 func (w *Workload) GetLocalRate() float64 {
 	return max(0, w.OpsPerSecond-w.MovesPerSecond-w.GetRemoteRate()-2*w.ChurnPerSecond)
 }
+
+// GetPeakStormRate returns the takeovers per second of the fastest reconnect storm.
+func (w *Workload) GetPeakStormRate() float64 {
+	var peak float64
+	for _, event := range w.Events {
+		if event.Action == ReconnectStorm && event.Duration > 0 {
+			peak = max(peak, event.DeviceFraction*float64(w.Records)/float64(event.Duration))
+		}
+	}
+	return peak
+}

@@ -80,8 +80,9 @@ func parseSettings(plan *target.Plan) (*settings, error) {
 // enough to sustain the offered rate. A shard's only thread also waits for fsync.
 func estimateShardCount(plan *target.Plan) int {
 	const opsPerDiskShard, opsPerMemoryShard = 25_000, 75_000
+	rate := plan.Workload.OpsPerSecond + plan.Workload.GetPeakStormRate()
 	if plan.Durability == "disk" {
-		return int(math.Ceil(plan.Workload.OpsPerSecond / opsPerDiskShard))
+		return int(math.Ceil(rate / opsPerDiskShard))
 	}
-	return 1 + int(math.Round(plan.Workload.OpsPerSecond/opsPerMemoryShard))
+	return 1 + int(math.Round(rate/opsPerMemoryShard))
 }
