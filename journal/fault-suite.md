@@ -54,6 +54,36 @@ These rules left two ways to fork, and `creation.md` describes the one that repl
   fork keeps open. Clients now wait for the node's status.
 - Run in the background, paused nodes got SIGHUP when the shell exited. Each node now has its own process group.
 
+## Second review
+
+A model that had written none of the suite checked the edits that followed test failures.
+
+| Edit | Finding | Now |
+|---|---|---|
+| The bad-disk cases of `TestRestartAllNodes` named `disk` | Right, since the lost write had two failed copies, but `-memory` no longer ran them | They run with `-memory`, and the node with the bad disk crashes first |
+| `TestCloseReturnsOnHungDisk` expected any error from its write | Right but weak: it accepted "not applied" for a write that was in the log | It requires `ErrOutcomeUnknown` |
+| The fixture of `internal/core` syncs | As strict, and it covers `OnSynced` too | Unchanged |
+| The stall waiver needs a delayed probe | Stricter than before, but any delay since the step began counted, and the test passed | The delay must overlap the node's silence, and the test ends as skipped |
+| `TestRestartEachReplicaAsSoonAsReady` went from two passes to one | Coverage lost | The two passes are a test of their own |
+
+- `TestMajorityOfCoordinatorsDown` required a constant epoch as its precondition. The periodic repair raises the epoch every 9.4 s, and a slow run failed with no member changed. It compares the members and their duties now.
+- An hour's soak could hardly exceed its limits on directory entries and tombstones even if none were ever removed, and a gauge that did not exist counted as 0.
+  A first new limit of four copies per tombstone was wrong: a node keeps a partition for 5 minutes after it loses its seat, and the soak reached 4.8.
+
+### Time on two cores
+
+The suite is limited by CPU there, which no one function dominates. It took 615 s within `go test ./...`, on two cores that other work shared. Twelve scenarios, one run each, side by side on a loaded machine:
+
+| Change | Time | CPU |
+|---|---|---|
+| 2, 3 and 4 scenarios at once | 56, 47 and 47 s | 73, 73 and 78 s |
+| 3 at once, in a second series | 54 s | 87 s |
+| With 1 ms of timer slack | 48 s | 71 s |
+| With that and `SCHED_BATCH` | 47 s | 67 s |
+| With `GOMAXPROCS=1` instead | 51 s | 78 s |
+
+Three at once and the timer slack were kept; the slack applies only on two cores or fewer. One processor per node would remove interleavings.
+
 ## Can it fail?
 
 Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerRejectsViolations` covers the model by itself.
