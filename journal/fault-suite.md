@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator runs the protocol layers, but not the node, the storage engine, the transport or the client interfaces, and the model that
-checks it was written beside the code. `internal/faulttest` is a second check, written from the documentation by a model that wrote none of
+checks it was written beside the code. `test/faulttest` is a second check, written from the documentation by a model that wrote none of
 the product. It sees only what clients see.
 
 ## Design
@@ -83,6 +83,7 @@ The suite is limited by CPU there, which no one function dominates. It took 615 
 | With `GOMAXPROCS=1` instead | 51 s | 78 s |
 
 Three at once and the timer slack were kept; the slack applies only on two cores or fewer. One processor per node would remove interleavings.
+The package also moved from `internal/` to `test/`, so that it starts last. It had shared the two cores with most other packages, which counted against its timeout of 10 minutes.
 
 ## Can it fail?
 

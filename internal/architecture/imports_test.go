@@ -25,7 +25,7 @@ const (
 // layers lists the packages from the top down. A package may import its own
 // subpackages and the packages of lower rows.
 var layers = [][]string{
-	{"cmd/roamkv", "examples", "internal/architecture", "internal/compatibility", "internal/faulttest", "internal/mutation"},
+	{"cmd/roamkv", "examples", "internal/architecture", "internal/compatibility", "internal/mutation", "test/faulttest"},
 	{"internal/bench", "internal/devcluster", "internal/importer"},
 	{"internal/daemon", "internal/backup"},
 	{"server", "internal/testcluster"},

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/faulttest/call"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 // pruneInterval is the number of acquires after which ended handles are forgotten.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/faulttest/call"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 // This file checks the promises that the model of one record's history leaves out.

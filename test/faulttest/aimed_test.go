@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/faulttest/call"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 // fault lasts until repairAll.

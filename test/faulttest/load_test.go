@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/faulttest/call"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 const (

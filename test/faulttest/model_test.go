@@ -6,7 +6,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/roamkv/roamkv/internal/faulttest/call"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
 // clockTolerance covers the rounding of expiry times to milliseconds, and the
