@@ -51,8 +51,8 @@ sync 7%, decoding 5%, the voter 7%, the owner 12%, the generator 5%. No function
 
 - **Paced polling.** The poller reads on a timer instead of on each packet. It needs its own `epoll` instance, because the runtime's wakes
   a thread even when no goroutine waits. Clients that wait for each reply would slow down severalfold, so the pacer keeps it only while
-  the frame rate holds. It is on for `disk`. It is off for `memory`: there it nearly doubles the efficiency, but gives a p99 no better
-  than Valkey's, whereas without it both figures are better than Valkey's.
+  the frame rate holds. At first it was off for `memory`, where it nearly doubled the efficiency but gave a p99 no better
+  than Valkey's. `pacing.md` has the timer that changed that.
 - **The spare.** Sending to only two voters gained 15% to 30%, but leaves two copies until the next repair. Sending the third copy along with
   the next frame for that peer keeps three, and keeps under half of the gain. It pays with `disk`, where the spare also syncs less.
 - **Not copying** made no measurable difference in CPU. It removes three quarters of a write's garbage; the p99 above is one run each.
@@ -80,9 +80,9 @@ The 240 processes shared one machine, at a tenth of the fleet's load per node, s
   the figure that matters most, and a flush in front of every move.
 - **Voters on a subset** is the best of the three, and needs no new safety rule. A voter then holds and writes four times as much, and its
   loss means four times the copying. That suits a fleet with dedicated storage nodes, not one of equal front-end servers, so it should be
-  an operator's choice. It is the next thing to build.
-- **Sending the changed field** would gain at most a sixth at 1 KB, and a voter would have to read the base from disk. It would matter for
-  large records.
+  an operator's choice. It was built later (`voter-subset.md`).
+- **Sending the changed field** would gain at most a sixth at 1 KB, and a voter would have to read the base from disk. It was built later for
+  large records (`patches.md`).
 
 ## Wrong guesses
 
@@ -92,4 +92,4 @@ The 240 processes shared one machine, at a tenth of the fleet's load per node, s
   application with many idle processors will see the higher cost.
 - The kernel's sampled CPU figures in `/proc/stat` read lower than the processes' own. Only idle time is measured exactly.
 - With `memory`, p99 jumps from 5 ms at 75,000 operations/s to 16 to 19 ms from 100,000. Garbage collection was the suspect, but `GOGC=off` gave
-  21 ms at 150,000/s. A second processor gave 8 ms, so something blocks the only one, perhaps the log's `pwrite`. It was not found.
+  21 ms at 150,000/s. A second processor gave 8 ms, so something blocks the only one, perhaps the log's `pwrite`. It was compaction (`overload.md`).

@@ -81,7 +81,7 @@ func (n *Node) tickBackground(tickCount int) {
 
 // choosePacing follows the durability: a write that waits for a disk hardly
 // notices a linger, but memory durability is chosen for its latency. See
-// journal/write-path.md.
+// journal/pacing.md.
 func choosePacing(current *clustermap.Map) transport.Pacing {
 	switch {
 	case current == nil:

@@ -58,7 +58,7 @@ const (
 // Pacing adds up to a millisecond to each hop. Traffic from many independent
 // devices does not notice, but clients that wait for each reply would slow down.
 // So the pacer tries it, and keeps it only while the frame rate holds.
-// See journal/write-path.md.
+// See journal/write-path.md and journal/pacing.md.
 type pacer struct {
 	origin   time.Time
 	allowed  atomic.Int32 // a Pacing
