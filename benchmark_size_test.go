@@ -2,9 +2,11 @@ package roamkv_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
@@ -13,12 +15,18 @@ import (
 // records, and so each store three times as many. Run it with -benchtime 1x.
 func BenchmarkNodeSize(b *testing.B) {
 	const nodeCount = 3
+	value := strings.Repeat("v", benchmarkValueBytes)
 	for _, recordCount := range []int{benchmarkRecordCount, 10 * benchmarkRecordCount} {
 		b.Run(fmt.Sprint("records=", recordCount), func(b *testing.B) {
 			cluster := testcluster.Start(b, testcluster.Options{Nodes: nodeCount, Partitions: 4096})
-			for index := range nodeCount {
-				loadRecords(b, cluster.Node(index), index*recordCount, recordCount)
+			var writers errgroup.Group
+			writers.SetLimit(2048)
+			for index := range nodeCount * recordCount {
+				writers.Go(func() error {
+					return cluster.Node(index%nodeCount).Set(b.Context(), fmt.Sprint("device:", index), value)
+				})
 			}
+			require.NoError(b, writers.Wait())
 			b.Run("Scan", func(b *testing.B) {
 				for b.Loop() {
 					scannedCount := 0

@@ -61,7 +61,7 @@ func (l *benchmarkLog) fillUntilCompactionIsDue(b *testing.B, patchPercent int) 
 // Run it with -benchtime 1x.
 func BenchmarkFullLog(b *testing.B) {
 	for _, recordCount := range []int{25_000, 250_000} {
-		for _, patchPercent := range []int{0, 55} {
+		for _, patchPercent := range []int{0, 55, 90} {
 			b.Run(fmt.Sprintf("records=%d/patches=%d%%", recordCount, patchPercent), func(b *testing.B) {
 				l := newBenchmarkLog(b, 3*recordCount, 1024)
 				l.fillUntilCompactionIsDue(b, patchPercent)

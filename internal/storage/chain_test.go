@@ -150,3 +150,22 @@ func TestChainWithWrongResultIsNeverReturned(t *testing.T) {
 	_, _, err := l.Get(patchedKey.partition, patchedKey.key)
 	require.ErrorIs(t, err, ErrCorrupt)
 }
+
+func TestDiskUseOfChainsStaysWithinThreeTimesTheirResults(t *testing.T) {
+	const keyCount, valueBytes = 200, 1000
+	random := rand.New(rand.NewPCG(1, 1))
+	l, counters := mustOpen(t, newCrashFileSystem(random)).Replicas(), make([]uint64, keyCount)
+	for step := range 60 * keyCount {
+		index := random.IntN(keyCount)
+		target, next := stateKey{0, fmt.Sprint(index)}, makeCounterCopy(counters[index]+1, valueBytes)
+		if !putAsPatch(l, target, makeCounterCopy(counters[index], valueBytes), next) {
+			l.Put(target.partition, target.key, next)
+		}
+		if counters[index]++; step%16 == 0 {
+			syncLog(t, l)
+			require.NoError(t, l.runMaintenance())
+			require.Less(t, l.Stats().DiskBytes, int64(3*keyCount*valueBytes))
+		}
+	}
+	require.Greater(t, l.Stats().CompactedSegments, uint64(10))
+}
