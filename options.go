@@ -12,7 +12,8 @@ type Option struct {
 // WithRequestID applies a write at most once. For at least 30 seconds, a
 // repeat with the same id and key, on any node, returns the first result.
 // The id has at most 128 bytes, and must be new for each intended write. Get
-// ignores it.
+// ignores it. A record remembers about 4,000 ids, and then refuses new ones with
+// ErrUnavailable until the oldest expire.
 func WithRequestID(id string) Option { return Option{requestID: id} }
 
 // WithConfirmedRead makes a read confirm its ownership with the record's
