@@ -140,10 +140,7 @@ func (l *Log) compactOldest(scanner *batchScanner, pace throttle) error {
 // the bytes added.
 func (l *Log) preserveEntry(e *entry, encoded []byte, at location) (int64, error) {
 	l.mutex.Lock()
-	use := unused
-	if !l.index.superseded.containsEntry(extent{at, int64(len(encoded))}) {
-		use = l.index.findUse(e, at)
-	}
+	use := l.index.findUse(e, at)
 	if use == usedAlone {
 		l.index.applyEntry(e, l.pending.getEnd(), int64(len(encoded)))
 		l.pending.data = append(l.pending.data, encoded...)
@@ -169,7 +166,6 @@ func (l *Log) retireSegment(oldest *segment) error {
 	l.retireMutex.Lock()
 	l.mutex.Lock()
 	l.segments = slices.Delete(l.segments, 0, 1)
-	delete(l.index.superseded, oldest.number)
 	l.counters.CompactedSegments++
 	allowedBytes := maxRetiredSegments * l.computeSegmentSize()
 	l.mutex.Unlock()

@@ -62,7 +62,6 @@ func (p *partitionIndex) findRow(key string) (indexRow, bool) {
 // logIndex locates the entries that make up the current state of the log.
 type logIndex struct {
 	partitions map[uint32]*partitionIndex
-	superseded supersededSet
 	keyCount   int
 	liveBytes  int64
 	// brokenChainCount is 0 except during replay.
@@ -92,8 +91,6 @@ func (x *logIndex) applyEntry(e *entry, at location, length int64) {
 		}
 		if e.kind == patchKind {
 			row.chain = previous.extendChain(e, length)
-		} else {
-			x.superseded.markEntry(previous.extent)
 		}
 		x.countRow(&row, 1)
 		table.putRow(e.key, row)

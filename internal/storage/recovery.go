@@ -13,7 +13,7 @@ import (
 func openLog(path string, options Options) (*Log, error) {
 	l := &Log{
 		path: path, options: options,
-		index:  logIndex{partitions: map[uint32]*partitionIndex{}, superseded: supersededSet{}},
+		index:  logIndex{partitions: map[uint32]*partitionIndex{}},
 		wakeup: make(chan struct{}, 1),
 	}
 	if err := l.recoverState(); err != nil {
