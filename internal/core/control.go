@@ -3,6 +3,7 @@ package core
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -80,6 +81,14 @@ func (c *Core) TickMembership() {
 	c.advanceDrain()
 	control.layer.Tick()
 	c.hasLeft.Store(control.layer.HasLeft())
+}
+
+// GetMembershipIdleTime returns for how long after the last TickMembership the
+// next one has nothing to do, unless the data layers are active.
+func (c *Core) GetMembershipIdleTime() time.Duration {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.GetIdleTime()
 }
 
 func (c *Core) receiveMembership(fromAddress string, message wire.Message) {

@@ -80,12 +80,15 @@ func newView(announced *announcement, previous *view) *view {
 	return next
 }
 
+// HasUninstalledMap reports whether the next TickData has a map to install.
+func (c *Core) HasUninstalledMap() bool { return c.installed.Load().announcement != c.announced.Load() }
+
 // installAnnouncedMap brings the data layers up to membership's newest map and
 // delivers the frames that waited for it. Installing late is safe, because it
 // cannot be told from a delayed message, and it keeps the cost of an
 // installation off the goroutines that renew leases.
 func (c *Core) installAnnouncedMap() {
-	if c.installed.Load().announcement == c.announced.Load() {
+	if !c.HasUninstalledMap() {
 		return
 	}
 	c.installMutex.Lock()

@@ -22,7 +22,7 @@ const (
 // runControlLoop drives membership. It has a goroutine of its own because it
 // may wait for an fsync, and must never wait for data traffic.
 func (n *Node) runControlLoop() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := newAdjustableTicker()
 	defer ticker.Stop()
 	for {
 		select {
@@ -30,8 +30,10 @@ func (n *Node) runControlLoop() {
 			n.controlTickedAt.Store(int64(n.clock.getElapsed()))
 			n.checkDisk()
 			n.tickControl()
+			ticker.setInterval(n.getControlTickInterval())
 		case <-n.controlSignal:
 			n.flushControl()
+			ticker.setInterval(tickInterval)
 		case <-n.closed:
 			return
 		}
@@ -51,13 +53,16 @@ func (n *Node) flushControl() {
 		n.controlSignal.Raise()
 	}
 	n.transport.FlushLane(wire.ControlLane)
+	if n.core.HasUninstalledMap() {
+		n.markActive()
+	}
 }
 
 // expediteControl starts a substitute if the control loop's tick is overdue. The
 // scheduler runs the newest goroutine next, so call it just before blocking. If
 // another goroutine displaces the substitute, the next caller starts one more.
 func (n *Node) expediteControl() {
-	if n.isControlOverdue(n.controlTickedAt.Load()) {
+	if !n.isIdle() && n.isControlOverdue(n.controlTickedAt.Load()) {
 		go n.substituteControlTick()
 	}
 }

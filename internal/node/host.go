@@ -1,10 +1,6 @@
 package node
 
-import (
-	"time"
-
-	"github.com/roamkv/roamkv/internal/wire"
-)
+import "github.com/roamkv/roamkv/internal/wire"
 
 // host connects the core to the transport and the clock. It implements
 // core.Host and transport.Handler.
@@ -16,6 +12,9 @@ type host struct {
 // Send implements core.Host.
 func (h host) Send(address string, lane wire.Lane, frame []byte) {
 	n := h.node
+	if lane != wire.ControlLane {
+		n.markActive()
+	}
 	switch {
 	case address != n.address:
 		n.transport.Send(address, lane, frame)
@@ -74,7 +73,7 @@ func (n *Node) deliverDataLoopback() {
 // runDataLoop drives the timeouts of ownership and replication, and delivers
 // the loopback frames that other goroutines left.
 func (n *Node) runDataLoop() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := newAdjustableTicker()
 	defer ticker.Stop()
 	for tickCount := 0; ; {
 		select {
@@ -82,10 +81,12 @@ func (n *Node) runDataLoop() {
 			tickCount++
 			n.core.TickData()
 			n.tickBackground(tickCount)
+			n.countActiveTick()
 		case <-n.dataSignal:
 		case <-n.closed:
 			return
 		}
 		n.Flush()
+		ticker.setInterval(n.getDataTickInterval())
 	}
 }

@@ -47,6 +47,9 @@ type Node struct {
 	controlTickedAt atomic.Int64
 	substituteTicks *semaphore.Weighted
 
+	// activeTicks counts down to 0, at which the node is idle.
+	activeTicks atomic.Int32
+
 	diskMonitor diskMonitor
 	diskError   atomic.Pointer[error]
 	syncHook    atomic.Pointer[func() error]
