@@ -49,6 +49,7 @@ func (h host) HandleBatchEnd(lane wire.Lane) {
 	default:
 		n.flushOutput()
 		n.expediteControl()
+		n.yieldToControl()
 	}
 }
 
@@ -87,6 +88,7 @@ func (n *Node) runDataLoop() {
 			return
 		}
 		n.Flush()
+		n.yieldToControl()
 		ticker.setInterval(n.getDataTickInterval())
 	}
 }
