@@ -2,8 +2,6 @@ package node
 
 import (
 	"time"
-"os"
-"runtime"
 
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -48,16 +46,7 @@ func (n *Node) tickControl() {
 	n.transport.PollControl()
 	n.core.TickMembership()
 	n.flushControl()
-	n.controlDoneAt.Store(int64(n.clock.getElapsed()))
 }
-
-func (n *Node) yieldToControl() {
-	for count := 0; ovYield && count < 3 && !n.isIdle() && n.isControlOverdue(n.controlDoneAt.Load()); count++ {
-		runtime.Gosched()
-	}
-}
-
-var ovYield, ovSub = os.Getenv("Y") != "", os.Getenv("S") != ""
 
 func (n *Node) flushControl() {
 	if n.controlLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
@@ -73,7 +62,7 @@ func (n *Node) flushControl() {
 // scheduler runs the newest goroutine next, so call it just before blocking. If
 // another goroutine displaces the substitute, the next caller starts one more.
 func (n *Node) expediteControl() {
-	if ovSub && !n.isIdle() && n.isControlOverdue(n.controlTickedAt.Load()) {
+	if !n.isIdle() && n.isControlOverdue(n.controlTickedAt.Load()) {
 		go n.substituteControlTick()
 	}
 }

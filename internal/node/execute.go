@@ -46,7 +46,6 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	if err := ctx.Err(); err != nil {
 		return WrapUnavailable(err)
 	}
-	n.yieldToControl()
 	deadline, hasDeadline := ctx.Deadline()
 	if hasDeadline {
 		// A Timeout of 0 would select the default.

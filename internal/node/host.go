@@ -49,7 +49,6 @@ func (h host) HandleBatchEnd(lane wire.Lane) {
 	default:
 		n.flushOutput()
 		n.expediteControl()
-		n.yieldToControl()
 	}
 }
 
@@ -88,7 +87,6 @@ func (n *Node) runDataLoop() {
 			return
 		}
 		n.Flush()
-		n.yieldToControl()
 		ticker.setInterval(n.getDataTickInterval())
 	}
 }

@@ -44,7 +44,7 @@ type Node struct {
 	controlSignal, dataSignal, syncSignal wakeup.Signal
 
 	// controlTickedAt is the clock's elapsed time at the last tick of membership.
-	controlTickedAt, controlDoneAt atomic.Int64
+	controlTickedAt atomic.Int64
 	substituteTicks *semaphore.Weighted
 
 	// activeTicks counts down to 0, at which the node is idle.
