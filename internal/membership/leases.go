@@ -21,6 +21,9 @@ const (
 	// a silence still counts towards a mass silence. In overload members are late
 	// in turn, and an expulsion would add to the load.
 	silenceMemoryLeases = 4
+	// maxOverloadLeases limits the further wait, of one lease duration for each
+	// mass silence's worth of such members.
+	maxOverloadLeases = 2
 	// maxPendingRounds limits the ReadIndex rounds that await a quorum.
 	maxPendingRounds = 64
 )
@@ -190,7 +193,9 @@ func (d *leader) selectSilentMembers() {
 	if oldest > cutoff {
 		return
 	}
-	isMassSilence = isMassSilence || len(silent)+lateCount > max(1, len(d.leases.members)/massSilenceDivisor)
+	massCount := max(1, len(d.leases.members)/massSilenceDivisor)
+	isMassSilence = isMassSilence || len(silent)+lateCount > massCount
+	cutoff -= duration * time.Duration(min(lateCount/(massCount+1), maxOverloadLeases))
 	for _, entry := range silent {
 		if isMassSilence && oldest > cutoff-duration {
 			entry.isInMassSilence = true

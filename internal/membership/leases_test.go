@@ -185,6 +185,18 @@ func TestRecentSilencesCountTowardsMassSilence(t *testing.T) {
 	require.Less(t, c.waitUntilExpelled(crashed), 600*time.Millisecond, "old silences do not count")
 }
 
+func TestManyRecentSilencesExtendTheWait(t *testing.T) {
+	c := startCluster(t, 8)
+	incarnations, members := c.listIncarnations(), c.listPlainMembers()
+	c.isolate(members[1:3]...)
+	c.run(300 * time.Millisecond)
+	c.isolate(members[0])
+	c.run(1200 * time.Millisecond)
+	c.heal()
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
 func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
 	c := startCluster(t, 8)
 	incarnations, silent := c.listIncarnations(), c.listPlainMembers()[:3]

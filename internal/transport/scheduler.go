@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/roamkv/roamkv/internal/wire"
@@ -30,6 +31,9 @@ func (s *handshakeScheduler) acquireSlot(lane wire.Lane) {
 	s.waiters[lane] = append(s.waiters[lane], granted)
 	s.mutex.Unlock()
 	<-granted
+	// A woken goroutine runs next, so a chain of handshakes would starve one that
+	// was preempted while it renewed a lease. See journal/overload.md.
+	runtime.Gosched()
 }
 
 func (s *handshakeScheduler) releaseSlot() {
