@@ -27,6 +27,31 @@ The benchmark's checker was shown to fail too. In a run of 4 nodes, 200 records 
 | Replaced handles still write | 81 applied though fenced, 129 forked, 80 stale |
 | Voters acknowledge without storing | 58 lost, 51 forked, 64 stale |
 
+## Strengthening the simulator
+
+The survivors had two causes: a race of three or four ordered steps, which independent faults almost never produce, or a broken rule whose effect needs a second failure to show.
+`simulator/sequences.go` now injects three such races with random targets and times, and new checks look at state directly. Of the 160 reachable mutations that both runs have,
+seeds 1 to 1,500 caught 99 before and 105 after. The product changed between the runs too, and the changes were measured together, so the attribution is by reading.
+
+| Change | Mutation | First failing seed, before and after |
+|---|---|---|
+| Replies that follow a takeover | O7 an earlier write confirms a later read | -, 141 |
+| | O7 an earlier confirmation answers a later read | -, 985 |
+| A delete that one next voter misses, and a check after each removal | R9 a purge does not wait for every list | -, 691 |
+| A coordinator that changes sides with an old log, and one leader per term | M6 a message with another start vector is accepted | -, 1210 |
+| | M6 a restarted coordinator trusts its disk | 243, 41 |
+| | M6 recovery needs one report fewer | 250, 46 |
+| The founder's first disk among new nodes | M7 the founder is the only first coordinator | new, 7 |
+| New voters have a durable sync mark | R5 a sync is reported before it is durable | -, 1 |
+| Replaced handles are told, and a stale generation ends no handle | O2 the handle is not told; an older generation takes the record | -, 1; -, 5 |
+| None in particular | R4 an absent key is not written back; O5 a node ends its acquire's handle before it exists; O13 a batch runs after its origin's next one | -, 81; -, 5; -, 1010 |
+
+Four are no longer caught. "O2 a former owner still reads from memory" is now also prevented by the removal of the entry. The others (M1 a frame from an expelled incarnation, M3 a lease table
+survives another term, R4 a reply to an earlier load) had failed at seeds 194, 361 and 1119, and were not investigated; more kinds of fault make each one rarer.
+
+The gain is small. Eleven of the 17 mutations of M6 still survive, as do two of R6, two of R9 and three of O7. Most of those of M6 seem to need a second rule to fail as well: a forgotten vote, for example,
+is also voided by the start vector. "ConfirmRead trusts the lease" needs clocks outside the fault model. The scripted tests remain the only guard of these rules. The tables below keep the seeds of the first run.
+
 ## What went wrong
 
 - **Rules without a script.** 29 tests were added, 17 of them in `internal/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that vouches for a later read, and a change of home during a load or a transfer.
@@ -112,12 +137,12 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | M6 | A change of coordinators does not wait for the marker | `membership.TestCoordinatorChangeNeedsCurrentMarker` | - |
 | M6 | A change of coordinators applies to any marker | `membership.TestCoordinatorChangeNeedsCurrentMarker` | - |
 | M6 | A wiped coordinator skips recovery | `membership.TestWipedCoordinatorDoesNotSkipRecovery` | 67 |
-| M6 | A sole voter starts at once | `membership.TestFounderOnFirstDiskDoesNotForkCluster` | 21 |
+| M7 | The founder is the only first coordinator (replaced "a sole voter starts at once") | `membership.TestFounderOnFirstDiskDoesNotForkCluster` | 21 |
 | M7 | A join evicts the holder of its name | `membership.TestJoinNeverEvictsLiveHolder` | - |
 | M7 | A second process gets the holder's incarnation | `membership.TestJoinNeverEvictsLiveHolder` | 1 |
 | M7 | An empty disk founds a cluster | `membership.TestEmptyDisksNeverFoundCluster` | 1 |
 | M7 | A second founder keeps the first founder's Raft ID | `membership.TestSecondCreationJoinsExistingCluster` | n/a |
-| M7 | A founder starts although it knows of another | `membership.TestCreationOnEveryNodeStartsNoCluster` | n/a |
+| M7 | A founder starts although it knows of another | `membership.TestFounderThatKnowsOfAnotherCreationDoesNotStart` | n/a |
 | M7 | A peer of another cluster is accepted | `transport.TestOtherClusterIsRefused` | n/a |
 | M7 | A disk of another cluster is accepted | `storage.TestOpenRefusalsLoseNothing` | n/a |
 | M8 | Complaints are ignored | `membership.TestNodeInMostComplaintsIsExpelledWithBackoff` | - |

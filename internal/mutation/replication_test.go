@@ -113,7 +113,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R3 a local read sees an uncommitted write", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(w.latest.record)"),
+		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(w.latest.record, true)"),
 	},
 	{
 		"R3 a write that was sent is reported as rejected", "ownership.TestCloseEndsHandlesAndClassifiesRequests",
