@@ -30,6 +30,10 @@ payload, so patches can save at most 60% of the bytes.
 Loads were expected to slow the recovery down. The small write-backs save more than the chains cost. Chains are short in that run, though;
 the next section has long ones.
 
+With patches on, 11% of the CPU at 1 MiB went into assembling frames: a buffer grew by a quarter at a time, and was then too large to be pooled.
+A second pool for large buffers, and keeping the encoder's, took 89, 89, 88 operations per CPU-second to 100, 105, 104 (busy). It costs that
+workload 10 MB a node.
+
 ## How long a chain may be
 
 `BenchmarkReadChain`, µs for a read from the page cache, busy. Each patch is one more `pread`, about 2 µs.

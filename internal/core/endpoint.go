@@ -5,8 +5,9 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// maxRetainedBufferBytes keeps one large frame from pinning its buffer.
-const maxRetainedBufferBytes = 256 << 10
+// maxRetainedBufferBytes keeps a frame with more than one large record from
+// pinning its buffer.
+const maxRetainedBufferBytes = 2 << 20
 
 // frameWriter encodes frames into a buffer that it reuses.
 type frameWriter struct {

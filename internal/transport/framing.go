@@ -66,6 +66,7 @@ func (p *frameParser) parseChunk(chunk []byte, visit func(frame []byte) error) e
 // fillPartial extends the partial frame towards size and returns the rest of chunk.
 func (p *frameParser) fillPartial(chunk []byte, size int) []byte {
 	count := min(len(chunk), max(0, size-len(p.partial.bytes)))
+	p.partial.reserve(count)
 	p.partial.bytes = append(p.partial.bytes, chunk[:count]...)
 	return chunk[count:]
 }

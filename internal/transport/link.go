@@ -50,6 +50,7 @@ func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
 	if l.queue == nil {
 		l.queue, l.queuedAtTick = acquireBuffer(), l.transport.background.tick.Load()
 	}
+	l.queue.reserve(lengthBytes + len(frame))
 	l.queue.bytes = appendDelimited(l.queue.bytes, frame)
 	l.frameCount++
 	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
