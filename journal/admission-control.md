@@ -50,3 +50,5 @@ this change, the windows and a `tmpfs` (so not by itself), the slowest took 1.2 
 No healthy node was expelled in any of them. The latency target in overload is missed, and a narrower window does not help, so the queue is not
 in the network. The suspect, not confirmed, is the backlog of callers: over 7,000 waiting goroutines on each node, whose stacks must be allocated
 and scanned on its one processor. Growing them took 10% of the profile after a zone's loss.
+
+`overload.md` continues with leases in overload and early refusal.
