@@ -36,6 +36,8 @@ In `move-churn-24` the most active device moves 100 times a second. On a busy ma
 and two commits, and the slowest took 14 s. The home now serves the highest generation first, and the owner denies the others without a move. With
 this change, the windows and a `tmpfs` (so not by itself), the slowest took 1.2 s.
 
+The windows were later widened to 128 loads and 256 first writes (`takeovers.md`). The figures below precede that.
+
 ## Result
 
 | Workload | Figure | Target |

@@ -51,5 +51,6 @@ Three copies were back 6.8 s after a permanent loss (busy), of which 6 s is the 
 The expulsion takes 0.5 s, or 1 s for a zone (M3). The rest is 25,000 takeovers, or 200,000, at the 75,000 to 100,000 a second that the
 survivors manage with one processor each. A takeover after a crash reads the record three times and writes it twice to three voters, once for
 the write-back (R4) and once for the device. Reaching 0.8 s, or 3 s for a zone, needs a cheaper takeover: a write-back that names the
-loaded version instead of carrying the value, and a load that takes the value from one voter. Neither was built. At 240 nodes the same
+loaded version instead of carrying the value, and a load that takes the value from one voter. `takeovers.md` records both, and
+the later figures. At 240 nodes the same
 25,000 records are spread over ten times as many survivors.

@@ -38,6 +38,21 @@ the stacks of waiting callers 7%. The time is cache misses, so the gain had to c
 
 These are single runs, and the run with 48 first writes was the machine's first, which tends to be slow.
 
+## Result
+
+The storm offered 300,000 takeovers/s for 1.5 s, to 500,000 records. The builds ran alternately, on a host a quarter slower than the one above.
+The new build includes the concurrent changes to patches, transport and memory.
+
+| Store | `disk` | Others' p99 | `memory` | Others' p99 |
+|---|---|---|---|---|
+| Before | 22,500, 35,800, 40,500 | 1,082, 604, 390 ms | | |
+| After | 114,600, 108,000, 113,800 | 1,250, 1,317, 877 ms | 149,700 | 885 ms |
+| Valkey, 8 shards, combined call | 51,600, 44,400 | 5,704, 5,134 ms | 185,300 | 1,082 ms |
+
+All three are far beyond saturation there, so these are not their peaks. Throughput falls while the backlog grows: in a like run (busy), it was
+53,000/s while takeovers arrived, and 84,000/s once they stopped. The difference is the callers' goroutines, whose stacks are allocated, grown
+and scanned on the node's only processor. Other devices' latency is not protected in such an overload.
+
 ## Wrong guess
 
 The storm was thought to be limited by CPU, because the nodes were busy. The window was the limit: 48 slots at a commit latency of 15 ms
