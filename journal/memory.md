@@ -1,47 +1,71 @@
 # Memory per record
 
 The target is 2 KB of resident memory per added 1 KB record, summed over all nodes, and 128 MB for a node with 25,000.
-**The first is not met**: the live heap is 1.9 KB per record, and Go's default `GOGC=100` doubles it. The second is met at
-`GOGC=25` and missed at the default.
+The second is met. The first is met by `roamkv serve` below its peak write rate, and only just by an embedded node at `GOGC=15`.
+**An embedded node at Go's default misses it, at 3.2 to 3.3 KB.** [docs/memory.md](../docs/memory.md) has the current figures.
+
+At 6a5732c, `scripts/bench-memory --records 25000 125000 250000 --rate 10000` gave 3,747 and 3,752 bytes for `serve`, and 3,612 and 4,245 embedded.
+That is a higher rate than the current figures have. With the same command for both, `scripts/bench-variant BINARY workloads/disk-hour-3.json duration_s=30
+--gomaxprocs=1`, a node with 25,000 records and its load generator went from 132, 130 and 131 MiB to 119, 118 and 118.
+
+## The limit
+
+A read returns a string that shares the node's memory for as long as the caller keeps it, so values must be on the Go heap. A value of 1,024 bytes with its
+17-byte header takes the size class of 1,152, and `GOGC=100` doubles that to 2,304. No smaller table can then reach the target: both the tables and
+`GOGC` had to fall.
 
 ## Live bytes
 
-A heap profile of `go test -run '^$' -bench Memory -benchtime 1x`: three nodes, 125,000 held records of 1,024 bytes.
+`go test -run '^$' -bench Memory -benchtime 1x`, one run of each commit. Two runs of the first gave 1,860 and 1,810.
 
-| Structure | Bytes per record |
+| Change | Commit | Live bytes per record |
+|---|---|---|
+| | 6a5732c | 1,860 |
+| The storage index and the directories as varint rows in one array (`internal/keytable`) | bdadfa6 | 1,707 |
+| The owner's own hash table in place of `xsync.Map` | 7656104 | 1,686 |
+| Other work, patches included | fa181bd | 1,669 |
+| The entry from 208 to 160 bytes | 8ba796a | 1,624 |
+| The public handle shares the node's key | e7c71e3 | 1,604 |
+
+What remains, from the sizes of the structures:
+
+| Structure | Bytes |
 |---|---|
-| The value and its 17-byte header | 1,041 |
-| Rounding to the allocator's size class of 1,152 | 111 |
-| The entry, with its handle and committed copy | 208 |
-| The owner's hash table | 59 |
-| The owner's key | 16 |
-| The public handle | 32 |
-| The home's directory and its key | 123 |
-| Three rows of the storage index, with slots and keys | 221 |
-| The application's key and pointer to the handle | 22 |
-| Buffers that do not grow with the records | about 40 |
+| The value, its header and rounding | 1,152 |
+| The entry, with its handle and committed header | 160 |
+| The owner's key, table slot and set slot | about 55 |
+| Three index rows | about 120 |
+| The directory entry | about 35 |
+| The public handle, and the application's key and pointer in this benchmark | about 70 |
 
-A handle whose `Lost` channel is used adds that channel. The worker of `roamkv bench` adds a session, a map slot and a wrapper
-of the handle for each device; they were not profiled separately.
+- Varint rows were chosen over fixed ones because patches were adding four fields to the index, and a field that is 0 takes one byte or none.
+  `BenchmarkLog` went from 78 to 34 index bytes per key, before those fields. The decoding was expected to cost time, but key and fields now share a cache line:
+  `GetHeader` took 1,102, 1,150 and 1,179 ns against 1,570, 1,547 and 1,409, and `Open` 120, 125 and 117 ms against 138, 135 and 132 (busy machine).
+- The owner's table saves little memory by itself. It also removes an allocation from each takeover, a dependency, and a cache miss from a read by key:
+  with the smaller entry, 1,515, 1,534 and 1,641 ns against 1,927, 1,820 and 1,668 (`BenchmarkLocalRead`, busy machine).
+- The entry stored the value's string twice, and had three fields that only a contended record needs.
+- The load generator of `roamkv bench` adds about 120 live bytes per device in a heap profile. Its history is a file mapping that it drops from the resident
+  set. `scripts/bench-memory` has neither.
 
-## Resident bytes per added record
+## `GOGC` in `roamkv serve`
 
-| `GOGC` | `BenchmarkMemory` | Collector CPU per write | `roamkv bench` | Operations per CPU-second | p99 | Node with 25,000 |
-|---|---|---|---|---|---|---|
-| 100 | 3,925 and 4,181 | 3 and 6 µs | 3,820 | 14,051 and 13,185 | 17 and 31 ms | 149 MiB |
-| 25 | 2,643 | 12 µs | 2,630 | 13,265 and 12,658 | 22 and 68 ms | 107 MiB |
-| 10 | 2,269 | 40 µs | | | | |
+The first policy (fa181bd) depended only on the heap: 32 MiB of garbage, and at least 15%. The guess was that a heap of unscanned values is cheap to collect.
+It is not: marking a value misses the cache on its span, and `runtime.findObject` was 15% of the profile at saturation. One node with 200,000 keys, under
+`valkey-benchmark -t set -d 1024 -r 200000 -c 8 -P 64`, three runs side by side on a busy machine:
 
-The last four columns are from one run each with 75,000 and 300,000 records, on a busy machine:
+| `GOGC` | CPU µs per `SET` | p99 ms | Resident MB |
+|---|---|---|---|
+| 100 | 39.9, 39.1, 42.7 | 27.0, 20.8, 23.1 | 649, 630, 637 |
+| 15, as the first policy chose | 56.1, 54.2, 55.8 | 29.1, 28.0, 31.1 | 379, 380, 383 |
+| Rising with the allocation rate (kept) | 46.1, 41.9, 41.8 | 28.0, 23.4, 23.3 | 520, 526, 515 |
 
-    GOGC=25 scripts/bench-variant ./roamkv workloads/disk-hour-3.json records=300000 duration_s=45 ops_per_s=30000 --gomaxprocs=2
+The collector's CPU time is the allocation rate times the cost of marking a byte, divided by `GOGC`; the size of the heap cancels. So a `GOGC` proportional to the
+rate bounds that time without a feedback loop. At 5,000 writes a second on each node, five times the fleet's rate, the policy costs no measurable CPU and 1 ms of p99.
 
-## Options
+## Not built
 
-- Merging the handle and the committed copy into the entry replaced three objects of 224 bytes with one of 208. That is below the
-  noise of the benchmark (1,890 and 1,919 live bytes); its gain is in [the read](local-read.md).
-- A low `GOGC` in `roamkv serve`. Even 10 misses the target, and 25 costs 4 to 6% of the CPU and raises p99. Both the
-  command and the library leave the choice to the operator.
-- Values outside the Go heap, not built. They would not be doubled, for about 2.5 KB per record at `GOGC=100`. But a read returns
-  a string that shares the node's memory for as long as the caller keeps it, so every read would have to copy.
-- Smaller tables, not built. A 192-byte entry and a directory laid out like the storage index would save about 60 bytes, or 3%.
+- **Values outside the Go heap.** Every read would have to copy.
+- **The index and directories outside the Go heap.** They are now about 155 bytes without pointers, so this would save 5% at `GOGC=100`, which still misses,
+  and 1% at 15. It needs an allocator, and keys that callers keep could no longer alias the table.
+- **Several values in one allocation**, to avoid the 111 bytes of rounding. One live value would keep its dead neighbours in memory.
+- **Collections started by the library.** They would spend the application's CPU on its whole heap, just as changing `GOGC` would.

@@ -29,8 +29,8 @@ const (
 // MaxFieldCount is the number of fields that always fit in a row.
 const MaxFieldCount = (deletedBit - rowAlignment) / binary.MaxVarintLen64
 
-// Table maps keys to fields. The zero value is an empty table. It is not safe
-// for concurrent use.
+// Table maps keys to fields, in at most 16 GiB. The zero value is an empty
+// table. It is not safe for concurrent use.
 type Table struct {
 	// slots is probed linearly, and its length is a power of two. A slot is 0,
 	// or one more than the offset of a row in units of rowAlignment.
@@ -185,7 +185,7 @@ func (t *Table) appendRow(key string, encoded []byte) {
 	offset := len(t.rows)
 	t.rows = append(append(t.rows, keyLength...), key...)
 	t.rows = append(append(t.rows, byte(size-fieldsStart)), encoded...)
-	t.rows = t.rows[:offset+size] // unused capacity is zeros
+	t.rows = append(t.rows, make([]byte, offset+size-len(t.rows))...)
 	t.fillSlot(key, offset)
 	t.keyCount++
 }
