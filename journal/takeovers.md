@@ -40,6 +40,17 @@ These are single runs, and the run with 48 first writes was the machine's first,
 
 ## Result
 
+| Workload, shortened | Before | After | Target |
+|---|---|---|---|
+| `crash-24`, resume, run alternately | 1.00, 0.87, 0.79 s | 0.70, 0.68, 0.73 s | 0.8 s |
+| The same, others' p99 | 68, 36, 28 ms | 30, 26, 29 ms | |
+| The same with `separate_takeover_calls` | | 0.71 s | |
+| `zone-loss-24`, resume | 3.3, 3.4 s | 2.92 s; 2.25 s on an earlier build with 96 loads | 3 s |
+| `move-churn-24`, takeovers' p99 | 30 ms | 15 ms, in 4 s without the workload's faults | 25 ms |
+
+Eight pauses of 250 ms caused no expulsion, and no run had a violation. The combined call does not measurably shorten the resume: that gain comes from
+the window, the loads and the patches. It cuts a takeover's median latency from 13.8 to 7.9 ms. The expulsion is now 0.5 s of the 0.7 s.
+
 The storm offered 300,000 takeovers/s for 1.5 s, to 500,000 records. The builds ran alternately, on a host a quarter slower than the one above.
 The new build includes the concurrent changes to patches, transport and memory.
 
@@ -49,7 +60,7 @@ The new build includes the concurrent changes to patches, transport and memory.
 | After | 114,600, 108,000, 113,800 | 1,250, 1,317, 877 ms | 149,700 | 885 ms |
 | Valkey, 8 shards, combined call | 51,600, 44,400 | 5,704, 5,134 ms | 185,300 | 1,082 ms |
 
-All three are far beyond saturation there, so these are not their peaks. Throughput falls while the backlog grows: in a like run (busy), it was
+All three are far beyond saturation there, so these are not their peaks. Throughput falls while the backlog grows: in a similar run (busy), it was
 53,000/s while takeovers arrived, and 84,000/s once they stopped. The difference is the callers' goroutines, whose stacks are allocated, grown
 and scanned on the node's only processor. Other devices' latency is not protected in such an overload.
 
