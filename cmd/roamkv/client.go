@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/daemon"
 )
@@ -64,7 +65,7 @@ func (f *clientFlags) newClient() (_ *admin.Client, err error) {
 	if f.passwordFile == "" {
 		f.passwordFile = daemon.FindPasswordFile(f.config.Address)
 	}
-	if f.config.Password, err = daemon.ReadPassword(f.passwordFile); err != nil {
+	if f.config.Password, err = access.ReadPassword(f.passwordFile); err != nil {
 		return nil, err
 	}
 	return admin.NewClient(f.config)

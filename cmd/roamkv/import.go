@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/backup"
-	"github.com/roamkv/roamkv/internal/daemon"
 	"github.com/roamkv/roamkv/internal/importer"
 )
 
@@ -34,7 +34,7 @@ import, and then exits with code 3.`,
 	command.MarkFlagsRequiredTogether("source-cert-file", "source-key-file")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, url string) (err error) {
 		config.URL, config.Timeout = url, target.Timeout
-		if config.Password, err = daemon.ReadPassword(*passwordFile); err != nil {
+		if config.Password, err = access.ReadPassword(*passwordFile); err != nil {
 			return withExitCode(exitUsage, err)
 		}
 		source, err := importer.NewSource(config)

@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"internal/placement", "internal/record"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
 	{"internal/versioned", "internal/credentials", "internal/access", "internal/history"},
-	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking"},
+	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile"},
 }
 
 // purePackages do no I/O, so that the simulator runs them deterministically.

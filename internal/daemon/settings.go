@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/resp"
 	"github.com/roamkv/roamkv/internal/transport"
@@ -83,8 +84,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 // without binding a port or opening the data directory.
 func (s *Settings) Resolve() error {
 	var passwordErr, readOnlyErr error
-	s.Server.Password, passwordErr = ReadPassword(s.PasswordFile)
-	s.Server.ReadOnlyPassword, readOnlyErr = ReadPassword(s.ReadOnlyPasswordFile)
+	s.Server.Password, passwordErr = access.ReadPassword(s.PasswordFile)
+	s.Server.ReadOnlyPassword, readOnlyErr = access.ReadPassword(s.ReadOnlyPasswordFile)
 	problems := []error{renameFields(s.Node.Validate()), passwordErr, readOnlyErr}
 	check := func(setting string, err error) {
 		if err != nil {

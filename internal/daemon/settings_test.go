@@ -69,10 +69,6 @@ func TestFilesFromWindowsAreRead(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "zürich", settings.Node.Zone)
 		require.Equal(t, []string{"a:1"}, settings.Node.Join)
-
-		password, err := ReadPassword(writeTestFile(t, encode("pass word\r\n")))
-		require.NoError(t, err)
-		require.Equal(t, "pass word", password)
 	}
 }
 

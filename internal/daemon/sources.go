@@ -3,7 +3,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,14 +12,12 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/roamkv/roamkv/internal/textfile"
 )
 
 // EnvironmentPrefix starts the name of every environment variable.
 const EnvironmentPrefix = "ROAMKV_"
-
-const maxTextFileBytes = 1 << 20
 
 func formatKey(flagName string) string { return strings.ReplaceAll(flagName, "-", "_") }
 
@@ -50,7 +47,7 @@ func setFlag(flag *pflag.Flag, text string) error {
 // ApplyFile sets each flag that is still unset from a TOML file: data-dir from
 // the key data_dir, for example. An unknown key is an error.
 func ApplyFile(flags *pflag.FlagSet, path string) error {
-	content, err := readTextFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -113,34 +110,4 @@ func setList(list pflag.SliceValue, elements []any) error {
 		}
 	}
 	return list.Replace(texts)
-}
-
-// ReadPassword returns the one line of a file, or "" if path is empty.
-func ReadPassword(path string) (string, error) {
-	if path == "" {
-		return "", nil
-	}
-	content, err := readTextFile(path)
-	if err != nil {
-		return "", err
-	}
-	password := strings.TrimRight(string(content), "\r\n")
-	if password == "" || strings.ContainsAny(password, "\r\n") {
-		return "", fmt.Errorf("password file %s must hold exactly one line that is not empty", path)
-	}
-	return password, nil
-}
-
-// readTextFile decodes a file by its byte order mark, if it has one.
-func readTextFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxTextFileBytes+1))
-	if len(content) > maxTextFileBytes {
-		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxTextFileBytes)
-	}
-	return content, err
 }
