@@ -12,10 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/membership"
 )
-
-// firstCoordinatorCount is the length of [roamkv.ClusterOptions.Coordinators].
-const firstCoordinatorCount = 3
 
 func (c Config) getCredentialsDir() string { return filepath.Join(c.Directory, "credentials") }
 
@@ -56,7 +54,7 @@ func (c Config) writeFounder(nodes []Node) error {
 		return err
 	}
 	founder, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup}
-	for _, node := range nodes[:min(len(nodes), firstCoordinatorCount)] {
+	for _, node := range nodes[:membership.CountFirstCoordinators(len(nodes))] {
 		options.Coordinators = append(options.Coordinators, node.Name)
 	}
 	err := roamkv.CreateCluster(roamkv.Config{

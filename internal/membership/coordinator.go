@@ -39,7 +39,7 @@ type coordinator struct {
 	formerLeases *leaseTable
 
 	campaigns campaignSeries
-	greetings greetings
+	keepalive keepaliveCycle
 	// tickCredit accumulates until the leader ticks Raft.
 	tickCredit time.Duration
 }
@@ -62,7 +62,7 @@ func (c *coordinator) tick() {
 		c.tickRecovery()
 	} else {
 		c.tickRaft()
-		c.greetNextMember()
+		c.sendKeepalive()
 	}
 }
 

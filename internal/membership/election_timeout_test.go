@@ -53,7 +53,7 @@ func TestEveryFollowerContactsEveryMember(t *testing.T) {
 		counts[[2]*testNode{sent.from, sent.to}]++
 		return false
 	}
-	c.run((greetingCycleLeases + 1) * DefaultConfig().LeaseDuration)
+	c.run((keepaliveCycleLeases + 1) * DefaultConfig().LeaseDuration)
 	for _, follower := range c.listFollowers() {
 		for _, member := range c.listPlainMembers() {
 			require.Contains(t, []int{1, 2}, counts[[2]*testNode{follower, member}])

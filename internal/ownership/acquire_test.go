@@ -46,7 +46,7 @@ func TestAcquireWithUncommittedOperationsHasUnknownOutcome(t *testing.T) {
 	c.acquire(nodeA)
 	c.nodes[nodeB].isQuorumBlocked = true
 	pending := c.submit(nodeB, makeAcquire(1, record.Increment(1)))
-	c.settle()
+	c.runUntilIdle()
 	require.False(t, pending.isDone)
 
 	c.nodes[nodeB].Cancel(&pending.Request)

@@ -32,12 +32,12 @@ func TestLoadsArePacedAndHandoversBypassThem(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 
 	acquires := c.submitAcquires(10, Request{})
-	c.settle()
+	c.runUntilIdle()
 
 	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
 	c.acquire(nodeA)
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 	for _, acquire := range acquires {
 		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
 	}
@@ -48,7 +48,7 @@ func TestLargeBacklogWidensTheLoadWindow(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 
 	c.submitAcquires(400, Request{})
-	c.settle()
+	c.runUntilIdle()
 
 	require.Len(t, c.nodes[nodeA].quorumCalls, 10)
 }
@@ -71,7 +71,7 @@ func TestBlockedLoadsGiveUpTheirSlots(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true
 	c.submitAcquires(10, Request{})
-	c.settle()
+	c.runUntilIdle()
 
 	c.tick(DefaultConfig().CommitSlotTimeout)
 
@@ -82,11 +82,11 @@ func TestLoadIsDroppedIfNobodyWaitsForIt(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 1 })
 	c.nodes[nodeA].isQuorumBlocked = true
 	acquires := c.submitAcquires(2, Request{})
-	c.settle()
+	c.runUntilIdle()
 
 	c.nodes[nodeA].Cancel(&acquires[1].Request)
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 
 	require.NotContains(t, c.stored, "1")
 	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
@@ -98,12 +98,12 @@ func TestFirstWritesArePacedAndHoldBackLookups(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 
 	acquires := c.submitAcquires(5, Request{Generation: 1})
-	c.settle()
+	c.runUntilIdle()
 
 	require.Len(t, c.nodes[nodeA].quorumCalls, 1)
 	require.Equal(t, uint64(3), c.nodes[nodeA].Stats().Lookups)
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 	for _, acquire := range acquires {
 		c.requireSuccess(acquire)
 	}
@@ -122,7 +122,7 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 
 	c.tick(600 * time.Millisecond)
 	c.expel(nodeB)
-	c.settle()
+	c.runUntilIdle()
 	for _, acquire := range displaced {
 		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
 	}
@@ -145,10 +145,10 @@ func TestNewestGenerationIsServedFirst(t *testing.T) {
 	slowTransfer := c.intercept(kindTransfer)
 	older := c.submit(nodeB, Request{Action: Acquire, Generation: 2})
 	newer := c.submit(nodeC, Request{Action: Acquire, Generation: 3})
-	c.settle()
+	c.runUntilIdle()
 
 	c.deliver(slowTransfer)
-	c.settle()
+	c.runUntilIdle()
 
 	require.ErrorIs(t, older.Err, ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))

@@ -52,7 +52,7 @@ func TestRaceReadFollowsRequestThatQuorumAccepted(t *testing.T) {
 			} else {
 				former.OnCommitted(testKey, pending.sent.Version)
 			}
-			c.settle()
+			c.runUntilIdle()
 
 			c.requireSuccess(early)
 			require.False(t, late.isDone)

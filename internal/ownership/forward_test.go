@@ -29,7 +29,7 @@ func TestForwardedBatchCommitsOnce(t *testing.T) {
 	for range 100 {
 		increments = append(increments, c.submit(nodeB, makeRequest(record.Increment(1))))
 	}
-	c.settle()
+	c.runUntilIdle()
 
 	for index, increment := range increments {
 		require.Equal(t, int64(index+1), c.requireSuccess(increment).Results[0].Number)
@@ -44,7 +44,7 @@ func TestForwardIsResolvedAfterOwnersCrash(t *testing.T) {
 	c.intercept(kindAnswer)
 
 	c.expel(nodeA)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, int64(1), c.requireSuccess(increment).Results[0].Number)
 	require.Equal(t, "1", c.execute(nodeC, record.Get()).Value)
@@ -72,7 +72,7 @@ func TestLargeResultsAreSplitAcrossBatches(t *testing.T) {
 	for range 10 {
 		reads = append(reads, c.submit(nodeB, makeRequest(record.Get())))
 	}
-	c.settle()
+	c.runUntilIdle()
 
 	for _, read := range reads {
 		require.Len(t, c.requireSuccess(read).Results[0].Value, 300)
@@ -119,7 +119,7 @@ func TestTurnHoldsBackOtherWritesUntilItEndsOrExpires(t *testing.T) {
 	revision := c.requireSuccess(c.call(nodeB, begin)).Results[0].Record().Revision()
 	c.submit(nodeA, makeRequest(record.Increment(1)))
 	lastCompetitor := c.submit(nodeB, makeRequest(record.Increment(1)))
-	c.settle()
+	c.runUntilIdle()
 
 	end := c.call(nodeB, Request{Turn: EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
 
@@ -128,7 +128,7 @@ func TestTurnHoldsBackOtherWritesUntilItEndsOrExpires(t *testing.T) {
 
 	c.call(nodeC, begin)
 	blocked := c.submit(nodeA, makeRequest(record.Increment(1)))
-	c.settle()
+	c.runUntilIdle()
 	require.False(t, blocked.isDone)
 	c.runFor(DefaultConfig().TurnTimeout)
 	c.requireSuccess(blocked)

@@ -37,11 +37,11 @@ func TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState(t *testing.T) {
 	value, _ := handle.Read()
 	require.False(t, value.Exists())
 	acquire := c.submit(nodeB, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 	require.False(t, write.isDone || read.isDone || acquire.isDone)
 
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
 	value, _ = c.requireSuccess(acquire).Handle.Read()
@@ -110,7 +110,7 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 		} else {
 			c.expel(nodeA)
 			c.nodes[nodeB].ExpireRecord(testKey)
-			c.settle()
+			c.runUntilIdle()
 		}
 
 		c.runFor(900 * time.Millisecond)

@@ -218,13 +218,13 @@ func (c *testCluster) removePacket(index int) packet {
 	return p
 }
 
-// settle runs the cluster until nothing can happen without time passing.
-func (c *testCluster) settle() {
+// runUntilIdle runs the cluster until nothing can happen without time passing.
+func (c *testCluster) runUntilIdle() {
 	c.t.Helper()
-	c.settleExcept(0)
+	c.runUntilIdleExcept(0)
 }
 
-func (c *testCluster) settleExcept(heldKind wire.Kind) {
+func (c *testCluster) runUntilIdleExcept(heldKind wire.Kind) {
 	c.t.Helper()
 	for stepCount := 0; c.step(heldKind); stepCount++ {
 		require.Less(c.t, stepCount, 100000, "livelock")
@@ -234,7 +234,7 @@ func (c *testCluster) settleExcept(heldKind wire.Kind) {
 // intercept settles all but the messages of one kind, and removes the first of them.
 func (c *testCluster) intercept(kind wire.Kind) packet {
 	c.t.Helper()
-	c.settleExcept(kind)
+	c.runUntilIdleExcept(kind)
 	require.NotEmpty(c.t, c.packets, "no message of kind %d was sent", kind)
 	return c.removePacket(0)
 }
@@ -251,7 +251,7 @@ func (c *testCluster) tick(duration time.Duration) {
 func (c *testCluster) runFor(duration time.Duration) {
 	c.t.Helper()
 	step := max(10*time.Millisecond, duration/1000)
-	for end := c.now.Add(duration); c.now.Before(end); c.settle() {
+	for end := c.now.Add(duration); c.now.Before(end); c.runUntilIdle() {
 		c.tick(step)
 	}
 }
@@ -279,7 +279,7 @@ func (c *testCluster) submit(id clustermap.Incarnation, request Request) *testRe
 func (c *testCluster) call(id clustermap.Incarnation, request Request) *testRequest {
 	c.t.Helper()
 	r := c.submit(id, request)
-	c.settle()
+	c.runUntilIdle()
 	require.True(c.t, r.isDone, "the request has not completed")
 	return r
 }

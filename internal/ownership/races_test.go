@@ -26,7 +26,7 @@ func TestRaceRefusedTransferIsDuplicated(t *testing.T) {
 
 	c.deliver(duplicate)
 	c.deliver(refusal)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, nodeA, c.locate().Owner)
 	require.Len(t, c.nodes[nodeA].ListOwned(), 1)
@@ -39,11 +39,11 @@ func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 	c.submit(nodeB, Request{Action: Acquire})
 	duplicate := c.intercept(kindTransfer)
 	c.deliver(duplicate)
-	c.settle()
+	c.runUntilIdle()
 	handle := c.acquire(nodeA)
 
 	c.deliver(duplicate)
-	c.settle()
+	c.runUntilIdle()
 
 	require.False(t, isLost(handle))
 	require.Equal(t, handle.Token(), c.locate().Sequence)
@@ -56,10 +56,10 @@ func TestRaceOwnerIsExpelledAfterHandover(t *testing.T) {
 	c.intercept(kindTransferAnswer)
 	c.requireSuccess(first)
 	second := c.submit(nodeC, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 
 	c.expel(nodeA)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Greater(t, c.requireSuccess(second).Handle.Token(), first.Handle.Token())
 	require.True(t, isLost(first.Handle))
@@ -71,7 +71,7 @@ func TestRaceReportIsRetransmittedAfterMove(t *testing.T) {
 	c.changeMap(c.makeHomeChange(nodeC))
 	duplicate := c.packets[1]
 	require.Equal(t, packet{nodeA, nodeC, kindReport, duplicate.encoded}, duplicate)
-	c.settle()
+	c.runUntilIdle()
 	handle := c.acquire(nodeB)
 
 	c.deliver(duplicate)
@@ -88,7 +88,7 @@ func TestRaceExpelledOwnerAnswersFailedCompareAndSwap(t *testing.T) {
 	c.execute(nodeB, record.Set("new", 0))
 
 	stale := c.submit(nodeA, makeFencedRequest(handle, record.CompareAndSwap("new", "newer")))
-	c.settle()
+	c.runUntilIdle()
 
 	require.False(t, stale.isDone)
 	_, isRead := handle.Read()
@@ -104,7 +104,7 @@ func TestRaceForwardedIncrementIsDuplicated(t *testing.T) {
 		c.deliver(duplicate)
 		c.deliver(duplicate)
 	}
-	c.settle()
+	c.runUntilIdle()
 
 	c.requireSuccess(increment)
 	require.Equal(t, "1", c.execute(nodeA, record.Get()).Value)
@@ -118,7 +118,7 @@ func TestRaceRefusedRelayIsDuplicated(t *testing.T) {
 	// The owner answers the first with an offer, and would run the second.
 	c.deliver(duplicate)
 	c.deliver(duplicate)
-	c.settle()
+	c.runUntilIdle()
 
 	c.requireSuccess(increment)
 	require.Equal(t, "1", c.execute(nodeB, record.Get()).Value)
@@ -132,7 +132,7 @@ func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 	handle := c.acquire(nodeB)
 
 	c.deliver(duplicate)
-	c.settle()
+	c.runUntilIdle()
 
 	require.False(t, isLost(handle))
 }
@@ -143,7 +143,7 @@ func TestRaceRequesterMissesGrantAndRetries(t *testing.T) {
 	c.intercept(kindAnswer)
 
 	c.tick(DefaultConfig().MaxRetryInterval)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, 2, c.requireSuccess(acquire).AttemptCount)
 }
@@ -156,7 +156,7 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 	}
 	// The next contender's transfer overtakes the grant.
 	c.deliver(c.intercept(kindAnswer))
-	c.settle()
+	c.runUntilIdle()
 
 	for _, acquire := range acquires {
 		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
@@ -170,15 +170,15 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	c.submit(nodeA, Request{Action: Acquire})
 	slowTransfer := c.intercept(kindTransfer)
 	early := c.submit(nodeB, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	late := c.submit(nodeC, Request{Action: Acquire})
-	c.settleExcept(kindTransfer)
+	c.runUntilIdleExcept(kindTransfer)
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
-	c.settleExcept(kindTransfer)
+	c.runUntilIdleExcept(kindTransfer)
 
 	c.deliver(slowTransfer)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, 2, c.requireSuccess(early).AttemptCount)
 	require.Less(t, early.Handle.Token(), c.requireSuccess(late).Handle.Token(), "a retry must keep its position")
@@ -213,7 +213,7 @@ func TestRaceAuditCrossesGrant(t *testing.T) {
 	acquire := c.submit(nodeA, Request{Action: Acquire})
 	grant := c.intercept(kindAnswer)
 	c.tick(time.Millisecond)
-	c.settle()
+	c.runUntilIdle()
 
 	c.deliver(grant)
 	c.acquire(nodeB)
@@ -231,11 +231,11 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 	// A no longer holds the record, so it disowns it.
 	c.deliver(staleAudit)
 	second := c.submit(nodeC, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
 
 	c.deliver(released)
-	c.settle()
+	c.runUntilIdle()
 
 	c.requireSuccess(second)
 	require.True(t, isLost(first.Handle))
@@ -272,7 +272,7 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 	require.False(t, c.execute(nodeB, record.Get()).Found)
 
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 	c.expel(nodeB)
 
 	require.False(t, c.execute(nodeC, record.Get()).Found)
@@ -283,11 +283,11 @@ func TestRaceHomeMovesWithoutExpulsion(t *testing.T) {
 	c.submit(nodeA, Request{Action: Acquire})
 	oldGrant := c.intercept(kindAnswer)
 	c.changeMap(c.makeHomeChange(nodeC))
-	c.settle()
+	c.runUntilIdle()
 	handle := c.acquire(nodeB)
 
 	c.deliver(oldGrant)
-	c.settle()
+	c.runUntilIdle()
 
 	require.False(t, isLost(handle))
 	require.Zero(t, c.nodes[homeNode].Stats().DirectoryEntries)
@@ -311,10 +311,10 @@ func TestRaceLookupPrecedesOwnersReport(t *testing.T) {
 	handle := c.acquire(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
 	acquire := c.submit(nodeB, Request{Action: Acquire})
-	c.settleExcept(kindReport)
+	c.runUntilIdleExcept(kindReport)
 	require.False(t, acquire.isDone)
 
-	c.settle()
+	c.runUntilIdle()
 
 	c.requireSuccess(acquire)
 	require.True(t, isLost(handle))
@@ -346,7 +346,7 @@ func TestRaceForwardIsRetriedAfterItsReceiptIsGone(t *testing.T) {
 		}
 
 		c.expel(nodeA)
-		c.settle()
+		c.runUntilIdle()
 
 		require.ErrorIs(t, increment.Err, ErrOutcomeUnknown)
 		require.False(t, c.execute(nodeC, record.Get()).Found)

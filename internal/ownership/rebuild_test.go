@@ -28,15 +28,15 @@ func TestRaceHomeChangesDuringLoad(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[nodeA].isQuorumBlocked = true
 	first := c.submit(nodeA, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 
 	c.changeMap(c.makeHomeChange(nodeC))
 	second := c.submit(nodeB, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 	require.False(t, second.isDone)
 
 	c.nodes[nodeA].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 	c.requireSuccess(second)
 	require.True(t, isLost(c.requireSuccess(first).Handle))
 }
@@ -52,7 +52,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c.changeMap(c.makeHomeChange(nodeC))
 
 		c.deliver(oldTransfer)
-		c.settle()
+		c.runUntilIdle()
 
 		require.False(t, isLost(handle))
 	})
@@ -62,12 +62,12 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c.nodes[nodeA].isQuorumBlocked = true
 		write := c.submit(nodeA, makeRequest(record.Increment(1)))
 		acquire := c.submit(nodeB, Request{Action: Acquire})
-		c.settle()
+		c.runUntilIdle()
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))
 
 		c.nodes[nodeA].isQuorumBlocked = false
-		c.settle()
+		c.runUntilIdle()
 
 		c.requireSuccess(write)
 		value, isRead := c.nodes[nodeA].ReadLocal(testKey)

@@ -19,11 +19,11 @@ func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 	slowTransfer := c.intercept(kindTransfer)
 
 	c.deliver(released)
-	c.settle()
+	c.runUntilIdle()
 	require.False(t, second.isDone)
 
 	c.deliver(slowTransfer)
-	c.settle()
+	c.runUntilIdle()
 	c.requireSuccess(second)
 	require.True(t, isLost(c.requireSuccess(first).Handle))
 }
@@ -76,10 +76,10 @@ func TestRaceTransferOvertakesGrant(t *testing.T) {
 	first := c.submit(nodeA, Request{Action: Acquire})
 	grant := c.intercept(kindAnswer)
 	second := c.submit(nodeB, Request{Action: Acquire})
-	c.settle()
+	c.runUntilIdle()
 
 	c.deliver(grant)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Less(t, c.requireSuccess(first).Handle.Token(), c.requireSuccess(second).Handle.Token())
 }
@@ -91,10 +91,10 @@ func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
 	c.nodes[nodeB].isQuorumBlocked = true
 	newer := c.submit(nodeB, Request{Action: Acquire, Generation: 3})
 	older := c.submit(nodeC, Request{Action: Acquire, Generation: 2})
-	c.settle()
+	c.runUntilIdle()
 
 	c.nodes[nodeB].isQuorumBlocked = false
-	c.settle()
+	c.runUntilIdle()
 
 	require.ErrorIs(t, older.Err, ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
@@ -122,7 +122,7 @@ func TestRaceMoveFollowsAcquire(t *testing.T) {
 	handle := c.acquire(nodeA)
 
 	c.deliver(offer)
-	c.settle()
+	c.runUntilIdle()
 
 	require.Equal(t, "value", c.requireSuccess(read).Results[0].Value)
 	require.False(t, isLost(handle))

@@ -37,7 +37,7 @@ func TestAcknowledgementOfReplacedWriteDoesNotCount(t *testing.T) {
 	c.deliver(allPackets)
 	owner.client.Write("key", makeCopy(1, 2, "second"))
 	c.takePackets()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Empty(t, owner.committed)
 	c.runFor(time.Second, allPackets)
 	require.Equal(t, uint64(2), owner.committed["key"].Counter)
@@ -48,7 +48,7 @@ func TestAcknowledgementsAreBatchedPerOwner(t *testing.T) {
 	for index := range 100 {
 		c.getNode([]string{"o", "p"}[index%2]).client.Write(fmt.Sprint(index), makeCopy(1, 1, "value"))
 	}
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Len(t, c.getNode("o").committed, 50)
 	require.Len(t, c.getNode("p").committed, 50)
 	require.Equal(t, 2*3, c.sentCounts[KindWriteReply])
@@ -60,9 +60,9 @@ func TestWriteNeedsMajorityOfNext(t *testing.T) {
 	c.installEverywhere()
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.settle(among("oabc"))
+	c.runUntilIdle(matchNodes("oabc"))
 	require.Empty(t, owner.committed)
-	c.settle(among("od"))
+	c.runUntilIdle(matchNodes("od"))
 	require.Contains(t, owner.committed, "key")
 }
 
@@ -75,7 +75,7 @@ func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 		c.reconfigure("abc")
 		owner := c.getNode("o")
 		owner.client.Write("key", makeCopy(1, 1, "value"))
-		c.deliver(among("oab"))
+		c.deliver(matchNodes("oab"))
 		require.Equal(t, commitsWithoutC, len(owner.committed) == 1, zones)
 		c.deliver(allPackets)
 		require.Len(t, owner.committed, 1)
@@ -89,7 +89,7 @@ func TestSoleVoterSyncsDespiteMemoryDurability(t *testing.T) {
 	owner.client.Write("key", makeCopy(1, 1, "value"))
 	c.deliver(allPackets)
 	require.Empty(t, owner.committed)
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 1)
 }
 
@@ -99,7 +99,7 @@ func TestStaleNumberIsResentWithoutTimeout(t *testing.T) {
 	c.install("abcd")
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Equal(t, ClientStats{Writes: 1, StaleNumbers: 3}, owner.client.Stats())
 }
 
@@ -121,7 +121,7 @@ func TestNoQuorumBeforePlacementOrDuringRecovery(t *testing.T) {
 func TestRetransmissionBacksOffAndSkipsVotersThatReplied(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.getNode("o").client.Write("key", makeCopy(1, 1, "value"))
-	c.runFor(2500*time.Millisecond, among("oa"))
+	c.runFor(2500*time.Millisecond, matchNodes("oa"))
 	const attemptCount = 6 // At 0, 0.1, 0.3, 0.7, 1.5 and 2.5 s.
 	require.Equal(t, 1+2*attemptCount, c.sentCounts[KindWriteRequest])
 
@@ -137,10 +137,10 @@ func TestBackloggedVoterDropsWritesUntilItSyncs(t *testing.T) {
 	owner := c.getNode("o")
 	owner.client.Write("first", makeCopy(1, 1, "value"))
 	owner.client.Write("second", makeCopy(2, 1, "value"))
-	c.settle(among("oab"))
+	c.runUntilIdle(matchNodes("oab"))
 	require.Len(t, owner.committed, 1)
 	require.Equal(t, uint64(1), c.getNode("a").voter.Stats().DroppedWrites)
-	c.runFor(time.Second, among("oab"))
+	c.runFor(time.Second, matchNodes("oab"))
 	require.Len(t, owner.committed, 2)
 }
 
@@ -159,9 +159,9 @@ func TestLoadReturnsHighestVersionOfReadQuorum(t *testing.T) {
 	owner := c.getNode("p")
 	clear(owner.loaded)
 	owner.client.Load("key", 6)
-	c.deliver(among("cp"))
+	c.deliver(matchNodes("cp"))
 	require.Empty(t, owner.loaded)
-	c.deliver(among("ap"))
+	c.deliver(matchNodes("ap"))
 	require.Equal(t, "new", owner.loaded["key"].copied.Value)
 }
 
@@ -169,7 +169,7 @@ func TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("p")
 	owner.client.Load("key", 1)
-	c.deliver(exceptKind(KindLoadReply))
+	c.deliver(excludeKind(KindLoadReply))
 	c.getNode("a").store.ReadError = errors.New("bad sector")
 	owner.client.Load("key", 3)
 	c.deliver(func(p packet) bool { return p.to.member.Name != "b" })
@@ -182,9 +182,9 @@ func TestConfirmationCountsOnlyItsOwnID(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("o")
 	owner.client.Confirm("key", 1, 1)
-	c.deliver(exceptKind(KindConfirmReply))
+	c.deliver(excludeKind(KindConfirmReply))
 	owner.client.Confirm("key", 1, 2)
-	c.deliver(exceptKind(KindConfirmRequest))
+	c.deliver(excludeKind(KindConfirmRequest))
 	require.Empty(t, owner.confirmed)
 	c.deliver(allPackets)
 	require.Equal(t, uint64(2), owner.confirmed["key"])
@@ -200,7 +200,7 @@ func TestLowerSequenceIsSuperseded(t *testing.T) {
 			c := newCluster(t, DefaultConfig())
 			c.write("abc", "key", makeCopy(2, 1, "current"))
 			start(c.getNode("p").client)
-			c.settle(allPackets)
+			c.runUntilIdle(allPackets)
 			require.Equal(t, uint64(1), c.getNode("p").superseded["key"])
 			require.Equal(t, ClientStats{}, c.getNode("p").client.Stats())
 			c.requireHeld("abc", "key", makeCopy(2, 1, "current"))
@@ -214,7 +214,7 @@ func TestDelayedLowerCounterIsNotStored(t *testing.T) {
 	delayed := c.takePackets()
 	c.write("abc", "key", makeCopy(1, 2, "new"))
 	c.packets = delayed
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.requireHeld("abc", "key", makeCopy(1, 2, "new"))
 }
 

@@ -223,14 +223,14 @@ func (c *testCluster) installEverywhere() {
 
 func allPackets(packet) bool { return true }
 
-// among selects the packets that stay within the named nodes.
-func among(names string) func(packet) bool {
+// matchNodes selects the packets that stay within the named nodes.
+func matchNodes(names string) func(packet) bool {
 	return func(p packet) bool {
 		return strings.Contains(names, p.from.member.Name) && strings.Contains(names, p.to.member.Name)
 	}
 }
 
-func exceptKind(kind wire.Kind) func(packet) bool {
+func excludeKind(kind wire.Kind) func(packet) bool {
 	return func(p packet) bool { return p.kind != kind }
 }
 
@@ -258,8 +258,8 @@ func (c *testCluster) takePackets() (taken []packet) {
 	return taken
 }
 
-// settle delivers the selected packets and syncs every disk, until neither is left.
-func (c *testCluster) settle(isSelected func(packet) bool) {
+// runUntilIdle delivers the selected packets and syncs every disk, until neither is left.
+func (c *testCluster) runUntilIdle(isSelected func(packet) bool) {
 	for done := false; !done; done = !slices.ContainsFunc(c.packets, isSelected) {
 		c.deliver(isSelected)
 		for _, node := range c.nodes {
@@ -281,14 +281,14 @@ func (c *testCluster) tick() {
 func (c *testCluster) runFor(duration time.Duration, isSelected func(packet) bool) {
 	for end := c.now + duration; c.now < end; {
 		c.tick()
-		c.settle(isSelected)
+		c.runUntilIdle(isSelected)
 	}
 }
 
 // write commits copied from owner o on the named replicas. The others never receive it.
 func (c *testCluster) write(replicas, key string, copied versioned.Copy) {
 	c.getNode("o").client.Write(key, copied)
-	c.settle(among(replicas + "o"))
+	c.runUntilIdle(matchNodes(replicas + "o"))
 	c.packets = slices.DeleteFunc(c.packets, func(p packet) bool { return p.kind == KindWriteRequest })
 	require.Equal(c.t, copied.Version, c.getNode("o").committed[key])
 }
@@ -299,7 +299,7 @@ func (c *testCluster) load(replicas string, sequence uint64) loadResult {
 	owner := c.getNode("p")
 	delete(owner.loaded, key)
 	owner.client.Load(key, sequence)
-	c.deliver(among(replicas + "p"))
+	c.deliver(matchNodes(replicas + "p"))
 	require.Contains(c.t, owner.loaded, key)
 	return owner.loaded[key]
 }

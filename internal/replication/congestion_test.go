@@ -26,7 +26,7 @@ func TestRequestsBeyondWindowWaitForReplies(t *testing.T) {
 	require.Equal(t, 2*3, c.sentCounts[KindWriteRequest])
 	require.Equal(t, 5, owner.client.Stats().Outstanding)
 
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 5)
 	require.Equal(t, uint64(3), owner.client.Stats().Deferrals)
 }
@@ -36,7 +36,7 @@ func TestCancelledWaitingRequestIsNeverSent(t *testing.T) {
 	owner := c.getNode("o")
 	writeKeys(owner.client, 3)
 	owner.client.Cancel("key-2")
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 2)
 	require.Equal(t, 2*3, c.sentCounts[KindWriteRequest])
 }
@@ -46,7 +46,7 @@ func TestOverdueRequestsLeaveWindow(t *testing.T) {
 	owner := c.getNode("o")
 	writeKeys(owner.client, 3)
 	c.takePackets()
-	c.runFor(DefaultConfig().RetransmitTimeout, among("o"))
+	c.runFor(DefaultConfig().RetransmitTimeout, matchNodes("o"))
 	require.Equal(t, (2+2+1)*3, c.sentCounts[KindWriteRequest], "two writes twice, and the third once")
 }
 
@@ -59,11 +59,11 @@ func TestSlowRepliesStopCausingRetransmissions(t *testing.T) {
 			client.Write(fmt.Sprint("key-", index), makeCopy(1, counter, "value"))
 		}
 		delayed := c.takePackets()
-		c.runFor(2*DefaultConfig().RetransmitTimeout, among("o"))
+		c.runFor(2*DefaultConfig().RetransmitTimeout, matchNodes("o"))
 		for _, delayedPacket := range delayed {
 			delayedPacket.deliver()
 		}
-		c.settle(allPackets)
+		c.runUntilIdle(allPackets)
 		require.Zero(t, client.Stats().Outstanding)
 		return client.Stats().Retransmissions - before
 	}

@@ -22,7 +22,7 @@ func (c *testCluster) fillVoters(keyCount int) {
 			node.store.Put(uint32(c.getMap().HashKey(key)), key, makeCopy(uint64(index+1), 1, kilobyteValue))
 		}
 	}
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 }
 
 func TestCopyCostFollowsDifferences(t *testing.T) {
@@ -68,7 +68,7 @@ func TestSyncIsReportedOnlyWhenDurableAndCurrent(t *testing.T) {
 
 	c.setNext("")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Empty(t, joiner.reports)
 }
 
@@ -77,7 +77,7 @@ func TestFirstPlacementNeedsNoMessagesOrTicks(t *testing.T) {
 	c.setNext("abc")
 	c.installEverywhere()
 	require.Empty(t, c.packets)
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.True(t, c.canCommit())
 }
 
@@ -89,7 +89,7 @@ func TestCopiesAreThrottled(t *testing.T) {
 	c.setNext("d")
 	c.install("d")
 	require.Len(t, c.packets, 3*config.CopyWindow)
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	joiner := c.getNode("d").voter
 	require.Less(t, joiner.Stats().FetchedCopies, uint64(4000), "the budget lasts until the next tick")
 
@@ -103,7 +103,7 @@ func TestCopyContinuesFromAnotherSource(t *testing.T) {
 	c.fillVoters(10)
 	c.setNext("d")
 	c.installEverywhere()
-	c.settle(exceptKind(KindFetchRequest))
+	c.runUntilIdle(excludeKind(KindFetchRequest))
 	c.takePackets()[0].to.crashed = true
 	c.finishReconfiguration()
 	c.requireHeld("d", "device:0", makeCopy(1, 1, kilobyteValue))
@@ -118,7 +118,7 @@ func TestRecoveryIsBlockedWithoutQualifiedDisk(t *testing.T) {
 	c.restartOn("b", replicationtest.NewStore())
 	c.beginRecovery("ab")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Equal(t, syncReport{number: c.getMap().Partitions[0].Number, blocked: true}, c.getNode("a").reports[0])
 	require.True(t, c.getNode("b").reports[0].blocked)
 	c.requireHeld("a", "key", makeCopy(1, 1, "value"))

@@ -11,7 +11,7 @@ func TestWriteReachesThreeVotersAndTwoAcknowledge(t *testing.T) {
 	c := newHedgingCluster(t, DefaultConfig())
 	written := makeCopy(1, 1, "value")
 	c.getNode("o").client.Write("key", written)
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 
 	require.Equal(t, written.Version, c.getNode("o").committed["key"])
 	require.Equal(t, 2, c.sentCounts[KindWriteReply])
@@ -22,14 +22,14 @@ func TestLateVoterIsHedgedAndThenAvoided(t *testing.T) {
 	c := newHedgingCluster(t, DefaultConfig())
 	owner := c.getNode("o")
 	owner.client.Write("first", makeCopy(1, 1, "value"))
-	c.settle(among("obc"))
+	c.runUntilIdle(matchNodes("obc"))
 	require.Empty(t, owner.committed)
 
-	c.runFor(DefaultConfig().HedgeTimeout, among("obc"))
+	c.runFor(DefaultConfig().HedgeTimeout, matchNodes("obc"))
 	require.Contains(t, owner.committed, "first")
 
 	owner.client.Write("second", makeCopy(1, 1, "value"))
-	c.settle(among("obc"))
+	c.runUntilIdle(matchNodes("obc"))
 	require.Contains(t, owner.committed, "second")
 	require.Equal(t, uint64(1), owner.client.Stats().Hedges)
 }
@@ -38,10 +38,10 @@ func TestWriteWithoutAnyAnswerIsNotHedged(t *testing.T) {
 	c := newHedgingCluster(t, DefaultConfig())
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.runFor(DefaultConfig().RetransmitTimeout-10*time.Millisecond, among("o"))
+	c.runFor(DefaultConfig().RetransmitTimeout-10*time.Millisecond, matchNodes("o"))
 	require.Equal(t, 3, c.sentCounts[KindWriteRequest])
 
-	c.runFor(10*time.Millisecond, among("obc"))
+	c.runFor(10*time.Millisecond, matchNodes("obc"))
 	require.Contains(t, owner.committed, "key")
 	require.Zero(t, owner.client.Stats().Hedges)
 }

@@ -38,7 +38,7 @@ func TestLoadAsksOneOfTwoVoters(t *testing.T) {
 	owner.client.Load("key", witnessedSequence)
 	require.Equal(t, 1, c.sentCounts[KindLoadRequest])
 
-	c.runFor(DefaultConfig().RetransmitTimeout, among("ap"))
+	c.runFor(DefaultConfig().RetransmitTimeout, matchNodes("ap"))
 	require.Equal(t, loadResult{stored, true}, owner.loaded["key"])
 }
 
@@ -62,7 +62,7 @@ func TestRaceWitnessReplyIsDuplicatedAfterLoadIsRepeated(t *testing.T) {
 	committed, owner := makeCopy(1, 2, "new"), c.getNode("p")
 	c.storeCopy("ac", committed)
 	owner.client.Load("key", witnessedSequence)
-	c.deliver(exceptKind(KindLoadReply))
+	c.deliver(excludeKind(KindLoadReply))
 	replies := c.takePackets()
 	for range 2 {
 		for _, reply := range replies {
@@ -80,10 +80,10 @@ func TestLoadWithLateVoterIsHedged(t *testing.T) {
 		stored, owner := makeCopy(1, 1, "value"), c.getNode("p")
 		c.storeCopy("abc", stored)
 		owner.client.Load("key", witnessedSequence)
-		c.deliver(among(reachable))
+		c.deliver(matchNodes(reachable))
 		require.Empty(t, owner.loaded)
 
-		c.runFor(DefaultConfig().HedgeTimeout, among(reachable))
+		c.runFor(DefaultConfig().HedgeTimeout, matchNodes(reachable))
 		require.Equal(t, loadResult{stored, true}, owner.loaded["key"])
 	}
 }

@@ -37,7 +37,7 @@ func TestPurgeNeedsExactVersionInEveryList(t *testing.T) {
 	c.write("abc", "rewritten", makeTombstone(4, 1))
 	c.setNext("abc")
 	c.install("c")
-	c.settle(func(p packet) bool {
+	c.runUntilIdle(func(p packet) bool {
 		return p.from.member.Name == "c" && p.kind == KindCompareRequest || p.to.member.Name == "c"
 	})
 	require.Equal(t, c.getMap().Partitions[0].Number, c.getNode("c").reports[0].number)
@@ -47,7 +47,7 @@ func TestPurgeNeedsExactVersionInEveryList(t *testing.T) {
 	c.write("ab", "unlisted", makeTombstone(3, 2))
 	c.write("ab", "rewritten", makeTombstone(4, 2))
 	c.packets = delayed
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.write("abc", "recreated", makeCopy(2, 2, "value"))
 	c.finishReconfiguration()
 	c.requireHeld("abc", "purged", noCopy)
@@ -61,10 +61,10 @@ func TestLostTombstoneListPostponesPurge(t *testing.T) {
 	c.write("abc", "key", makeTombstone(1, 1))
 	c.setNext("abc")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.commit()
 	c.installEverywhere()
-	c.runFor(2*c.config.PurgeTimeout, among("ab"))
+	c.runFor(2*c.config.PurgeTimeout, matchNodes("ab"))
 	c.requireHeld("abc", "key", makeTombstone(1, 1))
 	require.Empty(t, c.getNode("a").voter.purges)
 	c.reconfigure("abc")

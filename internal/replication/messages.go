@@ -121,7 +121,7 @@ type WriteRequest struct {
 	// needs no acknowledgement.
 	IsSpare bool
 	Entry
-	// Patch, if not zero, takes the place of Copy.Value (R11).
+	// Patch, if not zero, replaces Copy.Value (R11).
 	Patch versioned.Patch
 }
 

@@ -25,7 +25,7 @@ func TestPatchSendsOnlyTheChange(t *testing.T) {
 	owner.overwrite("key", makeLargeCopy(1, 1), makeLargeCopy(2, 1))
 	c.deliver(allPackets)
 	require.Empty(t, owner.committed, "a patch must be synced too")
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Equal(t, makeLargeCopy(2, 1).Version, owner.committed["key"])
 	require.Less(t, c.sentBytes, 300)
 	c.requireHeld("abc", "key", makeLargeCopy(2, 1))
@@ -37,12 +37,12 @@ func TestReplicaWithoutBaseAcknowledgesOnlyWholeValue(t *testing.T) {
 	c.write("ab", "key", makeLargeCopy(1, 2))
 	owner := c.getNode("o")
 	owner.overwrite("key", makeLargeCopy(1, 2), makeLargeCopy(1, 3))
-	c.settle(func(p packet) bool { return among("aco")(p) && p.kind != KindBaseMissing })
+	c.runUntilIdle(func(p packet) bool { return matchNodes("aco")(p) && p.kind != KindBaseMissing })
 	require.Equal(t, makeLargeCopy(1, 2).Version, owner.committed["key"])
 	c.requireHeld("c", "key", makeLargeCopy(1, 1))
 
 	c.takePackets() // The refusal is lost, so a retransmission must cause another.
-	c.runFor(2*c.config.RetransmitTimeout, among("aco"))
+	c.runFor(2*c.config.RetransmitTimeout, matchNodes("aco"))
 	require.Equal(t, makeLargeCopy(1, 3).Version, owner.committed["key"])
 	c.requireHeld("ac", "key", makeLargeCopy(1, 3))
 }
@@ -53,10 +53,10 @@ func TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit(t *testing.T) {
 	owner := c.getNode("o")
 	for counter := range uint64(3) {
 		owner.overwrite("key", makeLargeCopy(1, counter+1), makeLargeCopy(1, counter+2))
-		c.settle(among("abo"))
+		c.runUntilIdle(matchNodes("abo"))
 	}
 	c.sentBytes = 0
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.requireHeld("abc", "key", makeLargeCopy(1, 4))
 	require.EqualValues(t, 3, owner.client.Stats().RefusedPatches)
 	require.Less(t, c.sentBytes, 2*largeValueBytes)
@@ -76,7 +76,7 @@ func TestRaceRefusedPatchDoesNotCountAsAcceptedWrite(t *testing.T) {
 	owner := c.getNode("p")
 	owner.overwrite("key", makeLargeCopy(1, 2), makeLargeCopy(2, 1))
 	owner.client.Cancel("key")
-	c.deliver(among("cp"))
+	c.deliver(matchNodes("cp"))
 	c.packets = copyRequests
 	c.finishReconfiguration()
 	c.requireHeld("c", "key", makeLargeCopy(1, 2))

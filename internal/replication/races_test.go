@@ -15,9 +15,9 @@ func TestRaceLoadWhileExpelledOwnersWriteAwaitsSync(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "old"))
 	c.getNode("o").client.Write("key", makeCopy(1, 2, "new"))
-	c.deliver(among("oab"))
+	c.deliver(matchNodes("oab"))
 	c.getNode("a").sync()
-	c.deliver(among("oa"))
+	c.deliver(matchNodes("oa"))
 
 	c.expel("o")
 	c.install("p")
@@ -36,7 +36,7 @@ func TestRaceExpelledOwnersWriteArrivesAfterLoad(t *testing.T) {
 	require.Equal(t, "old", c.load("bc", 2).copied.Value)
 
 	c.packets = delayed
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.requireHeld("bc", "key", makeCopy(1, 1, "old"))
 	require.Equal(t, uint64(1), c.getNode("o").committed["key"].Counter)
 }
@@ -47,9 +47,9 @@ func TestRaceCopyDataDelayedPastCommitAndPurge(t *testing.T) {
 	c.write("abc", "key", makeCopy(1, 1, "deleted later"))
 	c.setNext("abd")
 	c.installEverywhere()
-	c.settle(exceptKind(KindCompareReply))
+	c.runUntilIdle(excludeKind(KindCompareReply))
 	duplicates := slices.Clone(c.packets)
-	c.settle(exceptKind(KindFetchReply))
+	c.runUntilIdle(excludeKind(KindFetchReply))
 	duplicates = append(duplicates, c.packets...)
 	c.finishReconfiguration()
 
@@ -75,7 +75,7 @@ func TestRaceWriteDelayedPastPurge(t *testing.T) {
 	c.reconfigure("abc")
 
 	c.packets = delayed
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.requireHeld("abc", "key", noCopy)
 }
 
@@ -84,19 +84,19 @@ func TestRaceAcknowledgementsUnderDifferentNumbers(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))
-	c.settle(among("oa"))
-	c.deliver(among("ob"))
+	c.runUntilIdle(matchNodes("oa"))
+	c.deliver(matchNodes("ob"))
 	c.getNode("b").sync()
 	delayed := c.takePackets()
 
 	c.setNext("") // Without next voters, whose majority would be missing too.
 	c.install("o")
-	c.settle(among("oc"))
+	c.runUntilIdle(matchNodes("oc"))
 	for _, p := range delayed {
 		p.deliver()
 	}
 	require.Empty(t, owner.committed)
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	require.Contains(t, owner.committed, "key")
 }
 
@@ -106,7 +106,7 @@ func TestRaceAbandonedMemberReturnsAfterDeleteAndPurge(t *testing.T) {
 	c.write("abc", "key", makeCopy(1, 1, "deleted later"))
 	c.setNext("abd")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.setNext("")
 	c.installEverywhere()
 
@@ -126,7 +126,7 @@ func TestRacePowerLossDuringCopyWithOneOldDisk(t *testing.T) {
 	c.restart("a")
 	c.setNext("abc")
 	c.installEverywhere()
-	c.runFor(time.Second, among("ac"))
+	c.runFor(time.Second, matchNodes("ac"))
 
 	c.restart("ac")
 	c.restartOn("b", oldDisk)
@@ -140,14 +140,14 @@ func TestRaceWriteAcceptedDuringCopy(t *testing.T) {
 	for _, delayedKind := range []struct {
 		name       string
 		isSelected func(packet) bool
-	}{{"compare", exceptKind(KindCompareReply)}, {"fetch", exceptKind(KindFetchReply)}} {
+	}{{"compare", excludeKind(KindCompareReply)}, {"fetch", excludeKind(KindFetchReply)}} {
 		t.Run(delayedKind.name, func(t *testing.T) {
 			c := newCluster(t, DefaultConfig())
 			c.write("abc", "updated", makeCopy(1, 1, "old"))
 			c.getNode("d").store.Put(0, "equal", makeCopy(3, 1, "value"))
 			c.setNext("def")
 			c.installEverywhere()
-			c.settle(delayedKind.isSelected)
+			c.runUntilIdle(delayedKind.isSelected)
 			delayed := c.takePackets()
 
 			c.write("abde", "updated", makeCopy(1, 2, "new"))
@@ -197,7 +197,7 @@ func TestRaceRecoveryWhileOnlyGoodCopyIsSlow(t *testing.T) {
 	c.restartOn("b", oldDisk)
 	c.beginRecovery("bc")
 	c.installEverywhere()
-	c.runFor(time.Second, among("bc"))
+	c.runFor(time.Second, matchNodes("bc"))
 	require.False(t, c.canCommit())
 
 	c.finishReconfiguration()
@@ -211,12 +211,12 @@ func TestRaceLaggingFormerVotersConfirmExpelledOwnersRead(t *testing.T) {
 	c.write("abc", "key", makeCopy(1, 1, "stale"))
 	c.setNext("def")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.commit()
 	c.expel("o")
 	c.install("p")
 	c.getNode("p").client.Write("key", makeCopy(2, 1, "current"))
-	c.settle(among("pdef"))
+	c.runUntilIdle(matchNodes("pdef"))
 	require.Contains(t, c.getNode("p").committed, "key")
 
 	c.getNode("o").client.Confirm("key", 1, 1)
@@ -248,7 +248,7 @@ func TestCopyNeedsReadQuorumOfDistinctSources(t *testing.T) {
 	c.setNext("d")
 	c.installEverywhere()
 	c.packets = append(c.packets, c.packets...)
-	c.settle(among("cd"))
+	c.runUntilIdle(matchNodes("cd"))
 	require.False(t, c.canCommit())
 
 	c.finishReconfiguration()

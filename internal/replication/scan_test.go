@@ -34,7 +34,7 @@ func TestScanPagesThroughHighestLiveVersions(t *testing.T) {
 				require.NoError(t, err)
 				page, entries = result, append(entries, result.Entries...)
 			})
-			c.deliver(among("pab"))
+			c.deliver(matchNodes("pab"))
 		}
 		require.Equal(t, expected, entries)
 		for index := range expected {
@@ -55,7 +55,7 @@ func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
 		require.NoError(t, err)
 		page = result
 	})
-	c.deliver(among("pab"))
+	c.deliver(matchNodes("pab"))
 	require.Empty(t, page.Entries)
 	require.Equal(t, []Entry{{Key: "locked", Copy: retained}}, page.Retained)
 }
@@ -73,7 +73,7 @@ func TestScanErrors(t *testing.T) {
 	client.Scan(0, "", false, time.Second, done)
 	client.Scan(0, "", false, time.Second, done)
 	require.ErrorIs(t, errs[1], ErrTooManyScans)
-	c.runFor(time.Second, among("pa"))
+	c.runFor(time.Second, matchNodes("pa"))
 	require.ErrorIs(t, errs[2], ErrScanTimeout)
 
 	client.Scan(0, "", false, time.Second, done)
@@ -88,7 +88,7 @@ func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
 	c.write("abc", "key", makeCopy(1, 1, "old"))
 	c.setNext("def")
 	c.installEverywhere()
-	c.settle(allPackets)
+	c.runUntilIdle(allPackets)
 	c.commit()
 	c.install("defo")
 	c.write("def", "key", makeCopy(1, 2, "new"))
@@ -98,7 +98,7 @@ func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
 		require.NoError(t, err)
 		entries = page.Entries
 	})
-	c.deliver(among("pabc"))
+	c.deliver(matchNodes("pabc"))
 	require.Empty(t, entries)
 	c.install("p")
 	c.deliver(allPackets)

@@ -91,7 +91,7 @@ func (c *connection) runHello(arguments []string, _ requestOptions) error {
 	}
 	c.waitUntilIdle() // earlier replies keep the earlier protocol
 	c.output.isRESP3, c.name = isRESP3, name
-	c.writeGreeting()
+	c.writeHelloReply()
 	return nil
 }
 
@@ -109,7 +109,7 @@ func (c *connection) applyHelloOptions(options []string, name *string) (err erro
 	return err
 }
 
-func (c *connection) writeGreeting() {
+func (c *connection) writeHelloReply() {
 	w := &c.output
 	w.writeMapHeader(7)
 	w.writeBulkPair("server", "roamkv")

@@ -33,7 +33,7 @@ func RunFleet(seed uint64, nodeCount int, handshakeTime time.Duration, report io
 		chosen.handshakeTime = handshakeTime
 		c.configure(chosen)
 		f := &fleet{workload: newWorkload(c), report: report}
-		f.form()
+		f.formCluster()
 		f.runFor(fleetSettlingTime)
 		f.crash("one node", c.nodes[nodeCount-1])
 		f.crash("the Raft leader", c.findLeader())
@@ -69,7 +69,7 @@ func (f *fleet) measure(name string, expulsionCount int, phase func()) {
 	}
 }
 
-func (f *fleet) form() {
+func (f *fleet) formCluster() {
 	f.measure("formation", 0, func() {
 		f.startNode(f.nodes[0])
 		for _, n := range f.nodes[1:] {

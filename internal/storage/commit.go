@@ -74,10 +74,7 @@ func (l *Log) swapBuffers() {
 	l.active.size = max(l.active.size, l.active.end)
 	l.beginBatch()
 	if l.needsSpare() || l.needsCompaction() {
-		select {
-		case l.wakeup <- struct{}{}:
-		default:
-		}
+		l.maintenanceSignal.Raise()
 	}
 }
 

@@ -24,13 +24,13 @@ func (l *Log) startMaintenance() {
 	go func() {
 		defer close(l.stopped)
 		for {
-			wakeup, retry := l.wakeup, (<-chan time.Time)(nil)
+			signal, retry := l.maintenanceSignal, (<-chan time.Time)(nil)
 			switch err := l.runMaintenance(); {
 			case errors.Is(err, errStopping):
 				return
 			case isDiskFull(err):
 				l.options.Logger.Warn("the disk is full, so the replica log cannot be extended or compacted", "error", err)
-				wakeup, retry = nil, time.After(diskFullRetryInterval)
+				signal, retry = nil, time.After(diskFullRetryInterval)
 			case err != nil:
 				l.options.Logger.Error("replica log maintenance failed", "error", l.recordFailure(err))
 				return
@@ -38,7 +38,7 @@ func (l *Log) startMaintenance() {
 			select {
 			case <-l.stop:
 				return
-			case <-wakeup:
+			case <-signal:
 			case <-retry:
 			}
 		}

@@ -48,7 +48,7 @@ type entry struct {
 	key       string
 	copied    versioned.Copy
 	syncMark  uint64
-	// patch takes the place of copied.Value, and changes the entry at previous.
+	// patch replaces copied.Value, and changes the entry at previous.
 	// Only its Edits and Checksum are stored.
 	patch    versioned.Patch
 	previous extent

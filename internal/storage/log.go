@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 // Log is the replica log. Mutations are visible at once, never wait for the
@@ -40,11 +41,11 @@ type Log struct {
 	isBacklogged               atomic.Bool
 
 	// These belong to the maintenance goroutine while it runs.
-	manifest      manifest
-	manifestFile  File
-	retired       []*segment
-	wakeup        chan struct{}
-	stop, stopped chan struct{}
+	manifest          manifest
+	manifestFile      File
+	retired           []*segment
+	maintenanceSignal wakeup.Signal
+	stop, stopped     chan struct{}
 }
 
 // Stats is a snapshot of the replica log's counters.

@@ -7,14 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
 // openLog recovers the replica log in the directory at path, or creates it.
 func openLog(path string, options Options) (*Log, error) {
 	l := &Log{
 		path: path, options: options,
-		index:  logIndex{partitions: map[uint32]*partitionIndex{}},
-		wakeup: make(chan struct{}, 1),
+		index:             logIndex{partitions: map[uint32]*partitionIndex{}},
+		maintenanceSignal: wakeup.NewSignal(),
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("replica log: %w", err), l.closeFiles())

@@ -46,7 +46,7 @@ func (a *alarm) setOnce(descriptor uintptr) (hasExpired bool) {
 		return true
 	}
 	a.isSet = true
-	// A raw call, for the reason given at transferBytes.
+	// A raw call, for the reason given in package nonblocking.
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&a.setting)), 0, 0, 0)
 	return false
 }

@@ -100,8 +100,8 @@ func (edits Edits) cutEdit() (first edit, rest Edits, ok bool) {
 	return edit{string(rest[:counts[0]]), counts[1], counts[2]}, rest[counts[0]:], true
 }
 
-// measure returns the size of the result, and the edits from the first malformed one on.
-func (edits Edits) measure() (resultBytes int, malformed Edits) {
+// measureResult returns the size of the result, and the edits from the first malformed one on.
+func (edits Edits) measureResult() (resultBytes int, malformed Edits) {
 	for {
 		e, rest, ok := edits.cutEdit()
 		if !ok {
@@ -113,13 +113,13 @@ func (edits Edits) measure() (resultBytes int, malformed Edits) {
 
 // IsValid reports whether edits are well formed, and their result fits in a frame.
 func (edits Edits) IsValid() bool {
-	resultBytes, malformed := edits.measure()
+	resultBytes, malformed := edits.measureResult()
 	return malformed == "" && resultBytes <= wire.MaxFrameBytes
 }
 
 // CountResultBytes returns the size of the value that edits produce.
 func (edits Edits) CountResultBytes() int {
-	resultBytes, _ := edits.measure()
+	resultBytes, _ := edits.measureResult()
 	return resultBytes
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/membership"
 )
 
 // The offsets of a node's ports.
@@ -29,9 +30,6 @@ const (
 	lockName     = "session"
 )
 
-// firstCoordinatorCount is the length of [roamkv.ClusterOptions.Coordinators].
-const firstCoordinatorCount = 3
-
 // Target implements target.Target.
 type Target struct{}
 
@@ -46,7 +44,7 @@ func (Target) Deploy(_ context.Context, plan *target.Plan) (target.Deployment, e
 	}
 	config := buildConfig(plan, 0)
 	config.Logger = slog.New(slog.DiscardHandler)
-	for node := range min(plan.Workload.Nodes, firstCoordinatorCount) {
+	for node := range membership.CountFirstCoordinators(plan.Workload.Nodes) {
 		options.Coordinators = append(options.Coordinators, target.FormatNodeName(node))
 	}
 	if err := roamkv.CreateCluster(config, options); err != nil {

@@ -12,9 +12,9 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/target/peer"
 )
 
-// form configures this machine's servers. The other machines do the same
+// formCluster configures this machine's servers. The other machines do the same
 // meanwhile, so every step waits for what it needs from them.
-func (c *cluster) form(ctx context.Context) error {
+func (c *cluster) formCluster(ctx context.Context) error {
 	if c.plan.IsResumed {
 		return nil // the servers have saved their configuration
 	}

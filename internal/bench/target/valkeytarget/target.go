@@ -59,7 +59,7 @@ func (Target) Deploy(ctx context.Context, plan *target.Plan) (target.Deployment,
 			}
 		}
 	}
-	return peer.StartServers(ctx, "valkey-server", processes, c.form)
+	return peer.StartServers(ctx, "valkey-server", processes, c.formCluster)
 }
 
 // Connect returns a client that dials each server when it first needs it.
