@@ -54,3 +54,10 @@ in the network. The suspect, not confirmed, is the backlog of callers: over 7,00
 and scanned on its one processor. Growing them took 10% of the profile after a zone's loss.
 
 `overload.md` continues with leases in overload and early refusal.
+
+## Large values
+
+The replication window counted requests, so 512 writes of 1 MiB could be in flight, and each was sent again after 100 ms whatever its size. Under the race
+detector, with 12 processors on 2 cores, one write of 4 MiB timed out in 6 of 6 runs. A write now takes a slot for each 16 KiB that it sends, and gets 2 ms
+more for each. That test then passed in its one run. Three nodes that were offered 4,000 operations/s on 1 MB records served 3,002 and 2,825 instead of 2,674 and 2,734,
+in 1.7 GB each instead of 2.1 (busy).

@@ -282,7 +282,7 @@ func (c *Client) removeRequest(finished *request) {
 		delete(c.scans, finished.id)
 	}
 	if finished.isWaiting {
-		heap.Remove(&c.window.waiting, finished.queueIndex)
+		c.window.dequeue(finished)
 	} else {
 		heap.Remove(&c.queue, finished.queueIndex)
 	}
@@ -310,7 +310,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 // transmit sends a request and sets its retransmitAt. The caller restores the
 // order of the queue.
 func (c *Client) transmit(outstanding *request, now time.Duration) {
-	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
+	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout+outstanding.estimateTransferTime()
 	lane := wire.DataLane
 	switch outstanding.kind {
 	case writeKind:

@@ -27,7 +27,8 @@ type Config struct {
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
 	// MaxRequestsInFlight limits the writes, loads and confirmations that a
-	// Client has sent and that are not overdue. The rest wait in the Client.
+	// Client has sent and that are not overdue. A large write counts as several.
+	// The rest wait in the Client.
 	MaxRequestsInFlight int
 	// MaxScans limits the scans that are outstanding at one Client.
 	MaxScans int

@@ -15,12 +15,18 @@ const (
 	latencySmoothing = 16
 	// latencyMargin times the mean latency passes before a request counts as lost.
 	latencyMargin = 4
+	// A write takes one more slot for each slotBytes that it sends, and gets
+	// slotTransferTime more before it is sent again. Large values would otherwise
+	// overflow the transport's queues, and wait there behind their own duplicates.
+	slotBytes        = 16 << 10
+	slotTransferTime = 2 * time.Millisecond
 )
 
 // congestionWindow limits the requests that are in flight and not yet overdue.
 // An overdue one leaves the window, so that dead voters do not hold back the rest.
 type congestionWindow struct {
-	heldCount int
+	// heldCount and waitingCount are in slots.
+	heldCount, waitingCount int
 	// waiting is in order of arrival, which retransmitAt holds meanwhile.
 	waiting requestQueue
 	// meanLatency runs from a request's latest transmission to its quorum, so a
@@ -28,16 +34,40 @@ type congestionWindow struct {
 	meanLatency time.Duration
 }
 
+// countSlots returns the share of the window that r takes, which never changes.
+func (r *request) countSlots() int {
+	switch {
+	case r.kind != writeKind:
+		return 1
+	case r.patch.IsZero():
+		return 1 + len(r.copied.Value)/slotBytes
+	default:
+		return 1 + len(r.patch.Edits)/slotBytes
+	}
+}
+
+// estimateTransferTime returns what the size of r adds to its timeout.
+func (r *request) estimateTransferTime() time.Duration {
+	return time.Duration(r.countSlots()-1) * slotTransferTime
+}
+
 func (w *congestionWindow) releaseSlot(holder *request) {
 	if holder.holdsSlot {
 		holder.holdsSlot = false
-		w.heldCount--
+		w.heldCount -= holder.countSlots()
 	}
 }
 
 func (w *congestionWindow) enqueue(waiter *request, now time.Duration) {
 	waiter.isWaiting, waiter.retransmitAt = true, now
+	w.waitingCount += waiter.countSlots()
 	heap.Push(&w.waiting, waiter)
+}
+
+func (w *congestionWindow) dequeue(waiter *request) *request {
+	waiter.isWaiting = false
+	w.waitingCount -= waiter.countSlots()
+	return heap.Remove(&w.waiting, waiter.queueIndex).(*request)
 }
 
 // sendOrEnqueue starts a request that is in neither queue. Scans have a lane and
@@ -56,8 +86,8 @@ func (c *Client) sendOrEnqueue(started *request, now time.Duration) {
 }
 
 func (c *Client) sendInWindow(started *request, now time.Duration) {
-	started.isWaiting, started.holdsSlot = false, true
-	c.window.heldCount++
+	started.holdsSlot = true
+	c.window.heldCount += started.countSlots()
 	c.beginAttempt(started, now)
 	heap.Push(&c.queue, started)
 }
@@ -65,7 +95,7 @@ func (c *Client) sendInWindow(started *request, now time.Duration) {
 // sendWaitingRequests fills the slots that have become free.
 func (c *Client) sendWaitingRequests() {
 	for len(c.window.waiting) > 0 && c.window.heldCount < c.config.MaxRequestsInFlight {
-		c.sendInWindow(heap.Pop(&c.window.waiting).(*request), c.sender.Now().Monotonic)
+		c.sendInWindow(c.window.dequeue(c.window.waiting[0]), c.sender.Now().Monotonic)
 	}
 }
 
@@ -94,5 +124,5 @@ func (c *Client) GetMeanLatency() time.Duration {
 // EstimateQueueDelay returns how long a new request would wait for a slot. The
 // window completes its requests once per mean latency.
 func (c *Client) EstimateQueueDelay() time.Duration {
-	return c.window.meanLatency * time.Duration(len(c.window.waiting)) / time.Duration(c.config.MaxRequestsInFlight)
+	return c.window.meanLatency * time.Duration(c.window.waitingCount) / time.Duration(c.config.MaxRequestsInFlight)
 }

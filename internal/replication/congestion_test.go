@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,21 @@ func TestRequestsBeyondWindowWaitForReplies(t *testing.T) {
 	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 5)
 	require.Equal(t, uint64(3), owner.client.Stats().Deferrals)
+}
+
+func TestLargeWriteFillsWindowAndIsRetransmittedLater(t *testing.T) {
+	c := newNarrowCluster(t)
+	owner := c.getNode("o")
+	const slotCount = 100
+	owner.client.Write("large", makeCopy(1, 1, strings.Repeat("x", slotCount*slotBytes)))
+	writeKeys(owner.client, 1)
+	c.takePackets()
+	c.runFor(DefaultConfig().RetransmitTimeout+slotCount*slotTransferTime/2, among("o"))
+	require.Equal(t, 3, c.sentCounts[KindWriteRequest], "only the large write, once")
+
+	c.runFor(slotCount*slotTransferTime, allPackets)
+	require.Len(t, owner.committed, 2)
+	require.Zero(t, owner.client.window.heldCount+owner.client.window.waitingCount)
 }
 
 func TestCancelledWaitingRequestIsNeverSent(t *testing.T) {
