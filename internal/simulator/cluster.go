@@ -193,8 +193,6 @@ func (c *cluster) collectStats(p *process) {
 	c.counters["expiry hints"] += stats.Voter.ExpiryHints
 	c.counters["patches"] += stats.Client.Patches
 	c.counters["refused patches"] += stats.Client.RefusedPatches
-	c.counters["patches"] += stats.Client.Patches
-	c.counters["refused patches"] += stats.Client.RefusedPatches
 	c.counters["loads"] += stats.Ownership.Loads
 	c.counters["forwarded operations"] += stats.Ownership.ForwardedOperations
 	c.counters["confirmations"] += stats.Ownership.Confirmations

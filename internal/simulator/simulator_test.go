@@ -26,7 +26,7 @@ func TestRandomSchedules(t *testing.T) {
 					counters[name] += count
 				}
 			}
-			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "patches", "refused patches", "expulsions", "patches", "refused patches"} {
+			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "patches", "refused patches", "expulsions"} {
 				require.Positive(t, counters[name], "the schedules did not exercise %s", name)
 			}
 		})
