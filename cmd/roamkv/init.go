@@ -50,7 +50,7 @@ has lost its disk, needs only 'roamkv serve'.
 			return err
 		}
 		result := map[string]any{"data_dir": settings.Node.DataDir, "nodes": options.Nodes, "partitions": options.Partitions, "durability": options.Durability}
-		return printMessage(command, result, "Created a cluster in %s. Run 'roamkv serve' on each node; the cluster serves once %d have joined.",
+		return printMessage(command, result, "Created a cluster in %s. Run 'roamkv serve' on each node; the cluster serves once its node count is %d.",
 			settings.Node.DataDir, options.Nodes)
 	}
 	return command

@@ -122,7 +122,7 @@ func listWarnings(m *clustermap.Map) []string {
 	}
 	var warnings []string
 	if singleCount > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d partitions have one copy, which suits only development; add nodes", singleCount))
+		warnings = append(warnings, fmt.Sprintf("%d partitions have one copy, which suits only development; for more, restore a backup into a larger cluster", singleCount))
 	}
 	if len(m.Members) == 2 {
 		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
