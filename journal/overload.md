@@ -75,3 +75,16 @@ An idle node used 3% of a core: 38% of it in the scheduler and 14% in `sysmon`, 
 data frame for 200 ms now ticks every 100 ms, and a plain member sleeps until its next renewal. In a trace, its two loops ran 54 times a second
 instead of 200. Context switches of 24 idle benchmark workers fell from 6,600 to 5,200 a second and their CPU by only 6% (busy), because the
 benchmark's sampler, with 120 system calls a second, wakes `sysmon` too. A node with any steady traffic never idles.
+
+## Result
+
+An idle 32-core guest, 120,000 records for 4 s, three alternating runs. The later commit also has that hour's other work (patches, lingering links and paced
+polling for `memory`), so these are not the gains of this entry alone. Valkey was not measured beside them.
+
+| Nodes | Operations/s | p99 ms at `6a5732c` | At `9e419c3` |
+|---|---|---|---|
+| 24 | 100,000 | 13.6, 4.7, 5.1 | 3.7, 3.6, 3.7 |
+| 24 | 200,000 | 12.5, 9.4, 9.9 | 5.7, 5.4, 6.3 |
+| 24 | 300,000 | 17.8, 16.5, 17.6 | 8.7, 9.2, 8.8 |
+| 240 | 100,000 | 2,164 with 10 false expulsions, 365, 348 | 369, 44, 37 |
+| 240 | 300,000, above what the machine serves | | 6,275, 3,137, 3,993, with no false expulsion |
