@@ -115,3 +115,7 @@ On a shared virtual machine with 32 cores, at a load average of 30 to 100.
 
 These three runs of all scenarios never used the waiver. In the soak no node exceeded 73 goroutines, 14 MB of heap, 7 MB of disk or 23
 directory entries. Tombstones rose for 10 minutes, which is how long a deleted record keeps its generation, and then stayed below 5,200.
+
+With large records and the limits of the second review, a soak at 497de79 passed 36 minutes with each durability: 258 rounds and 1.4 million successful operations, on 1.8 cores.
+No node exceeded 81 goroutines, 17 MB of heap, 50 MB resident or 7.5 MB of disk. No directory entry remained after a round, and a cluster's tombstones stayed below 25,700, half of their limit.
+At e5c3eda, all 85 histories passed in five parts on two cores each, which took 472 s together at a load average of 80.
