@@ -39,6 +39,7 @@ const (
 const (
 	defaultNodeCount      = 3
 	defaultPartitionCount = 4096
+	defaultNodesPerVoter  = 2
 	maxNodesPerVoter      = 64
 	maxPartitionCount     = 1 << 16
 	maxInitialNodeCount   = 1 << 16
@@ -70,7 +71,8 @@ type ClusterOptions struct {
 	// NodesPerVoter concentrates the copies of records on one node in this many,
 	// and on at least six. The cluster chooses them. Writes then cost less CPU in
 	// total, but those nodes need that many times the disk, and limit the peak
-	// rate. If zero, it is 1: every node stores copies. See docs/scaling.md.
+	// rate. With 1, every node stores copies. If zero, it is 2. A higher value
+	// suits a steady load without bursts; see journal/voter-subset.md.
 	NodesPerVoter int
 
 	// TokenFloor makes every fencing token of the cluster higher than this one.
@@ -125,7 +127,7 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		MemoryDurability: durability == MemoryDurability,
 		FirstHomeTerm:    firstHomeTerm,
 		AwaitedBackup:    o.AwaitedBackup,
-		NodesPerVoter:    uint32(o.NodesPerVoter),
+		NodesPerVoter:    uint32(cmp.Or(o.NodesPerVoter, defaultNodesPerVoter)),
 	}, nil
 }
 

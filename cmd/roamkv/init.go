@@ -28,7 +28,7 @@ has lost its disk, needs only 'roamkv serve'.
 	command.Flags().IntVar(&options.Partitions, "partitions", 4096, "groups into which keys are hashed; at least four per node of the largest size")
 	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
 		"when a write is acknowledged: once two zones have it on disk, or in memory")
-	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 1, "store the copies on one node in this many, and on at least six")
+	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 2, "store the copies on one node in this many, and on at least six")
 	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor)
 	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))

@@ -30,7 +30,7 @@ type Settings struct {
 	// AwaitedBackup is the id of the backup that the cluster restores before it
 	// serves clients. It is empty from the end of that restore on (M10).
 	AwaitedBackup string
-	// NodesPerVoter is the number of members for each one that holds seats (R11).
+	// NodesPerVoter is the number of members for each one that holds seats (R12).
 	// 0 means 1.
 	NodesPerVoter uint32
 }

@@ -32,7 +32,7 @@ type node struct {
 	load int
 	// isFormer is set if some assignment names the node as its former holder.
 	isFormer bool
-	// isSelected is set if the node should hold seats (R11).
+	// isSelected is set if the node should hold seats (R12).
 	isSelected bool
 }
 

@@ -1,5 +1,5 @@
 // Package placement decides each partition's home and voters. It is the
-// coordinator's side of rules M4, M9, R5 and R7 to R11 of docs/protocol.md.
+// coordinator's side of rules M4, M9, R5 and R7 to R10 and R12 of docs/protocol.md.
 //
 // A Planner works in two stages. The layout (layout.go, selection.go,
 // balance.go) names the nodes that should hold each partition. It is advice that
@@ -35,7 +35,7 @@ type Config struct {
 	// it is still a member.
 	DrainDelay time.Duration
 	// MinVoterNodeCount is the fewest nodes that are selected to hold seats, if
-	// that many exist (R11).
+	// that many exist (R12).
 	MinVoterNodeCount int
 	// RetirementDelay is how long a node that is no longer selected keeps its
 	// seats, so that a temporary drop in the member count moves no data.
@@ -79,7 +79,7 @@ type Input struct {
 	Removed, Draining []clustermap.Incarnation
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
-	// Coordinators names the nodes that are the last choice for seats (R11).
+	// Coordinators names the nodes that are the last choice for seats (R12).
 	Coordinators []string
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// Seats go to a selection of the nodes, one in Settings.NodesPerVoter (R11). A
+// Seats go to a selection of the nodes, one in Settings.NodesPerVoter (R12). A
 // voter then receives more writes for each wake-up and each fsync. The selection
 // is a function of the layout and the members, so a new leader arrives at the
 // same one. See journal/voter-subset.md.
