@@ -63,7 +63,8 @@ func (r roles) probeRecord() {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() { r.session.execute(call.Increment) })
-	if reply := r.requester.execute(call.Request{Action: call.Acquire, Key: r.session.key}); reply.Outcome == call.Succeeded {
+	acquire := r.requester.varyAcquire(call.Request{Action: call.Acquire, Key: r.session.key})
+	if reply := r.requester.execute(acquire); reply.Outcome == call.Succeeded {
 		session{r.requester, r.session.key, reply.Token}.execute(call.Increment)
 	}
 	probes.Go(func() { r.session.execute(call.Get) })

@@ -42,6 +42,10 @@ func TestCheckerRejectsViolations(t *testing.T) {
 	apply := func(action call.Action, timeToLive time.Duration, lockToken string) step {
 		return succeed(call.Request{Action: action, TimeToLive: timeToLive}, call.Reply{IsApplied: true, LockToken: lockToken})
 	}
+	takeOver := func(generation uint64, reply call.Reply) step {
+		return step{call.Request{Action: call.AcquireAndApply, Generation: generation, Value: 10}, reply}
+	}
+	unknown := call.Reply{Outcome: call.Unknown}
 	first := increment(0, call.Succeeded, 1)
 	histories := map[string][]step{
 		"lost write":             {first, get(0)},
@@ -61,6 +65,13 @@ func TestCheckerRejectsViolations(t *testing.T) {
 		"two lock holders":       {apply(call.Lock, time.Second, "a"), apply(call.Lock, time.Second, "b")},
 		"lock token falls":       {apply(call.Lock, time.Millisecond, "b"), apply(call.Lock, time.Second, "a")},
 		"swap of another value":  {first, apply(call.CompareAndSwap, 0, "")},
+
+		"takeover returns a stale record": {first, takeOver(0, call.Reply{Outcome: call.Succeeded, Token: 1})},
+		"takeover applied in part":        {takeOver(0, unknown), get(10)},
+		"refused takeover applied":        {takeOver(1, call.Reply{Outcome: call.Unavailable}), get(11)},
+		"stale takeover applied":          {acquire(2, 1), takeOver(1, unknown), get(11)},
+		"takeover does not fence":         {acquire(0, 1), takeOver(0, unknown), get(11), increment(1, call.Succeeded, 12)},
+		"takeover loses its generation":   {takeOver(2, unknown), get(11), acquire(1, 1)},
 	}
 	for name, steps := range histories {
 		require.Equal(t, porcupine.Ok, checkSteps(steps[:len(steps)-1]), name)

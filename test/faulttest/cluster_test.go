@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,12 +39,24 @@ const (
 
 var durabilities = []roamkv.Durability{roamkv.DiskDurability, roamkv.MemoryDurability}
 
+// getCrashInterval keeps a scenario that crashes several zones within what durability assumes.
+func getCrashInterval(durability roamkv.Durability) time.Duration {
+	if durability == roamkv.MemoryDurability {
+		return memoryCrashInterval
+	}
+	return 0
+}
+
 type clusterOptions struct {
 	// nodeCount is 5 if zero. spareCount more nodes exist, but are not started.
 	nodeCount, spareCount int
 	// partitionCount is 64 if zero.
 	partitionCount int
-	durability     roamkv.Durability
+	// zoneCount zones take the nodes in turn. If it is zero, each node has its own.
+	zoneCount int
+	// nodesPerVoter is 1 if zero.
+	nodesPerVoter int
+	durability    roamkv.Durability
 	// timeout is the nodes' operation timeout, or 2 s if zero.
 	timeout time.Duration
 	// crashInterval is the least time between two kills.
@@ -89,6 +102,11 @@ func (c *cluster) runRound(script func(*cluster)) {
 	c.startLoad()
 	c.waitForProgress()
 	script(c)
+	c.finishRound()
+}
+
+// finishRound repairs all faults, stops the load and checks the history.
+func (c *cluster) finishRound() {
 	c.repairAll()
 	c.waitForProgress()
 	c.load.stop()
@@ -117,19 +135,31 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	for index := range options.nodeCount + options.spareCount {
 		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount}
 		added.isEmbedded, added.scalesProcessors = index%3 == 1, index%3 == 2
+		added.zone = fmt.Sprint("zone-", index%cmp.Or(options.zoneCount, index+1))
 		added.address = c.network.openProxy(added)
 		c.nodes = append(c.nodes, added)
 	}
+	c.runInit()
+	return c
+}
+
+// listFirstCoordinators starts with the founder.
+func (c *cluster) listFirstCoordinators() []*node {
+	return c.nodes[:membership.CountFirstCoordinators(c.options.nodeCount)]
+}
+
+// runInit creates the cluster on the founder's empty disk.
+func (c *cluster) runInit(extraFlags ...string) {
 	var coordinatorNames []string
-	for _, n := range c.nodes[:membership.CountFirstCoordinators(options.nodeCount)] {
+	for _, n := range c.listFirstCoordinators() {
 		coordinatorNames = append(coordinatorNames, n.name)
 	}
-	require.NoError(t, runBinary(append([]string{
-		"init", "--nodes", strconv.Itoa(options.nodeCount), "--coordinators", strings.Join(coordinatorNames, ","),
-		"--partitions", strconv.Itoa(cmp.Or(options.partitionCount, 64)),
-		"--durability", string(cmp.Or(options.durability, roamkv.DiskDurability)),
-	}, c.nodes[0].listIdentityFlags()...)...))
-	return c
+	require.NoError(c.t, runBinary(slices.Concat([]string{
+		"init", "--nodes", strconv.Itoa(c.options.nodeCount), "--coordinators", strings.Join(coordinatorNames, ","),
+		"--partitions", strconv.Itoa(cmp.Or(c.options.partitionCount, 64)),
+		"--nodes-per-voter", strconv.Itoa(cmp.Or(c.options.nodesPerVoter, 1)),
+		"--durability", string(cmp.Or(c.options.durability, roamkv.DiskDurability)),
+	}, c.nodes[0].listIdentityFlags(), extraFlags)...))
 }
 
 func (c *cluster) stopAll() {
@@ -321,6 +351,23 @@ func excludeNodes(nodes []*node, excluded ...*node) []*node {
 }
 
 func pickOne[T any](choices []T) T { return choices[rand.IntN(len(choices))] }
+
+// repeatUntilStopped calls each step in a loop on its own goroutine. stop waits for them.
+func repeatUntilStopped(steps ...func()) (stop func()) {
+	var isStopped atomic.Bool
+	var loops sync.WaitGroup
+	for _, step := range steps {
+		loops.Go(func() {
+			for !isStopped.Load() {
+				step()
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		loops.Wait()
+	}
+}
 
 func isClosed(channel <-chan struct{}) bool {
 	select {

@@ -53,7 +53,10 @@ func (c rpcConnection) execute(request call.Request) call.Reply {
 type redisConnection struct{ *redis.Client }
 
 func (c redisConnection) execute(request call.Request) call.Reply {
-	command := c.Do(context.Background(), buildCommand(request)...)
+	return parseReply(request, c.Do(context.Background(), buildCommand(request)...))
+}
+
+func parseReply(request call.Request, command *redis.Cmd) call.Reply {
 	reply, err := call.Reply{Outcome: call.Succeeded}, command.Err()
 	if errors.Is(err, redis.Nil) {
 		return reply

@@ -32,7 +32,7 @@ type operation struct {
 // isIndeterminate reports whether the operation may take effect at any time
 // after its call, or never. Any failed acquire may have raised the generation.
 func (o *operation) isIndeterminate() bool {
-	return o.Reply.Outcome == call.Unknown || o.Request.Action == call.Acquire && o.Reply.IsRetryable()
+	return o.Reply.Outcome == call.Unknown || o.Request.Action.IsAcquire() && o.Reply.IsRetryable()
 }
 
 // isRelevant is false for operations that can have no effect and return nothing.
@@ -43,6 +43,8 @@ func (o *operation) isRelevant() bool {
 		return true
 	case action == call.Get, action == call.Release, action == call.Acquire && o.Request.Generation == 0:
 		return false
+	case action == call.AcquireAndApply && o.Request.Generation == 0:
+		return o.Reply.Outcome == call.Unknown
 	}
 	return o.isIndeterminate()
 }

@@ -87,7 +87,7 @@ func (l *load) runClient(n *node) {
 		index := rand.IntN(len(views))
 		// A burst on one key lets a client use its handle before another takes it.
 		for range 1 + rand.IntN(3) {
-			request, execute := l.drawRequest(l.sharedKeys[index], views[index]), n.execute
+			request, execute := l.drawRequest(n, l.sharedKeys[index], views[index]), n.execute
 			if request.RequestID != "" {
 				execute = n.executeOnce
 			}
@@ -101,7 +101,7 @@ func (l *load) runClient(n *node) {
 	}
 }
 
-func (l *load) drawRequest(key string, view clientView) call.Request {
+func (l *load) drawRequest(n *node, key string, view clientView) call.Request {
 	request := call.Request{Action: pickOne(actionMix), Key: key}
 	switch request.Action {
 	case call.Acquire:
@@ -109,7 +109,7 @@ func (l *load) drawRequest(key string, view clientView) call.Request {
 			// A delayed reconnect carries a generation from the past.
 			request.Generation = max(1, l.lastGeneration.Add(1)>>rand.IntN(2))
 		}
-		return request
+		return n.varyAcquire(request)
 	case call.Release:
 		if request.Token = view.token; view.token == 0 {
 			request.Action = call.Acquire
@@ -134,6 +134,14 @@ func (l *load) drawRequest(key string, view clientView) call.Request {
 		request.Token = view.token
 	} else if request.Action != call.Get && request.Action != call.Update && rand.IntN(3) == 0 {
 		request.RequestID = newKey("request")
+	}
+	return request
+}
+
+// varyAcquire adds changes to two in three of an embedded node's acquires.
+func (n *node) varyAcquire(request call.Request) call.Request {
+	if request.Action == call.Acquire && n.isEmbedded && rand.IntN(3) > 0 {
+		request.Action, request.Value = call.AcquireAndApply, newValue()
 	}
 	return request
 }
@@ -167,7 +175,8 @@ func (l *load) writeIdleRecords() {
 		last.Key = key
 		l.clients.Go(func() {
 			pickOne(l.cluster.nodes).createIdleRecord(key)
-			pickOne(l.cluster.nodes).execute(last)
+			n := pickOne(l.cluster.nodes)
+			n.execute(n.varyAcquire(last))
 		})
 	}
 }

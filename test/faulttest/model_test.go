@@ -40,6 +40,11 @@ var recordModel = (&porcupine.NondeterministicModel{
 func (s recordState) listSuccessors(o *operation) (successors []any) {
 	if o.isIndeterminate() {
 		successors = append(successors, s)
+		if o.Request.Action.IsAcquire() {
+			raised := s
+			raised.generation = max(s.generation, o.Request.Generation)
+			successors = append(successors, raised)
+		}
 	}
 	for _, expiry := range listSurvivors(s.expiry, o) {
 		for _, lock := range listSurvivors(s.lock, o) {
@@ -74,7 +79,7 @@ func (s recordState) applyOperation(o *operation) (next recordState, isLegal boo
 	request := o.Request
 	isCurrent := s.isHeld && request.Token == s.lastToken
 	switch {
-	case request.Action == call.Acquire:
+	case request.Action.IsAcquire():
 		return s.applyAcquire(o)
 	case request.Action == call.Release, o.Reply.Outcome == call.Fenced:
 		// An expulsion can end a handle at any time, but the handle never returns.
@@ -100,10 +105,15 @@ func (s recordState) applyAcquire(o *operation) (next recordState, isLegal bool)
 		return s, isStale
 	}
 	s.generation = max(s.generation, o.Request.Generation)
-	if o.isIndeterminate() {
-		return s, true
+	isLegal = !isStale
+	if o.Request.Action == call.AcquireAndApply && o.Reply.Outcome != call.Unavailable {
+		isLegal = isLegal && (o.isIndeterminate() || o.Reply.Value == s.value && o.Reply.PaddingID == s.paddingID)
+		s.value, s.isHeld = o.Request.Value+1, false
 	}
-	isLegal = !isStale && o.Reply.Token > s.lastToken
+	if o.isIndeterminate() {
+		return s, isLegal
+	}
+	isLegal = isLegal && o.Reply.Token > s.lastToken
 	s.lastToken, s.isHeld = o.Reply.Token, true
 	return s, isLegal
 }

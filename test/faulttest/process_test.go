@@ -53,7 +53,7 @@ func pickAddress(t *testing.T) string {
 // node is a name, a zone and a disk, on which processes run one after another.
 type node struct {
 	cluster    *cluster
-	name       string
+	name, zone string
 	isEmbedded bool
 	// scalesProcessors leaves GOMAXPROCS to 'roamkv serve', as in production.
 	scalesProcessors bool
@@ -89,7 +89,7 @@ func (n *node) getDataDirectory() string { return filepath.Join(n.cluster.direct
 
 func (n *node) listIdentityFlags() []string {
 	return []string{
-		"--name", n.name, "--zone", "zone-" + n.name, "--data-dir", n.getDataDirectory(),
+		"--name", n.name, "--zone", n.zone, "--data-dir", n.getDataDirectory(),
 		"--credentials-dir", n.cluster.getCredentialsDirectory(), "--advertise-address", n.address,
 	}
 }
@@ -156,12 +156,16 @@ func (n *node) sendSignal(signal syscall.Signal) {
 	}
 }
 
-func (n *node) kill() {
-	c := n.cluster
+func (n *node) kill() { n.cluster.killTogether(n) }
+
+// killTogether counts as one crash for crashInterval.
+func (c *cluster) killTogether(nodes ...*node) {
 	c.crashMutex.Lock()
 	defer c.crashMutex.Unlock()
 	time.Sleep(time.Until(c.nextCrashAt))
-	n.sendSignal(syscall.SIGKILL)
+	for _, n := range nodes {
+		n.sendSignal(syscall.SIGKILL)
+	}
 	c.nextCrashAt = time.Now().Add(c.options.crashInterval)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,21 +44,16 @@ func TestTransactionsScansAndNotices(t *testing.T) {
 
 // repeatSteps calls each step on its own goroutine, with a random node's client.
 func (c *cluster) repeatSteps(steps ...func(*redis.Client)) (stop func()) {
-	var isStopped atomic.Bool
-	var clients sync.WaitGroup
+	var loops []func()
 	for _, step := range steps {
-		clients.Go(func() {
-			for ; !isStopped.Load() && !c.t.Failed(); time.Sleep(rand.N(maxThinkTime)) {
-				if client := pickOne(c.nodes).getRedisClient(); client != nil {
-					step(client)
-				}
+		loops = append(loops, func() {
+			if client := pickOne(c.nodes).getRedisClient(); client != nil && !c.t.Failed() {
+				step(client)
 			}
+			time.Sleep(rand.N(maxThinkTime))
 		})
 	}
-	return func() {
-		isStopped.Store(true)
-		clients.Wait()
-	}
+	return repeatUntilStopped(loops...)
 }
 
 // getRedisClient returns nil if the node is embedded or not connected.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
@@ -93,6 +94,14 @@ func (c *cluster) sumGauges(name string) (sum float64) {
 
 // readGauge fails the test if the node has no such gauge, so that no limit passes by default.
 func (n *node) readGauge(name string) float64 {
+	return n.readMetric(name, dto.MetricType_GAUGE).GetGauge().GetValue()
+}
+
+func (n *node) readCounter(name string) float64 {
+	return n.readMetric(name, dto.MetricType_COUNTER).GetCounter().GetValue()
+}
+
+func (n *node) readMetric(name string, expectedType dto.MetricType) *dto.Metric {
 	t := n.cluster.t
 	client := http.Client{Timeout: waitTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
 	response, err := client.Get("http://" + n.process.Load().httpAddress + "/metrics")
@@ -102,6 +111,6 @@ func (n *node) readGauge(name string) float64 {
 	families, err := parser.TextToMetricFamilies(response.Body)
 	require.NoError(t, err)
 	metrics := families[name].GetMetric()
-	require.True(t, len(metrics) == 1 && metrics[0].GetGauge() != nil, "%s must export one gauge named %s", n, name)
-	return metrics[0].GetGauge().GetValue()
+	require.True(t, len(metrics) == 1 && families[name].GetType() == expectedType, "%s must export one %s named %s", n, expectedType, name)
+	return metrics[0]
 }

@@ -34,8 +34,11 @@ func (s *Service) Execute(request call.Request, reply *call.Reply) error { //nol
 	ctx := context.Background()
 	var err error
 	switch handle := s.findHandle(request); {
-	case request.Action == call.Acquire:
-		reply.Token, err = s.acquireHandle(ctx, request)
+	case request.Action.IsAcquire():
+		if handle, err = acquireHandle(ctx, s.node, request, reply); err == nil {
+			reply.Token = handle.Token()
+			s.addHandle(request.Key, handle)
+		}
 	case request.Token == 0:
 		err = executeByKey(ctx, s.node, request, reply)
 	case handle == nil:
@@ -70,18 +73,24 @@ func (s *Service) findHandle(request call.Request) *roamkv.Handle {
 	return s.handles[handleID{request.Key, request.Token}]
 }
 
-func (s *Service) acquireHandle(ctx context.Context, request call.Request) (uint64, error) {
-	handle, err := s.node.Acquire(ctx, request.Key, roamkv.WithGeneration(request.Generation))
-	if err != nil {
-		return 0, err
-	}
+func (s *Service) addHandle(key string, handle *roamkv.Handle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.acquireCount++; s.acquireCount%pruneInterval == 0 {
 		maps.DeleteFunc(s.handles, func(_ handleID, old *roamkv.Handle) bool { return isLost(old) })
 	}
-	s.handles[handleID{request.Key, handle.Token()}] = handle
-	return handle.Token(), nil
+	s.handles[handleID{key, handle.Token()}] = handle
+}
+
+func acquireHandle(ctx context.Context, node *roamkv.Node, request call.Request, reply *call.Reply) (*roamkv.Handle, error) {
+	generation := roamkv.WithGeneration(request.Generation)
+	if request.Action == call.Acquire {
+		return node.Acquire(ctx, request.Key, generation)
+	}
+	changes := []roamkv.Change{roamkv.SetField(call.FieldName, formatValue(request.Value)), roamkv.Increment(call.FieldName, 1)}
+	handle, previous, err := node.AcquireAndApply(ctx, request.Key, changes, generation)
+	*reply, err = parseRecord(previous, err)
+	return handle, err
 }
 
 func isLost(handle *roamkv.Handle) bool {

@@ -14,6 +14,8 @@ const (
 type Action string
 
 // The actions. Update increments through a closure where the interface has them.
+// AcquireAndApply, which only the Go interface has, sets the field to Value and
+// increments it, so that a partial result differs from the whole.
 const (
 	Get            Action = "get"
 	Set            Action = "set"
@@ -26,7 +28,12 @@ const (
 	Unlock         Action = "unlock"
 	Acquire        Action = "acquire"
 	Release        Action = "release"
+
+	AcquireAndApply Action = "acquire and apply"
 )
+
+// IsAcquire reports whether the action returns a handle.
+func (a Action) IsAcquire() bool { return a == Acquire || a == AcquireAndApply }
 
 // Outcome is success or an error class.
 type Outcome string
@@ -61,9 +68,10 @@ type Request struct {
 // Reply is the output of a call.
 type Reply struct {
 	Outcome Outcome
-	// Value is the field after Get, Increment or Update, or 0 if it is absent.
+	// Value is the field after Get, Increment or Update, or before AcquireAndApply.
+	// It is 0 if the field is absent.
 	Value int64 `json:",omitempty"`
-	// PaddingID is that of the padding that Get found, or 0.
+	// PaddingID is that of the padding that Get or AcquireAndApply found, or 0.
 	PaddingID int64 `json:",omitempty"`
 	// IsApplied is the result of CompareAndSwap, Delete, Expire, Lock and Unlock.
 	IsApplied bool   `json:",omitempty"`
