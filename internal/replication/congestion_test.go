@@ -39,7 +39,7 @@ func TestLargeWriteFillsWindowAndIsRetransmittedLater(t *testing.T) {
 	owner.client.Write("large", makeCopy(1, 1, strings.Repeat("x", slotCount*slotBytes)))
 	writeKeys(owner.client, 1)
 	c.takePackets()
-	c.runFor(DefaultConfig().RetransmitTimeout+slotCount*slotTransferTime/2, among("o"))
+	c.runFor(DefaultConfig().RetransmitTimeout+slotCount*slotTransferTime/2, matchNodes("o"))
 	require.Equal(t, 3, c.sentCounts[KindWriteRequest], "only the large write, once")
 
 	c.runFor(slotCount*slotTransferTime, allPackets)
