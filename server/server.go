@@ -37,7 +37,8 @@ type Config struct {
 	// are empty, TCP ports require the random password in [Server.PasswordFile].
 	Password, ReadOnlyPassword string
 	// NoPassword instead lets every user and program of this host read and
-	// write all records. It is valid only on loopback addresses.
+	// write all records. It is valid only on loopback addresses, and meant for
+	// development. See journal/default-password.md.
 	NoPassword bool
 	// CertificateFile and KeyFile are PEM files. They turn on TLS for both TCP
 	// ports, and are reloaded when they change.

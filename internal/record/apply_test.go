@@ -108,7 +108,7 @@ func TestSizeLimits(t *testing.T) {
 	o := newOwner(t)
 	o.context.MaxBytes = 10
 	require.True(t, o.run(Set("0123456789", 0)).Applied)
-	for _, operation := range []Operation{Append("x"), SetRange(math.MaxInt64, "x"), Replace(NewHash("name", "value"))} {
+	for _, operation := range []Operation{Append("x"), SetRange(math.MaxInt64, "x"), Replace(newHash("name", "value"))} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrTooLarge)
 	}
 	o.context.MaxBytes = 5
@@ -125,7 +125,7 @@ func TestExpiry(t *testing.T) {
 	o := newOwner(t)
 	require.False(t, o.run(SetExpiry(10)).Applied)
 	o.run(Set("1", 100))
-	o.runStep(Increment(1), CompareAndSwap("2", "3"), Replace(NewHash("a", "b")))
+	o.runStep(Increment(1), CompareAndSwap("2", "3"), Replace(newHash("a", "b")))
 	require.Equal(t, int64(1100), o.record.NextExpiry())
 	require.ErrorIs(t, o.run(SetExpiry(math.MaxInt64).With(ReturnPrevious)).Err(), ErrInvalidExpiry)
 	o.advanceTime(99)
@@ -203,14 +203,14 @@ func TestRestoreKeepsWhatHasNotExpired(t *testing.T) {
 
 func TestCopyingModifiers(t *testing.T) {
 	hash := NewString("text").WithField("a", "1").WithField("b", "2").WithField("a", "3")
-	require.Equal(t, NewHash("a", "3", "b", "2"), hash)
-	require.Equal(t, NewHash("b", "2"), hash.WithoutField("a").WithoutField("missing"))
+	require.Equal(t, newHash("a", "3", "b", "2"), hash)
+	require.Equal(t, newHash("b", "2"), hash.WithoutField("a").WithoutField("missing"))
 	require.False(t, hash.WithoutField("a").WithoutField("b").Exists())
 	require.Equal(t, "text", hash.WithValue("text").Value())
 }
 
 func TestWritesAllocateOnceAndReadsNever(t *testing.T) {
-	hash := NewHash("count", "12345", "resume", strings.Repeat("x", 1000))
+	hash := newHash("count", "12345", "resume", strings.Repeat("x", 1000))
 	countAllocations := func(current Record, operation Operation) float64 {
 		var results [1]Result
 		return testing.AllocsPerRun(10, func() { Apply(current, []Operation{operation}, Context{}, results[:]) })

@@ -19,7 +19,7 @@ func TestFieldsAreFoundAtEveryEncodedLength(t *testing.T) {
 			}
 		}
 	}
-	hash := NewHash(pairs...)
+	hash := newHash(pairs...)
 
 	for index := 0; index < len(pairs); index += 2 {
 		value, found := hash.Field(pairs[index])
@@ -35,7 +35,7 @@ func BenchmarkLargeHash(b *testing.B) {
 	for index := range 40_000 {
 		pairs = append(pairs, fmt.Sprintf("element:%012d", index), "xxx")
 	}
-	hash, results := NewHash(pairs...), make([]Result, 1)
+	hash, results := newHash(pairs...), make([]Result, 1)
 	for _, test := range []struct {
 		name      string
 		operation Operation
@@ -51,4 +51,10 @@ func BenchmarkLargeHash(b *testing.B) {
 			}
 		})
 	}
+}
+
+// newHash returns a record that holds the given alternating field names and values.
+func newHash(pairs ...string) Record {
+	contents, _ := appendMergedFields(nil, "", pairs)
+	return (&state{contentType: TypeHash}).encode(string(contents))
 }

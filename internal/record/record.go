@@ -43,19 +43,9 @@ func (t Type) String() string {
 	}
 }
 
-// NewString returns a record that holds value, for Replace.
+// NewString returns a record that holds value.
 func NewString(value string) Record {
 	return Record("").WithValue(value)
-}
-
-// NewHash returns a record that holds the given alternating field names and
-// values, for Replace. A trailing name without a value is ignored.
-func NewHash(pairs ...string) Record {
-	if len(pairs) < 2 {
-		return ""
-	}
-	contents, _ := appendMergedFields(nil, "", pairs)
-	return (&state{contentType: TypeHash}).encode(string(contents))
 }
 
 // Type returns the type of the contents.
