@@ -54,7 +54,7 @@ type clusterOptions struct {
 	partitionCount int
 	// zoneCount zones take the nodes in turn. If it is zero, each node has its own.
 	zoneCount int
-	// nodesPerVoter is 1 if zero.
+	// nodesPerVoter is the default of 'roamkv init' if zero.
 	nodesPerVoter int
 	durability    roamkv.Durability
 	// timeout is the nodes' operation timeout, or 2 s if zero.
@@ -154,10 +154,12 @@ func (c *cluster) runInit(extraFlags ...string) {
 	for _, n := range c.listFirstCoordinators() {
 		coordinatorNames = append(coordinatorNames, n.name)
 	}
+	if c.options.nodesPerVoter != 0 {
+		extraFlags = append(extraFlags, "--nodes-per-voter", strconv.Itoa(c.options.nodesPerVoter))
+	}
 	require.NoError(c.t, runBinary(slices.Concat([]string{
 		"init", "--nodes", strconv.Itoa(c.options.nodeCount), "--coordinators", strings.Join(coordinatorNames, ","),
 		"--partitions", strconv.Itoa(cmp.Or(c.options.partitionCount, 64)),
-		"--nodes-per-voter", strconv.Itoa(cmp.Or(c.options.nodesPerVoter, 1)),
 		"--durability", string(cmp.Or(c.options.durability, roamkv.DiskDurability)),
 	}, c.nodes[0].listIdentityFlags(), extraFlags)...))
 }
