@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -42,10 +43,25 @@ func (h *history) check() {
 		operations := h.operations[key]
 		h.checkGenerations(operations)
 		h.checkSubmissionOrder(operations)
-		if !porcupine.CheckOperations(model, convertOperations(operations)) {
+		if !isLinearizable(model, operations) {
 			c.fail("P3: the history of %q is not linearizable\n%s", key, describeHistory(model, operations))
 		}
 	}
+}
+
+// isLinearizable first leaves out the unknown writes that nobody saw, because
+// they make the search exponential. That can only reject more histories. It
+// wrongly rejects one in which such a write kept the record, and so its idle
+// timeout, in existence until another unknown write replaced the value.
+func isLinearizable(model porcupine.Model, operations []*operation) bool {
+	// fullSearchTimeout counts as a violation.
+	const fullSearchTimeout = 10 * time.Second
+	converted, unseen := convertOperations(operations)
+	if porcupine.CheckOperations(model, converted) {
+		return true
+	}
+	return slices.ContainsFunc(operations, func(o *operation) bool { return o.action == actionSetIdleTimeout }) &&
+		porcupine.CheckOperationsTimeout(model, append(converted, unseen...), fullSearchTimeout) == porcupine.Ok
 }
 
 // convertOperations keeps the operations that may have had an effect or that
@@ -53,9 +69,8 @@ func (h *history) check() {
 //
 // Every successful operation reads the state that it replaces. So an unknown
 // write of a unique value took effect before the first operation that saw it,
-// or else changed nothing that the history shows. Saying so spares the checker
-// an exponential search, and can only reject more histories.
-func convertOperations(operations []*operation) []porcupine.Operation {
+// or else is in unseen.
+func convertOperations(operations []*operation) (converted, unseen []porcupine.Operation) {
 	firstSeenAt := map[int64]int64{}
 	for _, o := range operations {
 		for _, id := range [...]int64{o.result.observed.value / valueSpacing, o.result.observed.lockHolder} {
@@ -64,7 +79,6 @@ func convertOperations(operations []*operation) []porcupine.Operation {
 			}
 		}
 	}
-	var converted []porcupine.Operation
 	for _, o := range operations {
 		if o.outcome == outcomeNotApplied || o.action == actionLocate {
 			continue
@@ -76,6 +90,7 @@ func convertOperations(operations []*operation) []porcupine.Operation {
 			case isSeen:
 				returnIndex = max(seenAt, o.callIndex)
 			case o.isIdentifiable():
+				unseen = append(unseen, porcupine.Operation{Input: o, Call: o.callIndex, Return: math.MaxInt64})
 				continue
 			default:
 				returnIndex = math.MaxInt64
@@ -83,7 +98,7 @@ func convertOperations(operations []*operation) []porcupine.Operation {
 		}
 		converted = append(converted, porcupine.Operation{Input: o, Call: o.callIndex, Return: returnIndex})
 	}
-	return converted
+	return converted, unseen
 }
 
 // checkGenerations asserts that only a higher generation makes one stale.
@@ -119,7 +134,8 @@ func (h *history) checkSubmissionOrder(operations []*operation) {
 // describeHistory lists operations, and marks those that are missing from the
 // longest linearizable prefix.
 func describeHistory(model porcupine.Model, operations []*operation) string {
-	_, info := porcupine.CheckOperationsVerbose(model, convertOperations(operations), 0)
+	converted, _ := convertOperations(operations)
+	_, info := porcupine.CheckOperationsVerbose(model, converted, 0)
 	var longest []porcupine.Operation
 	for _, prefix := range info.PartialLinearizationsOperations()[0] {
 		if len(prefix) > len(longest) {

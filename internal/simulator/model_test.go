@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,7 +20,7 @@ func checkSequentialHistory(operations []operation) bool {
 		}
 		history = append(history, &o)
 	}
-	return porcupine.CheckOperations(specification{clockError: 100 * time.Millisecond}.buildModel(), convertOperations(history))
+	return isLinearizable(specification{clockError: 100 * time.Millisecond}.buildModel(), history)
 }
 
 func TestSpecification(t *testing.T) {
@@ -37,6 +36,14 @@ func TestSpecification(t *testing.T) {
 	setExpiring := write(actionSetExpiring, 0, 0, 2*time.Second)
 	setIdleTimeout := write(actionSetIdleTimeout, 1, 0, time.Millisecond)
 	fencedRead := operation{token: 5}
+	// The fifth operation sets a value after the expiry of the first. The idle timeout
+	// outlasts that only if the third has removed the expiry.
+	outlastExpiry := func(third operation) []operation {
+		return []operation{
+			write(actionSetExpiring, 0, 0, 2500*time.Millisecond), write(actionSetIdleTimeout, valueSpacing, 0, time.Millisecond),
+			third, {action: actionLocate}, {action: actionSet, outcome: outcomeUnknown}, read(5 * valueSpacing), read(0),
+		}
+	}
 
 	for name, test := range map[string]struct {
 		operations []operation
@@ -57,6 +64,9 @@ func TestSpecification(t *testing.T) {
 		"late expiry":             {[]operation{setExpiring, read(valueSpacing), read(valueSpacing), read(valueSpacing)}, false},
 		"idle expiry":             {[]operation{acquire(5, 0), increment, setIdleTimeout, read(0)}, true},
 		"idle expiry with handle": {[]operation{acquire(5, 0), increment, setIdleTimeout, fencedRead}, false},
+
+		"unseen write removes an expiry": {outlastExpiry(operation{action: actionSet, outcome: outcomeUnknown}), true},
+		"idle timeout outlasts expiry":   {outlastExpiry(operation{action: actionLocate}), false},
 	} {
 		require.Equal(t, test.isLegal, checkSequentialHistory(test.operations), name)
 	}
