@@ -103,6 +103,20 @@ func TestSamplesGiveCostRedundancyAndExpulsions(t *testing.T) {
 	require.Equal(t, 1, report.FalseExpulsions)
 }
 
+func TestKillOfNodeWithoutCopiesIgnoresLaterDegradation(t *testing.T) {
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 4, "duration_s": 10, "ops_per_s": 1,
+		"events": [{"at_s": 1, "action": "kill", "nodes": [1]}, {"at_s": 4, "action": "kill", "nodes": [2]}]}`))
+	require.NoError(t, err)
+	totals := measure.NewTotals(load)
+	node := measure.NewProcessMeter(load, totals, 0, 0)
+	for at := time.Duration(0); at <= 10*time.Second; at += worker.SampleInterval {
+		node.AddSample(worker.Sample{At: at, Health: target.Health{Epoch: 1, IsDegraded: 4500*time.Millisecond < at && at < 7*time.Second}})
+	}
+	events := Build(&target.Plan{Workload: load}, &schedule.Summary{EventKeys: make([][]uint32, 2)}, totals).Events
+	require.Zero(t, events[0].RedundancyRestoredSeconds)
+	require.EqualValues(t, 3, events[1].RedundancyRestoredSeconds)
+}
+
 func TestErrorsOtherThanFencingAreCounted(t *testing.T) {
 	var entries []history.Entry
 	for _, outcome := range []history.Outcome{history.OutcomeOK, history.OutcomeFenced, history.OutcomeRefused, history.OutcomeUnknown} {

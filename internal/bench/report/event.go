@@ -58,7 +58,11 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 	if len(event.Nodes) == 0 {
 		return 0
 	}
-	wasDegraded := false
+	wasDegraded, searchEnd := false, event.GetWindowEnd()
+	if event.Action == workload.Kill {
+		// No node may be left to notice a kill within its window.
+		searchEnd = max(searchEnd, b.findNextFault(event))
+	}
 	var epoch uint64
 	for index := int(event.At.Duration() / worker.SampleInterval); index < len(b.totals.Timeline); index++ {
 		interval, end := &b.totals.Timeline[index], time.Duration(index+1)*worker.SampleInterval
@@ -71,8 +75,7 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 			wasDegraded = true
 		case wasDegraded:
 			return Figure((end - event.At.Duration()).Seconds())
-		case end >= event.GetWindowEnd() && event.Action != workload.Kill:
-			// A kill always loses copies, but no node may be left to notice it in time.
+		case end >= searchEnd:
 			return 0
 		}
 	}
@@ -80,6 +83,17 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 		return Never
 	}
 	return 0
+}
+
+// findNextFault returns the time of the first fault after event, or workload.Forever.
+func (b *builder) findNextFault(event *workload.Event) time.Duration {
+	next := workload.Forever
+	for _, other := range b.load.Events {
+		if len(other.Nodes) > 0 && other.At > event.At {
+			next = min(next, other.At.Duration())
+		}
+	}
+	return next
 }
 
 // measureTakeoverRate uses the whole window of an event that has no duration.
