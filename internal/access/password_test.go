@@ -36,7 +36,7 @@ func TestEditedPasswordFileIsRead(t *testing.T) {
 
 func TestAmbiguousPasswordFileIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
-		" \n":                        "exactly one line that is not blank, but has 0",
+		" \n":                        "exactly one line that is not blank, but has 0", //nolint:gocritic // The white space is the input under test.
 		filePassword + "\nanother\n": "exactly one line that is not blank, but has 2",
 		filePassword + " \n":         "starts or ends with white space",
 	} {
