@@ -73,7 +73,7 @@ func (c *Checker) collectCalls(entries []Entry) {
 		case OutcomeRefused, OutcomeFenced:
 			collected.isRejected = true
 		case OutcomeCorrupt:
-			c.Verdict.addViolation(Corrupt, entry, "returned a malformed value", nil)
+			c.Verdict.addViolation(Corrupt, entry, "returned a malformed value, or lost its lock before the expiry", nil)
 		case OutcomeUnknown:
 			if entry.Kind.IsWrite() {
 				c.Verdict.UnknownWrites++

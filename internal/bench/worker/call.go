@@ -82,13 +82,15 @@ func (w *worker) storeContents(entry *history.Entry, contents target.Contents) e
 }
 
 func (w *worker) lockAndUnlock(ctx context.Context, record target.Record, entry *history.Entry) error {
+	// A lock expires by the wall clock, which also counts a suspension of the machine.
+	lockedAt := time.Now().Round(0)
 	lockToken, err := record.Lock(ctx, strconv.FormatUint(w.nextWriteID.Add(1), 36), lockTimeToLive)
 	if err != nil || lockToken == "" {
 		return err
 	}
 	entry.Count = 1
 	wasHeld, err := record.Unlock(ctx, lockToken)
-	if err == nil && !wasHeld && w.clock.Now()-entry.Invoked < lockTimeToLive/2 {
+	if err == nil && !wasHeld && time.Since(lockedAt) < lockTimeToLive/2 {
 		// The lock vanished long before its expiry.
 		return target.ErrCorrupt
 	}
