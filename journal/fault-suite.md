@@ -119,3 +119,43 @@ directory entries. Tombstones rose for 10 minutes, which is how long a deleted r
 With large records and the limits of the second review, a soak at 497de79 passed 36 minutes with each durability: 258 rounds and 1.4 million successful operations, on 1.8 cores.
 No node exceeded 81 goroutines, 17 MB of heap, 50 MB resident or 7.5 MB of disk. No directory entry remained after a round, and a cluster's tombstones stayed below 25,700, half of their limit.
 At e5c3eda, all 85 histories passed in five parts on two cores each, which took 472 s together at a load average of 80.
+
+## Third review
+
+A model that had written neither the product nor the suite listed the promises that no recorded history covered, and added a check for each.
+
+| Promise | Check | Change that it caught |
+|---|---|---|
+| `AcquireAndApply` is atomic, fences, and follows the error classes | Two in three acquires of the embedded nodes' load | The changes are not stored: 12 keys not linearizable |
+| Patches survive compaction, an old disk and a crash of all nodes | `TestPatchesSurviveCompactionAndOldDisk` | Compaction drops chains: two logs were set aside, and the test did not finish |
+| No client sees a partial restore | `TestClientsNeverSeePartialRestore` | No gate: 60 keys |
+| A refusal in overload is never applied | `TestOverloadRefusalsAreNeverApplied` | A refused request runs: 2,444 keys |
+| Voters on a subset survive the loss of a voter, a zone and all nodes | `TestVotersOnSubset` | None tried |
+| A first coordinator may lose its disk as the cluster forms | `TestFirstCoordinatorCrashesDuringCreation` | None tried |
+
+- The overload test first delayed the links once per burst, and got no refusal in two minutes: admission follows the mean latency, which the fast commits after the delay reset. The links are now slow throughout.
+- The restore test first crashed its node at the 30th acknowledgement. They are batched, so the restore had finished by then. It crashes at the first write.
+- The new precondition of `TestMajorityOfCoordinatorsDown` is sound. No assertion changed, and a move that kept every node's counts would make a probe fail, not pass.
+
+| All scenarios at f2e06e9, on 20 cores | Time | Histories | Operations | Result |
+|---|---|---|---|---|
+| By default | 76 s | 96 | 450,000 | Passed, none skipped |
+| `-memory` | 73 s | 96 | 466,000 | The same |
+| `-race-nodes` | 175 s | 96 | 499,000 | The same, and no data race |
+
+### Separate machines
+
+[Testing](../docs/testing.md#separate-machines) lists the runs, all at f2e06e9. They found no defect in the product, and two in the benchmark.
+
+| Observation | Cause | Change |
+|---|---|---|
+| The kill of a node without copies took 39 s to "restore redundancy" | The report assumed that every kill loses copies, and found the repair of a later fault | The search ends at the next fault |
+| A forward step of the wall clock by 6 to 60 s gave 7 to 119 `corrupt` violations, in 10 of 10 runs | The locks of 5 s had expired, as documented. The check measured only monotonic time | It measures wall time, with the same limit |
+| A disk that should have been old was set aside as damaged, once | The benchmark copies a running node's directory, and the manifest that it copied last named a newer segment | None: the node caught up |
+| 14 "false" expulsions in three of the eight runs with partitions | The workload names one side of a split, and the other side was expelled | None |
+| One more in a fourth, 2 s after a one-way split had healed | Not established. The node had been cut off from ten others | None |
+| One to three expulsions in each run with slow disks and loss | The nodes of the machine with 2 MiB/s of disk, and one of the machine with 30% loss | None |
+
+The clock steps were part of a search for the cause of 224 violations in one run on another machine, at 100,000 operations/s with a p99 of 2 s, whose report had been deleted.
+About 200 runs on single machines of 4 cores, at 15,000 to 40,000 operations/s, had no violation under disk stalls of 2 to 7 s or pauses of all processes for 2 s.
+A step of the clock after a suspension would explain that run, but that is unconfirmed. Steps backwards by 10 s gave no violation.

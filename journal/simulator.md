@@ -93,3 +93,19 @@ addresses, and plays the operator who updates them when it reports that it waits
 with no seed in common with its first peer, and failed about 200 schedules by itself.
 
 Seeds 20,000,000 to 21,039,999 then ran without a failure. `creation.md` describes the rule that later removed the assumption.
+
+## The million after patches, voter subsets and the new creation
+
+Seeds 30,000,000 to 31,039,999 ran at f2e06e9, on 40 machines of 8 cores, in 67 to 107 s each. One failed, and it was a false alarm.
+
+In seed 30,170,115 a record had an idle timeout and an expiry. Two writes of unknown outcome removed the expiry, and an acquire of unknown outcome replaced their value before anyone read it.
+The record later expired as idle, rightly. The checker drops unknown writes that nobody saw, so in its model the record had to expire first, which removes the idle timeout.
+The trace shows both writes committed without a deadline. The comment that the shortcut "can only reject more histories" was true; that it rejects no legal one was a wrong guess.
+
+| Option | Verdict |
+|---|---|
+| Keep every unknown write | Rejected before: the search is exponential |
+| Exempt unknown writes from the expiry | Not built: it accepts a missed expiry when no such write exists |
+| **On a failure, search again with the dropped writes** | Chosen, for keys with an idle timeout. The model is unchanged, and a search that takes 10 s counts as a violation |
+
+The second search runs only after a failure, so no other seed's result changes. `TestSpecification` has the history, with and without the unseen write.

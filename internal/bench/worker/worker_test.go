@@ -1,13 +1,16 @@
 package worker
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
+	"github.com/roamkv/roamkv/internal/history"
 )
 
 func TestPayloadVerificationCoversEveryByte(t *testing.T) {
@@ -67,4 +70,16 @@ func TestOneWayPartitionDropsOnlyWhatItsNodesSend(t *testing.T) {
 	require.False(t, shouldDrop(0, true))
 	require.Nil(t, w.buildFilter(2*time.Second))
 	require.True(t, w.buildFilter(3*time.Second)(0, false))
+}
+
+// lockLosingRecord grants every lock, and has lost it by the time of Unlock.
+type lockLosingRecord struct{ target.Record }
+
+func (lockLosingRecord) Lock(context.Context, string, time.Duration) (string, error) {
+	return "token", nil
+}
+func (lockLosingRecord) Unlock(context.Context, string) (bool, error) { return false, nil }
+
+func TestLockThatVanishesBeforeItsExpiryIsCorrupt(t *testing.T) {
+	require.ErrorIs(t, new(worker).lockAndUnlock(t.Context(), lockLosingRecord{}, new(history.Entry)), target.ErrCorrupt)
 }
