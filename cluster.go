@@ -98,7 +98,7 @@ func CreateCluster(config Config, options ClusterOptions) error {
 	}
 	settings, err := options.resolve()
 	if err != nil {
-		return err
+		return node.NewOptionError(err)
 	}
 	return node.CreateCluster(resolved, settings, options.Coordinators)
 }

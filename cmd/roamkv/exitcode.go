@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 // The exit codes, which docs/cli.md documents.
@@ -35,6 +36,9 @@ func withExitCode(code int, err error) error {
 func getExitCode(err error) int {
 	if coded, found := errors.AsType[exitError](err); found {
 		return coded.code
+	}
+	if _, found := errors.AsType[node.OptionError](err); found {
+		return exitUsage
 	}
 	if reply, found := errors.AsType[*admin.Error](err); found {
 		switch reply.Code {

@@ -234,6 +234,8 @@ log_level = "debug"
 	require.NotContains(t, requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0)), "secret")
 	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0,edge-1,edge-2"}
 	require.Contains(t, requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0)), "--coordinators is missing")
+	requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0), "--coordinators", "edge-0,edge-0,edge-1")
+	requireExitCode(t, exitUsage, append(initArguments, "--durability", "tape")...)
 	requireExitCode(t, exitSuccess, initArguments...)
 	require.Contains(t, requireExitCode(t, exitFailure, initArguments...), "already belongs to a cluster")
 

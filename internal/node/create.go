@@ -13,11 +13,17 @@ import (
 // ErrClusterExists is returned by CreateCluster for a used data directory.
 var ErrClusterExists = errors.New("data directory already belongs to a cluster")
 
+// OptionError reports an invalid option of a new cluster.
+type OptionError struct{ error }
+
+// NewOptionError marks err as an OptionError.
+func NewOptionError(err error) error { return OptionError{err} }
+
 // CreateCluster writes the state of a cluster's first node to its empty data
 // directory (M7). It takes settings.ClusterID from the credentials.
 func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames []string) (err error) {
 	if err := membership.ValidateFirstCoordinators(coordinatorNames, config.Name, int(settings.InitialNodeCount)); err != nil {
-		return fmt.Errorf("config: %w", err)
+		return NewOptionError(fmt.Errorf("config: %w", err))
 	}
 	loaded, err := credentials.Load(config.CredentialsDir)
 	if err != nil {
