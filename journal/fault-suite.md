@@ -156,6 +156,21 @@ A model that had written neither the product nor the suite listed the promises t
 | One more in a fourth, 2 s after a one-way split had healed | Not established. The node had been cut off from ten others | None |
 | One to three expulsions in each run with slow disks and loss | The nodes of the machine with 2 MiB/s of disk, and one of the machine with 30% loss | None |
 
-The clock steps were part of a search for the cause of 224 violations in one run on another machine, at 100,000 operations/s with a p99 of 2 s, whose report had been deleted.
-About 200 runs on single machines of 4 cores, at 15,000 to 40,000 operations/s, had no violation under disk stalls of 2 to 7 s or pauses of all processes for 2 s.
-A step of the clock after a suspension would explain that run, but that is unconfirmed. Steps backwards by 10 s gave no violation.
+## One run with violations
+
+At f2e06e9, one run of `steady-24` at 100,000 operations/s without faults reported 224 violations. The script had deleted the report, so their classes are unknown; it prints them now.
+That run had a p99 of 2 s and twice the usual CPU cost, and its batch took 16 s longer than the two like it. The two runs before it were slow too.
+
+The hypothesis is that the guest was suspended. The monotonic clock would not count that, but the wall clock would, so the 5 s locks that were held at that moment expired, as they should.
+The check measured their age on the monotonic clock, and counted each as lost.
+
+| Search | Runs | Violations |
+|---|---|---|
+| The same command, undisturbed | 51 on a shared machine, 23 on an idle one | None |
+| 24 nodes at 60,000 or 100,000 operations/s, with the file system frozen, or some or all processes stopped, for 0.1 to 7 s | 104 | None |
+| 4-core machines at 15,000 to 40,000 operations/s, with disk stalls of 2 to 7 s or pauses of 2 s | About 200 | None |
+| The nodes' wall clock steps back by 10 s | | None |
+| The same command, and the nodes' wall clock steps forward by 14 s | 2 | 42 and 33, all `corrupt`, and lost locks in every example |
+| Forward steps of 6 to 60 s on separate machines | 10 | 7 to 119, all `corrupt` |
+
+Only a forward step produced violations, and in similar numbers. That fits the hypothesis but does not prove it.

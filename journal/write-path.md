@@ -93,3 +93,17 @@ The 240 processes shared one machine, at a tenth of the fleet's load per node, s
 - The kernel's sampled CPU figures in `/proc/stat` read lower than the processes' own. Only idle time is measured exactly.
 - With `memory`, p99 jumps from 5 ms at 75,000 operations/s to 16 to 19 ms from 100,000. Garbage collection was the suspect, but `GOGC=off` gave
   21 ms at 150,000/s. A second processor gave 8 ms, so something blocks the only one, perhaps the log's `pwrite`. It was compaction (`overload.md`).
+
+## Where it ended
+
+Patches, pacing and voters on half of the nodes (`patches.md`, `pacing.md`, `voter-subset.md`) took `disk` from 8,500 to 10,200 operations per CPU-second, and `memory` from 6,500 to 9,100.
+Twice Valkey is 13,400 and 10,600, or 74 and 94 µs an operation. `disk` now costs 98 µs, of which the generator's wake-ups are 19.
+
+With four nodes per voter and `disk` (busy), socket writes are 17% of the profile, socket reads 5%, TLS 8%, the scheduler and `epoll` 13%, starting a write at its owner 12%, finishing it 5%,
+the voter 7%, the log 4% and the generator 7%. No function of ours has over 1.1% by itself. Only fewer voters or longer waits reached twice Valkey: 14,500 at a p99 of 19.5 ms, with three voters for 24 nodes.
+That is a small central tier, and it gives up peak rate and time to resume.
+
+The owner log stayed a prototype. Without any of its recovery it is an upper bound, and it did not reach the target at either size: 8,500 at 24 nodes, and 7,200 at 240 against Valkey's 5,100 (`voter-subset.md`).
+Voters on half of the nodes gain as much in the processes, with no new safety rule. At 240 nodes the owner log does halve the packets, so it is the design to try next on a network that limits them.
+
+Letting an expelled process keep its voter seats, so that a healed split needs no full recovery, was not built or measured. It would change a safety rule to shorten a rare event.
