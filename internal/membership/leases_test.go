@@ -209,6 +209,22 @@ func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
+// A member's first renewal with a leader is never late, so only isInMassSilence protects the last one.
+func TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader(t *testing.T) {
+	c := startCluster(t, 8)
+	c.waitUntilPlacedAndStable()
+	incarnations, silent, successor := c.listIncarnations(), c.listPlainMembers()[:3], c.listFollowers()[0]
+	c.isolate(silent...)
+	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
+	c.run(600 * time.Millisecond)
+	require.Same(t, successor, c.findLeader())
+	c.isolate(silent[0])
+	c.run(200 * time.Millisecond)
+	c.heal()
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
 func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	c := newCluster(t, 1, 6, func(config *Config) { config.LeaseScalingSize = 4 })
 	c.startAll()

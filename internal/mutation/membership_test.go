@@ -180,7 +180,7 @@ var membershipMutations = []mutation{
 		forceTrue("membership/discovery.go", "own.Incarnation == l.member.incarnation"),
 	},
 	{
-		"M3 a mass silence ends with its last member but one", "membership.TestLastMemberOfMassSilenceKeepsItsExtension",
+		"M3 a mass silence ends with its last member but one", "membership.TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader",
 		skipStatement("membership/leases.go", "entry.isInMassSilence = true"),
 	},
 	{
