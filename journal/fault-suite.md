@@ -143,6 +143,10 @@ A model that had written neither the product nor the suite listed the promises t
 | `-memory` | 73 s | 96 | 466,000 | The same |
 | `-race-nodes` | 175 s | 96 | 499,000 | The same, and no data race |
 
+Two soaks of an hour ran side by side at that commit, each with both durabilities, and passed with no skipped check: 1,022 histories and 7.5 million operations.
+No node exceeded 86 goroutines, 81 descriptors, 22 MB of heap, 55 MB resident or 7.7 MB of disk. No directory entry remained after a round, and a cluster's tombstones peaked at 28,500.
+`go test ./...` passed on two cores in 13 minutes.
+
 ### Separate machines
 
 [Testing](../docs/testing.md#separate-machines) lists the runs, all at f2e06e9. They found no defect in the product, and two in the benchmark.
