@@ -56,11 +56,35 @@ Simulated time until the leader's record was written again, and healthy members 
 The model does not reach 3.9 s: it has no CPU queue other than that of the handshakes. The 11 expulsions of the real run fell outside its traffic, so this is not their cause.
 A coordinator that was promoted less than ten leases ago is still only partly connected.
 
+## The repeat on `70f7b0a`
+
+120 machines, with the commands in `docs/scaling.md`. The first column is `e8c7d84` or shortly before, with `--gomaxprocs 3` and other machines of the same kind, so small differences mean little.
+
+| 240 nodes, 6 million records | Before | `70f7b0a` |
+|---|---|---|
+| Write, p50 / p99 | 28 / 111 ms | 16 / 52 ms |
+| Takeover, p50 / p99 | 82 / 235 ms | 29 / 75 ms |
+| Operations per CPU-second; memory per node | 5,357; 149 MB | 5,703; 125 MB |
+| Devices resume after a voter's crash; the leader's | 1.63 s; 1.98 s | 1.16 s; 1.52 s (the leader was no voter) |
+| Storm, two nodes on a machine: takeovers/s | 91,293 | 210,551 |
+| Storm and burst: healthy nodes expelled | 25 | 2 |
+
+**A search for a rare violation found none.** One run of `steady-24` on an idle machine had reported 224 violations, whose classes were lost. The suspected cause is a false alarm after the guest
+was suspended, which `9a228bc` fixed. Each machine looped this for 3 minutes, with a new seed each time and rates of 20,000, 40,000 and 80,000:
+
+```sh
+scripts/bench-variant ./roamkv workloads/steady-24.json nodes=12 nodes_per_zone=4 records=60000 duration_s=4 ops_per_s=$RATE seed=$SEED
+```
+
+2,423 runs had no violation and no unreadable record. One, at 80,000, expelled a healthy node. No guest was suspended on purpose, so this does not confirm the cause.
+
 ## Open
 
-- **Recovery from deep overload is slow.** With two nodes on a machine, a storm and then a 4x burst never drained, and 25 nodes were expelled. In a profile of the same collapse on one machine,
-  24% of the CPU grew the stacks of the callers' goroutines, of which the generator starts up to 131,072 in a process; 9% was the store's ticks. After a 60/40 split, likewise, 4.6% of the operations never finished.
-  The next step is a much lower limit on pending requests that follows the measured service rate, with callers that shed load when refused.
+- **An overloaded node does not recover while its callers retry.** All three storm runs on `70f7b0a` ended with operations that never finished. In the run with profiles, two nodes on two of the slowest
+  machines went from 0.55 to 1.2 cores, and from 115 to 600 MB. About 4,200 operations/s failed, which is the load of two nodes. From 3 to 15 s after the traffic ended, they used 1.5 cores each and the cluster
+  completed 94 operations/s, although their machines had a core idle. 62% of their CPU was under the generator's `retryCall`, and 12% under `Core.Submit`.
+  Why so few admitted calls finish was not traced. After a 60/40 split on `e8c7d84`, likewise, 4.6% of the operations never finished.
+  The next step is to reproduce it with one CPU-limited node, and to compare callers that shed load when refused.
 - **One pair of nodes appeared to stop talking, once.** After a leader's crash at 24 nodes, 1% of the lookups never finished, and 47,918 records went unread. That count fits one dead data connection.
   Nobody complained, since pings also use the control lane. The connections' readers have since been replaced by the pollers, and it has not recurred. The cause was not found; the benchmark now logs its stacks when a final read stops.
 - **A leader's crash cost 3.9 s at 1,000 nodes:** 0.7 s for the election and 1.1 s for the lease. The rest was not traced on the machines. The section above has a likely cause and its fix, neither confirmed there.
