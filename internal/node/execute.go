@@ -54,9 +54,6 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	waiter := completions.Get().(*completion)
 	request.Done, request.Unordered = waiter.onDone, true
 	n.core.Submit(request)
-	if isComplete := len(waiter.done) > 0; isComplete && errors.Is(request.Err, ownership.ErrUnavailable) {
-		n.delayRefusal(ctx)
-	}
 	n.flushSoon()
 	n.expediteControl()
 	select {

@@ -20,8 +20,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"golang.org/x/time/rate"
-
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/storage"
@@ -31,12 +29,11 @@ import (
 
 // Node is a running member of a cluster. It is safe for concurrent use.
 type Node struct {
-	promptRefusals *rate.Limiter
-	config         Config
-	timeout        time.Duration
-	address        string
-	logger         *slog.Logger
-	clock          systemClock
+	config  Config
+	timeout time.Duration
+	address string
+	logger  *slog.Logger
+	clock   systemClock
 
 	core      *core.Core
 	transport *transport.Transport
@@ -77,7 +74,6 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		promptRefusals:  rate.NewLimiter(maxPromptRefusals, maxPromptRefusals),
 		config:          config,
 		logger:          config.Logger,
 		clock:           systemClock{origin: time.Now()},
