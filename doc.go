@@ -80,7 +80,7 @@
 // deadline. During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
 //
-//   - [ErrUnavailable]: the operation was not applied. Retry it.
+//   - [ErrUnavailable]: the operation was not applied. Retry it with back-off.
 //   - [ErrOutcomeUnknown]: it may have been applied. Read the record, or retry
 //     with the same [WithRequestID].
 //   - [ErrFenced]: it was not applied, and the handle is no longer usable.

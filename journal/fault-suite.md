@@ -173,6 +173,7 @@ The check measured their age on the monotonic clock, and counted each as lost.
 | The same command, undisturbed | 51 on a shared machine, 23 on an idle one | None |
 | 24 nodes at 60,000 or 100,000 operations/s, with the file system frozen, or some or all processes stopped, for 0.1 to 7 s | 104 | None |
 | 4-core machines at 15,000 to 40,000 operations/s, with disk stalls of 2 to 7 s or pauses of 2 s | About 200 | None |
+| 12 nodes on each of 120 machines, at 20,000 to 80,000 operations/s (`scaling.md`) | 2,423 | None |
 | The nodes' wall clock steps back by 10 s | | None |
 | The same command, and the nodes' wall clock steps forward by 14 s | 2 | 42 and 33, all `corrupt`, and lost locks in every example |
 | Forward steps of 6 to 60 s on separate machines | 10 | 7 to 119, all `corrupt` |

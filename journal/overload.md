@@ -88,3 +88,18 @@ polling for `memory`), so these are not the gains of this entry alone. Valkey wa
 | 24 | 300,000 | 17.8, 16.5, 17.6 | 8.7, 9.2, 8.8 |
 | 240 | 100,000 | 2,164 with 10 false expulsions, 365, 348 | 369, 44, 37 |
 | 240 | 300,000, above what the machine serves | | 6,275, 3,137, 3,993, with no false expulsion |
+
+## Callers that retry without limit
+
+The storms in `../docs/scaling.md` left some nodes overloaded for good. That reproduces on one machine: 3 nodes on 3 cores at 6,000 operations/s, then 50 times that for 3 s.
+The generator reaches 131,072 goroutines in a process, and each retries a refusal within 100 ms, which leaves little CPU for the admitted requests. Three runs each, side by side:
+
+| Build | Operations/s of the burst's window that completed | Refused or failed calls | False expulsions |
+|---|---|---|---|
+| `6a5732c`, before early refusal | 94,700, 89,200, 93,700 | 1.0 to 1.1 million | 0, 2, 2 |
+| With early refusal, as built | 68,900, 69,400, 69,100 | 7.2 to 9.7 million | 1, 2, 2 |
+| Refusals beyond 5,000 a second wait 2 to 4 s (`d0c6727`, reverted) | 126,100, 106,900, 81,300 | 1.2 to 1.5 million | 2, 3, 5 |
+
+No build had drained its backlog 15 s after the traffic ended, and none had a violation. So early refusal makes this case worse: it turns parked callers into running ones.
+Delaying the refusals recovers the throughput but not the node, and expelled more nodes, so it was not kept. The problem is open. The next design to try is a bounded
+queue of callers in front of the core that serves the newest first.
