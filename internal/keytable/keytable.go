@@ -74,11 +74,13 @@ func (t *Table) Get(key string) (row Row, found bool) {
 func (t *Table) Put(key string, fields ...uint64) {
 	var buffer [MaxFieldCount * binary.MaxVarintLen64]byte
 	encoded := buffer[:encodeFields(buffer[:], fields)]
-	if row, found := t.Get(key); found && len(encoded) <= len(row) {
-		clear(row[copy(row, encoded):])
-		return
+	if row, found := t.Get(key); found {
+		if len(encoded) <= len(row) {
+			clear(row[copy(row, encoded):])
+			return
+		}
+		t.Delete(key)
 	}
-	t.Delete(key)
 	t.appendRow(key, encoded)
 }
 

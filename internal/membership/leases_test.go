@@ -197,16 +197,22 @@ func TestManyRecentSilencesExtendTheWait(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
+// requireLastToReturnStays ends the isolation of the other members, and then that of last.
+func requireLastToReturnStays(t *testing.T, c *cluster, last *testNode, incarnations []clustermap.Incarnation) {
+	t.Helper()
+	c.isolate(last)
+	c.run(200 * time.Millisecond)
+	c.heal()
+	c.run(2 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
 func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
 	c := startCluster(t, 8)
 	incarnations, silent := c.listIncarnations(), c.listPlainMembers()[:3]
 	c.isolate(silent...)
 	c.run(600 * time.Millisecond)
-	c.isolate(silent[0])
-	c.run(200 * time.Millisecond)
-	c.heal()
-	c.run(2 * time.Second)
-	require.Equal(t, incarnations, c.listIncarnations())
+	requireLastToReturnStays(t, c, silent[0], incarnations)
 }
 
 // A member's first renewal with a leader is never late, so only isInMassSilence protects the last one.
@@ -218,11 +224,7 @@ func TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader(t *testing.T) {
 	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
 	c.run(600 * time.Millisecond)
 	require.Same(t, successor, c.findLeader())
-	c.isolate(silent[0])
-	c.run(200 * time.Millisecond)
-	c.heal()
-	c.run(2 * time.Second)
-	require.Equal(t, incarnations, c.listIncarnations())
+	requireLastToReturnStays(t, c, silent[0], incarnations)
 }
 
 func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {

@@ -72,10 +72,16 @@ func NewClient(config Config, self clustermap.Incarnation, clusterMap *clusterma
 // SetListener sets the receiver of results.
 func (c *Client) SetListener(listener Listener) { c.listener = listener }
 
-// Write sends copied to a write quorum (R3). It replaces an outstanding write
-// or load of key, so that only the latest version is retransmitted (R2).
-func (c *Client) Write(key string, copied versioned.Copy) {
-	c.startKeyRequest(c.writesAndLoads, request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied})
+// Overwrite sends copied to a write quorum (R3). It replaces an outstanding write
+// or load of key, so that only the latest version is retransmitted (R2). base is
+// the copy that copied follows, or the zero Copy; only what has changed since is
+// sent, if that is much less (R11).
+func (c *Client) Overwrite(key string, base, copied versioned.Copy) {
+	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
+	if !write.patch.IsZero() {
+		c.stats.Patches++
+	}
+	c.startKeyRequest(c.writesAndLoads, write)
 }
 
 // Confirm asks a write quorum whether this node still owns key under sequence
@@ -310,7 +316,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 // transmit sends a request and sets its retransmitAt. The caller restores the
 // order of the queue.
 func (c *Client) transmit(outstanding *request, now time.Duration) {
-	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout+outstanding.estimateTransferTime()
+	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.getRetransmitDelay()
 	lane := wire.DataLane
 	switch outstanding.kind {
 	case writeKind:

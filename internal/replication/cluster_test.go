@@ -404,3 +404,6 @@ func makeTombstone(sequence, counter uint64) versioned.Copy {
 
 // noCopy is what requireHeld expects of a key that a node does not hold.
 var noCopy versioned.Copy
+
+// Write is Overwrite without a base, which sends the whole value.
+func (c *Client) Write(key string, copied versioned.Copy) { c.Overwrite(key, versioned.Copy{}, copied) }

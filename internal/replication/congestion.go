@@ -46,9 +46,9 @@ func (r *request) countSlots() int {
 	}
 }
 
-// estimateTransferTime returns what the size of r adds to its timeout.
-func (r *request) estimateTransferTime() time.Duration {
-	return time.Duration(r.countSlots()-1) * slotTransferTime
+// getRetransmitDelay returns the timeout of r, plus the time that its size needs.
+func (r *request) getRetransmitDelay() time.Duration {
+	return r.timeout + time.Duration(r.countSlots()-1)*slotTransferTime
 }
 
 func (w *congestionWindow) releaseSlot(holder *request) {

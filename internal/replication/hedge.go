@@ -68,5 +68,5 @@ func (c *Client) hedge(outstanding *request, now time.Duration) {
 	}
 	c.stats.Hedges++
 	c.sender.Send(outstanding.spare, wire.DataLane, c.makeMessage(outstanding, outstanding.spare))
-	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout+outstanding.estimateTransferTime()
+	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.getRetransmitDelay()
 }

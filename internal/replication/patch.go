@@ -12,16 +12,6 @@ import (
 // value, so a replica that holds the base stores the same copy either way. Any
 // other asks for the whole value. See journal/patches.md.
 
-// Overwrite is Write for a copy that follows base, which is the zero Copy if
-// there is none. It sends only what has changed, if that is much less.
-func (c *Client) Overwrite(key string, base, copied versioned.Copy) {
-	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
-	if !write.patch.IsZero() {
-		c.stats.Patches++
-	}
-	c.startKeyRequest(c.writesAndLoads, write)
-}
-
 // makePatch returns the zero Patch if copied should be sent whole.
 func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
 	if base.Version == (versioned.Version{}) || copied.Tombstone {
