@@ -17,6 +17,8 @@ type Delta struct {
 	Partitions []PartitionChange
 	// EndsRestore clears Settings.AwaitedBackup (M10).
 	EndsRestore bool
+	// FormatVersion raises the format version of the cluster, unless it is 0.
+	FormatVersion uint32
 }
 
 // PartitionChange replaces one partition.
@@ -32,6 +34,7 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	}
 	next := *m
 	next.Epoch++
+	next.formatVersion = max(m.formatVersion, delta.FormatVersion)
 	if delta.EndsRestore {
 		next.Settings.AwaitedBackup = ""
 	}

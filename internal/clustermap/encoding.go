@@ -7,29 +7,26 @@ func (s *Settings) Code(c *wire.Codec) {
 	wire.String(c, &s.ClusterID)
 	wire.Uint(c, &s.PartitionCount)
 	wire.Uint(c, &s.InitialNodeCount)
-	s.codeOptions(c)
+	if c.Version() < 3 {
+		s.decodeFormat2Options(c)
+		return
+	}
+	wire.Bool(c, &s.MemoryDurability)
+	wire.Uint(c, &s.NodesPerVoter)
+	wire.String(c, &s.AwaitedBackup)
 	wire.Uint(c, &s.FirstHomeTerm)
 }
 
-// codeOptions visits one integer: MemoryDurability in bit 0, NodesPerVoter in bits
-// 1 to 32, and in bit 33 whether AwaitedBackup follows. Format 1 has only bit 0,
-// and so decodes with NodesPerVoter 0.
-func (s *Settings) codeOptions(c *wire.Codec) {
-	const awaitedBackupFlag = 1 << 33
-	options := uint64(s.NodesPerVoter) << 1
-	if s.MemoryDurability {
-		options |= 1
-	}
-	if s.AwaitedBackup != "" {
-		options |= awaitedBackupFlag
-	}
+// decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,
+// NodesPerVoter in bits 1 to 32, and in bit 33 whether AwaitedBackup follows.
+func (s *Settings) decodeFormat2Options(c *wire.Codec) {
+	var options uint64
 	wire.Uint(c, &options)
-	if c.Decoding() {
-		s.MemoryDurability, s.NodesPerVoter = options&1 == 1, uint32(options>>1)
-	}
-	if options&awaitedBackupFlag != 0 {
+	s.MemoryDurability, s.NodesPerVoter = options&1 == 1, uint32(options>>1)
+	if options&(1<<33) != 0 {
 		wire.String(c, &s.AwaitedBackup)
 	}
+	wire.Uint(c, &s.FirstHomeTerm)
 }
 
 // Code implements wire.Codable.
@@ -65,6 +62,9 @@ func (p *Partition) Code(c *wire.Codec) {
 // Code implements wire.Codable.
 func (m *Map) Code(c *wire.Codec) {
 	m.Settings.Code(c)
+	if c.Version() >= 3 {
+		wire.Uint(c, &m.formatVersion)
+	}
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.LastIncarnation)
 	wire.Slice(c, &m.Members, wire.Struct)
@@ -89,11 +89,14 @@ func (p *PartitionChange) Code(c *wire.Codec) {
 	p.Partition.Code(c)
 }
 
-// Code implements wire.Codable. It omits EndsRestore, which the enclosing
-// encoding visits last.
+// Code implements wire.Codable.
 func (d *Delta) Code(c *wire.Codec) {
 	wire.Uint(c, &d.BaseEpoch)
 	wire.Slice(c, &d.Removed, wire.Uint)
 	wire.Slice(c, &d.Members, wire.Struct)
 	wire.Slice(c, &d.Partitions, wire.Struct)
+	if c.Version() >= 3 {
+		wire.Bool(c, &d.EndsRestore)
+		wire.Uint(c, &d.FormatVersion)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // Incarnation identifies one membership of a node, from a join to its
@@ -89,12 +91,23 @@ type Map struct {
 	// Members is sorted by incarnation.
 	Members    []Member
 	Partitions []*Partition
+
+	formatVersion uint32
 }
 
 // New returns the map of epoch 0, with no members and no placement.
 func New(settings Settings) *Map {
 	unplaced := []*Partition{{}}
 	return &Map{Settings: settings, Partitions: slices.Repeat(unplaced, int(settings.PartitionCount))}
+}
+
+// GetFormatVersion returns the format in which the cluster encodes what it stores
+// and forwards. Every member supports it, and it never falls. m may be nil.
+func (m *Map) GetFormatVersion() uint32 {
+	if m == nil {
+		return wire.MinVersion
+	}
+	return max(m.formatVersion, wire.MinVersion)
 }
 
 // HashKey returns the partition of key.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // maxNameBytes limits the length of a node's name, zone and address.
@@ -27,6 +28,9 @@ type Config struct {
 	// Logger may be nil.
 	Logger    *slog.Logger
 	Placement placement.Config
+	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
+	// run several releases together.
+	MaxFormatVersion uint32
 
 	// LeaseDuration is how long a lease lasts, and so how long the leader waits
 	// before it expels a silent member. Only the value given to CreateCluster
@@ -76,6 +80,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Placement:              placement.DefaultConfig(),
+		MaxFormatVersion:       wire.Version,
 		LeaseDuration:          500 * time.Millisecond,
 		LeaseScalingSize:       250,
 		MaxClockDrift:          0.05,

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/wire"
 )
 
 const (
@@ -78,13 +77,13 @@ func newFounderState(config *Config, settings clustermap.Settings, coordinatorNa
 }
 
 func encodeFounderRecords(state *replicatedState) [][]byte {
-	first := &state.Coordinators.Marked
+	first, version := &state.Coordinators.Marked, state.Map.GetFormatVersion()
 	image := raftLog{Term: first.Term, Commit: first.Index}
-	image.restoreSnapshot(first.Index, first.Term, wire.Append(nil, state))
+	image.restoreSnapshot(first.Index, first.Term, state.encodeSnapshot())
 	return [][]byte{
-		encodeRecord(directoryRecord, first),
-		encodeRecord(identityRecord, &identity{ID: founderID}),
-		encodeRecord(raftLogRecord, &image),
+		encodeRecord(version, directoryRecord, first),
+		encodeRecord(version, identityRecord, &identity{ID: founderID}),
+		encodeRecord(version, raftLogRecord, &image),
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -106,14 +105,14 @@ func (o *coordinatorChange) Code(c *wire.Codec) {
 }
 
 // toConfChange returns the Raft configuration change that carries o.
-func (o *coordinatorChange) toConfChange() *raftpb.ConfChange {
+func (o *coordinatorChange) toConfChange(version uint32) *raftpb.ConfChange {
 	changeType := raftpb.ConfChangeAddLearnerNode
 	if o.Remove {
 		changeType = raftpb.ConfChangeRemoveNode
 	} else if o.Coordinator.IsVoter {
 		changeType = raftpb.ConfChangeAddNode
 	}
-	return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(o.Coordinator.ID), Context: wire.Append(nil, o)}
+	return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(o.Coordinator.ID), Context: wire.EncodeVersioned(version, o)}
 }
 
 // coordinatorSet is the part of the replicated state that lists the coordinators.
@@ -130,22 +129,17 @@ func (s *coordinatorSet) Code(c *wire.Codec) {
 	wire.Bool(c, &s.NeedsMarker)
 }
 
-// applyEntry applies entry if it is a marker or a coordinator change. It returns
-// the Raft configuration change that took effect, or nil.
-func (s *coordinatorSet) applyEntry(entry *raftpb.Entry) *raftpb.ConfChange {
-	if getCommandKind(entry) == markerCommand && s.NeedsMarker {
+// applyEntry applies entry if it is a marker or a coordinator change. It reports
+// whether a change took effect.
+func (s *coordinatorSet) applyEntry(entry *decodedEntry) bool {
+	if entry.Kind == markerCommand && s.NeedsMarker {
 		lastID := max(s.Marked.LastID, s.Current[len(s.Current)-1].ID)
-		s.Marked = directory{Index: entry.GetIndex(), Term: entry.GetTerm(), LastID: lastID, Coordinators: s.Current}
+		s.Marked = directory{Index: entry.index, Term: entry.term, LastID: lastID, Coordinators: s.Current}
 		s.NeedsMarker = false
 	}
-	if entry.GetType() != raftpb.EntryConfChange || s.NeedsMarker {
-		return nil
-	}
-	var confChange raftpb.ConfChange
-	var change coordinatorChange
-	if proto.Unmarshal(entry.GetData(), &confChange) != nil || wire.Decode(confChange.GetContext(), &change) != nil ||
-		change.MarkerIndex != s.Marked.Index {
-		return nil
+	change := &entry.coordinatorChange
+	if entry.confChange == nil || change.MarkerIndex != s.Marked.Index || s.NeedsMarker {
+		return false
 	}
 	s.Current, s.NeedsMarker = slices.Clone(s.Current), true
 	switch existing := s.Current.findByID(change.Coordinator.ID); {
@@ -156,7 +150,7 @@ func (s *coordinatorSet) applyEntry(entry *raftpb.Entry) *raftpb.ConfChange {
 	default:
 		s.Current = append(s.Current, change.Coordinator)
 	}
-	return &confChange
+	return true
 }
 
 func (s *coordinatorSet) toConfState() *raftpb.ConfState {

@@ -30,11 +30,11 @@ func TestNewRejectsBadConfiguration(t *testing.T) {
 func TestNewRejectsBadRecords(t *testing.T) {
 	node := newCluster(t, 1, 1, nil).nodes[0]
 	for expected, record := range map[string][]byte{
-		"length is 0 bytes":   {},
-		"format version is 2": {2, byte(directoryRecord)},
-		"kind 99 is unknown":  {recordFormatVersion, 99},
-		"malformed encoding":  {recordFormatVersion, byte(raftLogRecord), 1},
-		"commit index is 5":   encodeRecord(raftLogRecord, &raftLog{Commit: 5}),
+		"truncated":          {},
+		"first byte is 2":    {2, byte(directoryRecord)},
+		"kind 99 is unknown": {0, wire.Version, 99},
+		"malformed encoding": {0, wire.Version, byte(raftLogRecord), 1},
+		"commit index is 5":  encodeRecord(wire.Version, raftLogRecord, &raftLog{Commit: 5}),
 	} {
 		_, err := New(node.newConfig(), node, node, [][]byte{record})
 		require.ErrorContains(t, err, expected)
@@ -47,7 +47,7 @@ func TestLeaderIgnoresInvalidRequests(t *testing.T) {
 	sender, leader, epoch := c.listFollowers()[0], c.findLeader(), c.latestMap.Epoch
 	foreign := clustermap.New(clustermap.Settings{ClusterID: "other", PartitionCount: 1})
 	foreign.Epoch = epoch + 1
-	sender.Send(leader.address, &mapUpdate{Epoch: foreign.Epoch, FullMap: wire.Append(nil, foreign)})
+	sender.Send(leader.address, &mapUpdate{Epoch: foreign.Epoch, FullMap: wire.EncodeVersioned(wire.Version, foreign)})
 	sender.Send(leader.address, &joinRequest{Token: 1, Zone: "zone", Address: "address:1"})
 	sender.Send(leader.address, &leaseRequest{Incarnation: sender.self, Reports: []syncReport{{Partition: 1000}}})
 	sender.layer.ReportSync(1000, 1, false)

@@ -53,6 +53,8 @@ type Layer struct {
 	// logError is permanent: after it, the contents of the log are unknown.
 	logError   error
 	diskFailed bool
+	// fatalError is why the layer has stopped for good.
+	fatalError error
 
 	discovery discovery
 	maps      mapCache
@@ -75,7 +77,7 @@ func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, err
 	if config.Random == nil {
 		return nil, errors.New("membership configuration: Random is nil")
 	}
-	stored, err := loadRecords(storedEntries, config.ClusterID)
+	stored, err := loadRecords(storedEntries, &config)
 	if err != nil {
 		return nil, fmt.Errorf("membership log: %w", err)
 	}
@@ -100,7 +102,7 @@ func (l *Layer) Tick() {
 	l.now = l.host.Now()
 	l.tickMapFetch()
 	l.tickRemovals()
-	if !l.hasWorkingDisk() {
+	if !l.hasWorkingDisk() || l.fatalError != nil {
 		return
 	}
 	if l.coordinator != nil {
@@ -122,7 +124,7 @@ func (l *Layer) Receive(fromAddress string, message wire.Message) {
 	case *removalReply:
 		l.handleRemovalReply(message)
 	default:
-		if l.hasWorkingDisk() {
+		if l.hasWorkingDisk() && l.fatalError == nil {
 			l.receiveWithWorkingDisk(fromAddress, message)
 		}
 	}
@@ -168,6 +170,14 @@ func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
 func (l *Layer) SetDiskFailed(failed bool) { l.diskFailed = failed }
 
 func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.logError == nil }
+
+// stop ends the node's part in the cluster, because continuing would be wrong.
+func (l *Layer) stop(cause error) {
+	if l.fatalError == nil {
+		l.fatalError = cause
+		l.logger.Error("the node stops renewing and coordinating", "error", cause)
+	}
+}
 
 func (l *Layer) isLeader() bool { return l.coordinator != nil && l.coordinator.leader != nil }
 

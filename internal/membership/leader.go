@@ -129,8 +129,7 @@ func (d *leader) proposeMapChange() {
 			change.Tokens[index] = d.joiners[member.Name].request.Token
 		}
 	}
-	// Raft drops proposals during a leadership transfer. The next tick plans again.
-	_ = d.coordinator.node.Propose(wire.Append([]byte{byte(mapCommand)}, &change))
+	d.propose(&command{Kind: mapCommand, MapChange: change})
 	d.nextEpochAt = l.now.Monotonic + time.Duration(len(current.Members))*l.config.EpochIntervalPerMember
 }
 

@@ -81,7 +81,7 @@ func (l *Layer) handleMapRequest(fromAddress string, request *mapRequest) {
 		update.Changes = m.history[len(m.history)-int(missing):]
 	} else {
 		if m.encoded == nil {
-			m.encoded = wire.Append(nil, m.current)
+			m.encoded = wire.EncodeVersioned(m.current.GetFormatVersion(), m.current)
 		}
 		update.FullMap = m.encoded
 	}
@@ -98,15 +98,15 @@ func (l *Layer) handleMapUpdate(fromAddress string, update *mapUpdate) {
 	}
 	if len(update.FullMap) > 0 {
 		full := new(clustermap.Map)
-		if wire.Decode(update.FullMap, full) == nil && full.Settings.ClusterID == l.config.ClusterID {
+		if wire.DecodeVersioned(update.FullMap, l.config.MaxFormatVersion, full) == nil && full.Settings.ClusterID == l.config.ClusterID {
 			l.installFullMap(full)
 		}
 		return
 	}
 	hasChanged := false
 	for _, encoded := range update.Changes {
-		var change mapChange
-		if wire.Decode(encoded, &change) == nil && l.applyChange(&change, encoded) {
+		var decoded command
+		if wire.DecodeVersioned(encoded, l.config.MaxFormatVersion, &decoded) == nil && decoded.Kind == mapCommand && l.applyChange(&decoded.MapChange, encoded) {
 			hasChanged = true
 		}
 	}

@@ -6,16 +6,35 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// Each entry of the Log is one record:
-//
-//	+----------------+------+------+
-//	| format version | kind | body |
-//	+----------------+------+------+
-//	      1 byte      1 byte
-//
-// A record supersedes earlier ones of its kind, except that a raftUpdateRecord
-// amends the latest raftLogRecord.
-const recordFormatVersion = 1
+// logRecord is one entry of the Log. A record supersedes earlier ones of its kind,
+// except that a raftUpdateRecord amends the latest raftLogRecord.
+type logRecord struct {
+	Kind recordKind
+	Body wire.Codable
+}
+
+func (r *logRecord) Code(c *wire.Codec) {
+	if c.Version() == wire.UnprefixedVersion {
+		var leadingByte uint8
+		if wire.Uint(c, &leadingByte); leadingByte != 1 {
+			c.Fail("first byte is %d, expected 0 or 1", leadingByte)
+		}
+	}
+	wire.Uint(c, &r.Kind)
+	switch {
+	case !c.Decoding():
+	case r.Kind == directoryRecord:
+		r.Body = new(directory)
+	case r.Kind == identityRecord:
+		r.Body = new(identity)
+	case r.Kind == raftLogRecord || r.Kind == raftUpdateRecord:
+		r.Body = new(raftLog)
+	default:
+		c.Fail("kind %d is unknown", r.Kind)
+		return
+	}
+	r.Body.Code(c)
+}
 
 type recordKind byte
 
@@ -44,57 +63,57 @@ type storedState struct {
 	raftLog   raftLog
 }
 
-func encodeRecord(kind recordKind, body wire.Codable) []byte {
-	return wire.Append([]byte{recordFormatVersion, byte(kind)}, body)
+func encodeRecord(version uint32, kind recordKind, body wire.Codable) []byte {
+	return wire.EncodeVersioned(version, &logRecord{kind, body})
 }
 
-func loadRecords(records [][]byte, clusterID string) (*storedState, error) {
+// encodeRecord uses the cluster's format, so that a node can return to its previous
+// release until that format is raised.
+func (l *Layer) encodeRecord(kind recordKind, body wire.Codable) []byte {
+	return encodeRecord(l.maps.current.GetFormatVersion(), kind, body)
+}
+
+func loadRecords(records [][]byte, config *Config) (*storedState, error) {
 	stored := new(storedState)
 	for index, record := range records {
-		if err := stored.loadRecord(record); err != nil {
+		if err := stored.loadRecord(record, config.MaxFormatVersion); err != nil {
 			return nil, fmt.Errorf("record %d: %w", index, err)
 		}
 	}
-	return stored, stored.raftLog.validate(clusterID)
+	return stored, stored.raftLog.validate(config)
 }
 
-func (s *storedState) loadRecord(record []byte) error {
-	if len(record) < 2 {
-		return fmt.Errorf("length is %d bytes, expected at least 2", len(record))
+func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
+	var record logRecord
+	if err := wire.DecodeVersioned(encoded, maxVersion, &record); err != nil {
+		return err
 	}
-	if record[0] != recordFormatVersion {
-		return fmt.Errorf("format version is %d, but this release reads only version %d", record[0], recordFormatVersion)
-	}
-	switch kind, body := recordKind(record[1]), record[2:]; kind {
-	case directoryRecord:
-		return wire.Decode(body, &s.directory)
-	case identityRecord:
-		return wire.Decode(body, &s.identity)
-	case raftLogRecord:
-		return wire.Decode(body, &s.raftLog)
-	case raftUpdateRecord:
-		var update raftLog
-		if err := wire.Decode(body, &update); err != nil {
-			return err
+	switch body := record.Body.(type) {
+	case *directory:
+		s.directory = *body
+	case *identity:
+		s.identity = *body
+	case *raftLog:
+		if record.Kind == raftUpdateRecord {
+			return s.raftLog.applyUpdate(body)
 		}
-		return s.raftLog.applyUpdate(&update)
-	default:
-		return fmt.Errorf("kind %d is unknown", kind)
+		s.raftLog = *body
 	}
+	return nil
 }
 
 // appendRecord stores one record, and reports whether it is durable.
 func (l *Layer) appendRecord(kind recordKind, body wire.Codable) bool {
 	l.appendCount++
-	return l.logError == nil && l.checkLogError(l.log.Append(encodeRecord(kind, body)))
+	return l.logError == nil && l.checkLogError(l.log.Append(l.encodeRecord(kind, body)))
 }
 
 // rewriteLog replaces the Log with the current state, and reports whether that
 // is durable.
 func (l *Layer) rewriteLog() bool {
-	records := [][]byte{encodeRecord(directoryRecord, &l.discovery.directory)}
+	records := [][]byte{l.encodeRecord(directoryRecord, &l.discovery.directory)}
 	if c := l.coordinator; c != nil {
-		records = append(records, encodeRecord(identityRecord, &c.identity), encodeRecord(raftLogRecord, &c.log))
+		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))
 	}
 	l.appendCount = 0
 	return l.logError == nil && l.checkLogError(l.log.Replace(records...))

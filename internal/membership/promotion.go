@@ -79,7 +79,7 @@ func (d *leader) proposeCoordinatorChange() {
 	l, c := d.layer, d.coordinator
 	set := &c.state.Coordinators
 	if set.NeedsMarker {
-		_ = c.node.Propose([]byte{byte(markerCommand)})
+		d.propose(&command{Kind: markerCommand})
 		return
 	}
 	if l.now.Monotonic < d.nextReviewAt {
@@ -94,7 +94,7 @@ func (d *leader) proposeCoordinatorChange() {
 	change.MarkerIndex = set.Marked.Index
 	l.logger.Info("changing coordinators", "name", change.Coordinator.Name, "raft_id", change.Coordinator.ID,
 		"is_voter", change.Coordinator.IsVoter, "remove", change.Remove)
-	_ = c.node.ProposeConfChange(change.toConfChange())
+	_ = c.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))
 }
 
 // planCoordinatorChange returns the most urgent step toward a full set of live

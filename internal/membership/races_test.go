@@ -50,7 +50,7 @@ func TestRaceCommitDecidedOnOldNext(t *testing.T) {
 	committed.Number, committed.Voters = committed.Number+1, committed.Voters[:2]
 	for _, partition := range []clustermap.Partition{replaced, committed} {
 		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
-		require.NoError(t, leader.node.Propose(wire.Append([]byte{byte(mapCommand)}, change)))
+		require.NoError(t, leader.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
 	}
 	lastIndex := leader.log.getLastIndex() + 2
 	c.waitUntil("both entries are applied", func() bool { return leader.applied >= lastIndex })
@@ -192,7 +192,7 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 		Coordinator: *leading.state.Coordinators.Current.findByID(leading.identity.ID),
 	}
 	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
-	require.NoError(t, leading.node.ProposeConfChange(removal.toConfChange()))
+	require.NoError(t, leading.node.ProposeConfChange(removal.toConfChange(wire.Version)))
 	removalIndex := leading.log.getLastIndex() + 1
 	c.waitUntil("the removal is replicated", func() bool { return other.layer.coordinator.log.getLastIndex() == removalIndex })
 
@@ -201,7 +201,7 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 		return sent.to == other || sent.from == other || c.isRaftMessage(sent, raftpb.MsgAppResp)
 	}
 	change := &mapChange{Delta: clustermap.Delta{BaseEpoch: c.latestMap.Epoch}}
-	require.NoError(t, leading.node.Propose(wire.Append([]byte{byte(mapCommand)}, change)))
+	require.NoError(t, leading.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
 	c.waitUntil("the change is replicated", func() bool { return restarted.layer.coordinator.log.getLastIndex() > removalIndex })
 	c.shouldDrop = func(sent *packet) bool { return sent.to == other || sent.from == other }
 	c.waitUntil("the change commits", func() bool { return c.latestMap.Epoch > change.Delta.BaseEpoch })
@@ -222,9 +222,9 @@ func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
 	config := DefaultConfig()
 	state := newFounderState(&config, clustermap.Settings{PartitionCount: 1}, nil)
 	state.Coordinators = coordinatorSet{Marked: directory{Index: 1, Term: 1, LastID: 3, Coordinators: voters}, Current: voters}
-	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: voters[2], Remove: true}).toConfChange())
+	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: voters[2], Remove: true}).toConfChange(wire.Version))
 	require.NoError(t, err)
-	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: wire.Append(nil, state), Entries: []*raftpb.Entry{
+	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: state.encodeSnapshot(), Entries: []*raftpb.Entry{
 		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
 		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(markerCommand)}},
 	}}

@@ -9,8 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/roamkv/roamkv/internal/wire"
 )
 
 const (
@@ -119,8 +117,11 @@ func (c *coordinator) stepRaft(from uint64, payload []byte) {
 	if proto.Unmarshal(payload, message) != nil || message.GetFrom() != from || message.GetTerm() == 0 {
 		return
 	}
-	if message.GetType() == raftpb.MsgSnap && validateSnapshot(message.GetSnapshot().GetData(), c.layer.config.ClusterID) != nil {
-		return
+	if message.GetType() == raftpb.MsgSnap {
+		if err := validateSnapshot(message.GetSnapshot().GetData(), &c.layer.config); err != nil {
+			c.layer.stop(err)
+			return
+		}
 	}
 	if c.node.Step(message) != nil {
 		return
@@ -163,7 +164,11 @@ func (c *coordinator) processReady() {
 		if !isLeading {
 			c.sendRaftMessages(ready.Messages)
 		}
-		c.applyEntries(ready.CommittedEntries)
+		if err := c.applyEntries(ready.CommittedEntries); err != nil {
+			c.stopLeading()
+			c.layer.stop(err)
+			return
+		}
 		for _, readState := range ready.ReadStates {
 			if c.leader != nil && readState.Index <= c.applied {
 				c.leader.finishRound(readState.RequestCtx)
@@ -212,27 +217,13 @@ func (c *coordinator) sendRaftMessages(messages []*raftpb.Message) {
 	}
 }
 
-func (c *coordinator) applyEntries(entries []*raftpb.Entry) {
+func (c *coordinator) applyEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
-		return
+		return nil
 	}
-	l := c.layer
 	for _, entry := range entries {
-		c.applied = entry.GetIndex()
-		if confChange := c.state.Coordinators.applyEntry(entry); confChange != nil {
-			c.node.ApplyConfChange(confChange)
-		}
-		previous := c.state.Map
-		change := c.state.applyMapCommand(entry)
-		if change == nil {
-			continue
-		}
-		encoded := entry.GetData()[1:]
-		if c.leader != nil {
-			c.leader.handleMapChange(previous, change, encoded)
-		}
-		if l.applyChange(change, encoded) {
-			l.announceMap()
+		if err := c.applyEntry(entry); err != nil {
+			return err
 		}
 	}
 	// An entry of its own term follows all that a leader inherited, expulsions
@@ -242,6 +233,33 @@ func (c *coordinator) applyEntries(entries []*raftpb.Entry) {
 		c.leader.announce()
 	}
 	c.compactLog()
+	return nil
+}
+
+func (c *coordinator) applyEntry(entry *raftpb.Entry) error {
+	l, previous := c.layer, c.state.Map
+	decoded, err := decodeEntry(entry, l.config.MaxFormatVersion)
+	if err != nil {
+		return err
+	}
+	effects, err := c.state.applyEntry(decoded)
+	if err != nil {
+		return err
+	}
+	c.applied = entry.GetIndex()
+	if effects.hasChangedCoordinators {
+		c.node.ApplyConfChange(decoded.confChange)
+	}
+	if !effects.hasChangedMap {
+		return nil
+	}
+	if c.leader != nil {
+		c.leader.handleMapChange(previous, &decoded.MapChange, entry.GetData())
+	}
+	if l.applyChange(&decoded.MapChange, entry.GetData()) {
+		l.announceMap()
+	}
+	return nil
 }
 
 func (c *coordinator) compactLog() {
@@ -249,7 +267,7 @@ func (c *coordinator) compactLog() {
 	if max(len(c.log.Entries), l.appendCount) < l.config.MaxLogEntries && c.log.countEntryBytes() < l.config.MaxLogBytes {
 		return
 	}
-	c.log.compact(c.applied, wire.Append(nil, c.state))
+	c.log.compact(c.applied, c.state.encodeSnapshot())
 	l.stats.Compactions++
 	l.rewriteLog()
 }

@@ -45,10 +45,13 @@ func codeEntry(c *wire.Codec, field **raftpb.Entry) {
 }
 
 // validate checks a log that was read from the disk or the network.
-func (r *raftLog) validate(clusterID string) error {
+func (r *raftLog) validate(config *Config) error {
 	for offset, entry := range r.Entries {
 		if expected := r.SnapshotIndex + 1 + uint64(offset); entry.GetIndex() != expected {
 			return fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), expected)
+		}
+		if _, err := decodeEntry(entry, config.MaxFormatVersion); err != nil {
+			return err
 		}
 	}
 	if r.Commit < r.SnapshotIndex || r.Commit > r.getLastIndex() {
@@ -57,16 +60,16 @@ func (r *raftLog) validate(clusterID string) error {
 	if r.getLastIndex() == 0 {
 		return nil
 	}
-	return validateSnapshot(r.Snapshot, clusterID)
+	return validateSnapshot(r.Snapshot, config)
 }
 
-func validateSnapshot(snapshot []byte, clusterID string) error {
-	state, err := decodeState(snapshot)
+func validateSnapshot(snapshot []byte, config *Config) error {
+	state, err := decodeState(snapshot, config.MaxFormatVersion)
 	if err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
-	if state.Map.Settings.ClusterID != clusterID {
-		return fmt.Errorf("snapshot has ClusterID %q, expected %q", state.Map.Settings.ClusterID, clusterID)
+	if state.Map.Settings.ClusterID != config.ClusterID {
+		return fmt.Errorf("snapshot has ClusterID %q, expected %q", state.Map.Settings.ClusterID, config.ClusterID)
 	}
 	return nil
 }
@@ -186,7 +189,7 @@ func (s raftStorage) FirstIndex() (uint64, error) { return s.owner.log.SnapshotI
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	c := s.owner
 	return &raftpb.Snapshot{
-		Data: wire.Append(nil, c.state),
+		Data: c.state.encodeSnapshot(),
 		Metadata: &raftpb.SnapshotMetadata{
 			Index: new(c.applied), Term: new(c.log.getTerm(c.applied)), ConfState: c.state.Coordinators.toConfState(),
 		},

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (c *coordinator) beginRecovery() {
 
 func (c *coordinator) handleLogReport(from uint64, payload []byte) {
 	report := new(raftLog)
-	if wire.Decode(payload, report) != nil || report.validate(c.layer.config.ClusterID) != nil {
+	if wire.Decode(payload, report) != nil || report.validate(&c.layer.config) != nil {
 		return
 	}
 	c.recovery.reports[from] = report
@@ -131,11 +132,11 @@ func listConfigurations(log *raftLog) []coordinatorList {
 	set := mustDecodeState(log.Snapshot).Coordinators
 	committedCount := log.Commit - log.SnapshotIndex
 	for _, entry := range log.Entries[:committedCount] {
-		set.applyEntry(entry)
+		set.applyEntry(mustDecodeEntry(entry))
 	}
 	configurations := []coordinatorList{set.Marked.Coordinators, set.Current}
 	for _, entry := range log.Entries[committedCount:] {
-		if set.applyEntry(entry) != nil {
+		if set.applyEntry(mustDecodeEntry(entry)) {
 			configurations = append(configurations, set.Current)
 		}
 	}
@@ -165,8 +166,10 @@ func (c *coordinator) finishRecovery(log raftLog) {
 	}
 	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
 	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
-		c.state.Coordinators.applyEntry(entry)
-		c.state.applyMapCommand(entry)
+		if _, err := c.state.applyEntry(mustDecodeEntry(entry)); err != nil {
+			l.stop(err)
+			return
+		}
 	}
 	l.logger.Info("coordinator recovered its log", "raft_id", c.identity.ID, "term", log.Term, "commit", log.Commit)
 	l.installFullMap(c.state.Map)
@@ -180,7 +183,7 @@ func (c *coordinator) finishRecovery(log raftLog) {
 
 // mustDecodeState decodes a snapshot that has passed validateSnapshot.
 func mustDecodeState(snapshot []byte) *replicatedState {
-	state, err := decodeState(snapshot)
+	state, err := decodeState(snapshot, math.MaxUint32)
 	if err != nil {
 		panic("membership: validated snapshot does not decode: " + err.Error())
 	}

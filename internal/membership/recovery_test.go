@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // makeLog returns a log with one entry for each of terms.
@@ -36,16 +38,16 @@ func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
 func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
 	voters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	set := coordinatorSet{Marked: directory{Index: 1, LastID: 4, Coordinators: voters}, Current: voters}
-	applyRemoval := func(id, markerIndex uint64) *raftpb.ConfChange {
-		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: Coordinator{ID: id}, Remove: true}).toConfChange())
+	applyRemoval := func(id, markerIndex uint64) bool {
+		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
 		require.NoError(t, err)
-		return set.applyEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data})
+		return set.applyEntry(mustDecodeEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}))
 	}
-	require.NotNil(t, applyRemoval(4, 1))
-	require.Nil(t, applyRemoval(3, 1), "the first change has no marker yet")
-	set.applyEntry(&raftpb.Entry{Index: new(uint64(4)), Data: []byte{byte(markerCommand)}})
-	require.Nil(t, applyRemoval(3, 1), "the change was decided on an earlier marker")
-	require.NotNil(t, applyRemoval(3, 4))
+	require.True(t, applyRemoval(4, 1))
+	require.False(t, applyRemoval(3, 1), "the first change has no marker yet")
+	set.applyEntry(&decodedEntry{index: 4, command: command{Kind: markerCommand}})
+	require.False(t, applyRemoval(3, 1), "the change was decided on an earlier marker")
+	require.True(t, applyRemoval(3, 4))
 }
 
 // M6: the directory lists the node's name, but an earlier process may have voted

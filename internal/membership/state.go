@@ -1,50 +1,12 @@
 package membership
 
 import (
+	"fmt"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
-
-// commandKind is the first byte of a normal Raft entry.
-type commandKind byte
-
-const (
-	noCommand     commandKind = iota
-	markerCommand             // no body (M6, step 8)
-	mapCommand                // followed by a mapChange
-)
-
-func getCommandKind(entry *raftpb.Entry) commandKind {
-	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
-		return noCommand
-	}
-	return commandKind(entry.GetData()[0])
-}
-
-// mapChange is one epoch's change of the map.
-type mapChange struct {
-	Delta clustermap.Delta
-	// Reasons has one element for each of Delta.Removed.
-	Reasons []Reason
-	// Tokens has one element for each of Delta.Members: the join token of a new
-	// member, or 0.
-	Tokens []uint64
-}
-
-func (m *mapChange) Code(c *wire.Codec) {
-	m.Delta.Code(c)
-	wire.Slice(c, &m.Reasons, wire.Uint)
-	wire.Slice(c, &m.Tokens, wire.Uint)
-	wire.TrailingBool(c, &m.Delta.EndsRestore)
-	if len(m.Reasons) != len(m.Delta.Removed) || len(m.Tokens) != len(m.Delta.Members) {
-		c.Fail("map change has %d reasons for %d removals and %d tokens for %d members",
-			len(m.Reasons), len(m.Delta.Removed), len(m.Tokens), len(m.Delta.Members))
-	}
-}
 
 // maxLeaseScale limits the growth of leases with the cluster's size.
 const maxLeaseScale = 2
@@ -64,9 +26,13 @@ type replicatedState struct {
 	PeakMemberCount   int
 }
 
-func decodeState(snapshot []byte) (*replicatedState, error) {
+func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
 	state := &replicatedState{Map: new(clustermap.Map), Tokens: map[clustermap.Incarnation]uint64{}}
-	return state, wire.Decode(snapshot, state)
+	return state, wire.DecodeVersioned(snapshot, maxVersion, state)
+}
+
+func (s *replicatedState) encodeSnapshot() []byte {
+	return wire.EncodeVersioned(s.Map.GetFormatVersion(), s)
 }
 
 func (s *replicatedState) Code(c *wire.Codec) {
@@ -92,19 +58,29 @@ func (s *replicatedState) getLeaseDuration() time.Duration {
 	return s.BaseLeaseDuration * time.Duration(size) / time.Duration(s.LeaseScalingSize)
 }
 
-// applyMapCommand applies entry if it changes the map, and returns that change.
-// A change that was decided on another epoch does nothing (M1).
-func (s *replicatedState) applyMapCommand(entry *raftpb.Entry) *mapChange {
-	if getCommandKind(entry) != mapCommand {
-		return nil
+// entryEffects is what applying an entry has changed.
+type entryEffects struct {
+	hasChangedCoordinators, hasChangedMap bool
+}
+
+// applyEntry applies a committed entry. After an error, the coordinator must stop:
+// without the entry, its state would differ from the others'.
+func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
+	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
+	// A change that was decided on another epoch does nothing (M1).
+	if entry.Kind == mapCommand && entry.MapChange.Delta.BaseEpoch == s.Map.Epoch {
+		effects.hasChangedMap, err = true, s.applyMapChange(&entry.MapChange)
 	}
-	change := new(mapChange)
-	if wire.Decode(entry.GetData()[1:], change) != nil {
-		return nil
+	if err != nil {
+		return effects, fmt.Errorf("apply Raft entry %d: %w", entry.index, err)
 	}
+	return effects, nil
+}
+
+func (s *replicatedState) applyMapChange(change *mapChange) error {
 	next, err := s.Map.Apply(&change.Delta)
 	if err != nil {
-		return nil
+		return err
 	}
 	for _, incarnation := range change.Delta.Removed {
 		delete(s.Tokens, incarnation)
@@ -116,5 +92,5 @@ func (s *replicatedState) applyMapCommand(entry *raftpb.Entry) *mapChange {
 	}
 	s.Map = next
 	s.PeakMemberCount = max(s.PeakMemberCount, len(next.Members))
-	return change
+	return nil
 }

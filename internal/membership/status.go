@@ -84,6 +84,8 @@ type Status struct {
 	// ErrOneNodeCluster if the cluster admits nobody, and ErrCreatedTwice while
 	// this coordinator knows of two creations.
 	JoinError error
+	// FatalError is why the layer has stopped for good, such as wire.ErrNewerFormat.
+	FatalError error
 	// LogError is the failure of the Log that stopped the layer.
 	LogError error
 	// Expulsions lists recent removals, oldest first. It omits those that the
@@ -113,6 +115,7 @@ func (l *Layer) Status() Status {
 		IsLeader:     l.isLeader(),
 		Coordinators: slices.Clone(l.discovery.directory.Coordinators),
 		JoinError:    l.member.joinError,
+		FatalError:   l.fatalError,
 		LogError:     l.logError,
 		Expulsions:   slices.Clone(l.expulsions),
 	}

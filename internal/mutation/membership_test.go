@@ -6,7 +6,10 @@ import "slices"
 var membershipMutations = []mutation{
 	{
 		"M1 a change applies to any epoch", "membership.TestRaceCommitDecidedOnOldNext",
-		forceFalse("clustermap/delta.go", "delta.BaseEpoch != m.Epoch"),
+		slices.Concat(
+			forceFalse("clustermap/delta.go", "delta.BaseEpoch != m.Epoch"),
+			forceTrue("membership/state.go", "entry.MapChange.Delta.BaseEpoch == s.Map.Epoch"),
+		),
 	},
 	{
 		"M1 a frame for another incarnation is accepted", "simulator.TestRaceGrantDelayedPastRestart",

@@ -22,6 +22,7 @@ type Codable interface {
 // and after the first error it decodes zero values.
 type Codec struct {
 	buffer   []byte
+	version  uint32
 	decoding bool
 	// isAliasing lets Payload refer to the input.
 	isAliasing bool
@@ -32,9 +33,9 @@ type Codec struct {
 // through the Codable interface.
 var codecPool = sync.Pool{New: func() any { return new(Codec) }}
 
-func borrowCodec(buffer []byte, decoding bool) *Codec {
+func borrowCodec(buffer []byte, version uint32, decoding bool) *Codec {
 	codec := codecPool.Get().(*Codec)
-	codec.buffer, codec.decoding = buffer, decoding
+	codec.buffer, codec.version, codec.decoding = buffer, version, decoding
 	return codec
 }
 
@@ -43,23 +44,23 @@ func (c *Codec) release() {
 	codecPool.Put(c)
 }
 
-// Append appends the encoding of value to buffer.
+// Append appends the encoding of value, in the newest format, to buffer.
 func Append(buffer []byte, value Codable) []byte {
-	codec := borrowCodec(buffer, false)
+	codec := borrowCodec(buffer, Version, false)
 	defer codec.release()
 	value.Code(codec)
 	return codec.buffer
 }
 
 // Decode fills value from input, which must hold exactly one encoding.
-func Decode(input []byte, value Codable) error { return decode(input, value, false) }
+func Decode(input []byte, value Codable) error { return decode(input, Version, value, false) }
 
 // DecodeAliased is Decode, except that the fields visited with Payload refer to
 // input. They are valid only while input is unchanged.
-func DecodeAliased(input []byte, value Codable) error { return decode(input, value, true) }
+func DecodeAliased(input []byte, value Codable) error { return decode(input, Version, value, true) }
 
-func decode(input []byte, value Codable, isAliasing bool) error {
-	codec := borrowCodec(input, true)
+func decode(input []byte, version uint32, value Codable, isAliasing bool) error {
+	codec := borrowCodec(input, version, true)
 	defer codec.release()
 	codec.isAliasing = isAliasing
 	value.Code(codec)
@@ -71,6 +72,9 @@ func decode(input []byte, value Codable, isAliasing bool) error {
 
 // Decoding reports whether the codec writes to the fields that it visits.
 func (c *Codec) Decoding() bool { return c.decoding }
+
+// HasInput reports whether a decoder has input left.
+func (c *Codec) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
 
 // Fail rejects the input of a decoder. It does nothing in an encoder.
 func (c *Codec) Fail(format string, arguments ...any) {

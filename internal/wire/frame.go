@@ -9,13 +9,6 @@
 // All four header fields are varints.
 package wire
 
-// Version is the newest wire format that this release speaks, and MinVersion
-// the oldest.
-const (
-	Version    = 2
-	MinVersion = 2
-)
-
 // MaxFrameBytes is the size limit of one frame.
 const MaxFrameBytes = 16 << 20
 
@@ -82,7 +75,7 @@ func (h *Header) Code(c *Codec) {
 // AppendFrame appends a frame to buffer. It takes header.Kind from message.
 func AppendFrame(buffer []byte, header Header, message Message) []byte {
 	header.Kind = message.Kind()
-	codec := borrowCodec(buffer, false)
+	codec := borrowCodec(buffer, Version, false)
 	defer codec.release()
 	header.Code(codec)
 	message.Code(codec)
