@@ -4,18 +4,35 @@ package clock
 
 import "time"
 
-// Instant is one reading of a node's two clocks.
+// MaxJump is the largest change of the difference between a node's two clocks
+// that leaves it synchronized. A larger one may be a suspend (T3).
+const MaxJump = time.Second
+
+// Instant is one reading of a node's two clocks, and of cluster time. Timeouts
+// use Monotonic, leases use Monotonic and Wall, and every deadline that is
+// stored or sent uses Cluster. See docs/protocol/time.md.
 type Instant struct {
 	// Monotonic is the time since an arbitrary origin. It never decreases, and
 	// may stand still while the machine is suspended.
 	Monotonic time.Duration
-	// Wall is the time since the Unix epoch. It may jump in either direction.
+	// Wall is the time since the Unix epoch. It may be wrong, and jump in either direction.
 	Wall time.Duration
+	// Cluster is the cluster time since the Unix epoch. It may decrease. It is 0
+	// in a machine's own readings, and while the node is unsynchronized (T3).
+	Cluster time.Duration
+	// IsAhead is set while Cluster is so far ahead of the members' wall clocks
+	// that a client's absolute deadline would pass early (T7).
+	IsAhead bool
 }
 
-// Add returns the instant that is duration later on both clocks.
+// Add returns the instant that is duration later.
 func (i Instant) Add(duration time.Duration) Instant {
-	return Instant{Monotonic: i.Monotonic + duration, Wall: i.Wall + duration}
+	i.Monotonic += duration
+	i.Wall += duration
+	if i.IsSynchronized() {
+		i.Cluster += duration
+	}
+	return i
 }
 
 // Before reports whether i precedes deadline on both clocks. A lease checked
@@ -24,8 +41,24 @@ func (i Instant) Before(deadline Instant) bool {
 	return i.Monotonic < deadline.Monotonic && i.Wall < deadline.Wall
 }
 
-// UnixMilli returns the wall time in milliseconds since the Unix epoch.
+// IsSynchronized reports whether i has a cluster time. Without one, a node must
+// not create a deadline (T3).
+func (i Instant) IsSynchronized() bool { return i.Cluster != 0 }
+
+// UnixMilli returns the time of deadlines, in milliseconds since the Unix epoch.
 func (i Instant) UnixMilli() int64 { return i.Wall.Milliseconds() }
+
+// WithClusterTime returns i with the cluster time of reference, advanced by the
+// monotonic clock. It returns i unchanged if reference is unsynchronized, or if
+// the clocks have jumped since (T3).
+func (i Instant) WithClusterTime(reference Instant) Instant {
+	elapsed := i.Monotonic - reference.Monotonic
+	jump := i.Wall - reference.Wall - elapsed
+	if reference.IsSynchronized() && max(jump, -jump) <= MaxJump {
+		i.Cluster, i.IsAhead = reference.Cluster+elapsed, reference.IsAhead
+	}
+	return i
+}
 
 // Clock is a source of instants that is safe for concurrent use.
 type Clock interface {
