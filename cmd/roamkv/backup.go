@@ -42,13 +42,20 @@ are from different moments. The file is not encrypted, and only its owner can re
 	}
 	isOverwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists, once the new backup is complete")
 	addTransferFlags(command, func(source backup.Connection, display *progressDisplay, path string) error {
+		errExists := withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
 		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 			return withExitCode(exitUsage, fmt.Errorf("%s exists and is not a regular file", path))
 		} else if err == nil && !*isOverwrite {
-			return withExitCode(exitUsage, fmt.Errorf("%s exists; choose another name, or pass --overwrite", path))
+			return errExists
 		}
-		summary, err := backup.Create(command.Context(), source, path, display.showProgress)
-		if err != nil {
+		create := backup.Create
+		if *isOverwrite {
+			create = backup.CreateOrReplace
+		}
+		summary, err := create(command.Context(), source, path, display.showProgress)
+		if errors.Is(err, os.ErrExist) {
+			return errExists
+		} else if err != nil {
 			return err
 		}
 		display.endLine()

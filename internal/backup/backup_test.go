@@ -269,9 +269,21 @@ func TestFailedBackupLeavesThePreviousFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := backup.Create(ctx, backuptest.Connect(t, source), path, func(string, int64, int64) { cancel() })
+	_, err := backup.CreateOrReplace(ctx, backuptest.Connect(t, source), path, func(string, int64, int64) { cancel() })
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, "previous", string(must(os.ReadFile(path))(t)))
+	require.Len(t, must(os.ReadDir(directory))(t), 1)
+}
+
+func TestBackupKeepsFileThatAppearsMeanwhile(t *testing.T) {
+	t.Parallel()
+	source, directory := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.TempDir()
+	path := filepath.Join(directory, "backup")
+	_, err := backup.Create(t.Context(), backuptest.Connect(t, source), path, func(string, int64, int64) {
+		require.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
+	})
+	require.ErrorIs(t, err, os.ErrExist)
+	require.Equal(t, "other", string(must(os.ReadFile(path))(t)))
 	require.Len(t, must(os.ReadDir(directory))(t), 1)
 }
 

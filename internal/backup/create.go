@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,8 +23,34 @@ const (
 )
 
 // Create writes the cluster's records to a file with mode 0600. The file
-// appears at path, replacing any other, only once it is complete and synced.
+// appears at path only once it is complete and synced. If path exists by then, it
+// stays as it is, and the error matches [fs.ErrExist].
 func Create(ctx context.Context, source Connection, path string, progress Progress) (Summary, error) {
+	return writeFile(ctx, source, path, progress, func(file *renameio.PendingFile) error { return publishNewFile(file, path) })
+}
+
+// CreateOrReplace is Create, except that it replaces a file at path.
+func CreateOrReplace(ctx context.Context, source Connection, path string, progress Progress) (Summary, error) {
+	return writeFile(ctx, source, path, progress, (*renameio.PendingFile).CloseAtomicallyReplace)
+}
+
+// publishNewFile gives file the name path, unless that exists.
+func publishNewFile(file *renameio.PendingFile, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// On a file system without hard links, an empty file reserves the name.
+	reserved, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reserved.Close(), file.CloseAtomicallyReplace())
+}
+
+func writeFile(ctx context.Context, source Connection, path string, progress Progress, publish func(*renameio.PendingFile) error) (Summary, error) {
 	terms, err := source.checkNode(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -32,7 +60,7 @@ func Create(ctx context.Context, source Connection, path string, progress Progre
 	if err != nil {
 		return Summary{}, err
 	}
-	defer file.Cleanup() //nolint:errcheck // it only removes the file of a failed backup
+	defer file.Cleanup() //nolint:errcheck // it only removes the temporary name
 	writer, err := newFileWriter(file)
 	if err != nil {
 		return Summary{}, err
@@ -42,7 +70,7 @@ func Create(ctx context.Context, source Connection, path string, progress Progre
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := publish(file); err != nil {
 		return Summary{}, err
 	}
 	return summary, syncDirectory(directory)

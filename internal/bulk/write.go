@@ -25,10 +25,9 @@ type Outcome struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-// WriteBatch writes, concurrently, each entry whose key the cluster has never
-// written. Requiring the zero revision, rather than an absent record, also
-// preserves a newer deletion or lock. It returns within the request timeout,
-// and leaves none of the records in the node's memory.
+// WriteBatch writes the entries concurrently, and overwrites no contents. It
+// returns within the request timeout, and leaves none of the records in the
+// node's memory.
 func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 	var pending sync.WaitGroup
 	onDone := func(*ownership.Request) { pending.Done() }
@@ -39,7 +38,7 @@ func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 		if entry.isExpired(now) {
 			continue
 		}
-		operations := []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(entry.Record)}
+		operations := buildOperations(entry.Record, isRestore)
 		requests[index] = &ownership.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
 		keys = append(keys, entry.Key)
 		pending.Add(1)
@@ -60,15 +59,27 @@ func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 	return outcome
 }
 
+// buildOperations returns the write of one entry. A restore is the cluster's only
+// writer, so a key with a revision is one that it has already written, even if
+// that has only locks. An import also fills a key that has expired, was deleted
+// or has only locks, since the source has it and the cluster does not.
+func buildOperations(source record.Record, isRestore bool) []record.Operation {
+	if isRestore {
+		return []record.Operation{record.RequireRevision(versioned.Version{}), record.Restore(source)}
+	}
+	return []record.Operation{record.Restore(source).With(record.IfAbsent)}
+}
+
 func (o *Outcome) addRequest(index int, request *ownership.Request) {
-	err := request.Err
+	isApplied, err := false, request.Err
 	if err == nil {
-		err = request.Results[len(request.Results)-1].Err()
+		result := &request.Results[len(request.Results)-1]
+		isApplied, err = result.Applied, result.Err()
 	}
 	switch {
-	case err == nil:
+	case isApplied:
 		o.WrittenCount++
-	case errors.Is(err, record.ErrRevisionMismatch):
+	case err == nil, errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
 	case errors.Is(err, record.ErrTooLarge), errors.Is(err, ownership.ErrTooLarge):
 		o.TooLarge = append(o.TooLarge, index)

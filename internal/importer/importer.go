@@ -4,13 +4,16 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/roamkv/roamkv/internal/backup"
 	"github.com/roamkv/roamkv/internal/bulk"
@@ -19,18 +22,21 @@ import (
 const (
 	scanPageKeys    = 512
 	readConcurrency = 4
+	// maxPassCount limits the scans of a source that keeps changing.
+	maxPassCount = 3
 )
 
 // The reasons for skipping a key, besides "type list" and the like.
 const (
-	ReasonTooLarge    = "too large"
-	ReasonFieldExpiry = "hash with field expiry"
+	ReasonTooLarge     = "too large"
+	ReasonFieldExpiry  = "hash with field expiry"
+	ReasonSourceMemory = "too large for the free memory of the source"
 )
 
 // Report says what became of the source's keys.
 type Report struct {
 	WrittenCount int64 `json:"written"`
-	// ExistingCount counts the keys that the cluster had already written, and kept.
+	// ExistingCount counts the keys that had contents in the cluster, and kept them.
 	ExistingCount int64 `json:"existing"`
 	// ExpiredCount counts the keys that expired or were deleted during the import.
 	ExpiredCount int64 `json:"expired"`
@@ -47,7 +53,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 	defer client.Close()
 	i := importer{client: client, pattern: pattern, progress: progress, report: Report{Skipped: map[string]backup.Skipped{}}}
 	loaded, err := backup.Load(ctx, target, "", i.readSource)
-	i.report.WrittenCount, i.report.ExistingCount = loaded.WrittenCount, loaded.ExistingCount
+	i.report.WrittenCount, i.report.ExistingCount = loaded.WrittenCount, max(loaded.ExistingCount-i.repeatedCount, 0)
 	i.report.ExpiredCount += loaded.ExpiredCount
 	if tooLarge := i.report.Skipped[ReasonTooLarge]; loaded.TooLarge.Count > 0 {
 		tooLarge.Count += loaded.TooLarge.Count
@@ -62,24 +68,55 @@ type importer struct {
 	pattern  string
 	progress backup.Progress
 
-	totalKeyCount atomic.Int64
+	// These fields are constant during a pass. budget has budgetBytes, for the
+	// replies in flight, and maxReplyBytes limits a reply that is read alone.
+	initialState               sourceState
+	budget                     *semaphore.Weighted
+	budgetBytes, maxReplyBytes int64
+
 	// lacksFieldExpiry is set once the source has shown that it has no HPTTL.
 	lacksFieldExpiry atomic.Bool
 
 	mutex        sync.Mutex
 	doneKeyCount int64
-	report       Report
+	// sentCount counts the records of this pass, and repeatedCount those of earlier passes.
+	sentCount, repeatedCount int64
+	report                   Report
 }
 
+// readSource sends every key, and scans again if a pass may have missed some.
 func (i *importer) readSource(ctx context.Context, send func(*bulk.Batch) error) error {
-	err := visitPrimaries(ctx, i.client, func(ctx context.Context, server *redis.Client) error {
-		keyCount, err := server.DBSize(ctx).Result()
-		i.totalKeyCount.Add(keyCount)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("count the keys of the source: %w", err)
+	for passCount := 1; ; passCount++ {
+		if err := i.runPass(ctx, send); !errors.Is(err, errSourceChanged) || passCount == maxPassCount {
+			return err
+		}
+		i.repeatedCount += i.sentCount
+		i.sentCount, i.doneKeyCount, i.report.ExpiredCount = 0, 0, 0
+		clear(i.report.Skipped)
 	}
+}
+
+func (i *importer) runPass(ctx context.Context, send func(*bulk.Batch) error) (err error) {
+	if i.initialState, err = readSourceState(ctx, i.client); err != nil {
+		return err
+	}
+	if i.maxReplyBytes, err = i.initialState.getMaxReplyBytes(); err != nil {
+		return err
+	}
+	i.budgetBytes = min(i.maxReplyBytes, maxInFlightBytes)
+	i.budget = semaphore.NewWeighted(i.budgetBytes)
+	scanErr := i.scanPrimaries(ctx, send)
+	if scanErr != nil && !errors.Is(scanErr, errSourceChanged) {
+		return scanErr
+	}
+	finalState, err := readSourceState(ctx, i.client)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(finalState.checkUnchanged(i.initialState), scanErr)
+}
+
+func (i *importer) scanPrimaries(ctx context.Context, send func(*bulk.Batch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + readConcurrency)
 	group.Go(func() error {
@@ -93,11 +130,18 @@ func (i *importer) readSource(ctx context.Context, send func(*bulk.Batch) error)
 }
 
 func (i *importer) scanServer(ctx context.Context, server *redis.Client, visit func(keys []string)) error {
+	address := server.Options().Addr
 	for cursor := uint64(0); ; {
-		keys, next, err := server.Scan(ctx, cursor, i.pattern, scanPageKeys).Result()
-		if err != nil {
-			return fmt.Errorf("scan the source at %s: %w", server.Options().Addr, err)
+		// A pipeline uses one connection, so INFO names the process that ran the SCAN.
+		pipeline := server.Pipeline()
+		page, info := pipeline.Scan(ctx, cursor, i.pattern, scanPageKeys), pipeline.Info(ctx, "server")
+		if _, err := pipeline.Exec(ctx); err != nil {
+			return fmt.Errorf("scan the source at %s: %w", address, err)
 		}
+		if serverInfo(info.Val()).getField("run_id") != i.initialState.runIDs[address] {
+			return errSourceChanged
+		}
+		keys, next := page.Val()
 		if len(keys) > 0 {
 			visit(keys)
 		}
@@ -108,23 +152,34 @@ func (i *importer) scanServer(ctx context.Context, server *redis.Client, visit f
 }
 
 func (i *importer) importKeys(ctx context.Context, keys []string, send func(*bulk.Batch) error) error {
-	items, err := i.readItems(ctx, keys)
-	if err != nil {
-		return fmt.Errorf("read from the source: %w", err)
+	items := make([]*item, len(keys))
+	for index, key := range keys {
+		items[index] = &item{key: key}
+	}
+	if err := i.runStages(ctx, items, readType, i.readSize); err != nil {
+		return err
 	}
 	batch := new(bulk.Batch)
-	for index, item := range items {
-		if item.isPending() {
-			batch.Add(bulk.Entry{Key: item.key, Record: item.record})
+	for len(items) > 0 {
+		chunk, rest, replyBytes := cutChunk(items, i.getChunkBytes())
+		if err := i.readChunk(ctx, chunk, replyBytes); err != nil {
+			return err
 		}
-		if batch.IsFull() || (index == len(items)-1 && len(batch.Entries) > 0) {
-			if err := send(batch); err != nil {
-				return err
+		for index, it := range chunk {
+			if it.isPending() {
+				batch.Add(bulk.Entry{Key: it.key, Record: it.record})
 			}
-			batch = new(bulk.Batch)
+			if batch.IsFull() || (index == len(items)-1 && len(batch.Entries) > 0) {
+				if err := send(batch); err != nil {
+					return err
+				}
+				batch = new(bulk.Batch)
+			}
 		}
+		i.countItems(chunk)
+		clear(chunk) // frees the records
+		items = rest
 	}
-	i.countItems(items)
 	return nil
 }
 
@@ -138,8 +193,10 @@ func (i *importer) countItems(items []*item) {
 			skipped := i.report.Skipped[item.skipReason]
 			skipped.AddKey(item.key)
 			i.report.Skipped[item.skipReason] = skipped
+		} else {
+			i.sentCount++
 		}
 	}
 	i.doneKeyCount += int64(len(items))
-	i.progress("Importing keys", i.doneKeyCount, max(i.doneKeyCount, i.totalKeyCount.Load()))
+	i.progress("Importing keys", i.doneKeyCount, max(i.doneKeyCount, i.initialState.keyCount))
 }

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,9 +17,6 @@ const (
 	// No cluster accepts a larger key or record, so neither is transferred.
 	maxKeyBytes    = 64 << 10
 	maxRecordBytes = ownership.RecordBytesLimit
-	// A hash with more fields is measured with HSCAN first, because HGETALL on
-	// a huge hash would block the source.
-	maxUnmeasuredFields = 1024
 
 	// The replies of PTTL and HPTTL that are not a time to live.
 	noExpiry = -1
@@ -27,11 +25,13 @@ const (
 	reasonTypeChanged = "type changed during the import"
 )
 
-// item is a key on its way through the stages of readItems.
+// item is a key on its way through the stages of importKeys.
 type item struct {
 	key    string
 	isHash bool
-	record record.Record
+	// replyBytes estimates the reply that has the contents.
+	replyBytes int64
+	record     record.Record
 
 	isGone     bool
 	skipReason string
@@ -43,18 +43,25 @@ func (it *item) isPending() bool { return !it.isGone && it.skipReason == "" }
 // handles their replies, or nil if it queued none.
 type stage func(ctx context.Context, pipeline redis.Pipeliner, it *item) (handleReplies func() error)
 
-// readItems reads keys in one round trip for each stage.
-func (i *importer) readItems(ctx context.Context, keys []string) ([]*item, error) {
-	items := make([]*item, len(keys))
-	for index, key := range keys {
-		items[index] = &item{key: key}
-	}
-	for _, next := range []stage{readType, i.readSize, readContents, i.readFieldExpiry} {
+// runStages makes one round trip for each stage.
+func (i *importer) runStages(ctx context.Context, items []*item, stages ...stage) error {
+	for _, next := range stages {
 		if err := i.runStage(ctx, items, next); err != nil {
-			return nil, err
+			return fmt.Errorf("read from the source: %w", err)
 		}
 	}
-	return items, nil
+	return nil
+}
+
+// readChunk reads the records of items once the budget has room for their
+// replyBytes. A record that exceeds the budget is read alone.
+func (i *importer) readChunk(ctx context.Context, items []*item, replyBytes int64) error {
+	replyBytes = min(replyBytes, i.budgetBytes)
+	if err := i.budget.Acquire(ctx, replyBytes); err != nil {
+		return err
+	}
+	defer i.budget.Release(replyBytes)
+	return i.runStages(ctx, items, readContents, i.readFieldExpiry)
 }
 
 func (i *importer) runStage(ctx context.Context, items []*item, queueCommands stage) error {
@@ -98,35 +105,6 @@ func readType(ctx context.Context, pipeline redis.Pipeliner, it *item) func() er
 		}
 		return command.Err()
 	}
-}
-
-func (i *importer) readSize(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
-	queueCommand := pipeline.StrLen
-	if it.isHash {
-		queueCommand = pipeline.HLen
-	}
-	command := queueCommand(ctx, it.key)
-	return func() error {
-		size, err := command.Result()
-		if it.isHash && size > maxUnmeasuredFields {
-			size, err = i.measureHash(ctx, it.key)
-		}
-		if size > maxRecordBytes || len(it.key) > maxKeyBytes {
-			it.skipReason = ReasonTooLarge
-		}
-		return err
-	}
-}
-
-// measureHash returns the bytes of a hash, and stops counting above maxRecordBytes.
-func (i *importer) measureHash(ctx context.Context, key string) (byteCount int64, err error) {
-	iterator := i.client.HScan(ctx, key, 0, "", maxUnmeasuredFields).Iterator()
-	for nameOrValue := range iterator.Vals(ctx) {
-		if byteCount += int64(len(nameOrValue)); byteCount > maxRecordBytes {
-			break
-		}
-	}
-	return byteCount, iterator.Err()
 }
 
 func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {

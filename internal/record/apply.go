@@ -252,6 +252,12 @@ func (e *editor) replace(operation *Operation) Result {
 	case e.isTooLarge(len(source.contents)):
 		return e.newSizeFailure(uint64(len(source.contents)))
 	case operation.Kind == KindRestore:
+		if operation.hasFlag(IfAbsent) && e.locks != "" {
+			source.locks, source.firstLockExpiry = e.locks, e.firstLockExpiry
+		}
+		if operation.hasFlag(IfAbsent) && e.idleTimeout != 0 {
+			source.idleTimeout, source.idleExpiresAt = e.idleTimeout, e.idleExpiresAt
+		}
 		e.state = source
 		e.expire(&e.context)
 		e.commit(e.contents)

@@ -278,5 +278,6 @@ func ReleaseLock(name, holder, token string) Operation {
 func Replace(source Record) Operation { return Operation{Kind: KindReplace, Value: string(source)} }
 
 // Restore replaces the contents, the expiry and the locks with those of source.
+// With IfAbsent, a record without contents keeps its own locks and idle timeout.
 // It returns Applied and Found.
 func Restore(source Record) Operation { return Operation{Kind: KindRestore, Value: string(source)} }
