@@ -20,6 +20,9 @@ type command struct {
 	// arity counts the name. If negative, it is the minimum, as in Redis.
 	arity int
 	flags commandFlags
+	// keyStep is the distance between the keys of a record command that takes
+	// several, which must all be the same. It is 0 for any other command.
+	keyStep int
 
 	parse  func(arguments []string) (record.Operation, error)
 	reply  func(*replyWriter, *invocation, *record.Result)
@@ -86,6 +89,22 @@ func (c *command) acceptsCount(argumentCount int) bool {
 	return argumentCount == c.arity || (c.arity < 0 && argumentCount >= -c.arity)
 }
 
+// checkFurtherKeys checks the arguments that follow the first key.
+func (c *command) checkFurtherKeys(key string, arguments []string) error {
+	if c.keyStep == 0 {
+		return nil
+	}
+	if (len(arguments)+1)%c.keyStep != 0 {
+		return newArityError(c.name)
+	}
+	for index := c.keyStep - 1; index < len(arguments); index += c.keyStep {
+		if arguments[index] != key {
+			return errAcrossKeys
+		}
+	}
+	return nil
+}
+
 // listCrossKeyCommands returns the Redis commands that can never be supported.
 func listCrossKeyCommands() (commands []*command) {
 	refuse := func(*connection, []string, requestOptions) error { return errAcrossKeys }
@@ -121,15 +140,9 @@ func replyOptionalValue(w *replyWriter, _ *invocation, result *record.Result) {
 	w.writeOptionalBulk(result.Value, result.Found)
 }
 
-// parseConstant returns the parser of a command whose only argument is its key.
-// Further arguments, if the arity allows any, are further keys.
+// parseConstant returns the parser of a command whose only arguments are keys.
 func parseConstant(operation record.Operation) func([]string) (record.Operation, error) {
-	return func(arguments []string) (record.Operation, error) {
-		if len(arguments) > 0 {
-			return operation, errAcrossKeys
-		}
-		return operation, nil
-	}
+	return func([]string) (record.Operation, error) { return operation, nil }
 }
 
 func parseInteger(argument string) (int64, error) {

@@ -28,7 +28,7 @@ func FuzzRecordCommands(f *testing.F) {
 			if found == nil || found.parse == nil || !found.acceptsCount(len(arguments)) {
 				continue
 			}
-			parsed := parseInvocation(found, arguments[2:])
+			parsed := parseInvocation(found, arguments[1], arguments[2:])
 			if parsed.err != nil {
 				continue
 			}

@@ -26,6 +26,8 @@ var (
 		"GETDEL <key>", "GETEX <key> <getex> <getex>", "DELIFEQ <key> <value>", "APPEND <key> <value>",
 		"SETRANGE <key> <index> <value>", "INCR <key>", "DECR <key>", "INCRBY <key> <value>", "DECRBY <key> <value>",
 		"DEL <key>", "UNLINK <key>", "EXISTS <key>", "TOUCH <key>", "TYPE <key>", "PERSIST <key>",
+		"DEL <key> <key>", "UNLINK <key> <key>", "EXISTS <key> <key> <key>", "TOUCH <key> <key>", "MGET <key> <key>",
+		"MSET <key> <value> <key> <value>", "MSETNX <key> <value> <key> <value>", "MSET <key> <value> other",
 		"EXPIRE <key> <duration> <condition> <condition>", "PEXPIRE <key> <duration> <condition>",
 		"EXPIREAT <key> <seconds> <condition>", "PEXPIREAT <key> <milliseconds> <condition>",
 		"HSET <key> <field> <value>", "HSET <key> <field> <value> <field> <value> <field> <value>",
@@ -44,9 +46,10 @@ var (
 			"line\r\nbreak", "9223372036854775807", "-9223372036854775808", "9223372036854775808"},
 		"<field>":        {"a", "b", "c", "ab", "a*", "<empty>"},
 		"<index>":        {"0", "1", "2", "9", "-1", "-2", "-9", "x"},
-		"<duration>":     {"<long>", "<long>", "<long>", "0", "-1", "x", "9223372036854775807"},
-		"<seconds>":      {"4000000000", "4000000001", "5000000000", "1", "0", "-1", "9223372036854775807"},
-		"<milliseconds>": {"4000000000000", "4000000000499", "4000000000500", "1", "0"},
+		"<duration>":     {"<long>", "<long>", "<long>", "0", "-1", "x", "<extreme>"},
+		"<extreme>":      {"9223372036854775807", "9223372036854775", "9223372036854776", "9223372036855", "-9223372036854775808", "-9223372036854775"},
+		"<seconds>":      {"4000000000", "4000000001", "5000000000", "1", "0", "-1", "<extreme>"},
+		"<milliseconds>": {"4000000000000", "4000000000499", "4000000000500", "1", "0", "<extreme>"},
 		"<condition>":    {"", "", "NX", "xx", "GT", "LT", "no"},
 		"<expiry>":       {"EX <duration>", "px <duration>", "EXAT <seconds>", "PXAT <milliseconds>", "EX"},
 		"<set>":          {"", "", "", "NX", "xx", "GET", "KEEPTTL", "IFEQ <value>", "<expiry>", "<expiry>", "no"},
@@ -92,7 +95,7 @@ func (g *generator) generateSequence(length int) (commands [][]string) {
 	for len(commands) < length {
 		switch g.IntN(20) {
 		case 0:
-			commands = g.appendCommands(commands, 1, "WATCH <key>", "WATCH <key>", "UNWATCH", "EXEC", "DISCARD")
+			commands = g.appendCommands(commands, 1, "WATCH <key>", "WATCH <key> <key>", "UNWATCH", "EXEC", "DISCARD")
 		case 1:
 			commands = g.appendCommands(commands, g.IntN(2), "WATCH <key>")
 			commands = g.appendCommands(commands, g.IntN(2), g.templates...)

@@ -123,11 +123,11 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	key := arguments[0]
 	if !found.hasFlag(isWrite) && options.requestID == "" && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
-			return c.answerLocally(found, arguments[1:], current)
+			return c.answerLocally(found, arguments, current)
 		}
 	}
 	pending := c.newCall(respondToCommand)
-	parsed := parseInvocation(found, pending.arguments.copyArguments(arguments[1:]))
+	parsed := parseInvocation(found, key, pending.arguments.copyArguments(arguments[1:]))
 	if parsed.err != nil {
 		return parsed.err
 	}
@@ -153,7 +153,7 @@ func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {
 // answerLocally runs a read on a record in local memory, without allocating.
 func (c *connection) answerLocally(found *command, arguments []string, current record.Record) error {
 	local := &c.localInvocation
-	if *local = parseInvocation(found, arguments); local.err != nil {
+	if *local = parseInvocation(found, arguments[0], arguments[1:]); local.err != nil {
 		return local.err
 	}
 	var context record.Context
@@ -165,7 +165,10 @@ func (c *connection) answerLocally(found *command, arguments []string, current r
 	return nil
 }
 
-func parseInvocation(found *command, arguments []string) invocation {
+func parseInvocation(found *command, key string, arguments []string) invocation {
+	if err := found.checkFurtherKeys(key, arguments); err != nil {
+		return invocation{command: found, err: err}
+	}
 	operation, err := found.parse(arguments)
 	if errors.Is(err, errExpiryOutOfRange) {
 		err = newExpiryError(found.name)

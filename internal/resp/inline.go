@@ -12,25 +12,38 @@ const (
 	errUnbalancedQuotes = protocolError("unbalanced quotes in request")
 )
 
-// splitInline appends the words of an inline command, quoted as in redis-cli.
+// splitInline appends the words of an inline command, quoted as in valkey-cli.
 func splitInline(arguments []string, line string) ([]string, error) {
 	for {
-		if line = strings.TrimLeft(line, inlineSeparators); line == "" {
+		if line = strings.TrimLeft(line, inlineSeparators+"\v\f"); line == "" {
 			return arguments, nil
 		}
-		end := strings.IndexAny(line, inlineSeparators+`"'`)
-		if end < 0 {
-			return append(arguments, line), nil
-		}
-		word, rest := line[:end], line[end:]
-		if rest[0] == '"' || rest[0] == '\'' {
-			quoted, after, isClosed := cutQuoted(rest)
-			if !isClosed || (after != "" && strings.IndexByte(inlineSeparators, after[0]) < 0) {
-				return nil, errUnbalancedQuotes
-			}
-			word, rest = word+quoted, after
+		word, rest, err := cutWord(line)
+		if err != nil {
+			return nil, err
 		}
 		arguments, line = append(arguments, word), rest
+	}
+}
+
+// cutWord removes the word at the start of line, and joins its quoted and unquoted parts.
+func cutWord(line string) (word, rest string, err error) {
+	var joined strings.Builder
+	for {
+		end := strings.IndexAny(line, inlineSeparators+`"'`)
+		if end < 0 {
+			end = len(line)
+		}
+		joined.WriteString(line[:end])
+		if line = line[end:]; line == "" || (line[0] != '"' && line[0] != '\'') {
+			return joined.String(), line, nil
+		}
+		quoted, after, isClosed := cutQuoted(line)
+		if !isClosed {
+			return "", "", errUnbalancedQuotes
+		}
+		joined.WriteString(quoted)
+		line = after
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 )
 
 var keyCommands = []*command{
-	{name: "del", arity: -2, flags: isWrite, parse: parseConstant(record.Delete()), reply: replyApplied},
-	{name: "unlink", arity: -2, flags: isWrite, parse: parseConstant(record.Delete()), reply: replyApplied},
-	{name: "exists", arity: -2, parse: parseConstant(record.GetType()), reply: replyFound},
-	{name: "touch", arity: -2, parse: parseConstant(record.GetType()), reply: replyFound},
+	{name: "del", arity: -2, keyStep: 1, flags: isWrite, parse: parseConstant(record.Delete()), reply: replyApplied},
+	{name: "unlink", arity: -2, keyStep: 1, flags: isWrite, parse: parseConstant(record.Delete()), reply: replyApplied},
+	{name: "exists", arity: -2, keyStep: 1, parse: parseConstant(record.GetType()), reply: replyFoundCount},
+	{name: "touch", arity: -2, keyStep: 1, parse: parseConstant(record.GetType()), reply: replyFoundCount},
 	{name: "type", arity: 2, parse: parseConstant(record.GetType()), reply: replyType},
 	{name: "expire", arity: -3, flags: isWrite, parse: inSeconds.parseExpire, reply: replyApplied},
 	{name: "pexpire", arity: -3, flags: isWrite, parse: inMilliseconds.parseExpire, reply: replyApplied},
@@ -23,6 +23,15 @@ var keyCommands = []*command{
 	{name: "pttl", arity: 2, parse: parseConstant(record.GetExpiry()), reply: inMilliseconds.replyTime},
 	{name: "expiretime", arity: 2, parse: parseConstant(record.GetExpiry().With(record.AbsoluteTime)), reply: atSeconds.replyTime},
 	{name: "pexpiretime", arity: 2, parse: parseConstant(record.GetExpiry().With(record.AbsoluteTime)), reply: atMilliseconds.replyTime},
+}
+
+// replyFoundCount counts an existing key as often as the command names it.
+func replyFoundCount(w *replyWriter, invoked *invocation, result *record.Result) {
+	if result.Found {
+		w.writeInteger(int64(1 + len(invoked.arguments)))
+	} else {
+		w.writeInteger(0)
+	}
 }
 
 func replyType(w *replyWriter, _ *invocation, result *record.Result) {

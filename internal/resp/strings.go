@@ -9,15 +9,15 @@ import (
 
 var stringCommands = []*command{
 	{name: "get", arity: 2, parse: parseConstant(record.Get()), reply: replyOptionalValue},
-	{name: "mget", arity: -2, parse: parseConstant(record.Read()), reply: replyMultiGet},
+	{name: "mget", arity: -2, keyStep: 1, parse: parseConstant(record.Read()), reply: replyMultiGet},
 	{name: "strlen", arity: 2, parse: parseConstant(record.GetLength()), reply: replyNumber},
 	{name: "getrange", arity: 4, parse: parseGetRange, reply: replyValue},
 	{name: "set", arity: -3, flags: isWrite, parse: parseSet, reply: replySet},
 	{name: "setnx", arity: 3, flags: isWrite, parse: parseSetWith(record.IfAbsent), reply: replyApplied},
 	{name: "setex", arity: 4, flags: isWrite, parse: parseSetExpiring(inSeconds), reply: replyOK},
 	{name: "psetex", arity: 4, flags: isWrite, parse: parseSetExpiring(inMilliseconds), reply: replyOK},
-	{name: "mset", arity: -3, flags: isWrite, parse: parseSetWith(0), reply: replyOK},
-	{name: "msetnx", arity: -3, flags: isWrite, parse: parseSetWith(record.IfAbsent), reply: replyApplied},
+	{name: "mset", arity: -3, keyStep: 2, flags: isWrite, parse: parseSetWith(0), reply: replyOK},
+	{name: "msetnx", arity: -3, keyStep: 2, flags: isWrite, parse: parseSetWith(record.IfAbsent), reply: replyApplied},
 	{name: "getset", arity: 3, flags: isWrite, parse: parseSetWith(record.ReturnPrevious), reply: replyOptionalValue},
 	{name: "getdel", arity: 2, flags: isWrite, parse: parseConstant(record.Delete().With(record.ReturnPrevious)), reply: replyOptionalValue},
 	{name: "getex", arity: -2, flags: isWrite, parse: parseGetExpiring, reply: replyOptionalValue},
@@ -31,9 +31,19 @@ var stringCommands = []*command{
 	{name: "incrbyfloat", arity: 3, flags: isWrite, parse: parseIncrementFloat, reply: replyValue},
 }
 
-func replyMultiGet(w *replyWriter, _ *invocation, result *record.Result) {
-	w.writeArrayHeader(1)
-	w.writeOptionalBulk(result.Record().Value(), result.Record().Type() == record.TypeString)
+// maxRepeatedValueBytes limits what the repeats of a key add to the reply of MGET.
+const maxRepeatedValueBytes = 4 << 20
+
+func replyMultiGet(w *replyWriter, invoked *invocation, result *record.Result) {
+	value, repeatCount := result.Record().Value(), len(invoked.arguments)
+	if repeatCount*len(value) > maxRepeatedValueBytes {
+		w.writeError(newError("ERR repeated keys add more than %d bytes to the reply", maxRepeatedValueBytes))
+		return
+	}
+	w.writeArrayHeader(1 + repeatCount)
+	for range 1 + repeatCount {
+		w.writeOptionalBulk(value, result.Record().Type() == record.TypeString)
+	}
 }
 
 func parseGetRange(arguments []string) (record.Operation, error) {
@@ -87,13 +97,10 @@ func replySet(w *replyWriter, invoked *invocation, result *record.Result) {
 }
 
 // parseSetWith returns the parser of a command that takes one value. MSET and
-// MSETNX can have more, each with a key.
+// MSETNX can repeat their key, and the last value wins.
 func parseSetWith(flags record.Flags) func([]string) (record.Operation, error) {
 	return func(arguments []string) (record.Operation, error) {
-		if len(arguments) > 1 {
-			return record.Operation{}, errAcrossKeys
-		}
-		return record.Set(arguments[0], 0).With(flags), nil
+		return record.Set(arguments[len(arguments)-1], 0).With(flags), nil
 	}
 }
 

@@ -158,7 +158,7 @@ func (t *transaction) parseCommand(found *command, arguments []string) (invocati
 	if found.parse == nil {
 		return invocation{command: found, arguments: cloneArguments(arguments)}, nil
 	}
-	parsed := parseInvocation(found, cloneArguments(arguments[1:]))
+	parsed := parseInvocation(found, arguments[0], cloneArguments(arguments[1:]))
 	if errors.Is(parsed.err, errAcrossKeys) {
 		return parsed, parsed.err
 	}
