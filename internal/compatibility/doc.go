@@ -1,5 +1,6 @@
 // Package compatibility tests that this release reads the files of earlier ones.
 //
-// Never regenerate a fixture of a format that has been released. For a new
-// format, add one with testdata/generate.sh, and keep the old ones.
+// Each fixture was written by the last release with its format: format 2 by
+// commit 57e5915. When raising storage.FormatVersion, add the fixture of the
+// previous format with testdata/generate.sh, and keep the older ones.
 package compatibility

@@ -99,7 +99,9 @@ func (d *Directory) open() (err error) {
 	if d.lock, err = fileSystem.Lock(filepath.Join(d.path, lockFileName)); err != nil {
 		return err
 	}
-	if err := d.establishIdentity(); err != nil {
+	identityPath, owner := filepath.Join(d.path, identityFileName), newIdentity(d.options.ClusterID, d.options.NodeName)
+	format, err := d.establishIdentity(identityPath, owner)
+	if err != nil {
 		return err
 	}
 	err = d.openSubdirectory(controlDirectoryName, func(path string) (err error) {
@@ -109,10 +111,17 @@ func (d *Directory) open() (err error) {
 	if err != nil {
 		return err
 	}
-	return d.openSubdirectory(replicaDirectoryName, func(path string) (err error) {
+	err = d.openSubdirectory(replicaDirectoryName, func(path string) (err error) {
 		d.replicas, err = openLog(path, d.options)
 		return err
 	})
+	if err != nil || format == FormatVersion {
+		return err
+	}
+	// Until now the previous release could still open the directory. It must
+	// refuse it before either log gets an entry of the new format.
+	d.options.Logger.Info("raising the format of the data directory; earlier releases will refuse it", "from", format, "to", FormatVersion)
+	return writeIdentity(fileSystem, identityPath, owner)
 }
 
 // makeDurableDirectory creates path and its missing parents, and syncs their names.
@@ -133,20 +142,19 @@ func makeDurableDirectory(fileSystem FileSystem, path string) error {
 	return nil
 }
 
-// establishIdentity checks the identity file, or writes it. Logs whose owner
-// cannot be verified are quarantined first.
-func (d *Directory) establishIdentity() error {
-	path, expected := filepath.Join(d.path, identityFileName), newIdentity(d.options.ClusterID, d.options.NodeName)
-	cause := checkIdentity(d.options.FileSystem, path, expected)
+// establishIdentity checks the identity file, or writes it, and returns its
+// format. Logs whose owner cannot be verified are quarantined first.
+func (d *Directory) establishIdentity(path string, expected identity) (int, error) {
+	format, cause := checkIdentity(d.options.FileSystem, path, expected)
 	if !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, ErrCorrupt) {
-		return cause
+		return format, cause
 	}
 	for _, name := range []string{controlDirectoryName, replicaDirectoryName} {
 		if err := d.quarantineSubdirectory(name, cause); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return writeIdentity(d.options.FileSystem, path, expected)
+	return FormatVersion, writeIdentity(d.options.FileSystem, path, expected)
 }
 
 // openSubdirectory calls open, and again on an empty subdirectory if it reports corruption.

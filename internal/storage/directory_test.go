@@ -2,13 +2,14 @@ package storage
 
 import (
 	"bytes"
-	"flag"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,8 +18,6 @@ import (
 )
 
 var testOptions = Options{ClusterID: "cluster", NodeName: "node"}
-
-var writeFixture = flag.Bool("write-fixture", false, "create testdata/format-N; do this once for each new format")
 
 // createDirectory writes the contents that requireContents expects.
 func createDirectory(t *testing.T, path string) {
@@ -59,7 +58,7 @@ var expectedState = logState{
 func requireContents(t *testing.T, path string, hasControl, hasReplicas bool) {
 	var logs bytes.Buffer
 	options := testOptions
-	options.Logger = slog.New(slog.NewTextHandler(&logs, nil))
+	options.Logger = slog.New(slog.NewTextHandler(&logs, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	d, err := Open(path, options)
 	require.NoError(t, err)
 	expectedEntries, expected := [][]byte{[]byte("snapshot"), []byte("first"), []byte("second")}, expectedState
@@ -77,18 +76,25 @@ func requireContents(t *testing.T, path string, hasControl, hasReplicas bool) {
 	require.Equal(t, hasControl && hasReplicas, logs.Len() == 0)
 }
 
-func TestFixtureOfEveryFormatOpensAndIsRaisedToCurrentFormat(t *testing.T) {
-	if *writeFixture {
-		createDirectory(t, fmt.Sprint("testdata/format-", FormatVersion))
-	}
-	for format := 1; format <= FormatVersion; format++ {
-		path := t.TempDir()
-		require.NoError(t, os.CopyFS(path, os.DirFS(fmt.Sprint("testdata/format-", format))))
-		requireContents(t, path, true, true)
+func TestOldestFormatIsRaisedOnlyAfterBothLogsOpen(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, os.CopyFS(path, os.DirFS(fmt.Sprint("testdata/format-", OldestFormatVersion))))
+	requireFormat := func(expected int) {
 		contents, err := os.ReadFile(filepath.Join(path, identityFileName))
 		require.NoError(t, err)
-		require.Contains(t, string(contents), fmt.Sprintf(`"format":%d,`, FormatVersion))
+		require.Contains(t, string(contents), fmt.Sprintf(`"format":%d,`, expected))
+	}
+
+	manifestPath := filepath.Join(path, replicaDirectoryName, manifestFileName)
+	require.NoError(t, errors.Join(os.Rename(manifestPath, manifestPath+".moved"), os.Mkdir(manifestPath, 0o700)))
+	_, err := Open(path, testOptions)
+	require.ErrorIs(t, err, syscall.EISDIR)
+	requireFormat(OldestFormatVersion)
+	require.NoError(t, errors.Join(os.Remove(manifestPath), os.Rename(manifestPath+".moved", manifestPath)))
+
+	for range 2 {
 		requireContents(t, path, true, true)
+		requireFormat(FormatVersion)
 	}
 }
 

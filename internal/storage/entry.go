@@ -38,7 +38,7 @@ const (
 	tombstoneKind
 	removalKind
 	syncMarkKind
-	patchKind // since format 2
+	patchKind
 )
 
 // entry is one mutation of the replica log.

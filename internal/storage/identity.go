@@ -5,9 +5,13 @@ import (
 	"fmt"
 )
 
-// FormatVersion is the version of every file format in a data directory.
-// Format 2 adds patch entries.
-const FormatVersion = 2
+const (
+	// FormatVersion covers everything that a data directory stores. Format 3 has the
+	// files of format 2, with new fields in records' metadata and control log entries.
+	FormatVersion = 3
+	// OldestFormatVersion is the lowest format that Open accepts.
+	OldestFormatVersion = 2
+)
 
 const (
 	identityFileName = "identity.json"
@@ -28,37 +32,33 @@ func newIdentity(clusterID, nodeName string) identity {
 	return identity{FormatVersion, clusterID, nodeName, computeChecksum([]byte(clusterID + "\x00" + nodeName))}
 }
 
-// checkIdentity also raises an older format, which this release can read but
-// is about to leave, so that an older release refuses the directory.
-func checkIdentity(fileSystem FileSystem, path string, expected identity) error {
+// checkIdentity returns the format of a directory that belongs to expected.
+func checkIdentity(fileSystem FileSystem, path string, expected identity) (format int, err error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	contents, err := readPrefix(file, maxIdentityBytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var stored identity
 	err = json.Unmarshal(contents, &stored)
-	isOlder := 0 < stored.Format && stored.Format < FormatVersion
-	if isOlder {
-		stored.Format = FormatVersion
-	}
+	format, stored.Format = stored.Format, FormatVersion
 	switch {
-	case stored.Format > FormatVersion:
-		return fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, stored.Format, FormatVersion)
-	case err != nil || stored != newIdentity(stored.ClusterID, stored.NodeName):
-		return fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
+	case format > FormatVersion:
+		return 0, fmt.Errorf("%w: it has format %d and this release supports up to %d; upgrade roamkv", ErrNewerFormat, format, FormatVersion)
+	case err != nil || format <= 0 || stored != newIdentity(stored.ClusterID, stored.NodeName):
+		return 0, fmt.Errorf("%w in %s", ErrCorrupt, identityFileName)
+	case format < OldestFormatVersion:
+		return 0, fmt.Errorf("it has format %d and this release supports %d to %d", format, OldestFormatVersion, FormatVersion)
 	case stored != expected:
-		return fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
+		return 0, fmt.Errorf("%w: it has node %q of cluster %q, but this is node %q of cluster %q",
 			ErrWrongOwner, stored.NodeName, stored.ClusterID, expected.NodeName, expected.ClusterID)
-	case isOlder:
-		return writeIdentity(fileSystem, path, expected)
 	}
 	// The directory may be a fresh copy, and losing this file would discard both logs (R1).
-	return file.Sync()
+	return format, file.Sync()
 }
 
 func writeIdentity(fileSystem FileSystem, path string, owner identity) error {

@@ -1,12 +1,18 @@
 #!/bin/sh
-# Writes the fixture of the present disk format, format-N.tar.gz.
+# Usage: generate.sh COMMIT
+# Writes format-N.tar.gz with the code of COMMIT, whose data directories have format N.
 set -eu
-cd "$(dirname "$0")/.."
-temporary=$(mktemp -d)
-trap 'rm -rf "$temporary"' EXIT
+commit=${1:?usage: generate.sh COMMIT}
+cd "$(dirname "$0")"
+testdata=$(pwd)
+checkout=$(mktemp -d)
+trap 'rm -rf "$checkout"' EXIT
+git -C ../../.. archive "$commit" | tar -x -C "$checkout"
+cd "$checkout/internal"
+rm compatibility/*_test.go
+cp "$testdata/../fixture_test.go" compatibility/
 
-# The fixture's request id must outlive the retry window, so build with one of 100 years.
-config=$(cd ../ownership && pwd)/config.go
-sed -E 's/(RetryWindow: +).*,/\1100 * 365 * 24 * time.Hour,/' "$config" >"$temporary/config.go"
-printf '{"Replace": {"%s": "%s"}}' "$config" "$temporary/config.go" >"$temporary/overlay.json"
-go test -overlay "$temporary/overlay.json" -tags fixture -run TestGenerateFixture -count 1 .
+# Request ids and the generation of a tombstone must outlive the fixture, so both last 100 years.
+sed -E -i.original 's/((RetryWindow|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' ownership/config.go
+format=$(sed -nE 's/^(const |	)FormatVersion = ([0-9]+)$/\2/p' storage/identity.go)
+go test ./compatibility -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"
