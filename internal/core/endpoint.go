@@ -14,12 +14,14 @@ type frameWriter struct {
 	buffer []byte
 }
 
-func (w *frameWriter) write(host Host, address string, lane wire.Lane, header wire.Header, message wire.Message) {
+func (w *frameWriter) write(host Host, address string, lane wire.Lane, header wire.Header, message wire.Message) (frameBytes int) {
 	w.buffer = wire.AppendFrame(w.buffer[:0], header, message)
 	host.Send(address, lane, w.buffer)
+	frameBytes = len(w.buffer)
 	if cap(w.buffer) > maxRetainedBufferBytes {
 		w.buffer = nil
 	}
+	return frameBytes
 }
 
 // endpoint applies M1 for the layers under one mutex. It has its own view, so
@@ -44,18 +46,18 @@ func (e *endpoint) admit(header wire.Header) bool {
 	return true
 }
 
-// send sends message unless to has been expelled. If expectsAnswer is set,
-// the peer monitor watches the receiver until it sends any frame.
-func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, message wire.Message, expectsAnswer bool) {
-	receiver := e.view.peers[to]
+// send sends message unless to has been expelled, in which case receiver is nil. If
+// expectsAnswer is set, the peer monitor watches the receiver until it sends any frame.
+func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, message wire.Message, expectsAnswer bool) (receiver *peer, frameBytes int) {
+	receiver = e.view.peers[to]
 	if receiver == nil {
-		return
+		return nil, 0
 	}
 	if expectsAnswer {
 		receiver.expectFrame(e.view.clusterMap)
 	}
 	header := wire.Header{From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
-	e.writer.write(host, receiver.address, lane, header, message)
+	return receiver, e.writer.write(host, receiver.address, lane, header, message)
 }
 
 // getSelf returns the incarnation of the endpoint's layers, or 0 for none.

@@ -17,6 +17,8 @@ type ping struct {
 	// Lane carries the ping and its reply.
 	Lane    wire.Lane
 	IsReply bool
+	// SentAt is the sender's monotonic time if the ping is a probe. A reply repeats it.
+	SentAt time.Duration
 }
 
 // Kind implements wire.Message.
@@ -26,6 +28,7 @@ func (*ping) Kind() wire.Kind { return pingKind }
 func (p *ping) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Lane)
 	wire.Bool(c, &p.IsReply)
+	wire.Int(c, &p.SentAt)
 	if p.Lane >= wire.LaneCount {
 		c.Fail("ping has lane %d, expected less than %d", p.Lane, wire.LaneCount)
 	}
@@ -42,6 +45,7 @@ type peer struct {
 	unansweredCount atomic.Int64
 	// wasHeard is set by the first frame from the peer.
 	wasHeard atomic.Bool
+	flow     flow
 }
 
 // expectFrame counts a frame that needs an answer. In a large cluster a pair
@@ -155,9 +159,12 @@ func (c *Core) receivePing(fromAddress string, header wire.Header, message *ping
 	}
 	if sender := current.peers[clustermap.Incarnation(header.From)]; sender != nil {
 		sender.recordFrame()
+		if message.IsReply {
+			sender.flow.recordReply(message.SentAt)
+		}
 	}
 	if !message.IsReply {
 		reply := wire.Header{From: header.To, To: header.From, Epoch: current.getEpoch()}
-		c.host.Send(fromAddress, message.Lane, wire.AppendFrame(nil, reply, &ping{Lane: message.Lane, IsReply: true}))
+		c.host.Send(fromAddress, message.Lane, wire.AppendFrame(nil, reply, &ping{Lane: message.Lane, IsReply: true, SentAt: message.SentAt}))
 	}
 }

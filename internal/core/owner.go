@@ -14,7 +14,11 @@ import (
 
 // ownerPlane is the ownership layer and the owner's side of replication.
 type ownerPlane struct {
-	mutex sync.Mutex
+	// Callers lock callerMutex before mutex, so that at most one of them contends
+	// with the node's own goroutines. An acknowledgement would otherwise wait
+	// behind thousands of new requests (B1).
+	callerMutex sync.Mutex
+	mutex       sync.Mutex
 	endpoint
 	// layer and client are nil while the node is not a member.
 	layer  *ownership.Layer
@@ -25,6 +29,16 @@ type ownerPlane struct {
 	// send to it meanwhile counts as a reply, which needs no answer.
 	sender  clustermap.Incarnation
 	waiting []waitingRequest
+}
+
+func (p *ownerPlane) lockAsCaller() {
+	p.callerMutex.Lock()
+	p.mutex.Lock()
+}
+
+func (p *ownerPlane) unlockAsCaller() {
+	p.mutex.Unlock()
+	p.callerMutex.Unlock()
 }
 
 func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
@@ -95,8 +109,8 @@ func (c *Core) installInOwner(next *view) {
 func (c *Core) startOwner(first *view) {
 	owner := &c.owner
 	owner.view = first
-	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, c})
-	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, &ownershipHost{c.host, c, first.self}, owner.client)
+	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c}})
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, &ownershipHost{c.host, flowControl{c}, first.self}, owner.client)
 	owner.client.SetListener(owner.layer)
 	if c.isDraining.Load() {
 		owner.layer.Drain(0)
@@ -106,28 +120,26 @@ func (c *Core) startOwner(first *view) {
 	}
 }
 
-// clientHost implements replication.Sender under the owner mutex.
+// clientHost implements replication.ClientHost under the owner mutex.
 type clientHost struct {
 	clock.Clock
-	core *Core
+	flowControl
 }
 
 func (h *clientHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
-	owner := &h.core.owner
-	owner.send(h.core.host, to, lane, message, to != owner.sender && lane != wire.BackgroundLane)
+	h.send(to, lane, message)
 }
 
 // ownershipHost implements ownership.Host for one incarnation, so that the
 // lease of a later one never validates its records.
 type ownershipHost struct {
 	clock.Clock
-	core *Core
+	flowControl
 	self clustermap.Incarnation
 }
 
 func (h *ownershipHost) Send(to clustermap.Incarnation, message wire.Message) {
-	owner := &h.core.owner
-	owner.send(h.core.host, to, wire.DataLane, message, to != owner.sender)
+	h.send(to, wire.DataLane, message)
 }
 
 func (h *ownershipHost) HasLease(now clock.Instant) bool { return h.core.hasLease(h.self, now) }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,17 +26,14 @@ type waitingRequest struct {
 // Submit starts request. While the node is not a member, the request waits up
 // to its timeout, and its Timeout field is then reduced by the wait.
 func (c *Core) Submit(request *ownership.Request) {
-	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
+	c.owner.lockAsCaller()
+	defer c.owner.unlockAsCaller()
 	c.submitLocked(request)
 }
 
 func (c *Core) submitLocked(request *ownership.Request) {
 	owner := &c.owner
 	switch {
-	case owner.layer != nil && c.isOverloadedFor(request):
-		owner.layer.CountRefusal()
-		failRequest(request, errOverloaded)
 	case owner.layer != nil && request.IsRestore == owner.awaitsRestore():
 		owner.layer.Submit(request)
 	case owner.layer != nil && request.IsRestore:
@@ -53,7 +49,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 	case len(owner.waiting) >= c.config.MaxWaitingRequests:
 		failRequest(request, owner.getWaitError())
 	default:
-		timeout := cmp.Or(request.Timeout, c.config.Ownership.RequestTimeout)
+		timeout := c.config.Ownership.GetTimeout(request)
 		owner.waiting = append(owner.waiting, waitingRequest{request, c.host.Now().Monotonic + timeout})
 	}
 }
@@ -61,8 +57,8 @@ func (c *Core) submitLocked(request *ownership.Request) {
 // Cancel completes request now, unless it has completed already.
 func (c *Core) Cancel(request *ownership.Request) {
 	owner := &c.owner
-	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
+	owner.lockAsCaller()
+	defer owner.unlockAsCaller()
 	index := slices.IndexFunc(owner.waiting, func(waiting waitingRequest) bool { return waiting.request == request })
 	if index >= 0 {
 		owner.waiting = slices.Delete(owner.waiting, index, index+1)
@@ -118,11 +114,11 @@ func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
 // Scan reads the page of a partition's keys that follows afterKey, and moves no
 // record. done must not block or call the Core.
 func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(replication.ScanPage, error)) {
-	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
+	c.owner.lockAsCaller()
+	defer c.owner.unlockAsCaller()
 	if c.owner.client == nil || c.owner.awaitsRestore() {
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return
 	}
-	c.owner.client.Scan(partition, afterKey, withValues, timeout, done)
+	c.owner.client.Scan(partition, afterKey, withValues, min(timeout, ownership.MaxDuration), done)
 }

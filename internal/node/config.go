@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/core"
+	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 const defaultDrainPeriod = 5 * time.Second
@@ -35,9 +36,10 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	membership.Logger = c.Logger
 
+	const maxDuration = ownership.MaxDuration
 	ownership := &config.Ownership
-	ownership.RequestTimeout = cmp.Or(c.Timeout, ownership.RequestTimeout)
-	ownership.IdleTimeout = cmp.Or(c.IdleRelease, ownership.IdleTimeout)
+	ownership.RequestTimeout = min(cmp.Or(c.Timeout, ownership.RequestTimeout), maxDuration)
+	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
 	ownership.MaxKeyBytes = cmp.Or(c.MaxKeyBytes, ownership.MaxKeyBytes)
 	ownership.MaxRecordBytes = cmp.Or(c.MaxRecordBytes, ownership.MaxRecordBytes)

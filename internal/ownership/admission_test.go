@@ -1,7 +1,9 @@
 package ownership
 
 import (
+	"math"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,31 +28,114 @@ func (c *testCluster) acquireKeys(count int) {
 	}
 }
 
-func TestLoadsArePacedAndHandoversBypassThem(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 2 })
-	c.acquire(nodeB)
-	c.nodes[nodeA].isQuorumBlocked = true
+// submitIncrement submits an increment of key at nodeB.
+func (c *testCluster) submitIncrement(key string, timeout time.Duration) *testRequest {
+	return c.submit(nodeB, Request{Key: key, Timeout: timeout, Operations: []record.Operation{record.Increment(1)}})
+}
 
-	acquires := c.submitAcquires(10, Request{})
+func TestWaitingWritesOfOneKeyShareOneCommit(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 2 })
+	c.acquireKeys(4)
+	commitCount := c.nodes[nodeB].Stats().Commits
+	var writes []*testRequest
+	for index := range 40 {
+		writes = append(writes, c.submitIncrement(strconv.Itoa(index%4), 0))
+	}
+	require.Len(t, c.nodes[nodeB].quorumCalls, 2)
+
 	c.runUntilIdle()
 
-	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
-	c.acquire(nodeA)
-	c.nodes[nodeA].isQuorumBlocked = false
+	for index, write := range writes {
+		require.EqualValues(t, index/4+1, c.requireSuccess(write).Results[0].Number)
+	}
+	require.EqualValues(t, 2+4, c.nodes[nodeB].Stats().Commits-commitCount)
+}
+
+func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquireKeys(2)
+	for range 200 {
+		c.submitIncrement("0", 0)
+		c.tick(80 * time.Millisecond)
+		c.runUntilIdle()
+	}
+	c.submitIncrement("0", 0)
+	short, long := c.submitIncrement("1", 100*time.Millisecond), c.submitIncrement("1", time.Second)
+
+	c.tick(80 * time.Millisecond)
 	c.runUntilIdle()
-	for _, acquire := range acquires {
-		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
+
+	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
+	require.False(t, short.isDone, "an early refusal would only be retried sooner")
+	c.tick(20 * time.Millisecond)
+	require.ErrorIs(t, short.Err, ErrUnavailable)
+}
+
+func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquireKeys(2)
+	c.submitIncrement("0", 0)
+	c.submitIncrement("1", 0)
+
+	acquire := c.submit(nodeB, Request{Action: Acquire})
+
+	require.Equal(t, 1, acquire.AttemptCount)
+}
+
+func TestLargeRecordRunsFewOperationsForEachCommit(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeB, record.SetField("padding", strings.Repeat("x", 1<<19)))
+	var writes []*testRequest
+	for range 100 {
+		writes = append(writes, c.submit(nodeB, makeRequest(record.IncrementField("count", 1))))
+	}
+	require.EqualValues(t, 1+1+4, c.nodes[nodeB].Stats().LocalOperations)
+
+	c.runUntilIdle()
+
+	for index, write := range writes {
+		require.EqualValues(t, index+1, c.requireSuccess(write).Results[0].Number)
 	}
 }
 
-func TestLargeBacklogWidensTheLoadWindow(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 1 })
-	c.nodes[nodeA].isQuorumBlocked = true
+func TestLookupWaitsForCongestedHome(t *testing.T) {
+	c := newTestCluster(t)
+	sent := c.submit(nodeA, Request{Action: Acquire, Key: "sent"})
+	c.congested = homeNode
+	waiting := c.submit(nodeA, Request{Action: Acquire, Key: "waiting"})
+	for range 3 {
+		c.tick(time.Second)
+	}
+	require.Len(t, c.packets, 1)
 
-	c.submitAcquires(400, Request{})
+	c.congested = 0
+	c.runUntilIdle()
+	c.runFor(10 * time.Millisecond)
+
+	require.Equal(t, 1, c.requireSuccess(sent).AttemptCount)
+	require.Equal(t, 1, c.requireSuccess(waiting).AttemptCount)
+}
+
+func TestForwardsAreBounded(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	var writes []*testRequest
+	for index := range 10 {
+		writes = append(writes, c.submitIncrement(strconv.Itoa(index), 0))
+	}
+	require.Len(t, c.packets, 2)
+
 	c.runUntilIdle()
 
-	require.Len(t, c.nodes[nodeA].quorumCalls, 10)
+	for _, write := range writes {
+		c.requireSuccess(write)
+	}
+}
+
+func TestMaximumTimeoutDoesNotOverflow(t *testing.T) {
+	c := newTestCluster(t)
+	write := c.submitIncrement(testKey, math.MaxInt64)
+	c.runFor(20 * time.Millisecond)
+	c.requireSuccess(write)
 }
 
 func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
@@ -67,41 +152,63 @@ func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
 	}
 }
 
-func TestBlockedLoadsGiveUpTheirSlots(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 2 })
+func TestBlockedLoadsGiveUpTheirSlotsEverMoreSlowly(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.nodes[nodeA].isQuorumBlocked = true
 	c.submitAcquires(10, Request{})
 	c.runUntilIdle()
 
-	c.tick(DefaultConfig().CommitSlotTimeout)
+	for _, expectedCount := range []int{4, 4, 6, 6, 6, 6, 8} {
+		c.tick(DefaultConfig().MinSlotTimeout)
+		c.runUntilIdle()
+		require.Len(t, c.nodes[nodeA].quorumCalls, expectedCount)
+	}
+}
 
-	require.Len(t, c.nodes[nodeA].quorumCalls, 4)
+// submitLateAcquires returns acquires that are granted after their slots have
+// expired, as after the crash of an owner.
+func (c *testCluster) submitLateAcquires(count int) []*testRequest {
+	c.nodes[nodeA].isQuorumBlocked = true
+	acquires := c.submitAcquires(count, Request{})
+	c.tick(DefaultConfig().MinSlotTimeout)
+	c.runUntilIdle()
+	c.nodes[nodeA].isQuorumBlocked = false
+	return acquires
+}
+
+func TestLoadsOfLateGrantsArePaced(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 2 })
+	acquires := c.submitLateAcquires(10)
+	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
+
+	c.runUntilIdle()
+
+	for _, acquire := range acquires {
+		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
+	}
 }
 
 func TestLoadIsDroppedIfNobodyWaitsForIt(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentLoads = 1 })
-	c.nodes[nodeA].isQuorumBlocked = true
-	acquires := c.submitAcquires(2, Request{})
-	c.runUntilIdle()
+	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 1 })
+	acquires := c.submitLateAcquires(2)
 
 	c.nodes[nodeA].Cancel(&acquires[1].Request)
-	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
 
 	require.NotContains(t, c.stored, "1")
 	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
 }
 
-func TestFirstWritesArePacedAndHoldBackLookups(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentAcquires, config.MaxConcurrentFirstWrites = 2, 1 })
+func TestTakeoverHoldsItsSlotUntilItsFirstCommit(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.acquireKeys(5)
 	c.nodes[nodeA].isQuorumBlocked = true
 
 	acquires := c.submitAcquires(5, Request{Generation: 1})
 	c.runUntilIdle()
 
-	require.Len(t, c.nodes[nodeA].quorumCalls, 1)
-	require.Equal(t, uint64(3), c.nodes[nodeA].Stats().Lookups)
+	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
+	require.Equal(t, uint64(2), c.nodes[nodeA].Stats().Lookups)
 	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
 	for _, acquire := range acquires {
@@ -110,14 +217,14 @@ func TestFirstWritesArePacedAndHoldBackLookups(t *testing.T) {
 }
 
 func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentAcquires = 2 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	c.acquireKeys(2)
 	c.execute(nodeC, record.Set("value", 0))
 	displaced := c.submitAcquires(2, Request{})
 	c.intercept(kindTransfer)
 	c.intercept(kindTransfer)
 
-	c.tick(DefaultConfig().AcquireSlotTimeout)
+	c.tick(DefaultConfig().MinSlotTimeout)
 	c.acquire(nodeA)
 
 	c.tick(600 * time.Millisecond)
@@ -126,16 +233,6 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 	for _, acquire := range displaced {
 		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
 	}
-}
-
-func TestAcquireNearItsTimeoutIsNotSent(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxConcurrentAcquires = 1 })
-	acquires := c.submitAcquires(2, Request{Timeout: 100 * time.Millisecond})
-
-	c.tick(90 * time.Millisecond)
-
-	require.ErrorIs(t, acquires[1].Err, ErrUnavailable)
-	require.Equal(t, uint64(1), c.nodes[nodeA].Stats().Lookups)
 }
 
 func TestNewestGenerationIsServedFirst(t *testing.T) {

@@ -1,6 +1,11 @@
 package ownership
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
 
 // RecordBytesLimit is the highest valid Config.MaxRecordBytes. A record, with
 // the results that it remembers, must fit in one frame.
@@ -48,18 +53,17 @@ type Config struct {
 	// not exist remembers its generation.
 	GenerationRetention time.Duration
 
-	// MaxPendingRequests bounds the requests in progress. Requests through a
-	// handle may use twice as many, so that existing sessions come first.
-	MaxPendingRequests int
-	// These bound each stage of the takeovers in flight. The rest wait locally,
-	// so that they build no queue in front of other traffic. See admission.go.
-	MaxConcurrentAcquires    int
-	MaxConcurrentLoads       int
-	MaxConcurrentFirstWrites int
-	// A lookup stops counting towards its limit after AcquireSlotTimeout, and a
-	// load or write after CommitSlotTimeout.
-	AcquireSlotTimeout time.Duration
-	CommitSlotTimeout  time.Duration
+	// These are the windows of admission.go: the writes in flight for this node's
+	// callers, its acquires and likewise its forwards, and all other loads and writes.
+	MaxLocalWrites  int
+	MaxLookups      int
+	MaxOtherCommits int
+	// These bound the time after which slow work leaves its window.
+	MinSlotTimeout time.Duration
+	MaxSlotTimeout time.Duration
+	// MaxBytesPerCommit bounds the size of a record times the operations that run on
+	// it for one write. Later ones wait, so that other records get the processor.
+	MaxBytesPerCommit int
 	// MaxQueuedBytes bounds the lookups that wait at this node as a home.
 	MaxQueuedBytes int
 	// MaxBatchCalls and MaxBatchBytes bound a forwarded batch and its reply.
@@ -110,16 +114,16 @@ func DefaultConfig() Config {
 		MaxBatchReceiptBytes:   1 << 20,
 		GenerationRetention:    10 * time.Minute,
 
-		MaxPendingRequests:       1 << 15,
-		MaxConcurrentAcquires:    512,
-		MaxConcurrentLoads:       128,
-		MaxConcurrentFirstWrites: 256,
-		AcquireSlotTimeout:       30 * time.Millisecond,
-		CommitSlotTimeout:        100 * time.Millisecond,
-		MaxQueuedBytes:           64 << 20,
-		MaxBatchCalls:            1024,
-		MaxBatchBytes:            1 << 20,
-		MaxKeysPerMessage:        1024,
+		MaxLocalWrites:    512,
+		MaxLookups:        256,
+		MaxOtherCommits:   512,
+		MinSlotTimeout:    30 * time.Millisecond,
+		MaxSlotTimeout:    2 * time.Second,
+		MaxBytesPerCommit: 2 << 20,
+		MaxQueuedBytes:    64 << 20,
+		MaxBatchCalls:     1024,
+		MaxBatchBytes:     1 << 20,
+		MaxKeysPerMessage: 1024,
 
 		Damping: DampingConfig{
 			FreeMoves:     4,
@@ -131,6 +135,15 @@ func DefaultConfig() Config {
 	}
 }
 
+// MaxDuration stands for any longer timeout or period, so that adding a few to
+// a clock reading cannot overflow.
+const MaxDuration = 10 * 365 * 24 * time.Hour
+
+// GetTimeout returns the time after which request fails.
+func (c *Config) GetTimeout(request *Request) time.Duration {
+	return min(cmp.Or(request.Timeout, c.RequestTimeout), MaxDuration)
+}
+
 // maxRequestBytes bounds the operations of one request. A compare-and-swap
 // carries two values.
 func (c *Config) maxRequestBytes() int {
@@ -140,13 +153,16 @@ func (c *Config) maxRequestBytes() int {
 
 // retryTimer schedules retransmissions with exponential back-off.
 type retryTimer struct {
-	dueAt    time.Duration
-	interval time.Duration
+	sentAt, dueAt time.Duration
+	interval      time.Duration
 }
 
 func (t *retryTimer) schedule(now time.Duration, config *Config) {
 	t.interval = min(max(2*t.interval, config.RetryInterval), config.MaxRetryInterval)
-	t.dueAt = now + t.interval
+	t.sentAt, t.dueAt = now, now+t.interval
 }
 
-func (t *retryTimer) isDue(now time.Duration) bool { return now >= t.dueAt }
+// isDue is false while the message may still be in the queue to its receiver (B4).
+func (t *retryTimer) isDue(now time.Duration, host Host, receiver clustermap.Incarnation) bool {
+	return t.interval == 0 || now >= t.dueAt && host.HasDrained(receiver, t.sentAt)
+}

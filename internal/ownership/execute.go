@@ -118,6 +118,8 @@ func (w *work) raiseGeneration(request *Request) error {
 
 // applyOperations computes the next record without installing it.
 func (l *Layer) applyOperations(w *work, operations []record.Operation, results []record.Result) (record.Record, bool, status) {
+	const fixedCostBytes = 512
+	w.processedBytes += len(operations) * (fixedCostBytes + len(w.latest.record))
 	next, isChanged := record.Apply(w.latest.record, operations, l.makeContext(w), results)
 	if len(next) > len(w.latest.record) && l.isMemoryFull() {
 		l.stats.Refusals++

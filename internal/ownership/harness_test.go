@@ -40,6 +40,8 @@ type testCluster struct {
 	packets    []packet
 	// stored stands in for the voters.
 	stored map[string]versioned.Copy
+	// congested is the node that answers no probe, or 0.
+	congested clustermap.Incarnation
 }
 
 type testNode struct {
@@ -59,7 +61,7 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 		option(&config)
 	}
 	c := &testCluster{
-		t: t, now: clock.Instant{Monotonic: time.Hour, Wall: 500000 * time.Hour},
+		t: t, now: clock.Instant{Monotonic: time.Hour, Wall: 500000 * time.Hour, Cluster: 500000 * time.Hour},
 		clusterMap: clustermap.New(clustermap.Settings{PartitionCount: 1, FirstHomeTerm: 1}),
 		nodes:      map[clustermap.Incarnation]*testNode{}, stored: map[string]versioned.Copy{},
 	}
@@ -90,6 +92,12 @@ type testHost struct {
 
 func (h testHost) Now() clock.Instant          { return h.node.cluster.now }
 func (h testHost) HasLease(clock.Instant) bool { return h.node.hasLease }
+func (h testHost) IsCongested(peer clustermap.Incarnation) bool {
+	return h.node.cluster.congested == peer
+}
+func (h testHost) HasDrained(peer clustermap.Incarnation, _ time.Duration) bool {
+	return !h.IsCongested(peer)
+}
 func (h testHost) Send(to clustermap.Incarnation, message wire.Message) {
 	c := h.node.cluster
 	c.packets = append(c.packets, packet{h.self, to, message.Kind(), wire.Append(nil, message)})
@@ -110,11 +118,12 @@ func (r testReplicator) enqueue(key string, sequence uint64, accept func()) {
 	})
 }
 
-func (r testReplicator) Overwrite(key string, _, copied versioned.Copy) {
+func (r testReplicator) Overwrite(key string, _, copied versioned.Copy) int {
 	r.enqueue(key, copied.Version.Sequence, func() {
 		r.node.cluster.stored[key] = copied
 		r.node.OnCommitted(key, copied.Version)
 	})
+	return len(copied.Value)
 }
 
 func (r testReplicator) Load(key string, sequence uint64) {

@@ -165,6 +165,8 @@ func (l *Layer) serveLookup(d *directory, request waitingLookup) {
 		sequence := d.allocateSequence()
 		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
 		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
+	case message.Purpose == purposeForward && l.host.IsCongested(current.owner):
+		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictOverloaded})
 	case message.Purpose == purposeForward:
 		l.host.Send(current.owner, &relay{
 			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Serial: l.allocateID(), Batch: message.Batch,
@@ -192,7 +194,7 @@ func (l *Layer) sendTransfer(pending *pendingTransfer) {
 
 func (l *Layer) retransmitTransfers() {
 	for _, pending := range l.transfers {
-		if pending.timer.isDue(l.now.Monotonic) {
+		if pending.timer.isDue(l.now.Monotonic, l.host, pending.owner) {
 			l.sendTransfer(pending)
 		}
 	}

@@ -29,12 +29,17 @@ type Host interface {
 	Send(to clustermap.Incarnation, message wire.Message)
 	// HasLease reports whether the lease is valid at now. It takes no lock.
 	HasLease(now clock.Instant) bool
+	// HasDrained reports whether peer has handled or lost every message that was
+	// sent to it up to sentAt. If that is not known, the host finds out (B4).
+	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
+	// IsCongested reports whether messages to peer wait in a long queue (B5).
+	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // Replicator commits and loads records. It answers later, through the layer's
 // OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
 type Replicator interface {
-	Overwrite(key string, base, copied versioned.Copy)
+	Overwrite(key string, base, copied versioned.Copy) (sentBytes int)
 	Load(key string, sequence uint64)
 	Confirm(key string, sequence, id uint64)
 	Cancel(key string)
@@ -63,6 +68,8 @@ type Layer struct {
 	originSet indexedSet[*origin]
 	locates   map[uint64]*task
 	admission admission
+	// batchedEntry sends no write until all of its waiting tasks have run.
+	batchedEntry *entry
 
 	// Home.
 	directories  map[clustermap.PartitionID]*directory
@@ -92,6 +99,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		clusterMap:      clustermap.New(clusterMap.Settings),
 		host:            host,
 		replicator:      replicator,
+		admission:       newAdmission(&config),
 		origins:         map[string]*origin{},
 		locates:         map[uint64]*task{},
 		directories:     map[clustermap.PartitionID]*directory{},
@@ -182,6 +190,7 @@ func (l *Layer) Tick() {
 	if !l.begin() {
 		return
 	}
+	l.expireSlots()
 	// Visiting every request costs a tenth of a core at 12,000 of them, just when
 	// the node is overloaded. Their timeouts then fire a few ticks late instead.
 	const maxVisitsPerTick = 4096
@@ -196,7 +205,7 @@ func (l *Layer) Tick() {
 	l.auditDirectories()
 	l.sweepEntries()
 	l.tickDrain()
-	l.tickAdmission()
+	l.admitWaitingWork()
 }
 
 // Close ends every handle and request, because the incarnation has ended (M5).

@@ -24,17 +24,16 @@ func TestOversizeRequestIsRefused(t *testing.T) {
 }
 
 func TestExistingSessionsComeFirst(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxPendingRequests, config.MaxConcurrentAcquires = 4, 2 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	handle := c.acquire(nodeA)
 	var acquires []*testRequest
 	for index := range 5 {
 		acquires = append(acquires, c.submit(nodeA, Request{Action: Acquire, Key: strconv.Itoa(index)}))
 	}
 	require.Len(t, c.packets, 2)
-	require.ErrorIs(t, acquires[4].Err, ErrUnavailable)
 
 	c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Increment(1))))
-	for _, acquire := range acquires[:4] {
+	for _, acquire := range acquires {
 		c.requireSuccess(acquire)
 	}
 }

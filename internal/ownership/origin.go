@@ -9,8 +9,8 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// origin holds the local requests for one key that need a lookup, and those
-// submitted behind them. It has at most one outstanding lookup (O5).
+// origin holds the local requests for one key that need a lookup or wait for a
+// slot, and those submitted behind them. It has at most one outstanding lookup (O5).
 type origin struct {
 	setIndex
 	key   string
@@ -38,6 +38,16 @@ type origin struct {
 	deferred []wire.Message
 
 	slot slot
+	// waitsIn is the queue in which the key waits for a slot, or nil.
+	waitsIn *admissionQueue[*origin]
+}
+
+// dropCompletedTasks trims the head of the queue, and reports whether a task is left.
+func (o *origin) dropCompletedTasks() bool {
+	for len(o.queue) > 0 && o.queue[0].isDone() {
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+	return len(o.queue) > 0
 }
 
 func (l *Layer) addOrigin(key string) *origin {
@@ -49,7 +59,11 @@ func (l *Layer) addOrigin(key string) *origin {
 
 // advanceOrigin starts what o can do next, and removes o if nothing is left.
 func (l *Layer) advanceOrigin(o *origin) {
-	if o.lookupID != 0 || l.now.Monotonic < o.pausedUntil {
+	if o.lookupID != 0 {
+		return
+	}
+	if l.now.Monotonic < o.pausedUntil {
+		o.slot.release()
 		return
 	}
 	if o.forward != nil {
@@ -59,22 +73,23 @@ func (l *Layer) advanceOrigin(o *origin) {
 		}
 		o.forward = nil
 	}
-	for len(o.queue) > 0 && (o.queue[0].isDone() || l.runWithoutLookup(o.queue[0])) {
-		o.queue[0], o.queue = nil, o.queue[1:]
-	}
 	switch {
+	case !l.runLocalTasks(o):
 	case len(o.queue) == 0:
-		o.slot.isWaiting = false
+		o.waitsIn = nil
+		o.slot.release()
 		delete(l.origins, o.key)
 		l.originSet.remove(o)
 	case l.findPartition(o.key).Home == 0:
 		// Nothing is sent, so a request that times out was certainly not applied.
+		o.slot.release()
 	case o.queue[0].request.Action == Acquire:
-		if l.reserveAcquireSlot(o) {
+		if l.admitLookup(o, &l.admission.acquires) {
 			o.acquirer = o.queue[0]
 			o.acquirer.request.AttemptCount++
 			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: o.acquirer.request.Generation})
 		}
+	case o.queue[0].request.Turn != EndTurn && !l.admitLookup(o, &l.admission.forwards):
 	case o.isOffered:
 		o.isOffered = false
 		l.sendLookup(o, &lookup{Purpose: purposeMove})
@@ -83,8 +98,28 @@ func (l *Layer) advanceOrigin(o *origin) {
 	}
 }
 
+// runLocalTasks starts the tasks at the head of the queue that need no lookup,
+// with one commit for all. It returns false if they must wait for a slot.
+func (l *Layer) runLocalTasks(o *origin) (isAdmitted bool) {
+	e := l.findServingEntry(o.key)
+	l.batchedEntry, isAdmitted = e, true
+	for o.dropCompletedTasks() {
+		isAdmitted = o.slot.window != nil || !l.needsLocalSlot(o.queue[0]) || l.admitOrigin(o, &l.admission.local)
+		if !isAdmitted || !l.runWithoutLookup(o.queue[0]) {
+			break
+		}
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+	l.batchedEntry = nil
+	if e != nil && e.work != nil {
+		l.advanceWork(e)
+	}
+	return isAdmitted
+}
+
 // sendLookup begins an attempt under a new id.
 func (l *Layer) sendLookup(o *origin, message *lookup) {
+	o.waitsIn = nil
 	o.lookupID, o.purpose, o.term = l.allocateID(), message.Purpose, l.findPartition(o.key).HomeTerm
 	if o.purpose == purposeAcquire {
 		// Most slow acquires wait for a dead owner's expulsion. A retry would
@@ -118,7 +153,6 @@ func (l *Layer) findOutstanding(key string, id uint64) *origin {
 func (l *Layer) endAttempt(o *origin) {
 	deferred := o.deferred
 	o.lookupID, o.deferred = 0, nil
-	o.slot.release()
 	l.advanceOrigin(o)
 	for _, message := range deferred {
 		switch message := message.(type) {
@@ -136,6 +170,7 @@ func (l *Layer) abandonAttempt(o *origin) {
 	if o.forward != nil {
 		o.forward.hasUnansweredAttempt = true
 	}
+	o.slot.release()
 	l.endAttempt(o)
 }
 
@@ -165,6 +200,9 @@ func (l *Layer) handleHandover(message *handover) {
 		l.startContention(e).recentMoves = message.RecentMoves
 	}
 	l.setCommitted(e, &message.Copy)
+	if o.purpose == purposeAcquire {
+		o.slot.moveTo(&l.startWork(e).slot)
+	}
 	l.acceptRecord(o, e)
 }
 
@@ -197,7 +235,10 @@ func (l *Layer) handleGrant(o *origin, sequence uint64) {
 	l.stats.Loads++
 	e := l.addEntry(o.key, sequence)
 	l.startWork(e).isLoading = true
-	l.admitLoad(e)
+	o.slot.moveTo(&e.work.slot)
+	if l.admitCommit(e) {
+		l.replicator.Load(e.key, e.sequence)
+	}
 	o.dissolveForward()
 	l.acceptRecord(o, e)
 }
@@ -267,13 +308,23 @@ func (l *Layer) tickOrigins() {
 	budget := l.config.MaxRetriesPerTick
 	l.originSet.visitAll(func(o *origin) {
 		switch {
-		case o.lookupID == 0 && o.slot.isWaiting:
+		case o.waitsIn != nil:
 		case o.lookupID == 0:
 			l.advanceOrigin(o)
-		case o.timer.isDue(l.now.Monotonic) && budget > 0:
+		case budget > 0 && l.isLookupOverdue(o):
 			budget--
 			o.queue = slices.DeleteFunc(o.queue, (*task).isDone)
 			l.abandonAttempt(o)
 		}
 	})
+}
+
+// isLookupOverdue is false while the lookup holds its slot, because it is then
+// no slower than many that succeed (B4).
+func (l *Layer) isLookupOverdue(o *origin) bool {
+	if o.slot.isHeld() || l.now.Monotonic < o.timer.dueAt {
+		return false
+	}
+	isAwaited := o.dropCompletedTasks() || o.forward != nil && o.forward.hasPendingTask()
+	return !isAwaited || o.timer.isDue(l.now.Monotonic, l.host, l.findPartition(o.key).Home)
 }

@@ -63,8 +63,12 @@ type work struct {
 	// acquirer is the task that will get the entry's handle.
 	acquirer *task
 	turn     turnState
-	// slot is held until the first commit after a load or a handover.
-	slot slot
+	// slot covers the load, write or confirmation in flight. isWaiting is set while
+	// the next one waits for it.
+	slot      slot
+	isWaiting bool
+	// processedBytes counts towards Config.MaxBytesPerCommit until latest is sent.
+	processedBytes int
 
 	// transfer, if not nil, is deferred or, with isLeaving, accepted.
 	transfer *transfer
@@ -97,7 +101,7 @@ func (l *Layer) endWork(e *entry) {
 	w := e.work
 	e.work = nil
 	l.workSet.remove(w)
-	w.slot.release()
+	w.slot.complete(l.now.Monotonic)
 	if len(l.freeWork) < maxFreeWork && max(cap(w.uncommitted), cap(w.committing)) <= maxFreeJobs {
 		*w = work{uncommitted: clearJobs(w.uncommitted), committing: clearJobs(w.committing)}
 		l.freeWork = append(l.freeWork, w)
@@ -127,7 +131,7 @@ func (l *Layer) runJob(e *entry, j job) {
 	if j.isAcquire() {
 		w.acquirer = j.task
 	}
-	if w.isLoading || !l.passesTurn(w, &j) {
+	if w.isLoading || !l.passesTurn(w, &j) || w.turn.holder == 0 && (len(w.queued) > 0 || l.isCommitFull(w)) {
 		w.enqueue(j)
 	} else {
 		l.executeJob(e, j)
@@ -146,10 +150,15 @@ func (w *work) enqueue(j job) {
 	w.queued = append(w.queued, j)
 }
 
-// runQueuedJobs runs jobs until one begins a turn.
+// isCommitFull reports whether further jobs must wait for the next write (B6).
+func (l *Layer) isCommitFull(w *work) bool {
+	return w.isDirty && w.processedBytes >= l.config.MaxBytesPerCommit
+}
+
+// runQueuedJobs runs jobs until one begins a turn or fills the commit.
 func (l *Layer) runQueuedJobs(e *entry) {
 	w := e.work
-	for len(w.queued) > 0 && !w.isLoading && w.turn.holder == 0 {
+	for len(w.queued) > 0 && !w.isLoading && w.turn.holder == 0 && !l.isCommitFull(w) {
 		j := w.queued[0]
 		w.queued[0], w.queued = job{}, w.queued[1:]
 		l.executeJob(e, j)
@@ -172,19 +181,23 @@ func (l *Layer) awaitCommit(e *entry, j job) {
 
 // advanceWork starts whatever e can do next. It may remove e.
 func (l *Layer) advanceWork(e *entry) {
+	if e == l.batchedEntry {
+		return
+	}
 	w := e.work
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
-	if w.isDirty && w.sent == nil && l.admitWrite(e) {
+	if w.isDirty && w.sent == nil && l.admitCommit(e) {
 		w.sentBuffer = l.encodeState(&w.latest)
-		w.sent, w.isDirty = &w.sentBuffer, false
+		w.sent, w.isDirty, w.processedBytes = &w.sentBuffer, false, 0
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
-		l.replicator.Overwrite(e.key, w.getBase(), *w.sent)
+		w.slot.setWeight(1 + l.replicator.Overwrite(e.key, w.getBase(), *w.sent)/slotBytes)
 	}
 	if len(w.unconfirmed) > 0 && len(w.confirming) == 0 {
 		w.confirming, w.unconfirmed, w.confirmID = w.unconfirmed, nil, l.allocateID()
 		l.stats.Confirmations++
+		l.countConfirmation(w)
 		l.replicator.Confirm(e.key, e.sequence, w.confirmID)
 	}
 	switch {
@@ -268,7 +281,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 		l.finishJob(w.entry, j)
 	}
 	w.sent, w.loaded, w.committing = nil, nil, clearJobs(w.committing)
-	w.slot.release()
+	w.slot.complete(l.now.Monotonic)
 	l.advanceWork(w.entry)
 	l.admitWaitingWork()
 }
@@ -292,7 +305,11 @@ func (l *Layer) OnConfirmed(key string, id uint64) {
 		l.finishJob(w.entry, j)
 	}
 	w.confirming = nil
+	if w.sent == nil {
+		w.slot.complete(l.now.Monotonic)
+	}
 	l.advanceWork(w.entry)
+	l.admitWaitingWork()
 }
 
 // OnSuperseded gives up a record that has a later owner.

@@ -136,7 +136,7 @@ func (l *Layer) sendDueReports() {
 	var message report
 	keyCount := 0
 	for index, pending := range l.reports {
-		if pending.timer.isDue(l.now.Monotonic) {
+		if pending.timer.isDue(l.now.Monotonic, l.host, pending.home) {
 			pending.timer.schedule(l.now.Monotonic, &l.config)
 			count := min(len(pending.claims), l.config.MaxKeysPerMessage)
 			message.Pages = append(message.Pages, reportPage{

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -32,10 +31,9 @@ func (l *Layer) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
-	timeout := cmp.Or(request.Timeout, l.config.RequestTimeout)
 	count := len(request.Operations)
 	request.Results = slices.Grow(request.Results[:0], count)[:count]
-	request.task = &task{request: request, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + timeout}
+	request.task = &task{request: request, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request)}
 	l.tasks.add(request.task)
 	l.dispatch(request.task)
 	l.admitWaitingWork()
@@ -62,14 +60,7 @@ func (l *Layer) admit(request *Request) error {
 	if err := l.checkSizes(request); err != nil {
 		return err
 	}
-	limit := l.config.MaxPendingRequests
-	if request.Token != 0 {
-		limit *= 2
-	}
 	switch {
-	case len(l.tasks) >= limit:
-		l.stats.Refusals++
-		return fmt.Errorf("%w: %d requests are pending", ErrUnavailable, len(l.tasks))
 	case request.Action != Acquire:
 		return nil
 	case l.drain != nil:
@@ -97,16 +88,17 @@ func (l *Layer) checkSizes(request *Request) error {
 	return nil
 }
 
-// dispatch runs t here if possible, and otherwise queues it for a lookup.
+// dispatch runs t here if possible, and otherwise queues it for a slot or a lookup.
 func (l *Layer) dispatch(t *task) {
 	key := t.request.Key
 	o := l.origins[key]
 	if o == nil {
-		if l.runWithoutLookup(t) {
+		if (l.admission.local.admitsAtOnce() || !l.needsLocalSlot(t)) && l.runWithoutLookup(t) {
 			return
 		}
 		o = l.addOrigin(key)
 	}
+	o.dropCompletedTasks()
 	if t.request.Turn == EndTurn {
 		o.queue = slices.Insert(o.queue, 0, t)
 		o.pausedUntil = 0
@@ -174,8 +166,18 @@ func (l *Layer) failTask(t *task, reason string) {
 		class = ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
 	}
-	l.completeTask(t, fmt.Errorf("%w: %s", class, reason))
+	l.completeTask(t, &taskError{class, reason})
 }
+
+// taskError formats its message on demand, because most are only retried.
+type taskError struct {
+	class  error
+	reason string
+}
+
+func (e *taskError) Error() string { return e.class.Error() + ": " + e.reason }
+
+func (e *taskError) Unwrap() error { return e.class }
 
 func (l *Layer) tickTasks() {
 	l.tasks.visitAll(func(t *task) {
@@ -183,7 +185,7 @@ func (l *Layer) tickTasks() {
 		case l.now.Monotonic >= t.deadline:
 			l.stats.Timeouts++
 			l.failTask(t, "the request timed out")
-		case t.locateID != 0 && t.locateTimer.isDue(l.now.Monotonic):
+		case t.locateID != 0 && t.locateTimer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
 			l.sendLocate(t)
 		}
 	})

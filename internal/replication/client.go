@@ -23,8 +23,8 @@ type ClientStats struct {
 	// Patches counts the writes sent as a patch, and RefusedPatches the replicas
 	// that then asked for the whole value (R11).
 	Patches, RefusedPatches uint64
-	// Deferrals counts the requests that waited for the congestion window.
-	Deferrals uint64
+	// SkippedCopies counts the third copies not sent because their voter was congested (B5).
+	SkippedCopies uint64
 	// StaleNumbers counts the refusals of an old configuration number (R2).
 	StaleNumbers uint64
 	// Outstanding is the number of requests in progress.
@@ -38,26 +38,27 @@ type Client struct {
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
-	sender     Sender
+	sender     ClientHost
 	listener   Listener
 
 	writesAndLoads map[string]*request
 	confirmations  map[string]*request
 	scans          map[uint64]*request
 	queue          requestQueue
-	window         congestionWindow
 	pool           requestPool
 	slowVoters     []slowVoter
 	lastScanID     uint64
 	closed         bool
 	stats          ClientStats
+	// meanLatency runs from a request's transmission to its quorum.
+	meanLatency time.Duration
 
 	// writeRequest is reused, because a message passed to Send escapes.
 	writeRequest WriteRequest
 }
 
 // NewClient returns the Client of one incarnation. Call SetListener next.
-func NewClient(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, sender Sender) *Client {
+func NewClient(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, sender ClientHost) *Client {
 	return &Client{
 		config:         config,
 		self:           self,
@@ -75,13 +76,16 @@ func (c *Client) SetListener(listener Listener) { c.listener = listener }
 // Overwrite sends copied to a write quorum (R3). It replaces an outstanding write
 // or load of key, so that only the latest version is retransmitted (R2). base is
 // the copy that copied follows, or the zero Copy; only what has changed since is
-// sent, if that is much less (R11).
-func (c *Client) Overwrite(key string, base, copied versioned.Copy) {
+// sent, if that is much less (R11). It returns about the size of the message.
+func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes int) {
 	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
+	sentBytes = len(copied.Value)
 	if !write.patch.IsZero() {
 		c.stats.Patches++
+		sentBytes = len(write.patch.Edits)
 	}
 	c.startKeyRequest(c.writesAndLoads, write)
+	return sentBytes
 }
 
 // Confirm asks a write quorum whether this node still owns key under sequence
@@ -103,52 +107,12 @@ func (c *Client) Cancel(key string) {
 func (c *Client) InstallMap(clusterMap *clustermap.Map) {
 	c.clusterMap = clusterMap
 	now := c.sender.Now().Monotonic
-	var overdue []*request
 	for _, outstanding := range c.queue {
-		switch {
-		case outstanding.number == clusterMap.Partitions[outstanding.partition].Number:
-		case outstanding.holdsSlot:
+		if outstanding.number != clusterMap.Partitions[outstanding.partition].Number {
 			c.beginAttempt(outstanding, now)
-		default:
-			overdue = append(overdue, outstanding)
 		}
 	}
 	heap.Init(&c.queue)
-	for _, outstanding := range overdue {
-		heap.Remove(&c.queue, outstanding.queueIndex)
-		c.sendOrEnqueue(outstanding, now)
-	}
-}
-
-// Tick retransmits overdue requests, with exponential back-off.
-func (c *Client) Tick() {
-	defer c.sendWaitingRequests()
-	if len(c.queue) == 0 {
-		return
-	}
-	now := c.sender.Now().Monotonic
-	for range c.config.MaxRetransmitsPerTick {
-		if len(c.queue) == 0 || c.queue[0].retransmitAt > now {
-			return
-		}
-		overdue := c.queue[0]
-		if overdue.kind == scanKind && overdue.scan.deadline <= now {
-			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
-			continue
-		}
-		switch lossDeadline := c.getLossDeadline(overdue); {
-		case overdue.spare != 0 && overdue.replied.voters != 0:
-			c.hedge(overdue, now)
-		case overdue.holdsSlot && now < lossDeadline:
-			overdue.retransmitAt = lossDeadline
-		default:
-			c.window.releaseSlot(overdue)
-			c.stats.Retransmissions++
-			overdue.spare, overdue.timeout = 0, min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
-			c.transmit(overdue, now)
-		}
-		heap.Fix(&c.queue, 0)
-	}
 }
 
 // Close cancels all requests and fails all scans. Later requests are ignored.
@@ -158,7 +122,7 @@ func (c *Client) Close() {
 	clear(c.confirmations)
 	clear(c.scans)
 	cancelled := c.queue
-	c.queue, c.window = nil, congestionWindow{}
+	c.queue = nil
 	for _, outstanding := range cancelled {
 		if outstanding.kind == scanKind {
 			outstanding.scan.done(ScanPage{}, ErrClosed)
@@ -169,7 +133,7 @@ func (c *Client) Close() {
 // Stats returns the current counters.
 func (c *Client) Stats() ClientStats {
 	stats := c.stats
-	stats.Outstanding = len(c.queue) + len(c.window.waiting)
+	stats.Outstanding = len(c.queue)
 	return stats
 }
 
@@ -193,7 +157,6 @@ func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *StaleNumber:
 		c.stats.StaleNumbers++
 	}
-	c.sendWaitingRequests()
 }
 
 func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgement *Acknowledgement) {
@@ -242,7 +205,7 @@ func (c *Client) handleSuperseded(refusal *Superseded) {
 // countReply adds a reply to the request's tally, and reports whether it was
 // new. A quorum consists of replies under one number (R2).
 func (c *Client) countReply(outstanding *request, from clustermap.Incarnation, number uint64) bool {
-	if outstanding.isWaiting || number != outstanding.number {
+	if number != outstanding.number {
 		return false
 	}
 	previous := outstanding.replied
@@ -273,7 +236,8 @@ func (c *Client) startKeyRequest(byKey map[string]*request, fields request) {
 func (c *Client) startRequest(fields request) *request {
 	started := c.pool.get()
 	*started = fields
-	c.sendOrEnqueue(started, c.sender.Now().Monotonic)
+	c.beginAttempt(started, c.sender.Now().Monotonic)
+	heap.Push(&c.queue, started)
 	return started
 }
 
@@ -287,12 +251,7 @@ func (c *Client) removeRequest(finished *request) {
 	case scanKind:
 		delete(c.scans, finished.id)
 	}
-	if finished.isWaiting {
-		c.window.dequeue(finished)
-	} else {
-		heap.Remove(&c.queue, finished.queueIndex)
-	}
-	c.window.releaseSlot(finished)
+	heap.Remove(&c.queue, finished.queueIndex)
 	c.pool.put(finished)
 }
 
@@ -301,7 +260,7 @@ func (c *Client) removeRequest(finished *request) {
 func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	outstanding.number = c.getConfiguration(outstanding).Number
 	outstanding.replied = tally{}
-	outstanding.timeout = c.config.RetransmitTimeout
+	outstanding.timeout, outstanding.retransmissions = c.config.RetransmitTimeout, nil
 	switch outstanding.kind {
 	case writeKind:
 		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
@@ -316,7 +275,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 // transmit sends a request and sets its retransmitAt. The caller restores the
 // order of the queue.
 func (c *Client) transmit(outstanding *request, now time.Duration) {
-	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.getRetransmitDelay()
+	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
 	lane := wire.DataLane
 	switch outstanding.kind {
 	case writeKind:
@@ -333,7 +292,7 @@ func (c *Client) transmit(outstanding *request, now time.Duration) {
 	}
 	if outstanding.spare != 0 && outstanding.kind == writeKind {
 		c.writeRequest.IsSpare = true
-		c.sender.Send(outstanding.spare, wire.BackgroundLane, &c.writeRequest)
+		c.sendSpareCopy(outstanding.spare, &c.writeRequest)
 	}
 }
 

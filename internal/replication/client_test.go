@@ -235,3 +235,7 @@ func TestClientWriteDoesNotAllocate(t *testing.T) {
 	}))
 	require.Equal(t, uint64(101), owner.client.Stats().Writes)
 }
+
+func (discardingSender) IsCongested(clustermap.Incarnation) bool { return false }
+
+func (discardingSender) HasDrained(clustermap.Incarnation, time.Duration) bool { return true }

@@ -58,6 +58,8 @@ type testNode struct {
 	client     *Client
 	voter      *Voter
 	crashed    bool
+	// isCongested is set while the node answers no probe.
+	isCongested bool
 
 	written    map[string]versioned.Copy
 	committed  map[string]versioned.Version
@@ -353,7 +355,7 @@ func (n *testNode) sync() {
 }
 
 func (n *testNode) Now() clock.Instant {
-	return clock.Instant{Monotonic: n.cluster.now, Wall: n.cluster.now}
+	return clock.Instant{Monotonic: n.cluster.now, Wall: n.cluster.now, Cluster: n.cluster.now}
 }
 
 func (n *testNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
@@ -362,6 +364,14 @@ func (n *testNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Mes
 	c.packets = append(c.packets, packet{from: n, to: c.nodes[to-1], kind: message.Kind(), frame: frame})
 	c.sentCounts[message.Kind()]++
 	c.sentBytes += len(frame)
+}
+
+func (n *testNode) IsCongested(peer clustermap.Incarnation) bool {
+	return n.cluster.nodes[peer-1].isCongested
+}
+
+func (n *testNode) HasDrained(peer clustermap.Incarnation, _ time.Duration) bool {
+	return !n.IsCongested(peer)
 }
 
 func (n *testNode) ReportSync(partition clustermap.PartitionID, number uint64, blocked bool) {

@@ -26,10 +26,6 @@ type Config struct {
 	MeanChainCost int
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
-	// MaxRequestsInFlight limits the writes, loads and confirmations that a
-	// Client has sent and that are not overdue. A large write counts as several.
-	// The rest wait in the Client.
-	MaxRequestsInFlight int
 	// MaxScans limits the scans that are outstanding at one Client.
 	MaxScans int
 	// MaxPendingAcknowledgements limits the writes that await a sync at a Voter.
@@ -76,7 +72,6 @@ func DefaultConfig() Config {
 		SlowVoterPenalty:           500 * time.Millisecond,
 		MeanChainCost:              versioned.MaxChainCost / 2,
 		MaxRetransmitsPerTick:      256,
-		MaxRequestsInFlight:        512,
 		MaxScans:                   1024,
 		MaxPendingAcknowledgements: 1 << 17,
 

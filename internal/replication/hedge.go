@@ -32,7 +32,7 @@ func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Durat
 	spare, slowCount := -1, 0
 	for index := range voters {
 		switch candidate := voters[index].Incarnation; {
-		case c.isSlow(candidate) || !c.clusterMap.IsMember(candidate):
+		case c.isSlow(candidate) || !c.clusterMap.IsMember(candidate) || c.sender.IsCongested(candidate):
 			spare = index
 			slowCount++
 		case slowCount == 0 && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation):
@@ -48,6 +48,17 @@ func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Durat
 
 func (c *Client) isSlow(voter clustermap.Incarnation) bool {
 	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
+}
+
+// sendSpareCopy skips a congested voter, which would otherwise never catch up:
+// no write waits for it, so nothing slows its input (B5). The next write of the
+// key, or else the next reconfiguration, repairs its copy.
+func (c *Client) sendSpareCopy(spare clustermap.Incarnation, write *WriteRequest) {
+	if c.sender.IsCongested(spare) {
+		c.stats.SkippedCopies++
+		return
+	}
+	c.sender.Send(spare, wire.BackgroundLane, write)
 }
 
 // scheduleHedge starts the hedge timer of a request that has had a reply.
@@ -68,5 +79,6 @@ func (c *Client) hedge(outstanding *request, now time.Duration) {
 	}
 	c.stats.Hedges++
 	c.sender.Send(outstanding.spare, wire.DataLane, c.makeMessage(outstanding, outstanding.spare))
-	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.getRetransmitDelay()
+	outstanding.getRetransmission(outstanding.spare).sentAt = now
+	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout
 }

@@ -57,11 +57,11 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	if whole.Copy.Version != refusal.Version {
 		return
 	}
-	lane := wire.DataLane
 	if whole.IsSpare {
-		lane = wire.BackgroundLane
+		c.sendSpareCopy(from, &whole)
+	} else {
+		c.sender.Send(from, wire.DataLane, &whole)
 	}
-	c.sender.Send(from, lane, &whole)
 }
 
 // storeWrite stores the copy of message, or else asks for its whole value.

@@ -11,18 +11,30 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// Sender is the clock and the network of a Client.
+// Sender is the clock and the network of a Client or a Voter.
 type Sender interface {
 	clock.Clock
 	// Send encodes message before it returns, and never calls back. The message
 	// may be lost, delayed, duplicated or reordered.
 	Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message)
+}
+
+// ClientHost is the environment of a Client.
+type ClientHost interface {
+	Sender
+	// HasDrained reports whether peer has handled or lost every message that was
+	// sent to it up to sentAt. If that is not known, the host finds out (B4).
+	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
+	// IsCongested reports whether messages to peer wait in a long queue (B5).
+	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // Listener receives the results of a Client. It may call the Client.

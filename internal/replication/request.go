@@ -37,8 +37,9 @@ type request struct {
 	// spare is the voter that a write or load has not asked for a reply, or 0.
 	spare clustermap.Incarnation
 
-	// isWaiting and holdsSlot are the request's state in the congestionWindow.
-	isWaiting, holdsSlot bool
+	// retransmissions is nil until the request is overdue.
+	retransmissions []retransmission
+	retransmittedAt time.Duration
 
 	sentAt       time.Duration
 	timeout      time.Duration

@@ -105,7 +105,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership := &config.Ownership
 	ownership.RequestTimeout, ownership.HandoverTimeout, ownership.TurnTimeout = 3*lease, lease, lease/4
 	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
-	ownership.CommitSlotTimeout = lease / 5
+	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
 	// The history treats a request id as valid for the whole run.
 	ownership.RetryWindow = time.Hour
@@ -137,7 +137,6 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
 	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
 	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)
-	replication.MaxRequestsInFlight = drawOne(random, replication.MaxRequestsInFlight, replication.MaxRequestsInFlight, 2)
 	replication.MaxPageKeys = drawOne(random, replication.MaxPageKeys, 1, 2)
 	replication.MaxPageBytes = drawOne(random, replication.MaxPageBytes, 64)
 	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)
@@ -155,11 +154,11 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxKeysPerMessage = drawOne(random, ownership.MaxKeysPerMessage, 1)
 	ownership.MaxBatchCalls = drawOne(random, ownership.MaxBatchCalls, 2)
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
-	ownership.MaxConcurrentAcquires = drawOne(random, ownership.MaxConcurrentAcquires, 1)
-	ownership.MaxConcurrentLoads = drawOne(random, ownership.MaxConcurrentLoads, 1)
-	ownership.MaxConcurrentFirstWrites = drawOne(random, ownership.MaxConcurrentFirstWrites, 1)
+	ownership.MaxLocalWrites = drawOne(random, ownership.MaxLocalWrites, 1)
+	ownership.MaxLookups = drawOne(random, ownership.MaxLookups, 1)
+	ownership.MaxOtherCommits = drawOne(random, ownership.MaxOtherCommits, 1)
+	ownership.MaxBytesPerCommit = drawOne(random, ownership.MaxBytesPerCommit, ownership.MaxBytesPerCommit, 1)
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
-	ownership.MaxPendingRequests = drawOne(random, ownership.MaxPendingRequests, ownership.MaxPendingRequests, 24)
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
 		ownership.MaxMemoryBytes, ownership.MaxRequestReceiptBytes = scarceMemoryBytes, 400

@@ -1,0 +1,94 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// A connection delivers in order. So the reply to a ping proves that each
+// earlier frame was handled or lost, and a late reply that they are still queued.
+// Such a ping is a probe. The owner's layers use probes to tell a slow peer from
+// a lost frame (B4), and to bound what they queue at a peer (B5).
+
+const (
+	// probeSpacing is how many frames all members together send to one peer
+	// between two probes of each. Each sends at least minProbeSpacing.
+	probeSpacing    = 8192
+	minProbeSpacing = 16
+	// A frame counts once more for each probeSpacingBytes.
+	probeSpacingBytes = 2 << 10
+)
+
+// flow is the state of the probes to one peer. Its times are monotonic.
+type flow struct {
+	// drainedAt is when the newest answered probe was sent.
+	drainedAt atomic.Int64
+
+	// The owner mutex guards the rest.
+	unprobedFrameCount int
+	// firstProbeAt is above drainedAt while a probe is outstanding, which was
+	// last repeated at lastProbeAt.
+	firstProbeAt, lastProbeAt time.Duration
+}
+
+func (f *flow) isProbing() bool { return f.firstProbeAt > time.Duration(f.drainedAt.Load()) }
+
+func (f *flow) recordReply(sentAt time.Duration) {
+	if int64(sentAt) > f.drainedAt.Load() {
+		f.drainedAt.Store(int64(sentAt))
+	}
+}
+
+// flowControl implements the probes under the owner mutex.
+type flowControl struct{ core *Core }
+
+// HasDrained reports whether the peer has handled or lost every frame that was
+// sent to it up to sentAt. If that is not known, it sends a probe.
+func (f flowControl) HasDrained(to clustermap.Incarnation, sentAt time.Duration) bool {
+	receiver := f.core.owner.view.peers[to]
+	if receiver == nil || time.Duration(receiver.flow.drainedAt.Load()) > sentAt {
+		return true
+	}
+	f.sendProbe(to, &receiver.flow, f.core.host.Now().Monotonic)
+	return false
+}
+
+// IsCongested reports whether the peer has left a probe unanswered for PingInterval.
+func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
+	receiver := f.core.owner.view.peers[to]
+	if receiver == nil || !receiver.flow.isProbing() {
+		return false
+	}
+	now := f.core.host.Now().Monotonic
+	isCongested := now-receiver.flow.firstProbeAt >= f.core.config.PingInterval
+	f.sendProbe(to, &receiver.flow, now)
+	return isCongested
+}
+
+// send sends message, and a probe behind it if one is due.
+func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	owner := &f.core.owner
+	receiver, frameBytes := owner.send(f.core.host, to, lane, message, to != owner.sender && lane != wire.BackgroundLane)
+	if receiver == nil {
+		return
+	}
+	receiver.flow.unprobedFrameCount += 1 + frameBytes/probeSpacingBytes
+	if receiver.flow.unprobedFrameCount >= max(probeSpacing/len(owner.view.peers), minProbeSpacing) && !receiver.flow.isProbing() {
+		f.sendProbe(to, &receiver.flow, f.core.host.Now().Monotonic)
+	}
+}
+
+// sendProbe sends a new probe, or repeats the outstanding one if that is due.
+func (f flowControl) sendProbe(to clustermap.Incarnation, state *flow, now time.Duration) {
+	switch {
+	case !state.isProbing():
+		state.firstProbeAt = now
+	case now-state.lastProbeAt < f.core.config.PingInterval/2:
+		return
+	}
+	state.lastProbeAt, state.unprobedFrameCount = now, 0
+	f.core.owner.send(f.core.host, to, wire.DataLane, &ping{Lane: wire.DataLane, SentAt: now}, true)
+}

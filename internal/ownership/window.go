@@ -1,0 +1,122 @@
+package ownership
+
+import "time"
+
+const (
+	// slotTimeoutMargin times the median latency passes before a slot expires.
+	slotTimeoutMargin = 8
+	// medianStepDivisor makes each sample move the median by a sixteenth.
+	medianStepDivisor = 16
+	minMedianLatency  = 100 * time.Microsecond
+)
+
+// slot is the state of one key's lookup, load, write or confirmation in a window.
+type slot struct {
+	setIndex
+	// window is the one that admitted the work, until the work ends.
+	window *window
+	// weight is the share of the window that the slot holds, or 0 once it has expired.
+	weight    int
+	startedAt time.Duration
+}
+
+func (s *slot) isHeld() bool { return s.weight > 0 }
+
+// setWeight changes the share of a held slot. A weight of 0 frees it.
+func (s *slot) setWeight(weight int) {
+	if !s.isHeld() {
+		return
+	}
+	s.window.heldWeight += weight - s.weight
+	if s.weight = weight; weight == 0 {
+		s.window.holders.remove(s)
+	}
+}
+
+// release ends work that did not complete.
+func (s *slot) release() {
+	s.setWeight(0)
+	s.window = nil
+}
+
+// complete ends work that has been answered, and records its latency.
+func (s *slot) complete(now time.Duration) {
+	if s.window != nil {
+		s.window.recordLatency(now - s.startedAt)
+		s.release()
+	}
+}
+
+// moveTo passes the slot to the next stage of the same work.
+func (s *slot) moveTo(next *slot) {
+	next.release()
+	next.window, next.startedAt = s.window, s.startedAt
+	if s.isHeld() {
+		s.window.hold(next, s.startedAt)
+	}
+	s.release()
+}
+
+// window bounds one class of work in flight (B2).
+//
+// Work that waits for a dead or slow peer must not hold back the rest, so a slot
+// expires once it is far older than the median. In overload all work is slow and
+// the median rises, so slots do not expire and the bound holds.
+type window struct {
+	limit, heldWeight int
+	holders           indexedSet[*slot]
+	medianLatency     time.Duration
+	// stallTimeout doubles while full windows expire and nothing completes.
+	stallTimeout time.Duration
+}
+
+func (w *window) hasFreeSlot() bool { return w.heldWeight < w.limit }
+
+// hold gives s a weight of 1, even if the window is full.
+func (w *window) hold(s *slot, startedAt time.Duration) {
+	s.release()
+	s.window, s.weight, s.startedAt = w, 1, startedAt
+	w.heldWeight++
+	w.holders.add(s)
+}
+
+func (w *window) recordLatency(latency time.Duration) {
+	step := w.medianLatency / medianStepDivisor
+	if latency < w.medianLatency {
+		step = -step
+	}
+	w.medianLatency, w.stallTimeout = max(w.medianLatency+step, minMedianLatency), 0
+}
+
+func (w *window) expireSlots(now time.Duration, config *Config) {
+	timeout := min(max(slotTimeoutMargin*w.medianLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
+	wasFull := !w.hasFreeSlot()
+	w.holders.visitAll(func(s *slot) {
+		if now-s.startedAt >= timeout {
+			s.setWeight(0)
+		}
+	})
+	if wasFull && w.hasFreeSlot() {
+		w.stallTimeout = 2 * timeout
+	}
+}
+
+// admissionQueue is a window and the elements that wait for it, in order of arrival.
+type admissionQueue[T any] struct {
+	window
+	waiting []T
+}
+
+// admitsAtOnce reports whether a new element may start without waiting.
+func (q *admissionQueue[T]) admitsAtOnce() bool { return len(q.waiting) == 0 && q.hasFreeSlot() }
+
+// startWaiting passes the oldest elements to start, while a slot is free or
+// needsSlot returns false.
+func (q *admissionQueue[T]) startWaiting(needsSlot func(T) bool, start func(T)) {
+	for len(q.waiting) > 0 && (q.hasFreeSlot() || !needsSlot(q.waiting[0])) {
+		element := q.waiting[0]
+		clear(q.waiting[:1])
+		q.waiting = q.waiting[1:]
+		start(element)
+	}
+}

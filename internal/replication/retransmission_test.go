@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.takePackets()
+	for _, name := range []string{"a", "b", "c"} {
+		c.getNode(name).isCongested = true
+	}
+
+	c.runFor(5*time.Second, allPackets)
+	require.Equal(t, 3, c.sentCounts[KindWriteRequest])
+
+	c.getNode("a").isCongested, c.getNode("c").isCongested = false, false
+	c.runFor(time.Second, allPackets)
+	require.Equal(t, 3+2, c.sentCounts[KindWriteRequest])
+	require.Len(t, owner.committed, 1)
+}
+
+func TestCongestedVoterGetsNoWrites(t *testing.T) {
+	for _, name := range []string{"a", "b", "c"} {
+		c := newHedgingCluster(t, DefaultConfig())
+		owner := c.getNode("o")
+		c.getNode(name).isCongested = true
+
+		owner.client.Write("key", makeCopy(1, 1, "value"))
+		c.runUntilIdle(allPackets)
+
+		require.Len(t, owner.committed, 1)
+		require.Zero(t, c.getNode(name).voter.Stats().AcceptedWrites)
+		require.EqualValues(t, 1, owner.client.Stats().SkippedCopies)
+	}
+}
+
+func TestSlowRepliesStopCausingRetransmissions(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	client := c.getNode("o").client
+	countRetransmissions := func(counter uint64) uint64 {
+		before := client.Stats().Retransmissions
+		for index := range 4 * latencySmoothing {
+			client.Write(fmt.Sprint("key-", index), makeCopy(1, counter, "value"))
+		}
+		delayed := c.takePackets()
+		c.runFor(2*DefaultConfig().RetransmitTimeout, matchNodes("o"))
+		for _, delayedPacket := range delayed {
+			delayedPacket.deliver()
+		}
+		c.runUntilIdle(allPackets)
+		require.Zero(t, client.Stats().Outstanding)
+		return client.Stats().Retransmissions - before
+	}
+	require.Positive(t, countRetransmissions(1))
+	require.Zero(t, countRetransmissions(2))
+}
