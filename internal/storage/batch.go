@@ -66,7 +66,8 @@ type batchScanner struct {
 	size   int64
 	tag    uint64
 	reader *bufio.Reader
-	batch  []byte
+	// batch is the last valid batch of any file, and buffer holds unverified input.
+	batch, buffer []byte
 	// end is the offset after the last valid batch.
 	end int64
 	// err is an I/O error that ended the scan.
@@ -94,13 +95,14 @@ func (s *batchScanner) scanBatch() bool {
 	if binary.LittleEndian.Uint64(header) != s.tag || length > s.size-s.end {
 		return false
 	}
-	s.batch = slices.Grow(s.batch[:0], int(length))[:length]
-	if _, s.err = io.ReadFull(s.reader, s.batch); s.err != nil {
+	s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
+	if _, s.err = io.ReadFull(s.reader, s.buffer); s.err != nil {
 		return false
 	}
-	if binary.LittleEndian.Uint32(s.batch[8:]) != computeChecksum(s.batch[12:]) {
+	if binary.LittleEndian.Uint32(s.buffer[8:]) != computeChecksum(s.buffer[12:]) {
 		return false
 	}
+	s.batch, s.buffer = s.buffer, s.batch
 	s.end += length
 	return true
 }
@@ -123,9 +125,9 @@ func (s *batchScanner) checkTail() error {
 		return s.err
 	}
 	tag := binary.LittleEndian.AppendUint64(nil, s.tag)
-	s.batch = slices.Grow(s.batch[:0], readBufferBytes)
+	s.buffer = slices.Grow(s.buffer[:0], readBufferBytes)
 	for offset := s.end + 1; offset < s.size; offset += readBufferBytes - int64(len(tag)) {
-		window := s.batch[:min(readBufferBytes, s.size-offset)]
+		window := s.buffer[:min(readBufferBytes, s.size-offset)]
 		if _, err := s.file.ReadAt(window, offset); err != nil {
 			return err
 		}
@@ -134,6 +136,14 @@ func (s *batchScanner) checkTail() error {
 		}
 	}
 	return nil
+}
+
+// rewriteLastBatch writes the last valid batch, which ends at end in file, once
+// more. If its sync failed in an earlier process, it is only in the page cache,
+// in pages that are marked clean and that no later sync would write.
+func (s *batchScanner) rewriteLastBatch(file File, end int64) error {
+	_, err := file.WriteAt(s.batch, end-int64(len(s.batch)))
+	return err
 }
 
 // truncateTail erases the header of a torn batch at end, so that no later

@@ -13,7 +13,7 @@ import (
 // benchmarkLog is a log on the real disk without background maintenance.
 type benchmarkLog struct {
 	*Directory
-	keys       []stateKey
+	keys       []partitionKey
 	counters   []uint64
 	valueBytes int
 }
@@ -23,7 +23,7 @@ func newBenchmarkLog(b *testing.B, keyCount, valueBytes int) *benchmarkLog {
 	l.openAt(b, b.TempDir())
 	b.Cleanup(func() { require.NoError(b, l.Close()) })
 	for index := range keyCount {
-		l.keys = append(l.keys, stateKey{uint32(index % benchmarkPartitionCount), fmt.Sprintf("device:%07d", index)})
+		l.keys = append(l.keys, partitionKey{uint32(index % benchmarkPartitionCount), fmt.Sprintf("device:%07d", index)})
 		l.writeNext(b, index, false)
 	}
 	return l

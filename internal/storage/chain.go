@@ -1,11 +1,6 @@
 package storage
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/roamkv/roamkv/internal/versioned"
-)
+import "github.com/roamkv/roamkv/internal/versioned"
 
 // A patch entry points to the entry that it changes, so a key's copy may be a
 // chain that ends in a whole value, its base:
@@ -66,74 +61,6 @@ func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patc
 	}
 	l.appendMutation(&entry{kind: patchKind, partition: partition, key: key, copied: copied, patch: patch, previous: row.extent})
 	return true
-}
-
-// readCopy returns the copy of key, and the location of its newest entry or 0
-// if there is none. An error also sets Err.
-func (l *Log) readCopy(partition uint32, key string) (versioned.Copy, location, error) {
-	l.retireMutex.RLock()
-	defer l.retireMutex.RUnlock()
-	l.mutex.Lock()
-	row, found := l.index.findRow(partition, key)
-	l.mutex.Unlock()
-	if !found {
-		return versioned.Copy{}, 0, nil
-	}
-	copied, err := l.readChain(partition, key, row.extent)
-	if err != nil {
-		at := row.location
-		return versioned.Copy{}, 0, l.recordFailure(fmt.Errorf("read the copy in segment %d at offset %d: %w", at.getSegment(), at.getOffset(), err))
-	}
-	return copied, row.location, nil
-}
-
-// readChain returns the copy whose newest entry is at newest.
-func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.Copy, error) {
-	e := entry{partition: partition, key: key}
-	if err := l.readEntry(newest, &e); err != nil || e.kind != patchKind {
-		return e.copied, err
-	}
-	copied, checksum := e.copied, e.patch.Checksum
-	chain := make([]versioned.Edits, 0, versioned.MaxChainCost)
-	for e.kind == patchKind {
-		chain = append(chain, e.patch.Edits)
-		if err := l.readEntry(e.previous, &e); err != nil {
-			return versioned.Copy{}, err
-		}
-	}
-	slices.Reverse(chain)
-	var err error
-	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err != nil {
-		return versioned.Copy{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return copied, nil
-}
-
-// readEntry replaces e with the entry at source, which must have the same
-// partition and key. The caller holds retireMutex.
-func (l *Log) readEntry(source extent, e *entry) error {
-	encoded, at := make([]byte, source.length), source.location
-	l.mutex.Lock()
-	l.counters.ReadRequests++
-	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
-	container := l.findSegment(at.getSegment())
-	l.mutex.Unlock()
-	if container == nil {
-		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, at.getSegment())
-	}
-	if !isBuffered {
-		if _, err := container.file.ReadAt(encoded, at.getOffset()); err != nil {
-			return err
-		}
-	}
-	partition, key := e.partition, e.key
-	if _, err := decodeEntry(encoded, e); err != nil {
-		return err
-	}
-	if !isEntryIntact(encoded) || e.partition != partition || e.key != key {
-		return ErrCorrupt
-	}
-	return nil
 }
 
 // flattenChain appends the result of key's chain if its base is in segment, and

@@ -13,9 +13,9 @@ import (
 	"github.com/roamkv/roamkv/internal/versioned"
 )
 
-var patchedKey = stateKey{0, "key"}
+var patchedKey = partitionKey{0, "key"}
 
-func putAsPatch(l *Log, target stateKey, base, copied versioned.Copy) bool {
+func putAsPatch(l *Log, target partitionKey, base, copied versioned.Copy) bool {
 	edits, _ := versioned.Diff(base.Value, copied.Value, math.MaxInt)
 	patch := versioned.NewPatch(&base, copied.Value, edits)
 	copied.Value = ""
@@ -157,7 +157,7 @@ func TestDiskUseOfChainsStaysWithinThreeTimesTheirResults(t *testing.T) {
 	l, counters := mustOpen(t, newCrashFileSystem(random)).Replicas(), make([]uint64, keyCount)
 	for step := range 60 * keyCount {
 		index := random.IntN(keyCount)
-		target, next := stateKey{0, fmt.Sprint(index)}, makeCounterCopy(counters[index]+1, valueBytes)
+		target, next := partitionKey{0, fmt.Sprint(index)}, makeCounterCopy(counters[index]+1, valueBytes)
 		if !putAsPatch(l, target, makeCounterCopy(counters[index], valueBytes), next) {
 			l.Put(target.partition, target.key, next)
 		}

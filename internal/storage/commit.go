@@ -38,7 +38,7 @@ func (b *batchBuffer) copyEntry(encoded []byte, at location) bool {
 }
 
 // Sync makes every mutation so far durable, with one write and one fdatasync,
-// and returns their position. If the disk is full, the mutations stay in memory
+// and returns their position. After an I/O error, the mutations stay in memory
 // and a later call tries again.
 func (l *Log) Sync() (uint64, error) {
 	position, err := l.commitPending()
@@ -53,7 +53,7 @@ func (l *Log) Sync() (uint64, error) {
 func (l *Log) commitPending() (uint64, error) {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
-	// A batch that found the disk full is still in l.writing, and goes first.
+	// A batch that failed is still in l.writing, and goes first.
 	if err := l.writeBatch(); err != nil {
 		return 0, err
 	}
@@ -89,23 +89,23 @@ func (l *Log) beginBatch() {
 	l.pending.data = slices.Grow(l.pending.data[:0], batchHeaderBytes)[:batchHeaderBytes]
 }
 
-// writeBatch makes l.writing durable, if there is one. After an error other
-// than a full disk nothing is retried, because the kernel may have dropped pages
-// that it failed to write.
+// writeBatch makes l.writing durable, if there is one. A retry writes the whole
+// batch again: the kernel marks pages clean although it failed to write them, so
+// a second sync alone would succeed and store nothing.
 func (l *Log) writeBatch() error {
 	l.mutex.Lock()
-	batch, previousEnd, err := l.writing, l.durableEnd, l.err
+	batch, previousEnd, err := l.writing, l.durableEnd, l.failures.permanent
 	target := l.findSegment(batch.start.getSegment())
 	l.mutex.Unlock()
-	if len(batch.data) == 0 || err != nil && !isDiskFull(err) {
+	if len(batch.data) == 0 || err != nil {
 		return err
 	}
 	if batch.start.getOffset()+int64(len(batch.data)) > maxFileBytes {
-		return l.recordFailure(fmt.Errorf("segment %d would exceed %d bytes", target.number, int64(maxFileBytes)))
+		return l.recordResult(committing, fmt.Errorf("segment %d would exceed %d bytes", target.number, int64(maxFileBytes)))
 	}
 	sealBatch(batch.data, target.tag, previousEnd)
 	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
-		return l.recordFailure(err)
+		return l.recordResult(committing, err)
 	}
 
 	l.mutex.Lock()
@@ -117,9 +117,5 @@ func (l *Log) writeBatch() error {
 	}
 	l.counters.Syncs++
 	l.counters.WrittenBytes += uint64(len(batch.data))
-	if isDiskFull(l.err) {
-		l.err = nil
-	}
-	l.updateBacklog()
-	return l.err
+	return l.recordResultLocked(committing, nil)
 }

@@ -1,10 +1,8 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 )
 
 const (
@@ -13,72 +11,7 @@ const (
 	maxSealedRatio = 2
 	// minCompactionStepBytes is how much compaction adds to one batch.
 	minCompactionStepBytes = 128 << 10
-	diskFullRetryInterval  = time.Second
 )
-
-var errStopping = errors.New("maintenance is stopping")
-
-// startMaintenance starts the goroutine that prepares and compacts segments.
-func (l *Log) startMaintenance() {
-	l.stop, l.stopped = make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(l.stopped)
-		for {
-			signal, retry := l.maintenanceSignal, (<-chan time.Time)(nil)
-			switch err := l.runMaintenance(); {
-			case errors.Is(err, errStopping):
-				return
-			case isDiskFull(err):
-				l.options.Logger.Warn("the disk is full, so the replica log cannot be extended or compacted", "error", err)
-				signal, retry = nil, time.After(diskFullRetryInterval)
-			case err != nil:
-				l.options.Logger.Error("replica log maintenance failed", "error", l.recordFailure(err))
-				return
-			}
-			select {
-			case <-l.stop:
-				return
-			case <-signal:
-			case <-retry:
-			}
-		}
-	}()
-}
-
-// runMaintenance returns when there is nothing left to do.
-func (l *Log) runMaintenance() error {
-	var scanner batchScanner
-	for {
-		if err := l.serveUrgentWork(); err != nil {
-			return err
-		}
-		l.mutex.Lock()
-		needsCompaction, pace := l.needsCompaction(), newThrottle(l.countExcessBytes(), l.computeSegmentSize())
-		l.mutex.Unlock()
-		if !needsCompaction {
-			return nil
-		}
-		if err := l.compactOldest(&scanner, pace); err != nil {
-			return err
-		}
-	}
-}
-
-// serveUrgentWork handles what must not wait for the end of a compaction.
-func (l *Log) serveUrgentWork() error {
-	select {
-	case <-l.stop:
-		return errStopping
-	default:
-	}
-	l.mutex.Lock()
-	needsSpare := l.needsSpare()
-	l.mutex.Unlock()
-	if needsSpare {
-		return l.prepareSpare()
-	}
-	return nil
-}
 
 func (l *Log) needsCompaction() bool { return l.countExcessBytes() > 0 }
 
@@ -163,13 +96,12 @@ func (l *Log) retireSegment(oldest *segment) error {
 	if err := l.updateManifest(oldest.number+1, l.manifest.last); err != nil {
 		return err
 	}
-	l.retireMutex.Lock()
+	oldest.isRetired.Store(true)
 	l.mutex.Lock()
 	l.segments = slices.Delete(l.segments, 0, 1)
 	l.counters.CompactedSegments++
 	allowedBytes := maxRetiredSegments * l.computeSegmentSize()
 	l.mutex.Unlock()
-	l.retireMutex.Unlock()
 
 	l.setRetired(append(l.retired, oldest))
 	return l.removeRetired(func(s *segment) bool {

@@ -78,6 +78,9 @@ func (c *ControlLog) recoverEntries() ([][]byte, error) {
 	if c.end == 0 {
 		return nil, fmt.Errorf("%w: invalid first batch", ErrCorrupt)
 	}
+	if err := scanner.rewriteLastBatch(c.file, c.end); err != nil {
+		return nil, err
+	}
 	return entries, truncateTail(c.file, c.end, size)
 }
 

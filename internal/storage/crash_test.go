@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +43,10 @@ type crashTest struct {
 	log *Log
 }
 
+func newCrashTest(t *testing.T, random *rand.Rand) *crashTest {
+	return &crashTest{T: t, random: random, fileSystem: newCrashFileSystem(random), logStates: []logState{newLogState()}, controlStates: [][]string{nil}}
+}
+
 func (c *crashTest) mutateLog() {
 	state := c.logStates[len(c.logStates)-1].clone()
 	state.mutateRandomly(c.random, c.log, 12)
@@ -67,7 +70,7 @@ func (c *crashTest) changeControl(control *ControlLog) error {
 	c.controlStates = append(c.controlStates, expected)
 	err := change([]byte(first), []byte(second))
 	if err == nil {
-		c.controlStates = c.controlStates[1:]
+		c.controlStates = c.controlStates[len(c.controlStates)-1:]
 	}
 	return err
 }
@@ -75,7 +78,6 @@ func (c *crashTest) changeControl(control *ControlLog) error {
 // checkRecovered requires a possible state, which from then on must be durable (R1).
 func (c *crashTest) checkRecovered(d *Directory) {
 	require.False(c, isQuarantined(c, c.fileSystem))
-	requireDurable(c, c.fileSystem.root)
 	state := readState(c, d.Replicas())
 	require.True(c, slices.ContainsFunc(c.logStates, state.isEqual), "the log is not a prefix that covers the last sync")
 	var entries []string
@@ -111,25 +113,37 @@ func (c *crashTest) runUntilCrash() {
 	}
 	d, err := openWithoutMaintenance(c.fileSystem)
 	if err == nil {
+		requireDurable(c, c.fileSystem.root)
 		c.checkRecovered(d)
 		c.log = d.Replicas()
 	}
 	for err == nil {
-		switch choice := c.random.IntN(200); {
-		case choice == 0:
+		choice := c.random.IntN(stepChoiceCount)
+		if choice == 0 {
 			_ = d.Close()
 			return
-		case choice < 5:
-			err = c.changeControl(d.control)
-		case choice < 25:
-			err = c.log.runMaintenance()
-		case choice < 60:
-			err = c.syncLog()
-		default:
-			c.mutateLog()
 		}
+		err = c.runStep(d, choice)
 	}
 	require.ErrorContains(c, err, errCrashed.Error())
+}
+
+const stepChoiceCount = 200
+
+func (c *crashTest) runStep(d *Directory, choice int) error {
+	switch {
+	case choice < 5:
+		return c.changeControl(d.control)
+	case choice < 25:
+		err := c.log.runMaintenance()
+		c.log.recordMaintenanceResult(err)
+		return err
+	case choice < 60:
+		return c.syncLog()
+	default:
+		c.mutateLog()
+		return nil
+	}
 }
 
 func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
@@ -137,7 +151,7 @@ func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			c := crashTest{T: t, random: random, fileSystem: newCrashFileSystem(random), logStates: []logState{newLogState()}, controlStates: [][]string{nil}}
+			c := newCrashTest(t, random)
 			for range 30 {
 				if c.runUntilCrash(); c.log != nil {
 					compactedSegments += c.log.Stats().CompactedSegments
@@ -244,33 +258,6 @@ func TestCorruptionWhileOpenFailsTheLog(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorIs(t, l.Err(), ErrCorrupt)
 	require.True(t, l.IsBacklogged())
-}
-
-func TestOnlyFullDiskIsRetried(t *testing.T) {
-	for _, failure := range []error{syscall.ENOSPC, syscall.EIO} {
-		random := rand.New(rand.NewPCG(1, 0))
-		fileSystem, d, synced := fillDirectory(t, random)
-		l, latest := d.Replicas(), synced.clone()
-		fileSystem.beforeChange = func() error { return failure }
-		for range 20 {
-			latest.mutateRandomly(random, l, 12)
-			_, err := l.Sync()
-			require.ErrorIs(t, err, failure)
-		}
-		require.True(t, l.IsBacklogged() && l.IsDirty())
-		require.Equal(t, latest, readState(t, l))
-
-		fileSystem.beforeChange = func() error { return nil }
-		if _, err := l.Sync(); isDiskFull(failure) {
-			require.NoError(t, err)
-			require.NoError(t, l.Err())
-			require.False(t, l.IsBacklogged() || l.IsDirty())
-			fileSystem.root.losePower()
-			require.Equal(t, latest, readState(t, mustOpen(t, fileSystem).Replicas()))
-		} else {
-			require.ErrorIs(t, err, failure)
-		}
-	}
 }
 
 func FuzzOpen(f *testing.F) {

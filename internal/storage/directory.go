@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // The errors of this package, for errors.Is.
@@ -135,11 +136,13 @@ func makeDurableDirectory(fileSystem FileSystem, path string) error {
 	if err := fileSystem.MakeDirectory(path); err != nil {
 		return err
 	}
-	// A parent that this user cannot read was not written by this user either.
-	if err := fileSystem.SyncDirectory(parent); !errors.Is(err, fs.ErrPermission) {
-		return err
+	// This user has not written to a parent that is unreadable, read-only, or on a
+	// file system without fsync, as the parent of a mount point may be.
+	err := fileSystem.SyncDirectory(parent)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // establishIdentity checks the identity file, or writes it, and returns its

@@ -46,7 +46,7 @@ func createDirectory(t *testing.T, path string) {
 
 var expectedState = logState{
 	syncMarks: [testPartitionCount]uint64{1: 9},
-	copies: map[stateKey]versioned.Copy{
+	copies: map[partitionKey]versioned.Copy{
 		{1, "live"}: {
 			Header: versioned.Header{Version: versioned.Version{Sequence: 1 << 40, Counter: 2}, Deadline: 1800000000000, Holder: 3},
 			Value:  "value", Metadata: "metadata",

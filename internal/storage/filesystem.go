@@ -28,7 +28,8 @@ type FileSystem interface {
 }
 
 // File is an open file. A crash may keep any subset of the 512-byte sectors
-// written since the last Sync, but does not tear a sector.
+// written since the last Sync, but does not tear a sector. After a failed Sync,
+// those sectors become durable only if they are written again.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -112,10 +113,6 @@ func (OSFileSystem) Lock(path string) (io.Closer, error) {
 	return file, nil
 }
 
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 func writeAndSync(file File, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
@@ -140,6 +137,7 @@ func replaceFile(fileSystem FileSystem, path string, contents []byte) (File, err
 	}
 	if err != nil {
 		file.Close()
+		_ = fileSystem.Remove(temporaryPath) // It frees space; the next attempt does not depend on it.
 		return nil, err
 	}
 	return file, nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,8 +26,10 @@ type crashFileSystem struct {
 }
 
 type inode struct {
-	fileSystem               *crashFileSystem
-	data, durableData        []byte
+	fileSystem        *crashFileSystem
+	data, durableData []byte
+	// droppedSectors were not written by a failed Sync, and count as clean until their next write.
+	droppedSectors           map[int]bool
 	children, durableEntries map[string]*inode
 	// unsyncedChanges are atomic edits of children. A crash keeps any subset.
 	unsyncedChanges []func(map[string]*inode)
@@ -39,7 +42,7 @@ func newCrashFileSystem(random *rand.Rand) *crashFileSystem {
 }
 
 func (c *crashFileSystem) newInode() *inode {
-	return &inode{fileSystem: c, children: map[string]*inode{}, durableEntries: map[string]*inode{}}
+	return &inode{fileSystem: c, droppedSectors: map[int]bool{}, children: map[string]*inode{}, durableEntries: map[string]*inode{}}
 }
 
 func (c *crashFileSystem) findInode(path string) (*inode, error) {
@@ -141,14 +144,33 @@ func (n *inode) WriteAt(data []byte, offset int64) (int, error) {
 	if len(data) > 0 {
 		n.data = append(n.data, make([]byte, max(0, int(offset)+len(data)-len(n.data)))...)
 		copy(n.data[offset:], data)
+		for sector := int(offset) / sectorBytes; sector*sectorBytes < int(offset)+len(data); sector++ {
+			delete(n.droppedSectors, sector)
+		}
 	}
 	return len(data), err
 }
 
+func getSector(data []byte, sector int) []byte {
+	return data[min(sector*sectorBytes, len(data)):min((sector+1)*sectorBytes, len(data))]
+}
+
+// Sync fails as on ext4 and XFS: the unwritten data stays readable, and no later Sync writes it.
 func (n *inode) Sync() error {
 	err := n.fileSystem.beforeChange()
+	if errors.Is(err, errCrashed) {
+		return err // The process ended before the call.
+	}
 	if err == nil {
-		n.durableData = append(n.durableData[:0], n.data...)
+		n.durableData = append(n.durableData, make([]byte, max(0, len(n.data)-len(n.durableData)))...)[:len(n.data)]
+	}
+	for sector := 0; sector*sectorBytes < len(n.data); sector++ {
+		cached, durable := getSector(n.data, sector), getSector(n.durableData, sector)
+		if err != nil && !bytes.Equal(cached, durable) {
+			n.droppedSectors[sector] = true
+		} else if !n.droppedSectors[sector] {
+			copy(durable, cached)
+		}
 	}
 	return err
 }
@@ -159,11 +181,12 @@ func (n *inode) losePower() {
 	kept := make([]byte, len(n.durableData)+random.IntN(2)*(len(n.data)-len(n.durableData)))
 	copy(kept, n.durableData)
 	for offset := 0; offset < len(kept); offset += sectorBytes {
-		if random.IntN(3) > 0 {
+		if random.IntN(3) > 0 && !n.droppedSectors[offset/sectorBytes] {
 			copy(kept[offset:min(offset+sectorBytes, len(kept))], n.data[offset:])
 		}
 	}
 	n.data, n.durableData = kept, slices.Clone(kept)
+	clear(n.droppedSectors)
 	for _, change := range n.unsyncedChanges {
 		if random.IntN(2) == 0 {
 			change(n.durableEntries)

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -16,11 +15,9 @@ type Log struct {
 	path    string
 	options Options
 
-	// commitMutex serializes batch writes. Readers hold retireMutex, so that
-	// their segment is not recycled. Both are taken before mutex, which is never
-	// held during I/O.
+	// commitMutex serializes batch writes. It is taken before mutex, which is
+	// never held during I/O.
 	commitMutex sync.Mutex
-	retireMutex sync.RWMutex
 	mutex       sync.Mutex
 
 	index logIndex
@@ -35,14 +32,18 @@ type Log struct {
 	// peakBatchBytes is the size of the largest recent batch.
 	peakBatchBytes int
 	counters       Stats
-	err            error
+	failures       failureState
 
 	position, reportedPosition atomic.Uint64
 	isBacklogged               atomic.Bool
 
 	// These belong to the maintenance goroutine while it runs.
-	manifest          manifest
-	manifestFile      File
+	manifest     manifest
+	manifestFile File
+	// isManifestInDoubt is set while the disk may hold another manifest.
+	isManifestInDoubt bool
+	// spareErr suspends the preparation of spares until the next retry or retired segment.
+	spareErr          error
 	retired           []*segment
 	maintenanceSignal wakeup.Signal
 	stop, stopped     chan struct{}
@@ -69,12 +70,6 @@ func (l *Log) GetHeader(partition uint32, key string) (versioned.Header, bool) {
 	defer l.mutex.Unlock()
 	row, found := l.index.findRow(partition, key)
 	return row.header, found
-}
-
-// Get returns the copy of key. An error means a bad disk, and also sets Err.
-func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
-	copied, at, err := l.readCopy(partition, key)
-	return copied, at != 0, err
 }
 
 // Put sets the copy of key, whatever its version.
@@ -156,7 +151,7 @@ func (l *Log) IsDirty() bool { return l.reportedPosition.Load() < l.position.Loa
 func (l *Log) IsBacklogged() bool { return l.isBacklogged.Load() }
 
 func (l *Log) updateBacklog() {
-	isBacklogged := l.err != nil || l.countUnsyncedBytes() > l.options.MaxUnsyncedBytes
+	isBacklogged := l.failures.getError() != nil || l.active.end >= maxActiveBytes || l.countUnsyncedBytes() > l.options.MaxUnsyncedBytes
 	if isBacklogged != l.isBacklogged.Load() {
 		l.isBacklogged.Store(isBacklogged)
 	}
@@ -164,25 +159,6 @@ func (l *Log) updateBacklog() {
 
 func (l *Log) countUnsyncedBytes() int64 {
 	return int64(len(l.pending.data) - batchHeaderBytes + len(l.writing.data))
-}
-
-// Err returns the disk's failure, or nil. A failure lasts until the directory
-// is opened again, except that a full disk ends with the next successful Sync.
-func (l *Log) Err() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.err
-}
-
-// recordFailure sets Err, unless it is already permanent, and returns it.
-func (l *Log) recordFailure(err error) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.err == nil || isDiskFull(l.err) {
-		l.err = fmt.Errorf("replica log %s: %w", l.path, err)
-	}
-	l.updateBacklog()
-	return l.err
 }
 
 // Stats returns a snapshot of the counters.
@@ -207,13 +183,11 @@ func (l *Log) close() error {
 	}
 	_, err := l.Sync()
 	if err == nil {
-		err = l.updateManifest(l.manifest.first, l.manifest.last)
+		err = l.rewriteManifest()
 	}
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
-	l.retireMutex.Lock()
-	defer l.retireMutex.Unlock()
-	_ = l.recordFailure(ErrClosed)
+	_ = l.recordResult(committing, ErrClosed)
 	return errors.Join(err, l.closeFiles())
 }
 

@@ -15,18 +15,13 @@ import (
 
 const testPartitionCount = 3
 
-type stateKey struct {
-	partition uint32
-	key       string
-}
-
 // logState is the model of a Log.
 type logState struct {
-	copies    map[stateKey]versioned.Copy
+	copies    map[partitionKey]versioned.Copy
 	syncMarks [testPartitionCount]uint64
 }
 
-func newLogState() logState { return logState{copies: map[stateKey]versioned.Copy{}} }
+func newLogState() logState { return logState{copies: map[partitionKey]versioned.Copy{}} }
 
 func (s logState) clone() logState { return logState{maps.Clone(s.copies), s.syncMarks} }
 
@@ -37,7 +32,7 @@ func (s logState) isEqual(other logState) bool {
 // mutateRandomly applies one mutation to both the model and the log.
 func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 	// Low keys are hot, so that compaction finds both live and dead entries.
-	target := stateKey{random.Uint32N(testPartitionCount), fmt.Sprint("key", random.IntN(1+random.IntN(keyCount)))}
+	target := partitionKey{random.Uint32N(testPartitionCount), fmt.Sprint("key", random.IntN(1+random.IntN(keyCount)))}
 	base, found := s.copies[target]
 	switch choice := random.IntN(20); {
 	case choice == 0:
@@ -82,7 +77,7 @@ func readState(t testing.TB, l *Log) logState {
 			require.NoError(t, err)
 			indexed, _ := l.GetHeader(partition, key)
 			require.True(t, found && header == copied.Header && header == indexed, "key %q", key)
-			state.copies[stateKey{partition, key}] = copied
+			state.copies[partitionKey{partition, key}] = copied
 		}
 	}
 	return state

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 )
 
@@ -59,10 +58,13 @@ func (l *Log) updateManifest(first, last uint32) error {
 	l.mutex.Lock()
 	updated.durableEnd = l.durableEnd
 	l.mutex.Unlock()
+	l.isManifestInDoubt = true
 	if err := writeAndSync(l.manifestFile, updated.encode(), 0); err != nil {
-		// The stored range is now unknown. Not wrapping err makes even a full disk permanent.
-		return errors.New("update the manifest: " + err.Error())
+		return fmt.Errorf("update the manifest: %w", err)
 	}
-	l.manifest = updated
+	l.manifest, l.isManifestInDoubt = updated, false
 	return nil
 }
+
+// rewriteManifest durably records the current range of segments and end of the log.
+func (l *Log) rewriteManifest() error { return l.updateManifest(l.manifest.first, l.manifest.last) }

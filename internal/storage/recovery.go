@@ -107,7 +107,10 @@ func (l *Log) replaySegments() error {
 	if count := l.index.brokenChainCount; count > 0 {
 		return fmt.Errorf("%w: the bases of %d patched copies are missing", ErrCorrupt, count)
 	}
-	return nil
+	if l.durableEnd == 0 {
+		return nil
+	}
+	return scanner.rewriteLastBatch(l.active.file, l.active.end)
 }
 
 func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
@@ -149,5 +152,6 @@ func (l *Log) syncRecoveredFiles() error {
 			return err
 		}
 	}
-	return l.manifestFile.Sync()
+	// Like the last batch, the manifest may be only in a page that is marked clean.
+	return writeAndSync(l.manifestFile, l.manifest.encode(), 0)
 }

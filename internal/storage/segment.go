@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 )
 
 const (
@@ -27,6 +28,8 @@ type segment struct {
 	file   File
 	// size is the size of the file, and end the offset after its last batch.
 	size, end int64
+	// isRetired is set before the file is closed or recycled.
+	isRetired atomic.Bool
 }
 
 func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
@@ -88,6 +91,7 @@ func (l *Log) prepareSpare() error {
 	defer l.mutex.Unlock()
 	if len(l.pending.data) == batchHeaderBytes {
 		l.beginBatch()
+		l.updateBacklog()
 	}
 	return nil
 }
@@ -116,7 +120,8 @@ func (l *Log) recycleSegment(number uint32, size int64) (*segment, error) {
 	}
 	recycled := l.retired[0]
 	if err := l.options.FileSystem.Rename(l.getSegmentPath(recycled.number), l.getSegmentPath(number)); err != nil {
-		return nil, err
+		// The file may have either name now, so the next attempt uses another.
+		return nil, errors.Join(err, l.removeRetired(func(s *segment) bool { return s == recycled }))
 	}
 	l.setRetired(l.retired[1:])
 	return &segment{number: number, file: recycled.file, size: recycled.size}, nil

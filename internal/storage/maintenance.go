@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// The delay after a failure of maintenance doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxActiveBytes is how far the active segment may grow for lack of a spare.
+	// The rest of maxFileBytes is for the writes that have been accepted by then.
+	maxActiveBytes = maxFileBytes / 2
+)
+
+// startMaintenance starts the goroutine that prepares and compacts segments.
+func (l *Log) startMaintenance() {
+	l.stop, l.stopped = make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(l.stopped)
+		for retryDelay := time.Duration(0); ; {
+			err := l.runMaintenance()
+			if errors.Is(err, ErrClosed) {
+				return
+			}
+			l.recordMaintenanceResult(err)
+			signal, retry := l.maintenanceSignal, (<-chan time.Time)(nil)
+			switch {
+			case isPermanent(err):
+				l.options.Logger.Error("replica log maintenance has stopped", "error", err)
+				return
+			case err != nil:
+				if retryDelay == 0 {
+					l.options.Logger.Warn("replica log maintenance failed, and is retried until it succeeds", "error", err)
+				}
+				retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
+				signal, retry = nil, time.After(retryDelay)
+			case retryDelay > 0:
+				l.options.Logger.Info("replica log maintenance works again")
+				retryDelay = 0
+			}
+			select {
+			case <-l.stop:
+				return
+			case <-signal:
+			case <-retry:
+			}
+		}
+	}()
+}
+
+// recordMaintenanceResult ignores a shortage while commits can do without a new segment.
+func (l *Log) recordMaintenanceResult(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isResourceShortage(err) && l.active.end < maxActiveBytes {
+		err = nil
+	}
+	_ = l.recordResultLocked(maintaining, err)
+}
+
+// runMaintenance returns when there is nothing left to do, or a step has failed.
+func (l *Log) runMaintenance() error {
+	if l.isManifestInDoubt {
+		// The disk may list a segment that the next steps would remove.
+		if err := l.rewriteManifest(); err != nil {
+			return err
+		}
+	}
+	var scanner batchScanner
+	for {
+		l.spareErr = nil
+		if err := l.serveUrgentWork(); err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		needsCompaction, pace := l.needsCompaction(), newThrottle(l.countExcessBytes(), l.computeSegmentSize())
+		l.mutex.Unlock()
+		if !needsCompaction {
+			return l.spareErr
+		}
+		if err := l.compactOldest(&scanner, pace); err != nil {
+			return err
+		}
+		// Under load there may always be another segment to compact.
+		l.recordMaintenanceResult(l.spareErr)
+	}
+}
+
+// serveUrgentWork handles what must not wait for the end of a compaction. A failure
+// to prepare a spare does not stop the compaction, which frees space and a file.
+func (l *Log) serveUrgentWork() error {
+	select {
+	case <-l.stop:
+		return ErrClosed
+	default:
+	}
+	l.mutex.Lock()
+	needsSpare := l.needsSpare()
+	l.mutex.Unlock()
+	if needsSpare && l.spareErr == nil {
+		l.spareErr = l.prepareSpare()
+	}
+	return l.repeatFailedRead()
+}
