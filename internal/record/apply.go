@@ -23,6 +23,8 @@ type Context struct {
 	Version versioned.Version
 	// Held is set while a handle holds the record.
 	Held bool
+	// HasSession is set while a handle holds the record or may resume.
+	HasSession bool
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
 	MaxBytes int
 }
@@ -48,7 +50,7 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 			break
 		}
 		result.Applied = edit.changed
-		current, changed = edit.record, changed || edit.changed
+		current, changed = edit.record, changed || edit.changed || len(edit.record) != len(current)
 		resultBytes += len(result.Value)
 	}
 	return current, changed
@@ -122,7 +124,7 @@ func (e *editor) runRead(operation *Operation) Result {
 	case KindGetExpiry:
 		return e.getExpiry(operation)
 	case KindGetIdleTimeout:
-		return Result{Found: e.exists(), Number: e.idleTimeout}
+		return Result{Found: e.exists() || e.idleTimeout != 0, Number: e.idleTimeout}
 	case KindGetLock:
 		return e.getLock(operation)
 	case KindGetRevision:
@@ -187,6 +189,13 @@ func (e *editor) commit(parts ...string) {
 }
 
 func (e *editor) commitDeletion() {
+	if !e.context.HasSession {
+		e.clearIdleTimeout()
+	}
+	e.commitEmptyContents()
+}
+
+func (e *editor) commitEmptyContents() {
 	e.clearContents()
 	e.commit()
 }
@@ -237,6 +246,8 @@ func (e *editor) delete(operation *Operation) Result {
 	result := e.describePrevious(operation)
 	if e.exists() && isConditionMet(operation, true, e.contents) {
 		e.commitDeletion()
+	} else if !e.context.HasSession {
+		e.record = e.record.TrimIdleTimeout()
 	}
 	return result
 }
@@ -265,7 +276,7 @@ func (e *editor) replace(operation *Operation) Result {
 		e.contentType = source.contentType
 		e.commit(source.contents)
 	case e.exists():
-		e.commitDeletion()
+		e.commitEmptyContents()
 	}
 	return result
 }

@@ -157,6 +157,44 @@ func TestIdleExpiryRunsOnlyWithoutAHandle(t *testing.T) {
 	require.Zero(t, o.record.IdleTimeout())
 }
 
+func TestIdleTimeoutOutlastsContentsDuringSession(t *testing.T) {
+	for name, operations := range map[string][]Operation{
+		"set before the contents": {SetIdleTimeout(100)},
+		"last field deleted":      {SetField("a", "1"), SetIdleTimeout(100), DeleteFields("a")},
+		"deleted":                 {Set("a", 0), SetIdleTimeout(100), Delete(), Delete()},
+		"replaced with nothing":   {Set("a", 0), SetIdleTimeout(100), Replace("")},
+		"expired":                 {Set("a", 10), SetIdleTimeout(100)},
+	} {
+		o := newOwner(t)
+		o.context.Held, o.context.HasSession = true, true
+		o.runStep(operations...)
+		o.advanceTime(1000)
+		require.False(t, o.record.Exists(), name)
+		o.run(SetField("b", "2"))
+
+		o.context.Held, o.context.HasSession = false, false
+		o.advanceTime(0)
+		o.advanceTime(99)
+		require.True(t, o.record.Exists(), name)
+		o.advanceTime(1)
+		require.False(t, o.record.Exists(), name)
+	}
+}
+
+func TestIdleTimeoutWithoutSessionOutlastsOnlyLastField(t *testing.T) {
+	o := newOwner(t)
+	o.runStep(SetField("a", "1"), SetIdleTimeout(100), DeleteFields("a"))
+	require.Equal(t, o.context.Now+100, o.record.RetainUntil())
+	o.run(SetField("b", "2"))
+	require.Equal(t, int64(100), o.run(GetIdleTimeout()).Number)
+
+	o.run(DeleteFields("b"))
+	require.False(t, o.run(Delete()).Applied)
+	require.Zero(t, o.record.IdleTimeout())
+	o.runStep(Set("a", 0), SetIdleTimeout(100), Delete(), SetIdleTimeout(100))
+	require.Zero(t, o.record.IdleTimeout())
+}
+
 func TestLocks(t *testing.T) {
 	o := newOwner(t)
 	first := o.run(AcquireLock("upload", "alice", 100)).Lock()

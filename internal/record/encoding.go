@@ -123,10 +123,10 @@ func (s *state) appendHeader(header []byte) []byte {
 	return header
 }
 
-// clearContents removes the contents and their expiry, and keeps the locks.
-func (s *state) clearContents() {
-	*s = state{revision: s.revision, firstLockExpiry: s.firstLockExpiry, locks: s.locks}
-}
+// clearContents removes the contents and their expiry.
+func (s *state) clearContents() { s.contentType, s.contents, s.expiresAt = TypeNone, "", 0 }
+
+func (s *state) clearIdleTimeout() { s.idleTimeout, s.idleExpiresAt = 0, 0 }
 
 func (s *state) getEffectiveExpiry() int64 { return selectEarliest(s.expiresAt, s.idleExpiresAt) }
 
@@ -144,7 +144,7 @@ func (r Record) Validate() error {
 		return fmt.Errorf("%w: negative expiry", ErrMalformed)
 	case decoded.idleTimeout == 0 && decoded.idleExpiresAt != 0:
 		return fmt.Errorf("%w: idle expiry without an idle timeout", ErrMalformed)
-	case decoded.contentType == TypeNone && (decoded.contents != "" || r.hasSection(hasExpiry|hasIdleTimeout)):
+	case decoded.contentType == TypeNone && (decoded.contents != "" || r.hasSection(hasExpiry)):
 		return fmt.Errorf("%w: contents or expiry without a type", ErrMalformed)
 	case decoded.contentType == TypeHash && !isValidHash(decoded.contents):
 		return fmt.Errorf("%w: empty or truncated hash", ErrMalformed)

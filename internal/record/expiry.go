@@ -19,6 +19,9 @@ func Expire(current Record, context Context) (next Record, changed bool) {
 func (s *state) expire(context *Context) (changed bool) {
 	if expiresAt := s.getEffectiveExpiry(); expiresAt != 0 && expiresAt <= context.Now {
 		s.clearContents()
+		if !context.HasSession || s.idleExpiresAt != 0 && s.idleExpiresAt <= context.Now {
+			s.clearIdleTimeout()
+		}
 		s.revision, changed = context.Version, true
 	}
 	if s.locks != "" && s.firstLockExpiry <= context.Now {
@@ -90,7 +93,7 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
-	if e.exists() {
+	if e.exists() || e.context.HasSession || e.idleTimeout != 0 {
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)
 		e.commit(e.contents)

@@ -193,7 +193,7 @@ func (e *editor) deleteFields(operation *Operation) Result {
 	switch {
 	case result.Number == 0:
 	case len(hash) == 0:
-		e.commitDeletion()
+		e.commitEmptyContents()
 	default:
 		e.commit(viewString(hash))
 	}

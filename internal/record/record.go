@@ -6,8 +6,11 @@
 //
 // Locks are independent of the contents. A record without contents can hold
 // locks, and neither deletion nor expiry of the contents releases one: a lock
-// ends only when it is unlocked or reaches its own expiry. The expiry and the
-// idle timeout belong to the contents, and are removed with them.
+// ends only when it is unlocked or reaches its own expiry. The expiry belongs to
+// the contents, and is removed with them.
+//
+// The idle timeout belongs to the session. It outlasts the removal of the last
+// field, and while Context.HasSession is set, a deletion or an expiry too.
 package record
 
 import (
@@ -57,7 +60,7 @@ func (r Record) Type() Type {
 }
 
 // Exists reports whether the record has contents. A record that does not exist
-// may still have a revision and locks; see RetainUntil.
+// may still have a revision, locks and an idle timeout; see RetainUntil.
 func (r Record) Exists() bool { return r.Type() != TypeNone }
 
 // Value returns the contents of a string record, and otherwise "".
@@ -140,14 +143,33 @@ func (r Record) IdleTimeout() int64 {
 	return r.decode().idleTimeout
 }
 
-// RetainUntil returns the latest expiry of the locks, or 0. A record that does
-// not exist must be stored until then.
+// IdleExpiresAt returns the end of the running idle expiry, or 0.
+func (r Record) IdleExpiresAt() int64 {
+	if !r.hasSection(hasIdleTimeout) {
+		return 0
+	}
+	return r.decode().idleExpiresAt
+}
+
+// RetainUntil returns the latest of the locks' expiries and the idle expiry, or 0.
+// A record that does not exist must be stored until then.
 func (r Record) RetainUntil() int64 {
-	var latest int64
+	latest := r.IdleExpiresAt()
 	for lock := range r.Locks() {
 		latest = max(latest, lock.ExpiresAt)
 	}
 	return latest
+}
+
+// TrimIdleTimeout returns the record without its idle timeout if it has no
+// contents, and otherwise unchanged.
+func (r Record) TrimIdleTimeout() Record {
+	if r.Exists() || !r.hasSection(hasIdleTimeout) {
+		return r
+	}
+	decoded := r.decode()
+	decoded.clearIdleTimeout()
+	return decoded.encode()
 }
 
 // WithValue returns a copy of the record whose contents are the string value.
