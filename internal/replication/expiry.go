@@ -13,6 +13,16 @@ import (
 // never is the check time of a copy that needs no expiry hint.
 const never = math.MaxInt64
 
+// The delays of hints, in multiples of Config.ExpiryInterval (H12).
+const (
+	// departureDelayRounds lets the devices of a departed node reconnect, or its
+	// handles resume, before hints compete with them.
+	departureDelayRounds = 1
+	// fallbackDelayRounds is how long the other voters leave a hint to the first,
+	// which may have missed the write.
+	fallbackDelayRounds = 5
+)
+
 // expirySweep finds the records that may have expired while no node owns them.
 // It only hints: the expiry itself is a write by an owner.
 type expirySweep struct {
@@ -22,19 +32,29 @@ type expirySweep struct {
 	nextRoundAt   time.Duration
 	// dueKeys holds the keys of one partition that await their hint.
 	dueKeys []string
+	// departureTimes has the recent departures, in Unix milliseconds.
+	departureTimes map[clustermap.Incarnation]int64
 }
 
 // getCheckTime returns the Unix time in milliseconds from which a copy needs a hint.
 func (v *Voter) getCheckTime(header versioned.Header) int64 {
-	switch {
-	case header.Tombstone:
-		return never
-	case header.Holder != 0 && !v.clusterMap.IsMember(clustermap.Incarnation(header.Holder)):
-		return 0
-	case header.Deadline != 0:
-		return header.Deadline
+	checkAt := int64(never)
+	incarnation, deadline := versioned.DecodeHolder(header.Holder)
+	switch holder := clustermap.Incarnation(incarnation); {
+	case deadline != 0:
+		checkAt = deadline
+	case holder != 0 && !v.clusterMap.IsMember(holder):
+		checkAt = v.expiry.departureTimes[holder] + v.convertRounds(departureDelayRounds)
 	}
-	return never
+	if !header.Tombstone && header.Deadline != 0 {
+		checkAt = min(checkAt, header.Deadline)
+	}
+	return checkAt
+}
+
+// convertRounds returns the milliseconds of roundCount rounds.
+func (v *Voter) convertRounds(roundCount int64) int64 {
+	return roundCount * v.config.ExpiryInterval.Milliseconds()
 }
 
 // trackExpiry keeps expiryCheckAt a lower bound after a copy was stored.
@@ -43,10 +63,23 @@ func (v *Voter) trackExpiry(partition clustermap.PartitionID, header versioned.H
 	state.expiryCheckAt = min(state.expiryCheckAt, v.getCheckTime(header))
 }
 
-// invalidateExpiryChecks makes the next round look for holders that are gone.
-func (v *Voter) invalidateExpiryChecks() {
+// recordDepartures makes a later round look for the holders that have left since previous.
+func (v *Voter) recordDepartures(previous *clustermap.Map) {
+	now, departureTimes := v.host.Now().UnixMilli(), map[clustermap.Incarnation]int64{}
+	for departed, departedAt := range v.expiry.departureTimes {
+		if now-departedAt < v.convertRounds(departureDelayRounds+fallbackDelayRounds) {
+			departureTimes[departed] = departedAt
+		}
+	}
+	for _, member := range previous.Members {
+		if !v.clusterMap.IsMember(member.Incarnation) {
+			departureTimes[member.Incarnation] = now
+		}
+	}
+	v.expiry.departureTimes = departureTimes
 	for index := range v.partitions {
-		v.partitions[index].expiryCheckAt = 0
+		state := &v.partitions[index]
+		state.expiryCheckAt = min(state.expiryCheckAt, now+v.convertRounds(departureDelayRounds))
 	}
 }
 
@@ -57,13 +90,14 @@ func hasLostMembers(previous, current *clustermap.Map) bool {
 	return len(current.Members) < len(previous.Members)+joinedCount
 }
 
-// sendsExpiryHints selects one node for each partition: its first live voter.
-func (v *Voter) sendsExpiryHints(configuration *clustermap.Partition) bool {
-	if !v.servesReads(configuration) {
-		return false
-	}
+// getHintDelay returns the milliseconds for which a copy must be due before this
+// node hints at it. That is 0 for the partition's first live voter.
+func (v *Voter) getHintDelay(configuration *clustermap.Partition) int64 {
 	index := slices.IndexFunc(configuration.Voters, func(seat clustermap.Seat) bool { return v.clusterMap.IsMember(seat.Incarnation) })
-	return index >= 0 && configuration.Voters[index].Incarnation == v.self
+	if index >= 0 && configuration.Voters[index].Incarnation == v.self {
+		return 0
+	}
+	return v.convertRounds(fallbackDelayRounds)
 }
 
 func (v *Voter) advanceExpiry(now clock.Instant) {
@@ -94,8 +128,13 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 	if state.expiryCheckAt > now {
 		return nil
 	}
+	configuration := v.clusterMap.Partitions[partition]
+	delay := v.getHintDelay(configuration)
+	if state.expiryCheckAt > now-delay {
+		return nil
+	}
 	state.expiryCheckAt = never
-	if !v.sendsExpiryHints(v.clusterMap.Partitions[partition]) {
+	if !v.servesReads(configuration) {
 		return nil
 	}
 	var keys []string
@@ -103,11 +142,15 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 		budget.spend(1)
 		checkAt := v.getCheckTime(header)
 		state.expiryCheckAt = min(state.expiryCheckAt, checkAt)
-		if checkAt <= now {
+		if checkAt <= now-delay {
 			keys = append(keys, key)
 		}
 		return true
 	})
+	if len(keys) > 0 {
+		// The delay also separates repeated hints, since this copy may be the outdated one.
+		state.expiryCheckAt = now
+	}
 	slices.Sort(keys)
 	return keys
 }

@@ -122,9 +122,45 @@ func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c.expel("a")
 	c.expel("p")
 	c.installEverywhere()
-	c.runFor(2*interval, allPackets)
+	c.runFor(interval/2, allPackets)
+	require.Empty(t, c.getNode("b").hints, "the holder's devices reconnect first")
+	c.runFor(5*interval/2, allPackets)
 	require.Equal(t, []string{"held", "held"}, c.getNode("b").hints)
 	require.Empty(t, c.getNode("c").hints)
+}
+
+func TestOtherVotersHintIfFirstMissedWrite(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	held := makeTombstone(1, 1)
+	held.Holder = uint64(c.getNode("p").member.Incarnation)
+	c.write("bc", "held", held)
+	c.expel("p")
+	c.installEverywhere()
+
+	c.runFor(fallbackDelayRounds*c.config.ExpiryInterval, matchNodes("abc"))
+	require.Empty(t, c.getNode("b").hints)
+	c.runFor(3*c.config.ExpiryInterval, matchNodes("abc"))
+	require.Empty(t, c.getNode("a").hints)
+	require.Equal(t, []string{"held"}, c.getNode("b").hints)
+}
+
+func TestTombstoneWithHolderIsHintedAndNotPurged(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	attached, detached := makeTombstone(1, 1), makeTombstone(2, 1)
+	attached.Holder = uint64(c.getNode("p").member.Incarnation)
+	detached.Holder = versioned.EncodeHolderDeadline((c.now + time.Minute).Milliseconds())
+	c.write("abc", "attached", attached)
+	c.write("abc", "detached", detached)
+
+	c.reconfigure("abc")
+	c.runFor(time.Minute/2, allPackets)
+	c.requireHeld("abc", "attached", attached)
+	c.requireHeld("abc", "detached", detached)
+	require.Empty(t, c.getNode("a").hints)
+
+	c.runFor(time.Minute, allPackets)
+	require.Contains(t, c.getNode("a").hints, "detached")
+	require.NotContains(t, c.getNode("a").hints, "attached")
 }
 
 func TestExpiryHintsArePaced(t *testing.T) {

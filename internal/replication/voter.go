@@ -82,7 +82,7 @@ func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
 	v.clusterMap = clusterMap
 	v.applyConfigurations(previous)
 	if hasLostMembers(previous, clusterMap) {
-		v.invalidateExpiryChecks()
+		v.recordDepartures(previous)
 	}
 	v.advanceCopies()
 }

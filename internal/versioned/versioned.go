@@ -33,11 +33,27 @@ type Header struct {
 	// Deadline is a Unix time in milliseconds, or 0 for none. A live record
 	// expires then. A tombstone must not be purged before then.
 	Deadline int64
-	// Holder is the incarnation whose handle postpones the record's idle
-	// expiry, or 0 for none.
+	// Holder is not 0 while an owner must still write the record, even if no client
+	// uses it (H12). It is the incarnation whose departure makes that write due, or
+	// the result of EncodeHolderDeadline.
 	Holder uint64
 	// Tombstone is set if the record does not exist.
 	Tombstone bool
+}
+
+// holderDeadlineBit is above every incarnation and every Unix time in milliseconds.
+const holderDeadlineBit = 1 << 62
+
+// EncodeHolderDeadline returns the Holder of a record whose next write is due at
+// deadline, a Unix time in milliseconds.
+func EncodeHolderDeadline(deadline int64) uint64 { return holderDeadlineBit | uint64(deadline) }
+
+// DecodeHolder returns the incarnation or the deadline in a Holder, and 0 for the other.
+func DecodeHolder(holder uint64) (incarnation uint64, deadline int64) {
+	if holder&holderDeadlineBit == 0 {
+		return holder, 0
+	}
+	return 0, int64(holder &^ holderDeadlineBit)
 }
 
 // Code implements wire.Codable.
