@@ -184,7 +184,7 @@ func TestIdleTimeoutOutlastsContentsDuringSession(t *testing.T) {
 func TestIdleTimeoutWithoutSessionOutlastsOnlyLastField(t *testing.T) {
 	o := newOwner(t)
 	o.runStep(SetField("a", "1"), SetIdleTimeout(100), DeleteFields("a"))
-	require.Equal(t, o.context.Now+100, o.record.RetainUntil())
+	require.Equal(t, o.context.Now+100, o.record.IdleExpiresAt())
 	o.run(SetField("b", "2"))
 	require.Equal(t, int64(100), o.run(GetIdleTimeout()).Number)
 

@@ -151,10 +151,10 @@ func (r Record) IdleExpiresAt() int64 {
 	return r.decode().idleExpiresAt
 }
 
-// RetainUntil returns the latest of the locks' expiries and the idle expiry, or 0.
-// A record that does not exist must be stored until then.
+// RetainUntil returns the latest expiry of the locks, or 0. A record that does
+// not exist must be stored until then.
 func (r Record) RetainUntil() int64 {
-	latest := r.IdleExpiresAt()
+	var latest int64
 	for lock := range r.Locks() {
 		latest = max(latest, lock.ExpiresAt)
 	}
