@@ -96,7 +96,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M4 a former home keeps its directory", "ownership.TestRaceHomeMovesWithoutExpulsion",
-		skipStatement("ownership/rebuild.go", "delete(l.directories, id)"),
+		skipStatement("ownership/rebuild.go", "delete(h.directories, id)"),
 	},
 	{
 		"M5 an expelled node keeps its incarnation", "membership.TestExpelledNodeRejoinsAsNewIncarnation",

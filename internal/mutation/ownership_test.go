@@ -12,7 +12,7 @@ var ownershipMutations = []mutation{
 		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
 		slices.Concat(
 			replaceText("ownership/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
-			forceTrue("ownership/layer.go", "GetTerm(sequence) == l.findPartition(key).HomeTerm"),
+			forceTrue("ownership/node_state.go", "GetTerm(sequence) == n.findPartition(key).HomeTerm"),
 		),
 	},
 	{
@@ -68,7 +68,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O3 a transfer is not retransmitted", "ownership.TestLostTransferIsRetransmitted",
-		skipStatement("ownership/layer.go", "l.retransmitTransfers()"),
+		skipStatement("ownership/layer.go", "l.home.retransmitTransfers()"),
 	},
 	{
 		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
@@ -144,7 +144,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
-		replaceText("ownership/rebuild.go", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
+		replaceText("ownership/report.go", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
 	},
 	{
 		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
@@ -163,7 +163,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O8 the home waits for a member that never reports", "ownership.TestRaceJoinAndHomeChangeShareEpoch simulator.TestRaceJoinAndHomeChangeShareEpoch",
-		replaceText("ownership/rebuild.go", "l.mustReport(member, partition) {", "l.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
+		replaceText("ownership/rebuild.go", "h.mustReport(member, partition) {", "h.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
 	},
 	{
 		"O8 a node's first map causes no report", "ownership.TestRaceFirstMapFollowsHomeChange",
@@ -175,11 +175,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		forceFalse("ownership/home.go", "!l.clusterMap.IsMember(current.owner)"),
+		forceFalse("ownership/home.go", "!h.clusterMap.IsMember(current.owner)"),
 	},
 	{
 		"O10 the home handles a lookup twice", "ownership.TestRaceLookupIsDuplicatedAfterLaterAcquire",
-		forceFalse("ownership/home.go", "message.ID <= l.lastLookupID[from]"),
+		forceFalse("ownership/home.go", "message.ID <= h.lastLookupID[from]"),
 	},
 	{
 		"O10 the owner handles a relay twice", "ownership.TestRaceRefusedRelayIsDuplicated",
@@ -202,7 +202,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 the home never audits", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
-		skipStatement("ownership/layer.go", "l.auditDirectories()"),
+		skipStatement("ownership/layer.go", "l.home.auditDirectories()"),
 	},
 	{
 		"O11 a release applies during a transfer", "ownership.TestRaceAuditReleaseCrossesTransfer",
@@ -214,7 +214,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
-		forceFalse("ownership/audit.go", "l.findOutstanding(named.Key, named.LookupID) != nil"),
+		forceFalse("ownership/report.go", "l.findOutstanding(named.Key, named.LookupID) != nil"),
 	},
 	{
 		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",

@@ -16,55 +16,32 @@ type auditor struct {
 	nextPartition clustermap.PartitionID
 }
 
-func (l *Layer) auditDirectories() {
-	if len(l.directories) == 0 || l.now.Monotonic-l.auditor.lastRunAt < l.config.AuditInterval/time.Duration(len(l.directories)) {
+func (h *home) auditDirectories() {
+	if len(h.directories) == 0 || h.now.Monotonic-h.auditor.lastRunAt < h.config.AuditInterval/time.Duration(len(h.directories)) {
 		return
 	}
-	l.auditor.lastRunAt = l.now.Monotonic
+	h.auditor.lastRunAt = h.now.Monotonic
 	var d *directory
 	for d == nil {
-		d = l.directories[l.auditor.nextPartition]
-		l.auditor.nextPartition = (l.auditor.nextPartition + 1) % clustermap.PartitionID(len(l.clusterMap.Partitions))
+		d = h.directories[h.auditor.nextPartition]
+		h.auditor.nextPartition = (h.auditor.nextPartition + 1) % clustermap.PartitionID(len(h.clusterMap.Partitions))
 	}
 	claims := claimsByNode{}
 	for key, listed := range d.listings.all() {
-		if l.clusterMap.IsMember(listed.owner) {
+		if h.clusterMap.IsMember(listed.owner) {
 			claims[listed.owner] = append(claims[listed.owner], listed.makeClaim(key))
 		} else {
 			d.removeListing(key)
 		}
 	}
-	claims.visitChunks(l.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []claim) {
-		l.host.Send(owner, &audit{Claims: chunk})
+	claims.visitChunks(h.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []claim) {
+		h.host.Send(owner, &audit{Claims: chunk})
 	})
 }
 
-func (l *Layer) handleAudit(message *audit) {
-	absent := slices.DeleteFunc(message.Claims, func(named claim) bool {
-		return l.findEntry(named.Key) != nil || l.findOutstanding(named.Key, named.LookupID) != nil
-	})
-	l.sendDisowns(absent...)
-}
-
-// sendDisowns tells the homes that this node does not hold the given records.
-func (l *Layer) sendDisowns(absent ...claim) {
-	if len(absent) == 0 {
-		return
-	}
-	claims := claimsByNode{}
-	for _, named := range absent {
-		if home := l.findPartition(named.Key).Home; home != 0 {
-			claims[home] = append(claims[home], named)
-		}
-	}
-	claims.visitChunks(l.config.MaxKeysPerMessage, func(home clustermap.Incarnation, chunk []claim) {
-		l.host.Send(home, &disown{Claims: chunk})
-	})
-}
-
-func (l *Layer) handleDisown(from clustermap.Incarnation, message *disown) {
+func (h *home) handleDisown(from clustermap.Incarnation, message *disown) {
 	for _, named := range message.Claims {
-		d := l.findDirectory(named.Key)
+		d := h.findDirectory(named.Key)
 		if d == nil {
 			continue
 		}

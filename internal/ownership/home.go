@@ -7,6 +7,38 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
+// home keeps the directories of the node's partitions. It reaches the node's
+// other roles only by messages.
+type home struct {
+	*nodeState
+	directories     map[clustermap.PartitionID]*directory
+	transfers       indexedSet[*pendingTransfer]
+	queuedBytes     int
+	lastLookupID    map[clustermap.Incarnation]uint64
+	lastRelaySerial uint64
+	auditor         auditor
+	refusalCount    uint64
+}
+
+func newHome(node *nodeState) *home {
+	return &home{
+		nodeState:    node,
+		directories:  map[clustermap.PartitionID]*directory{},
+		lastLookupID: map[clustermap.Incarnation]uint64{},
+		auditor:      auditor{lastRunAt: node.host.Now().Monotonic},
+	}
+}
+
+func (h *home) addStats(stats *Stats) {
+	stats.Refusals += h.refusalCount
+	for _, d := range h.directories {
+		stats.DirectoryEntries += d.listings.len()
+		if len(d.unreported) > 0 {
+			stats.RebuildingPartitions++
+		}
+	}
+}
+
 // directory is the home's state for one partition, in one home term (O1).
 type directory struct {
 	term        uint64
@@ -75,27 +107,27 @@ type pendingTransfer struct {
 }
 
 // findDirectory returns the directory of key, or nil if this node is not its home.
-func (l *Layer) findDirectory(key string) *directory {
-	return l.directories[l.clusterMap.HashKey(key)]
+func (h *home) findDirectory(key string) *directory {
+	return h.directories[h.clusterMap.HashKey(key)]
 }
 
-func (l *Layer) handleLookup(from clustermap.Incarnation, message *lookup) {
+func (h *home) handleLookup(from clustermap.Incarnation, message *lookup) {
 	// A duplicate must not fence a later owner, or run a batch that the origin
 	// believes refused. A lookup that was overtaken counts as lost (O10).
-	if message.ID <= l.lastLookupID[from] {
+	if message.ID <= h.lastLookupID[from] {
 		return
 	}
-	l.lastLookupID[from] = message.ID
-	d := l.findDirectory(message.Key)
+	h.lastLookupID[from] = message.ID
+	d := h.findDirectory(message.Key)
 	if d == nil || d.term != message.Term {
 		return
 	}
-	request := waitingLookup{from: from, message: message, expiresAt: l.now.Monotonic + message.Timeout}
+	request := waitingLookup{from: from, message: message, expiresAt: h.now.Monotonic + message.Timeout}
 	if d.queues[message.Key] == nil && d.isResolved(message.Key) {
-		l.serveLookup(d, request)
+		h.serveLookup(d, request)
 		return
 	}
-	l.enqueueLookup(d, request)
+	h.enqueueLookup(d, request)
 }
 
 // isResolved reports whether the directory knows if key has an owner (O8).
@@ -113,13 +145,13 @@ func (d *directory) getQueue(key string) *lookupQueue {
 }
 
 // enqueueLookup keeps one lookup for each node, at the position of its first (O3).
-func (l *Layer) enqueueLookup(d *directory, request waitingLookup) {
-	if l.queuedBytes+request.estimateSize() > l.config.MaxQueuedBytes {
-		l.stats.Refusals++
-		l.sendAnswer(request.getAttempt(), answer{Key: request.message.Key, Verdict: verdictOverloaded})
+func (h *home) enqueueLookup(d *directory, request waitingLookup) {
+	if h.queuedBytes+request.estimateSize() > h.config.MaxQueuedBytes {
+		h.refusalCount++
+		h.sendAnswer(request.getAttempt(), answer{Key: request.message.Key, Verdict: verdictOverloaded})
 		return
 	}
-	l.queuedBytes += request.estimateSize()
+	h.queuedBytes += request.estimateSize()
 	queue := d.getQueue(request.message.Key)
 	isLocate := request.message.Purpose == purposeLocate
 	index := slices.IndexFunc(queue.waiting, func(w waitingLookup) bool {
@@ -129,21 +161,21 @@ func (l *Layer) enqueueLookup(d *directory, request waitingLookup) {
 		queue.waiting = append(queue.waiting, request)
 		return
 	}
-	l.queuedBytes -= queue.waiting[index].estimateSize()
+	h.queuedBytes -= queue.waiting[index].estimateSize()
 	queue.waiting[index] = request
 }
 
 // serveQueue serves the lookups that wait for key, until one needs a transfer.
-func (l *Layer) serveQueue(d *directory, key string) {
+func (h *home) serveQueue(d *directory, key string) {
 	queue := d.queues[key]
 	if queue == nil || !d.isResolved(key) {
 		return
 	}
 	for queue.transfer == nil && len(queue.waiting) > 0 {
 		request := queue.takeNext()
-		l.queuedBytes -= request.estimateSize()
-		if l.now.Monotonic < request.expiresAt && l.clusterMap.IsMember(request.from) {
-			l.serveLookup(d, request)
+		h.queuedBytes -= request.estimateSize()
+		if h.now.Monotonic < request.expiresAt && h.clusterMap.IsMember(request.from) {
+			h.serveLookup(d, request)
 		}
 	}
 	if queue.transfer == nil {
@@ -152,24 +184,25 @@ func (l *Layer) serveQueue(d *directory, key string) {
 }
 
 // serveLookup handles a lookup of a resolved key with no transfer in flight.
-func (l *Layer) serveLookup(d *directory, request waitingLookup) {
+func (h *home) serveLookup(d *directory, request waitingLookup) {
 	message, received := request.message, request.getAttempt()
 	current := d.listings.get(message.Key)
-	if !l.clusterMap.IsMember(current.owner) {
+	if !h.clusterMap.IsMember(current.owner) {
 		current = listing{}
 	}
 	switch {
 	case message.Purpose == purposeLocate:
-		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictLocated, Owner: current.owner, Sequence: current.sequence})
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictLocated, Owner: current.owner, Sequence: current.sequence})
 	case current.owner == 0:
 		sequence := d.allocateSequence()
 		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
-		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
-	case message.Purpose == purposeForward && l.host.IsCongested(current.owner):
-		l.sendAnswer(received, answer{Key: message.Key, Verdict: verdictOverloaded})
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
+	case message.Purpose == purposeForward && h.host.IsCongested(current.owner):
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictOverloaded})
 	case message.Purpose == purposeForward:
-		l.host.Send(current.owner, &relay{
-			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Serial: l.allocateID(), Batch: message.Batch,
+		h.lastRelaySerial++
+		h.host.Send(current.owner, &relay{
+			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Serial: h.lastRelaySerial, Batch: message.Batch,
 		})
 	default:
 		pending := &pendingTransfer{directory: d, owner: current.owner, message: transfer{
@@ -177,8 +210,8 @@ func (l *Layer) serveLookup(d *directory, request waitingLookup) {
 			NewSequence: d.allocateSequence(), Generation: message.Generation,
 		}}
 		d.getQueue(message.Key).transfer = pending
-		l.transfers.add(pending)
-		l.sendTransfer(pending)
+		h.transfers.add(pending)
+		h.sendTransfer(pending)
 	}
 }
 
@@ -187,26 +220,26 @@ func (d *directory) allocateSequence() uint64 {
 	return makeSequence(d.term, d.lastCounter)
 }
 
-func (l *Layer) sendTransfer(pending *pendingTransfer) {
-	pending.timer.schedule(l.now.Monotonic, &l.config)
-	l.host.Send(pending.owner, &pending.message)
+func (h *home) sendTransfer(pending *pendingTransfer) {
+	pending.timer.schedule(h.now.Monotonic, &h.config)
+	h.host.Send(pending.owner, &pending.message)
 }
 
-func (l *Layer) retransmitTransfers() {
-	for _, pending := range l.transfers {
-		if pending.timer.isDue(l.now.Monotonic, l.host, pending.owner) {
-			l.sendTransfer(pending)
+func (h *home) retransmitTransfers() {
+	for _, pending := range h.transfers {
+		if pending.timer.isDue(h.now.Monotonic, h.host, pending.owner) {
+			h.sendTransfer(pending)
 		}
 	}
 }
 
-func (l *Layer) handleTransferAnswer(message *transferAnswer) {
-	d := l.findDirectory(message.Key)
+func (h *home) handleTransferAnswer(message *transferAnswer) {
+	d := h.findDirectory(message.Key)
 	if d == nil {
 		return
 	}
 	if pending := d.findTransfer(message.Key); pending != nil && pending.message.NewSequence == message.NewSequence {
-		l.finishTransfer(pending, message.Result, message.Hops)
+		h.finishTransfer(pending, message.Result, message.Hops)
 	}
 }
 
@@ -218,7 +251,7 @@ func (d *directory) findTransfer(key string) *pendingTransfer {
 }
 
 // finishTransfer applies the owner's answer, which was the attempt's hop number hops.
-func (l *Layer) finishTransfer(pending *pendingTransfer, result transferResult, hops uint8) {
+func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, hops uint8) {
 	d, key, sequence := pending.directory, pending.message.Claim.Key, pending.message.NewSequence
 	received := pending.message.Attempt
 	received.Hops = hops
@@ -227,23 +260,23 @@ func (l *Layer) finishTransfer(pending *pendingTransfer, result transferResult, 
 	}
 	switch result {
 	case transferRefused:
-		l.sendAnswer(received, answer{Key: key, Verdict: verdictDenied})
+		h.sendAnswer(received, answer{Key: key, Verdict: verdictDenied})
 	case transferReleased:
-		l.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
+		h.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
 	}
 	d.queues[key].transfer = nil
-	l.transfers.remove(pending)
-	l.serveQueue(d, key)
+	h.transfers.remove(pending)
+	h.serveQueue(d, key)
 }
 
 // forgetRemovedMembers stops waiting for the members that the map has removed.
-func (l *Layer) forgetRemovedMembers() {
+func (h *home) forgetRemovedMembers() {
 	// The removed owner may have handed over, so only the same requester can
 	// succeed it (O9).
-	l.transfers.visitAll(func(pending *pendingTransfer) {
-		if !l.clusterMap.IsMember(pending.owner) {
-			l.finishTransfer(pending, transferReleased, pending.message.Attempt.Hops)
+	h.transfers.visitAll(func(pending *pendingTransfer) {
+		if !h.clusterMap.IsMember(pending.owner) {
+			h.finishTransfer(pending, transferReleased, pending.message.Attempt.Hops)
 		}
 	})
-	l.forgetUnreportedMembers()
+	h.forgetUnreportedMembers()
 }

@@ -48,15 +48,10 @@ type Replicator interface {
 // Layer is the ownership state of one incarnation. Only ReadLocal, ReadFenced
 // and the methods of Handle are safe for concurrent use.
 type Layer struct {
-	config     Config
-	self       clustermap.Incarnation
-	clusterMap *clustermap.Map
-	host       Host
+	nodeState
 	replicator Replicator
-	// now is the time at which the current call into the layer began.
-	now    clock.Instant
-	closed atomic.Bool
-	// lastID numbers lookups, relays and confirmations.
+	closed     atomic.Bool
+	// lastID numbers lookups and confirmations.
 	lastID uint64
 	stats  Stats
 	// visitBudget grows with each tick until it covers the requests in progress.
@@ -71,12 +66,7 @@ type Layer struct {
 	// batchedEntry sends no write until all of its waiting tasks have run.
 	batchedEntry *entry
 
-	// Home.
-	directories  map[clustermap.PartitionID]*directory
-	transfers    indexedSet[*pendingTransfer]
-	queuedBytes  int
-	lastLookupID map[clustermap.Incarnation]uint64
-	auditor      auditor
+	home *home
 
 	// Owner.
 	entries         entryTable
@@ -94,20 +84,16 @@ type Layer struct {
 // New returns the layer of incarnation self, whose first map is clusterMap.
 func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator) *Layer {
 	l := &Layer{
-		config:          config,
-		self:            self,
-		clusterMap:      clustermap.New(clusterMap.Settings),
-		host:            host,
+		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
 		replicator:      replicator,
 		admission:       newAdmission(&config),
 		origins:         map[string]*origin{},
 		locates:         map[uint64]*task{},
-		directories:     map[clustermap.PartitionID]*directory{},
-		lastLookupID:    map[clustermap.Incarnation]uint64{},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
+	l.home = newHome(&l.nodeState)
 	l.InstallMap(clusterMap)
-	l.sweeper.lastRunAt, l.auditor.lastRunAt = l.now.Monotonic, l.now.Monotonic
+	l.sweeper.lastRunAt = l.now.Monotonic
 	return l
 }
 
@@ -124,25 +110,25 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	}
 	switch message := message.(type) {
 	case *lookup:
-		l.handleLookup(from, message)
+		l.home.handleLookup(from, message)
 	case *transfer:
 		l.handleTransfer(message)
 	case *handover:
 		l.handleHandover(message)
 	case *transferAnswer:
-		l.handleTransferAnswer(message)
+		l.home.handleTransferAnswer(message)
 	case *relay:
 		l.handleRelay(from, message)
 	case *answer:
 		l.handleAnswer(message)
 	case *report:
-		l.handleReport(from, message)
+		l.home.handleReport(from, message)
 	case *reportAck:
 		l.handleReportAck(message)
 	case *audit:
 		l.handleAudit(message)
 	case *disown:
-		l.handleDisown(from, message)
+		l.home.handleDisown(from, message)
 	}
 	l.admitWaitingWork()
 }
@@ -164,7 +150,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 	for _, member := range previous.Members {
 		if !next.IsMember(member.Incarnation) {
 			hasRemovals = true
-			delete(l.lastLookupID, member.Incarnation)
+			delete(l.home.lastLookupID, member.Incarnation)
 			delete(l.lastRelaySerial, member.Incarnation)
 		}
 	}
@@ -172,14 +158,14 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 		return
 	}
 	for _, partition := range changed {
-		l.resetDirectory(partition)
+		l.home.resetDirectory(partition)
 	}
 	// The reports describe the moment of installation, so they come before
 	// anything that could move a record.
 	l.startReports(changed)
 	l.cancelOldTransfers()
 	if hasRemovals {
-		l.forgetRemovedMembers()
+		l.home.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)
 	l.admitWaitingWork()
@@ -200,9 +186,9 @@ func (l *Layer) Tick() {
 		l.tickOrigins()
 		l.tickWork()
 	}
-	l.retransmitTransfers()
+	l.home.retransmitTransfers()
 	l.sendDueReports()
-	l.auditDirectories()
+	l.home.auditDirectories()
 	l.sweepEntries()
 	l.tickDrain()
 	l.admitWaitingWork()
@@ -221,22 +207,6 @@ func (l *Layer) Close() {
 func (l *Layer) allocateID() uint64 {
 	l.lastID++
 	return l.lastID
-}
-
-// findPartition returns the placement of key in the installed map.
-func (l *Layer) findPartition(key string) *clustermap.Partition {
-	return l.clusterMap.Partitions[l.clusterMap.HashKey(key)]
-}
-
-// isCurrentTerm reports whether the present home of key issued sequence.
-func (l *Layer) isCurrentTerm(key string, sequence uint64) bool {
-	return GetTerm(sequence) == l.findPartition(key).HomeTerm
-}
-
-// sendAnswer ends the attempt of the message that the node is handling.
-func (l *Layer) sendAnswer(received attempt, message answer) {
-	message.Attempt = received.addHop()
-	l.host.Send(received.Origin, &message)
 }
 
 // addMilliseconds returns the Unix time in milliseconds that is duration from now.

@@ -56,12 +56,7 @@ func (l *Layer) Stats() Stats {
 	for _, e := range l.entrySet {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
-	for _, d := range l.directories {
-		stats.DirectoryEntries += d.listings.len()
-		if len(d.unreported) > 0 {
-			stats.RebuildingPartitions++
-		}
-	}
+	l.home.addStats(&stats)
 	return stats
 }
 
