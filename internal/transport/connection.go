@@ -20,8 +20,9 @@ type connection struct {
 	// peerAddress is the address that the peer advertises.
 	peerAddress string
 	// link is nil if this end only reads.
-	link    *link
-	failure atomic.Pointer[error]
+	link     *link
+	failure  atomic.Pointer[error]
+	liveness liveness
 
 	// Guarded by link.mutex.
 	isWriting, isFlushRequested bool
@@ -50,6 +51,7 @@ func (c *connection) retire() {
 
 // encryptToSocket appends the TLS records of plaintext to the socket's output.
 func (c *connection) encryptToSocket(plaintext []byte) {
+	c.liveness.hasWritten.set()
 	if _, err := c.tls.Write(plaintext); err != nil {
 		c.fail(err)
 	}
@@ -125,6 +127,9 @@ func (c *connection) readOnce(descriptor uintptr, buffers *readBuffers) (hasMore
 		return false
 	}
 	count, readErr := c.socket.readInput(descriptor, buffers.ciphertext[:])
+	if count > 0 {
+		c.liveness.hasRead.set()
+	}
 	// The handshake may have left records in the TLS layer, so it is drained
 	// even if the socket was empty.
 	if err := cmp.Or(c.handleInput(buffers.plaintext[:]), readErr); err != nil {
@@ -151,7 +156,7 @@ func (c *connection) handleInput(plaintext []byte) error {
 }
 
 func (c *connection) handleFrame(frame []byte) error {
-	if c.transport.isFiltered(c.peerAddress, false) {
+	if c.handleOwnFrame(frame) || c.transport.isFiltered(c.peerAddress, false) {
 		return nil
 	}
 	c.frameCount++

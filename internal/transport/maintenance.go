@@ -39,10 +39,7 @@ func (t *Transport) reloadCredentials() error {
 		return err
 	}
 	t.config.Logger.Info("reloaded credentials", "expires_at", t.config.Credentials.ExpiresAt())
-	t.connectionsMutex.Lock()
-	connections := slices.Collect(maps.Keys(t.connections))
-	t.connectionsMutex.Unlock()
-	for _, connection := range connections {
+	for _, connection := range t.listConnections() {
 		if t.config.Credentials.VerifyPeer(connection.tls.ConnectionState().PeerCertificates) != nil {
 			connection.retire()
 			if connection.link != nil {
@@ -51,6 +48,12 @@ func (t *Transport) reloadCredentials() error {
 		}
 	}
 	return nil
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.connectionsMutex.Lock()
+	defer t.connectionsMutex.Unlock()
+	return slices.Collect(maps.Keys(t.connections))
 }
 
 func (t *Transport) removeUnusedLinks(now time.Time) {

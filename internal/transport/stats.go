@@ -21,13 +21,15 @@ type Stats struct {
 	// Writes and Reads count socket operations, without handshakes.
 	Writes, Reads                 uint64
 	Handshakes, HandshakeFailures uint64
+	// SilentConnections counts those that were closed because they ignored probes.
+	SilentConnections uint64
 }
 
 type counters struct {
 	queuedBytes, inboundHandshakes                             atomic.Int64
 	framesSent, framesReceived, framesDropped, malformedFrames atomic.Uint64
 	bytesSent, bytesReceived, writes, reads                    atomic.Uint64
-	handshakes, handshakeFailures                              atomic.Uint64
+	handshakes, handshakeFailures, silentConnections           atomic.Uint64
 }
 
 // Stats returns the current statistics.
@@ -49,5 +51,6 @@ func (t *Transport) Stats() Stats {
 		Reads:                c.reads.Load(),
 		Handshakes:           c.handshakes.Load(),
 		HandshakeFailures:    c.handshakeFailures.Load(),
+		SilentConnections:    c.silentConnections.Load(),
 	}
 }

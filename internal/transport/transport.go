@@ -118,6 +118,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t.startGoroutine(t.acceptConnections)
 	t.startGoroutine(t.runMaintenance)
+	t.startGoroutine(t.runLivenessChecks)
 	return t, nil
 }
 
