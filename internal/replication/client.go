@@ -167,8 +167,8 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 	if !c.countReply(write, from, acknowledgement.Number) {
 		return
 	}
-	// An unsynced write survives the loss of a zone only if two zones have it.
-	if write.replied.hasWriteQuorum(c.getConfiguration(write), c.clusterMap.Settings.MemoryDurability) {
+	// A write survives the loss of a zone only if two zones have it.
+	if write.replied.hasWriteQuorum(c.getConfiguration(write), true) {
 		c.completeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
