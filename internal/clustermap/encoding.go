@@ -57,6 +57,9 @@ func (p *Partition) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Next, wire.Struct)
 	wire.Slice(c, &p.RecoverySources, wire.Uint)
 	wire.Uint(c, &p.CopiedNumber)
+	if c.Version() >= 3 {
+		wire.Slice(c, &p.BlockingSources, wire.Uint)
+	}
 }
 
 // Code implements wire.Codable.

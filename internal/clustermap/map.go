@@ -77,6 +77,9 @@ type Partition struct {
 	// RecoverySources is set, with Next, if no read quorum of Voters is alive.
 	// It lists the current incarnations of the voters' nodes (R8).
 	RecoverySources []Incarnation
+	// BlockingSources lists those of RecoverySources whose disks are empty or old,
+	// once they have found that the other disks do not suffice (R8).
+	BlockingSources []Incarnation
 	// CopiedNumber is the number under which Voters copied their data.
 	CopiedNumber uint64
 }

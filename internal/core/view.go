@@ -21,14 +21,13 @@ func (a *announcement) getEpoch() uint64 {
 	return a.clusterMap.Epoch
 }
 
-// isReplacingFormerSeat reports whether a partition is still copying what an
-// earlier incarnation of this member stored. Until it has, a write may be on
-// only one other disk, because this one may be old or empty. A partition that
-// waits for an absent node (R8) does not count.
-func (a *announcement) isReplacingFormerSeat() bool {
+// hasFormerSeat reports whether an earlier incarnation of this member is still a
+// voter. Until it has been replaced, a write may be on only one other disk,
+// because this one may be old or empty.
+func (a *announcement) hasFormerSeat() bool {
 	name := a.clusterMap.FindMember(a.self).Name
 	return slices.ContainsFunc(a.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
-		return len(partition.Next) > 0 && slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool {
+		return slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool {
 			return seat.Name == name && seat.Incarnation != a.self
 		})
 	})
@@ -44,8 +43,8 @@ type view struct {
 	// isPlaced is set if the node is a member and every partition has a home
 	// and voters.
 	isPlaced bool
-	// isRestored is set from the first placed map in which no partition is
-	// replacing a seat of this node's earlier process.
+	// isRestored is set from the first placed map in which this node's earlier
+	// process has no seat.
 	isRestored bool
 }
 
@@ -58,7 +57,7 @@ func newView(announced *announcement, previous *view) *view {
 	next.isPlaced = !slices.ContainsFunc(announced.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
 		return partition.Home == 0 || len(partition.Voters) == 0
 	})
-	next.isRestored = next.isRestored || next.isPlaced && !announced.isReplacingFormerSeat()
+	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerSeat()
 
 	members := announced.clusterMap.Members
 	var inherited map[clustermap.Incarnation]*peer

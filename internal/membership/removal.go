@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // Errors of RemoveNode.
@@ -27,7 +28,8 @@ type pendingRemoval struct {
 
 // RemoveNode waits until a stopped node is neither a member nor a coordinator.
 // With diskLost, it also declares that the node's disk will never return, so that
-// partitions recover without it (R8). It refuses a node that is still running.
+// partitions recover without it (R8). It refuses a node that is still running,
+// unless a recovery waits because its disk is empty or old.
 //
 // done is called exactly once, possibly before RemoveNode returns. It must not
 // call into the Layer.
@@ -35,13 +37,16 @@ func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
 	switch err := validateName("name", name); {
 	case err != nil:
 		done(err)
-	case l.maps.current == nil:
+	case l.maps.current == nil && !diskLost:
 		done(fmt.Errorf("cannot remove node %q: this node has no cluster map yet", name))
 	case len(l.removals) >= maxPendingRemovals:
 		done(fmt.Errorf("cannot remove node %q: %d removals are in progress", name, len(l.removals)))
 	default:
 		now := l.host.Now().Monotonic
-		request := removalRequest{ID: l.config.Random.Uint64(), Name: name, DiskLost: diskLost, LastIncarnation: l.maps.current.LastIncarnation}
+		request := removalRequest{ID: l.config.Random.Uint64(), Name: name, DiskLost: diskLost}
+		if l.maps.current != nil {
+			request.LastIncarnation = l.maps.current.LastIncarnation
+		}
 		l.removals = append(l.removals, pendingRemoval{request, done, now, now + l.config.RemovalTimeout})
 	}
 }
@@ -52,9 +57,11 @@ func (l *Layer) tickRemovals() {
 		if l.now.Monotonic >= removal.deadline {
 			l.finishRemoval(index, fmt.Errorf("%w: node %q after %v; a majority of the coordinators must be running",
 				ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
-		} else if l.now.Monotonic >= removal.nextAttemptAt && l.discovery.leader.Term != 0 {
+		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
-			l.host.Send(l.discovery.leader.Address, &removal.request)
+			if l.discovery.leader.Term != 0 {
+				l.host.Send(l.discovery.leader.Address, &removal.request)
+			}
 		}
 	}
 }
@@ -82,6 +89,8 @@ func (l *Layer) finishRemoval(index int, err error) {
 type operatorRemoval struct {
 	request                   removalRequest
 	firstHeardAt, lastHeardAt time.Duration
+	// wasBlocking is set if the node ran on a disk that blocked a recovery (R8).
+	wasBlocking bool
 }
 
 func (d *leader) handleRemovalRequest(fromAddress string, request *removalRequest) {
@@ -100,7 +109,12 @@ func (d *leader) handleRemovalRequest(fromAddress string, request *removalReques
 	member := d.getMap().FindMemberByName(request.Name)
 	hasSeat, hasReturned := inspectSeats(d.getMap(), request)
 	isCoordinator := d.coordinator.state.Coordinators.Marked.Coordinators.findByName(request.Name) != nil
+	isBlocking := request.DiskLost && !hasReturned && placement.BlocksRecovery(d.getMap(), request.Name)
+	removal.wasBlocking = removal.wasBlocking || isBlocking
 	switch {
+	case removal.wasBlocking && !hasSeat:
+		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
+	case isBlocking:
 	case hasReturned || member != nil && d.hasKeptRenewing(member.Incarnation, removal.firstHeardAt):
 		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID, IsRunning: true})
 	case member == nil && !isCoordinator && (!request.DiskLost || !hasSeat):
@@ -114,13 +128,14 @@ func (d *leader) expireRemovals() {
 	})
 }
 
-// listLostDisks returns the names of expelled nodes whose disks the map should mark as lost.
+// listLostDisks returns the names of the nodes whose disks the map should mark as lost.
 func (d *leader) listLostDisks() []string {
 	d.expireRemovals()
 	var names []string
 	for _, removal := range d.removals {
 		request := &removal.request
-		if !request.DiskLost || d.getMap().FindMemberByName(request.Name) != nil || slices.Contains(names, request.Name) {
+		isRunning := d.getMap().FindMemberByName(request.Name) != nil
+		if !request.DiskLost || slices.Contains(names, request.Name) || isRunning && !placement.BlocksRecovery(d.getMap(), request.Name) {
 			continue
 		}
 		if hasSeat, hasReturned := inspectSeats(d.getMap(), request); hasSeat && !hasReturned {
@@ -130,13 +145,13 @@ func (d *leader) listLostDisks() []string {
 	return names
 }
 
-// inspectSeats reports whether the node of request is a voter whose disk is not
-// marked as lost, and whether it became one after the request was made.
+// inspectSeats reports whether the node of request is an expelled voter whose disk is
+// not marked as lost, and whether it became a voter after the request was made.
 func inspectSeats(current *clustermap.Map, request *removalRequest) (hasSeat, hasReturned bool) {
 	for _, partition := range current.Partitions {
 		for _, seat := range partition.Voters {
 			if seat.Name == request.Name && !seat.DiskLost {
-				hasSeat = true
+				hasSeat = hasSeat || !current.IsMember(seat.Incarnation)
 				hasReturned = hasReturned || seat.Incarnation > request.LastIncarnation
 			}
 		}

@@ -100,7 +100,7 @@ var replicationMutations = []mutation{
 		forceTrue("replication/quorum.go", "len(configuration.Next) == 0"),
 	},
 	{
-		"R3 an unsynced write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZonesAndNoSync",
+		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZonesAndNoSync replication.TestDiskDurabilityNeedsTwoZones",
 		forceTrue("replication/quorum.go", "!needsTwoZones"),
 	},
 	{
@@ -221,7 +221,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R8 a recovery without a qualified disk starts empty", "replication.TestRecoveryIsBlockedWithoutQualifiedDisk",
-		forceFalse("replication/copy.go", "len(replies) == 0"),
+		forceFalse("replication/copy.go", "!v.hasEnoughSources(task, replies)"),
 	},
 	{
 		"R8 quorums exist during a recovery", "replication.TestNoQuorumBeforePlacementOrDuringRecovery",

@@ -70,6 +70,19 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	}
 	byNode := map[string]Waiting{}
 	for id, partition := range m.Partitions {
+		addWaiting := func(name, advice string, isDecisive bool) {
+			waiting := byNode[name]
+			waiting.Node, waiting.Partitions = name, append(waiting.Partitions, clustermap.PartitionID(id))
+			if waiting.Advice == "" || isDecisive {
+				waiting.Advice = advice
+			}
+			byNode[name] = waiting
+		}
+		for _, seat := range partition.Voters {
+			if !seat.DiskLost && isBlockingSource(m, partition, seat.Name) {
+				addWaiting(seat.Name, DescribeEmptyDisk(seat.Name), true)
+			}
+		}
 		if len(partition.Next) > 0 || countLiveSeats(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
 			continue
 		}
@@ -78,15 +91,9 @@ func listWaiting(m *clustermap.Map) []Waiting {
 		awaitsDisk := needsRecovery(m, partition) && slices.ContainsFunc(partition.Voters, isAwaited)
 		hasSource := slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool { return isPresent[seat.Name] })
 		for _, seat := range partition.Voters {
-			if isPresent[seat.Name] || awaitsDisk && seat.DiskLost {
-				continue
+			if !isPresent[seat.Name] && (!awaitsDisk || !seat.DiskLost) {
+				addWaiting(seat.Name, chooseAdvice(seat.Name, awaitsDisk, hasSource), awaitsDisk)
 			}
-			waiting := byNode[seat.Name]
-			waiting.Node, waiting.Partitions = seat.Name, append(waiting.Partitions, clustermap.PartitionID(id))
-			if waiting.Advice == "" || awaitsDisk {
-				waiting.Advice = chooseAdvice(awaitsDisk, hasSource)
-			}
-			byNode[seat.Name] = waiting
 		}
 	}
 	var list []Waiting
@@ -96,14 +103,34 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	return list
 }
 
-func chooseAdvice(awaitsDisk, hasSource bool) string {
+// BlocksRecovery reports whether a recovery has found too few current disks, and
+// the named member's is one of the others (R8).
+func BlocksRecovery(m *clustermap.Map, name string) bool {
+	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool { return isBlockingSource(m, partition, name) })
+}
+
+func isBlockingSource(m *clustermap.Map, partition *clustermap.Partition, name string) bool {
+	return slices.ContainsFunc(partition.BlockingSources, func(source clustermap.Incarnation) bool {
+		member := m.FindMember(source)
+		return member != nil && member.Name == name
+	})
+}
+
+// DescribeEmptyDisk tells an operator what to do about a running node whose disk
+// blocks a recovery.
+func DescribeEmptyDisk(name string) string {
+	return fmt.Sprintf("%[1]s runs on an empty or old disk, and too few other disks are current; restart it with its latest data directory. "+
+		"If that is gone for good, run 'roamkv remove %[1]s --disk-lost', which can lose acknowledged writes", name)
+}
+
+func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
 	switch {
 	case awaitsDisk:
-		return "start the node with its data directory; if that is gone for good, remove the node and declare its disk lost"
+		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[1]s --disk-lost'", name)
 	case hasSource:
-		return "start the node or add another one: a write needs two copies"
+		return fmt.Sprintf("start %s or add another node: a write needs two copies", name)
 	default:
-		return "every disk of these partitions was declared lost; start the node with its data directory, or restore a backup into a new cluster"
+		return fmt.Sprintf("every disk of these partitions was declared lost; start %s with its data directory, or restore a backup into a new cluster", name)
 	}
 }
 
@@ -133,7 +160,7 @@ func listWarnings(m *clustermap.Map) []string {
 	}
 	if recoveringCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(
-			"%d partitions are recovering from their voters' disks; if this persists, no disk is current: restart the voters with their latest data directories", recoveringCount))
+			"%d partitions are recovering from their voters' disks", recoveringCount))
 	}
 	return warnings
 }

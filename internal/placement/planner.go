@@ -105,7 +105,7 @@ func NewPlanner(config Config) *Planner {
 }
 
 // RecordSync records that from has copied partition under number (R5) or, if
-// blocked is set, that no disk qualifies as its source (R8). It discards
+// blocked is set, that its empty or old disk blocks the recovery (R8). It discards
 // reports that do not match current (R2).
 func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnation, partition clustermap.PartitionID, number uint64, blocked bool) {
 	if int(partition) >= len(current.Partitions) {
@@ -116,15 +116,9 @@ func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnatio
 		return
 	}
 	p.reports.add(partition, number, from, blocked)
-	if p.reports.isComplete(partition, state) {
+	if blocked && !slices.Contains(state.BlockingSources, from) || p.reports.isComplete(partition, state) {
 		p.wakeAt = 0
 	}
-}
-
-// ListBlocked returns the partitions that wait because no disk qualifies as a
-// source (R8). The map does not show this, so Diagnose cannot.
-func (p *Planner) ListBlocked(current *clustermap.Map) []clustermap.PartitionID {
-	return p.reports.listBlocked(current)
 }
 
 // Plan returns the next change to current, or nil if there is none. If the

@@ -114,8 +114,28 @@ func TestStaleAndBlockedReportsDoNotCommit(t *testing.T) {
 	for range 10 {
 		c.apply(Input{})
 	}
-	require.Equal(t, partition.Number, c.current.Partitions[0].Number)
-	require.Equal(t, []clustermap.PartitionID{0}, c.planner.ListBlocked(c.current))
+	require.Equal(t, partition.CopiedNumber, c.current.Partitions[0].CopiedNumber)
+	require.ElementsMatch(t, partition.RecoverySources, c.current.Partitions[0].BlockingSources)
+}
+
+func TestStatusNamesBlockingSourcesUntilTheyAreDeclaredOrRestart(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.expel(threeNodes...)
+	c.join(threeNodes...)
+	for _, source := range c.findIncarnations("n0", "n1") {
+		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].Number, true)
+	}
+	c.apply(Input{})
+	c.apply(Input{})
+	require.Len(t, Diagnose(c.current).Waiting, 2)
+	c.apply(Input{LostDisks: []string{"n0"}})
+	waiting := Diagnose(c.current).Waiting
+	require.Len(t, waiting, 1)
+	require.Contains(t, waiting[0].Advice, "roamkv remove n1 --disk-lost")
+
+	c.expel("n1")
+	c.join("n1")
+	require.Empty(t, Diagnose(c.current).Waiting)
 }
 
 func TestDrainWithNowhereToGoKeepsSeats(t *testing.T) {

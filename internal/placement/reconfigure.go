@@ -17,13 +17,16 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 		number := partition.Number
 		if reports.isComplete(clustermap.PartitionID(id), &partition) && areAllLive(draft, partition.Next) {
 			partition.Voters, partition.CopiedNumber = partition.Next, number
-			partition.Next, partition.RecoverySources = nil, nil
+			partition.Next, partition.RecoverySources, partition.BlockingSources = nil, nil, nil
 			partition.Number = number + 1
+		}
+		if blocking := reports.listBlockingSources(clustermap.PartitionID(id), &partition); len(blocking) > len(partition.BlockingSources) {
+			partition.BlockingSources, partition.Number = blocking, number+1
 		}
 		if !isNextValid(draft, &partition) {
 			next, sources := chooseRequiredNext(draft, l, id, &partition)
 			if len(next)+len(partition.Next) > 0 {
-				partition.Next, partition.RecoverySources, partition.Number = next, sources, number+1
+				partition.Next, partition.RecoverySources, partition.BlockingSources, partition.Number = next, sources, nil, number+1
 			}
 		}
 		if partition.Number != number {

@@ -10,9 +10,8 @@ import (
 type syncReports map[clustermap.PartitionID]syncReport
 
 type syncReport struct {
-	number    uint64
-	synced    []clustermap.Incarnation
-	isBlocked bool
+	number          uint64
+	synced, blocked []clustermap.Incarnation
 }
 
 func (r syncReports) add(id clustermap.PartitionID, number uint64, from clustermap.Incarnation, blocked bool) {
@@ -20,10 +19,12 @@ func (r syncReports) add(id clustermap.PartitionID, number uint64, from clusterm
 	if report.number != number {
 		report = syncReport{number: number}
 	}
+	senders := &report.synced
 	if blocked {
-		report.isBlocked = true
-	} else if !slices.Contains(report.synced, from) {
-		report.synced = append(report.synced, from)
+		senders = &report.blocked
+	}
+	if !slices.Contains(*senders, from) {
+		*senders = append(*senders, from)
 	}
 	r[id] = report
 }
@@ -38,13 +39,13 @@ func (r syncReports) isComplete(id clustermap.PartitionID, partition *clustermap
 	return report.number == partition.Number && len(report.synced) == len(partition.Next)
 }
 
-func (r syncReports) listBlocked(m *clustermap.Map) []clustermap.PartitionID {
-	var blocked []clustermap.PartitionID
-	for id, report := range r {
-		if report.isBlocked && report.number == m.Partitions[id].Number {
-			blocked = append(blocked, id)
-		}
+// listBlockingSources returns those that partition lists, and those that have
+// reported so under its number.
+func (r syncReports) listBlockingSources(id clustermap.PartitionID, partition *clustermap.Partition) []clustermap.Incarnation {
+	if len(partition.RecoverySources) == 0 || r[id].number != partition.Number {
+		return partition.BlockingSources
 	}
-	slices.Sort(blocked)
-	return blocked
+	sources := slices.Concat(partition.BlockingSources, r[id].blocked)
+	slices.Sort(sources)
+	return slices.Compact(sources)
 }

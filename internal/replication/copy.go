@@ -156,9 +156,8 @@ func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareRe
 func (v *Voter) finishComparison(task *copyTask) {
 	page := &task.page
 	replies := slices.DeleteFunc(page.replies, func(reply sourceReply) bool { return !isQualified(task.configuration, reply.SyncMark) })
-	if isRecovering(task.configuration) && len(replies) == 0 && !task.isSource {
-		v.endCopy(task)
-		v.host.ReportSync(task.partition, task.configuration.Number, true)
+	if isRecovering(task.configuration) && !v.hasEnoughSources(task, replies) {
+		v.blockRecovery(task)
 		return
 	}
 	page.replies, page.compared, page.lastHash = nil, true, math.MaxUint32

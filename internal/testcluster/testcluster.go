@@ -148,16 +148,22 @@ func (c *Cluster) Stop(indexes ...int) {
 	}
 }
 
-// Restart stops the nodes if they are running, starts them together, and waits
-// until they are ready.
-func (c *Cluster) Restart(indexes ...int) {
+// StartNodes starts stopped nodes, without waiting for them.
+func (c *Cluster) StartNodes(indexes ...int) {
 	c.t.Helper()
-	c.Stop(indexes...)
 	for _, index := range indexes {
 		started, err := roamkv.Start(c.configs[index])
 		require.NoError(c.t, err)
 		c.nodes[index] = started
 	}
+}
+
+// Restart stops the nodes if they are running, starts them together, and waits
+// until they are ready.
+func (c *Cluster) Restart(indexes ...int) {
+	c.t.Helper()
+	c.Stop(indexes...)
+	c.StartNodes(indexes...)
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	for _, index := range indexes {
