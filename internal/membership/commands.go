@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -18,12 +19,14 @@ const (
 	noCommand     commandKind = iota // Raft's empty entry, or a change of coordinators
 	markerCommand                    // no body (M6, step 8)
 	mapCommand                       // MapChange
+	timeCommand                      // Time (T6)
 )
 
 // command is the data of a normal Raft entry.
 type command struct {
 	Kind      commandKind
 	MapChange mapChange
+	Time      time.Duration
 }
 
 func (o *command) Code(c *wire.Codec) {
@@ -31,6 +34,8 @@ func (o *command) Code(c *wire.Codec) {
 	case markerCommand:
 	case mapCommand:
 		o.MapChange.Code(c)
+	case timeCommand:
+		wire.Int(c, &o.Time)
 	default:
 		c.Fail("command kind %d is unknown", o.Kind)
 	}

@@ -23,6 +23,7 @@ type leader struct {
 	joiners     map[string]*joiner
 	complaints  complaintState
 	removals    []operatorRemoval
+	time        timeSource
 	// isRestoreComplete is set once a node has reported the end of the restore (M10).
 	isRestoreComplete bool
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
@@ -46,6 +47,7 @@ func newLeader(c *coordinator) *leader {
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
 	d.synchronizeLeases(0)
+	d.startTimePoll()
 	l.logger.Info("node is the leader", "term", c.log.Term)
 	l.learnLeader(d.getInfo())
 	l.noteLeaderContact()
@@ -87,6 +89,8 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 		d.handleLeaseRequest(fromAddress, message)
 	case *removalRequest:
 		d.handleRemovalRequest(fromAddress, message)
+	case *timeStepRequest:
+		d.handleTimeStepRequest(message)
 	case *restoreEnd:
 		d.isRestoreComplete = true
 	}
@@ -103,6 +107,7 @@ func (d *leader) tick() {
 	}
 	d.proposeMapChange()
 	d.proposeCoordinatorChange()
+	d.proposeTime()
 }
 
 func (d *leader) proposeMapChange() {

@@ -55,6 +55,7 @@ type lease struct {
 	removalReason Reason
 	surrendered   bool
 	complaints    []complaint
+	time          timeSample
 }
 
 // newLeaseTable returns an empty table, or former if no other leader can have
@@ -73,6 +74,7 @@ type pendingGrant struct {
 	incarnation     clustermap.Incarnation
 	sentAt          clock.Instant
 	replyTo, origin string
+	receivedAt      time.Duration
 	// round is the first round that began after the request arrived.
 	round uint64
 }
@@ -113,7 +115,7 @@ func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
 
 func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	current := d.getMap()
-	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, d.rounds.started + 1}
+	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, d.layer.now.Monotonic, d.rounds.started + 1}
 	entry := d.leases.members[request.Incarnation]
 	if entry != nil && request.Leaving {
 		entry.removalReason, entry.surrendered = ReasonLeft, true
@@ -127,6 +129,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	}
 	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
 	entry.draining = entry.draining || request.Draining
+	entry.time.update(request, grant.receivedAt)
 	d.recordComplaints(entry, request.Unreachable)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
@@ -150,6 +153,7 @@ func (d *leader) finishRound(context []byte) {
 	d.rounds.finished = binary.BigEndian.Uint64(context)
 	d.leases.confirmedTime, d.leases.confirmedAt = d.getTableTime(), d.layer.now.Monotonic
 	d.layer.noteLeaderContact()
+	d.advanceTime()
 	count := 0
 	for ; count < len(d.rounds.grants) && d.rounds.grants[count].round <= d.rounds.finished; count++ {
 		grant := &d.rounds.grants[count]
@@ -162,9 +166,13 @@ func (d *leader) finishRound(context []byte) {
 }
 
 func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
+	var clusterTime timeGrant
+	if duration > 0 {
+		clusterTime = d.buildTimeGrant(grant.receivedAt)
+	}
 	d.layer.host.Send(grant.replyTo, &leaseReply{
 		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin,
-		Leader: d.getInfo(), Epoch: d.getMap().Epoch, DirectoryIndex: d.layer.discovery.directory.Index,
+		Leader: d.getInfo(), Epoch: d.getMap().Epoch, DirectoryIndex: d.layer.discovery.directory.Index, Time: clusterTime,
 	})
 }
 

@@ -36,6 +36,7 @@ type member struct {
 	unreachable []clustermap.Incarnation
 	// reports is sorted by partition.
 	reports []syncReport
+	time    timeEstimate
 }
 
 // departure is the progress of M9. It outlives incarnations.
@@ -55,6 +56,7 @@ func (l *Layer) resetMember() {
 
 func (l *Layer) tickMember() {
 	m := &l.member
+	l.detectClockJump()
 	if l.now.Monotonic < m.nextRequestAt || l.discovery.leader.Term == 0 {
 		return
 	}
@@ -96,7 +98,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Leaving: l.departure.leaving,
-		Unreachable: l.listComplaints(), Reports: m.reports,
+		Unreachable: l.listComplaints(), Reports: m.reports, Time: l.buildTimeReport(),
 	}
 	m.lastRequestAt = l.now.Monotonic
 	l.stats.LeaseRequests++
@@ -141,6 +143,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	}
 	// The change is usually on its way already, so the fetch is a fallback.
 	l.scheduleMapFetch(fromAddress, reply.Epoch, l.config.retryInterval()/2)
+	l.adoptTime(reply)
 
 	// M2: the lease counts from when the request was sent.
 	expiresAt := reply.SentAt.Add(reply.Duration)

@@ -20,6 +20,7 @@ const (
 	removalReplyKind
 	coordinatorKind
 	restoreEndKind
+	timeStepRequestKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -49,6 +50,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(coordinatorMessage)
 	case restoreEndKind:
 		return new(restoreEnd)
+	case timeStepRequestKind:
+		return new(timeStepRequest)
 	default:
 		return nil
 	}
@@ -163,6 +166,7 @@ type leaseRequest struct {
 	Leaving     bool
 	Unreachable []clustermap.Incarnation
 	Reports     []syncReport
+	Time        timeReport
 }
 
 func (*leaseRequest) Kind() wire.Kind { return leaseRequestKind }
@@ -175,6 +179,7 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.Leaving)
 	wire.Slice(c, &m.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)
+	m.Time.Code(c)
 }
 
 // leaseReply grants a lease of Duration from SentAt, or refuses it with Duration 0.
@@ -187,6 +192,7 @@ type leaseReply struct {
 	Leader         leaderInfo
 	Epoch          uint64
 	DirectoryIndex uint64
+	Time           timeGrant
 }
 
 func (*leaseReply) Kind() wire.Kind { return leaseReplyKind }
@@ -199,6 +205,7 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	m.Leader.Code(c)
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.DirectoryIndex)
+	m.Time.Code(c)
 }
 
 // mapRequest asks any node for the maps after Epoch.
@@ -281,7 +288,9 @@ type coordinatorMessage struct {
 	From, To uint64
 	Name     string
 	// Resigning asks the leader to replace the sender, which is draining (M9).
-	Resigning   bool
+	Resigning bool
+	// WallTime is the sender's wall clock (T6).
+	WallTime    time.Duration
 	Starts      startVector
 	PayloadKind payloadKind
 	Payload     []byte
@@ -294,6 +303,7 @@ func (m *coordinatorMessage) Code(c *wire.Codec) {
 	wire.Uint(c, &m.To)
 	wire.String(c, &m.Name)
 	wire.Bool(c, &m.Resigning)
+	wire.Int(c, &m.WallTime)
 	m.Starts.Code(c)
 	wire.Uint(c, &m.PayloadKind)
 	wire.Bytes(c, &m.Payload)

@@ -24,6 +24,9 @@ type replicatedState struct {
 	BaseLeaseDuration time.Duration
 	LeaseScalingSize  int
 	PeakMemberCount   int
+
+	// CommittedTime is a recent cluster time, or 0 (T6).
+	CommittedTime time.Duration
 }
 
 func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
@@ -48,6 +51,9 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	wire.Int(c, &s.BaseLeaseDuration)
 	wire.Int(c, &s.LeaseScalingSize)
 	wire.Int(c, &s.PeakMemberCount)
+	if c.Version() >= timeFormatVersion {
+		wire.Int(c, &s.CommittedTime)
+	}
 	if s.BaseLeaseDuration <= 0 || s.LeaseScalingSize <= 0 {
 		c.Fail("state has BaseLeaseDuration %v and LeaseScalingSize %d, expected positive values", s.BaseLeaseDuration, s.LeaseScalingSize)
 	}
@@ -67,6 +73,9 @@ type entryEffects struct {
 // without the entry, its state would differ from the others'.
 func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
 	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
+	if entry.Kind == timeCommand {
+		s.CommittedTime = entry.Time
+	}
 	// A change that was decided on another epoch does nothing (M1).
 	if entry.Kind == mapCommand && entry.MapChange.Delta.BaseEpoch == s.Map.Epoch {
 		effects.hasChangedMap, err = true, s.applyMapChange(&entry.MapChange)

@@ -50,6 +50,8 @@ func TestRaceDrainMovesHome(t *testing.T) {
 		reports := s.holdMessages("ownership.report")
 		home.process.core.Drain(time.Minute)
 		s.await("a new home", func() bool { return s.getHome(key) != home })
+		// The old home serves until the nodes have installed the map.
+		s.runFor(2 * tickInterval)
 		require.Zero(t, s.invariants.expulsionCount)
 		acquire := s.begin(others[1], &operation{key: key, action: actionAcquire})
 		s.runFor(s.settings.leaseDuration)
