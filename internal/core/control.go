@@ -55,7 +55,7 @@ func (c *Core) hasLease(self clustermap.Incarnation, now clock.Instant) bool {
 }
 
 // TickMembership drives leases, Raft and placement. Call it about every 10 ms,
-// on another goroutine than TickData. It may wait for the membership log's fsync.
+// on another goroutine than TickData.
 func (c *Core) TickMembership() {
 	control := &c.control
 	control.mutex.Lock()
@@ -95,6 +95,15 @@ func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	c.control.layer.Receive(fromAddress, message)
+}
+
+// FinishLogWrite takes the result of the write that the membership.LogWriter started.
+func (c *Core) FinishLogWrite(err error) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	if !c.isClosed.Load() {
+		c.control.layer.FinishLogWrite(err)
+	}
 }
 
 // requestMap makes the next membership tick fetch epoch from address, unless

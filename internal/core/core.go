@@ -8,8 +8,7 @@
 // ownership together with the replication client, and one for the voter. No
 // goroutine holds two of them at once. A layer that has something for a layer
 // under another mutex publishes it in an atomic or a mailbox, and the other
-// layer's next tick collects it. So the data path never waits for the
-// membership log's fsync, and a lease never waits for data traffic.
+// layer's next tick collects it. So a lease never waits for data traffic.
 //
 // The order is: install mutex, then one of the three, then the leaf mutexes of
 // the epoch gate, the mailboxes and the Host.
@@ -65,7 +64,7 @@ type Core struct {
 
 // New starts a node on its replica store and its membership log, which held
 // storedEntries when it was opened.
-func New(config Config, host Host, store replication.Store, log membership.Log, storedEntries [][]byte) (*Core, error) {
+func New(config Config, host Host, store replication.Store, writer membership.LogWriter, storedEntries [][]byte) (*Core, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -78,7 +77,7 @@ func New(config Config, host Host, store replication.Store, log membership.Log, 
 	c.announced.Store(initial)
 	c.installed.Store(&view{announcement: initial})
 
-	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, log, storedEntries)
+	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, writer, storedEntries)
 	if err != nil {
 		return nil, fmt.Errorf("start membership: %w", err)
 	}

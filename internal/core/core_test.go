@@ -27,10 +27,11 @@ const testAddress = "node:1"
 // testNode is the host and the membership log of a one-node cluster.
 type testNode struct {
 	*Core
-	store   *replicationtest.Store
-	now     atomic.Int64
-	frames  mailbox[[]byte]
-	entries [][]byte
+	store    *replicationtest.Store
+	now      atomic.Int64
+	frames   mailbox[[]byte]
+	entries  [][]byte
+	logWrite atomic.Pointer[membership.LogWrite]
 }
 
 func (n *testNode) Now() clock.Instant {
@@ -39,6 +40,8 @@ func (n *testNode) Now() clock.Instant {
 }
 
 func (n *testNode) Send(_ string, _ wire.Lane, frame []byte) { n.frames.put(slices.Clone(frame)) }
+
+func (n *testNode) StartLogWrite(write membership.LogWrite) { n.logWrite.Store(&write) }
 
 func (n *testNode) Append(entries ...[]byte) error {
 	n.entries = append(n.entries, entries...)
@@ -67,6 +70,9 @@ func newTestNode(t testing.TB, maxWaitingRequests int) *testNode {
 }
 
 func (n *testNode) deliverFrames(t testing.TB) {
+	if write := n.logWrite.Swap(nil); write != nil {
+		n.FinishLogWrite(write.Run(n))
+	}
 	for frames := n.frames.takeAll(); len(frames) > 0; frames = n.frames.takeAll() {
 		for _, frame := range frames {
 			require.NoError(t, n.Receive(testAddress, frame))

@@ -38,6 +38,20 @@ type coordinator struct {
 	// formerLeases is the lease table of this node's last term as leader.
 	formerLeases *leaseTable
 
+	// pendingReads holds the confirmed ReadIndex rounds whose index is not yet applied.
+	pendingReads []raft.ReadState
+	lagCheck     lagCheck
+	// barrierCount is positive while the coordinator waits for a write of M6.
+	barrierCount int
+	// unsyncedBallotCount is positive while a new term or vote is being stored.
+	unsyncedBallotCount int
+	// leaderlessTermCount counts the terms since the last one that had a leader.
+	leaderlessTermCount int
+	// isYielding is set from a pre-vote for another candidate of yieldedTerm until
+	// the next campaign.
+	isYielding  bool
+	yieldedTerm uint64
+
 	campaigns campaignSeries
 	keepalive keepaliveCycle
 	// tickCredit accumulates until the leader ticks Raft.
@@ -49,6 +63,9 @@ type peer struct {
 	name, address string
 	heardAt       time.Duration
 	resigning     bool
+	// isProbed is set from probedAt, when another address claimed its ID, until it answers.
+	isProbed bool
+	probedAt time.Duration
 }
 
 func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
@@ -57,7 +74,21 @@ func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
 
 func (c *coordinator) hasLeader() bool { return c.node != nil && c.role.Lead != raft.None }
 
+// blockUntilSynced keeps the coordinator from acting until its records are durable.
+func (c *coordinator) blockUntilSynced() {
+	c.barrierCount++
+	c.layer.runAfterSync(func() { c.barrierCount-- })
+}
+
+func (c *coordinator) storeIdentity() {
+	c.layer.appendRecord(identityRecord, &c.identity)
+	c.blockUntilSynced()
+}
+
 func (c *coordinator) tick() {
+	if c.barrierCount > 0 {
+		return
+	}
 	if c.recovery != nil {
 		c.tickRecovery()
 	} else {
@@ -73,7 +104,7 @@ func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinato
 		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
 		return
 	}
-	if c := l.coordinator; c != nil && message.To == c.identity.ID && message.From != c.identity.ID {
+	if c := l.coordinator; c != nil && message.To == c.identity.ID && message.From != c.identity.ID && c.admitSender(message.From, fromAddress) {
 		c.receive(fromAddress, message)
 		l.adoptCommittedDirectory()
 	}
@@ -88,11 +119,17 @@ func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	if !message.Starts.equals(&c.identity.Starts) {
 		c.adoptStarts(c.identity.Starts.merge(&message.Starts))
 	}
+	if c.barrierCount > 0 {
+		c.layer.runAfterSync(func() { c.layer.handleCoordinatorMessage(fromAddress, message) })
+		return
+	}
 	if !message.Starts.equals(&c.identity.Starts) {
 		c.send(message.From, noPayload, nil)
 		return
 	}
 	switch {
+	case message.PayloadKind == probePayload:
+		c.send(message.From, noPayload, nil)
 	case message.PayloadKind == logRequestPayload:
 		c.send(message.From, logReportPayload, wire.Append(nil, &c.log))
 	case message.PayloadKind == logReportPayload && c.recovery != nil:
@@ -115,9 +152,7 @@ func (c *coordinator) adoptStarts(starts startVector) {
 		c.beginRecovery()
 		return
 	}
-	if !c.layer.appendRecord(identityRecord, &c.identity) {
-		return
-	}
+	c.storeIdentity()
 	if c.recovery != nil {
 		c.recovery.discardReports()
 		return
@@ -125,12 +160,11 @@ func (c *coordinator) adoptStarts(starts startVector) {
 	wasLeader := c.role.RaftState == raft.StateLeader
 	c.startRaft()
 	if wasLeader {
-		c.campaign()
-		c.processReady()
+		c.stepAfterSync(c.campaign)
 	}
 }
 
-// send sends to a coordinator whose address is known, unless the Log has failed.
+// send sends to a coordinator whose address is known.
 func (c *coordinator) send(id uint64, kind payloadKind, payload []byte) {
 	if recipient := c.findCoordinator(id); recipient != nil {
 		c.sendTo(recipient, kind, payload)
@@ -138,12 +172,15 @@ func (c *coordinator) send(id uint64, kind payloadKind, payload []byte) {
 }
 
 func (c *coordinator) sendTo(recipient *Coordinator, kind payloadKind, payload []byte) {
-	l := c.layer
-	if l.logError != nil {
-		return
+	if address := c.resolveAddress(recipient); address != "" {
+		c.sendToAddress(recipient.ID, address, kind, payload)
 	}
-	l.sendToCoordinator(recipient, &coordinatorMessage{
-		From: c.identity.ID, To: recipient.ID, Name: l.config.Name, Resigning: l.departure.draining,
+}
+
+func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind, payload []byte) {
+	l := c.layer
+	l.host.Send(address, &coordinatorMessage{
+		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining,
 		Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
 	})
 }
@@ -164,13 +201,13 @@ func (c *coordinator) forgetRetiredPeers() {
 // findMissingID returns the Raft ID that the node with the given name should
 // resume, or 0. While there is a leader, it replaces a coordinator that has
 // lost its disk instead, so a second process cannot take over a live ID (M7).
-func (c *coordinator) findMissingID(name string) uint64 {
+func (c *coordinator) findMissingID(name, address string) uint64 {
 	l := c.layer
 	listed := l.discovery.directory.Coordinators.findByName(name)
 	if listed == nil || listed.ID == c.identity.ID || c.hasLeader() {
 		return 0
 	}
-	if known, found := c.peers[listed.ID]; found && l.now.Monotonic-known.heardAt < l.config.ElectionTimeout {
+	if known := c.peers[listed.ID]; known.wasHeardWithin(l.now.Monotonic, l.config.ElectionTimeout) || !c.admitSender(listed.ID, address) {
 		return 0
 	}
 	return listed.ID

@@ -194,7 +194,7 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	if message.ExpectsReply {
 		reply := l.newDiscoveryMessage(false)
 		if l.coordinator != nil {
-			reply.ResumeID = l.coordinator.findMissingID(message.Name)
+			reply.ResumeID = l.coordinator.findMissingID(message.Name, fromAddress)
 		}
 		l.host.Send(fromAddress, reply)
 	}
@@ -207,7 +207,7 @@ func (l *Layer) adoptDirectory(newer directory) {
 		return
 	}
 	l.discovery.directory = newer
-	mustRewrite := l.appendCount >= l.config.MaxLogEntries
+	mustRewrite := l.log.appendCount >= l.config.MaxLogEntries
 	if l.coordinator != nil && !newer.permitsID(l.coordinator.identity.ID, l.config.Name) {
 		l.logger.Info("node is no longer a coordinator", "raft_id", l.coordinator.identity.ID)
 		l.coordinator, mustRewrite = nil, true
@@ -224,7 +224,7 @@ func (l *Layer) adoptDirectory(newer directory) {
 	if l.coordinator == nil && own != nil && own.Incarnation != 0 && own.Incarnation == l.member.incarnation {
 		l.logger.Info("node becomes a coordinator", "raft_id", own.ID)
 		l.coordinator = newCoordinator(l, identity{ID: own.ID}, raftLog{})
-		l.appendRecord(identityRecord, &l.coordinator.identity)
+		l.coordinator.storeIdentity()
 		l.coordinator.startRaft()
 	}
 }

@@ -62,7 +62,7 @@ func (p *packet) decode(t testing.TB) wire.Message {
 	return message
 }
 
-// testNode implements Host and Log.
+// testNode implements Host, LogWriter and Log.
 type testNode struct {
 	cluster             *cluster
 	name, zone, address string
@@ -73,7 +73,10 @@ type testNode struct {
 	clockOffset         time.Duration
 	// layer is nil while the node is down.
 	layer *Layer
-	// busyUntil ends a pause or an fsync.
+	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
+	logWrite              *LogWrite
+	syncedAt, syncLatency time.Duration
+	// busyUntil ends a pause.
 	busyUntil, nextTickAt time.Duration
 	inbox                 []*packet
 	// holdsReports stops the node from reporting each reconfiguration at once.
@@ -164,6 +167,7 @@ func (n *testNode) crash() {
 	if n.cluster.byAddress[n.address] == n {
 		delete(n.cluster.byAddress, n.address)
 	}
+	n.logWrite = nil
 	n.layer, n.inbox, n.current, n.self, n.expiresAt = nil, nil, nil, 0, clock.Instant{}
 }
 
@@ -203,6 +207,11 @@ func (c *cluster) deliver(sent *packet, sentAt time.Duration) {
 	c.inFlight[dueAt] = append(c.inFlight[dueAt], sent)
 }
 
+func (n *testNode) StartLogWrite(write LogWrite) {
+	require.Nil(n.cluster.t, n.logWrite)
+	n.logWrite, n.syncedAt = &write, n.cluster.now+cmp.Or(n.syncLatency, n.cluster.syncLatency)
+}
+
 func (n *testNode) Append(entries ...[]byte) error {
 	return n.Replace(append(slices.Clip(n.disk), entries...)...)
 }
@@ -210,7 +219,6 @@ func (n *testNode) Append(entries ...[]byte) error {
 func (n *testNode) Replace(entries ...[]byte) error {
 	if n.diskError == nil {
 		n.disk = entries
-		n.busyUntil = max(n.busyUntil, n.cluster.now) + n.cluster.syncLatency
 	}
 	return n.diskError
 }
@@ -268,6 +276,10 @@ func (c *cluster) step() {
 
 func (n *testNode) step() {
 	c := n.cluster
+	if write := n.logWrite; write != nil && n.syncedAt <= c.now {
+		n.logWrite = nil
+		n.layer.FinishLogWrite(write.Run(n))
+	}
 	if n.nextTickAt <= c.now {
 		n.nextTickAt = c.now + tickInterval
 		n.layer.Tick()

@@ -7,7 +7,7 @@
 // docs/protocol/membership.md.
 //
 // A Layer is a single-threaded state machine. It reaches the network, the
-// clock and the disk only through Host and Log.
+// clock and the disk only through Host and LogWriter.
 package membership
 
 import (
@@ -20,12 +20,6 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
-
-// Log stores the layer's records. Both methods are atomic and durable on return.
-type Log interface {
-	Append(entries ...[]byte) error
-	Replace(entries ...[]byte) error
-}
 
 // Host connects a Layer to its node. No method may call back into the Layer.
 type Host interface {
@@ -47,11 +41,7 @@ type Layer struct {
 	// now is read once per call of Tick or Receive.
 	now clock.Instant
 
-	log Log
-	// appendCount counts the records appended since the log was last replaced.
-	appendCount int
-	// logError is permanent: after it, the contents of the log are unknown.
-	logError   error
+	log        logQueue
 	diskFailed bool
 	// fatalError is why the layer has stopped for good.
 	fatalError error
@@ -70,7 +60,7 @@ type Layer struct {
 
 // New returns the layer of a node whose log holds storedEntries. With none,
 // the node joins through its seeds and never founds a cluster (M7).
-func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, error) {
+func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*Layer, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("membership configuration: %w", err)
 	}
@@ -81,7 +71,7 @@ func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, err
 	if err != nil {
 		return nil, fmt.Errorf("membership log: %w", err)
 	}
-	l := &Layer{config: config, host: host, logger: config.Logger, log: log, now: host.Now()}
+	l := &Layer{config: config, host: host, logger: config.Logger, log: logQueue{writer: writer}, now: host.Now()}
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
@@ -91,15 +81,13 @@ func New(config Config, host Host, log Log, storedEntries [][]byte) (*Layer, err
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)
 		l.coordinator.beginRecovery()
 	}
-	if l.logError != nil {
-		return nil, l.logError
-	}
 	return l, nil
 }
 
 // Tick runs the timers. Call it about every 10 ms.
 func (l *Layer) Tick() {
 	l.now = l.host.Now()
+	l.tickLog()
 	l.tickMapFetch()
 	l.tickRemovals()
 	if !l.hasWorkingDisk() || l.fatalError != nil {
@@ -169,7 +157,7 @@ func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
 // the node neither joins, renews nor coordinates (M8).
 func (l *Layer) SetDiskFailed(failed bool) { l.diskFailed = failed }
 
-func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.logError == nil }
+func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.log.err == nil }
 
 // stop ends the node's part in the cluster, because continuing would be wrong.
 func (l *Layer) stop(cause error) {

@@ -244,6 +244,7 @@ func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
 		incarnation := target.self
 		for _, peer := range peers {
 			peer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
+			peer.layer.sendLeaseRequest()
 		}
 		c.waitUntilExpelled(incarnation)
 		require.Equal(t, ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
@@ -265,7 +266,9 @@ func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {
 // The first complaint of a node that receives nothing can name a single, healthy peer.
 func TestComplaintWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
 	c := startCluster(t, 5)
-	node, newest := c.listFollowers()[0], c.listPlainMembers()[0]
+	node, newest := c.listFollowers()[0], c.addNode("zone5")
+	newest.start()
+	c.waitUntilStable()
 	require.Less(t, node.self, newest.self)
 	expected := slices.DeleteFunc(c.listIncarnations(), func(incarnation clustermap.Incarnation) bool { return incarnation == node.self })
 	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
@@ -301,13 +304,19 @@ func TestFailedDiskStopsRenewingAndCoordinating(t *testing.T) {
 	c.waitUntilStable()
 }
 
-func TestLogErrorStopsLayer(t *testing.T) {
+func TestLogErrorStopsLayerUntilWriteSucceeds(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.findLeader()
 	node.diskError = errors.New("no space left on device")
 	c.addNode("zone5").start()
 	c.waitUntilExpelled(node.self)
 	require.ErrorIs(t, node.layer.Status().LogError, node.diskError)
+
+	node.disk, node.diskError = nil, nil
+	c.waitUntilStable()
+	require.NoError(t, node.layer.Status().LogError)
+	node.restartWithDisk(node.disk)
+	c.waitUntilStable()
 }
 
 func TestSparseComplaintInLargeClusterMustPersist(t *testing.T) {

@@ -102,28 +102,10 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 	return nil
 }
 
-// appendRecord stores one record, and reports whether it is durable.
-func (l *Layer) appendRecord(kind recordKind, body wire.Codable) bool {
-	l.appendCount++
-	return l.logError == nil && l.checkLogError(l.log.Append(l.encodeRecord(kind, body)))
-}
-
-// rewriteLog replaces the Log with the current state, and reports whether that
-// is durable.
-func (l *Layer) rewriteLog() bool {
+func (l *Layer) encodeAllRecords() [][]byte {
 	records := [][]byte{l.encodeRecord(directoryRecord, &l.discovery.directory)}
 	if c := l.coordinator; c != nil {
 		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))
 	}
-	l.appendCount = 0
-	return l.logError == nil && l.checkLogError(l.log.Replace(records...))
-}
-
-// checkLogError stops the layer for good if err is not nil (M8).
-func (l *Layer) checkLogError(err error) bool {
-	if err != nil {
-		l.logError = fmt.Errorf("write membership log: %w", err)
-		l.logger.Error("membership log failed; the node stops renewing and coordinating", "error", err)
-	}
-	return err == nil
+	return records
 }

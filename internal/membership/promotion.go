@@ -16,6 +16,8 @@ const (
 	minVoterCount     = 2
 	defaultVoterCount = 3
 	largeVoterCount   = 5
+
+	learnerStartTimeout = 2 * logWriteTimeout
 )
 
 func (d *leader) noteCoordinator(id uint64) { d.coordinatorHeardAt[id] = d.getTableTime() }
@@ -47,9 +49,9 @@ func (d *leader) isResigning(entry Coordinator) bool {
 }
 
 // hasMatched reports whether a coordinator has replicated the log up to index.
-func (d *leader) hasMatched(id, index uint64) bool {
+func (c *coordinator) hasMatched(id, index uint64) bool {
 	hasMatched := false
-	d.coordinator.node.WithProgress(func(peerID uint64, _ raft.ProgressType, progress tracker.Progress) {
+	c.node.WithProgress(func(peerID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		hasMatched = hasMatched || peerID == id && progress.Match >= index
 	})
 	return hasMatched
@@ -63,7 +65,7 @@ func (d *leader) transferLeadership() bool {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
-		return entry.IsVoter && !d.isResigning(entry) && !d.isSuspect(entry) && d.hasMatched(entry.ID, c.applied)
+		return entry.IsVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
 		return false
@@ -141,10 +143,12 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 
 // planLearnerChange promotes a learner that has caught up, or removes one that has failed.
 func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
-	if d.isDead(learner) || d.isResigning(learner) {
+	// Before it first answers, a learner needs several syncs and round trips.
+	isStarting := d.isRenewing(learner.Incarnation) && d.getCoordinatorSilence(learner.ID) < learnerStartTimeout
+	if d.isDead(learner) && !isStarting || d.isResigning(learner) {
 		return &coordinatorChange{Coordinator: learner, Remove: true}
 	}
-	if d.isSuspect(learner) || !d.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
+	if d.isSuspect(learner) || !d.coordinator.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
 		return nil
 	}
 	learner.IsVoter = true

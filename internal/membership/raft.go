@@ -37,6 +37,7 @@ func (c *coordinator) startRaft() {
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           maxInflightAppends,
+		AsyncStorageWrites:        true,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -52,7 +53,7 @@ func (c *coordinator) startRaft() {
 
 func (c *coordinator) stopRaft() {
 	c.stopLeading()
-	c.node, c.role = nil, raft.SoftState{}
+	c.node, c.role, c.pendingReads = nil, raft.SoftState{}, nil
 }
 
 func (c *coordinator) stopLeading() {
@@ -60,21 +61,6 @@ func (c *coordinator) stopLeading() {
 		c.layer.logger.Info("node is no longer the leader", "term", c.leader.leases.term)
 		c.formerLeases, c.leader = c.leader.leases, nil
 	}
-}
-
-func (c *coordinator) resetElectionTimer() {
-	l := c.layer
-	timeout := c.getElectionTimeout()
-	c.leaderDeadline = l.now.Monotonic + timeout
-	c.campaignAt = c.leaderDeadline + l.drawDuration(timeout/3)
-}
-
-func (c *coordinator) campaign() {
-	l := c.layer
-	c.recordCampaign()
-	timeout := c.getElectionTimeout()
-	c.campaignAt = l.now.Monotonic + timeout/2 + l.drawDuration(timeout/2)
-	_ = c.node.Campaign() // A learner cannot campaign.
 }
 
 // tickRaft ticks Raft only on the leader. Raft's own election timer draws from
@@ -94,6 +80,9 @@ func (c *coordinator) tickRaft() {
 			}
 			c.tickLeaderRaft()
 		}
+		c.transferIfDiskLags()
+	case c.unsyncedBallotCount > 0:
+		c.resetElectionTimer()
 	case now >= c.campaignAt:
 		_ = c.node.ForgetLeader() // It fails only with lease-based reads.
 		c.campaign()
@@ -123,74 +112,50 @@ func (c *coordinator) stepRaft(from uint64, payload []byte) {
 			return
 		}
 	}
-	if c.node.Step(message) != nil {
+	if c.isYielding && message.GetType() == raftpb.MsgPreVoteResp || c.node.Step(message) != nil {
 		return
 	}
 	c.processReady()
 	if c.leader != nil {
 		c.leader.noteCoordinator(from)
 	} else if c.role.Lead == from && c.log.Term == message.GetTerm() {
+		c.leaderlessTermCount = 0
 		c.resetElectionTimer()
 		c.layer.learnLeader(leaderInfo{Term: c.log.Term, Name: c.peers[from].name, Address: c.peers[from].address})
 		c.layer.noteLeaderContact()
 	}
 }
 
-// processReady carries out all that Raft has decided.
+// processReady carries out all that Raft has decided. Raft holds back only the
+// messages that depend on a write, so heartbeats continue during a sync.
 func (c *coordinator) processReady() {
-	for c.layer.logError == nil && c.node.HasReady() {
+	for c.layer.fatalError == nil && c.node.HasReady() {
 		ready := c.node.Ready()
-		update := raftLog{Term: c.log.Term, Vote: c.log.Vote, Commit: c.log.Commit, Entries: ready.Entries}
-		if !raft.IsEmptyHardState(ready.HardState) {
-			update.Term, update.Vote, update.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
-		}
 		if ready.SoftState != nil {
 			c.role = *ready.SoftState
 		}
-		isNewBallot := update.Term != c.log.Term || update.Vote != c.log.Vote
-		isLeading := c.role.RaftState == raft.StateLeader && !isNewBallot
-		if isLeading {
-			// A leader may replicate while it syncs (Raft thesis, section 10.2.1).
-			c.sendRaftMessages(ready.Messages)
-		} else {
+		if c.role.RaftState != raft.StateLeader {
 			c.stopLeading()
 		}
-		if !c.persist(&update, &ready) {
-			return
-		}
-		if isNewBallot {
-			c.resetElectionTimer()
-		}
-		if !isLeading {
-			c.sendRaftMessages(ready.Messages)
-		}
+		c.persist(&ready)
 		if err := c.applyEntries(ready.CommittedEntries); err != nil {
 			c.stopLeading()
 			c.layer.stop(err)
 			return
 		}
-		for _, readState := range ready.ReadStates {
-			if c.leader != nil && readState.Index <= c.applied {
-				c.leader.finishRound(readState.RequestCtx)
-			}
-		}
-		c.advance(&ready)
+		c.finishReads(ready.ReadStates)
+		c.deliverMessages(ready.Messages)
 	}
 }
 
-func (c *coordinator) advance(ready *raft.Ready) {
-	c.node.Advance(*ready)
-	for _, message := range ready.Messages {
-		if message.GetType() == raftpb.MsgSnap {
-			// Raft probes the recipient next, and sends the snapshot again if it was lost.
-			c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-		}
+// persist starts to store the snapshot, entries and hard state of ready. A change
+// of the commit index alone waits for the next write.
+func (c *coordinator) persist(ready *raft.Ready) {
+	update := &raftLog{Term: c.log.Term, Vote: c.log.Vote, Commit: c.log.Commit, Entries: ready.Entries}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		update.Term, update.Vote, update.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 	}
-}
-
-// persist stores the snapshot, entries and hard state of ready. A change of the
-// commit index alone waits for the next write.
-func (c *coordinator) persist(update *raftLog, ready *raft.Ready) bool {
+	isNewTerm, isNewVote := update.Term != c.log.Term, update.Vote != c.log.Vote
 	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
 	if hasSnapshot {
 		metadata := ready.Snapshot.GetMetadata()
@@ -199,21 +164,81 @@ func (c *coordinator) persist(update *raftLog, ready *raft.Ready) bool {
 	if err := c.log.applyUpdate(update); err != nil {
 		panic("membership: Raft produced a gap in its log: " + err.Error())
 	}
-	if !hasSnapshot {
-		return !ready.MustSync || c.layer.appendRecord(raftUpdateRecord, update)
+	if hasSnapshot {
+		c.state, c.applied = mustDecodeState(c.log.Snapshot), c.log.SnapshotIndex
+		c.layer.installFullMap(c.state.Map)
+		c.layer.rewriteLog()
+	} else if ready.MustSync {
+		c.layer.appendRecord(raftUpdateRecord, update)
 	}
-	c.state, c.applied = mustDecodeState(c.log.Snapshot), c.log.SnapshotIndex
-	c.layer.installFullMap(c.state.Map)
-	return c.layer.rewriteLog()
+	if isNewTerm || isNewVote {
+		c.stopLeading()
+		c.recordBallot(isNewTerm)
+	}
 }
 
-func (c *coordinator) sendRaftMessages(messages []*raftpb.Message) {
+// finishReads finishes the ReadIndex rounds whose index is applied (M2).
+func (c *coordinator) finishReads(confirmed []raft.ReadState) {
+	if c.leader == nil {
+		c.pendingReads = nil
+		return
+	}
+	c.pendingReads = append(c.pendingReads, confirmed...)
+	for len(c.pendingReads) > 0 && c.pendingReads[0].Index <= c.applied {
+		c.leader.finishRound(c.pendingReads[0].RequestCtx)
+		c.pendingReads, c.leaderlessTermCount = c.pendingReads[1:], 0
+	}
+}
+
+func (c *coordinator) deliverMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
-		payload, err := proto.Marshal(message)
-		if err != nil {
-			panic("membership: encode Raft message: " + err.Error())
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			c.deliverAfterSync(message.GetResponses())
+		case raft.LocalApplyThread:
+			c.deliverMessages(message.GetResponses())
+		case c.identity.ID:
+			_ = c.node.Step(message) // It fails only if this coordinator was removed.
+		default:
+			c.sendRaftMessage(message)
 		}
-		c.send(message.GetTo(), raftPayload, payload)
+	}
+}
+
+// deliverAfterSync delivers votes and acknowledgements once they are durable.
+func (c *coordinator) deliverAfterSync(responses []*raftpb.Message) {
+	if c.layer.log.isSynced() {
+		c.deliverMessages(responses)
+	} else {
+		c.stepAfterSync(func() { c.deliverMessages(responses) })
+	}
+}
+
+// stepAfterSync runs step once the Log is synced, unless Raft was rebuilt meanwhile:
+// nothing decided under one start vector may be sent under the next (M6, step 3).
+func (c *coordinator) stepAfterSync(step func()) {
+	l, node := c.layer, c.node
+	l.runAfterSync(func() {
+		if l.coordinator == c && c.node == node {
+			step()
+			c.processReady()
+			l.adoptCommittedDirectory()
+		}
+	})
+}
+
+func (c *coordinator) sendRaftMessage(message *raftpb.Message) {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		panic("membership: encode Raft message: " + err.Error())
+	}
+	c.send(message.GetTo(), raftPayload, payload)
+	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() {
+		c.yieldTo(message.GetTo(), message.GetTerm())
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		// Raft probes the recipient next, and sends the snapshot again if it was lost.
+		c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
 }
 
@@ -264,7 +289,7 @@ func (c *coordinator) applyEntry(entry *raftpb.Entry) error {
 
 func (c *coordinator) compactLog() {
 	l := c.layer
-	if max(len(c.log.Entries), l.appendCount) < l.config.MaxLogEntries && c.log.countEntryBytes() < l.config.MaxLogBytes {
+	if max(len(c.log.Entries), l.log.appendCount) < l.config.MaxLogEntries && c.log.countEntryBytes() < l.config.MaxLogBytes {
 		return
 	}
 	c.log.compact(c.applied, c.state.encodeSnapshot())

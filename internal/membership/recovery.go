@@ -36,7 +36,7 @@ func (c *coordinator) beginRecovery() {
 	next := c.identity.Starts.getStart(c.identity.ID)
 	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
-	l.appendRecord(identityRecord, &c.identity)
+	c.storeIdentity()
 }
 
 func (c *coordinator) handleLogReport(from uint64, payload []byte) {
@@ -161,9 +161,8 @@ func (c *coordinator) finishRecovery(log raftLog) {
 	l := c.layer
 	c.log = log
 	c.log.Vote = c.identity.ID
-	if !l.rewriteLog() {
-		return
-	}
+	l.rewriteLog()
+	c.blockUntilSynced()
 	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
 	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
 		if _, err := c.state.applyEntry(mustDecodeEntry(entry)); err != nil {

@@ -86,7 +86,7 @@ type Status struct {
 	JoinError error
 	// FatalError is why the layer has stopped for good, such as wire.ErrNewerFormat.
 	FatalError error
-	// LogError is the failure of the Log that stopped the layer.
+	// LogError is set while writes to the Log fail or hang.
 	LogError error
 	// Expulsions lists recent removals, oldest first. It omits those that the
 	// node skipped by installing a full map.
@@ -116,7 +116,7 @@ func (l *Layer) Status() Status {
 		Coordinators: slices.Clone(l.discovery.directory.Coordinators),
 		JoinError:    l.member.joinError,
 		FatalError:   l.fatalError,
-		LogError:     l.logError,
+		LogError:     l.log.err,
 		Expulsions:   slices.Clone(l.expulsions),
 	}
 	if l.hasLeader() {

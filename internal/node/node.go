@@ -2,9 +2,10 @@
 // leaves out: goroutines, clocks, sockets and disks.
 //
 // The core runs on whichever goroutine has work for it: a caller, or the reader
-// of a connection. A node adds three goroutines of its own:
+// of a connection. A node adds these goroutines of its own:
 //
 //   - the control loop ticks membership and monitors the disk;
+//   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -118,10 +119,12 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
 	n.timeout = coreConfig.Ownership.RequestTimeout
 	controlLog, storedEntries := n.directory.Control()
-	n.core, err = core.New(coreConfig, coreHost, n.replicas, flushingLog{controlLog, n.transport}, storedEntries)
+	writer := make(controlLogWriter, 1)
+	n.core, err = core.New(coreConfig, coreHost, n.replicas, writer, storedEntries)
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
+	n.loops.Go(func() { n.runControlLogLoop(writer, controlLog) })
 	return nil
 }
 

@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/transport"
-	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // This file holds the decisions that trade latency for fewer wake-ups, system
@@ -91,17 +89,4 @@ func choosePacing(current *clustermap.Map) transport.Pacing {
 	default:
 		return transport.PaceForCPU
 	}
-}
-
-// flushingLog sends the buffered frames before each fsync of the membership
-// log. The leader's and the followers' fsyncs of one entry then overlap.
-type flushingLog struct {
-	membership.Log
-	transport *transport.Transport
-}
-
-// Append implements membership.Log.
-func (l flushingLog) Append(entries ...[]byte) error {
-	l.transport.FlushLane(wire.ControlLane)
-	return l.Log.Append(entries...)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/core"
+	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -31,8 +32,8 @@ type process struct {
 	connections connections
 
 	isDead bool
-	// paused stops everything, controlStall only membership (as a slow fsync of
-	// its log does), and syncStall only the fsyncs of the replica store.
+	// paused stops everything, controlStall only membership (as a starved
+	// goroutine does), and syncStall only the fsyncs.
 	paused, controlStall, syncStall stall
 	isSyncing                       bool
 	isControlTickPending            bool
@@ -70,14 +71,13 @@ func (p *process) Send(address string, lane wire.Lane, frame []byte) {
 	network.send(p.node, p.address, address, frame)
 }
 
-// Append implements membership.Log.
-func (p *process) Append(entries ...[]byte) error {
-	return p.writeControlLog(func() error { return p.disk.Append(entries...) })
-}
-
-// Replace implements membership.Log.
-func (p *process) Replace(entries ...[]byte) error {
-	return p.writeControlLog(func() error { return p.disk.Replace(entries...) })
+// StartLogWrite implements membership.LogWriter.
+func (p *process) StartLogWrite(write membership.LogWrite) {
+	p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxSyncTime), func() {
+		p.runBehind(&p.syncStall, func() {
+			p.core.FinishLogWrite(p.writeControlLog(func() error { return write.Run(p.disk) }))
+		})
+	})
 }
 
 // writeControlLog lets a failure or a crash come before or after write.

@@ -1,0 +1,97 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// forEachSeed runs test on placed clusters of five nodes.
+func forEachSeed(t *testing.T, test func(t *testing.T, c *cluster)) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := newCluster(t, seed, 5, nil)
+			c.startAll()
+			c.waitUntilPlacedAndStable()
+			test(t, c)
+		})
+	}
+}
+
+// requireNoChange runs for duration, in which no election or expulsion may happen.
+func (c *cluster) requireNoChange(duration time.Duration) {
+	c.t.Helper()
+	term, incarnations := c.findLeader().layer.coordinator.log.Term, c.listIncarnations()
+	c.run(duration)
+	require.Equal(c.t, incarnations, c.listIncarnations())
+	require.NotNil(c.t, c.findLeader())
+	require.Equal(c.t, term, c.findLeader().layer.coordinator.log.Term)
+}
+
+func (c *cluster) setRoundTripTime(roundTripTime time.Duration) {
+	c.shouldDrop = func(sent *packet) bool {
+		if sent.from != sent.to {
+			c.deliver(sent, c.now+roundTripTime/2)
+		}
+		return sent.from != sent.to
+	}
+}
+
+func TestLeaderIsReplacedOnSlowDisks(t *testing.T) {
+	for _, milliseconds := range []time.Duration{200, 300, 700, 1200} {
+		forEachSeed(t, func(t *testing.T, c *cluster) {
+			c.syncLatency = milliseconds * time.Millisecond
+			c.findLeader().crash()
+			survivors := c.listIncarnations()
+			c.waitUntilStable()
+			require.Equal(t, survivors, c.listIncarnations(), "a sync takes %v", c.syncLatency)
+			c.requireNoChange(5 * time.Second)
+		})
+	}
+}
+
+func TestClusterFormsOnSlowDisks(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCluster(t, seed, 5, nil)
+		c.syncLatency = time.Duration(seed+1) * 100 * time.Millisecond
+		c.startAll()
+		c.waitUntilPlacedAndStable()
+		c.requireNoChange(5 * time.Second)
+	}
+}
+
+func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
+	for _, milliseconds := range []time.Duration{150, 300, 500, 1000} {
+		forEachSeed(t, func(t *testing.T, c *cluster) {
+			c.setRoundTripTime(milliseconds * time.Millisecond)
+			former := c.findLeader()
+			former.crash()
+			c.waitUntil("a new coordinator has replaced the leader", func() bool {
+				voters := c.listRunning()[0].layer.discovery.directory.Coordinators.listVoters()
+				return len(voters) == defaultVoterCount && voters.findByName(former.name) == nil && len(c.latestMap.Members) == 4
+			})
+			c.run(2 * time.Second)
+			c.requireNoChange(5 * time.Second)
+		})
+	}
+}
+
+func TestOneSlowDiskCostsNoLease(t *testing.T) {
+	for role, selectNode := range map[string]func(*cluster) *testNode{
+		"leader":   (*cluster).findLeader,
+		"follower": func(c *cluster) *testNode { return c.listFollowers()[0] },
+		"member":   func(c *cluster) *testNode { return c.listPlainMembers()[0] },
+	} {
+		forEachSeed(t, func(t *testing.T, c *cluster) {
+			slow := selectNode(c)
+			slow.syncLatency = 2 * time.Second
+			c.listFollowers()[1].crash()
+			survivors := c.listIncarnations()
+			c.waitUntilStable()
+			require.Equal(t, survivors, c.listIncarnations(), role)
+			require.NotSame(t, slow, c.findLeader(), role)
+		})
+	}
+}
