@@ -15,17 +15,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/bulk"
+	"github.com/roamkv/roamkv/internal/connlimit"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/resp"
 )
 
 const (
-	maxConnections  = 256
 	maxHeaderBytes  = 64 << 10
 	readTimeout     = 30 * time.Second
 	writeTimeout    = time.Minute
@@ -58,6 +56,7 @@ type Server struct {
 	node     *node.Node
 	listener net.Listener
 	http     *http.Server
+	limiter  *connectionLimiter
 	stopped  chan struct{}
 
 	recoveries recoveryLog
@@ -72,8 +71,11 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{config: config, public: public, node: node.From(public), listener: listener, stopped: make(chan struct{})}
+	s.limiter = newConnectionLimiter()
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
+		ConnContext:    addSocketToContext,
+		ConnState:      s.limiter.handleState,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
@@ -82,7 +84,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	s.goroutines.Go(s.watchRecoveries)
 	go func() {
 		defer close(s.stopped)
-		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(connlimit.NewRetryingListener(listener, config.Logger)); !errors.Is(err, http.ErrServerClosed) {
 			config.Logger.Error("the HTTP server stopped", "error", err)
 		}
 	}()
@@ -92,7 +94,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, role access.Role, handler http.Handler) {
-		mux.Handle(pattern, s.requireRole(role, handler))
+		mux.Handle(pattern, s.requireRole(role, s.limiter.protectRequests(handler)))
 	}
 	handle("GET /healthz", access.RoleNone, http.HandlerFunc(s.serveHealth))
 	handle("GET /readyz", access.RoleNone, http.HandlerFunc(s.serveReadiness))

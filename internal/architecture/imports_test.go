@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"internal/membership"},
 	{"internal/placement", "internal/record"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
-	{"internal/versioned", "internal/credentials", "internal/access", "internal/history"},
+	{"internal/versioned", "internal/credentials", "internal/access", "internal/history", "internal/asynclog", "internal/connlimit"},
 	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile"},
 }
 
