@@ -50,6 +50,10 @@ type Config struct {
 	MaxRequestBytes int
 	// MaxOutputBytes limits the replies that wait for one Redis client. If zero, it is 64 MiB.
 	MaxOutputBytes int
+	// MaxClientMemoryBytes limits the input, the commands in progress and the unread
+	// replies of all Redis clients together. Near it, clients wait. If zero, it is
+	// four times MaxOutputBytes, and at least 256 MiB.
+	MaxClientMemoryBytes int
 
 	// EnablePprof serves the process's profiles under /debug/pprof/.
 	EnablePprof bool
@@ -101,7 +105,7 @@ func (c Config) buildClientConfig() resp.Config {
 	return resp.Config{
 		Address: c.ClientAddress, UnixSocket: c.UnixSocket, Access: c.buildPolicy(),
 		MaxConnections: c.MaxConnections, MaxRequestBytes: c.MaxRequestBytes, MaxOutputBytes: c.MaxOutputBytes,
-		Version: c.Version, Logger: c.Logger,
+		MaxMemoryBytes: c.MaxClientMemoryBytes, Version: c.Version, Logger: c.Logger,
 	}
 }
 

@@ -156,5 +156,6 @@ func (m metricSink) addClients(stats resp.Stats) {
 	m.addCounter("client_commands", stats.Commands, "Redis commands received.")
 	m.addCounter("client_protocol_errors", stats.ProtocolErrors, "Malformed or oversized Redis requests.")
 	m.addCounter("client_authentication_failures", stats.AuthenticationFailures, "Wrong passwords on the Redis port.")
-	m.addCounter("client_slow_disconnections", stats.SlowClients, "Redis clients disconnected for not reading their replies.")
+	m.addCounter("client_slow_disconnections", stats.SlowClients, "Redis clients disconnected for not reading their replies or not finishing a command.")
+	m.addGauge("client_memory_bytes", int(stats.MemoryBytes), "Input, commands in progress and unread replies of Redis clients.")
 }

@@ -74,6 +74,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.IntVar(&listeners.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
 	defineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
 	defineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
+	defineSize(flags, &listeners.MaxClientMemoryBytes, "max-client-memory-bytes", resp.DefaultMaxMemoryBytes,
+		"limit on the input, commands in progress and unread replies of all Redis clients")
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "`format` of the log: text or json")

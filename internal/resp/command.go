@@ -61,7 +61,7 @@ var (
 
 func init() {
 	commandList = slices.Concat(stringCommands, hashCommands, keyCommands, sessionCommands, handleCommands,
-		transactionCommands, scanCommands, connectionCommands, serverCommands, listCrossKeyCommands())
+		transactionCommands, scanCommands, connectionCommands, serverCommands, []*command{confirmedPrefix}, listCrossKeyCommands())
 	slices.SortFunc(commandList, func(first, second *command) int { return strings.Compare(first.name, second.name) })
 	for _, listed := range commandList {
 		commandsByName[listed.name] = listed

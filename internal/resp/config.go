@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/access"
@@ -15,7 +16,8 @@ const (
 	DefaultMaxConnections  = 10_000
 	DefaultMaxRequestBytes = 4 << 20
 	DefaultMaxOutputBytes  = 64 << 20
-	DefaultWriteTimeout    = 10 * time.Second
+	DefaultMaxMemoryBytes  = 256 << 20
+	DefaultStallTimeout    = 10 * time.Second
 )
 
 // Config configures a Server. It needs an Address, a UnixSocket or both. Every
@@ -34,9 +36,12 @@ type Config struct {
 	// MaxOutputBytes limits the replies that wait for one client to read them.
 	// At the limit the server stops running that client's commands.
 	MaxOutputBytes int
-	// WriteTimeout is how long a client at that limit may read nothing before it
-	// is disconnected.
-	WriteTimeout time.Duration
+	// MaxMemoryBytes limits the input, the calls in progress and the unread replies
+	// of all clients together. The default is at least four times MaxOutputBytes.
+	MaxMemoryBytes int
+	// StallTimeout is how long a client at either limit may make no progress before
+	// it is disconnected.
+	StallTimeout time.Duration
 	// Version is the release that INFO reports.
 	Version string
 	// Logger is slog.Default() if nil.
@@ -45,9 +50,9 @@ type Config struct {
 
 // Validate checks the configuration without listening.
 func (c Config) Validate() error {
-	if c.MaxConnections < 0 || c.MaxRequestBytes < 0 || c.MaxOutputBytes < 0 || c.WriteTimeout < 0 {
-		return fmt.Errorf("the limits must not be negative: connections %d, request bytes %d, output bytes %d, write timeout %v",
-			c.MaxConnections, c.MaxRequestBytes, c.MaxOutputBytes, c.WriteTimeout)
+	if c.MaxConnections < 0 || c.MaxRequestBytes < 0 || c.MaxOutputBytes < 0 || c.MaxMemoryBytes < 0 || c.StallTimeout < 0 {
+		return fmt.Errorf("the limits must not be negative: connections %d, request bytes %d, output bytes %d, memory bytes %d, stall timeout %v",
+			c.MaxConnections, c.MaxRequestBytes, c.MaxOutputBytes, c.MaxMemoryBytes, c.StallTimeout)
 	}
 	if c.Address != "" {
 		return c.Access.Validate(c.Address)
@@ -62,7 +67,8 @@ func (c *Config) applyDefaults() {
 	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
 	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
 	c.MaxOutputBytes = cmp.Or(c.MaxOutputBytes, DefaultMaxOutputBytes)
-	c.WriteTimeout = cmp.Or(c.WriteTimeout, DefaultWriteTimeout)
+	c.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, max(DefaultMaxMemoryBytes, 4*min(c.MaxOutputBytes, math.MaxInt/4)))
+	c.StallTimeout = cmp.Or(c.StallTimeout, DefaultStallTimeout)
 	c.Version = cmp.Or(c.Version, "unknown")
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }

@@ -17,9 +17,10 @@ import (
 
 const (
 	// The input buffer starts small and doubles whenever a read fills it. After a
-	// large command, buffers return to at most maxRetainedBytes.
-	initialInputBytes = 4 << 10
-	maxRetainedBytes  = 256 << 10
+	// large command, buffers return to at most maxRetainedBytes. The budget does
+	// not count the initial size.
+	initialBufferBytes = 4 << 10
+	maxRetainedBytes   = 256 << 10
 	// outputFlushBytes of replies are sent without waiting for the end of a batch.
 	outputFlushBytes = 128 << 10
 
@@ -36,6 +37,7 @@ type connection struct {
 	server *Server
 	id     uint64
 	socket *socket
+	usage  *usage
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	// ctx ends when no more input will be read.
@@ -55,6 +57,12 @@ type connection struct {
 	needsNodeFlush bool
 	isClosing      bool
 	isBroken       bool
+	// inputBytes is the memory of the input buffer and of the parser, and
+	// chargedBytes what updateUsage has charged in all.
+	inputBytes, chargedBytes int
+	// recentResultBytes is a decaying maximum of the results of submitted reads, or
+	// 0 before the first.
+	recentResultBytes int
 
 	role                              access.Role
 	name, libraryName, libraryVersion string
@@ -69,7 +77,7 @@ type connection struct {
 
 func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *connection {
 	c := &connection{
-		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket,
+		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket, usage: socket.usage,
 		inbox: &inbox{wake: wakeup.NewSignal()},
 	}
 	if tlsConfig != nil {
@@ -101,6 +109,8 @@ func (c *connection) serveClient() {
 	c.mutex.Unlock()
 	close(stopResponder)
 	responder.Wait()
+	c.usage.addBytes(-c.chargedBytes)
+	c.parser, c.localInvocation, c.transaction, c.output = parser{}, invocation{}, transaction{}, replyWriter{}
 	c.closeStream()
 }
 
@@ -114,41 +124,8 @@ func (c *connection) completeHandshake() error {
 	return secure.HandshakeContext(ctx)
 }
 
-// readCommands runs commands until the input ends or the connection must close.
-func (c *connection) readCommands() {
-	input := make([]byte, 0, initialInputBytes)
-	for {
-		size, err := c.stream.Read(input[len(input):cap(input)])
-		input = input[:len(input)+size]
-		consumed, isOpen := c.runBatch(input)
-		if err != nil || !isOpen {
-			return
-		}
-		input = c.retainInput(input, consumed)
-	}
-}
-
-// retainInput returns a buffer with free space that starts with input[consumed:].
-// The parser bounds that remainder, and so the buffer.
-func (c *connection) retainInput(input []byte, consumed int) []byte {
-	remainder, capacity := input[consumed:], cap(input)
-	switch {
-	case len(remainder) == capacity, len(input) == capacity && capacity < maxRetainedBytes:
-		capacity *= 2
-	case len(remainder) == 0 && capacity > maxRetainedBytes:
-		capacity, c.parser = maxRetainedBytes, parser{}
-	case consumed == 0:
-		return input
-	default:
-		return append(input[:0], remainder...)
-	}
-	return append(make([]byte, 0, capacity), remainder...)
-}
-
 // runBatch runs the complete commands in input.
-func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *connection) runBatch(input []byte) (consumed int) {
 	var window [ownership.MaxPrefetchKeys][]string
 	for !c.isClosing {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
@@ -164,7 +141,7 @@ func (c *connection) runBatch(input []byte) (consumed int, isOpen bool) {
 		}
 	}
 	c.flushOutput()
-	return consumed, !c.isClosing
+	return consumed
 }
 
 // parseWindow parses commands up to the capacity of window. Before
@@ -193,7 +170,7 @@ func (c *connection) runWindow(commands [][]string) {
 		c.server.node.Prefetch(keys[:len(commands)])
 	}
 	for _, arguments := range commands {
-		if c.isClosing {
+		if c.waitForRoom(c.recentResultBytes + c.transaction.size); c.isClosing || c.ctx.Err() != nil {
 			return
 		}
 		c.dispatchCommand(arguments)
@@ -232,19 +209,29 @@ func (c *connection) flushOutput() {
 		c.needsNodeFlush = false
 		c.server.node.Flush()
 	}
-	if len(c.output.buffer) > 0 && !c.isBroken {
-		if _, err := c.stream.Write(c.output.buffer); err != nil {
-			c.handleWriteError(err)
-		}
+	var err error
+	hasOutput := len(c.output.buffer) > 0 && !c.isBroken
+	if hasOutput {
+		_, err = c.stream.Write(c.output.buffer)
 	}
-	c.output.resetBuffer(maxRetainedBytes)
+	c.output.resetBuffer(c.getMaxSpareBytes())
+	c.updateUsage()
+	if hasOutput && err == nil {
+		err = c.socket.waitForBacklog()
+	}
+	if err != nil {
+		c.handleSocketError(err)
+	}
 }
 
-func (c *connection) handleWriteError(err error) {
-	if errors.Is(err, errSlowClient) {
+func (c *connection) handleSocketError(err error) {
+	if errors.Is(err, errSlowClient) && !c.isBroken {
 		c.server.slowClients.Add(1)
-		c.server.config.Logger.Warn("disconnecting a Redis client that does not read its replies",
-			"client", c.socket.RemoteAddr(), "max_output_bytes", c.server.config.MaxOutputBytes)
+		c.server.slowClientWarnings.Do(func() {
+			c.server.config.Logger.Warn("disconnecting a Redis client that does not read its replies or finish its command",
+				"client", c.socket.RemoteAddr(), "max_output_bytes", c.server.config.MaxOutputBytes,
+				"max_client_memory_bytes", c.server.config.MaxMemoryBytes)
+		})
 	}
 	c.isClosing, c.isBroken = true, true
 	c.cancel()
@@ -268,7 +255,7 @@ func (c *connection) abortCalls() {
 // Errors only mean that the client has gone.
 func (c *connection) closeStream() {
 	defer c.socket.Close()
-	if c.socket.waitForBacklog(0) != nil {
+	if c.socket.waitUntilSent() != nil {
 		return
 	}
 	if secure, isSecure := c.stream.(*tls.Conn); isSecure {

@@ -12,16 +12,18 @@ import (
 	"github.com/roamkv/roamkv/internal/record"
 )
 
-// The prefixes, which modify the command that follows their argument.
+// The prefixes, which modify the command that follows them and their argument.
 var (
-	fencedPrefix = &command{name: "roam.fenced", arity: -3}
-	oncePrefix   = &command{name: "roam.once", arity: -3, flags: isWrite}
+	fencedPrefix    = &command{name: "roam.fenced", arity: -3}
+	oncePrefix      = &command{name: "roam.once", arity: -3, flags: isWrite}
+	confirmedPrefix = &command{name: "roam.confirmed", arity: -2}
 )
 
 // requestOptions are the arguments of the prefixes.
 type requestOptions struct {
-	token     uint64
-	requestID string
+	token       uint64
+	requestID   string
+	confirmRead bool
 }
 
 // dispatchCommand runs one command, whose arguments alias the input buffer.
@@ -57,6 +59,9 @@ func (c *connection) resolveCommand(arguments []string) (*command, []string, req
 			options.token, err = parseToken(arguments[1])
 		case found == oncePrefix:
 			options.requestID, err = parseRequestID(arguments[1])
+		case found == confirmedPrefix:
+			options.confirmRead, arguments = true, arguments[1:]
+			continue
 		default:
 			return found, arguments[1:], options, nil
 		}
@@ -77,10 +82,11 @@ func (c *connection) checkCommand(found *command, arguments []string, options re
 		return errNoAuth
 	case c.role == access.RoleReadOnly && found.hasFlag(isWrite):
 		return newError("NOPERM the read-only password has no permissions to run the '%s' command", found.name)
-	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "":
+	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "",
+		found == confirmedPrefix && options.confirmRead:
 		return newError("ERR '%s' cannot be nested", found.name)
 	case options != requestOptions{} && (found.run != nil || found.answer != nil) && !found.hasFlag(acceptsOptions):
-		return newError("ERR '%s' cannot follow ROAM.FENCED or ROAM.ONCE", found.name)
+		return newError("ERR '%s' cannot follow ROAM.FENCED, ROAM.ONCE or ROAM.CONFIRMED", found.name)
 	}
 	return nil
 }
@@ -121,8 +127,9 @@ func parseRequestID(argument string) (string, error) {
 
 func (c *connection) runRecordCommand(found *command, arguments []string, options requestOptions) error {
 	key := arguments[0]
-	if !found.hasFlag(isWrite) && options.requestID == "" && !c.pipeline.hasKey(key) {
+	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
+			c.waitForRoom(len(current))
 			return c.answerLocally(found, arguments, current)
 		}
 	}
@@ -140,6 +147,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
+	pending.request.ConfirmRead = options.confirmRead
 	c.submitCall(pending)
 }
 

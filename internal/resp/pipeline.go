@@ -11,7 +11,7 @@ const (
 	// A connection reads no further commands while this many are in progress, or
 	// while they and the replies queued behind them have this size.
 	maxPipelineCalls = 1024
-	maxPipelineBytes = 8 << 20
+	maxPipelineBytes = 16 << 20
 	// maxPooledBytes bounds each buffer that a pooled call keeps.
 	maxPooledBytes = 16 << 10
 )
@@ -22,6 +22,7 @@ type call struct {
 	isSubmitted bool
 	isDone      atomic.Bool
 	inbox       *inbox
+	usage       *usage
 	// respond writes the reply of a call that has not failed.
 	respond func(*connection, *call)
 	// invocations are the commands whose results the request returns.
@@ -35,6 +36,8 @@ type call struct {
 	following replyWriter
 	// size is what the call adds to pipeline.size.
 	size int
+	// resultBytes is the size of the results of a call that is done.
+	resultBytes int
 }
 
 var callPool = sync.Pool{New: func() any {
@@ -48,6 +51,7 @@ func (pending *call) markDone() {
 	if pending.acquisition != nil && pending.request.Handle != nil {
 		pending.acquisition.token = pending.request.Handle.Token()
 	}
+	pending.chargeResults()
 	wake := pending.inbox.wake
 	pending.isDone.Store(true)
 	wake.Raise()
@@ -125,7 +129,15 @@ func (p *pipeline) popDone() *call {
 func (p *pipeline) hasKey(key string) bool { return p.count > 0 && p.keyCounts[key] > 0 }
 
 func (p *pipeline) isFull() bool {
-	return p.count > 0 && (p.count >= maxPipelineCalls || p.size+len(p.tail.following.buffer) > maxPipelineBytes)
+	return p.count >= maxPipelineCalls || p.measureCalls() > maxPipelineBytes
+}
+
+// measureCalls returns the bytes of the calls and of the replies between them.
+func (p *pipeline) measureCalls() int {
+	if p.count == 0 {
+		return 0
+	}
+	return p.count*callOverheadBytes + p.size + len(p.tail.following.buffer)
 }
 
 // getWriter returns the destination of the reply to the current command.
@@ -138,13 +150,14 @@ func (c *connection) getWriter() *replyWriter {
 
 func (c *connection) newCall(respond func(*connection, *call)) *call {
 	pending := callPool.Get().(*call)
-	pending.inbox, pending.respond, pending.following.isRESP3 = c.inbox, respond, c.output.isRESP3
+	pending.inbox, pending.usage, pending.respond, pending.following.isRESP3 = c.inbox, c.usage, respond, c.output.isRESP3
 	return pending
 }
 
 // submitCall queues the call and starts its request.
 func (c *connection) submitCall(pending *call) {
 	pending.isSubmitted, c.needsNodeFlush = true, true
+	pending.size += c.estimateResultBytes(pending)
 	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
 }
@@ -159,17 +172,6 @@ func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
 		writeReply, pending.request.Err = run()
 		pending.markDone()
 	}()
-}
-
-// applyBackpressure keeps the memory of the connection bounded.
-func (c *connection) applyBackpressure() {
-	if len(c.output.buffer) >= outputFlushBytes {
-		c.flushOutput()
-	}
-	for c.pipeline.isFull() {
-		c.flushOutput()
-		c.drained.Wait()
-	}
 }
 
 // waitUntilIdle waits until every earlier command has its reply.
@@ -205,9 +207,8 @@ func (c *connection) writeCompletedCalls() {
 			done.respond(c, done)
 		}
 		c.output.buffer = append(c.output.buffer, done.following.buffer...)
+		c.releaseResults(done)
 		done.returnToPool()
-		if len(c.output.buffer) >= outputFlushBytes {
-			c.flushOutput()
-		}
+		c.flushLargeOutput()
 	}
 }

@@ -16,11 +16,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/roamkv/roamkv/internal/connlimit"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
-// acceptRetryInterval follows a failed accept, such as one without descriptors.
-const acceptRetryInterval = 100 * time.Millisecond
+// warningInterval is the least time between two warnings of one kind about clients.
+const warningInterval = 10 * time.Second
 
 // Server serves the Redis protocol.
 type Server struct {
@@ -29,6 +32,9 @@ type Server struct {
 	listeners []net.Listener
 	startedAt time.Time
 	notices   noticeQueues
+	budget    *budget
+
+	refusalWarnings, slowClientWarnings rate.Sometimes
 
 	// ctx ends when the server closes.
 	ctx        context.Context
@@ -43,8 +49,8 @@ type Server struct {
 	authenticationFailures, slowClients     atomic.Uint64
 }
 
-// Stats is a snapshot of a server's counters. All but OpenConnections count
-// from the start.
+// Stats is a snapshot of a server's counters. All but OpenConnections and
+// MemoryBytes count from the start.
 type Stats struct {
 	OpenConnections        int
 	AcceptedConnections    uint64
@@ -52,8 +58,10 @@ type Stats struct {
 	Commands               uint64
 	ProtocolErrors         uint64
 	AuthenticationFailures uint64
-	// SlowClients were disconnected because they did not read their replies.
+	// SlowClients were disconnected because they stalled while they held memory.
 	SlowClients uint64
+	// MemoryBytes is the used part of Config.MaxMemoryBytes.
+	MemoryBytes int64
 }
 
 // Listen starts a server for the node. Close the server before the node.
@@ -63,6 +71,11 @@ func Listen(config Config, served *node.Node) (*Server, error) {
 	}
 	config.applyDefaults()
 	s := &Server{config: config, node: served, startedAt: time.Now()}
+	s.budget = newBudget(&config, &s.openConnections)
+	s.refusalWarnings.Interval, s.slowClientWarnings.Interval = warningInterval, warningInterval
+	if s.getMaxConnections() < config.MaxConnections {
+		s.logConnectionLimit("the descriptor limit lowers the limit on Redis connections")
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Address != "" {
 		listener, tlsConfig, err := config.Access.ListenTCP(config.Address, config.Logger)
@@ -94,6 +107,7 @@ func (s *Server) Stats() Stats {
 		ProtocolErrors:         s.protocolErrors.Load(),
 		AuthenticationFailures: s.authenticationFailures.Load(),
 		SlowClients:            s.slowClients.Load(),
+		MemoryBytes:            s.budget.usedBytes.Load(),
 	}
 }
 
@@ -111,28 +125,33 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
+	listener = connlimit.NewRetryingListener(listener, s.config.Logger)
 	s.listeners = append(s.listeners, listener)
 	s.goroutines.Go(func() {
-		for s.ctx.Err() == nil {
+		for {
 			accepted, err := listener.Accept()
-			if err == nil {
-				s.admitConnection(accepted, tlsConfig)
-			} else if s.ctx.Err() == nil {
-				s.config.Logger.Warn("cannot accept a Redis client", "error", err)
-				time.Sleep(acceptRetryInterval)
+			if err != nil {
+				return
 			}
+			s.admitConnection(accepted, tlsConfig)
 		}
 	})
 }
 
+// getMaxConnections fits MaxConnections to the descriptor limit.
+func (s *Server) getMaxConnections() int {
+	return min(s.config.MaxConnections, connlimit.GetMaxClients())
+}
+
 func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
-	socket, err := newSocket(accepted, &s.config)
-	if s.openConnections.Add(1) <= int64(s.config.MaxConnections) && err == nil {
+	socket, err := newSocket(accepted, s.config.MaxOutputBytes, s.budget)
+	if s.openConnections.Add(1) <= int64(s.getMaxConnections()) && err == nil {
 		s.goroutines.Go(newConnection(s, socket, tlsConfig).serveClient)
 		return
 	}
 	s.openConnections.Add(-1)
 	s.refusedConnections.Add(1)
+	s.refusalWarnings.Do(func() { s.logConnectionLimit("refusing Redis clients at the connection limit") })
 	// A TLS client gets no message, because an overloaded server should not pay
 	// for its handshake.
 	if tlsConfig == nil {
@@ -141,4 +160,9 @@ func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
 		_, _ = accepted.Write(refusal.buffer)
 	}
 	_ = accepted.Close()
+}
+
+func (s *Server) logConnectionLimit(message string) {
+	s.config.Logger.Warn(message, "limit", s.getMaxConnections(), "max_connections", s.config.MaxConnections,
+		"descriptor_limit", connlimit.GetDescriptorLimit())
 }

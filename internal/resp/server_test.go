@@ -168,7 +168,7 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
-	server := startSingleNode(t, Config{MaxOutputBytes: 1 << 20, WriteTimeout: 10 * time.Millisecond})
+	server := startSingleNode(t, Config{MaxOutputBytes: 1 << 20, StallTimeout: 10 * time.Millisecond})
 	client := connectClient(t, server)
 	client.requireReply("SET a "+strings.Repeat("x", 1<<20), okReply)
 	client.sendRaw(strings.Repeat("GET a\r\n", 500))

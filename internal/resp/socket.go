@@ -1,10 +1,11 @@
 package resp
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -13,20 +14,20 @@ import (
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
+// backlogChunkBytes is the unit in which a backlog is allocated and freed.
 const backlogChunkBytes = 64 << 10
 
-var errSlowClient = errors.New("the client does not read its replies")
+var errSlowClient = errors.New("the client holds memory and makes no progress")
 
-// socket is a connection whose Write does not wait for the peer until a backlog
-// reaches its limit. Replies therefore go out on the goroutine that produced
+// socket is a connection whose Write queues what the peer is not ready to
+// read, in a backlog. Replies therefore go out on the goroutine that produced
 // them, and a client may send a whole pipeline before it reads anything. It lies
 // below TLS, which cannot resume a partial write.
 type socket struct {
 	net.Conn
-	raw          syscall.RawConn
-	maxBacklog   int
-	writeTimeout time.Duration
-	// progress is raised whenever the backlog shrinks or sending fails.
+	raw   syscall.RawConn
+	usage *usage
+	// progress is raised after each attempt to send the backlog.
 	progress wakeup.Signal
 
 	// reading belongs to the one goroutine that reads. receiveCallback is
@@ -39,19 +40,20 @@ type socket struct {
 	// sendCallback once so that a write allocates no closure.
 	unsent       []byte
 	sendCallback func(descriptor uintptr) bool
-	backlog      bytes.Buffer
+	backlog      [][]byte
 	// backlogBytes includes the chunk that drainBacklog is writing. That
 	// goroutine runs exactly while backlogBytes is positive and err is nil.
-	backlogBytes int
-	err          error
+	backlogBytes    int
+	maxBacklogBytes int
+	err             error
 }
 
-func newSocket(accepted net.Conn, config *Config) (*socket, error) {
+func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket, error) {
 	raw, err := accepted.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: accepted, raw: raw, maxBacklog: config.MaxOutputBytes, writeTimeout: config.WriteTimeout, progress: wakeup.NewSignal()}
+	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
 	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
 	return s, nil
 }
@@ -73,7 +75,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.reading = readAttempt{buffer: buffer}
 	switch err := s.raw.Read(s.receiveCallback); {
 	case err != nil:
-		return 0, err
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return 0, cmp.Or(s.err, err) // drainBacklog may have closed the socket
 	case s.reading.err != nil:
 		return 0, s.reading.err
 	case s.reading.size == 0 && len(buffer) > 0:
@@ -85,22 +89,21 @@ func (s *socket) Read(buffer []byte) (int, error) {
 // Write sends what the kernel accepts now and queues the rest.
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.unsent = data
 	isDraining := s.backlogBytes > 0
 	if !isDraining && s.err == nil {
 		s.err = s.raw.Write(s.sendCallback)
 	}
 	if len(s.unsent) > 0 && s.err == nil {
-		s.backlog.Write(s.unsent)
-		s.backlogBytes += len(s.unsent)
+		s.appendBacklog(s.unsent)
 		if !isDraining {
 			go s.drainBacklog()
 		}
 	}
 	s.unsent = nil
-	s.mutex.Unlock()
-	if err := s.waitForBacklog(s.maxBacklog); err != nil {
-		return 0, err
+	if s.err != nil {
+		return 0, s.err
 	}
 	return len(data), nil
 }
@@ -113,36 +116,66 @@ func (s *socket) sendUnsent(descriptor uintptr) bool {
 	return true
 }
 
-func (s *socket) drainBacklog() {
-	chunk := make([]byte, backlogChunkBytes)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for s.backlogBytes > 0 && s.err == nil {
-		size := copy(chunk, s.backlog.Next(len(chunk)))
-		s.mutex.Unlock()
-		_, err := s.Conn.Write(chunk[:size])
-		s.mutex.Lock()
-		s.backlogBytes -= size
-		s.err = errors.Join(s.err, err)
-		s.progress.Raise()
+func (s *socket) appendBacklog(data []byte) {
+	s.backlogBytes += len(data)
+	s.usage.addBytes(len(data))
+	for len(data) > 0 {
+		if len(s.backlog) == 0 || len(s.backlog[len(s.backlog)-1]) == backlogChunkBytes {
+			s.backlog = append(s.backlog, nil)
+		}
+		last := &s.backlog[len(s.backlog)-1]
+		size := min(len(data), backlogChunkBytes-len(*last))
+		*last, data = append(*last, data[:size]...), data[size:]
 	}
-	s.backlog = bytes.Buffer{}
 }
 
-// waitForBacklog waits until the backlog is at most maxBytes. It fails if the
-// client reads nothing for the write timeout.
-func (s *socket) waitForBacklog(maxBytes int) error {
+// drainBacklog sends the backlog, and closes the socket of a client that stalls.
+func (s *socket) drainBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.backlogBytes > maxBytes && s.err == nil {
+	var chunk []byte
+	for progressAt := time.Now(); s.backlogBytes > 0 && s.err == nil; s.progress.Raise() {
+		if len(chunk) == 0 {
+			chunk, s.backlog[0] = s.backlog[0], nil
+			s.backlog = s.backlog[1:]
+		}
 		s.mutex.Unlock()
-		select {
-		case <-s.progress:
-			s.mutex.Lock()
-		case <-time.After(s.writeTimeout):
-			s.mutex.Lock()
+		_ = s.SetWriteDeadline(s.usage.getNextStallCheck()) // fails only if closed, which Write reports
+		size, err := s.Conn.Write(chunk)
+		s.mutex.Lock()
+		chunk, s.backlogBytes = chunk[size:], s.backlogBytes-size
+		s.usage.addBytes(-size)
+		switch {
+		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
+			s.err = err
+		case size > 0:
+			progressAt = time.Now()
+		case s.usage.hasStalled(progressAt), s.backlogBytes > s.maxBacklogBytes && time.Since(progressAt) >= s.usage.stallTimeout:
 			s.err = errSlowClient
+			_ = s.Close()
 		}
 	}
+	_ = s.SetWriteDeadline(time.Time{})
+	s.usage.addBytes(-s.backlogBytes)
+	s.backlog, s.backlogBytes = nil, 0
+}
+
+// waitForBacklog waits until the backlog is within its limit and the budget.
+func (s *socket) waitForBacklog() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.err == nil && (s.backlogBytes > s.maxBacklogBytes || s.backlogBytes > 0 && s.usage.exceedsShare()) {
+		s.mutex.Unlock()
+		<-s.progress
+		s.mutex.Lock()
+	}
 	return s.err
+}
+
+// waitUntilSent waits until the backlog is empty.
+func (s *socket) waitUntilSent() error {
+	s.mutex.Lock()
+	s.maxBacklogBytes = 0
+	s.mutex.Unlock()
+	return s.waitForBacklog()
 }

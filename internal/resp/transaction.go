@@ -70,7 +70,8 @@ func (t *transaction) setKey(key string) error {
 
 // mergeOptions applies the prefixes of one command to the whole transaction.
 func (t *transaction) mergeOptions(added requestOptions) error {
-	t.options = requestOptions{token: cmp.Or(t.options.token, added.token), requestID: cmp.Or(t.options.requestID, added.requestID)}
+	t.options.token, t.options.requestID = cmp.Or(t.options.token, added.token), cmp.Or(t.options.requestID, added.requestID)
+	t.options.confirmRead = t.options.confirmRead || added.confirmRead
 	if (added.token != 0 && added.token != t.options.token) || (added.requestID != "" && added.requestID != t.options.requestID) {
 		return replyError("ERR a transaction can have only one token and one request id")
 	}
