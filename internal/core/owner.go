@@ -14,31 +14,18 @@ import (
 
 // ownerPlane is the ownership layer and the owner's side of replication.
 type ownerPlane struct {
-	// Callers lock callerMutex before mutex, so that at most one of them contends
-	// with the node's own goroutines. An acknowledgement would otherwise wait
-	// behind thousands of new requests (B1).
-	callerMutex sync.Mutex
-	mutex       sync.Mutex
+	mutex sync.Mutex
 	endpoint
 	// layer and client are nil while the node is not a member.
 	layer  *ownership.Layer
 	client *replication.Client
 	// published is layer, for lock-free reads, or nil until the cluster is restored.
-	published atomic.Pointer[ownership.Layer]
+	published    atomic.Pointer[ownership.Layer]
+	isBacklogged atomic.Bool
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
 	sender  clustermap.Incarnation
 	waiting []waitingRequest
-}
-
-func (p *ownerPlane) lockAsCaller() {
-	p.callerMutex.Lock()
-	p.mutex.Lock()
-}
-
-func (p *ownerPlane) unlockAsCaller() {
-	p.mutex.Unlock()
-	p.callerMutex.Unlock()
 }
 
 func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
@@ -71,6 +58,7 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		owner.layer.Tick()
 		commitLatency = owner.client.GetMeanLatency()
 	}
+	owner.isBacklogged.Store(owner.layer != nil && owner.layer.IsBacklogged())
 	c.expireWaitingRequests(now)
 	if c.isDraining.Load() {
 		c.isDrained.Store(c.checkDrained())

@@ -26,8 +26,8 @@ type waitingRequest struct {
 // Submit starts request. While the node is not a member, the request waits up
 // to its timeout, and its Timeout field is then reduced by the wait.
 func (c *Core) Submit(request *ownership.Request) {
-	c.owner.lockAsCaller()
-	defer c.owner.unlockAsCaller()
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
 	c.submitLocked(request)
 }
 
@@ -57,8 +57,8 @@ func (c *Core) submitLocked(request *ownership.Request) {
 // Cancel completes request now, unless it has completed already.
 func (c *Core) Cancel(request *ownership.Request) {
 	owner := &c.owner
-	owner.lockAsCaller()
-	defer owner.unlockAsCaller()
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
 	index := slices.IndexFunc(owner.waiting, func(waiting waitingRequest) bool { return waiting.request == request })
 	if index >= 0 {
 		owner.waiting = slices.Delete(owner.waiting, index, index+1)
@@ -94,6 +94,9 @@ func failRequest(request *ownership.Request, err error) {
 	request.Done(request)
 }
 
+// IsBacklogged reports whether requests waited for a slot at the last tick. It takes no lock.
+func (c *Core) IsBacklogged() bool { return c.owner.isBacklogged.Load() }
+
 // ReadLocal returns the record of key without a lock or an allocation. It
 // returns false if the node cannot answer alone; use Submit then.
 func (c *Core) ReadLocal(key string) (record.Record, bool) {
@@ -114,8 +117,8 @@ func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
 // Scan reads the page of a partition's keys that follows afterKey, and moves no
 // record. done must not block or call the Core.
 func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(replication.ScanPage, error)) {
-	c.owner.lockAsCaller()
-	defer c.owner.unlockAsCaller()
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
 	if c.owner.client == nil || c.owner.awaitsRestore() {
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"fmt"
 	"slices"
 )
 
@@ -17,6 +18,9 @@ const (
 	latencyMargin = 2
 )
 
+// errOverloaded is the class of a request that ended while it waited for a slot.
+var errOverloaded = fmt.Errorf("%w: the node is overloaded", ErrUnavailable)
+
 // admission has a window for each class of work, so that none starves another.
 type admission struct {
 	// local covers the requests for records that this node owns.
@@ -25,6 +29,7 @@ type admission struct {
 	acquires admissionQueue[*origin]
 	// forwards covers the other requests for records that are elsewhere.
 	forwards admissionQueue[*origin]
+	locates  admissionQueue[*task]
 	// commits covers the loads and writes that have no other slot: those for other
 	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
 	commits admissionQueue[*entry]
@@ -32,8 +37,14 @@ type admission struct {
 
 func newAdmission(config *Config) (a admission) {
 	a.local.limit, a.commits.limit = config.MaxLocalWrites, config.MaxOtherCommits
-	a.acquires.limit, a.forwards.limit = config.MaxLookups, config.MaxLookups
+	a.acquires.limit, a.forwards.limit, a.locates.limit = config.MaxLookups, config.MaxLookups, config.MaxLookups
 	return a
+}
+
+// IsBacklogged reports whether requests wait for a slot.
+func (l *Layer) IsBacklogged() bool {
+	a := &l.admission
+	return len(a.local.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting) > 0
 }
 
 // admitOrigin reports whether o holds a slot of q. If not, o waits in q.
@@ -117,16 +128,13 @@ func hasLocalOperation(jobs []job) bool {
 // admitWaitingWork fills the slots that have become free. Work that has begun comes first.
 func (l *Layer) admitWaitingWork() {
 	a := &l.admission
-	if len(a.commits.waiting) > 0 {
-		a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
-	}
+	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
 	for _, q := range [...]*admissionQueue[*origin]{&a.local, &a.acquires, &a.forwards} {
-		if len(q.waiting) > 0 {
-			q.startWaiting(
-				func(o *origin) bool { return o.waitsIn == q && o.dropCompletedTasks() },
-				func(o *origin) { l.startWaitingOrigin(o, q) })
-		}
+		q.startWaiting(
+			func(o *origin) bool { return o.waitsIn == q && o.dropCompletedTasks() },
+			func(o *origin) { l.startWaitingOrigin(o, q) })
 	}
+	a.locates.startWaiting(func(t *task) bool { return !t.isDone() }, l.startLocate)
 }
 
 func isWaitingToCommit(e *entry) bool { return e.work != nil && e.work.isWaiting }
@@ -154,7 +162,10 @@ func (l *Layer) startWaitingOrigin(o *origin, q *admissionQueue[*origin]) {
 		return
 	}
 	o.waitsIn = nil
-	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return t.isDone() || l.wouldTimeOut(t, &q.window) })
+	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool {
+		t.isSkipped = t.isDone() || l.wouldTimeOut(t, &q.window)
+		return t.isSkipped
+	})
 	q.hold(&o.slot, l.now.Monotonic)
 	l.advanceOrigin(o)
 }
@@ -170,7 +181,7 @@ func (l *Layer) wouldTimeOut(t *task, w *window) bool {
 
 func (l *Layer) expireSlots() {
 	a := &l.admission
-	for _, w := range [...]*window{&a.local.window, &a.acquires.window, &a.forwards.window, &a.commits.window} {
+	for _, w := range [...]*window{&a.local.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
 		w.expireSlots(l.now.Monotonic, &l.config)
 	}
 }

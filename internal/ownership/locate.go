@@ -1,13 +1,29 @@
 package ownership
 
-// sendLocate asks the home for the owner of t's key. It moves nothing, so it
-// does not hold back other requests for the key.
+// locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
+// back other requests for the key.
+type locateAttempt struct {
+	id    uint64
+	timer retryTimer
+	slot  slot
+}
+
+func (l *Layer) startLocate(t *task) {
+	if !t.isDone() {
+		t.locate = new(locateAttempt)
+		l.admission.locates.hold(&t.locate.slot, l.now.Monotonic)
+		l.sendLocate(t)
+	}
+}
+
+// sendLocate asks the home for the owner of t's key.
 func (l *Layer) sendLocate(t *task) {
-	delete(l.locates, t.locateID)
-	t.locateID = l.allocateID()
-	l.locates[t.locateID] = t
-	t.locateTimer.schedule(l.now.Monotonic, &l.config)
-	l.sendToHome(&lookup{Key: t.request.Key, Purpose: purposeLocate, ID: t.locateID, Timeout: t.locateTimer.interval})
+	attempt := t.locate
+	delete(l.locates, attempt.id)
+	attempt.id = l.allocateID()
+	l.locates[attempt.id] = t
+	attempt.timer.schedule(l.now.Monotonic, &l.config)
+	l.sendToHome(&lookup{Key: t.request.Key, Purpose: purposeLocate, ID: attempt.id, Timeout: attempt.timer.interval})
 }
 
 func (l *Layer) handleLocated(message *answer) {

@@ -16,9 +16,10 @@ type task struct {
 	deadline    time.Duration
 	// inDoubt is set while the request may have been applied.
 	inDoubt bool
-	// locateID and locateTimer belong to the outstanding lookup of a Locate.
-	locateID    uint64
-	locateTimer retryTimer
+	// isSkipped is set if the task got its slot too late to begin (B3).
+	isSkipped bool
+	// locate is the outstanding lookup of a Locate, or nil.
+	locate *locateAttempt
 }
 
 func (t *task) isDone() bool { return t.request == nil }
@@ -115,7 +116,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	case Acquire:
 		return false
 	case Locate:
-		l.sendLocate(t)
+		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
 		return true
 	}
 	e := l.findServingEntry(request.Key)
@@ -149,8 +150,9 @@ func (l *Layer) completeTask(t *task, err error) {
 	request := t.request
 	t.request, request.task = nil, nil
 	l.tasks.remove(t)
-	if t.locateID != 0 {
-		delete(l.locates, t.locateID)
+	if t.locate != nil {
+		delete(l.locates, t.locate.id)
+		t.locate.slot.complete(l.now.Monotonic)
 	}
 	request.Err = err
 	request.Done(request)
@@ -165,6 +167,9 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.inDoubt {
 		class = ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
+	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {
+		class = errOverloaded
+		l.stats.Refusals++
 	}
 	l.completeTask(t, &taskError{class, reason})
 }
@@ -185,7 +190,7 @@ func (l *Layer) tickTasks() {
 		case l.now.Monotonic >= t.deadline:
 			l.stats.Timeouts++
 			l.failTask(t, "the request timed out")
-		case t.locateID != 0 && t.locateTimer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
+		case t.locate != nil && t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
 			l.sendLocate(t)
 		}
 	})
