@@ -80,6 +80,7 @@ func (c *Core) TickMembership() {
 	}
 	c.advanceDrain()
 	control.layer.Tick()
+	c.publishTimeReference()
 	c.hasLeft.Store(control.layer.HasLeft())
 }
 
@@ -95,6 +96,7 @@ func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	c.control.layer.Receive(fromAddress, message)
+	c.publishTimeReference()
 }
 
 // FinishLogWrite takes the result of the write that the membership.LogWriter started.

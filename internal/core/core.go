@@ -37,7 +37,7 @@ type Host interface {
 // Core is the protocol state of one node process.
 type Core struct {
 	config Config
-	host   Host
+	host   *clusterTimeHost
 	store  replication.Store
 
 	control controlPlane
@@ -68,7 +68,7 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	c := &Core{config: config, host: host, store: store}
+	c := &Core{config: config, host: newClusterTimeHost(host), store: store}
 	c.gate.maxBytes = config.MaxDeferredBytes
 	c.voter.expiryHints.limit = maxExpiryHints
 	c.control.syncReports.limit = maxSyncReports
@@ -102,13 +102,13 @@ func (c *Core) Map() *clustermap.Map { return c.announced.Load().clusterMap }
 // Self returns the node's incarnation, or 0 while it is not a member.
 func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
 
-// IsReady reports whether the node is a member with a valid lease, is not
-// draining, and every partition has a home and voters. After a restart it also
+// IsReady reports whether the node is a member with a valid lease and cluster time,
+// is not draining, and every partition has a home and voters. After a restart it also
 // waits until the node's former copies are on two other disks, or again on its
 // own, so that an operator who replaces disks in turn loses nothing.
 func (c *Core) IsReady() bool {
 	installed := c.installed.Load()
-	return installed.isPlaced && installed.isRestored && !c.isDraining.Load() && c.HasLease()
+	return installed.isPlaced && installed.isRestored && !c.isDraining.Load() && c.HasLease() && c.Now().IsSynchronized()
 }
 
 // HasLease reports whether the incarnation that Self returns may read locally.

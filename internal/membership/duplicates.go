@@ -7,9 +7,6 @@ import "time"
 // other's start number for ever, and force an election each time. So every
 // coordinator listens to only one address for each ID (M7).
 
-// probePayload is empty, and asks for any answer.
-const probePayload = logReportPayload + 1
-
 // probeTimeoutElections is for how many election timeouts the address of an ID may
 // ignore probes before another address replaces it.
 const probeTimeoutElections = 2

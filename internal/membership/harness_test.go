@@ -20,6 +20,8 @@ const (
 	testClusterID = "test-cluster"
 	stepInterval  = time.Millisecond
 	tickInterval  = 10 * time.Millisecond
+	// wallOrigin is the true time at the start of a test.
+	wallOrigin = 1000 * time.Hour
 )
 
 // cluster runs layers on simulated time. It checks the safety properties
@@ -71,6 +73,7 @@ type testNode struct {
 	diskError           error
 	clockRate           float64
 	clockOffset         time.Duration
+	wallError           time.Duration
 	// layer is nil while the node is down.
 	layer *Layer
 	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
@@ -182,8 +185,8 @@ func (n *testNode) pause(duration time.Duration) { n.busyUntil = n.cluster.now +
 func (n *testNode) hasLease() bool { return n.self != 0 && n.Now().Before(n.expiresAt) }
 
 func (n *testNode) Now() clock.Instant {
-	local := n.clockOffset + time.Duration(float64(n.cluster.now)*n.clockRate)
-	return clock.Instant{Monotonic: local, Wall: local + 1000*time.Hour}
+	elapsed := time.Duration(float64(n.cluster.now) * n.clockRate)
+	return clock.Instant{Monotonic: n.clockOffset + elapsed, Wall: wallOrigin + n.wallError + elapsed}
 }
 
 func (n *testNode) Send(address string, message wire.Message) {

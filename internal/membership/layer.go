@@ -4,7 +4,7 @@
 // installs maps. A few nodes are also coordinators, which replicate the map
 // with Raft. The Raft leader grants leases, admits and expels members, and
 // chooses the coordinators. Comments cite the rules M1 to M9 of
-// docs/protocol/membership.md.
+// docs/protocol/membership.md, and T1 to T8 of docs/protocol/time.md.
 //
 // A Layer is a single-threaded state machine. It reaches the network, the
 // clock and the disk only through Host and LogWriter.
@@ -128,7 +128,7 @@ func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message)
 		l.handleLeaseReply(fromAddress, message)
 	case *coordinatorMessage:
 		l.handleCoordinatorMessage(fromAddress, message)
-	case *joinRequest, *leaseRequest, *removalRequest, *restoreEnd:
+	case *joinRequest, *leaseRequest, *removalRequest, *restoreEnd, *timeStepRequest:
 		l.routeToLeader(fromAddress, message)
 	}
 }

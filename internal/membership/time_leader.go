@@ -127,10 +127,8 @@ func (d *leader) startTimeFromWallClocks() {
 	voters := c.state.Coordinators.Current.listVoters()
 	readings := []time.Duration{now.Wall}
 	for _, voter := range voters {
-		if member := d.getMap().FindMemberByName(voter.Name); member != nil && voter.ID != c.identity.ID {
-			if sample := &d.leases.members[member.Incarnation].time; sample.exists() {
-				readings = append(readings, sample.sentAt.Wall+now.Monotonic-sample.receivedAt)
-			}
+		if known, found := c.peers[voter.ID]; found && known.heardAt >= d.time.pollStartedAt {
+			readings = append(readings, known.wallTime+now.Monotonic-known.heardAt)
 		}
 	}
 	median := findLowerMedian(readings)
