@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -21,8 +22,8 @@ type voterPlane struct {
 	layer *replication.Voter
 	// syncedPosition outlives an incarnation, as the store does.
 	syncedPosition uint64
-	// awaitsSync is layer.AwaitsSync() as of the last unlock.
-	awaitsSync atomic.Bool
+	// awaitsSync and hasQueuedRead are the layer's answers as of the last unlock.
+	awaitsSync, hasQueuedRead atomic.Bool
 	// isTicking tells retransmitted requests from replies, which are all that a
 	// voter sends otherwise and which nobody answers.
 	isTicking   bool
@@ -30,10 +31,43 @@ type voterPlane struct {
 }
 
 func (p *voterPlane) unlock() {
-	if awaitsSync := p.layer != nil && p.layer.AwaitsSync(); awaitsSync != p.awaitsSync.Load() {
-		p.awaitsSync.Store(awaitsSync)
-	}
+	storeIfChanged(&p.awaitsSync, p.layer != nil && p.layer.AwaitsSync())
+	storeIfChanged(&p.hasQueuedRead, p.layer != nil && p.layer.HasQueuedRead())
 	p.mutex.Unlock()
+}
+
+func storeIfChanged(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
+}
+
+// HasQueuedRead reports whether TakeRead has a read to return. It takes no lock.
+func (c *Core) HasQueuedRead() bool { return c.voter.hasQueuedRead.Load() }
+
+// TakeRead returns the next read of the replica store, or nil. The caller performs
+// it without holding up the Core, and passes the result to OnRead.
+func (c *Core) TakeRead() *replication.Read {
+	if !c.HasQueuedRead() {
+		return nil
+	}
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	if voter.layer == nil {
+		return nil
+	}
+	return voter.layer.TakeRead()
+}
+
+// OnRead completes a read. See [replication.Voter.OnRead].
+func (c *Core) OnRead(read *replication.Read, copied versioned.Copy, found bool, err error) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	if voter.layer != nil {
+		voter.layer.OnRead(read, copied, found, err)
+	}
 }
 
 // AwaitsSync reports whether another node waits for the replica store's next

@@ -30,7 +30,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 a load misses unsynced writes", "replication.TestRaceLoadWhileExpelledOwnersWriteAwaitsSync",
-		replaceText("replication/load.go", "if err == nil &&", "if v.store.Position() > v.syncedPosition { reply.Copy, reply.Found = versioned.Copy{}, false }; if err == nil &&"),
+		replaceText("replication/load.go", "v.store.GetHeader(uint32(partition), message.Key)", "v.store.GetHeader(uint32(partition), message.Key); if v.store.Position() > v.syncedPosition { held, found = versioned.Header{}, false }"),
 	},
 	{
 		"R1 an acknowledgement of another version counts", "replication.TestAcknowledgementOfReplacedWriteDoesNotCount",

@@ -28,7 +28,7 @@ func (n *Node) runControlLoop() {
 		select {
 		case <-ticker.C:
 			n.controlTickedAt.Store(int64(n.clock.getElapsed()))
-			n.checkDisk()
+			n.checkHealth()
 			n.tickControl()
 			ticker.setInterval(n.getControlTickInterval())
 		case <-n.controlSignal:
@@ -44,7 +44,9 @@ func (n *Node) runControlLoop() {
 // does not count as silent.
 func (n *Node) tickControl() {
 	n.transport.PollControl()
-	n.core.TickMembership()
+	if !n.watchdog.isDataPathStuck.Load() { // Without ticks, the node neither renews nor leads.
+		n.core.TickMembership()
+	}
 	n.flushControl()
 }
 

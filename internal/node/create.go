@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/storage"
 )
 
 // ErrClusterExists is returned by CreateCluster for a used data directory.
@@ -30,7 +31,7 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 		return err
 	}
 	settings.ClusterID = loaded.ClusterID()
-	directory, err := openDirectory(config, settings.ClusterID)
+	directory, err := openDirectory(config, settings.ClusterID, storage.OSFileSystem{})
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,6 @@
 package node
 
-import (
-	"cmp"
-	"fmt"
-	"sync/atomic"
-	"time"
-)
-
-// diskTimeout is how long one fsync may take before the disk counts as hung.
-// Until then, writes commit on the other voters.
-const diskTimeout = 5 * time.Second
+import "time"
 
 // closeTimeout covers an fsync in progress and the final one.
 const closeTimeout = 2 * diskTimeout
@@ -49,9 +40,8 @@ func (n *Node) needsSync() bool { return n.replicas.IsDirty() || n.getDiskError(
 // the least time from its start to the next call.
 func (n *Node) commitGroup() time.Duration {
 	position, err := n.syncReplicas()
-	n.diskMonitor.setFailure(err)
+	n.watchdog.syncError.store(err)
 	if err != nil {
-		// A full disk can recover. The log repeats any other error for ever.
 		return syncRetryInterval
 	}
 	n.core.OnSynced(position)
@@ -60,9 +50,8 @@ func (n *Node) commitGroup() time.Duration {
 }
 
 func (n *Node) syncReplicas() (position uint64, err error) {
-	n.diskMonitor.beginSync()
-	defer n.diskMonitor.endSync()
 	if hook := n.syncHook.Load(); hook != nil {
+		defer n.watchdog.diskCalls.endCall(n.watchdog.diskCalls.beginCall())
 		if err := (*hook)(); err != nil {
 			return 0, err
 		}
@@ -73,72 +62,3 @@ func (n *Node) syncReplicas() (position uint64, err error) {
 // SetSyncHook injects disk faults: hook runs before each fsync of the replica
 // log, and may block it or fail it.
 func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }
-
-// checkDisk stops the node from renewing its lease and coordinating while its
-// disk is hung or failed (M8).
-func (n *Node) checkDisk() {
-	err := cmp.Or(n.replicas.Err(), n.diskMonitor.tick())
-	if hadFailed := n.getDiskError() != nil; hadFailed == (err != nil) {
-		return
-	}
-	n.diskError.Store(new(err))
-	n.core.SetDiskFailed(err != nil)
-	if err != nil {
-		n.logger.Error("disk is unusable; the node stops renewing its lease", "error", err)
-	} else {
-		n.logger.Info("disk is usable again")
-	}
-}
-
-func (n *Node) getDiskError() error {
-	if err := n.diskError.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-var errDiskHung = fmt.Errorf("fsync did not return within %v", diskTimeout)
-
-// diskMonitor detects an fsync that fails or does not return. It counts ticks
-// instead of reading a clock, so that a pause of the process is not blamed on
-// the disk.
-type diskMonitor struct {
-	timeoutTicks int
-	// phase rises at the start and the end of an fsync, so it is odd during one.
-	phase atomic.Uint64
-	// failure is the error of the latest fsync.
-	failure atomic.Pointer[error]
-
-	// Only the goroutine that calls tick uses these fields.
-	observedPhase uint64
-	stalledTicks  int
-}
-
-func (m *diskMonitor) beginSync() { m.phase.Add(1) }
-func (m *diskMonitor) endSync()   { m.phase.Add(1) }
-
-func (m *diskMonitor) setFailure(err error) {
-	if err == nil {
-		m.failure.Store(nil)
-	} else {
-		m.failure.Store(new(err))
-	}
-}
-
-// tick returns the failure, or errDiskHung once a single fsync has lasted
-// timeoutTicks ticks.
-func (m *diskMonitor) tick() error {
-	if failure := m.failure.Load(); failure != nil {
-		return *failure
-	}
-	phase := m.phase.Load()
-	if phase%2 == 0 || phase != m.observedPhase {
-		m.observedPhase, m.stalledTicks = phase, 0
-		return nil
-	}
-	m.stalledTicks++
-	if m.stalledTicks < m.timeoutTicks {
-		return nil
-	}
-	return errDiskHung
-}

@@ -33,10 +33,12 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	if !n.isStarted.Load() {
 		return nil
 	}
-	err := n.core.Receive(fromAddress, frame)
-	if !isControlFrame(frame) {
-		n.deliverDataLoopback()
+	if isControlFrame(frame) {
+		return n.core.Receive(fromAddress, frame)
 	}
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	err := n.core.Receive(fromAddress, frame)
+	n.deliverDataLoopback()
 	return err
 }
 
@@ -79,9 +81,7 @@ func (n *Node) runDataLoop() {
 		select {
 		case <-ticker.C:
 			tickCount++
-			n.core.TickData()
-			n.tickBackground(tickCount)
-			n.countActiveTick()
+			n.tickData(tickCount)
 		case <-n.dataSignal:
 		case <-n.closed:
 			return
@@ -89,4 +89,11 @@ func (n *Node) runDataLoop() {
 		n.Flush()
 		ticker.setInterval(n.getDataTickInterval())
 	}
+}
+
+func (n *Node) tickData(tickCount int) {
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	n.core.TickData()
+	n.tickBackground(tickCount)
+	n.countActiveTick()
 }

@@ -4,9 +4,10 @@
 // The core runs on whichever goroutine has work for it: a caller, or the reader
 // of a connection. A node adds these goroutines of its own:
 //
-//   - the control loop ticks membership and monitors the disk;
+//   - the control loop ticks membership and runs the watchdog;
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
+//   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
 
@@ -51,9 +52,9 @@ type Node struct {
 	// activeTicks counts down to 0, at which the node is idle.
 	activeTicks atomic.Int32
 
-	diskMonitor diskMonitor
-	diskError   atomic.Pointer[error]
-	syncHook    atomic.Pointer[func() error]
+	readers  readerPool
+	watchdog *watchdog
+	syncHook atomic.Pointer[func() error]
 
 	// isStarted is false while the transport listens but the core does not exist.
 	isStarted atomic.Bool
@@ -65,12 +66,15 @@ type Node struct {
 
 // Start opens the data directory, listens, and begins to join the cluster. It
 // does not wait for the node to be ready.
-func Start(config Config) (*Node, error) {
+func Start(config Config) (*Node, error) { return startOnFileSystem(config, storage.OSFileSystem{}) }
+
+func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, error) {
 	loaded, err := credentials.Load(config.CredentialsDir)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := openDirectory(config, loaded.ClusterID())
+	health := new(watchdog)
+	directory, err := openDirectory(config, loaded.ClusterID(), monitoredFileSystem{fileSystem, &health.diskCalls})
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +88,10 @@ func Start(config Config) (*Node, error) {
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		syncSignal:      wakeup.NewSignal(),
+		readers:         readerPool{signal: wakeup.NewSignal()},
+		watchdog:        health,
 		closed:          make(chan struct{}),
 	}
-	n.diskMonitor.timeoutTicks = int(diskTimeout / tickInterval)
 	if err := n.connectCore(loaded); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -94,11 +99,14 @@ func Start(config Config) (*Node, error) {
 	n.loops.Go(n.runControlLoop)
 	n.loops.Go(n.runDataLoop)
 	n.loops.Go(n.runSyncLoop)
+	for range readerCount {
+		n.loops.Go(n.runReader)
+	}
 	return n, nil
 }
 
-func openDirectory(config Config, clusterID string) (*storage.Directory, error) {
-	return storage.Open(config.DataDir, storage.Options{ClusterID: clusterID, NodeName: config.Name, Logger: config.Logger})
+func openDirectory(config Config, clusterID string, fileSystem storage.FileSystem) (*storage.Directory, error) {
+	return storage.Open(config.DataDir, storage.Options{ClusterID: clusterID, NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem})
 }
 
 // connectCore creates the transport, and then the core, which needs its address.
@@ -135,7 +143,6 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 // returns an error and the rest of the shutdown continues in the background.
 func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
-		n.core.Close()
 		close(n.closed)
 		released := make(chan error, 1)
 		go func() { released <- n.releaseResources() }()
@@ -150,6 +157,7 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) releaseResources() error {
+	n.core.Close()
 	transportErr := n.transport.Close()
 	n.loops.Wait()
 	substitutesErr := n.substituteTicks.Acquire(context.Background(), maxSubstituteTicks)

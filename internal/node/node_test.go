@@ -56,7 +56,7 @@ func TestNodeWithHungDiskIsExpelledAndRejoins(t *testing.T) {
 	resume := hangDisk(t, cluster, 0)
 	require.NoError(t, cluster.Node(1).Set(ctx, "key", "value"))
 	waitForMemberCount(t, cluster.Node(1), 2)
-	require.ErrorContains(t, cluster.Internal(0).Status().DiskError, "fsync did not return")
+	require.ErrorContains(t, cluster.Internal(0).Status().DiskError, "did not return")
 
 	resume()
 	cluster.WaitUntilSettled()

@@ -51,7 +51,7 @@ func (n *Node) Flush() {
 // flushOutput starts the I/O that the core has requested.
 func (n *Node) flushOutput() {
 	n.transport.Flush()
-	n.requestAwaitedSync()
+	n.requestDiskIO()
 }
 
 // flushSoon is Flush for a caller that submits one request at a time. Under load
@@ -59,10 +59,12 @@ func (n *Node) flushOutput() {
 func (n *Node) flushSoon() {
 	n.deliverDataLoopback()
 	n.transport.FlushSoon()
-	n.requestAwaitedSync()
+	n.requestDiskIO()
 }
 
-func (n *Node) requestAwaitedSync() {
+// requestDiskIO starts the reads and the sync that other nodes wait for.
+func (n *Node) requestDiskIO() {
+	n.requestReader()
 	if n.core.AwaitsSync() || n.replicas.IsBacklogged() {
 		n.syncSignal.Raise()
 	}

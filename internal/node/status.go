@@ -18,12 +18,16 @@ func (n *Node) Self() clustermap.Incarnation { return n.core.Self() }
 // Status is what a node knows about its membership and its disk.
 type Status struct {
 	membership.Status
-	// DiskError is set while the disk is hung, and once it has failed (M8).
+	// DiskError is set while the disk hangs or fails (M8).
 	DiskError error
+	// DataPathError is set while a frame or a tick of the data layers does not return (M8).
+	DataPathError error
 }
 
 // Status returns the node's current status.
-func (n *Node) Status() Status { return Status{n.core.Status(), n.getDiskError()} }
+func (n *Node) Status() Status {
+	return Status{n.core.Status(), n.getDiskError(), n.getDataPathError()}
+}
 
 // Stats holds the counters and gauges of every layer.
 type Stats struct {

@@ -170,6 +170,7 @@ func TestLoadIgnoresRepliesToEarlierSequenceAndBadDisks(t *testing.T) {
 	owner := c.getNode("p")
 	owner.client.Load("key", 1)
 	c.deliver(excludeKind(KindLoadReply))
+	c.storeCopy("a", makeCopy(1, 1, "unreadable"))
 	c.getNode("a").store.ReadError = errors.New("bad sector")
 	owner.client.Load("key", 3)
 	c.deliver(func(p packet) bool { return p.to.member.Name != "b" })

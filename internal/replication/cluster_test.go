@@ -58,6 +58,8 @@ type testNode struct {
 	client     *Client
 	voter      *Voter
 	crashed    bool
+	// holdsReads leaves the voter's reads for the test to perform.
+	holdsReads bool
 	// isCongested is set while the node answers no probe.
 	isCongested bool
 
@@ -331,6 +333,9 @@ func (p packet) deliver() {
 	case node.crashed:
 	case IsVoterKind(header.Kind):
 		node.voter.Receive(from, message)
+		if !node.holdsReads {
+			node.finishReads()
+		}
 	case node.clusterMap.IsMember(from):
 		node.client.Receive(from, message)
 	}
@@ -351,6 +356,24 @@ func (n *testNode) installMap(clusterMap *clustermap.Map) {
 func (n *testNode) sync() {
 	if !n.crashed {
 		n.voter.OnSynced(n.store.Sync())
+	}
+}
+
+// beginRead performs the voter's next read, and returns the function that completes it.
+func (n *testNode) beginRead() (complete func()) {
+	read := n.voter.TakeRead()
+	require.NotNil(n.cluster.t, read)
+	copied, found, err := n.store.Get(read.Partition, read.Key)
+	return func() {
+		if !n.crashed {
+			n.voter.OnRead(read, copied, found, err)
+		}
+	}
+}
+
+func (n *testNode) finishReads() {
+	for n.voter.HasQueuedRead() {
+		n.beginRead()()
 	}
 }
 

@@ -30,6 +30,9 @@ type Config struct {
 	MaxScans int
 	// MaxPendingAcknowledgements limits the writes that await a sync at a Voter.
 	MaxPendingAcknowledgements int
+	// MaxPendingLoads limits the loads that await a disk read at a Voter, and
+	// MaxPendingPages the fetches and scans. It drops further ones.
+	MaxPendingLoads, MaxPendingPages int
 
 	// CopyWindow limits the partitions that a Voter copies at once. Each has
 	// one request outstanding.
@@ -46,6 +49,8 @@ type Config struct {
 	// exceeds them only where it could otherwise make no progress.
 	MaxPageKeys  int
 	MaxPageBytes int
+	// MaxPageReadTime ends a page early, so that a slow disk answers within CopyTimeout.
+	MaxPageReadTime time.Duration
 	// WorkPerTick is the budget of each background activity of a Voter between
 	// two ticks. One unit is the cost of visiting one key in the store's index.
 	WorkPerTick int
@@ -74,15 +79,18 @@ func DefaultConfig() Config {
 		MaxRetransmitsPerTick:      256,
 		MaxScans:                   1024,
 		MaxPendingAcknowledgements: 1 << 17,
+		MaxPendingLoads:            1 << 15,
+		MaxPendingPages:            1024,
 
-		CopyWindow:     16,
-		CopyTimeout:    250 * time.Millisecond,
-		MaxCopyTimeout: 4 * time.Second,
-		KeysPerDigest:  16,
-		MaxFetchKeys:   64,
-		MaxPageKeys:    2048,
-		MaxPageBytes:   128 << 10,
-		WorkPerTick:    32_000,
+		CopyWindow:      16,
+		CopyTimeout:     250 * time.Millisecond,
+		MaxCopyTimeout:  4 * time.Second,
+		KeysPerDigest:   16,
+		MaxFetchKeys:    64,
+		MaxPageKeys:     2048,
+		MaxPageBytes:    128 << 10,
+		MaxPageReadTime: 100 * time.Millisecond,
+		WorkPerTick:     32_000,
 
 		MaxPurgeBytes:         1 << 20,
 		PurgeTimeout:          10 * time.Second,

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -89,18 +90,14 @@ func (v *Voter) handleFetch(from clustermap.Incarnation, message *FetchRequest) 
 	if !v.checkSource(from, message.Exchange) {
 		return
 	}
-	reply := &FetchReply{Exchange: message.Exchange}
-	byteCount := 0
-	for _, key := range message.Keys[:min(len(message.Keys), v.config.MaxFetchKeys)] {
-		copied, found, err := v.store.Get(uint32(message.Partition), key)
-		if err != nil || !found {
-			return
-		}
-		entry := Entry{Key: key, Copy: copied}
-		reply.Entries = append(reply.Entries, entry)
-		if byteCount += entry.countBytes(); byteCount >= v.config.MaxPageBytes {
-			break
-		}
-	}
-	v.host.Send(from, wire.BulkLane, reply)
+	v.startPage(&pageBuilder{
+		request:      requestID{from: from, kind: KindFetchRequest, exchange: message.Exchange},
+		keys:         message.Keys[:min(len(message.Keys), v.config.MaxFetchKeys)],
+		minKeyCount:  1,
+		needsValue:   func(versioned.Header) bool { return true },
+		checkRequest: func() bool { return v.checkSource(from, message.Exchange) },
+		sendReply: func(entries []Entry) {
+			v.host.Send(from, wire.BulkLane, &FetchReply{Exchange: message.Exchange, Entries: entries})
+		},
+	})
 }

@@ -85,22 +85,28 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	}
 }
 
-// handleLoad answers with every accepted write, synced or not (R1).
-func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest) {
+// handleLoad answers with every accepted write, synced or not (R1). It runs again
+// with readCopy set once the value has been read, and once more if a write has
+// replaced that copy. So the checks and the reply are always one step.
+func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, readCopy *versioned.Copy) {
 	partition := v.clusterMap.HashKey(message.Key)
 	configuration := v.checkNumber(from, partition, message.Number)
 	if configuration == nil || !v.servesReads(configuration) {
 		return
 	}
-	reply := LoadReply{LoadRequest: *message}
-	var err error
-	if message.OmitsValue {
-		reply.Copy.Header, reply.Found = v.store.GetHeader(uint32(partition), message.Key)
-	} else {
-		reply.Copy, reply.Found, err = v.store.Get(uint32(partition), message.Key)
-	}
-	if err == nil && v.checkSequence(from, message.Claim, reply.Copy.Header) {
-		v.host.Send(from, wire.DataLane, &reply)
+	held, found := v.store.GetHeader(uint32(partition), message.Key)
+	switch {
+	case !v.checkSequence(from, message.Claim, held):
+	case !found || message.OmitsValue:
+		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: found, Copy: versioned.Copy{Header: held}})
+	case readCopy != nil && readCopy.Version == held.Version:
+		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy})
+	default:
+		v.queueRead(&Read{
+			Partition: uint32(partition), Key: message.Key,
+			request: requestID{from: from, kind: KindLoadRequest, claim: message.Claim},
+			resume:  func(copied *versioned.Copy) { v.handleLoad(from, message, copied) },
+		})
 	}
 }
 

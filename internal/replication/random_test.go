@@ -51,6 +51,8 @@ type schedule struct {
 	// bad only after a later reconfiguration commits.
 	badDiskNumber uint64
 	checksum      uint32
+	// runningReads complete the reads that have begun.
+	runningReads []func()
 }
 
 func newSchedule(t *testing.T, seed uint64) *schedule {
@@ -81,6 +83,7 @@ func (s *schedule) step() {
 	switch choice := s.random.IntN(1000); {
 	case choice < 680:
 		s.deliverRandomPacket()
+		s.advanceReads(node)
 	case choice < 800:
 		node.sync()
 	case choice < 820:
@@ -105,6 +108,18 @@ func (s *schedule) step() {
 		s.injectFault(node)
 	}
 	s.checkResults()
+}
+
+// advanceReads begins a read of node, and may complete any that has begun.
+func (s *schedule) advanceReads(node *testNode) {
+	if node.holdsReads = s.random.IntN(2) == 0; node.voter.HasQueuedRead() {
+		s.runningReads = append(s.runningReads, node.beginRead())
+	}
+	const meanStepCount = 16
+	if index := s.random.IntN(meanStepCount); index < len(s.runningReads) {
+		s.runningReads[index]()
+		s.runningReads = slices.Delete(s.runningReads, index, index+1)
+	}
 }
 
 func (s *schedule) deliverRandomPacket() {
@@ -249,6 +264,12 @@ func (s *schedule) checkLoad(model *keyModel, result loadResult) {
 
 // converge stops the faults, and requires every key to load and commit.
 func (s *schedule) converge() {
+	for _, complete := range s.runningReads {
+		complete()
+	}
+	for _, node := range s.nodes {
+		node.holdsReads = false
+	}
 	s.beginRandomReconfiguration()
 	s.finishReconfiguration()
 	s.checkResults()

@@ -67,12 +67,10 @@ type VoterHost interface {
 
 // Store holds a node's copies and sync marks. Mutations are visible at once,
 // never block on the disk, and become durable in order: a crash keeps a prefix.
+// Values are read through Voter.TakeRead.
 type Store interface {
 	// GetHeader returns the header of the copy of key, from memory.
 	GetHeader(partition uint32, key string) (versioned.Header, bool)
-	// Get returns the copy of key. An error means a bad disk, which the store
-	// itself reports to the node.
-	Get(partition uint32, key string) (versioned.Copy, bool, error)
 	// Put replaces the copy of key, even with a lower version (R6). It must not
 	// retain copied.Value, which may refer to a network buffer.
 	Put(partition uint32, key string, copied versioned.Copy)

@@ -125,25 +125,16 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
 	keys := v.findLowestKeys(message.Partition, message.AfterKey, maxKeys+1)
-	reply := &ScanReply{Exchange: message.Exchange}
-	byteCount := 0
-	for index, key := range keys {
-		if index == maxKeys || (index >= minScanKeys && byteCount >= v.config.MaxPageBytes) {
-			reply.Truncated = true
-			break
-		}
-		entry := Entry{Key: key}
-		entry.Copy.Header, _ = v.store.GetHeader(uint32(message.Partition), key)
-		if message.WithValues && (!entry.Copy.Tombstone || entry.Copy.Deadline != 0) {
-			var err error
-			if entry.Copy, _, err = v.store.Get(uint32(message.Partition), key); err != nil {
-				return
-			}
-		}
-		reply.Entries = append(reply.Entries, entry)
-		byteCount += entry.countBytes()
-	}
-	v.host.Send(from, wire.BulkLane, reply)
+	v.startPage(&pageBuilder{
+		request:      requestID{from: from, kind: KindScanRequest, exchange: message.Exchange},
+		keys:         keys[:min(len(keys), maxKeys)],
+		minKeyCount:  minScanKeys,
+		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
+		checkRequest: func() bool { return v.checkNumber(from, message.Partition, message.Number) != nil },
+		sendReply: func(entries []Entry) {
+			v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys)})
+		},
+	})
 }
 
 // findLowestKeys returns, in order, the limit lowest keys above afterKey. It

@@ -13,6 +13,9 @@ type VoterStats struct {
 	AcceptedWrites uint64
 	// DroppedWrites counts the writes ignored because the disk was backlogged.
 	DroppedWrites uint64
+	// MergedReads counts the retransmitted requests whose read was still pending,
+	// and DroppedReads the requests ignored because too many were.
+	MergedReads, DroppedReads uint64
 	// CopiedPartitions counts the sync marks written (R5).
 	CopiedPartitions uint64
 	// FetchedCopies and FetchedBytes count the data received from sources (R6).
@@ -51,6 +54,7 @@ type Voter struct {
 
 	syncedPosition   uint64
 	acknowledgements acknowledgementQueue
+	reads            readQueue
 	copies           copyScheduler
 	purges           []*purgeTask
 	discards         []scheduledDiscard
@@ -147,7 +151,7 @@ func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *WriteRequest:
 		v.handleWrite(from, message)
 	case *LoadRequest:
-		v.handleLoad(from, message)
+		v.handleLoad(from, message, nil)
 	case *ConfirmRequest:
 		v.handleConfirm(from, message)
 	case *ScanRequest:

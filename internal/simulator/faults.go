@@ -30,7 +30,10 @@ var faults = []fault{
 	{"delete that one next voter misses", 3, (*injector).hideDeleteFromVoter},
 	{"coordinator that changes sides with an old log", 3, (*injector).moveCoordinatorAcrossSplit},
 	{"hung disk", 2, (*injector).hangDisk},
+	{"stalled reads", 2, (*injector).stallReads},
+	{"read errors", 1, (*injector).failReads},
 	{"full disk", 1, (*injector).fillDisk},
+	{"full disks on all nodes", 1, (*injector).fillAllDisks},
 	{"corrupt disk", 1, (*injector).corruptDisk},
 	{"drain", 3, (*injector).drain},
 	{"join", 2, (*injector).join},
@@ -207,29 +210,45 @@ func (j *injector) reportDiskFailure(p *process, isActive *bool) {
 	})
 }
 
-func (j *injector) hangDisk(n *node) {
-	p, isActive := n.process, true
-	resumeSync := p.beginStall(&p.syncStall)
+// failDiskUntilRepair reports the disk of p as failed until it calls repair. The process keeps running.
+func (j *injector) failDiskUntilRepair(p *process, repair func()) {
+	isActive := true
 	j.reportDiskFailure(p, &isActive)
 	j.scheduleRepair(func() {
 		isActive = false
 		p.core.SetDiskFailed(false)
-		resumeSync()
+		repair()
 	})
 }
 
-// fillDisk makes all writes fail until the process is restarted.
+func (j *injector) hangDisk(n *node) {
+	p := n.process
+	resumeSyncs, resumeReads := p.beginStall(&p.syncStall), p.beginStall(&p.readers.stall)
+	j.failDiskUntilRepair(p, func() {
+		resumeSyncs()
+		resumeReads()
+	})
+}
+
+// fillDisk makes the writes of the control log fail for a while. The replica
+// store may still have room in its prewritten segment.
 func (j *injector) fillDisk(n *node) {
 	p := n.process
-	p.isDiskBroken = true
-	p.beginStall(&p.syncStall)
-	j.reportDiskFailure(p, new(true))
-	j.scheduleRepair(func() {
-		if !p.isDead {
-			j.stopNode(n, !j.settings.memoryDurability)
-			j.startNode(n)
+	p.isDiskBroken, p.isStoreFull = true, j.drawChance(0.5)
+	repair := func() { p.isDiskBroken, p.isStoreFull = false, false }
+	if p.isStoreFull {
+		j.failDiskUntilRepair(p, repair)
+	} else {
+		j.scheduleRepair(repair)
+	}
+}
+
+func (j *injector) fillAllDisks(*node) {
+	for _, n := range j.nodes {
+		if n.process != nil {
+			j.fillDisk(n)
 		}
-	})
+	}
 }
 
 // corruptDisk makes reads fail. The next start sets the disk aside.

@@ -30,6 +30,7 @@ type process struct {
 	core        *core.Core
 	disk        *disk
 	connections connections
+	readers     readers
 
 	isDead bool
 	// paused stops everything, controlStall only membership (as a starved
@@ -37,9 +38,9 @@ type process struct {
 	paused, controlStall, syncStall stall
 	isSyncing                       bool
 	isControlTickPending            bool
-	// isDiskBroken makes writes to the control log fail.
-	isDiskBroken      bool
-	controlWriteCount int
+	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
+	isDiskBroken, isStoreFull bool
+	controlWriteCount         int
 	// onControlWrite, if not nil, crashes the process at its next write to the control log.
 	onControlWrite func()
 
@@ -107,6 +108,7 @@ func (p *process) runStep(step func()) {
 		step()
 		if !p.isDead {
 			p.startSync()
+			p.startReads()
 			p.cluster.invariants.checkProcess(p)
 		}
 	}
@@ -171,7 +173,7 @@ func (p *process) startTicks() {
 
 // startSync begins an fsync if the store has unsynced mutations.
 func (p *process) startSync() {
-	if p.isSyncing || !p.disk.replicas.IsDirty() {
+	if p.isSyncing || p.isStoreFull || !p.disk.replicas.IsDirty() {
 		return
 	}
 	p.isSyncing = true

@@ -26,7 +26,7 @@ type settings struct {
 	config        core.Config
 	leaseDuration time.Duration
 
-	maxLatency, maxSyncTime time.Duration
+	maxLatency, maxSyncTime, maxReadTime time.Duration
 	// handshakeTime is the CPU time that a new connection costs on each side.
 	handshakeTime time.Duration
 	// maxUnsynced is the number of mutations at which a store is backlogged.
@@ -55,7 +55,7 @@ func newQuietSettings(nodeCount int) settings {
 	s := settings{
 		nodeCount: nodeCount, initialNodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4, firstHomeTerm: 1,
 		config: core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
-		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxUnsynced: 1 << 20,
+		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxReadTime: 100 * time.Microsecond, maxUnsynced: 1 << 20,
 	}
 	shrinkTimeouts(&s.config, s.leaseDuration)
 	return s
@@ -71,6 +71,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
 	s.memoryDurability = random.IntN(5) == 0
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
+	s.maxReadTime = drawOne(random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
 	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
 	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
 	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)

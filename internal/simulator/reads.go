@@ -1,0 +1,43 @@
+package simulator
+
+// readerCount is lower than a real node's, so that reads queue in a small cluster.
+const readerCount = 4
+
+// readers is the state of a process's reads of its replica store.
+type readers struct {
+	stall     stall
+	busyCount int
+	// failureRate is the share of the reads that fail.
+	failureRate float64
+}
+
+// startReads gives the voter's queued reads to the idle readers. Each takes its
+// copy at once, so that the result is as old as possible when it arrives.
+func (p *process) startReads() {
+	for p.readers.busyCount < readerCount && p.core.HasQueuedRead() {
+		read := p.core.TakeRead()
+		copied, found, err := p.disk.replicas.Get(read.Partition, read.Key)
+		if p.cluster.drawChance(p.readers.failureRate) {
+			copied.Value, err = "", errDisk
+		}
+		p.readers.busyCount++
+		p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxReadTime), func() {
+			p.runBehind(&p.readers.stall, func() {
+				p.readers.busyCount--
+				p.core.OnRead(read, copied, found, err)
+			})
+		})
+	}
+}
+
+// stallReads holds the reads of n, for too short a time to count as a hung disk.
+func (j *injector) stallReads(n *node) {
+	j.scheduleRepair(n.process.beginStall(&n.process.readers.stall))
+}
+
+// failReads fails some or all reads of n for a while.
+func (j *injector) failReads(n *node) {
+	p := n.process
+	p.readers.failureRate = drawOne(j.random, 0.3, 1)
+	j.failDiskUntilRepair(p, func() { p.readers.failureRate = 0 })
+}
