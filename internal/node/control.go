@@ -17,6 +17,8 @@ const (
 	// maxSubstituteTicks limits the substitutes that have begun and not ended,
 	// because they were preempted or wait for the membership log's fsync.
 	maxSubstituteTicks = 16
+	// minSubstituteInterval keeps a burst of callers from starting one each.
+	minSubstituteInterval = time.Millisecond
 )
 
 // runControlLoop drives membership. It has a goroutine of its own because it
@@ -64,7 +66,11 @@ func (n *Node) flushControl() {
 // scheduler runs the newest goroutine next, so call it just before blocking. If
 // another goroutine displaces the substitute, the next caller starts one more.
 func (n *Node) expediteControl() {
-	if !n.isIdle() && n.isControlOverdue(n.controlTickedAt.Load()) {
+	if n.isIdle() || !n.isControlOverdue(n.controlTickedAt.Load()) {
+		return
+	}
+	if now := n.clock.getElapsed(); now-time.Duration(n.substituteStartedAt.Load()) > minSubstituteInterval {
+		n.substituteStartedAt.Store(int64(now))
 		go n.substituteControlTick()
 	}
 }

@@ -1,10 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -21,23 +22,33 @@ func (n *Node) ReadFenced(key string, token uint64) (record.Record, bool) {
 	return n.core.ReadFenced(key, token)
 }
 
-// Submit starts request. Its messages stay buffered until the next Flush, so
-// that a batch of requests shares system calls.
-func (n *Node) Submit(request *ownership.Request) { n.core.Submit(request) }
+// Submit starts request, after those submitted before it. Its messages may stay
+// buffered until the next Flush, so that a batch of requests shares system calls.
+// The caller must bound its requests in progress.
+func (n *Node) Submit(request *ownership.Request) { n.postCommand(command{request: request}) }
 
-// Cancel completes a submitted request now, unless it is already complete.
+// Cancel completes a request now if the core has begun it and not completed it.
 func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
 
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
 	done   wakeup.Signal
 	onDone func(*ownership.Request)
+	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
+	stepCount atomic.Int32
 }
 
 var completions = sync.Pool{New: func() any {
-	done := wakeup.NewSignal()
-	return &completion{done: done, onDone: func(*ownership.Request) { done.Raise() }}
+	created := &completion{done: wakeup.NewSignal()}
+	created.onDone = func(*ownership.Request) { created.finishStep() }
+	return created
 }}
+
+func (c *completion) finishStep() {
+	if c.stepCount.Add(-1) == 0 {
+		c.done.Raise()
+	}
+}
 
 // Execute runs request to completion and returns its error. It overwrites
 // request.Done and request.Unordered, and request.Timeout if ctx has a deadline.
@@ -46,41 +57,60 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	if err := ctx.Err(); err != nil {
 		return WrapUnavailable(err)
 	}
-	deadline, hasDeadline := ctx.Deadline()
-	if hasDeadline {
+	startedAt := n.clock.getElapsed()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A Timeout of 0 would select the default.
 		request.Timeout = max(time.Until(deadline), time.Nanosecond)
 	}
+	timeout := cmp.Or(request.Timeout, n.timeout)
 	waiter := completions.Get().(*completion)
+	waiter.stepCount.Store(1)
 	request.Done, request.Unordered = waiter.onDone, true
-	n.core.Submit(request)
-	n.flushSoon()
-	n.expediteControl()
+	if n.postCommand(command{request: request}) {
+		n.flushSoon()
+		n.expediteControl()
+	}
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():
-		n.core.Cancel(request)
+		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {
+			n.flushSoon()
+		}
 		<-waiter.done
-		n.Flush()
 	}
 	completions.Put(waiter)
 	countRetries(ctx, request)
-
-	if !errors.Is(request.Err, ownership.ErrUnavailable) && !errors.Is(request.Err, ownership.ErrOutcomeUnknown) {
-		return request.Err
+	if request.Err == nil {
+		return nil
 	}
-	cause := ctx.Err()
-	if cause == nil && hasDeadline && !time.Now().Before(deadline) {
-		cause = context.DeadlineExceeded // the core's timer fired before that of ctx
-	}
-	if cause == nil {
-		return request.Err
-	}
-	return fmt.Errorf("%w: %w", request.Err, cause)
+	return n.reportFailure(ctx, request.Err, timeout-(n.clock.getElapsed()-startedAt))
 }
+
+// reportFailure adds the error of ctx to a retryable err. It first paces a refusal
+// that came with remaining time to spare.
+func (n *Node) reportFailure(ctx context.Context, err error, remaining time.Duration) error {
+	if errors.Is(err, ownership.ErrUnavailable) {
+		n.refusals.wait(ctx, remaining)
+	} else if !errors.Is(err, ownership.ErrOutcomeUnknown) {
+		return err
+	}
+	if cause := ctx.Err(); cause != nil {
+		return &contextError{err, cause}
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		return &contextError{err, context.DeadlineExceeded} // the core's timer fired before that of ctx
+	}
+	return err
+}
+
+// contextError joins the error of a request and that of its context. It formats
+// its message on demand, because most are only retried.
+type contextError [2]error
+
+func (e *contextError) Error() string { return e[0].Error() + ": " + e[1].Error() }
+
+func (e *contextError) Unwrap() []error { return e[:] }
 
 // WrapUnavailable returns the error of an operation that cause kept from
 // starting.
-func WrapUnavailable(cause error) error {
-	return fmt.Errorf("%w: %w", ownership.ErrUnavailable, cause)
-}
+func WrapUnavailable(cause error) error { return &contextError{ownership.ErrUnavailable, cause} }

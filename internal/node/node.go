@@ -4,6 +4,7 @@
 // The core runs on whichever goroutine has work for it: a caller, or the reader
 // of a connection. A node adds these goroutines of its own:
 //
+//   - the intake loop submits the requests of callers that had to wait;
 //   - the control loop ticks membership and runs the watchdog;
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
@@ -42,12 +43,16 @@ type Node struct {
 	directory *storage.Directory
 	replicas  *storage.Log
 
+	intake   intake
+	refusals refusalPacer
+
 	controlLoopback, dataLoopback         loopback
 	controlSignal, dataSignal, syncSignal wakeup.Signal
 
 	// controlTickedAt is the clock's elapsed time at the last tick of membership.
-	controlTickedAt atomic.Int64
-	substituteTicks *semaphore.Weighted
+	controlTickedAt     atomic.Int64
+	substituteStartedAt atomic.Int64
+	substituteTicks     *semaphore.Weighted
 
 	// activeTicks counts down to 0, at which the node is idle.
 	activeTicks atomic.Int32
@@ -85,6 +90,8 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		substituteTicks: semaphore.NewWeighted(maxSubstituteTicks),
 		directory:       directory,
 		replicas:        directory.Replicas(),
+		intake:          intake{signal: wakeup.NewSignal()},
+		refusals:        newRefusalPacer(),
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		syncSignal:      wakeup.NewSignal(),
@@ -96,6 +103,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		return nil, errors.Join(err, directory.Close())
 	}
 	n.isStarted.Store(true)
+	n.loops.Go(n.runIntakeLoop)
 	n.loops.Go(n.runControlLoop)
 	n.loops.Go(n.runDataLoop)
 	n.loops.Go(n.runSyncLoop)

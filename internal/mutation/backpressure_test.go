@@ -1,0 +1,41 @@
+package mutation
+
+// backPressureMutations remove rules B1 to B7.
+var backPressureMutations = []mutation{
+	{
+		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
+		replaceText("node/intake.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
+	},
+	{
+		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
+		forceTrue("ownership/window.go", "w.heldWeight < w.limit"),
+	},
+	{
+		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",
+		forceFalse("ownership/owner.go", "e == l.batchedEntry"),
+	},
+	{
+		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
+		forceFalse("ownership/admission.go", "l.wouldTimeOut(t, &q.window)"),
+	},
+	{
+		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
+		forceTrue("replication/retransmission.go", "c.sender.HasDrained(replica, state.sentAt)"),
+	},
+	{
+		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
+		forceTrue("ownership/config.go", "host.HasDrained(receiver, t.sentAt)"),
+	},
+	{
+		"B5 a congested voter gets third copies", "replication.TestCongestedVoterGetsNoWrites",
+		forceFalse("replication/hedge.go", "c.sender.IsCongested(spare)"),
+	},
+	{
+		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
+		forceFalse("ownership/owner.go", "w.processedBytes >= l.config.MaxBytesPerCommit"),
+	},
+	{
+		"B7 refusals return at once", "node.TestRefusalsArePaced",
+		forceTrue("node/refusals.go", "p.limiter.Allow()"),
+	},
+}
