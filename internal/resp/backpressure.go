@@ -10,8 +10,8 @@ import (
 
 const (
 	// callOverheadBytes is what a call occupies here, in the node and in the
-	// queues to its peers. The default budget thus admits about 32,000 calls.
-	callOverheadBytes = 4 << 10
+	// queues to its peers.
+	callOverheadBytes = 2 << 10
 	// unknownResultBytes is assumed of each pipelined read until one has completed.
 	unknownResultBytes = 128 << 10
 )
@@ -28,7 +28,7 @@ func (c *connection) updateUsage() {
 func (c *connection) applyBackpressure() {
 	c.updateUsage()
 	c.flushLargeOutput()
-	for c.pipeline.isFull() || c.pipeline.count > 0 && c.usage.exceedsShare() {
+	for c.pipeline.isFull() || c.pipeline.count > 0 && (c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count)) {
 		c.flushOutput()
 		c.drained.Wait()
 	}
@@ -71,8 +71,10 @@ func (pending *call) returnsContents() bool {
 	})
 }
 
-// chargeResults runs under the node's lock, and not under the connection's mutex.
+// chargeResults records the end of a submitted call. It runs under the node's lock,
+// and not under the connection's mutex.
 func (pending *call) chargeResults() {
+	pending.usage.callCount.Add(-1)
 	if pending.request.Err != nil {
 		return
 	}

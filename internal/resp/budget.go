@@ -11,6 +11,9 @@ import (
 const (
 	// smallBytes is the size of a buffer or reply that never waits for the budget.
 	smallBytes = 16 << 10
+	// contendedCallCount calls keep the node busy. More would only wait in its
+	// queues, where their timeout runs, and not in their sockets.
+	contendedCallCount = 8192
 	// stallChecksPerTimeout is how often per stall timeout a waiting connection
 	// looks at the budget again.
 	stallChecksPerTimeout = 40
@@ -26,14 +29,15 @@ const (
 //	1/2     A connection above an equal share waits until it is below it.
 //	all     Large commands and replies wait, in order of arrival.
 //
+// The number of calls has equal shares too, from contendedCallCount on.
 // Only a client that stalls while it holds memory is disconnected. See
 // journal/client-memory.md.
 type budget struct {
 	maxBytes     int64
 	stallTimeout time.Duration
 	// connectionCount is the server's count of open connections.
-	connectionCount *atomic.Int64
-	usedBytes       atomic.Int64
+	connectionCount      *atomic.Int64
+	usedBytes, callCount atomic.Int64
 
 	// queue has an element while the first waiter waits for released. The others
 	// wait to send to it.
@@ -82,10 +86,18 @@ func (u *usage) addBytes(delta int) {
 	}
 }
 
-// exceedsShare reports whether the connection must let others go first. The
-// shares of all connections add up to a quarter of the budget.
+// isAboveShare reports whether a connection that holds some of the used amount
+// must let others go first. The shares add up to half of the threshold.
+func (b *budget) isAboveShare(held, used, threshold int64) bool {
+	return used >= threshold && held*b.connectionCount.Load() > threshold/2
+}
+
 func (u *usage) exceedsShare() bool {
-	return u.isContended() && u.heldBytes.Load()*u.connectionCount.Load() > u.maxBytes/4
+	return u.isAboveShare(u.heldBytes.Load(), u.usedBytes.Load(), u.maxBytes/2)
+}
+
+func (u *usage) exceedsCallShare(callCount int) bool {
+	return u.isAboveShare(int64(callCount), u.callCount.Load(), contendedCallCount)
 }
 
 // hasRoom reports whether the connection may allocate size bytes now.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
@@ -23,14 +24,13 @@ func (c *testClient) sendInBackground(data string) {
 	})
 }
 
-// watchMemory returns a function that returns the most memory that the server's
-// clients have used meanwhile.
-func watchMemory(server *Server) (stop func() (peakBytes int64)) {
+// watchPeak samples getValue until stop, which returns the highest sample.
+func watchPeak(server *Server, getValue func() int64) (stop func() int64) {
 	peak := make(chan int64)
 	go func() {
-		for peakBytes := int64(0); ; peakBytes = max(peakBytes, server.Stats().MemoryBytes) {
+		for highest := int64(0); ; highest = max(highest, getValue()) {
 			select {
-			case peak <- peakBytes:
+			case peak <- highest:
 				return
 			case <-server.ctx.Done():
 				return
@@ -66,7 +66,7 @@ func TestStalledClientsShareOneBudget(t *testing.T) {
 			remote.callForString("ROAM.ACQUIRE remote")
 			remote.requireReply("SET remote "+value, okReply)
 
-			stopWatching := watchMemory(server)
+			stopWatching := watchPeak(server, server.budget.usedBytes.Load)
 			for range clientCount {
 				dialAddress(t, "unix", path).sendInBackground(input)
 			}
@@ -85,7 +85,7 @@ func TestClientsBeyondTheBudgetWaitAndGetNoError(t *testing.T) {
 	const clientCount, incrementCount, maxBytes = 50, 200, 1 << 20
 	server := startSingleNode(t, Config{MaxMemoryBytes: maxBytes, StallTimeout: exhaustedTimeoutDivisor * testcluster.Timeout})
 	value := strings.Repeat("x", 600_000)
-	stopWatching := watchMemory(server)
+	stopWatching := watchPeak(server, server.budget.usedBytes.Load)
 	var readers sync.WaitGroup
 	for index := range clientCount {
 		client, key := connectClient(t, server), fmt.Sprint("key", index)
@@ -101,4 +101,26 @@ func TestClientsBeyondTheBudgetWaitAndGetNoError(t *testing.T) {
 	require.Less(t, stopWatching(), int64(clientCount*len(value)/2))
 	require.Zero(t, server.Stats().SlowClients)
 	requireEmptyBudgetAfterClose(t, server)
+}
+
+func TestCallsInProgressAreBoundedAndEveryClientGetsOne(t *testing.T) {
+	const clientCount = 64
+	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.Timeout = 2 * time.Second }})
+	server := startServer(t, cluster, 0, Config{})
+	cluster.Stop(1, 2)
+	var clients []*testClient
+	for index := range clientCount {
+		clients = append(clients, connectClient(t, server))
+		clients[index].requireReply("PING", statusReply("PONG"))
+	}
+	for index, client := range clients {
+		client.sendInBackground(strings.Repeat(fmt.Sprintf("INCR key%d\r\n", index), maxPipelineCalls))
+	}
+	stopWatching := watchPeak(server, server.budget.callCount.Load)
+	for _, client := range clients {
+		require.IsType(t, errorReply(""), client.receiveReply())
+	}
+	require.InDelta(t, 3*contendedCallCount/2, stopWatching(), contendedCallCount/2)
+	requireEmptyBudgetAfterClose(t, server)
+	require.Zero(t, server.budget.callCount.Load())
 }

@@ -51,7 +51,9 @@ func (pending *call) markDone() {
 	if pending.acquisition != nil && pending.request.Handle != nil {
 		pending.acquisition.token = pending.request.Handle.Token()
 	}
-	pending.chargeResults()
+	if pending.isSubmitted {
+		pending.chargeResults()
+	}
 	wake := pending.inbox.wake
 	pending.isDone.Store(true)
 	wake.Raise()
@@ -157,6 +159,7 @@ func (c *connection) newCall(respond func(*connection, *call)) *call {
 // submitCall queues the call and starts its request.
 func (c *connection) submitCall(pending *call) {
 	pending.isSubmitted, c.needsNodeFlush = true, true
+	c.usage.callCount.Add(1)
 	pending.size += c.estimateResultBytes(pending)
 	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
