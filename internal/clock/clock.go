@@ -45,8 +45,9 @@ func (i Instant) Before(deadline Instant) bool {
 // not create a deadline (T3).
 func (i Instant) IsSynchronized() bool { return i.Cluster != 0 }
 
-// UnixMilli returns the time of deadlines, in milliseconds since the Unix epoch.
-func (i Instant) UnixMilli() int64 { return i.Wall.Milliseconds() }
+// UnixMilli returns the cluster time in milliseconds since the Unix epoch. It is
+// 0 unless i is synchronized, so that no deadline has passed.
+func (i Instant) UnixMilli() int64 { return i.Cluster.Milliseconds() }
 
 // WithClusterTime returns i with the cluster time of reference, advanced by the
 // monotonic clock. It returns i unchanged if reference is unsynchronized, or if

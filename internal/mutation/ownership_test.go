@@ -245,7 +245,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O13 a failed conditional write leaves no receipt", "ownership.TestRaceFailedCompareAndSwapIsRetried",
-		replaceText("ownership/execute.go", "if result != statusMemoryFull {", "if result != statusMemoryFull && w.isDirty {"),
+		replaceText("ownership/execute.go", "result != statusTimeAhead {", "result != statusTimeAhead && w.isDirty {"),
 	},
 	{
 		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",

@@ -153,7 +153,7 @@ func (l *Layer) readEntry(e *entry) (record.Record, bool) {
 		return "", false
 	}
 	// An expiry must commit as a write before anyone observes it.
-	if expiry := value.NextExpiry(); expiry != 0 && expiry <= now.UnixMilli() {
+	if expiry := value.NextExpiry(); expiry != 0 && (expiry <= now.UnixMilli() || !now.IsSynchronized()) {
 		return "", false
 	}
 	e.useCount.Add(1)

@@ -28,7 +28,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 }
 
 func (l *Layer) makeContext(w *work) record.Context {
-	return record.Context{Now: l.now.UnixMilli(), Version: w.getNextVersion(), Held: w.entry.isHeld(), MaxBytes: l.config.MaxRecordBytes}
+	return record.Context{Now: l.addMilliseconds(0), Version: w.getNextVersion(), Held: w.entry.isHeld(), MaxBytes: l.config.MaxRecordBytes}
 }
 
 // applyExpiry makes what has expired a change like any other. It also tells the
@@ -118,6 +118,9 @@ func (w *work) raiseGeneration(request *Request) error {
 
 // applyOperations computes the next record without installing it.
 func (l *Layer) applyOperations(w *work, operations []record.Operation, results []record.Result) (record.Record, bool, status) {
+	if l.hasPrematureExpiry(operations) {
+		return "", false, statusTimeAhead
+	}
 	const fixedCostBytes = 512
 	w.processedBytes += len(operations) * (fixedCostBytes + len(w.latest.record))
 	next, isChanged := record.Apply(w.latest.record, operations, l.makeContext(w), results)
@@ -149,7 +152,7 @@ func (l *Layer) executeCall(w *work, c *call) string {
 	}
 	// A failure is remembered too, or a delayed first attempt could still succeed.
 	encoded, result := l.runCall(w, c)
-	if result != statusMemoryFull {
+	if result != statusMemoryFull && result != statusTimeAhead {
 		g.Requests = append(g.Requests, requestReceipt{ID: c.RequestID, ExpiresAt: l.addMilliseconds(l.config.RetryWindow), Outcome: encoded})
 		w.markChanged()
 	}

@@ -208,8 +208,3 @@ func (l *Layer) allocateID() uint64 {
 	l.lastID++
 	return l.lastID
 }
-
-// addMilliseconds returns the Unix time in milliseconds that is duration from now.
-func (l *Layer) addMilliseconds(duration time.Duration) int64 {
-	return l.now.Add(duration).UnixMilli()
-}

@@ -17,6 +17,7 @@ const (
 	statusReceiptsFull
 	statusAnswerFull
 	statusMemoryFull
+	statusTimeAhead
 )
 
 // outcome is the result of a call, in the form that is sent and remembered.
@@ -57,6 +58,8 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 			ErrUnavailable, l.config.MaxRequestReceiptBytes)
 	case statusAnswerFull:
 		return fmt.Errorf("%w: the results of the batch exceed %d bytes", ErrUnavailable, l.config.MaxBatchBytes)
+	case statusTimeAhead:
+		return errTimeAhead
 	default:
 		return l.newMemoryError()
 	}

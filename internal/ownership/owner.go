@@ -47,13 +47,15 @@ type work struct {
 	// isDirty is set if latest has not been sent.
 	isDirty   bool
 	isLoading bool
+	// awaitsTime is set while jobs and the next write wait for cluster time (T3).
+	awaitsTime bool
 	// sent is the write in flight, or nil. It points to sentBuffer.
 	sent       *versioned.Copy
 	sentBuffer versioned.Copy
 	// loaded is the result of the load, if there was one.
 	loaded *versioned.Copy
 
-	queued      []job // waiting for the load or for a turn
+	queued      []job // waiting for the load, cluster time or a turn
 	uncommitted []job // waiting for latest to be sent
 	committing  []job // waiting for sent to commit
 	unconfirmed []job // waiting for a confirmation to be sent
@@ -131,7 +133,7 @@ func (l *Layer) runJob(e *entry, j job) {
 	if j.isAcquire() {
 		w.acquirer = j.task
 	}
-	if w.isLoading || !l.passesTurn(w, &j) || w.turn.holder == 0 && (len(w.queued) > 0 || l.isCommitFull(w)) {
+	if !l.canExecute(w) || !l.passesTurn(w, &j) || w.turn.holder == 0 && (len(w.queued) > 0 || l.isCommitFull(w)) {
 		w.enqueue(j)
 	} else {
 		l.executeJob(e, j)
@@ -150,6 +152,8 @@ func (w *work) enqueue(j job) {
 	w.queued = append(w.queued, j)
 }
 
+func (l *Layer) canExecute(w *work) bool { return !w.isLoading && l.now.IsSynchronized() }
+
 // isCommitFull reports whether further jobs must wait for the next write (B6).
 func (l *Layer) isCommitFull(w *work) bool {
 	return w.isDirty && w.processedBytes >= l.config.MaxBytesPerCommit
@@ -158,7 +162,7 @@ func (l *Layer) isCommitFull(w *work) bool {
 // runQueuedJobs runs jobs until one begins a turn or fills the commit.
 func (l *Layer) runQueuedJobs(e *entry) {
 	w := e.work
-	for len(w.queued) > 0 && !w.isLoading && w.turn.holder == 0 && !l.isCommitFull(w) {
+	for len(w.queued) > 0 && l.canExecute(w) && w.turn.holder == 0 && !l.isCommitFull(w) {
 		j := w.queued[0]
 		w.queued[0], w.queued = job{}, w.queued[1:]
 		l.executeJob(e, j)
@@ -187,7 +191,8 @@ func (l *Layer) advanceWork(e *entry) {
 	w := e.work
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
-	if w.isDirty && w.sent == nil && l.admitCommit(e) {
+	w.awaitsTime = !l.now.IsSynchronized()
+	if w.isDirty && w.sent == nil && !w.awaitsTime && l.admitCommit(e) {
 		w.sentBuffer = l.encodeState(&w.latest)
 		w.sent, w.isDirty, w.processedBytes = &w.sentBuffer, false, 0
 		w.committing, w.uncommitted = w.uncommitted, w.committing
@@ -266,7 +271,11 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 		w.latest.getLedger().PurgedNumber = l.clusterMap.Partitions[w.entry.partition].CopiedNumber
 	}
 	w.markChanged()
-	l.executeJob(w.entry, job{})
+	if l.canExecute(w) {
+		l.executeJob(w.entry, job{})
+	} else {
+		w.enqueue(job{})
+	}
 	l.advanceWork(w.entry)
 }
 
@@ -350,6 +359,9 @@ func (l *Layer) tickWork() {
 			l.giveUpRecord(w.entry)
 		case w.turn.holder != 0 && l.now.Monotonic >= w.turn.expiresAt:
 			w.turn = turnState{}
+			l.advanceWork(w.entry)
+		case w.awaitsTime:
+			w.dropAbandonedJobs()
 			l.advanceWork(w.entry)
 		case w.sent != nil || w.isLoading || len(w.confirming) > 0:
 			w.dropAbandonedJobs()
