@@ -16,11 +16,19 @@ type machineClock struct {
 	drift float64
 	// wallSkew is the error of the wall clock apart from drift.
 	wallSkew time.Duration
+	// lowestSkew and highestSkew span the arguments of setSkew.
+	lowestSkew, highestSkew time.Duration
 	// monotonicOffset is arbitrary, and falls with every suspend.
 	monotonicOffset time.Duration
 	// suspendedAt is the elapsed time at which a suspend in progress began.
 	suspendedAt time.Duration
 	isSuspended bool
+	// suspendedTime is the total duration of the suspends that have ended.
+	suspendedTime time.Duration
+}
+
+func (c *machineClock) setSkew(skew time.Duration) {
+	c.wallSkew, c.lowestSkew, c.highestSkew = skew, min(c.lowestSkew, skew), max(c.highestSkew, skew)
 }
 
 func (c *machineClock) getElapsed() time.Duration {
@@ -44,6 +52,8 @@ func (c *machineClock) suspend() { c.isSuspended, c.suspendedAt = true, c.getEla
 func (c *machineClock) resume() {
 	if c.isSuspended {
 		c.isSuspended = false
-		c.monotonicOffset -= c.getElapsed() - c.suspendedAt
+		duration := c.getElapsed() - c.suspendedAt
+		c.monotonicOffset -= duration
+		c.suspendedTime += duration
 	}
 }

@@ -40,7 +40,8 @@ var faults = []fault{
 	{"first disk among new nodes", 1, (*injector).restoreFirstDisk},
 	{"permanent loss", 1, (*injector).destroy},
 	{"return of a disk declared lost", 1, (*injector).declareLostByMistake},
-	{"wall clock jump", 1, (*injector).stepWallClock},
+	{"wall clock jump", 4, (*injector).stepWallClocks},
+	{"step of cluster time", 1, (*injector).stepClusterTime},
 }
 
 // takeBadDisk reports whether a fault may damage a disk, and counts it.
@@ -266,10 +267,4 @@ func (j *injector) corruptDisk(n *node) {
 			j.startNode(n)
 		}
 	})
-}
-
-func (j *injector) stepWallClock(n *node) {
-	if !j.canSuspend {
-		n.clock.wallSkew = j.drawDuration(-j.settings.maxSkew, j.settings.maxSkew)
-	}
 }

@@ -38,7 +38,7 @@ func (h *history) recordReturn(o *operation) {
 // check asserts that each record's history is linearizable (P1 to P4).
 func (h *history) check() {
 	c := h.cluster
-	model := specification{c.settings.getClockError(c.now)}.buildModel()
+	model := specification{c.invariants.time.getDeadlineError()}.buildModel()
 	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
 		operations := h.operations[key]
 		h.checkGenerations(operations)

@@ -34,6 +34,7 @@ type invariants struct {
 	onMapChange func()
 	// expulsionCount counts the incarnations that have left the map.
 	expulsionCount uint64
+	time           timeChecker
 }
 
 // owner is the last member that was seen with a record.
@@ -70,6 +71,7 @@ func (v *invariants) checkProcess(p *process) {
 	} else if first != p {
 		v.cluster.fail("M1: two processes, of %s and %s, have incarnation %d", first.node.name, p.node.name, self)
 	}
+	v.checkTime(p, self)
 	isMember := v.newest.IsMember(self)
 	if !isMember {
 		v.checkExpelled(p)

@@ -34,6 +34,8 @@ type settings struct {
 	// maxDrift and maxSkew bound each clock's error of rate and of wall time.
 	maxDrift float64
 	maxSkew  time.Duration
+	// hasWrongClocks lets faults exceed maxSkew by hours.
+	hasWrongClocks bool
 
 	roundCount            int
 	faultPhase            time.Duration
@@ -43,12 +45,6 @@ type settings struct {
 // isLarge reports whether checks that are linear in the cluster size would
 // dominate the run.
 func (s *settings) isLarge() bool { return s.nodeCount > maxSmallNodeCount }
-
-// getClockError bounds the difference between two wall clocks up to now.
-func (s *settings) getClockError(now time.Duration) time.Duration {
-	const roundingError = 2 * time.Millisecond
-	return 2*(s.maxSkew+time.Duration(s.maxDrift*float64(now))) + roundingError
-}
 
 // newQuietSettings returns a cluster with short timeouts and exact clocks.
 func newQuietSettings(nodeCount int) settings {
@@ -76,6 +72,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
 	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)
 	s.maxSkew = drawOne(random, 0, 20*time.Millisecond, time.Second)
+	s.hasWrongClocks = random.IntN(3) > 0
 	s.roundCount = drawOne(random, 1, 1, 1, 1, 1, 1, 2, 3)
 	s.faultPhase = drawOne[time.Duration](random, 5, 8, 14) * s.leaseDuration
 	s.faultsDuringFormation = random.IntN(10) == 0
@@ -108,8 +105,8 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
 	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
-	// The history treats a request id as valid for the whole run.
-	ownership.RetryWindow = time.Hour
+	// The history treats request ids and generations as valid for the whole run.
+	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }
 
 // drawLimits makes limits and background work that production reaches rarely
