@@ -18,26 +18,21 @@ import (
 func (t *Transport) acceptConnections() {
 	// Anyone who can reach the port can cause these warnings.
 	warnings := &rate.Sometimes{First: 10, Interval: 5 * time.Second}
-	warn := func(message string, arguments ...any) {
-		warnings.Do(func() { t.config.Logger.Warn(message, arguments...) })
-	}
-	for t.ctx.Err() == nil {
+	for {
 		conn, err := t.listener.Accept()
 		if err != nil {
-			if t.sleep(maxRefusedBackoff) {
-				warn("cannot accept peer connections", "error", err)
-			}
-			continue
+			return
 		}
-		isStarted := t.counters.inboundHandshakes.Add(1) <= maxInboundHandshakes && t.startGoroutine(func() {
-			defer t.counters.inboundHandshakes.Add(-1)
+		t.handshakes.MarkActive(conn)
+		isStarted := t.startGoroutine(func() {
 			if err := t.acceptPeer(conn); err != nil && !isDisconnection(err) && t.ctx.Err() == nil {
 				t.counters.handshakeFailures.Add(1)
-				warn("refused a peer connection", "remote_address", conn.RemoteAddr().String(), "error", err)
+				warnings.Do(func() {
+					t.config.Logger.Warn("refused a peer connection", "remote_address", conn.RemoteAddr().String(), "error", err)
+				})
 			}
 		})
 		if !isStarted {
-			t.counters.inboundHandshakes.Add(-1)
 			conn.Close()
 		}
 	}
@@ -56,6 +51,7 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 		peer, err = t.exchangeAsAcceptor(c)
 		return err
 	})
+	t.handshakes.Remove(conn)
 	if err != nil {
 		return err
 	}

@@ -41,18 +41,32 @@ func (l *link) startDial() {
 
 func (l *link) dialPeer() (*connection, error) {
 	t := l.transport
+	host, port, err := net.SplitHostPort(l.address)
+	if err != nil {
+		return nil, err
+	}
+	ips, isStale, err := t.resolveHost(host)
+	if err != nil {
+		return nil, err
+	}
 	slot := t.dialWindow.acquireSlot(t.ctx, l.lane, connectSlotTimeout)
 	defer slot.close()
 	if !l.advanceDial(dialConnecting) {
 		return nil, errDuplicate
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAliveConfig}
-	conn, err := dialer.DialContext(t.ctx, "tcp", l.address)
+	conn, err := connectToAny(t.ctx, ips, port)
 	if err != nil {
 		return nil, err
 	}
 	slot.extend(handshakeSlotTimeout)
-	established, err := t.runHandshake(conn, l.lane, l.exchangeAsDialer)
+	established, err := t.runHandshake(conn, l.lane, func(c *connection) error {
+		err := l.exchangeAsDialer(c)
+		if err == nil && isStale && c.peerAddress != l.address {
+			t.hosts.forgetHost(host)
+			return fmt.Errorf("the name server does not answer, and the last known address of %s belongs to %s", host, c.peerAddress)
+		}
+		return err
+	})
 	if err != nil && !errors.Is(err, errDuplicate) {
 		t.counters.handshakeFailures.Add(1)
 		err = fmt.Errorf("%w with %s: %w", errHandshake, l.address, err)

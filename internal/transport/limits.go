@@ -14,10 +14,8 @@ const (
 	// Flush encrypts for one connection on its caller's goroutine.
 	maxWriteBytes = 256 << 10
 
-	// maxRunningHandshakes limits the handshakes that use a processor at once,
-	// and maxInboundHandshakes the accepted sockets that await authentication.
+	// maxRunningHandshakes limits the handshakes that use a processor at once.
 	maxRunningHandshakes = 4
-	maxInboundHandshakes = 4096
 	handshakeTimeout     = 10 * time.Second
 
 	// maxConcurrentDials is the size of the dialWindow. A dial leaves it after

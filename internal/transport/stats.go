@@ -26,7 +26,7 @@ type Stats struct {
 }
 
 type counters struct {
-	queuedBytes, inboundHandshakes                             atomic.Int64
+	queuedBytes                                                atomic.Int64
 	framesSent, framesReceived, framesDropped, malformedFrames atomic.Uint64
 	bytesSent, bytesReceived, writes, reads                    atomic.Uint64
 	handshakes, handshakeFailures, silentConnections           atomic.Uint64

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/connlimit"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -51,8 +52,11 @@ type Config struct {
 
 // Transport is a node's listener and connections. It is safe for concurrent use.
 type Transport struct {
-	config     Config
-	listener   net.Listener
+	config   Config
+	listener net.Listener
+	// handshakes has the accepted sockets that await authentication.
+	handshakes *connlimit.Evictor
+	hosts      hostCache
 	dialWindow dialWindow
 	scheduler  *handshakeScheduler
 	pollers    [wire.LaneCount]*poller
@@ -103,7 +107,9 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config:      config,
-		listener:    listener,
+		listener:    connlimit.NewRetryingListener(listener, config.Logger),
+		handshakes:  connlimit.NewEvictor(connlimit.GetMaxHandshakes),
+		hosts:       hostCache{lookupHost: net.DefaultResolver.LookupHost},
 		dialWindow:  make(dialWindow, maxConcurrentDials),
 		scheduler:   newHandshakeScheduler(min(maxRunningHandshakes, max(1, runtime.GOMAXPROCS(0)/2))),
 		links:       map[linkKey]*link{},
