@@ -3,7 +3,9 @@ package roamkv
 import (
 	"context"
 	"errors"
+	"log/slog"
 
+	"github.com/roamkv/roamkv/internal/asynclog"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
@@ -12,6 +14,7 @@ import (
 type Node struct {
 	reference
 	internal *node.Node
+	logger   *slog.Logger
 	updates  *keyQueue
 }
 
@@ -42,11 +45,13 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	resolved.Logger = asynclog.WrapLogger(resolved.Logger)
 	internal, err := node.Start(resolved)
 	if err != nil {
+		asynclog.FlushLogger(resolved.Logger)
 		return nil, err
 	}
-	return &Node{reference: node.NewReference(internal), internal: internal, updates: newKeyQueue()}, nil
+	return &Node{reference: node.NewReference(internal), internal: internal, logger: resolved.Logger, updates: newKeyQueue()}, nil
 }
 
 // WaitUntilReady waits until the node is a member and can serve. It fails if
@@ -73,4 +78,7 @@ func (n *Node) Drain(ctx context.Context) error { return n.internal.Drain(ctx) }
 // Operations in progress fail, and every handle is lost. Calling it again has
 // no effect. If the disk hangs, Close returns an error after 10 seconds, and
 // the files are released once the disk responds.
-func (n *Node) Close() error { return n.internal.Close() }
+func (n *Node) Close() error {
+	defer asynclog.FlushLogger(n.logger)
+	return n.internal.Close()
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/asynclog"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/resp"
 )
@@ -114,6 +115,7 @@ type Server struct {
 	client       *resp.Server
 	http         *admin.Server
 	passwordFile string
+	logger       *slog.Logger
 }
 
 // Listen starts to serve embedded. To see why a node is not yet ready, call it
@@ -122,8 +124,8 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s := &Server{}
+	config.Logger = asynclog.WrapLogger(cmp.Or(config.Logger, slog.Default()))
+	s := &Server{logger: config.Logger}
 	if config.needsGeneratedPassword() {
 		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
 		if config.Password, err = access.LoadOrGeneratePassword(s.passwordFile); err != nil {
@@ -173,6 +175,7 @@ func (s *Server) PasswordFile() string { return s.passwordFile }
 // Close stops the listeners and closes their connections. Call it after
 // [roamkv.Node.Drain] and before [roamkv.Node.Close].
 func (s *Server) Close() (err error) {
+	defer asynclog.FlushLogger(s.logger)
 	if s.http != nil {
 		err = s.http.Close()
 	}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +44,7 @@ func runDevCluster(command *cobra.Command, config devcluster.Config) (err error)
 		}
 		defer os.RemoveAll(config.Directory)
 	}
+	signal.Ignore(syscall.SIGPIPE) // which would end this process and leave the nodes running
 	ctx := command.Context()
 	var outputMutex sync.Mutex
 	config.OnExit = func(node devcluster.Node, state *os.ProcessState) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -21,7 +22,11 @@ const (
 
 func main() {
 	// The first signal cancels the command's context, and a second ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	context.AfterFunc(ctx, stop)
 	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
@@ -81,12 +86,30 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(stderr, "roamkv:", escapeLines(err.Error()))
+	printError(command, err)
 	if !hasRun {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
 	}
 	return getExitCode(err)
+}
+
+// printError prints the error that ends a command. A node must exit even if its log
+// is blocked, or nothing restarts it.
+func printError(command *cobra.Command, err error) {
+	printed := make(chan struct{})
+	go func() {
+		defer close(printed)
+		command.PrintErrln("roamkv:", escapeLines(err.Error()))
+	}()
+	var timeout <-chan time.Time
+	if command.Name() == "serve" {
+		timeout = time.After(time.Second)
+	}
+	select {
+	case <-printed:
+	case <-timeout:
+	}
 }
 
 // trackRun sets hasRun when a command starts. Cobra's own errors, which are all

@@ -33,6 +33,11 @@ type process struct {
 
 // startProcess runs the binary in a process group, which is killed when the test ends.
 func startProcess(t *testing.T, arguments ...string) *process {
+	return startProcessWithLog(t, nil, arguments...)
+}
+
+// startProcessWithLog sends standard error to log, unless that is nil.
+func startProcessWithLog(t *testing.T, log *os.File, arguments ...string) *process {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
@@ -41,6 +46,9 @@ func startProcess(t *testing.T, arguments ...string) *process {
 	p := &process{command: exec.Command(executable, arguments...), exited: make(chan struct{})}
 	p.command.Dir, p.command.Env = t.TempDir(), append(os.Environ(), runMainVariable+"=1")
 	p.command.Stdout, p.command.Stderr = &p.output, &p.output
+	if log != nil {
+		p.command.Stderr = log
+	}
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, p.command.Start())
 	go func() {

@@ -15,7 +15,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long:  "Run one node. SIGTERM drains it first; SIGINT, or a second signal, stops it at once.\n\n" + settingsHelp,
+		Long:  "Run one node. SIGTERM drains it first; SIGINT, or a second signal, stops it at once. SIGHUP is ignored.\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 	}
 	isCheck := command.Flags().Bool("check", false, "check and print the configuration, and exit")
@@ -28,8 +28,11 @@ func newServeCommand() *cobra.Command {
 		if *isCheck {
 			return flags.printSettings(command.OutOrStdout())
 		}
-		signals := make(chan os.Signal, 2)
-		signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+		daemon.AbortOnCrash()
+		// A write to the log would otherwise end the process if a pipe is closed, or stop it in the background of a terminal.
+		signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
+		signals := make(chan os.Signal, 16)
+		signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer signal.Stop(signals)
 		if command.Context().Err() != nil {
 			return nil // a signal came before Notify

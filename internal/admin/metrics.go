@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/roamkv/roamkv/internal/asynclog"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/resp"
@@ -64,6 +65,7 @@ func (m metricSink) addFlag(name string, isSet bool, help string) {
 func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addMetric("build_info", "Always 1; the label has the release.", prometheus.GaugeValue, 1, prometheus.Labels{"version": status.Self.Version})
 	m.addFlag("ready", status.Self.IsReady, "Whether the node can serve.")
+	m.addCounter("log_dropped_records", asynclog.GetDroppedCount(), "Log records that the process lost, because their destination was blocked or failed.")
 	m.addFlag("lease_valid", stats.HasLease, "Whether the node has a lease.")
 	m.addFlag("leader", status.Leader == status.Self.Name, "Whether the node leads the coordinators.")
 	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether no copy or coordinator is missing or moving.")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/asynclog"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/placement"
 	"github.com/roamkv/roamkv/internal/storage"
@@ -53,8 +54,10 @@ func (s *Settings) NewLogger(output io.Writer) *slog.Logger {
 }
 
 // Run serves with resolved settings until the node has drained, at an operator's
-// request or after SIGTERM. Any other signal, or a second one, stops it at once.
+// request or after SIGTERM. It ignores SIGHUP. Any other signal, or a second SIGTERM,
+// stops it at once.
 func Run(settings Settings, version string, logger *slog.Logger, signals <-chan os.Signal) (err error) {
+	logger = asynclog.WrapLogger(logger)
 	settings.Node.Logger = logger
 	started, err := retryWhileInUse(func() (*roamkv.Node, error) { return roamkv.Start(settings.Node) })
 	if err != nil {
@@ -132,11 +135,16 @@ func (d *daemon) serveUntilStopped(signals <-chan os.Signal) error {
 }
 
 func (d *daemon) handleSignals(ctx context.Context, signals <-chan os.Signal, stop context.CancelCauseFunc) {
-	for isFirst := true; ; isFirst = false {
+	for isFirst := true; ; {
 		select {
 		case received := <-signals:
+			if received == syscall.SIGHUP {
+				d.logger.Info("ignored a signal; settings are read only at start, and certificates reload by themselves", "signal", received.String())
+				continue
+			}
 			d.logger.Info("received a signal", "signal", received.String())
 			if isFirst && received == syscall.SIGTERM {
+				isFirst = false
 				d.requestDrain()
 			} else {
 				stop(nil)
