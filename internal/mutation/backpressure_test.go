@@ -8,7 +8,11 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
-		forceTrue("ownership/window.go", "w.heldWeight < w.limit"),
+		forceTrue("ownership/window.go", "w.heldWeight < w.getLimit()"),
+	},
+	{
+		"B2 a window of slow work stays wide", "ownership.TestWindowNarrowsWhileWorkIsSlow",
+		forceTrue("ownership/window.go", "w.medianLatency <= targetLatency"),
 	},
 	{
 		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",

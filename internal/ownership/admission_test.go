@@ -71,6 +71,21 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	require.ErrorIs(t, short.Err, ErrUnavailable)
 }
 
+func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
+	w := window{limit: 512}
+	for _, phase := range []struct {
+		latency       time.Duration
+		expectedLimit int
+	}{{4 * targetLatency, 128}, {time.Minute, 64}, {time.Millisecond, 512}} {
+		for range 300 {
+			w.recordLatency(phase.latency)
+			w.recordLatency(phase.latency)
+			w.recordLatency(time.Hour)
+		}
+		require.InEpsilon(t, phase.expectedLimit, w.getLimit(), 0.15)
+	}
+}
+
 func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
 	c.acquireKeys(2)

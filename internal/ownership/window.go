@@ -8,6 +8,9 @@ const (
 	// medianStepDivisor makes each sample move the median by a sixteenth.
 	medianStepDivisor = 16
 	minMedianLatency  = 100 * time.Microsecond
+	// Above targetLatency a window narrows in proportion, by a factor of up to maxNarrowing.
+	targetLatency = 50 * time.Millisecond
+	maxNarrowing  = 8
 )
 
 // slot is the state of one key's lookup, load, write or confirmation in a window.
@@ -70,7 +73,16 @@ type window struct {
 	stallTimeout time.Duration
 }
 
-func (w *window) hasFreeSlot() bool { return w.heldWeight < w.limit }
+func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
+
+// getLimit narrows the window while its work is slow. On a node with little
+// capacity, a whole window would queue for seconds in its peers' sockets.
+func (w *window) getLimit() int {
+	if w.medianLatency <= targetLatency {
+		return w.limit
+	}
+	return max(int(time.Duration(w.limit)*targetLatency/w.medianLatency), w.limit/maxNarrowing, 1)
+}
 
 // hold gives s a weight of 1, even if the window is full.
 func (w *window) hold(s *slot, startedAt time.Duration) {

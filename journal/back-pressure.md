@@ -1,0 +1,44 @@
+# Back-pressure
+
+## Problem
+
+At 57e5915 an overload outlasted its cause. `burst-12` (16 times the load for 5 s, 12 nodes on 6 cores) fell to 2,000 of 24,000 operations/s and
+stayed there. Callers queued on the owner's mutex in front of the poller, refusals returned at once and were retried, and a write ran before it
+waited for the replication window, so it committed after its caller had given up. `overload.md` and `admission-control.md` have the earlier designs.
+
+## A first prototype
+
+Three nodes with 25,000 device goroutines each, at five times the peak. Single runs; goodput as a share of the peak.
+
+| Change | No deadline, immediate retry | 1 s, back-off | 250 ms, back-off |
+|---|---|---|---|
+| None | 0% | 0% | 0% |
+| A. Callers take a second mutex first | 69% | 72%, 87% | 60% |
+| B. No early refusal | 86% | 44% | 0% |
+| C. B, and one queue of requests before execution | 101% | 91% | 0% |
+| A and C | 87% | 87% | 65% |
+| The same, serving the newest first | 84% | 70% | 62% |
+
+It left four windows and two limits in place, and 240 nodes still took 40 s to recover from a burst.
+
+## Steps
+
+Single runs on pinned cores of a busy 32-core guest, so differences under a fifth are noise.
+
+| Change, cumulative | Workload | Before | After |
+|---|---|---|---|
+| Requests wait in their key's queue, and share a commit when the key gets a slot; mutex A; probes gate retransmissions | `burst-12` | Never drains | 150,000 operations/s in the burst; normal 10 s after it |
+| An intake goroutine replaces mutex A | `burst-12` | 150,000/s, 490 MB | 230,000/s, 410 MB; normal 5 s after the burst |
+| Windows narrow above a median latency of 50 ms | 48 nodes on 5 cores, 20 times the load for 5 s | 26,263 unknown outcomes, 24,065 repeated lookups; normal after 10 s | 35 and 265; normal after 5 s |
+
+- **Why queues by key.** One queue of requests gives each its own commit. With a queue for each key, the requests that pile up share one, so the
+  cost of an operation falls as the backlog grows. The queue already existed for lookups. A device that times out and retries also keeps its position.
+- **Why an intake goroutine.** With mutex A, a caller ran the protocol on its own stack before it parked. Growing 100,000 stacks took 11% of the
+  profile, and page faults on them another 5%.
+- **Why windows narrow.** Fixed windows assume a node that can commit thousands of writes a second. At a tenth of a core, 48 full windows were more
+  than a second of work. Slots then expired, more work started, and lookups timed out.
+- **Why the median.** Slots must expire, or work behind one dead node fills a window. A fixed 30 ms bounded nothing in overload. A multiple of the mean
+  lets one slow peer of five stretch the timeout for all (reasoned, not run).
+- **Why probes.** A sender cannot tell a queued message from a lost one by time. Tracking acknowledgements as TCP does would serve only writes, since
+  another node answers a lookup. A ping behind the message serves both, and replaced the extra timeout for large values.
+- **Why third copies are skipped.** No write waits for them, so nothing slowed a weak voter's input, and its own acknowledgements queued behind them.
