@@ -39,6 +39,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: RoamkvNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"roamkv.*"}[30m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log says why."
       - alert: RoamkvNodeNotReady
         expr: roamkv_ready == 0
         for: 15m
@@ -47,6 +52,8 @@ groups:
           summary: "{{ $labels.instance }} runs but cannot serve. Its status page says why."
       - alert: RoamkvNodeExpelledWhileRunning
         expr: increase(roamkv_joins_total[30m]) > 1.5
+        # increase() extrapolates the first join of a new target to more than 1.
+        for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps rejoining. Look for pauses, CPU throttling or packet loss."

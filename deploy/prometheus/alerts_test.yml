@@ -1,5 +1,6 @@
 # promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 tests:
   - name: only a node with a lease reports unavailable partitions
     interval: 1m
@@ -29,3 +30,22 @@ tests:
           - exp_labels: {job: roamkv, instance: b, severity: warning}
             exp_annotations:
               summary: "b keeps rejoining. Look for pauses, CPU throttling or packet loss."
+  - name: a first join is not an expulsion
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_joins_total{job="roamkv", instance="a"}', values: _x40 0 1x20}
+    alert_rule_test:
+      - {eval_time: 41m45s, alertname: RoamkvNodeExpelledWhileRunning}
+      - {eval_time: 45m, alertname: RoamkvNodeExpelledWhileRunning}
+  - name: a crash loop alerts, and one restart does not
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="roamkv", instance="a"}', values: 0+60x10}
+      - {series: 'process_start_time_seconds{job="roamkv", instance="b"}', values: 0x5 300x5}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RoamkvNodeRestarting
+        exp_alerts:
+          - exp_labels: {job: roamkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: "a keeps restarting. Its log says why."
