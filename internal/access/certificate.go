@@ -2,12 +2,15 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
+
+	"github.com/roamkv/roamkv/internal/textfile"
 )
 
 // certificateSource reads the server's certificate at every handshake, which
@@ -50,7 +53,7 @@ func (s *certificateSource) reload() (changed bool, err error) {
 		return false, nil
 	}
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	if err != nil {
+	if err = cmp.Or(err, textfile.CheckPEM(certificatePEM)); err != nil {
 		return false, fmt.Errorf("TLS certificate %s with key %s: %w", s.certificateFile, s.keyFile, err)
 	}
 	s.certificatePEM, s.keyPEM, s.current = certificatePEM, keyPEM, &certificate
@@ -67,9 +70,5 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(contents) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return authorities, nil
+	return textfile.ParseCertificatePool(path, contents)
 }

@@ -14,6 +14,7 @@ package credentials
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -25,6 +26,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/textfile"
 )
 
 // The files of a credentials directory.
@@ -93,12 +96,13 @@ func (c *Credentials) Reload() (changed bool, err error) {
 }
 
 func parseSnapshot(authorityPEM, certificatePEM, keyPEM []byte) (*snapshot, error) {
-	parsed := &snapshot{contents: [][]byte{authorityPEM, certificatePEM, keyPEM}, authorities: x509.NewCertPool()}
-	if !parsed.authorities.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", AuthorityCertificateFile)
+	authorities, err := textfile.ParseCertificatePool(AuthorityCertificateFile, authorityPEM)
+	if err != nil {
+		return nil, err
 	}
-	var err error
-	if parsed.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM); err != nil {
+	parsed := &snapshot{contents: [][]byte{authorityPEM, certificatePEM, keyPEM}, authorities: authorities}
+	parsed.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
+	if err = cmp.Or(err, textfile.CheckPEM(certificatePEM)); err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", NodeCertificateFile, NodeKeyFile, err)
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(parsed.certificate.Certificate...))
