@@ -37,6 +37,9 @@ func (m *Member) Code(c *wire.Codec) {
 	wire.String(c, &m.Address)
 	wire.Uint(c, &m.JoinEpoch)
 	wire.Bool(c, &m.Draining)
+	if c.Version() >= 3 {
+		wire.Uint(c, &m.Demotion)
+	}
 }
 
 // Code implements wire.Codable.

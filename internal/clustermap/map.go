@@ -46,6 +46,7 @@ type Member struct {
 	// JoinEpoch is the epoch of the first map that lists this incarnation.
 	JoinEpoch uint64
 	Draining  bool
+	Demotion  Demotion
 }
 
 // Seat is a position in a partition's configuration. It keeps the node's name

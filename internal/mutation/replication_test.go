@@ -201,7 +201,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",
-		replaceText("placement/reconfigure.go", "return listLiveSeats(draft, partition.Voters), nil", "return nil, nil"),
+		replaceText("placement/reconfigure.go", "case !areAllLive(draft, partition.Voters):", "case needsShrink(draft, partition): return nil, nil; case !areAllLive(draft, partition.Voters):"),
 	},
 	{
 		"R8 a recovery starts before every disk is back", "placement.TestRecoveryWaitsForEveryDisk",

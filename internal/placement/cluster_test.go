@@ -156,7 +156,9 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		return "R5: next has duplicate or surplus seats"
 	case len(after.Next) == 1 && (len(after.Voters) > 1 || next.Settings.InitialNodeCount > 1):
 		return "R7: fewer than two voters"
-	case needsShrink(next, after) && !haveSameMembers(after.Next, listLiveSeats(next, after.Voters)):
+	case hasFailedSeat(next, after.Next):
+		return "D1: next has a failed disk"
+	case needsShrink(next, after) && !hasFailedSeat(next, after.Voters) && !haveSameMembers(after.Next, listWritableSeats(next, after.Voters)):
 		return "R7: the survivors are not next"
 	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
 		return "R8: sources do not match the need for recovery"

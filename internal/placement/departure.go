@@ -41,7 +41,7 @@ func losesQuorum(m *clustermap.Map, seats []clustermap.Seat, isStopping map[stri
 	for _, seat := range seats {
 		if isStopping[seat.Name] {
 			isAffected = true
-		} else if m.IsMember(seat.Incarnation) {
+		} else if isWritable(m, seat) {
 			remainingCount++
 		}
 	}
@@ -66,7 +66,7 @@ func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 func CanHandOver(m *clustermap.Map, name string) bool {
 	remainingCount := 0
 	for _, member := range m.Members {
-		if member.Name != name && !member.Draining {
+		if member.Name != name && !member.Draining && !hasFailedDisk(&member) {
 			remainingCount++
 		}
 	}

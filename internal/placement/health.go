@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
@@ -15,8 +16,8 @@ type Health struct {
 	// IsSettled is set if no partition is degraded, unavailable, reconfiguring
 	// or on a draining member. Rebalancing may still follow.
 	IsSettled bool `json:"settled"`
-	// DegradedPartitions have an expelled voter, or fewer voters than both
-	// three and the number of members.
+	// DegradedPartitions have a voter that was expelled or whose disk has failed,
+	// or fewer voters than both three and the number of members.
 	DegradedPartitions int `json:"degraded_partitions"`
 	// UnavailablePartitions have no live write quorum.
 	UnavailablePartitions int `json:"unavailable_partitions"`
@@ -44,11 +45,11 @@ func Diagnose(m *clustermap.Map) Health {
 		}
 	}
 	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
-	isDraining := false
+	hasDrainingVoter := false
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
-		isDraining = isDraining || hasDrainingSeat(m, partition.Voters)
-		liveCount := countLiveSeats(m, partition.Voters)
+		hasDrainingVoter = hasDrainingVoter || hasSeatWhere(m, partition.Voters, isDraining)
+		liveCount := len(listWritableSeats(m, partition.Voters))
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
@@ -59,7 +60,7 @@ func Diagnose(m *clustermap.Map) Health {
 			health.ReconfiguringPartitions++
 		}
 	}
-	health.IsSettled = !isDraining && health.DegradedPartitions+health.ReconfiguringPartitions == 0
+	health.IsSettled = !hasDrainingVoter && health.DegradedPartitions+health.ReconfiguringPartitions == 0
 	return health
 }
 
@@ -161,6 +162,12 @@ func listWarnings(m *clustermap.Map) []string {
 	if recoveringCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(
 			"%d partitions are recovering from their voters' disks", recoveringCount))
+	}
+	for _, member := range m.Members {
+		if member.Demotion != 0 {
+			warnings = append(warnings, fmt.Sprintf(
+				"%s is demoted (%s): it serves its own records, and other nodes take over its duties", member.Name, strings.Join(member.Demotion.ListNames(), ", ")))
+		}
 	}
 	return warnings
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -14,12 +15,27 @@ type homeTable struct {
 	orphans []int
 }
 
-// buildHomeTable leaves out draining members (M9), unless there are no others.
+// rankHome is lowest for the members that should be homes. Demoted ones (D1), and
+// then draining ones (M9), are homes only if there are no others.
+func rankHome(member *clustermap.Member) int {
+	switch {
+	case member.Draining:
+		return 2
+	case member.Demotion.ExcludesHomes():
+		return 1
+	default:
+		return 0
+	}
+}
+
 func buildHomeTable(draft *clustermap.Map) homeTable {
 	var table homeTable
-	hasServingMembers := countServingMembers(draft) > 0
-	for _, member := range draft.Members {
-		if !member.Draining || !hasServingMembers {
+	bestRank := math.MaxInt
+	for index := range draft.Members {
+		member := &draft.Members[index]
+		if rank := rankHome(member); rank < bestRank {
+			bestRank, table.members = rank, append(table.members[:0], member.Incarnation)
+		} else if rank == bestRank {
 			table.members = append(table.members, member.Incarnation)
 		}
 	}

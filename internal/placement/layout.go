@@ -24,6 +24,7 @@ type node struct {
 	// incarnation is 0 while the node is not a member.
 	incarnation clustermap.Incarnation
 	isDraining  bool
+	demotion    clustermap.Demotion
 	// reservedUntil is when an unavailable node's slots go to other nodes.
 	reservedUntil time.Duration
 	// isNewcomer is set if the node had no seats when the layout first saw it.
@@ -36,9 +37,16 @@ type node struct {
 	isSelected bool
 }
 
-func (n *node) isAvailable() bool { return n != nil && n.incarnation != 0 && !n.isDraining }
-func (n *node) canReceive() bool  { return n.isAvailable() && n.isSelected }
-func (n *node) isSurplus() bool   { return n.isAvailable() && !n.isSelected && n.load > 0 }
+func (n *node) isAvailable() bool { return n.canHoldSeats() && !n.demotion.ExcludesStorage() }
+
+// canHoldSeats is also true of a slow node, which keeps the slots that no other
+// node can take: a slow third copy is better than none (D1).
+func (n *node) canHoldSeats() bool {
+	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
+}
+
+func (n *node) canReceive() bool { return n.isAvailable() && n.isSelected }
+func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.load > 0 }
 
 // assignment names the nodes that should hold a partition.
 type assignment struct {
@@ -159,6 +167,10 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
 			isChanged = true
 		}
+		isChanged = isChanged || known.demotion != member.Demotion
+		if known.demotion = member.Demotion; known.demotion.ExcludesStorage() {
+			known.reservedUntil = min(known.reservedUntil, now)
+		}
 	}
 	return isChanged
 }
@@ -217,7 +229,7 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 		case holder == l.unknown:
 			replacement = l.chooseNewcomer(g, slot)
 		}
-		if replacement == nil {
+		if replacement == nil || holder.canHoldSeats() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
 			continue
 		}
 		if holder != nil && holder != l.unknown {

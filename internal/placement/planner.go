@@ -9,6 +9,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -68,7 +69,10 @@ func DefaultConfig() Config {
 }
 
 // Joiner is a node that asks to become a member.
-type Joiner struct{ Name, Zone, Address string }
+type Joiner struct {
+	Name, Zone, Address string
+	Demotion            clustermap.Demotion
+}
 
 // Input lists the membership changes that are due. Entries that the map
 // already reflects are ignored, as is a joiner whose name is in use (M7).
@@ -77,6 +81,8 @@ type Input struct {
 	Now               time.Duration
 	Joiners           []Joiner
 	Removed, Draining []clustermap.Incarnation
+	// Demotions has the new demotion of each member whose demotion changes (D1).
+	Demotions map[clustermap.Incarnation]clustermap.Demotion
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
 	// Coordinators names the nodes that are the last choice for seats (R12).
@@ -167,11 +173,18 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 			removed = append(removed, incarnation)
 		}
 	}
-	for _, incarnation := range input.Draining {
-		if member := current.FindMember(incarnation); member != nil && !member.Draining && !slices.Contains(removed, incarnation) {
-			draining := *member
-			draining.Draining = true
-			members = append(members, draining)
+	for _, incarnation := range listChangedMembers(input) {
+		member := current.FindMember(incarnation)
+		if member == nil || slices.Contains(removed, incarnation) {
+			continue
+		}
+		changed := *member
+		changed.Draining = changed.Draining || slices.Contains(input.Draining, incarnation)
+		if demotion, found := input.Demotions[incarnation]; found {
+			changed.Demotion = demotion
+		}
+		if changed != *member {
+			members = append(members, changed)
 		}
 	}
 	incarnation := current.LastIncarnation
@@ -184,12 +197,19 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		incarnation++
 		members = append(members, clustermap.Member{
 			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
+			Demotion: joiner.Demotion,
 		})
 	}
 	if len(removed)+len(members) == 0 {
 		return nil
 	}
 	return &clustermap.Delta{BaseEpoch: current.Epoch, Removed: removed, Members: members}
+}
+
+func listChangedMembers(input Input) []clustermap.Incarnation {
+	incarnations := slices.AppendSeq(slices.Clone(input.Draining), maps.Keys(input.Demotions))
+	slices.Sort(incarnations)
+	return slices.Compact(incarnations)
 }
 
 // planPartitions edits draft, the map of the next epoch. It replaces the

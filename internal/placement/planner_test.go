@@ -201,6 +201,8 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 				input.Removed = append(input.Removed, member.Incarnation)
 			case choice < 7:
 				input.Draining = append(input.Draining, member.Incarnation)
+			case choice < 13:
+				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Flapping >> (choice - 7)}
 			}
 		}
 		c.reportSyncs(func() bool { return random.IntN(3) > 0 })
@@ -217,8 +219,9 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 		c.apply(input)
 	}
 
-	returned := Input{Joiners: nodes}
+	returned := Input{Joiners: nodes, Demotions: map[clustermap.Incarnation]clustermap.Demotion{}}
 	for _, member := range c.current.Members {
+		returned.Demotions[member.Incarnation] = 0
 		if member.Draining {
 			returned.Removed = append(returned.Removed, member.Incarnation)
 		}

@@ -23,9 +23,9 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 		if blocking := reports.listBlockingSources(clustermap.PartitionID(id), &partition); len(blocking) > len(partition.BlockingSources) {
 			partition.BlockingSources, partition.Number = blocking, number+1
 		}
-		if !isNextValid(draft, &partition) {
+		if isValid := isNextValid(draft, &partition); !isValid || l.hasReplacedSeat(id, partition.Next) {
 			next, sources := chooseRequiredNext(draft, l, id, &partition)
-			if len(next)+len(partition.Next) > 0 {
+			if len(next)+len(partition.Next) > 0 && (!isValid || !haveSameMembers(next, partition.Next)) {
 				partition.Next, partition.RecoverySources, partition.BlockingSources, partition.Number = next, sources, nil, number+1
 			}
 		}
@@ -43,20 +43,29 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 // isNextValid reports whether a reconfiguration is in progress and should continue.
 func isNextValid(draft *clustermap.Map, partition *clustermap.Partition) bool {
 	switch {
-	case len(partition.Next) == 0 || !areAllLive(draft, partition.Next):
+	case len(partition.Next) == 0 || !areAllLive(draft, partition.Next) || hasFailedSeat(draft, partition.Next):
 		return false
 	case needsRecovery(draft, partition):
 		return len(partition.RecoverySources) > 0 &&
 			!slices.ContainsFunc(partition.RecoverySources, func(source clustermap.Incarnation) bool { return !draft.IsMember(source) })
 	case needsShrink(draft, partition):
-		return haveSameMembers(partition.Next, listLiveSeats(draft, partition.Voters))
+		return len(partition.Next) == minVoterCount && len(listReceivers(partition.Next, listWritableSeats(draft, partition.Voters))) == 0
 	default:
 		return true
 	}
 }
 
-// chooseRequiredNext returns the reconfiguration that availability, redundancy
-// or a drain requires. next is nil if none is required or possible.
+// hasReplacedSeat reports whether live seats include a demoted node whose slot
+// has gone to another. Its copy could take long, and would be of no use.
+func (l *layout) hasReplacedSeat(id int, seats []clustermap.Seat) bool {
+	return slices.ContainsFunc(seats, func(seat clustermap.Seat) bool {
+		holder := l.nodes[seat.Name]
+		return holder.demotion.ExcludesStorage() && !slices.Contains(l.assignments[id].slots[:], holder)
+	})
+}
+
+// chooseRequiredNext returns the reconfiguration that availability, redundancy,
+// a drain or a demotion requires. next is nil if none is required or possible.
 func chooseRequiredNext(draft *clustermap.Map, l *layout, id int, partition *clustermap.Partition) (next []clustermap.Seat, sources []clustermap.Incarnation) {
 	switch {
 	case needsRecovery(draft, partition):
@@ -66,24 +75,26 @@ func chooseRequiredNext(draft *clustermap.Map, l *layout, id int, partition *clu
 		if sources == nil {
 			return nil, nil
 		}
-		if next = extendToMinimum(draft, l, id, partition, next); next == nil {
+		if next = extendToMinimum(draft, l, id, partition, listWritableSeats(draft, next)); next == nil {
 			return nil, nil
 		}
 		return next, sources
-	case needsShrink(draft, partition):
-		return listLiveSeats(draft, partition.Voters), nil
 	case !areAllLive(draft, partition.Voters):
-		// One of two voters is left, and writes wait. Copying to one node ends that soonest.
-		return extendToMinimum(draft, l, id, partition, listLiveSeats(draft, partition.Voters)), nil
-	case len(partition.Voters) == replicaCount && !hasDrainingSeat(draft, partition.Voters):
+		// The survivors first become the voters (R7). If only one is left, writes wait,
+		// and copying to one other node ends that soonest.
+		return extendToMinimum(draft, l, id, partition, listWritableSeats(draft, partition.Voters)), nil
+	case len(partition.Voters) == replicaCount && !hasSeatWhere(draft, partition.Voters, isGivingUpSeats):
 		return nil, nil
 	}
-	// The partition is new, lacks a voter or has a draining one (M9).
+	// The partition is new, lacks a voter, or has a draining (M9) or demoted one (D1).
 	next = l.assignments[id].appendSeats(nil, replicaCount)
 	for _, seat := range partition.Voters {
-		if !draft.FindMember(seat.Incarnation).Draining {
+		if l.nodes[seat.Name].canHoldSeats() {
 			next = appendSeat(next, seat, replicaCount)
 		}
+	}
+	if len(next) < computeMinVoterCount(draft, partition) && hasFailedSeat(draft, partition.Voters) {
+		return extendToMinimum(draft, l, id, partition, listWritableSeats(draft, partition.Voters)), nil
 	}
 	if len(next) < computeMinVoterCount(draft, partition) || haveSameMembers(next, partition.Voters) {
 		return nil, nil
@@ -92,7 +103,7 @@ func chooseRequiredNext(draft *clustermap.Map, l *layout, id int, partition *clu
 }
 
 // extendToMinimum adds seats until there are enough to be voters, or returns
-// nil. It takes a draining member only if the layout has no other.
+// nil. It takes a draining or flapping member only if the layout has no other.
 func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *clustermap.Partition, seats []clustermap.Seat) []clustermap.Seat {
 	minCount := computeMinVoterCount(draft, partition)
 	seats = l.assignments[id].appendSeats(seats, minCount)
@@ -100,7 +111,9 @@ func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *cluste
 		if len(seats) >= minCount {
 			break
 		}
-		seats = appendSeat(seats, l.nodes[member.Name].makeSeat(), minCount)
+		if !hasFailedDisk(&member) {
+			seats = appendSeat(seats, l.nodes[member.Name].makeSeat(), minCount)
+		}
 	}
 	if len(seats) < minCount {
 		return nil
@@ -152,7 +165,7 @@ func startMoves(draft *clustermap.Map, l *layout, misplaced []int) {
 // partitions. The stride spreads a batch over all groups, and so over all nodes.
 func startRepairs(draft *clustermap.Map, step int) {
 	for id := step; id < len(draft.Partitions); id += repairStepCount {
-		if partition := draft.Partitions[id]; isHealthy(draft, partition) {
+		if partition := draft.Partitions[id]; isHealthy(draft, partition) && !hasFailedSeat(draft, partition.Voters) {
 			setNext(draft, id, partition.Voters)
 		}
 	}
@@ -188,11 +201,14 @@ func (n *node) makeSeat() clustermap.Seat {
 	return clustermap.Seat{Incarnation: n.incarnation, Name: n.name, Zone: n.zone}
 }
 
-// appendSeats adds the available nodes of a until seats has maxCount entries.
+// appendSeats adds the available nodes of a, and then the slow ones, until seats
+// has maxCount entries.
 func (a *assignment) appendSeats(seats []clustermap.Seat, maxCount int) []clustermap.Seat {
-	for _, holder := range a.slots {
-		if holder.isAvailable() {
-			seats = appendSeat(seats, holder.makeSeat(), maxCount)
+	for _, isEligible := range []func(*node) bool{(*node).isAvailable, (*node).canHoldSeats} {
+		for _, holder := range a.slots {
+			if isEligible(holder) {
+				seats = appendSeat(seats, holder.makeSeat(), maxCount)
+			}
 		}
 	}
 	return seats

@@ -36,14 +36,32 @@ func areAllLive(m *clustermap.Map, seats []clustermap.Seat) bool {
 	return countLiveSeats(m, seats) == len(seats)
 }
 
-func listLiveSeats(m *clustermap.Map, seats []clustermap.Seat) []clustermap.Seat {
-	return slices.DeleteFunc(slices.Clone(seats), func(seat clustermap.Seat) bool { return !m.IsMember(seat.Incarnation) })
+// isWritable reports whether the holder of seat is a member whose disk has not failed.
+func isWritable(m *clustermap.Map, seat clustermap.Seat) bool {
+	member := m.FindMember(seat.Incarnation)
+	return member != nil && !hasFailedDisk(member)
 }
 
-func hasDrainingSeat(m *clustermap.Map, seats []clustermap.Seat) bool {
+func listWritableSeats(m *clustermap.Map, seats []clustermap.Seat) []clustermap.Seat {
+	return slices.DeleteFunc(slices.Clone(seats), func(seat clustermap.Seat) bool { return !isWritable(m, seat) })
+}
+
+func isDraining(member *clustermap.Member) bool    { return member.Draining }
+func hasFailedDisk(member *clustermap.Member) bool { return member.Demotion.Has(clustermap.FailedDisk) }
+
+func isGivingUpSeats(member *clustermap.Member) bool {
+	return member.Draining || member.Demotion.ExcludesStorage()
+}
+
+func hasFailedSeat(m *clustermap.Map, seats []clustermap.Seat) bool {
+	return hasSeatWhere(m, seats, hasFailedDisk)
+}
+
+// hasSeatWhere reports whether a member that matches holds one of seats.
+func hasSeatWhere(m *clustermap.Map, seats []clustermap.Seat, matches func(*clustermap.Member) bool) bool {
 	return slices.ContainsFunc(seats, func(seat clustermap.Seat) bool {
 		member := m.FindMember(seat.Incarnation)
-		return member != nil && member.Draining
+		return member != nil && matches(member)
 	})
 }
 

@@ -1,0 +1,41 @@
+package clustermap
+
+// Demotion is the set of reasons for which a member is spared duties (D1). It
+// keeps its lease, its records and its handles.
+type Demotion uint8
+
+// The reasons for a demotion.
+const (
+	// Slow means that the member answers its peers much later than others do.
+	Slow Demotion = 1 << iota
+	// SlowDisk means that its syncs take much longer than those of others.
+	SlowDisk
+	// FailedDisk means that its disk is full, hung or failed, and stores nothing.
+	FailedDisk
+	// BrokenLink means that it and one of its peers cannot reach each other.
+	BrokenLink
+	// Flapping means that its process keeps being expelled and joining again.
+	Flapping
+)
+
+var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping"}
+
+// Has reports whether d has any of reasons.
+func (d Demotion) Has(reasons Demotion) bool { return d&reasons != 0 }
+
+// ExcludesHomes reports whether the member should not be a home. A home needs no disk.
+func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flapping) }
+
+// ExcludesStorage reports whether the member should be neither a voter nor a
+// coordinator. A quorum does without one link.
+func (d Demotion) ExcludesStorage() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
+
+// ListNames returns the name of each reason in d.
+func (d Demotion) ListNames() (names []string) {
+	for bit, name := range demotionNames {
+		if d.Has(1 << bit) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

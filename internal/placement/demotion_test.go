@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+func (c *testCluster) setDemotion(name string, demotion clustermap.Demotion) {
+	c.apply(Input{Demotions: map[clustermap.Incarnation]clustermap.Demotion{c.findIncarnations(name)[0]: demotion}})
+}
+
+func (c *testCluster) isHome(name string) bool {
+	incarnation := c.findIncarnations(name)[0]
+	return slices.ContainsFunc(c.current.Partitions, func(partition *clustermap.Partition) bool { return partition.Home == incarnation })
+}
+
+func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
+	for demotion, kept := range map[clustermap.Demotion]struct{ homes, seats bool }{
+		clustermap.Slow:       {},
+		clustermap.Flapping:   {},
+		clustermap.SlowDisk:   {homes: true},
+		clustermap.FailedDisk: {homes: true},
+		clustermap.BrokenLink: {seats: true},
+	} {
+		c := newSettledCluster(t, 6, 2, 96)
+		c.setDemotion("n0", demotion)
+		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.ListNames())
+		c.run(time.Second)
+		require.Equal(t, kept.seats, c.countSeatsByName()["n0"] > 0, demotion.ListNames())
+		require.True(t, Diagnose(c.current).IsSettled)
+		require.Contains(t, Diagnose(c.current).Warnings[0], "n0 is demoted ("+demotion.ListNames()[0])
+
+		c.setDemotion("n0", 0)
+		c.settle()
+		requireBalanced(t, c, "after the demotion")
+	}
+}
+
+func TestSlowMemberKeepsSeatsThatNoOtherCanTake(t *testing.T) {
+	// In both clusters the last node is alone in its zone.
+	for name, c := range map[string]*testCluster{"n2": newSettledCluster(t, 3, 1, 8), "n4": newSettledCluster(t, 5, 2, 8)} {
+		c.setDemotion(name, clustermap.Slow)
+		c.settle()
+		require.Equal(t, 8, c.countSeatsByName()[name])
+		require.Zero(t, c.fullCopyCount)
+
+		c.setDemotion(name, clustermap.Slow|clustermap.FailedDisk)
+		require.Equal(t, 8, Diagnose(c.current).DegradedPartitions)
+		require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
+		c.settle()
+		require.Zero(t, c.countSeatsByName()[name])
+	}
+}
+
+func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
+	c := newSettledCluster(t, 4, 1, 1)
+	voters := listSeatNames(c.current.Partitions[0].Voters)
+	c.expel(voters[0])
+	c.setDemotion(voters[1], clustermap.FailedDisk)
+	require.Len(t, c.current.Partitions[0].Next, minVoterCount)
+
+	c = newSettledCluster(t, 5, 1, 1)
+	c.setDemotion(c.current.Partitions[0].Voters[0].Name, clustermap.Slow)
+	partition := c.current.Partitions[0]
+	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
+	c.setDemotion(receiver, clustermap.SlowDisk)
+	require.Len(t, c.current.Partitions[0].Next, replicaCount)
+	require.NotContains(t, listSeatNames(c.current.Partitions[0].Next), receiver)
+}
+
+func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
+	c := newSubsetCluster(t, 24, 8, 256, 2)
+	name := c.listVoterNodes()[0]
+	seatCount := c.countSeatsByName()[name]
+	for range 3 {
+		c.setDemotion(name, clustermap.Slow)
+		c.settle()
+		c.setDemotion(name, 0)
+		c.settle()
+	}
+	require.Equal(t, seatCount, c.fullCopyCount)
+}
