@@ -26,7 +26,8 @@ type Durability string
 
 const (
 	// DiskDurability acknowledges a write once two zones have synced it to
-	// disk. It survives the power loss of the whole cluster.
+	// disk. It survives the power loss of the whole cluster. While only one zone
+	// has copies of a record, which the status warns of, two nodes there suffice.
 	DiskDurability Durability = "disk"
 
 	// MemoryDurability acknowledges a write once two zones have it in memory,

@@ -58,6 +58,9 @@ func (n *Node) Status() Status {
 			status.Warnings = append(status.Warnings, err.Error())
 		}
 	}
+	for _, name := range internal.EmptyCoordinators {
+		status.Warnings = append(status.Warnings, placement.DescribeEmptyDisk(name))
+	}
 	current := n.internal.Map()
 	if current == nil {
 		return status

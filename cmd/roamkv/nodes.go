@@ -59,7 +59,8 @@ func newRemoveCommand() *cobra.Command {
 
 --disk-lost also declares that the node's disk will never return, so that the partitions
 that wait for it recover from their other disks. That loses nothing as long as those disks
-are intact. Use it only when 'roamkv status' says that partitions wait for the node.`,
+are intact. It is also accepted for a node that runs on an empty or old disk and holds up
+a recovery; that node stays. Use it only when 'roamkv status' names this command.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isDiskLost := command.Flags().Bool("disk-lost", false, "declare that the node's disk will never return")
@@ -67,6 +68,9 @@ are intact. Use it only when 'roamkv status' says that partitions wait for the n
 		action, err := client.RemoveNode(ctx, arguments[0], *isDiskLost)
 		if err != nil {
 			return err
+		}
+		if *isDiskLost {
+			return printMessage(command, action, "Declared the disk of %s lost.", action.Node)
 		}
 		return printMessage(command, action, "Removed %s.", action.Node)
 	})

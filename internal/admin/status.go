@@ -120,6 +120,9 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 	if len(local.AwaitedCoordinators) > 0 {
 		status.addWarning("this restarted coordinator waits for the logs of %q; start those nodes, or an empty node under the name of one whose disk is lost", local.AwaitedCoordinators)
 	}
+	for _, name := range local.EmptyCoordinators {
+		status.addWarning("%s", placement.DescribeEmptyDisk(name))
+	}
 	for _, err := range []error{local.DiskError, local.LogError, local.JoinError} {
 		if err != nil {
 			status.addWarning("%v", err)

@@ -82,6 +82,7 @@ func (c *Core) TickMembership() {
 	control.layer.Tick()
 	c.publishTimeReference()
 	c.hasLeft.Store(control.layer.HasLeft())
+	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
 }
 
 // GetMembershipIdleTime returns for how long after the last TickMembership the

@@ -55,6 +55,8 @@ type Core struct {
 	monitor  peerMonitor
 	counters counters
 
+	lacksCoordinatorLog atomic.Bool
+
 	isDraining atomic.Bool
 	// isDrained is set while the node has neither duties nor records (M9).
 	isDrained atomic.Bool
@@ -105,10 +107,11 @@ func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
 // IsReady reports whether the node is a member with a valid lease and cluster time,
 // is not draining, and every partition has a home and voters. After a restart it also
 // waits until the node's former copies are on two other disks, or again on its
-// own, so that an operator who replaces disks in turn loses nothing.
+// own, and likewise its Raft log, so that an operator who replaces disks in turn
+// loses nothing.
 func (c *Core) IsReady() bool {
 	installed := c.installed.Load()
-	return installed.isPlaced && installed.isRestored && !c.isDraining.Load() && c.HasLease() && c.Now().IsSynchronized()
+	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.isDraining.Load() && c.HasLease() && c.Now().IsSynchronized()
 }
 
 // HasLease reports whether the incarnation that Self returns may read locally.

@@ -63,6 +63,7 @@ type peer struct {
 	name, address string
 	heardAt       time.Duration
 	wallTime      time.Duration
+	isDiskLost    bool
 	resigning     bool
 	// isProbed is set from probedAt, when another address claimed its ID, until it answers.
 	isProbed bool
@@ -113,7 +114,7 @@ func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinato
 
 func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	now := c.layer.now.Monotonic
-	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, wallTime: message.WallTime, resigning: message.Resigning}
+	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, wallTime: message.WallTime, resigning: message.Resigning, isDiskLost: message.IsDiskLost}
 	c.layer.observeAddress(message.Name, fromAddress, now)
 
 	// M6, step 2: only coordinators that agree on every start number interact.
@@ -181,7 +182,7 @@ func (c *coordinator) sendTo(recipient *Coordinator, kind payloadKind, payload [
 func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind, payload []byte) {
 	l := c.layer
 	l.host.Send(address, &coordinatorMessage{
-		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining, WallTime: l.now.Wall,
+		From: c.identity.ID, To: id, Name: l.config.Name, Resigning: l.departure.draining, IsDiskLost: l.member.isDiskLost, WallTime: l.now.Wall,
 		Starts: c.identity.Starts, PayloadKind: kind, Payload: payload,
 	})
 }

@@ -235,16 +235,3 @@ func TestCheckSafeToStop(t *testing.T) {
 	require.NoError(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, c.listPlainMembers()[0].name}))
 	require.ErrorContains(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, followers[1].name}), "leaves 1 of 3")
 }
-
-func TestLeaderListsBlockedPartitions(t *testing.T) {
-	c := newCluster(t, 1, 3, nil)
-	for _, node := range c.nodes {
-		node.holdsReports = true
-	}
-	c.startAll()
-	c.waitUntilStable()
-	node := c.listFollowers()[0]
-	node.layer.ReportSync(2, node.current.Partitions[2].Number, true)
-	c.run(time.Second)
-	require.Equal(t, []clustermap.PartitionID{2}, c.findLeader().layer.Status().BlockedPartitions)
-}

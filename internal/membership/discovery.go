@@ -31,6 +31,8 @@ type discovery struct {
 	leader    leaderInfo
 	// contactDeadline is when the leader counts as lost, unless it is heard again.
 	contactDeadline time.Duration
+	// emptyUntil says until when each coordinator is known to await a declaration (M6).
+	emptyUntil map[string]time.Duration
 
 	seeds []string
 	// hasOwnAlias is set once a seed has turned out to be another name of this node.
@@ -47,7 +49,7 @@ func newDiscovery(config *Config, stored directory, now time.Duration) discovery
 	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
 	return discovery{
 		directory: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
-		seeds: seeds, nextAttemptAt: now,
+		seeds: seeds, nextAttemptAt: now, emptyUntil: map[string]time.Duration{},
 	}
 }
 
@@ -159,7 +161,7 @@ func (l *Layer) askForLeader(coordinators []Coordinator) {
 }
 
 func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {
-	message := &discoveryMessage{Name: l.config.Name, ExpectsReply: expectsReply, Directory: l.discovery.directory}
+	message := &discoveryMessage{Name: l.config.Name, ExpectsReply: expectsReply, Directory: l.discovery.directory, AwaitsDeclaration: l.awaitsDeclaration()}
 	if l.hasLeader() {
 		message.Leader = l.discovery.leader
 	}
@@ -175,6 +177,7 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d := &l.discovery
 	l.adoptDirectory(message.Directory)
 	l.learnLeader(message.Leader)
+	l.recordEmptyDisk(message)
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
 		l.coordinator.checkCreation(&message.Directory)

@@ -128,7 +128,11 @@ func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message)
 		l.handleLeaseReply(fromAddress, message)
 	case *coordinatorMessage:
 		l.handleCoordinatorMessage(fromAddress, message)
-	case *joinRequest, *leaseRequest, *removalRequest, *restoreEnd, *timeStepRequest:
+	case *removalRequest:
+		if !l.acceptDeclaration(fromAddress, message) {
+			l.routeToLeader(fromAddress, message)
+		}
+	case *joinRequest, *leaseRequest, *restoreEnd, *timeStepRequest:
 		l.routeToLeader(fromAddress, message)
 	}
 }

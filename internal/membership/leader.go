@@ -117,7 +117,8 @@ func (d *leader) proposeMapChange() {
 	if len(input.Removed) == 0 && l.now.Monotonic < d.nextEpochAt {
 		return
 	}
-	input.Joiners, input.LostDisks = d.listJoiners(), d.listLostDisks()
+	input.Joiners = d.listJoiners()
+	input.LostDisks = d.listLostDisks(input.Joiners)
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}

@@ -17,6 +17,8 @@ const maxComplaints = 64
 type member struct {
 	token     uint64
 	joinError error
+	// isDiskLost is set if an operator has declared so before this join (M6).
+	isDiskLost bool
 	// incarnation is 0 until the leader accepts the join.
 	incarnation   clustermap.Incarnation
 	nextRequestAt time.Duration
@@ -64,7 +66,7 @@ func (l *Layer) tickMember() {
 	if m.incarnation != 0 {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
-		l.host.Send(l.discovery.leader.Address, &joinRequest{m.token, l.config.Name, l.config.Zone, l.config.Address})
+		l.host.Send(l.discovery.leader.Address, &joinRequest{m.token, l.config.Name, l.config.Zone, l.config.Address, m.isDiskLost})
 	}
 }
 

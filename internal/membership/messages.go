@@ -91,6 +91,8 @@ type discoveryMessage struct {
 	// ResumeID tells the recipient that it is the coordinator with this ID, and
 	// that the sender has no leader without it.
 	ResumeID uint64
+	// AwaitsDeclaration says that the sender's empty disk blocks the coordinators (M6).
+	AwaitsDeclaration bool
 }
 
 func (*discoveryMessage) Kind() wire.Kind { return discoveryKind }
@@ -102,6 +104,7 @@ func (m *discoveryMessage) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Hints, wire.Struct)
 	m.Leader.Code(c)
 	wire.Uint(c, &m.ResumeID)
+	wire.Bool(c, &m.AwaitsDeclaration)
 }
 
 // joinRequest asks the leader for an incarnation. Token is random, and makes
@@ -109,6 +112,8 @@ func (m *discoveryMessage) Code(c *wire.Codec) {
 type joinRequest struct {
 	Token               uint64
 	Name, Zone, Address string
+	// IsDiskLost repeats an operator's declaration about the node's former disk (M6).
+	IsDiskLost bool
 }
 
 func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
@@ -118,6 +123,7 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.String(c, &m.Name)
 	wire.String(c, &m.Zone)
 	wire.String(c, &m.Address)
+	wire.Bool(c, &m.IsDiskLost)
 }
 
 // joinReply answers a joinRequest. Incarnation is 0 while the node must wait.
@@ -288,6 +294,8 @@ const (
 type coordinatorMessage struct {
 	From, To uint64
 	Name     string
+	// IsDiskLost repeats an operator's declaration about the sender's former disk (M6).
+	IsDiskLost bool
 	// Resigning asks the leader to replace the sender, which is draining (M9).
 	Resigning bool
 	// WallTime is the sender's wall clock (T6).
@@ -303,6 +311,7 @@ func (m *coordinatorMessage) Code(c *wire.Codec) {
 	wire.Uint(c, &m.From)
 	wire.Uint(c, &m.To)
 	wire.String(c, &m.Name)
+	wire.Bool(c, &m.IsDiskLost)
 	wire.Bool(c, &m.Resigning)
 	wire.Int(c, &m.WallTime)
 	m.Starts.Code(c)

@@ -156,11 +156,13 @@ func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
 }
 
 // planRelocation records the address and zone of a voter that has restarted, or
-// that was only named at the creation of the cluster.
+// that was only named at the creation of the cluster. A zone in the directory
+// therefore proves that the voter has had the log (M6).
 func (d *leader) planRelocation(voters coordinatorList) *coordinatorChange {
 	for _, voter := range voters {
 		member := d.getMap().FindMemberByName(voter.Name)
-		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != voter.Address || member.Zone != voter.Zone) {
+		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != voter.Address || member.Zone != voter.Zone) &&
+			(voter.Zone != "" || d.coordinator.hasMatched(voter.ID, 1)) {
 			voter.Address, voter.Zone = member.Address, member.Zone
 			return &coordinatorChange{Coordinator: voter}
 		}

@@ -17,6 +17,8 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
+	// emptyVoters await an operator's declaration, because too few others have a log.
+	emptyVoters coordinatorList
 	// refusesToRunAlone is set while this sole voter may not start (M7).
 	refusesToRunAlone bool
 	// creationError keeps a coordinator that knows of two creations from starting (M7).
@@ -75,6 +77,12 @@ func (c *coordinator) tickRecovery() {
 			c.sendTo(&recipient, logRequestPayload, nil)
 		}
 	}
+	// Their next reports may carry a declaration, or a log.
+	for _, voter := range r.emptyVoters {
+		if voter.ID != c.identity.ID {
+			c.sendTo(&voter, logRequestPayload, nil)
+		}
+	}
 }
 
 // tryFinishRecovery starts Raft if the reports suffice (M6, steps 5 to 7). It
@@ -86,12 +94,12 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 	}
 	configurations := listConfigurations(&selected)
 	r := c.recovery
-	r.refusesToRunAlone = false
+	r.refusesToRunAlone, r.emptyVoters = false, nil
 	for _, configuration := range configurations {
 		if voters := configuration.listVoters(); len(voters) == 1 && voters[0].ID == c.identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
 		} else {
-			isComplete = isComplete && c.hasEnoughReports(voters)
+			isComplete = isComplete && c.hasEnoughReports(voters) && c.hasEnoughLogs(voters)
 		}
 	}
 	if isComplete && !r.refusesToRunAlone && r.creationError == nil {

@@ -59,6 +59,7 @@ func (l *Layer) tickRemovals() {
 				ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
 		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
+			l.sendDeclaration(&removal.request)
 			if l.discovery.leader.Term != 0 {
 				l.host.Send(l.discovery.leader.Address, &removal.request)
 			}
@@ -129,7 +130,7 @@ func (d *leader) expireRemovals() {
 }
 
 // listLostDisks returns the names of the nodes whose disks the map should mark as lost.
-func (d *leader) listLostDisks() []string {
+func (d *leader) listLostDisks(joiners []placement.Joiner) []string {
 	d.expireRemovals()
 	var names []string
 	for _, removal := range d.removals {
@@ -140,6 +141,11 @@ func (d *leader) listLostDisks() []string {
 		}
 		if hasSeat, hasReturned := inspectSeats(d.getMap(), request); hasSeat && !hasReturned {
 			names = append(names, request.Name)
+		}
+	}
+	for _, joiner := range joiners {
+		if d.joiners[joiner.Name].request.IsDiskLost {
+			names = append(names, joiner.Name)
 		}
 	}
 	return names

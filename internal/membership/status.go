@@ -77,9 +77,9 @@ type Status struct {
 	// RefusesToRunAlone is set if this node is the sole voter of its log, but has
 	// seeds or was created with other nodes. It can only join a cluster (M7).
 	RefusesToRunAlone bool
-	// BlockedPartitions lists the partitions for which no disk qualifies as a
-	// source (R8). Only the leader knows them.
-	BlockedPartitions []clustermap.PartitionID
+	// EmptyCoordinators names the coordinators that run on empty disks, while too
+	// few others have a log. Each needs its disk or a declaration of its loss (M6).
+	EmptyCoordinators []string
 	// JoinError wraps ErrNameInUse while a live node holds this node's name,
 	// ErrOneNodeCluster if the cluster admits nobody, and ErrCreatedTwice while
 	// this coordinator knows of two creations.
@@ -121,6 +121,8 @@ func (l *Layer) Status() Status {
 	}
 	if l.hasLeader() {
 		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address
+	} else {
+		status.EmptyCoordinators = l.listEmptyCoordinators()
 	}
 	if l.coordinator != nil && l.coordinator.recovery == nil {
 		status.RaftID = l.coordinator.identity.ID
@@ -129,9 +131,6 @@ func (l *Layer) Status() Status {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
 		status.RefusesToRunAlone = l.coordinator.recovery.refusesToRunAlone
 		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
-	}
-	if l.isLeader() {
-		status.BlockedPartitions = l.coordinator.leader.planner.ListBlocked(l.coordinator.state.Map)
 	}
 	return status
 }

@@ -36,7 +36,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, replicationMutations, diskMutations, ownershipMutations, backPressureMutations)
+var allMutations = slices.Concat(membershipMutations, recoveryMutations, replicationMutations, diskMutations, ownershipMutations, backPressureMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 

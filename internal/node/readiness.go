@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+
+	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // IsReady reports whether the node is a member with a lease, is not draining,
@@ -32,6 +34,8 @@ func (n *Node) DescribeUnreadiness() string {
 		return n.getDiskError().Error()
 	case n.core.IsDraining():
 		return "it is draining"
+	case len(status.EmptyCoordinators) > 0:
+		return fmt.Sprintf("it waits for the data directories of the coordinators %q, or for 'roamkv remove NODE --disk-lost' for each", status.EmptyCoordinators)
 	case len(status.AwaitedCoordinators) > 0:
 		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
 	case status.RefusesToRunAlone:
@@ -40,6 +44,8 @@ func (n *Node) DescribeUnreadiness() string {
 		return n.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
+	case len(placement.Diagnose(current).Waiting) > 0:
+		return "its partitions wait for another disk: " + placement.Diagnose(current).Waiting[0].Advice
 	default:
 		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
 	}

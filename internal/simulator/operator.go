@@ -60,8 +60,8 @@ func (j *injector) isNeeded(n *node) bool {
 }
 
 // isCoordinator reports whether any process lists n as a coordinator.
-func (j *injector) isCoordinator(n *node) bool {
-	return slices.ContainsFunc(j.listProcesses(), func(p *process) bool {
+func (c *cluster) isCoordinator(n *node) bool {
+	return slices.ContainsFunc(c.listProcesses(), func(p *process) bool {
 		return slices.ContainsFunc(p.core.Status().Coordinators, func(entry membership.Coordinator) bool { return entry.Name == n.name })
 	})
 }

@@ -1,0 +1,96 @@
+package membership
+
+import "github.com/roamkv/roamkv/internal/clustermap"
+
+// Coordinators that recover from too few logs could revert the map, and the true
+// logs would then conflict with theirs for ever. So the rule of R8 applies to M6
+// too. As there is no leader yet, the operator's declaration goes to the node
+// that runs on the empty disk, which repeats it to the others and in its join.
+
+// hasEnoughLogs reports whether a read quorum of voters has a log, or else every
+// other voter's disk was declared lost (M6, step 6). If not, it notes the voters
+// whose empty disks await a declaration.
+func (c *coordinator) hasEnoughLogs(voters coordinatorList) bool {
+	var logCount, lostCount int
+	var undeclared coordinatorList
+	for _, voter := range voters {
+		log, isDiskLost := c.recovery.reports[voter.ID], c.peers[voter.ID].isDiskLost
+		if voter.ID == c.identity.ID {
+			log, isDiskLost = &c.log, c.layer.member.isDiskLost
+		}
+		switch {
+		case log == nil:
+		// A first coordinator has no zone until it has stored the log (M7).
+		case log.getLastIndex() > 0 || voter.Zone == "":
+			logCount++
+		case isDiskLost:
+			lostCount++
+		default:
+			undeclared = append(undeclared, voter)
+		}
+	}
+	if logCount >= clustermap.ReadQuorumSize(len(voters)) || logCount+lostCount == len(voters) {
+		return true
+	}
+	for _, voter := range undeclared {
+		if c.recovery.emptyVoters.findByID(voter.ID) == nil {
+			c.recovery.emptyVoters = append(c.recovery.emptyVoters, voter)
+		}
+	}
+	return false
+}
+
+// awaitsDeclaration reports whether this node's own empty disk blocks its recovery.
+func (l *Layer) awaitsDeclaration() bool {
+	c := l.coordinator
+	return c != nil && c.recovery != nil && c.recovery.emptyVoters.findByID(c.identity.ID) != nil
+}
+
+func (l *Layer) recordEmptyDisk(message *discoveryMessage) {
+	if message.AwaitsDeclaration {
+		l.discovery.emptyUntil[message.Name] = l.now.Monotonic + l.config.RemovalTimeout
+	} else {
+		delete(l.discovery.emptyUntil, message.Name)
+	}
+}
+
+func (l *Layer) listEmptyCoordinators() (names []string) {
+	for _, name := range l.discovery.directory.Coordinators.listNames() {
+		if until, found := l.discovery.emptyUntil[name]; found && l.now.Monotonic < until || name == l.config.Name && l.awaitsDeclaration() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// sendDeclaration passes a declaration to the coordinator that it names, if there
+// is no leader to commit it.
+func (l *Layer) sendDeclaration(request *removalRequest) {
+	if named := l.discovery.directory.Coordinators.findByName(request.Name); named != nil && request.DiskLost && !l.hasLeader() {
+		l.sendToCoordinator(named, request)
+	}
+}
+
+// acceptDeclaration reports whether request declares the loss of this node's own
+// disk, for which the coordinators wait.
+func (l *Layer) acceptDeclaration(fromAddress string, request *removalRequest) bool {
+	if !request.DiskLost || request.Name != l.config.Name {
+		return false
+	}
+	if l.awaitsDeclaration() {
+		l.member.isDiskLost = true
+	}
+	if l.member.isDiskLost && l.member.incarnation == 0 {
+		l.host.Send(fromAddress, &removalReply{ID: request.ID})
+		return true
+	}
+	return false
+}
+
+// LacksCoordinatorLog reports whether the directory counts on this node as a voter
+// although it has not recovered its log. Another coordinator's disk must not
+// fail until it has, or has been replaced.
+func (l *Layer) LacksCoordinatorLog() bool {
+	listed := l.discovery.directory.Coordinators.findByName(l.config.Name)
+	return listed != nil && listed.IsVoter && (l.coordinator == nil || l.coordinator.recovery != nil)
+}

@@ -1,0 +1,17 @@
+package mutation
+
+// recoveryMutations remove the checks that a recovery has enough disks.
+var recoveryMutations = []mutation{
+	{
+		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
+		forceFalse("replication/recovery.go", "!seat.DiskLost"),
+	},
+	{
+		"R8 a node is ready while its partitions wait", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
+		replaceText("core/view.go", "return seat.Name == name", "return len(partition.Next) > 0 && seat.Name == name"),
+	},
+	{
+		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
+		forceTrue("membership/recovery.go", "c.hasEnoughLogs(voters)"),
+	},
+}
