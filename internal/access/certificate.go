@@ -10,7 +10,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/roamkv/roamkv/internal/textfile"
+	"github.com/roamkv/roamkv/internal/pemfile"
 )
 
 // certificateSource reads the server's certificate at every handshake, which
@@ -53,7 +53,7 @@ func (s *certificateSource) reload() (changed bool, err error) {
 		return false, nil
 	}
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	if err = cmp.Or(err, textfile.CheckPEM(certificatePEM)); err != nil {
+	if err = cmp.Or(err, pemfile.CheckBlocks(certificatePEM)); err != nil {
 		return false, fmt.Errorf("TLS certificate %s with key %s: %w", s.certificateFile, s.keyFile, err)
 	}
 	s.certificatePEM, s.keyPEM, s.current = certificatePEM, keyPEM, &certificate
@@ -70,5 +70,5 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return textfile.ParseCertificatePool(path, contents)
+	return pemfile.ParseCertificatePool(path, contents)
 }

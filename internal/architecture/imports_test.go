@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"internal/placement", "internal/record"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
 	{"internal/versioned", "internal/credentials", "internal/access", "internal/history", "internal/asynclog", "internal/connlimit"},
-	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile"},
+	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile", "internal/pemfile"},
 }
 
 // purePackages do no I/O, so that the simulator runs them deterministically.

@@ -27,7 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/textfile"
+	"github.com/roamkv/roamkv/internal/pemfile"
 )
 
 // The files of a credentials directory.
@@ -96,13 +96,13 @@ func (c *Credentials) Reload() (changed bool, err error) {
 }
 
 func parseSnapshot(authorityPEM, certificatePEM, keyPEM []byte) (*snapshot, error) {
-	authorities, err := textfile.ParseCertificatePool(AuthorityCertificateFile, authorityPEM)
+	authorities, err := pemfile.ParseCertificatePool(AuthorityCertificateFile, authorityPEM)
 	if err != nil {
 		return nil, err
 	}
 	parsed := &snapshot{contents: [][]byte{authorityPEM, certificatePEM, keyPEM}, authorities: authorities}
 	parsed.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
-	if err = cmp.Or(err, textfile.CheckPEM(certificatePEM)); err != nil {
+	if err = cmp.Or(err, pemfile.CheckBlocks(certificatePEM)); err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", NodeCertificateFile, NodeKeyFile, err)
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(parsed.certificate.Certificate...))

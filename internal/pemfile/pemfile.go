@@ -1,4 +1,5 @@
-package textfile
+// Package pemfile parses PEM files more strictly than the standard library does.
+package pemfile
 
 import (
 	"bytes"
@@ -8,9 +9,9 @@ import (
 	"fmt"
 )
 
-// CheckPEM returns an error if content has a damaged or incomplete PEM block, which
+// CheckBlocks returns an error if content has a damaged or incomplete PEM block, which
 // encoding/pem would skip. A file that is still being copied has one.
-func CheckPEM(content []byte) error {
+func CheckBlocks(content []byte) error {
 	blockCount, rest := 0, content
 	for block, after := pem.Decode(rest); block != nil; block, after = pem.Decode(rest) {
 		blockCount, rest = blockCount+1, after
@@ -27,7 +28,7 @@ func ParseCertificatePool(name string, content []byte) (*x509.CertPool, error) {
 	if !pool.AppendCertsFromPEM(content) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", name)
 	}
-	if err := CheckPEM(content); err != nil {
+	if err := CheckBlocks(content); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return pool, nil
