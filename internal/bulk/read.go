@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/node"
@@ -43,10 +42,13 @@ func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, erro
 		if err != nil {
 			return Page{}, err
 		}
-		now := time.Now().UnixMilli()
+		now, err := source.WaitForClusterTime(ctx)
+		if err != nil {
+			return Page{}, err
+		}
 		// A record without contents is not among the Entries, but may hold locks.
 		for _, entry := range slices.Concat(scanned.Entries, scanned.Retained) {
-			if err := builder.addEntry(entry, now); err != nil {
+			if err := builder.addEntry(entry, now.UnixMilli()); err != nil {
 				return Page{}, err
 			}
 		}

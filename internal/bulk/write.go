@@ -3,7 +3,6 @@ package bulk
 import (
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -33,9 +32,10 @@ func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 	onDone := func(*ownership.Request) { pending.Done() }
 	requests := make([]*ownership.Request, len(batch.Entries))
 	keys := make([]string, 0, len(batch.Entries))
-	now := time.Now().UnixMilli()
+	now, isSynchronized := target.GetClusterTime()
 	for index, entry := range batch.Entries {
-		if entry.isExpired(now) {
+		// This only saves a write: the owner applies the expiry too.
+		if isSynchronized && entry.isExpired(now.UnixMilli()) {
 			continue
 		}
 		operations := buildOperations(entry.Record, isRestore)

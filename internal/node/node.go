@@ -86,7 +86,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	n := &Node{
 		config:          config,
 		logger:          config.Logger,
-		clock:           systemClock{origin: time.Now()},
+		clock:           newSystemClock(),
 		substituteTicks: semaphore.NewWeighted(maxSubstituteTicks),
 		directory:       directory,
 		replicas:        directory.Replicas(),

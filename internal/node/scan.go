@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,9 +38,12 @@ func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, after
 		if result.err != nil {
 			return replication.ScanPage{}, WrapUnavailable(fmt.Errorf("scan partition %d: %w", partition, result.err))
 		}
-		now := time.Now().UnixMilli()
+		now, err := n.WaitForClusterTime(ctx)
+		if err != nil {
+			return replication.ScanPage{}, err
+		}
 		result.page.Entries = slices.DeleteFunc(result.page.Entries, func(entry replication.Entry) bool {
-			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now
+			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now.UnixMilli()
 			if isExpired && withValues {
 				result.page.Retained = append(result.page.Retained, entry)
 			}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -36,7 +35,7 @@ func (c *connection) dispatchCommand(arguments []string) {
 	case found.parse != nil:
 		err = c.runRecordCommand(found, arguments, options)
 	case found.answer != nil:
-		found.answer(c.getWriter(), arguments)
+		found.answer(c.server, c.getWriter(), arguments)
 	default:
 		err = found.run(c, arguments, options)
 	}
@@ -166,7 +165,11 @@ func (c *connection) answerLocally(found *command, arguments []string, current r
 	}
 	var context record.Context
 	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {
-		context.Now = time.Now().UnixMilli()
+		now, err := c.server.node.WaitForClusterTime(c.server.ctx)
+		if err != nil {
+			return err
+		}
+		context.Now = now.UnixMilli()
 	}
 	record.Apply(current, []record.Operation{local.operation}, context, c.localResults[:])
 	local.writeResult(c.getWriter(), &c.localResults[0])

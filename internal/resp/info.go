@@ -53,7 +53,7 @@ func (c *connection) runInfo(names []string, _ requestOptions) error {
 	return nil
 }
 
-func answerCommand(w *replyWriter, arguments []string) {
+func answerCommand(_ *Server, w *replyWriter, arguments []string) {
 	subcommand, names := "INFO", arguments
 	if len(arguments) > 0 {
 		subcommand, names = strings.ToUpper(arguments[0]), arguments[1:]
@@ -110,7 +110,7 @@ func writeCommandInfo(w *replyWriter, described *command) {
 }
 
 // answerConfig answers CONFIG GET, which tools send at start, with no parameters.
-func answerConfig(w *replyWriter, arguments []string) {
+func answerConfig(_ *Server, w *replyWriter, arguments []string) {
 	if strings.EqualFold(arguments[0], "GET") && len(arguments) > 1 {
 		w.writeMapHeader(0)
 	} else {
@@ -118,7 +118,11 @@ func answerConfig(w *replyWriter, arguments []string) {
 	}
 }
 
-func answerTime(w *replyWriter, _ []string) {
-	now := time.Now()
+func answerTime(s *Server, w *replyWriter, _ []string) {
+	now, err := s.node.WaitForClusterTime(s.ctx)
+	if err != nil {
+		w.writeError(err)
+		return
+	}
 	w.writeBulkArray(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 }

@@ -23,7 +23,7 @@ var (
 	}
 
 	// queuedUnwatch is UNWATCH inside a transaction, where it has no effect.
-	queuedUnwatch = &command{name: "unwatch", answer: func(w *replyWriter, _ []string) { w.writeOK() }}
+	queuedUnwatch = &command{name: "unwatch", answer: func(_ *Server, w *replyWriter, _ []string) { w.writeOK() }}
 )
 
 // transaction is the state of WATCH and MULTI, which share one key. EXEC runs
@@ -184,7 +184,7 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	case t.hasKey:
 		c.submitTransaction(&t)
 	default:
-		(&call{invocations: t.invocations}).writeResults(c.getWriter(), nil)
+		(&call{invocations: t.invocations}).writeResults(c.server, c.getWriter(), nil)
 	}
 	return nil
 }
@@ -212,20 +212,20 @@ func respondToTransaction(c *connection, done *call) {
 	if results := done.request.Results; results[0].Failure == record.FailureRevisionMismatch {
 		c.output.writeNull('*')
 	} else {
-		done.writeResults(&c.output, results[1:])
+		done.writeResults(c.server, &c.output, results[1:])
 	}
 }
 
 // writeResults writes the reply of EXEC. results has one element for each
 // invocation that became an operation.
-func (pending *call) writeResults(w *replyWriter, results []record.Result) {
+func (pending *call) writeResults(s *Server, w *replyWriter, results []record.Result) {
 	w.writeArrayHeader(len(pending.invocations))
 	for index := range pending.invocations {
 		switch queued := &pending.invocations[index]; {
 		case queued.err != nil:
 			w.writeError(queued.err)
 		case queued.command.answer != nil:
-			queued.command.answer(w, queued.arguments)
+			queued.command.answer(s, w, queued.arguments)
 		default:
 			pending.writeResult(w, queued, &results[0])
 			results = results[1:]
