@@ -62,8 +62,9 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.Wai
 
 // IsReady reports whether the node is a member and can serve, and whether the
 // records that it stored before a restart have two current copies. It suits a
-// readiness probe.
-func (n *Node) IsReady() bool { return n.internal.IsReady() }
+// readiness probe. It is false until an awaited backup is restored, which
+// [Node.WaitUntilReady] does not wait for, since the restore needs this node.
+func (n *Node) IsReady() bool { return n.internal.IsReadyForClients() }
 
 // Drain makes the node leave the cluster without stalling any request. It
 // refuses new acquires, ends its handles over [Config.DrainPeriod], and passes

@@ -47,7 +47,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		Name:         n.internal.Name(),
 		Address:      n.internal.Address(),
-		Ready:        n.internal.IsReady(),
+		Ready:        n.internal.IsReadyForClients(),
 		OwnedRecords: owned.OwnedRecords,
 		OwnedBytes:   owned.OwnedBytes,
 		Handles:      owned.Handles,

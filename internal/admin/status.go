@@ -55,14 +55,15 @@ type Status struct {
 
 // Self describes the node that answers.
 type Self struct {
-	Name           string `json:"name"`
-	Version        string `json:"version"`
-	IsReady        bool   `json:"ready"`
-	OwnedRecords   int    `json:"owned_records"`
-	OwnedBytes     int64  `json:"owned_bytes"`
-	Handles        int    `json:"handles"`
-	ReplicaRecords int    `json:"replica_records"`
-	DiskBytes      int64  `json:"disk_bytes"`
+	Name              string `json:"name"`
+	Version           string `json:"version"`
+	IsReady           bool   `json:"ready"`
+	IsReadyForRestore bool   `json:"ready_for_restore,omitempty"`
+	OwnedRecords      int    `json:"owned_records"`
+	OwnedBytes        int64  `json:"owned_bytes"`
+	Handles           int    `json:"handles"`
+	ReplicaRecords    int    `json:"replica_records"`
+	DiskBytes         int64  `json:"disk_bytes"`
 }
 
 // Member describes one member of the cluster.
@@ -93,14 +94,15 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 		State:  StateUnknown,
 		Leader: local.Leader,
 		Self: Self{
-			Name:           s.node.Name(),
-			Version:        s.config.Version,
-			IsReady:        s.node.IsReady(),
-			OwnedRecords:   stats.Ownership.OwnedRecords,
-			OwnedBytes:     stats.Ownership.OwnedBytes,
-			Handles:        stats.Ownership.Handles,
-			ReplicaRecords: stats.Storage.Keys,
-			DiskBytes:      stats.Storage.DiskBytes,
+			Name:              s.node.Name(),
+			Version:           s.config.Version,
+			IsReady:           s.node.IsReadyForClients(),
+			IsReadyForRestore: s.node.IsReadyForRestore(),
+			OwnedRecords:      stats.Ownership.OwnedRecords,
+			OwnedBytes:        stats.Ownership.OwnedBytes,
+			Handles:           stats.Ownership.Handles,
+			ReplicaRecords:    stats.Storage.Keys,
+			DiskBytes:         stats.Storage.DiskBytes,
 		},
 		Nodes:      []Member{},
 		Departures: []Departure{},
@@ -114,7 +116,7 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 	if !stats.HasLease {
 		status.State = StateUnknown
 	}
-	if !status.Self.IsReady {
+	if !status.Self.IsReady && !status.Self.IsReadyForRestore {
 		status.addWarning("this node is not ready: %s", s.node.DescribeUnreadiness())
 	}
 	if len(local.AwaitedCoordinators) > 0 {

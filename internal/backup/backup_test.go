@@ -143,6 +143,9 @@ func TestTokensRiseAboveThoseIssuedAfterTheBackup(t *testing.T) {
 
 // requireNoService requires that a client can neither read nor write.
 func requireNoService(t *testing.T, served *roamkv.Node) {
+	require.NoError(t, served.WaitUntilReady(t.Context()))
+	require.False(t, served.IsReady() || served.Status().Ready)
+	require.False(t, must(backuptest.Connect(t, served).Client.GetStatus(t.Context()))(t).Self.IsReady)
 	for name, call := range map[string]func(context.Context) error{
 		"get":     func(ctx context.Context) error { _, err := served.Get(ctx, "device:1"); return err },
 		"set":     func(ctx context.Context) error { return served.Set(ctx, "device:1", "newer") },

@@ -162,6 +162,9 @@ func (d *daemon) waitUntilReady(ctx context.Context) error {
 		err := d.node.WaitUntilReady(attempt)
 		cancel()
 		switch {
+		case err == nil && node.From(d.node).IsReadyForRestore():
+			d.logger.Warn("serving no client until 'roamkv restore' has finished")
+			return nil
 		case err == nil:
 			d.logger.Info("ready")
 			return nil

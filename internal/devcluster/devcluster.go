@@ -160,7 +160,8 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := client.GetStatus(attempt)
 		cancel()
-		if err == nil && status.Self.IsReady && status.State == admin.StateHealthy && len(status.Nodes) >= c.config.NodeCount {
+		isReady := status.Self.IsReady || status.Self.IsReadyForRestore
+		if err == nil && isReady && status.State == admin.StateHealthy && len(status.Nodes) >= c.config.NodeCount {
 			return nil
 		}
 		select {

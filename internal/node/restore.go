@@ -5,6 +5,12 @@ import (
 	"fmt"
 )
 
+// IsReadyForClients is IsReady, except that it is false while the cluster awaits a restore.
+func (n *Node) IsReadyForClients() bool { return n.IsReady() && n.core.ServesClients() }
+
+// IsReadyForRestore reports whether the node waits for nothing but the restore of a backup.
+func (n *Node) IsReadyForRestore() bool { return n.IsReady() && n.Map().Settings.AwaitedBackup != "" }
+
 // EndRestore lets clients in, and returns once this node serves them (M10).
 // Every record of the awaited backup must have committed.
 func (n *Node) EndRestore(ctx context.Context) error {

@@ -201,7 +201,7 @@ func (c *Cluster) WaitUntilSettled() {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		for _, n := range running {
 			status := n.Status()
-			require.True(t, status.Ready && status.Settled, "status: %+v", status)
+			require.True(t, node.From(n).IsReady() && status.Settled, "status: %+v", status)
 			require.Len(t, status.Members, len(running))
 			if len(running) >= minCoordinatorCount {
 				coordinators := slices.DeleteFunc(status.Members, func(member roamkv.Member) bool { return !member.Coordinator })
