@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -16,6 +17,7 @@ type Terms struct {
 	ClusterID      string                 `json:"cluster_id"`
 	PartitionCount clustermap.PartitionID `json:"partitions"`
 	HighestTerm    uint64                 `json:"highest_term"`
+	ClusterTime    time.Time              `json:"cluster_time"`
 }
 
 // GetTerms returns the home terms in the node's cluster map.
@@ -66,7 +68,7 @@ func (s *Server) getReadyMap() (*clustermap.Map, error) {
 	return s.node.Map(), nil
 }
 
-func (s *Server) getTerms(*http.Request) (any, error) {
+func (s *Server) getTerms(request *http.Request) (any, error) {
 	current, err := s.getReadyMap()
 	if err != nil {
 		return nil, err
@@ -75,7 +77,8 @@ func (s *Server) getTerms(*http.Request) (any, error) {
 	for _, partition := range current.Partitions {
 		terms.HighestTerm = max(terms.HighestTerm, partition.HomeTerm)
 	}
-	return terms, nil
+	terms.ClusterTime, err = s.node.WaitForClusterTime(request.Context())
+	return terms, err
 }
 
 func (s *Server) readPage(request *http.Request) (any, error) {
@@ -110,6 +113,9 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	}
 	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
+	}
+	if backupID != "" && s.node.GetTimeStatus().IsAhead {
+		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
 	return bulk.WriteBatch(s.node, batch, backupID != ""), nil
 }

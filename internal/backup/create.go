@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -106,14 +105,18 @@ type exporter struct {
 }
 
 func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
-	startedAt := time.Now().UTC()
+	clock, err := e.source.ReadClock(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	startedAt := clock.Now()
 	if err := e.source.visitPages(ctx, e.terms, e.writePage); err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{
 		ClusterID:   e.terms.ClusterID,
 		StartedAt:   startedAt,
-		FinishedAt:  time.Now().UTC(),
+		FinishedAt:  clock.Now(),
 		RecordCount: e.recordCount,
 		TokenFloor:  computeTokenFloor(max(e.terms.HighestTerm, e.highestTerm)),
 	}

@@ -51,7 +51,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 		return Report{}, err
 	}
 	defer client.Close()
-	i := importer{client: client, pattern: pattern, progress: progress, report: Report{Skipped: map[string]backup.Skipped{}}}
+	i := importer{client: client, target: target, pattern: pattern, progress: progress, report: Report{Skipped: map[string]backup.Skipped{}}}
 	loaded, err := backup.Load(ctx, target, "", i.readSource)
 	i.report.WrittenCount, i.report.ExistingCount = loaded.WrittenCount, max(loaded.ExistingCount-i.repeatedCount, 0)
 	i.report.ExpiredCount += loaded.ExpiredCount
@@ -65,6 +65,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 
 type importer struct {
 	client   redis.UniversalClient
+	target   backup.Connection
 	pattern  string
 	progress backup.Progress
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -61,7 +60,14 @@ func (i *importer) readChunk(ctx context.Context, items []*item, replyBytes int6
 		return err
 	}
 	defer i.budget.Release(replyBytes)
-	return i.runStages(ctx, items, readContents, i.readFieldExpiry)
+	// A time to live counts from before the request, so that it never grows.
+	clock, err := i.target.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	return i.runStages(ctx, items, func(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+		return readContents(ctx, pipeline, it, clock.Now().UnixMilli())
+	}, i.readFieldExpiry)
 }
 
 func (i *importer) runStage(ctx context.Context, items []*item, queueCommands stage) error {
@@ -107,9 +113,7 @@ func readType(ctx context.Context, pipeline redis.Pipeliner, it *item) func() er
 	}
 }
 
-func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
-	// The time to live counts from before the request, so that it never grows.
-	now := time.Now().UnixMilli()
+func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item, now int64) func() error {
 	commandName := "GET"
 	if it.isHash {
 		commandName = "HGETALL"
