@@ -69,6 +69,11 @@ type Config struct {
 	// 5 seconds.
 	DrainPeriod time.Duration
 
+	// GracePeriod is how long a session outlasts its node's absence. Until then the
+	// node's handles resume when it returns, and [IfToken] accepts their tokens.
+	// Use the same value on every node. If zero, it is 45 seconds.
+	GracePeriod time.Duration
+
 	// MaxMemoryBytes caps the memory for the records that the node owns. Near
 	// the cap it releases records without a handle, and at the cap Acquire
 	// fails with [ErrUnavailable]. If zero, it is 1 GiB.
@@ -100,6 +105,7 @@ func (c Config) Validate() error {
 		checkNotNegative("MaxMemoryBytes", c.MaxMemoryBytes),
 		checkNotNegative("Timeout", c.Timeout),
 		checkNotNegative("DrainPeriod", c.DrainPeriod),
+		checkNotNegative("GracePeriod", c.GracePeriod),
 		checkNotNegative("IdleRelease", c.IdleRelease),
 	}
 	if c.ListenAddress != "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -11,9 +12,10 @@ import (
 // Handle is the exclusive claim of one session on a record. It keeps the
 // record on its node, and is safe for concurrent use.
 //
-// A handle never takes its record back. After Release, after any later
-// [Node.Acquire] of the key on any node, and after its node leaves the cluster,
-// its operations fail with [ErrFenced].
+// A handle outlasts a pause, a partition and the expulsion of its node: its
+// operations wait, and then continue under the same token. It never takes its
+// record back from a later [Node.Acquire]. Once it has ended, for one of the
+// reasons of [LossReason], its operations fail with [ErrFenced].
 type Handle struct {
 	target
 }
@@ -29,7 +31,7 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 
 // AcquireAndApply is [Node.Acquire] followed by changes, as one atomic step. It
 // also returns the record as it was before the changes. It takes one commit,
-// where an Acquire with a generation and a write take two.
+// where an Acquire and a write take two.
 //
 // If a change fails, none is applied and there is no handle, but earlier handles
 // are fenced. After [ErrOutcomeUnknown], all of the changes may have been applied.
@@ -52,8 +54,8 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
 	request.Action, request.Key = ownership.Acquire, key
-	for _, option := range options {
-		request.Generation = option.generation
+	if err := applyAcquireOptions(request, options); err != nil {
+		return nil, err
 	}
 	if err := n.internal.Execute(ctx, request); err != nil {
 		return nil, err
@@ -73,17 +75,51 @@ func (h *Handle) Key() string { return h.key }
 // Pass it to other systems so that they can reject a former holder too.
 func (h *Handle) Token() uint64 { return h.handle.Token() }
 
-// Lost returns a channel that is closed once the handle is fenced or released.
-// On a node that is cut off, the notice can come late. Safety does not depend
-// on it: the handle's operations stop succeeding at the takeover.
+// Lost returns a channel that is closed once the handle has ended. On a node that
+// is cut off, the notice can come late. Safety does not depend on it: the handle's
+// operations stop succeeding at the takeover.
 func (h *Handle) Lost() <-chan struct{} { return h.handle.Lost() }
 
-// Release ends the claim, so that the record can move freely and its idle
-// expiry starts. Releasing a lost handle does nothing and returns nil.
+// LossReason returns why the handle has ended, or [NotLost].
+func (h *Handle) LossReason() LossReason { return LossReason(h.handle.LossReason()) }
+
+// LossReason says why a handle has ended.
+type LossReason uint8
+
+// The reasons for the end of a handle.
+const (
+	// NotLost means that the handle has not ended.
+	NotLost = LossReason(ownership.NotLost)
+	// LostByTakeover follows a later acquire of the key, on any node.
+	LostByTakeover = LossReason(ownership.TakenOver)
+	// LostByRelease follows [Handle.Release].
+	LostByRelease = LossReason(ownership.Released)
+	// LostByDrain follows [Node.Drain].
+	LostByDrain = LossReason(ownership.Drained)
+	// LostByClose follows [Node.Close].
+	LostByClose = LossReason(ownership.Closed)
+	// LostByExpiry means that the node was out of the cluster for longer than
+	// [Config.GracePeriod] or the record's idle timeout.
+	LostByExpiry = LossReason(ownership.Expired)
+)
+
+// String returns "none", "takeover", "release", "drain", "close" or "expiry".
+func (r LossReason) String() string { return ownership.LossReason(r).String() }
+
+// Release ends the handle and its token, so that the record can move freely and
+// its idle expiry starts. It runs even if ctx has already ended, as in a deferred
+// call, and then waits for up to [Config.Timeout].
+//
+// The handle ends whatever the result. After an error, [IfToken] may accept the
+// token until the grace period ends or a repeated Release succeeds. If the token
+// has been replaced or has ended, or the node is closed, Release returns nil.
 func (h *Handle) Release(ctx context.Context) error {
+	if ctx.Err() != nil {
+		ctx = context.WithoutCancel(ctx)
+	}
 	request := ownership.Request{Action: ownership.Release, Key: h.key, Token: h.Token()}
 	err := h.node.internal.Execute(ctx, &request)
-	if errors.Is(err, ErrFenced) {
+	if errors.Is(err, ErrFenced) || core.IsClosedError(err) {
 		return nil
 	}
 	return err

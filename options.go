@@ -1,6 +1,11 @@
 package roamkv
 
-import "cmp"
+import (
+	"cmp"
+	"errors"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
 
 // Option modifies one operation on a record.
 type Option struct {
@@ -36,7 +41,9 @@ func mergeOptions(options []Option) (merged Option) {
 
 // AcquireOption modifies [Node.Acquire] and [Node.AcquireAndApply].
 type AcquireOption struct {
-	generation uint64
+	generation           uint64
+	hasToken, hasAttempt bool
+	condition            ownership.Condition
 }
 
 // WithGeneration makes Acquire fail with [ErrStaleGeneration] if the record
@@ -44,3 +51,43 @@ type AcquireOption struct {
 // connection of the device, so that a delayed older reconnect cannot take the
 // session from a newer one. Zero means no generation.
 func WithGeneration(generation uint64) AcquireOption { return AcquireOption{generation: generation} }
+
+// IfToken makes Acquire fail with [ErrFenced] unless token is the record's latest
+// and has not ended. The current holder is then undisturbed. Use it to continue a
+// session on another node without taking it from a device that has reconnected.
+//
+// A token outlasts a crash, Drain or Close of its node by [Config.GracePeriod].
+// After [ErrOutcomeUnknown] it may have been replaced; see [WithAttempt].
+func IfToken(token uint64) AcquireOption {
+	return AcquireOption{hasToken: true, condition: ownership.Condition{Token: token}}
+}
+
+// WithAttempt makes an Acquire with [IfToken] safe to retry, on any node. A retry
+// with the same token and clientID and a higher attemptNumber replaces the handle
+// of an earlier attempt, and a delayed earlier attempt fails. clientID names the
+// caller in 1 to 128 bytes.
+func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
+	return AcquireOption{hasAttempt: true, condition: ownership.Condition{ClientID: clientID, Attempt: attemptNumber}}
+}
+
+var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")
+
+func applyAcquireOptions(request *ownership.Request, options []AcquireOption) error {
+	condition, hasAttempt := &request.Condition, false
+	for _, option := range options {
+		switch {
+		case option.hasToken && option.condition.Token == 0:
+			return ownership.ErrZeroToken
+		case option.hasToken:
+			condition.Token = option.condition.Token
+		case option.hasAttempt:
+			condition.ClientID, condition.Attempt, hasAttempt = option.condition.ClientID, option.condition.Attempt, true
+		default:
+			request.Generation = option.generation
+		}
+	}
+	if hasAttempt && (condition.Token == 0 || condition.ClientID == "") {
+		return errInvalidAttempt
+	}
+	return nil
+}

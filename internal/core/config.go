@@ -23,8 +23,6 @@ type Config struct {
 	MaxDeferredBytes int
 	// DeferTimeout is how long such a frame waits before it is dropped.
 	DeferTimeout time.Duration
-	// MaxWaitingRequests limits the requests that wait for the node to join.
-	MaxWaitingRequests int
 
 	// PingInterval is the time between checks of the peers that owe an answer.
 	// It and the two timeouts below apply once for every 125 members.
@@ -46,7 +44,6 @@ func DefaultConfig() Config {
 		Ownership:           ownership.DefaultConfig(),
 		MaxDeferredBytes:    32 << 20,
 		DeferTimeout:        time.Second,
-		MaxWaitingRequests:  1 << 16,
 		PingInterval:        250 * time.Millisecond,
 		PeerTimeout:         1500 * time.Millisecond,
 		FirstContactTimeout: 10 * time.Second,
@@ -58,9 +55,9 @@ func (c *Config) validate() error {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	if c.MaxDeferredBytes <= 0 || c.MaxWaitingRequests <= 0 || c.DeferTimeout <= 0 {
-		return fmt.Errorf("MaxDeferredBytes is %d, MaxWaitingRequests %d and DeferTimeout %v, expected positive values",
-			c.MaxDeferredBytes, c.MaxWaitingRequests, c.DeferTimeout)
+	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
+		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
+			c.MaxDeferredBytes, c.DeferTimeout)
 	}
 	if c.PingInterval <= 0 || c.PeerTimeout < c.PingInterval || c.FirstContactTimeout < c.PeerTimeout {
 		return fmt.Errorf("PingInterval is %v, PeerTimeout %v and FirstContactTimeout %v, expected positive values in ascending order",

@@ -53,9 +53,8 @@ func (n *testNode) Replace(entries ...[]byte) error {
 	return nil
 }
 
-func newTestNode(t testing.TB, maxWaitingRequests int) *testNode {
+func newTestNode(t testing.TB) *testNode {
 	config := DefaultConfig()
-	config.MaxWaitingRequests = maxWaitingRequests
 	identity := &config.Membership
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = "node", "zone", testAddress, "test"
 	identity.Random = rand.New(rand.NewPCG(1, 2))
@@ -114,19 +113,18 @@ func newIncrement() *ownership.Request {
 }
 
 func TestRequestsWaitForMembership(t *testing.T) {
-	n := newTestNode(t, 4)
-	first, second, cancelled, expired, excess := newIncrement(), newIncrement(), newIncrement(), newIncrement(), newIncrement()
+	n := newTestNode(t)
+	first, second, cancelled, expired := newIncrement(), newIncrement(), newIncrement(), newIncrement()
 	expired.Timeout = time.Millisecond
 	n.submit(first)
 	isDone := n.submit(second)
 	n.submit(cancelled)
 	n.submit(expired)
-	require.True(t, n.submit(excess).Load())
 	n.Cancel(cancelled)
 	require.Equal(t, 3, n.Stats().WaitingRequests)
 
 	n.runUntil(t, isDone.Load)
-	for _, request := range []*ownership.Request{cancelled, expired, excess} {
+	for _, request := range []*ownership.Request{cancelled, expired} {
 		require.ErrorIs(t, request.Err, ownership.ErrUnavailable)
 	}
 	require.EqualValues(t, 1, first.Results[0].Number)
@@ -134,7 +132,7 @@ func TestRequestsWaitForMembership(t *testing.T) {
 }
 
 func TestTokenOutsideMembership(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	plain, retried := newIncrement(), newIncrement()
 	plain.Token, retried.Token, retried.RequestID = 7, 7, "id"
 	require.True(t, n.submit(plain).Load())
@@ -143,7 +141,7 @@ func TestTokenOutsideMembership(t *testing.T) {
 }
 
 func TestCloseEndsRequestsAndHandles(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	acquire := &ownership.Request{Action: ownership.Acquire, Key: "key"}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.runUntil(t, n.IsReady)
@@ -163,7 +161,7 @@ func TestCloseEndsRequestsAndHandles(t *testing.T) {
 }
 
 func TestFramesOfOtherIncarnationsAreRejected(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	self, epoch := uint64(n.Self()), n.Map().Epoch
 	for _, header := range []wire.Header{{From: self + 1, To: self, Epoch: epoch}, {From: self, To: self + 1, Epoch: epoch}} {
@@ -173,7 +171,7 @@ func TestFramesOfOtherIncarnationsAreRejected(t *testing.T) {
 }
 
 func TestDeferredFramesAreBoundedAndExpire(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	frame := wire.AppendFrame(nil, wire.Header{From: 9, To: uint64(n.Self()), Epoch: 1000}, &replication.LoadRequest{})
 	n.gate.maxBytes = 2 * (len(frame) + deferredFrameOverhead)
@@ -188,7 +186,7 @@ func TestDeferredFramesAreBoundedAndExpire(t *testing.T) {
 }
 
 func TestDataPathIgnoresBlockedMembership(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	n.control.mutex.Lock()
 	defer n.control.mutex.Unlock()
@@ -204,7 +202,7 @@ func TestDataPathIgnoresBlockedMembership(t *testing.T) {
 }
 
 func TestMembershipIgnoresBlockedDataPath(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.owner.mutex.Lock()
 	defer n.owner.mutex.Unlock()
 	n.voter.mutex.Lock()
@@ -219,7 +217,7 @@ func TestMembershipIgnoresBlockedDataPath(t *testing.T) {
 
 func TestConcurrentUse(t *testing.T) {
 	const clientCount, requestCount = 4, 200
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	var clients sync.WaitGroup
 	errs := make(chan error, clientCount*requestCount)
@@ -275,7 +273,7 @@ func FuzzDecodeFrame(f *testing.F) {
 // Membership sets a new incarnation's lease before the data layers have closed
 // the former one.
 func TestLeaseBelongsToOneIncarnation(t *testing.T) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	require.True(t, n.hasLease(n.Self(), n.Now()))
 	n.lease.Store(&lease{n.Self() + 1, n.Now().Add(time.Hour)})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -71,7 +72,8 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 // send sends message, and a probe behind it if one is due.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
 	owner := &f.core.owner
-	receiver, frameBytes := owner.send(f.core.host, to, lane, message, to != owner.sender && lane != wire.BackgroundLane)
+	isReply := to == owner.sender || message.Kind() == ownership.KindCommitReport
+	receiver, frameBytes := owner.send(f.core.host, to, lane, message, !isReply && lane != wire.BackgroundLane)
 	if receiver == nil {
 		return
 	}

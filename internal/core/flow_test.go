@@ -12,7 +12,7 @@ import (
 
 // newProbingNode returns a ready node, which is its own only peer.
 func newProbingNode(t *testing.T) (*testNode, flowControl) {
-	n := newTestNode(t, 1)
+	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	n.deliverFrames(t)
 	return n, flowControl{n.Core}

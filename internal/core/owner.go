@@ -24,8 +24,10 @@ type ownerPlane struct {
 	isBacklogged atomic.Bool
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
-	sender  clustermap.Incarnation
-	waiting []waitingRequest
+	sender clustermap.Incarnation
+	// waiting and unverified outlast an incarnation (H6, H7).
+	waiting    waitingRequests
+	unverified ownership.UnverifiedHandles
 }
 
 func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
@@ -59,6 +61,7 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		commitLatency = owner.client.GetMeanLatency()
 	}
 	owner.isBacklogged.Store(owner.layer != nil && owner.layer.IsBacklogged())
+	owner.unverified.Expire(now)
 	c.expireWaitingRequests(now)
 	if c.isDraining.Load() {
 		c.isDrained.Store(c.checkDrained())
@@ -82,11 +85,18 @@ func (c *Core) installInOwner(next *view) {
 		return
 	}
 	if owner.layer != nil {
-		// M5: nothing of an incarnation outlives it.
+		// M5: no record of an incarnation outlives it.
 		owner.published.Store(nil)
-		owner.layer.Close()
+		for _, request := range owner.layer.Close() {
+			c.addWaitingRequest(request)
+		}
 		owner.client.Close()
 		owner.view, owner.layer, owner.client = nil, nil, nil
+	}
+	if c.isClosed.Load() {
+		owner.unverified.EndAll(ownership.Closed)
+	} else if c.isDraining.Load() {
+		owner.unverified.EndAll(ownership.Drained)
 	}
 	if next.self != 0 {
 		c.startOwner(next)
@@ -98,7 +108,8 @@ func (c *Core) startOwner(first *view) {
 	owner := &c.owner
 	owner.view = first
 	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c}})
-	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, &ownershipHost{c.host, flowControl{c}, first.self}, owner.client)
+	host := &ownershipHost{c.host, flowControl{c}, first.self}
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.unverified)
 	owner.client.SetListener(owner.layer)
 	if c.isDraining.Load() {
 		owner.layer.Drain(0)

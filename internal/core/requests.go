@@ -1,8 +1,8 @@
 package core
 
 import (
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -11,17 +11,16 @@ import (
 	"github.com/roamkv/roamkv/internal/replication"
 )
 
+// IsClosedError reports whether a request failed because the node is closed.
+func IsClosedError(err error) bool { return errors.Is(err, errClosed) }
+
 var (
 	errClosed    = fmt.Errorf("%w: the node is closed", ownership.ErrUnavailable)
 	errDrained   = fmt.Errorf("%w: the node has left the cluster", ownership.ErrUnavailable)
 	errNotMember = fmt.Errorf("%w: the node is not a member of the cluster", ownership.ErrUnavailable)
-)
 
-// waitingRequest was submitted while the node was not a member, or before the end of a restore.
-type waitingRequest struct {
-	request  *ownership.Request
-	deadline time.Duration
-}
+	errReleaseIncomplete = fmt.Errorf("%w: the handle has ended, but the node is not a member and could not end its token", ownership.ErrOutcomeUnknown)
+)
 
 // Submit starts request. While the node is not a member, the request waits up
 // to its timeout, and its Timeout field is then reduced by the wait.
@@ -38,19 +37,46 @@ func (c *Core) submitLocked(request *ownership.Request) {
 		owner.layer.Submit(request)
 	case owner.layer != nil && request.IsRestore:
 		failRequest(request, errRestoreEnded)
-	case request.Action == ownership.Release || request.Token != 0 && request.RequestID == "":
-		// Handles end with their incarnation (M5). A request with an id may have
-		// run before that, which only the record's owner can tell (O13).
+	case owner.isFenced(request):
 		failRequest(request, ownership.ErrFenced)
 	case c.isClosed.Load():
 		failRequest(request, errClosed)
 	case c.isDraining.Load():
 		failRequest(request, errDrained)
-	case len(owner.waiting) >= c.config.MaxWaitingRequests:
-		failRequest(request, owner.getWaitError())
 	default:
-		timeout := c.config.Ownership.GetTimeout(request)
-		owner.waiting = append(owner.waiting, waitingRequest{request, c.host.Now().Monotonic + timeout})
+		c.addWaitingRequest(request)
+	}
+}
+
+// isFenced decides for a node that has no current handles. A request with an id
+// may have run before its handle ended, which only the record's owner can tell (O13).
+func (p *ownerPlane) isFenced(request *ownership.Request) bool {
+	return request.Action == ownership.Execute && request.Token != 0 && request.RequestID == "" &&
+		!p.unverified.Contains(request.Key, request.Token)
+}
+
+func (c *Core) addWaitingRequest(request *ownership.Request) {
+	c.owner.waiting.add(request, c.host.Now().Monotonic+c.config.Ownership.GetTimeout(request))
+}
+
+// failWaitingRequest fails a request that can wait no longer. A release still ends its handle (H10).
+func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
+	if request.Action == ownership.Release && p.unverified.End(request.Key, request.Token, ownership.Released) {
+		failRequest(request, errReleaseIncomplete)
+		return
+	}
+	failRequest(request, p.getWaitError())
+}
+
+// Detach ends a handle at once, and leaves its token valid for the grace period (H9).
+func (c *Core) Detach(key string, token uint64) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.layer != nil {
+		owner.layer.Detach(key, token)
+	} else {
+		owner.unverified.End(key, token, ownership.Released)
 	}
 }
 
@@ -59,31 +85,23 @@ func (c *Core) Cancel(request *ownership.Request) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	index := slices.IndexFunc(owner.waiting, func(waiting waitingRequest) bool { return waiting.request == request })
-	if index >= 0 {
-		owner.waiting = slices.Delete(owner.waiting, index, index+1)
-		failRequest(request, owner.getWaitError())
+	if owner.waiting.remove(request) {
+		owner.failWaitingRequest(request)
 	} else if owner.layer != nil {
 		owner.layer.Cancel(request)
 	}
 }
 
 func (c *Core) expireWaitingRequests(now time.Duration) {
-	c.owner.waiting = slices.DeleteFunc(c.owner.waiting, func(waiting waitingRequest) bool {
-		if now < waiting.deadline {
-			return false
-		}
-		failRequest(waiting.request, c.owner.getWaitError())
-		return true
-	})
+	for request := c.owner.waiting.takeExpired(now); request != nil; request = c.owner.waiting.takeExpired(now) {
+		c.owner.failWaitingRequest(request)
+	}
 }
 
 func (c *Core) resubmitWaitingRequests() {
 	now := c.host.Now().Monotonic
 	c.expireWaitingRequests(now)
-	requests := c.owner.waiting
-	c.owner.waiting = nil
-	for _, waiting := range requests {
+	for _, waiting := range c.owner.waiting.takeAll() {
 		waiting.request.Timeout = waiting.deadline - now
 		c.submitLocked(waiting.request)
 	}

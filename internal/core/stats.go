@@ -48,10 +48,11 @@ func (c *Core) Stats() Stats {
 	c.control.mutex.Unlock()
 
 	c.owner.mutex.Lock()
-	stats.WaitingRequests = len(c.owner.waiting)
+	stats.WaitingRequests = c.owner.waiting.len()
 	if c.owner.layer != nil {
 		stats.Ownership, stats.Client = c.owner.layer.Stats(), c.owner.client.Stats()
 	}
+	stats.Ownership.UnverifiedHandles = c.owner.unverified.Len()
 	c.owner.mutex.Unlock()
 
 	c.voter.mutex.Lock()

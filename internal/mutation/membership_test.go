@@ -103,8 +103,8 @@ var membershipMutations = []mutation{
 		skipStatement("membership/member.go", "l.resetMember()"),
 	},
 	{
-		"M5 an expelled node does not end its handles", "simulator.TestExpulsionEndsHandles",
-		skipStatement("core/owner.go", "owner.layer.Close()"),
+		"M5 an expelled node does not verify its handles", "simulator.TestExpulsionEndsOnlyReplacedHandles",
+		replaceText("core/owner.go", "owner.layer.Close()", "[]*ownership.Request(nil)"),
 	},
 	{
 		"M5 a new incarnation's lease is valid for the former one", "core.TestLeaseBelongsToOneIncarnation",

@@ -17,7 +17,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O1 a replaced token still writes", "ownership.TestAcquireFencesEarlierHandle",
-		forceTrue("ownership/entry.go", "e.sequence == token"),
+		forceTrue("ownership/entry.go", "current == token"),
 	},
 	{
 		"O2 a refused transfer is accepted later", "ownership.TestRaceRefusedTransferIsDuplicated",
@@ -44,19 +44,19 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 the handle is not told", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("ownership/handle.go", "e.lost.Swap(closedChannel)", "e.lost.Swap(nil)"),
+		replaceText("ownership/handle.go", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
-		forceFalse("ownership/handover.go", "message.Generation < decodeLedger(e.metadata).Generation"),
+		replaceText("ownership/acquire.go", "message.Condition, message.Generation", "message.Condition, 0"),
 	},
 	{
 		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
-		replaceText("ownership/execute.go", "} else if isChanged {\n\t\tt.inDoubt = true", "} else if isChanged {"),
+		replaceText("ownership/acquire.go", "t.inDoubt = isChanged", "t.inDoubt = false && isChanged"),
 	},
 	{
 		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
-		forceFalse("ownership/execute.go", "request.hasFailedOperation()"),
+		forceFalse("ownership/acquire.go", "request.hasFailedOperation()"),
 	},
 	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
@@ -220,12 +220,12 @@ var ownershipMutations = []mutation{
 		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
 		slices.Concat(
 			replaceText("ownership/damping.go", "|| e.isHeld() {", "{"),
-			forceFalse("ownership/handover.go", "e.hasCurrentHandle.Load()"),
+			forceFalse("ownership/acquire.go", "e.handle != nil"),
 		),
 	},
 	{
 		"O12 an offer stands after the record gets a handle", "ownership.TestRaceMoveFollowsAcquire",
-		replaceText("ownership/handover.go", "if message.Purpose == purposeMove {", "if false {"),
+		replaceText("ownership/acquire.go", "if message.Purpose == purposeMove {", "if false {"),
 	},
 	{
 		"O12 a contended record moves freely", "ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools",

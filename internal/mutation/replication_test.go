@@ -116,8 +116,8 @@ var replicationMutations = []mutation{
 		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(w.latest.record, true)"),
 	},
 	{
-		"R3 a write that was sent is reported as rejected", "ownership.TestCloseEndsHandlesAndClassifiesRequests",
-		replaceText("ownership/task.go", "if t.inDoubt {", "if false {"),
+		"R3 a write that was sent is reported as rejected", "ownership.TestCloseKeepsHandlesAndReturnsUnappliedRequests",
+		replaceText("ownership/task.go", "if t.inDoubt || t.hasEndedHandle {", "if false {"),
 	},
 	{
 		"R4 one voter is a read quorum", "replication.TestLoadReturnsHighestVersionOfReadQuorum",

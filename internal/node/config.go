@@ -21,6 +21,7 @@ type Config struct {
 	Join                            []string
 	Logger                          *slog.Logger
 	Timeout, DrainPeriod            time.Duration
+	GracePeriod                     time.Duration
 	MaxMemoryBytes                  int64
 	IdleRelease                     time.Duration
 	MaxKeyBytes, MaxRecordBytes     int
@@ -40,6 +41,7 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	ownership := &config.Ownership
 	ownership.RequestTimeout = min(cmp.Or(c.Timeout, ownership.RequestTimeout), maxDuration)
 	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
+	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
 	ownership.MaxKeyBytes = cmp.Or(c.MaxKeyBytes, ownership.MaxKeyBytes)
 	ownership.MaxRecordBytes = cmp.Or(c.MaxRecordBytes, ownership.MaxRecordBytes)

@@ -30,6 +30,10 @@ func (n *Node) Submit(request *ownership.Request) { n.postCommand(command{reques
 // Cancel completes a request now if the core has begun it and not completed it.
 func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
 
+// Detach ends a handle at once, and leaves its token valid for the grace period.
+// Like Submit, it needs a Flush.
+func (n *Node) Detach(key string, token uint64) { n.core.Detach(key, token) }
+
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
 	done   wakeup.Signal
@@ -54,7 +58,8 @@ func (c *completion) finishStep() {
 // request.Done and request.Unordered, and request.Timeout if ctx has a deadline.
 // If ctx ends first, the error also matches ctx.Err().
 func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
-	if err := ctx.Err(); err != nil {
+	// A release that fails still ends its handle, so it is always submitted.
+	if err := ctx.Err(); err != nil && request.Action != ownership.Release {
 		return WrapUnavailable(err)
 	}
 	startedAt := n.clock.getElapsed()

@@ -129,6 +129,8 @@ func hasLocalOperation(jobs []job) bool {
 func (l *Layer) admitWaitingWork() {
 	a := &l.admission
 	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
+	l.advanceResumes()
+	l.startWaitingHints()
 	for _, q := range [...]*admissionQueue[*origin]{&a.local, &a.acquires, &a.forwards} {
 		q.startWaiting(
 			func(o *origin) bool { return o.waitsIn == q && o.dropCompletedTasks() },
@@ -184,4 +186,6 @@ func (l *Layer) expireSlots() {
 	for _, w := range [...]*window{&a.local.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
 		w.expireSlots(l.now.Monotonic, &l.config)
 	}
+	l.resumeSweep.expireSlots(l.now.Monotonic, &l.config)
+	l.hints.expireSlots(l.now.Monotonic, &l.config)
 }

@@ -40,7 +40,7 @@ func TestRaceReadFollowsRequestThatQuorumAccepted(t *testing.T) {
 			c := newTestCluster(t)
 			c.execute(nodeA, record.Set("first", 0))
 			former := c.nodes[nodeA]
-			former.hasLease = false
+			former.hasLease = !operation.IsReadOnly()
 			early := c.submit(nodeA, makeRequest(operation))
 			pending := former.findEntry(testKey).work
 			c.expel(nodeA)

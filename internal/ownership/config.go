@@ -41,6 +41,16 @@ type Config struct {
 	// AuditInterval is the time in which a home audits all its entries (O11).
 	AuditInterval time.Duration
 
+	// GracePeriod is how long a detached token stays valid (H9), and how long a
+	// handle may stay unverified (H6).
+	GracePeriod time.Duration
+	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
+	HintDelay time.Duration
+	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
+	// MaxHints the hints.
+	MaxSweepResumes int
+	MaxHints        int
+
 	// RetryWindow is how long a record remembers a client's request id, and
 	// BatchWindow how long it remembers a forwarded batch (O13).
 	RetryWindow time.Duration
@@ -107,6 +117,11 @@ func DefaultConfig() Config {
 		HandoverTimeout:   2 * time.Second,
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
+
+		GracePeriod:     45 * time.Second,
+		HintDelay:       5 * time.Second,
+		MaxSweepResumes: 128,
+		MaxHints:        128,
 
 		RetryWindow:            40 * time.Second,
 		BatchWindow:            10 * time.Second,

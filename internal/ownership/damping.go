@@ -13,6 +13,7 @@ import (
 type contention struct {
 	// refusedSequence is the highest transfer that the node has refused (O2).
 	refusedSequence uint64
+	refusal         refusal
 	recentMoves     uint32
 
 	// These describe the present hold time. callCounts is nil until the first relay.
@@ -108,5 +109,5 @@ func (e *entry) countMove(reason purpose) uint32 {
 
 // isHeld reports whether e has a handle or is about to get one.
 func (e *entry) isHeld() bool {
-	return e.hasCurrentHandle.Load() || e.work != nil && e.work.hasAcquirer()
+	return e.handle != nil || e.work != nil && e.work.hasAcquirer()
 }

@@ -11,10 +11,12 @@ type drain struct {
 }
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
-// devices reconnect elsewhere, and then releases the records.
+// devices reconnect elsewhere, and then releases the records. Their tokens are only
+// detached (H9).
 func (l *Layer) Drain(period time.Duration) {
 	if l.begin() && l.drain == nil {
 		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
+		l.unverified.EndAll(Drained)
 	}
 }
 
@@ -39,9 +41,10 @@ func (l *Layer) tickDrain() {
 	}
 	// A record stays until the period ends, because a handover costs its next
 	// owner less than a load.
-	const maxReleasesPerTick = 1024
+	const maxVisitsPerTick = 1024
+	visitCount := 0
 	var released []claim
-	for index := len(l.entrySet) - 1; index >= 0 && len(released) < maxReleasesPerTick; index-- {
+	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
 		if remaining > 0 && l.stats.Handles <= keptCount {
 			break
 		}
@@ -49,7 +52,8 @@ func (l *Layer) tickDrain() {
 		if !e.isServing() || e.work != nil && e.work.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
-		l.revokeHandle(e)
+		visitCount++
+		l.revokeHandle(e, Drained)
 		l.runJob(e, job{})
 		if remaining > 0 {
 			continue

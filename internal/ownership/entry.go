@@ -13,19 +13,19 @@ import (
 // There is one for each connected device, so what only a busy record needs is
 // in work. It fills the allocator's size class of 160 bytes.
 type entry struct {
-	// A local read needs only the first five fields, so they are adjacent.
+	// A local read needs only the first four fields, so they are adjacent.
 	layer *Layer
 	// readable is the committed record, which is visible while the node serves it.
 	readable readableRecord
-	sequence uint64
-	// hasCurrentHandle is set from the end of an acquire until its handle ends.
-	hasCurrentHandle atomic.Bool
+	// token is that of handle, or 0.
+	token atomic.Uint64
 	// useCount counts operations. The sweeper notes it at each visit.
 	useCount atomic.Uint32
 
 	setIndex
 	partition clustermap.PartitionID
 	key       string
+	sequence  uint64
 	work      *work
 	// version, deadline, holder and metadata are the rest of the committed copy.
 	// They are zero until a load has been written back.
@@ -34,9 +34,8 @@ type entry struct {
 	holder   uint64
 	metadata string
 
-	// lost is nil until someone asks for the channel or the handle ends.
-	lost   atomic.Pointer[chan struct{}]
-	onLost func()
+	// handle is the current handle, from the commit of its acquire or resume.
+	handle *Handle
 
 	// contention is nil unless other nodes compete for the record.
 	contention *contention
@@ -63,7 +62,7 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 func (l *Layer) removeEntry(e *entry) {
 	l.ownedBytes -= e.estimateSize()
 	e.readable.clear()
-	l.revokeHandle(e)
+	l.suspendHandle(e)
 	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
@@ -101,7 +100,8 @@ func (e *entry) hasCommitted() bool { return e.version != versioned.Version{} }
 func (e *entry) isServing() bool { return e.work == nil || !e.work.isLeaving }
 
 func (e *entry) hasHandle(token uint64) bool {
-	return e.sequence == token && e.hasCurrentHandle.Load()
+	current := e.token.Load()
+	return current != 0 && current == token
 }
 
 func (l *Layer) findEntry(key string) *entry { return l.entries.find(key) }

@@ -20,38 +20,20 @@ func (l *Layer) executeJob(e *entry, j job) {
 		}
 	case j.task != nil:
 		j.err = l.executeTask(w, j.task)
-		if j.task.request.Action != Execute {
-			l.applyExpiry(w)
-		}
 	}
 	l.awaitCommit(e, j)
 }
 
 func (l *Layer) makeContext(w *work) record.Context {
-	return record.Context{Now: l.addMilliseconds(0), Version: w.getNextVersion(), Held: w.entry.isHeld(), MaxBytes: l.config.MaxRecordBytes}
-}
-
-// applyExpiry makes what has expired a change like any other. It also tells the
-// voters which node postpones an idle expiry, so that they notice its death.
-func (l *Layer) applyExpiry(w *work) {
-	if next, isChanged := record.Expire(w.latest.record, l.makeContext(w)); isChanged {
-		l.setRecord(w, next)
-	} else if w.latest.holder != l.findHolder(w) {
-		l.setRecord(w, w.latest.record)
+	return record.Context{
+		Now: l.addMilliseconds(0), Version: w.getNextVersion(), MaxBytes: l.config.MaxRecordBytes,
+		Held: isAttached(w.latest.holder), HasSession: w.latest.holder != 0,
 	}
 }
 
 func (l *Layer) setRecord(w *work, next record.Record) {
 	w.latest.record = next
-	w.latest.holder = l.findHolder(w)
 	w.markChanged()
-}
-
-func (l *Layer) findHolder(w *work) uint64 {
-	if w.latest.record.IdleTimeout() != 0 && w.entry.isHeld() {
-		return uint64(l.self)
-	}
-	return 0
 }
 
 // executeTask runs a local request, and returns its error.
@@ -68,13 +50,15 @@ func (l *Layer) executeTask(w *work, t *task) error {
 		return l.decodeOutcome(encoded, request)
 	case fenced:
 		return newFencedError(request)
-	case request.Action == Release:
-		l.revokeHandle(w.entry)
+	case request.Action == Release && l.releaseToken(w, request.Token):
+		t.inDoubt = true
 		return nil
+	case request.Action == Release:
+		return newFencedError(request)
 	}
 	w.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	next, isChanged, result := l.applyOperations(w, request.Operations, request.Results)
+	next, isChanged, result := l.applyOperations(w, l.makeContext(w), request.Operations, request.Results)
 	if isChanged {
 		t.inDoubt = true
 		l.setRecord(w, next)
@@ -82,48 +66,14 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	return l.convertStatus(result, request)
 }
 
-// executeAcquire puts the generation and the operations of an acquire into one
-// write, which after a load is also the write-back (R4).
-func (l *Layer) executeAcquire(w *work, t *task) error {
-	request := t.request
-	if err := w.raiseGeneration(request); err != nil {
-		return err
-	}
-	next, isChanged, result := l.applyOperations(w, request.Operations, request.Results)
-	if result != statusApplied || request.hasFailedOperation() {
-		w.acquirer = nil
-	} else if isChanged {
-		t.inDoubt = true
-		l.setRecord(w, next)
-	}
-	return l.convertStatus(result, request)
-}
-
-// raiseGeneration checks and records the generation. The previous owner has
-// checked it too, unless the record was loaded.
-func (w *work) raiseGeneration(request *Request) error {
-	if request.Generation == 0 {
-		return nil
-	}
-	switch g := w.latest.getLedger(); {
-	case request.Generation < g.Generation:
-		w.acquirer = nil
-		return newStaleGenerationError(request)
-	case request.Generation > g.Generation:
-		g.Generation = request.Generation
-		w.markChanged()
-	}
-	return nil
-}
-
 // applyOperations computes the next record without installing it.
-func (l *Layer) applyOperations(w *work, operations []record.Operation, results []record.Result) (record.Record, bool, status) {
+func (l *Layer) applyOperations(w *work, context record.Context, operations []record.Operation, results []record.Result) (record.Record, bool, status) {
 	if l.hasPrematureExpiry(operations) {
 		return "", false, statusTimeAhead
 	}
 	const fixedCostBytes = 512
 	w.processedBytes += len(operations) * (fixedCostBytes + len(w.latest.record))
-	next, isChanged := record.Apply(w.latest.record, operations, l.makeContext(w), results)
+	next, isChanged := record.Apply(w.latest.record, operations, context, results)
 	if len(next) > len(w.latest.record) && l.isMemoryFull() {
 		l.stats.Refusals++
 		return "", false, statusMemoryFull
@@ -161,9 +111,9 @@ func (l *Layer) executeCall(w *work, c *call) string {
 
 func (l *Layer) runCall(w *work, c *call) (string, status) {
 	result := statusFenced
-	if !c.Fenced {
+	if !c.Fenced && (c.ReleasedToken == 0 || l.releaseToken(w, c.ReleasedToken)) {
 		results := make([]record.Result, len(c.Operations))
-		next, isChanged, applied := l.applyOperations(w, c.Operations, results)
+		next, isChanged, applied := l.applyOperations(w, l.makeContext(w), c.Operations, results)
 		if result = applied; result == statusApplied && measureResults(results) > maxResultBytes {
 			result = statusResultTooLarge
 		}
@@ -205,7 +155,12 @@ func (l *Layer) executeBatch(w *work, j *job) bool {
 	case otherBytes >= l.config.MaxBatchReceiptBytes:
 		refusal.Verdict = verdictOverloaded
 	default:
+		version := w.latest.version
 		j.outcomes = l.executeCalls(w, forwarded.Calls)
+		if forwarded.Calls[0].ReleasedToken != 0 && w.latest.version == version {
+			// A token never becomes valid again, so a repeat is refused too.
+			return true
+		}
 		if receipt == nil {
 			g.Batches = append(g.Batches, batchReceipt{Origin: origin})
 			receipt = &g.Batches[len(g.Batches)-1]

@@ -31,6 +31,9 @@ func (l *Layer) startForward(o *origin) {
 		}
 		request := t.request
 		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0}
+		if request.Action == Release {
+			next = call{ReleasedToken: request.Token}
+		}
 		isRepeatable := next.isRepeatable()
 		size += estimateSize(next.Operations)
 		// A retried batch runs its reads again. They would then see the writes
@@ -53,7 +56,8 @@ func (l *Layer) startForward(o *origin) {
 
 // canInclude reports whether request may follow the first call of the batch.
 func (f *forward) canInclude(request *Request) bool {
-	return request.Action == Execute && request.Token == 0 && request.Turn == NoTurn && f.batch.Turn == NoTurn
+	return request.Action == Execute && request.Token == 0 && request.Turn == NoTurn &&
+		f.batch.Turn == NoTurn && f.batch.Calls[0].ReleasedToken == 0
 }
 
 func (l *Layer) sendForward(o *origin) {

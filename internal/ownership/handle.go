@@ -1,14 +1,47 @@
 package ownership
 
 import (
+	"sync/atomic"
+
 	"github.com/roamkv/roamkv/internal/record"
 )
 
-// Handle is the right to use a record under one token, until the next acquire
-// on any node. It is safe for concurrent use.
-//
-// An entry has at most one handle in its life, so the two share their memory.
-type Handle entry
+// LossReason says why a handle has ended. Its values are stored.
+type LossReason uint8
+
+// The reasons.
+const (
+	NotLost LossReason = iota
+	TakenOver
+	Released
+	Drained
+	Closed
+	// Expired means that the grace period or the idle timeout passed before a resume.
+	Expired
+)
+
+// String returns one word, which the Redis protocol uses too.
+func (r LossReason) String() string {
+	names := [...]string{"none", "takeover", "release", "drain", "close", "expiry"}
+	if int(r) >= len(names) {
+		return "unknown"
+	}
+	return names[r]
+}
+
+// Handle is the right to use a record under one token. It is current while it
+// has an entry, unverified from the end of its incarnation until it resumes (H6),
+// and finally ended. It is safe for concurrent use.
+type Handle struct {
+	// entry is nil unless the handle is current.
+	entry atomic.Pointer[entry]
+	token uint64
+	key   string
+	// lost is nil until someone asks for the channel or the handle ends.
+	lost       atomic.Pointer[chan struct{}]
+	lossReason atomic.Uint32
+	onLost     func(*Handle)
+}
 
 var closedChannel = func() *chan struct{} {
 	channel := make(chan struct{})
@@ -20,7 +53,7 @@ var closedChannel = func() *chan struct{} {
 func (h *Handle) Key() string { return h.key }
 
 // Token returns the fencing token.
-func (h *Handle) Token() uint64 { return h.sequence }
+func (h *Handle) Token() uint64 { return h.token }
 
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {
@@ -31,29 +64,79 @@ func (h *Handle) Lost() <-chan struct{} {
 	return *h.lost.Load()
 }
 
+// LossReason returns NotLost until the handle has ended.
+func (h *Handle) LossReason() LossReason { return LossReason(h.lossReason.Load()) }
+
 // Read returns the committed record if the handle is current and the node can
 // answer from memory. Otherwise the caller must submit the read.
 func (h *Handle) Read() (record.Record, bool) {
-	return h.layer.readHeldEntry((*entry)(h), h.Token())
+	if e := h.entry.Load(); e != nil {
+		return e.layer.readHeldEntry(e, h.token)
+	}
+	return "", false
 }
 
-func (l *Layer) createHandle(e *entry, request *Request) {
-	request.Handle, e.onLost = (*Handle)(e), request.OnLost
-	e.hasCurrentHandle.Store(true)
+// end tells the holder of a handle that is no longer current or unverified.
+func (h *Handle) end(reason LossReason) {
+	h.lossReason.Store(uint32(reason))
+	if channel := h.lost.Swap(closedChannel); channel != nil {
+		close(*channel)
+	}
+	if h.onLost != nil {
+		h.onLost(h)
+		h.onLost = nil
+	}
+}
+
+func (l *Layer) attachHandle(e *entry, h *Handle) {
+	e.handle = h
+	e.token.Store(h.token)
+	h.entry.Store(e)
 	l.stats.Handles++
 }
 
-// revokeHandle ends the handle of e, if it has one, and tells its holder.
-func (l *Layer) revokeHandle(e *entry) {
-	if !e.hasCurrentHandle.Swap(false) {
-		return
+// takeHandle removes the handle from e and returns it, or returns nil.
+func (l *Layer) takeHandle(e *entry) *Handle {
+	h := e.handle
+	if h != nil {
+		e.handle = nil
+		e.token.Store(0)
+		h.entry.Store(nil)
+		l.stats.Handles--
 	}
-	l.stats.Handles--
-	if channel := e.lost.Swap(closedChannel); channel != nil {
-		close(*channel)
+	return h
+}
+
+// revokeHandle ends the handle of e, if it has one.
+func (l *Layer) revokeHandle(e *entry, reason LossReason) {
+	if h := l.takeHandle(e); h != nil {
+		h.end(reason)
 	}
-	if e.onLost != nil {
-		e.onLost()
-		e.onLost = nil
+}
+
+// endLocalHandle ends the current or unverified handle that has token, and
+// reports whether there was one.
+func (l *Layer) endLocalHandle(key string, token uint64, reason LossReason) bool {
+	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+		l.revokeHandle(e, reason)
+		return true
 	}
+	return l.unverified.End(key, token, reason)
+}
+
+// Detach ends a handle at once but leaves its token valid for the grace period,
+// so that a conditional acquire can continue the session (H9). It cannot fail.
+func (l *Layer) Detach(key string, token uint64) {
+	if l.begin() && l.detachHandle(key, token) {
+		l.admitWaitingWork()
+	}
+}
+
+// detachHandle reports whether the node had the handle.
+func (l *Layer) detachHandle(key string, token uint64) bool {
+	hadHandle := l.endLocalHandle(key, token, Released)
+	if hadHandle {
+		l.hints.enqueue(key)
+	}
+	return hadHandle
 }

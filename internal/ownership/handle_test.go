@@ -121,15 +121,15 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 	}
 }
 
-func TestCloseEndsHandlesAndClassifiesRequests(t *testing.T) {
+func TestCloseKeepsHandlesAndReturnsUnappliedRequests(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	write := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
 	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))
 
-	c.nodes[nodeA].Close()
+	require.Equal(t, []*Request{&read.Request}, c.nodes[nodeA].Close())
 
-	require.True(t, isLost(handle))
+	_, isRead := handle.Read()
+	require.False(t, isRead || isLost(handle) || read.isDone)
 	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
-	require.ErrorIs(t, read.Err, ErrUnavailable)
 }

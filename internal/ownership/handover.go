@@ -24,9 +24,12 @@ func (l *Layer) handleTransfer(message *transfer) {
 
 func (l *Layer) answerTransfer(message *transfer, result transferResult) {
 	key := message.Claim.Key
-	l.host.Send(l.findPartition(key).Home, &transferAnswer{
-		Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1,
-	})
+	answered := &transferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
+	if result == transferRefused {
+		// The home awaits no earlier transfer than the last that was refused.
+		answered.Refusal = l.findEntry(key).contention.refusal
+	}
+	l.host.Send(l.findPartition(key).Home, answered)
 }
 
 // decideTransfer accepts or refuses a deferred transfer, once the node has
@@ -37,26 +40,18 @@ func (l *Layer) decideTransfer(e *entry) {
 	if w.transfer == nil || w.isLeaving || !e.hasCommitted() || w.hasAcquirer() {
 		return
 	}
-	if !l.mustRefuse(e, w.transfer) {
+	refused := l.checkTransfer(e, w.transfer)
+	if refused.Cause == notRefused {
 		l.stopServing(e)
 		return
 	}
-	l.startContention(e).refusedSequence = w.transfer.NewSequence
+	contended := l.startContention(e)
+	contended.refusedSequence, contended.refusal = w.transfer.NewSequence, refused
 	l.answerTransfer(w.transfer, transferRefused)
 	w.transfer, w.abandonAt = nil, 0
 }
 
 func (w *work) hasAcquirer() bool { return w.acquirer != nil && !w.acquirer.isDone() }
-
-func (l *Layer) mustRefuse(e *entry, message *transfer) bool {
-	if message.Purpose == purposeMove {
-		return e.hasCurrentHandle.Load() || !e.isOfferedTo(message.Attempt.Origin)
-	}
-	if message.Generation == 0 {
-		return false
-	}
-	return message.Generation < decodeLedger(e.metadata).Generation
-}
 
 // stopServing runs the jobs that the record has accepted, takes no more, and
 // ends its handle. The record leaves once its writes have committed.
@@ -68,13 +63,14 @@ func (l *Layer) stopServing(e *entry) {
 	}
 	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
-	l.revokeHandle(e)
+	l.revokeHandle(e, TakenOver)
 }
 
 // giveUpRecord hands the record over, or else releases it. If its writes have
 // not committed, the next owner must load it (O4).
 func (l *Layer) giveUpRecord(e *entry) {
 	message, committed, isIdle := e.work.transfer, e.getCommitted(), e.work.isIdle()
+	l.scheduleHint(e)
 	l.removeEntry(e)
 	switch {
 	case message == nil:

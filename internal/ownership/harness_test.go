@@ -80,8 +80,12 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 }
 
 func (c *testCluster) startNode(id clustermap.Incarnation, config Config) {
+	c.startIncarnation(id, config, new(UnverifiedHandles))
+}
+
+func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config, unverified *UnverifiedHandles) {
 	node := &testNode{cluster: c, hasLease: true}
-	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node})
+	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, unverified)
 	c.nodes[id] = node
 }
 

@@ -207,7 +207,7 @@ func (h *home) serveLookup(d *directory, request waitingLookup) {
 	default:
 		pending := &pendingTransfer{directory: d, owner: current.owner, message: transfer{
 			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Purpose: message.Purpose,
-			NewSequence: d.allocateSequence(), Generation: message.Generation,
+			NewSequence: d.allocateSequence(), Generation: message.Generation, Condition: message.Condition,
 		}}
 		d.getQueue(message.Key).transfer = pending
 		h.transfers.add(pending)
@@ -239,7 +239,7 @@ func (h *home) handleTransferAnswer(message *transferAnswer) {
 		return
 	}
 	if pending := d.findTransfer(message.Key); pending != nil && pending.message.NewSequence == message.NewSequence {
-		h.finishTransfer(pending, message.Result, message.Hops)
+		h.finishTransfer(pending, message.Result, message.Refusal, message.Hops)
 	}
 }
 
@@ -251,7 +251,7 @@ func (d *directory) findTransfer(key string) *pendingTransfer {
 }
 
 // finishTransfer applies the owner's answer, which was the attempt's hop number hops.
-func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, hops uint8) {
+func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, refused refusal, hops uint8) {
 	d, key, sequence := pending.directory, pending.message.Claim.Key, pending.message.NewSequence
 	received := pending.message.Attempt
 	received.Hops = hops
@@ -260,7 +260,7 @@ func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, h
 	}
 	switch result {
 	case transferRefused:
-		h.sendAnswer(received, answer{Key: key, Verdict: verdictDenied})
+		h.sendAnswer(received, answer{Key: key, Verdict: verdictDenied, Refusal: refused})
 	case transferReleased:
 		h.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
 	}
@@ -275,7 +275,7 @@ func (h *home) forgetRemovedMembers() {
 	// succeed it (O9).
 	h.transfers.visitAll(func(pending *pendingTransfer) {
 		if !h.clusterMap.IsMember(pending.owner) {
-			h.finishTransfer(pending, transferReleased, pending.message.Attempt.Hops)
+			h.finishTransfer(pending, transferReleased, refusal{}, pending.message.Attempt.Hops)
 		}
 	})
 	h.forgetUnreportedMembers()

@@ -1,6 +1,6 @@
 // Package ownership decides which node owns each record, moves records between
-// nodes and runs operations on them. It implements rules O1 to O13 of
-// docs/protocol/ownership.md, as a state machine without I/O.
+// nodes and runs operations on them. It implements the rules of ownership.md
+// and handles.md in docs/protocol, as a state machine without I/O.
 //
 // A node plays three roles:
 //
@@ -10,9 +10,12 @@
 //     transfer passes (home.go, rebuild.go, audit.go).
 //   - As an owner, it holds records in memory, runs operations on them, commits
 //     the changes and hands the records over (owner.go, execute.go, handover.go).
+//
+// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go).
 package ownership
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,13 +61,21 @@ type Layer struct {
 	visitBudget int
 
 	// Origin.
-	tasks     indexedSet[*task]
-	origins   map[string]*origin
-	originSet indexedSet[*origin]
-	locates   map[uint64]*task
-	admission admission
+	tasks      indexedSet[*task]
+	lastSerial uint64
+	origins    map[string]*origin
+	originSet  indexedSet[*origin]
+	locates    map[uint64]*task
+	admission  admission
 	// batchedEntry sends no write until all of its waiting tasks have run.
 	batchedEntry *entry
+
+	// Handles.
+	unverified  *UnverifiedHandles
+	resumeSweep admissionQueue[*unverifiedHandle]
+	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
+	resumedKeys []string
+	hints       hints
 
 	home *home
 
@@ -81,8 +92,9 @@ type Layer struct {
 	scratch         []byte
 }
 
-// New returns the layer of incarnation self, whose first map is clusterMap.
-func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator) *Layer {
+// New returns the layer of incarnation self, whose first map is clusterMap. It
+// resumes the unverified handles of earlier incarnations.
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, unverified *UnverifiedHandles) *Layer {
 	l := &Layer{
 		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
 		replicator:      replicator,
@@ -91,6 +103,8 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		locates:         map[uint64]*task{},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
+	l.unverified, l.resumeSweep.waiting, l.resumeSweep.limit = unverified, slices.Clone(unverified.queue), config.MaxSweepResumes
+	l.hints.unreported, l.hints.limit = map[string]uint64{}, config.MaxHints
 	l.home = newHome(&l.nodeState)
 	l.InstallMap(clusterMap)
 	l.sweeper.lastRunAt = l.now.Monotonic
@@ -114,7 +128,9 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *transfer:
 		l.handleTransfer(message)
 	case *handover:
-		l.handleHandover(message)
+		l.handleHandover(from, message)
+	case *commitReport:
+		l.handleCommitReport(message)
 	case *transferAnswer:
 		l.home.handleTransferAnswer(message)
 	case *relay:
@@ -191,17 +207,8 @@ func (l *Layer) Tick() {
 	l.home.auditDirectories()
 	l.sweepEntries()
 	l.tickDrain()
+	l.enqueueDueHints()
 	l.admitWaitingWork()
-}
-
-// Close ends every handle and request, because the incarnation has ended (M5).
-func (l *Layer) Close() {
-	if !l.begin() {
-		return
-	}
-	l.closed.Store(true)
-	l.tasks.visitAll(func(t *task) { l.failTask(t, "the node has left the cluster") })
-	l.entrySet.visitAll(l.removeEntry)
 }
 
 func (l *Layer) allocateID() uint64 {

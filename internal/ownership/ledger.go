@@ -21,6 +21,7 @@ type ledger struct {
 	Requests []requestReceipt
 	// Batches has the newest batch of each origin.
 	Batches []batchReceipt
+	Token   tokenState
 }
 
 // requestReceipt is the outcome of a request with a client's id.
@@ -46,6 +47,10 @@ func (g *ledger) Code(c *wire.Codec) {
 	wire.Uint(c, &g.PurgedNumber)
 	wire.Slice(c, &g.Requests, wire.Struct)
 	wire.Slice(c, &g.Batches, wire.Struct)
+	// Format 2 ends here.
+	if !c.Decoding() || c.HasInput() {
+		g.Token.Code(c)
+	}
 }
 
 func (r *requestReceipt) Code(c *wire.Codec) {

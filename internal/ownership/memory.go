@@ -83,7 +83,7 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 			return false
 		}
 	}
-	return l.now.Monotonic-e.sweptAt >= minIdleTime && l.prepareRelease(e)
+	return l.now.Monotonic-e.sweptAt >= minIdleTime && e.canRelease()
 }
 
 // EvictRecords releases those of keys that are owned, idle and without a handle,
@@ -94,22 +94,15 @@ func (l *Layer) EvictRecords(keys []string) {
 	}
 	var released []claim
 	for _, key := range keys {
-		if e := l.findEntry(key); e != nil && l.prepareRelease(e) {
+		if e := l.findEntry(key); e != nil && e.canRelease() {
 			released = append(released, l.releaseEntry(e))
 		}
 	}
 	l.sendDisowns(released...)
 }
 
-// prepareRelease reports whether e can be released now.
-func (l *Layer) prepareRelease(e *entry) bool {
-	if e.work != nil || e.isHeld() {
-		return false
-	}
-	// An idle expiry must have started before the record leaves memory.
-	l.runJob(e, job{})
-	return e.work == nil
-}
+// canRelease reports whether e has neither a handle nor work. Its token is then not attached (H9).
+func (e *entry) canRelease() bool { return e.work == nil && e.handle == nil }
 
 // releaseEntry removes an idle entry, and returns the claim to disown.
 func (l *Layer) releaseEntry(e *entry) claim {

@@ -20,6 +20,8 @@ const (
 	kindReportAck
 	kindAudit
 	kindDisown
+	// KindCommitReport answers an earlier message, so its sender expects no reply.
+	KindCommitReport
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind is
@@ -46,6 +48,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(audit)
 	case kindDisown:
 		return new(disown)
+	case KindCommitReport:
+		return new(commitReport)
 	}
 	return nil
 }
@@ -70,6 +74,7 @@ type lookup struct {
 	// Timeout is how long the origin will wait for this attempt.
 	Timeout    time.Duration
 	Generation uint64
+	Condition  Condition
 	Batch      batch
 }
 
@@ -82,6 +87,7 @@ func (m *lookup) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Term)
 	wire.Int(c, &m.Timeout)
 	wire.Uint(c, &m.Generation)
+	m.Condition.Code(c)
 	if m.Purpose == purposeForward {
 		m.Batch.Code(c)
 	}
@@ -131,6 +137,7 @@ type transfer struct {
 	Purpose     purpose
 	NewSequence uint64
 	Generation  uint64
+	Condition   Condition
 }
 
 func (*transfer) Kind() wire.Kind { return kindTransfer }
@@ -141,6 +148,7 @@ func (m *transfer) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Purpose)
 	wire.Uint(c, &m.NewSequence)
 	wire.Uint(c, &m.Generation)
+	m.Condition.Code(c)
 }
 
 // handover goes from the owner to the origin, with the committed record (O2).
@@ -177,6 +185,7 @@ type transferAnswer struct {
 	Key         string
 	NewSequence uint64
 	Result      transferResult
+	Refusal     refusal
 	Hops        uint8
 }
 
@@ -186,6 +195,7 @@ func (m *transferAnswer) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.NewSequence)
 	wire.Uint(c, &m.Result)
+	m.Refusal.Code(c)
 	wire.Uint(c, &m.Hops)
 	if m.Result > transferRefused {
 		c.Fail("transfer has result %d", m.Result)
@@ -199,16 +209,21 @@ type call struct {
 	// Fenced is set if the request's token is not current. Such a call only
 	// retrieves an earlier result of RequestID, or records the refusal.
 	Fenced bool
+	// ReleasedToken, if not 0, makes the call a release (H10), which is alone in its batch.
+	ReleasedToken uint64
 }
 
 func (m *call) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Operations, wire.Struct)
 	wire.String(c, &m.RequestID)
 	wire.Bool(c, &m.Fenced)
+	wire.Uint(c, &m.ReleasedToken)
 }
 
 // isRepeatable reports whether the call may run more than once.
-func (m *call) isRepeatable() bool { return m.RequestID == "" && isReadOnly(m.Operations) }
+func (m *call) isRepeatable() bool {
+	return m.RequestID == "" && m.ReleasedToken == 0 && isReadOnly(m.Operations)
+}
 
 // batch is the calls that an origin forwards together (O10). An origin has one
 // batch in flight for a key, and retries it unchanged.
@@ -269,7 +284,7 @@ type verdict uint8
 
 const (
 	verdictGranted    verdict = iota // load the record under Sequence (O4)
-	verdictDenied                    // the owner refused the transfer
+	verdictDenied                    // the owner refused the transfer, with Refusal
 	verdictExecuted                  // the batch ran, with Outcomes
 	verdictOffered                   // the owner offers the record (O12)
 	verdictNotOwner                  // the directory named a node without the record
@@ -283,6 +298,7 @@ type answer struct {
 	Key      string
 	Attempt  attempt
 	Verdict  verdict
+	Refusal  refusal
 	Owner    clustermap.Incarnation
 	Sequence uint64
 	Floor    int64
@@ -298,6 +314,7 @@ func (m *answer) Code(c *wire.Codec) {
 	wire.String(c, &m.Key)
 	m.Attempt.Code(c)
 	wire.Uint(c, &m.Verdict)
+	m.Refusal.Code(c)
 	wire.Uint(c, &m.Owner)
 	wire.Uint(c, &m.Sequence)
 	wire.Int(c, &m.Floor)

@@ -1,11 +1,11 @@
 package ownership
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -80,14 +80,15 @@ func (l *Layer) advanceOrigin(o *origin) {
 		o.slot.release()
 		delete(l.origins, o.key)
 		l.originSet.remove(o)
-	case l.findPartition(o.key).Home == 0:
+	case l.awaitResume(o), l.findPartition(o.key).Home == 0:
 		// Nothing is sent, so a request that times out was certainly not applied.
 		o.slot.release()
 	case o.queue[0].request.Action == Acquire:
 		if l.admitLookup(o, &l.admission.acquires) {
 			o.acquirer = o.queue[0]
-			o.acquirer.request.AttemptCount++
-			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: o.acquirer.request.Generation})
+			request := o.acquirer.request
+			request.AttemptCount++
+			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
 		}
 	case o.queue[0].request.Turn != EndTurn && !l.admitLookup(o, &l.admission.forwards):
 	case o.isOffered:
@@ -185,7 +186,7 @@ func (l *Layer) deferUntilOwned(named claim, message wire.Message) bool {
 	return o != nil
 }
 
-func (l *Layer) handleHandover(message *handover) {
+func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
 	o := l.findOutstanding(message.Key, message.Attempt.ID)
 	if o == nil || !l.isCurrentTerm(message.Key, message.Sequence) {
 		return
@@ -203,7 +204,13 @@ func (l *Layer) handleHandover(message *handover) {
 	if o.purpose == purposeAcquire {
 		o.slot.moveTo(&l.startWork(e).slot)
 	}
+	if isAttached(e.holder) {
+		l.startWork(e).previousOwner = from
+	}
 	l.acceptRecord(o, e)
+	if e.work != nil {
+		l.advanceWork(e)
+	}
 }
 
 func (l *Layer) handleAnswer(message *answer) {
@@ -261,10 +268,13 @@ func (l *Layer) handleRefusal(o *origin, message *answer) {
 	case verdictOffered:
 		o.isOffered = true
 	case verdictDenied:
-		if o.purpose != purposeAcquire {
+		switch t := o.acquirer; {
+		case o.purpose != purposeAcquire:
 			o.isDenied = true
-		} else if t := o.acquirer; !t.isDone() {
-			l.completeTask(t, newStaleGenerationError(t.request))
+		case message.Refusal.Cause == refusedWithoutLease:
+			o.refusalCount = maxImmediateRetries
+		case !t.isDone():
+			l.completeTask(t, message.Refusal.makeError(t.request))
 		}
 	case verdictBelowFloor:
 		o.floor = max(o.floor, message.Floor)
@@ -281,10 +291,6 @@ func (l *Layer) handleRefusal(o *origin, message *answer) {
 	o.timer = retryTimer{}
 	o.dissolveForward()
 	l.endAttempt(o)
-}
-
-func newStaleGenerationError(request *Request) error {
-	return fmt.Errorf("%w: the record was acquired with a generation above %d", ErrStaleGeneration, request.Generation)
 }
 
 // restartLookups retries the attempts that a new map has made void: those of

@@ -62,9 +62,15 @@ type work struct {
 	confirming  []job // waiting for confirmation confirmID
 	confirmID   uint64
 
-	// acquirer is the task that will get the entry's handle.
-	acquirer *task
-	turn     turnState
+	// acquirer is the task that will get the entry's handle. isAttaching is set once
+	// latest has its token.
+	acquirer    *task
+	isAttaching bool
+	// previousOwner, if not 0, awaits the report of the first commit (H12).
+	previousOwner clustermap.Incarnation
+	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
+	awaitsConfirmation bool
+	turn               turnState
 	// slot covers the load, write or confirmation in flight. isWaiting is set while
 	// the next one waits for it.
 	slot      slot
@@ -133,6 +139,7 @@ func (l *Layer) runJob(e *entry, j job) {
 	if j.isAcquire() {
 		w.acquirer = j.task
 	}
+	l.holdWriteWithoutLease(w, j.task)
 	if !l.canExecute(w) || !l.passesTurn(w, &j) || w.turn.holder == 0 && (len(w.queued) > 0 || l.isCommitFull(w)) {
 		w.enqueue(j)
 	} else {
@@ -152,7 +159,9 @@ func (w *work) enqueue(j job) {
 	w.queued = append(w.queued, j)
 }
 
-func (l *Layer) canExecute(w *work) bool { return !w.isLoading && l.now.IsSynchronized() }
+func (l *Layer) canExecute(w *work) bool {
+	return !w.isLoading && !w.awaitsConfirmation && l.now.IsSynchronized()
+}
 
 // isCommitFull reports whether further jobs must wait for the next write (B6).
 func (l *Layer) isCommitFull(w *work) bool {
@@ -191,6 +200,10 @@ func (l *Layer) advanceWork(e *entry) {
 	w := e.work
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
+	if w.mustDetach() && !w.isLeaving && len(w.queued) == 0 {
+		w.enqueue(job{})
+		l.runQueuedJobs(e)
+	}
 	w.awaitsTime = !l.now.IsSynchronized()
 	if w.isDirty && w.sent == nil && !w.awaitsTime && l.admitCommit(e) {
 		w.sentBuffer = l.encodeState(&w.latest)
@@ -228,7 +241,7 @@ func (l *Layer) finishJob(e *entry, j job) {
 		return
 	}
 	if j.isAcquire() && j.task == e.work.acquirer {
-		l.createHandle(e, j.task.request)
+		l.finishAcquire(e, j.task.request)
 	}
 	l.completeTask(j.task, j.err)
 }
@@ -286,6 +299,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 		return
 	}
 	l.setCommitted(w.entry, w.sent)
+	l.reportCommit(w)
 	for _, j := range w.committing {
 		l.finishJob(w.entry, j)
 	}
@@ -313,7 +327,7 @@ func (l *Layer) OnConfirmed(key string, id uint64) {
 		j.needsConfirmation = false
 		l.finishJob(w.entry, j)
 	}
-	w.confirming = nil
+	w.confirming, w.awaitsConfirmation = nil, false
 	if w.sent == nil {
 		w.slot.complete(l.now.Monotonic)
 	}

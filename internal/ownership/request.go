@@ -39,10 +39,10 @@ const (
 	Execute Action = iota
 	// Acquire moves a record to this node, fences its earlier handle and
 	// returns a new one. An acquire that fails may still have fenced. Its
-	// operations, if any, commit together with its generation. If one of them
-	// fails, none is applied and there is no handle, although Err is nil.
+	// operations, if any, commit together with its token. If one of them fails,
+	// none is applied and there is no handle, although Err is nil.
 	Acquire
-	// Release ends a handle.
+	// Release ends a token, on whichever node its record is.
 	Release
 	// Locate asks the home for a record's owner.
 	Locate
@@ -78,8 +78,10 @@ type Request struct {
 	// Generation, if not 0, makes Acquire fail if the record has been acquired
 	// with a higher one.
 	Generation uint64
+	// Condition makes Acquire fail with ErrFenced unless it holds.
+	Condition Condition
 	// OnLost, if not nil, is called like Done when the acquired handle ends.
-	OnLost func()
+	OnLost func(*Handle)
 	// ConfirmRead makes a read rely on a quorum instead of the lease.
 	ConfirmRead bool
 	// Unordered declares that the client submits nothing that must follow this
@@ -107,6 +109,10 @@ type Request struct {
 	AttemptCount int
 
 	task *task
+	// isInternal marks the layer's own requests, which end with it.
+	isInternal bool
+	// resumed is the handle that an Acquire attaches in place of a new one (H6).
+	resumed *unverifiedHandle
 }
 
 func (r *Request) hasFailedOperation() bool {

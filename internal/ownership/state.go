@@ -30,6 +30,8 @@ func (s *state) getLedger() *ledger {
 	return s.ledger
 }
 
+func (s *state) getToken() *tokenState { return &s.getLedger().Token }
+
 func decodeLedger(metadata string) *ledger {
 	decoded := new(ledger)
 	if metadata == "" {
@@ -70,7 +72,7 @@ func (l *Layer) encodeState(s *state) versioned.Copy {
 		Metadata: s.metadata,
 	}
 	if isTombstone {
-		copied.Deadline = max(s.ledger.getLastExpiry(), s.record.RetainUntil())
+		copied.Deadline = max(s.ledger.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
 		if s.ledger.Generation != 0 {
 			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))
 		}

@@ -10,10 +10,11 @@ import (
 
 // Stats is a snapshot of the layer's gauges and counters.
 type Stats struct {
-	OwnedRecords     int
-	OwnedBytes       int64
-	Handles          int
-	DirectoryEntries int
+	OwnedRecords int
+	OwnedBytes   int64
+	// Handles counts the current handles, and UnverifiedHandles those that await their resume (H6).
+	Handles, UnverifiedHandles int
+	DirectoryEntries           int
 	// RebuildingPartitions counts the directories that await reports.
 	RebuildingPartitions int
 	PendingRequests      int
@@ -39,6 +40,7 @@ type Stats struct {
 	// ImplicitMovesIn is the part of MovesIn that no acquire asked for (O12).
 	ImplicitMovesIn uint64
 	Releases        uint64
+	ResumedHandles  uint64
 	// Refusals counts the requests and lookups that exceeded a limit.
 	Refusals        uint64
 	Timeouts        uint64
@@ -92,7 +94,8 @@ type OwnedRecord struct {
 	Sequence uint64
 	// IsServing is false while the record loads or is about to leave.
 	IsServing bool
-	HasHandle bool
+	// Token is that of the current handle, or 0.
+	Token uint64
 	// Committed is zero until a load has been written back.
 	Committed versioned.Header
 }
@@ -103,7 +106,7 @@ func (l *Layer) ListOwned() []OwnedRecord {
 	for index, e := range l.entrySet {
 		_, isServing := e.readable.load()
 		owned[index] = OwnedRecord{
-			Key: e.key, Sequence: e.sequence, IsServing: isServing, HasHandle: e.hasCurrentHandle.Load(), Committed: e.getCommitted().Header,
+			Key: e.key, Sequence: e.sequence, IsServing: isServing, Token: e.token.Load(), Committed: e.getCommitted().Header,
 		}
 	}
 	return owned

@@ -11,11 +11,15 @@ import (
 type task struct {
 	setIndex
 	// request is nil once the task has completed.
-	request     *Request
+	request *Request
+	// serial rises in the order of submission.
+	serial      uint64
 	submittedAt time.Duration
 	deadline    time.Duration
 	// inDoubt is set while the request may have been applied.
 	inDoubt bool
+	// hasEndedHandle makes a release that fails a partly applied one (H10).
+	hasEndedHandle bool
 	// isSkipped is set if the task got its slot too late to begin (B3).
 	isSkipped bool
 	// locate is the outstanding lookup of a Locate, or nil.
@@ -32,12 +36,19 @@ func (l *Layer) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
+	l.dispatch(l.addTask(request))
+	l.admitWaitingWork()
+}
+
+func (l *Layer) addTask(request *Request) *task {
+	l.lastSerial++
 	count := len(request.Operations)
 	request.Results = slices.Grow(request.Results[:0], count)[:count]
-	request.task = &task{request: request, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request)}
+	request.task = &task{
+		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request),
+	}
 	l.tasks.add(request.task)
-	l.dispatch(request.task)
-	l.admitWaitingWork()
+	return request.task
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -45,12 +56,6 @@ func (l *Layer) Cancel(request *Request) {
 	if l.begin() && request.task != nil {
 		l.failTask(request.task, "the request was cancelled")
 	}
-}
-
-// ExpireRecord commits any expiry of the record that is due, wherever the
-// record is and without moving it.
-func (l *Layer) ExpireRecord(key string) {
-	l.Submit(&Request{Key: key, Unordered: true, Done: func(*Request) {}})
 }
 
 // admit checks request against the limits.
@@ -62,6 +67,8 @@ func (l *Layer) admit(request *Request) error {
 		return err
 	}
 	switch {
+	case request.Action == Release && request.Token == 0:
+		return newFencedError(request)
 	case request.Action != Acquire:
 		return nil
 	case l.drain != nil:
@@ -80,6 +87,7 @@ func (l *Layer) checkSizes(request *Request) error {
 	}{
 		{"key", len(request.Key), l.config.MaxKeyBytes},
 		{"request id", len(request.RequestID), MaxRequestIDBytes},
+		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
 		{"request", estimateSize(request.Operations), l.config.maxRequestBytes()},
 	} {
 		if limit.size > limit.max {
@@ -118,10 +126,17 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	case Locate:
 		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
 		return true
+	case Release:
+		if l.unverified.End(request.Key, request.Token, Released) {
+			t.hasEndedHandle = true
+		}
+	}
+	if l.findAwaitedHandle(t) != nil {
+		return false
 	}
 	e := l.findServingEntry(request.Key)
 	// A fenced request with an id must still get the result of its first run.
-	if isFenced(request, e) && (request.RequestID == "" || request.Action == Release) {
+	if isFenced(request, e) && request.RequestID == "" {
 		l.completeTask(t, newFencedError(request))
 		return true
 	}
@@ -133,7 +148,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 
 // isFenced reports whether request needs a handle that e, which may be nil, lacks.
 func isFenced(request *Request, e *entry) bool {
-	needsHandle := request.Token != 0 || request.Action == Release
+	needsHandle := request.Token != 0 && request.Action == Execute
 	return needsHandle && (e == nil || !e.hasHandle(request.Token))
 }
 
@@ -147,6 +162,12 @@ func (l *Layer) completeTask(t *task, err error) {
 		return
 	}
 	l.recordLatency(t)
+	request := l.removeTask(t)
+	request.Err = err
+	request.Done(request)
+}
+
+func (l *Layer) removeTask(t *task) *Request {
 	request := t.request
 	t.request, request.task = nil, nil
 	l.tasks.remove(t)
@@ -154,8 +175,7 @@ func (l *Layer) completeTask(t *task, err error) {
 		delete(l.locates, t.locate.id)
 		t.locate.slot.complete(l.now.Monotonic)
 	}
-	request.Err = err
-	request.Done(request)
+	return request
 }
 
 // failTask completes t with the error class that its progress allows (R3).
@@ -164,7 +184,11 @@ func (l *Layer) failTask(t *task, reason string) {
 		return
 	}
 	class := ErrUnavailable
-	if t.inDoubt {
+	// A release that fails must not leave its handle behind (H10).
+	if request := t.request; request.Action == Release && l.detachHandle(request.Key, request.Token) {
+		t.hasEndedHandle = true
+	}
+	if t.inDoubt || t.hasEndedHandle {
 		class = ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
 	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {

@@ -13,7 +13,7 @@ var handleCommands = []*command{
 	{name: "roam.acquire", arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
 	{name: "roam.release", arity: 3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
-	{name: "roam.lost", arity: 3, flags: isWrite, run: (*connection).runWaitForNotices},
+	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
 }
 
 // acquisition tracks a handle whose end the client must hear of, or must cause.
@@ -26,18 +26,20 @@ type acquisition struct {
 	isReplied, isLost bool
 }
 
-// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [AUTORELEASE] [PUSH] [QUEUE name]
+// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]] [AUTORELEASE] [PUSH] [QUEUE name]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
-	generation, tracked, err := parseAcquireOptions(arguments[1:])
+	options, err := parseAcquireOptions(arguments[1:])
 	if err != nil {
 		return err
 	}
+	tracked := options.tracked
 	if tracked.isPushed && !c.output.isRESP3 {
 		return replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
 	}
 	pending := c.newCall(respondToAcquire)
 	request := &pending.request
-	request.Action, request.Key, request.Generation = ownership.Acquire, strings.Clone(arguments[0]), generation
+	request.Action, request.Key = ownership.Acquire, strings.Clone(arguments[0])
+	request.Generation, request.Condition = options.generation, options.condition
 	pending.size = len(request.Key)
 	if tracked != (acquisition{}) {
 		pending.acquisition = new(tracked)
@@ -48,37 +50,64 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	return nil
 }
 
-func parseAcquireOptions(arguments []string) (generation uint64, tracked acquisition, err error) {
-	for rest := arguments; len(rest) > 0; rest = rest[1:] {
+type acquireOptions struct {
+	generation uint64
+	condition  ownership.Condition
+	tracked    acquisition
+}
+
+func parseAcquireOptions(arguments []string) (options acquireOptions, err error) {
+	for rest := arguments; len(rest) > 0 && err == nil; rest = rest[1:] {
 		switch option := strings.ToUpper(rest[0]); {
 		case option == "GENERATION" && len(rest) > 1:
 			rest = rest[1:]
 			// The node would take 0 for no generation, and skip the check.
-			if generation, err = strconv.ParseUint(rest[0], 10, 64); err != nil || generation == 0 {
-				return 0, tracked, newError("ERR generation '%s' is not a positive integer", truncateArgument(rest[0]))
-			}
+			options.generation, err = parsePositiveInteger("generation", rest[0])
+		case option == "IFTOKEN" && len(rest) > 1:
+			rest = rest[1:]
+			options.condition.Token, err = parseConditionToken(rest[0])
+		case option == "ATTEMPT" && len(rest) > 2 && rest[1] != "":
+			options.condition.ClientID, rest = strings.Clone(rest[1]), rest[2:]
+			options.condition.Attempt, err = parsePositiveInteger("attempt number", rest[0])
 		case option == "QUEUE" && len(rest) > 1:
 			rest = rest[1:]
-			if tracked.queueName, err = parseQueueName(rest[0]); err != nil {
-				return 0, tracked, err
-			}
+			options.tracked.queueName, err = parseQueueName(rest[0])
 		case option == "AUTORELEASE":
-			tracked.isAutoReleased = true
+			options.tracked.isAutoReleased = true
 		case option == "PUSH":
-			tracked.isPushed = true
+			options.tracked.isPushed = true
 		default:
-			return 0, tracked, errSyntax
+			err = errSyntax
 		}
 	}
-	return generation, tracked, nil
+	if err == nil && options.condition.ClientID != "" && options.condition.Token == 0 {
+		err = replyError("ERR the ATTEMPT option requires IFTOKEN")
+	}
+	return options, err
+}
+
+func parsePositiveInteger(name, argument string) (uint64, error) {
+	value, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil || value == 0 {
+		return 0, newError("ERR %s '%s' is not a positive integer", name, truncateArgument(argument))
+	}
+	return value, nil
+}
+
+// parseConditionToken refuses 0, which the node would take for no condition (H3).
+func parseConditionToken(argument string) (uint64, error) {
+	if argument == "0" {
+		return 0, ownership.ErrZeroToken
+	}
+	return parseToken(argument)
 }
 
 // bindOnLost returns the callback for the end of the handle. It runs under the
 // node's lock, and does not retain the connection.
-func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func() {
-	return func() {
+func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*ownership.Handle) {
+	return func(lost *ownership.Handle) {
 		if a.queueName != "" {
-			queues.addNotice(a.queueName, a.notice)
+			queues.addNotice(a.queueName, notice{key: lost.Key(), token: lost.Token(), reason: lost.LossReason()})
 		}
 		if a.isPushed || a.isAutoReleased {
 			inbox.addLost(a)
@@ -115,14 +144,12 @@ func (c *connection) handleLostHandles() {
 	}
 }
 
-// releaseHandles releases the handles that end with the connection. A release
-// that fails finds its handle already ended, or the node leaving.
+// releaseHandles ends the handles that end with the connection. Their tokens are
+// only detached, so that the client can reconnect and continue with IFTOKEN (H9).
 func (c *connection) releaseHandles() {
 	c.inbox.stopNotices()
 	for tracked := range c.autoReleased {
-		c.server.node.Submit(&ownership.Request{
-			Action: ownership.Release, Key: tracked.key, Token: tracked.token, Done: func(*ownership.Request) {},
-		})
+		c.server.node.Detach(tracked.key, tracked.token)
 		c.needsNodeFlush = true
 	}
 }

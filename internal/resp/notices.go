@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
@@ -24,8 +25,9 @@ const (
 
 // notice says that the handle with this key and token has ended.
 type notice struct {
-	key   string
-	token uint64
+	key    string
+	token  uint64
+	reason ownership.LossReason
 }
 
 // inbox is how callbacks under the node's lock reach a connection's responder.
@@ -161,7 +163,7 @@ func parseQueueName(argument string) (string, error) {
 	return strings.Clone(argument), nil
 }
 
-// runWaitForNotices runs: ROAM.LOST queue timeout-ms
+// runWaitForNotices runs: ROAM.LOST queue timeout-ms [WITHREASONS]
 func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) error {
 	name, err := parseQueueName(arguments[0])
 	if err != nil {
@@ -170,6 +172,10 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 	milliseconds, err := parseInteger(arguments[1])
 	if err != nil || milliseconds < 0 {
 		return newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(arguments[1]))
+	}
+	withReasons := len(arguments) == 3 && strings.EqualFold(arguments[2], "WITHREASONS")
+	if len(arguments) > 2 && !withReasons {
+		return errSyntax
 	}
 	timeout := maxNoticeWait
 	if milliseconds > 0 && milliseconds < timeout.Milliseconds() {
@@ -180,14 +186,18 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		taken := c.server.notices.waitForNotices(ctx, name)
-		return func(w *replyWriter) { writeNotices(w, taken) }, nil
+		return func(w *replyWriter) { writeNotices(w, taken, withReasons) }, nil
 	})
 	return nil
 }
 
-func writeNotices(w *replyWriter, notices []notice) {
+func writeNotices(w *replyWriter, notices []notice, withReasons bool) {
 	w.writeArrayHeader(len(notices))
 	for _, lost := range notices {
-		w.writeBulkArray(lost.key, formatToken(lost.token))
+		fields := []string{lost.key, formatToken(lost.token)}
+		if withReasons {
+			fields = append(fields, lost.reason.String())
+		}
+		w.writeBulkArray(fields...)
 	}
 }

@@ -39,7 +39,7 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	a.request = o.buildRequest()
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
 	if o.action == actionAcquire {
-		a.request.OnLost = a.handleLoss
+		a.request.OnLost = a.checkLoss
 	}
 	if o.process = nil; o.returnIndex == 0 && o.turn == ownership.NoTurn {
 		o.process = p
@@ -79,21 +79,6 @@ func (a *attempt) handleDone(request *ownership.Request) {
 	a.finish(a.operation.parseResult(request), nil)
 }
 
-// handleLoss asserts that a handle ends only for a cause that the API names.
-func (a *attempt) handleLoss() {
-	p, acquire := a.process, a.operation
-	if p.isDead || p.core.IsDraining() || !p.cluster.invariants.newest.IsMember(p.core.Self()) || !p.core.Map().IsMember(p.core.Self()) {
-		return
-	}
-	if token := acquire.result.token; !slices.ContainsFunc(a.history.operations[acquire.key], func(other *operation) bool {
-		isStale := other.generation != 0 && other.generation < acquire.generation
-		return other.action == actionRelease && other.token == token ||
-			other.action == actionAcquire && !isStale && (other.outcome != outcomeSucceeded || other.result.token > token)
-	}) {
-		p.cluster.fail("O12: a handle ended without a release or a later acquire: %v", acquire)
-	}
-}
-
 // abandon ends an attempt whose process has died.
 func (a *attempt) abandon() { a.finish(result{}, errProcessDied) }
 
@@ -108,6 +93,9 @@ func (a *attempt) finish(returned result, err error) {
 	} else {
 		o.result, o.err, o.outcome = returned, err, a.classify(err)
 		a.history.recordReturn(o)
+	}
+	if o.condition.Token != 0 && errors.Is(err, ownership.ErrFenced) {
+		a.history.checkRefusal(o)
 	}
 	if c.trace != nil {
 		c.tracef("return %s #%d %s: %s", a.process.node.name, o.id, o.key, o.describeOutcome())
@@ -129,8 +117,8 @@ func (a *attempt) classify(err error) outcome {
 	case !errors.Is(err, ownership.ErrOutcomeUnknown):
 		a.history.cluster.fail("%v failed with an error of no class: %v", o, err)
 	}
-	// The specification lets any handle end at any time, so an acquire or a
-	// release that returned nothing has no effect on it.
+	// The specification never requires that a token has ended, so an acquire or
+	// a release that returned nothing has no effect on it.
 	if o.action == actionRead || o.action >= actionAcquire && !o.setsValue {
 		return outcomeNotApplied
 	}

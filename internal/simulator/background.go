@@ -56,15 +56,21 @@ func (w *workload) checkScan(expected map[string]versioned.Header, listed map[st
 }
 
 // awaitExpiries asserts that records expire although no client touches them,
-// including those whose handle ended with its node.
+// and that a token stays attached only while it has a handle (H9, H10, H12).
 func (w *workload) awaitExpiries() {
 	w.waitUntil(verificationTimeout, func() error {
 		newest := w.invariants.newest
 		for _, k := range w.keys {
 			id := newest.HashKey(k.name)
 			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(seat clustermap.Seat) bool {
-				held, _ := w.findNode(seat.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
-				return held.Tombstone || held.Deadline == 0 && (held.Holder == 0 || newest.IsMember(clustermap.Incarnation(held.Holder)))
+				held, isStored := w.findNode(seat.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
+				holder := w.invariants.incarnations[clustermap.Incarnation(held.Holder)]
+				hasHandle := holder != nil && !holder.isDead && holder.findToken(k.name) != 0
+				if !isStored {
+					held.Version = w.invariants.tombstones[k.name]
+				}
+				isCurrent := held.Version.Compare(w.invariants.commits[k.name].Version) >= 0
+				return isCurrent && (held.Tombstone || held.Deadline == 0) && (held.Holder == 0 || hasHandle)
 			}) {
 				return fmt.Errorf("a record has not expired: %q", k.name)
 			}

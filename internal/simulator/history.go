@@ -18,6 +18,7 @@ import (
 type history struct {
 	cluster    *cluster
 	operations map[string][]*operation
+	detached   map[keyToken]bool
 	lastID     int64
 	lastIndex  int64
 }
@@ -41,6 +42,11 @@ func (h *history) check() {
 	model := specification{c.invariants.time.getDeadlineError()}.buildModel()
 	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
 		operations := h.operations[key]
+		firstAcquire := slices.IndexFunc(operations, func(o *operation) bool { return o.action == actionAcquire })
+		for _, o := range operations {
+			o.followsAcquire = firstAcquire >= 0 && (o.outcome == outcomeUnknown || operations[firstAcquire].callIndex < o.returnIndex)
+		}
+		h.checkEndedTokens(operations)
 		h.checkGenerations(operations)
 		h.checkSubmissionOrder(operations)
 		if !isLinearizable(model, operations) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -22,6 +23,8 @@ type invariants struct {
 	maps         map[uint64]*clustermap.Map
 	incarnations map[clustermap.Incarnation]*process
 	owners       map[string]*owner
+	// lastHeldAt has when each token last had a current handle on a member.
+	lastHeldAt map[keyToken]time.Duration
 	// leaders has the process that led each Raft term.
 	leaders map[uint64]*process
 	// values has the first value that a voter stored under each version.
@@ -52,6 +55,7 @@ func newInvariants(c *cluster) *invariants {
 		tombstones:   map[string]versioned.Version{},
 		commits:      map[string]versioned.Header{},
 		owners:       map[string]*owner{},
+		lastHeldAt:   map[keyToken]time.Duration{},
 		leaders:      map[uint64]*process{},
 		values:       map[replication.KeyVersion]string{},
 	}
@@ -80,6 +84,7 @@ func (v *invariants) checkProcess(p *process) {
 		v.recordCommit(owned.Key, owned.Committed)
 		if isMember {
 			v.checkOwner(p, self, owned)
+			v.lastHeldAt[keyToken{owned.Key, owned.Token}] = v.cluster.now
 		}
 	}
 }

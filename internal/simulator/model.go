@@ -16,8 +16,10 @@ type recordState struct {
 	expiry, idleTimeout, lock *operation
 	lockVersion               versioned.Version
 	// token is the highest token that an acquire has returned.
-	token      uint64
-	hasHandle  bool
+	token     uint64
+	hasHandle bool
+	// acquire made the last token, and is nil once that has ended.
+	acquire    *operation
 	generation uint64
 }
 
@@ -56,11 +58,12 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 		candidates = append(candidates, state)
 	}
 	if s.mayHaveExpired(state.expiry, o) {
-		candidates = append(candidates, state.deleteContents())
-	} else if s.mayHaveExpired(state.idleTimeout, o) {
-		// An idle expiry proves that the handle has ended.
-		expired := state.deleteContents()
-		expired.hasHandle = false
+		candidates = append(candidates, state.deleteContents(o))
+	}
+	if state.value != 0 && s.mayHaveExpired(state.idleTimeout, o) {
+		// An idle expiry ends the token (H10).
+		expired := state.deleteContents(o)
+		expired.hasHandle, expired.acquire, expired.idleTimeout = false, nil, nil
 		candidates = append(candidates, expired)
 	}
 	if !s.mayHaveExpired(state.lock, o) {
@@ -85,9 +88,17 @@ func (s specification) mustHaveExpired(setter, o *operation) bool {
 	return setter != nil && setter.outcome == outcomeSucceeded && o.calledAt > setter.returnedAt+setter.timeToLive+s.clockError
 }
 
-func (r recordState) deleteContents() recordState {
-	r.value, r.expiry, r.idleTimeout = 0, nil, nil
+// deleteContents keeps the idle timeout if the record may have a session.
+func (r recordState) deleteContents(o *operation) recordState {
+	if r.value, r.expiry = 0, nil; !o.followsAcquire {
+		r.idleTimeout = nil
+	}
 	return r
+}
+
+// holdsCondition is H3 and H5.
+func (r recordState) holdsCondition(o *operation) bool {
+	return o.condition.Token == 0 || r.hasHandle && o.condition.Token == r.token || o.isRetryOf(r.acquire)
 }
 
 func (r recordState) getSnapshot() snapshot {
@@ -105,13 +116,14 @@ func (r recordState) apply(o *operation) (recordState, bool) {
 	switch o.action {
 	case actionAcquire:
 		isKnown := o.outcome != outcomeUnknown
-		isLegal := (!isKnown || o.result.token > r.token) && (o.generation == 0 || o.generation >= r.generation)
+		isLegal := (!isKnown || o.result.token > r.token) && (o.generation == 0 || o.generation >= r.generation) && r.holdsCondition(o)
+		r.acquire = o
 		r.token, r.hasHandle, r.generation = max(r.token, o.result.token), isKnown, max(r.generation, o.generation)
 		if !isLegal || !o.setsValue {
 			return r, isLegal
 		}
 	case actionRelease:
-		r.hasHandle = false
+		r.hasHandle, r.acquire = false, nil
 		return r, true
 	}
 	if o.outcome == outcomeUnknown {
@@ -147,8 +159,10 @@ func (r recordState) applyWrite(o *operation) (recordState, bool) {
 		o.action == actionUpdate && r.value == o.expected.value:
 		r.value = o.getValue()
 	case o.action == actionDelete && exists:
-		r = r.deleteContents()
-	case o.action == actionSetIdleTimeout && exists:
+		r = r.deleteContents(o)
+	case o.action == actionSetIdleTimeout && (exists || o.token != 0),
+		// By key, the client cannot know whether a record without contents has a session.
+		o.action == actionSetIdleTimeout && o.followsAcquire && (o.result.isApplied || o.outcome == outcomeUnknown):
 		r.idleTimeout = o
 	case o.action == actionLock && r.lock == nil:
 		r.lock = o

@@ -68,6 +68,7 @@ type operation struct {
 	// token is that of the handle, or 0 for an operation by key.
 	token      uint64
 	generation uint64
+	condition  ownership.Condition
 	// setsValue makes an acquire carry the read and the write of an actionSet.
 	setsValue  bool
 	timeToLive time.Duration
@@ -82,6 +83,9 @@ type operation struct {
 	// expected is what a compare-and-swap, an update or an unlock last saw.
 	expected snapshot
 	revision versioned.Version
+
+	// followsAcquire is set if an acquire of the key may have run before the operation.
+	followsAcquire bool
 
 	// callIndex and returnIndex order the events that have the same time.
 	callIndex, returnIndex int64
@@ -115,8 +119,8 @@ func (o *operation) isAmbiguous() bool {
 }
 
 func (o *operation) String() string {
-	return fmt.Sprintf("#%d %s %s token=%#x generation=%d sets=%t ttl=%v id=%t confirm=%t turn=%d expected=%v",
-		o.id, o.key, actionNames[o.action], o.token, o.generation, o.setsValue, o.timeToLive, o.hasID, o.confirmRead, o.turn, o.expected)
+	return fmt.Sprintf("#%d %s %s token=%#x generation=%d condition=%#x sets=%t ttl=%v id=%t confirm=%t turn=%d expected=%v",
+		o.id, o.key, actionNames[o.action], o.token, o.generation, o.condition, o.setsValue, o.timeToLive, o.hasID, o.confirmRead, o.turn, o.expected)
 }
 
 func (o *operation) describeOutcome() string {
@@ -134,7 +138,7 @@ func (o *operation) buildRequest() ownership.Request {
 	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		request.Action = ownership.Acquire
+		request.Action, request.Condition = ownership.Acquire, o.condition
 		if o.setsValue {
 			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
 		}

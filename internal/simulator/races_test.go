@@ -103,13 +103,20 @@ func TestRaceExpelledOwnerAnswersFromMemory(t *testing.T) {
 			s.begin(former, &operation{key: key, action: actionIncrement, token: token}),
 		}
 		s.runFor(s.settings.leaseDuration)
+		for _, pending := range attempts {
+			require.False(t, pending.isDone)
+		}
 		heal()
 		for _, pending := range attempts {
-			require.Error(t, s.awaitResult(pending))
+			if err := s.awaitResult(pending); pending.operation.token != 0 {
+				require.ErrorIs(t, err, ownership.ErrFenced)
+			} else {
+				require.EqualValues(t, 2, pending.operation.result.observed.value)
+			}
 		}
 		s.awaitHealth()
 		require.ErrorIs(t, s.awaitResult(s.begin(former, &operation{key: key, token: token})), ownership.ErrFenced)
-		require.EqualValues(t, 2, s.readValue(former, key))
+		require.Equal(t, attempts[2].operation.getValue(), s.readValue(former, key))
 	})
 }
 
@@ -188,21 +195,18 @@ func TestRaceMessageOvertakesMap(t *testing.T) {
 	})
 }
 
-// M5: no transfer reaches an expelled owner, so only its expulsion ends the handle.
-func TestExpulsionEndsHandles(t *testing.T) {
+// M5 and H6: no transfer reaches an expelled owner, so only the resume finds the takeover.
+func TestExpulsionEndsOnlyReplacedHandles(t *testing.T) {
 	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
-		former := s.listOthers()[0]
-		incarnation := former.process.core.Self()
-		acquire := s.begin(former, &operation{key: "key", action: actionAcquire})
-		require.NoError(t, s.awaitResult(acquire))
-		heal := s.cutBothWays([]*node{former}, s.nodes)
-		s.await("the expulsion", func() bool { return !s.invariants.newest.IsMember(incarnation) })
+		former, successor := s.listOthers()[0], s.listOthers()[1]
+		kept, replaced := s.acquireHandle(former, "kept"), s.acquireHandle(former, "replaced")
+		heal := s.isolateUntilExpelled(former)
+		s.acquireAndIncrement(successor, "replaced")
 		heal()
 		s.awaitHealth()
-		select {
-		case <-acquire.request.Handle.Lost():
-		default:
-			require.Fail(t, "the handle outlived its incarnation")
-		}
+		s.awaitResumes()
+
+		require.Equal(t, ownership.TakenOver, replaced.LossReason())
+		s.execute(former.process, &operation{key: "kept", action: actionIncrement, token: kept.Token()})
 	})
 }

@@ -105,6 +105,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
 	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
+	ownership.GracePeriod, ownership.HintDelay = 30*lease, 2*lease
 	// The history treats request ids and generations as valid for the whole run.
 	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }
@@ -149,6 +150,9 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.AuditInterval = drawOne(random, ownership.AuditInterval, lease, lease/10)
 	ownership.BatchWindow = drawOne(random, ownership.BatchWindow, lease, lease/10)
 	ownership.HandoverTimeout = drawOne(random, 2*lease, lease/2, lease/8)
+	ownership.GracePeriod = drawOne(random, ownership.GracePeriod, 8*lease, 2*lease)
+	ownership.MaxSweepResumes = drawOne(random, ownership.MaxSweepResumes, 1)
+	ownership.MaxHints = drawOne(random, ownership.MaxHints, 1)
 	ownership.MaxKeysPerMessage = drawOne(random, ownership.MaxKeysPerMessage, 1)
 	ownership.MaxBatchCalls = drawOne(random, ownership.MaxBatchCalls, 2)
 	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)

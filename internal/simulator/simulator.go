@@ -68,6 +68,7 @@ func runSchedule(c *cluster) {
 	}
 	c.tracef("verification begins")
 	c.invariants.checkAllReplicas()
+	clients.awaitResumes()
 	if c.drawChance(0.15) {
 		clients.awaitExpiries()
 	}

@@ -34,22 +34,7 @@ func (w *workload) verifyEveryRecord() {
 		}
 		return nil
 	})
-	w.checkReplacedHandles()
-}
-
-// checkReplacedHandles asserts that every handle whose record has moved was told so (O2).
-func (w *workload) checkReplacedHandles() {
-	for _, p := range w.listProcesses() {
-		for _, handle := range p.handles {
-			select {
-			case <-handle.Lost():
-			default:
-				if last := w.invariants.owners[handle.Key()]; last.sequence != handle.Token() && w.invariants.newest.IsMember(p.core.Self()) {
-					w.fail("O2: the handle %#x of %q on %s was not told of sequence %#x", handle.Token(), handle.Key(), p.node.name, last.sequence)
-				}
-			}
-		}
-	}
+	w.awaitResumes()
 }
 
 // isMemoryScarce reports whether a few handles can fill a node.
@@ -60,8 +45,8 @@ func (w *workload) isMemoryScarce() bool {
 func (w *workload) releaseHandles() {
 	for _, p := range w.listProcesses() {
 		for _, owned := range p.core.ListOwned() {
-			if owned.HasHandle {
-				o := &operation{key: owned.Key, action: actionRelease, token: owned.Sequence}
+			if owned.Token != 0 {
+				o := &operation{key: owned.Key, action: actionRelease, token: owned.Token}
 				w.history.recordCall(o)
 				w.history.submit(p, o, 0, func() {})
 			}

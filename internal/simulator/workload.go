@@ -31,6 +31,8 @@ type key struct {
 	lastSeen                     snapshot
 	generation                   uint64
 	ambiguousCount, pendingCount int
+	// tokens has the results of the acquires, in order of their return.
+	tokens []uint64
 }
 
 // workload is an open-loop client population.
@@ -45,7 +47,7 @@ type workload struct {
 }
 
 func newWorkload(c *cluster) *workload {
-	w := &workload{cluster: c, history: &history{cluster: c, operations: map[string][]*operation{}}}
+	w := &workload{cluster: c, history: &history{cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}}}
 	for index := range drawOne(c.random, 1, 2, 3, 4, 10) {
 		k := &key{
 			name:          fmt.Sprintf("k%d", index),
@@ -130,9 +132,14 @@ func (w *workload) startOperation(p *process, k *key) {
 			o.generation = k.generation + w.random.Uint64N(4)
 		}
 		o.setsValue = k.generation%2 == 0
+		w.drawCondition(k, o)
+		w.runAcquire(p, k, o)
+		return
 	case actionRelease:
 		if o.token == 0 {
 			o.action = actionAcquire
+		} else if other := w.drawProcess(); other != nil && w.drawChance(0.3) {
+			p = other
 		}
 	case actionUpdate:
 		w.startUpdate(p, k, o)

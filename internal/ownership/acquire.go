@@ -1,0 +1,163 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// This file checks and commits acquires (H2 to H5).
+
+// MaxClientIDBytes is the size limit of Condition.ClientID.
+const MaxClientIDBytes = 128
+
+// ErrZeroToken is the answer to a client whose condition names the token 0.
+var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", ErrFenced)
+
+// Condition makes an acquire continue a session instead of replacing it (H3).
+type Condition struct {
+	// Token, if not 0, must be the record's last token and must not have ended.
+	Token uint64
+	// ClientID, if not empty, lets an acquire with the same Token and ClientID and a
+	// higher Attempt replace this one's handle (H5).
+	ClientID string
+	Attempt  uint64
+}
+
+// Code implements wire.Codable.
+func (m *Condition) Code(c *wire.Codec) {
+	if wire.Uint(c, &m.Token); m.Token != 0 {
+		wire.String(c, &m.ClientID)
+		wire.Uint(c, &m.Attempt)
+	}
+}
+
+// refusal says why an owner keeps its record. The zero refusal refuses nothing.
+type refusal struct {
+	Cause refusalCause
+	// Reason belongs to refusedForToken.
+	Reason LossReason
+}
+
+type refusalCause uint8
+
+const (
+	notRefused refusalCause = iota
+	refusedForContention
+	refusedForGeneration
+	refusedForToken
+	// refusedWithoutLease comes from an owner whose token may be out of date (H4).
+	refusedWithoutLease
+)
+
+func (r *refusal) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Cause)
+	wire.Uint(c, &r.Reason)
+}
+
+// makeError returns the error of an acquire that was refused for its generation or its token.
+func (r refusal) makeError(request *Request) error {
+	if r.Cause == refusedForToken {
+		return &fencedError{token: request.Condition.Token, reason: r.Reason}
+	}
+	return fmt.Errorf("%w: the record was acquired with a generation above %d", ErrStaleGeneration, request.Generation)
+}
+
+// fencedError is ErrFenced with the reason for which the token has ended.
+type fencedError struct {
+	token  uint64
+	reason LossReason
+}
+
+func (e *fencedError) Error() string {
+	return fmt.Sprintf("%v: token %d is no longer valid (%v)", ErrFenced, e.token, e.reason)
+}
+
+func (e *fencedError) Unwrap() error { return ErrFenced }
+
+// checkAcquire evaluates the condition and the generation of an acquire on s.
+func (s *state) checkAcquire(condition Condition, generation uint64) refusal {
+	if condition.Token != 0 {
+		if reason := s.getToken().checkCondition(condition); reason != NotLost {
+			return refusal{Cause: refusedForToken, Reason: reason}
+		}
+	}
+	if generation != 0 && generation < s.getLedger().Generation {
+		return refusal{Cause: refusedForGeneration}
+	}
+	return refusal{}
+}
+
+// checkTransfer decides on the committed state, so that a refusal disturbs no
+// handle and waits for no write (H3, H4).
+func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
+	if message.Purpose == purposeMove {
+		if e.handle != nil || !e.isOfferedTo(message.Attempt.Origin) {
+			return refusal{Cause: refusedForContention}
+		}
+		return refusal{}
+	}
+	committed := newState(new(e.getCommitted()))
+	refused := committed.checkAcquire(message.Condition, message.Generation)
+	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.host.HasLease(l.host.Now()) {
+		return refusal{Cause: refusedWithoutLease}
+	}
+	return refused
+}
+
+// executeAcquire puts the token, the generation and the operations of an acquire
+// into one write, which after a load is also the write-back (H2, R4).
+func (l *Layer) executeAcquire(w *work, t *task) error {
+	request := t.request
+	w.acquirer = nil
+	if refused := w.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
+		return refused.makeError(request)
+	}
+	token := tokenState{Token: w.entry.sequence}
+	if request.resumed != nil {
+		token = *w.latest.getToken()
+		token.GraceDeadline = 0
+	} else if request.Condition.ClientID != "" {
+		token.Retried = request.Condition
+	}
+
+	context := l.makeContext(w)
+	context.Held, context.HasSession = true, true
+	next, isChanged, result := l.applyOperations(w, context, request.Operations, request.Results)
+	if result != statusApplied {
+		return l.convertStatus(result, request)
+	}
+	if metadata := w.latest.getLedger(); request.Generation > metadata.Generation {
+		metadata.Generation = request.Generation
+		w.markChanged()
+	}
+	if request.hasFailedOperation() {
+		t.inDoubt = request.Condition.Token != 0
+		l.endToken(w, TakenOver)
+		return nil
+	}
+	t.inDoubt = isChanged || request.Condition.Token != 0
+	w.latest.record, w.acquirer, w.isAttaching = next, t, true
+	l.setToken(w, token)
+	l.applyExpiry(w)
+	return nil
+}
+
+// finishAcquire gives e the handle of an acquire whose token has committed.
+func (l *Layer) finishAcquire(e *entry, request *Request) {
+	switch resumed := request.resumed; {
+	case resumed == nil:
+		if replaced := l.unverified.byKey[e.key]; replaced != nil {
+			l.unverified.End(e.key, replaced.token, TakenOver)
+		}
+		request.Handle = &Handle{key: e.key, token: e.sequence, onLost: request.OnLost}
+		l.attachHandle(e, request.Handle)
+	case l.unverified.isPending(resumed):
+		l.unverified.remove(resumed)
+		l.attachHandle(e, resumed.Handle)
+		l.stats.ResumedHandles++
+	}
+	if !isAttached(e.work.latest.holder) {
+		l.revokeHandle(e, Released)
+	}
+}

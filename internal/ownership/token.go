@@ -1,0 +1,124 @@
+package ownership
+
+import (
+	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// This file takes a record's last token through its states (H1):
+//
+//	          acquire               H9
+//	  (any) ----------> attached -------> detached
+//	                       |     <-------    |
+//	               release |        H6       | release, grace deadline, idle expiry
+//	                       +----> ended <----+
+
+// tokenState is the stored state of the last token. The incarnation to which it
+// is attached is in the copy's header, where voters can see it.
+type tokenState struct {
+	// Token is 0 if the record was never acquired.
+	Token uint64
+	// GraceDeadline is in Unix milliseconds. It is 0 unless the token is detached.
+	GraceDeadline int64
+	// EndReason is NotLost until the token has ended.
+	EndReason LossReason
+	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
+	Retried Condition
+}
+
+func (s *tokenState) Code(c *wire.Codec) {
+	wire.Uint(c, &s.Token)
+	wire.Int(c, &s.GraceDeadline)
+	wire.Uint(c, &s.EndReason)
+	s.Retried.Code(c)
+}
+
+// isLive reports whether the token is attached or detached.
+func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == NotLost }
+
+// checkCondition returns NotLost if condition holds, and otherwise why its token
+// is no longer valid (H3, H5).
+func (s *tokenState) checkCondition(condition Condition) LossReason {
+	isRetry := condition.ClientID != "" && condition.ClientID == s.Retried.ClientID &&
+		condition.Token == s.Retried.Token && condition.Attempt > s.Retried.Attempt
+	switch {
+	case condition.Token == s.Token || isRetry:
+		return s.EndReason
+	case condition.Token < s.Token:
+		return TakenOver
+	}
+	// The record has been purged or restored from a backup.
+	return Expired
+}
+
+func isAttached(holder uint64) bool {
+	incarnation, _ := versioned.DecodeHolder(holder)
+	return incarnation != 0
+}
+
+// hasHolder reports whether the latest token has a handle here, or gets one when it commits.
+func (w *work) hasHolder() bool { return w.entry.handle != nil || w.isAttaching && w.hasAcquirer() }
+
+// mustDetach reports whether the token is attached although its handle is gone (H9).
+func (w *work) mustDetach() bool { return isAttached(w.latest.holder) && !w.hasHolder() }
+
+// setToken changes the token of w.latest, and derives the holder from it (H12, H13).
+func (l *Layer) setToken(w *work, token tokenState) {
+	*w.latest.getToken() = token
+	switch {
+	case !token.isLive():
+		w.latest.holder = 0
+	case token.GraceDeadline != 0:
+		w.latest.holder = versioned.EncodeHolderDeadline(token.GraceDeadline)
+	default:
+		w.latest.holder = uint64(l.self)
+	}
+	w.markChanged()
+}
+
+// endToken ends the token if it is live, and any handle that it has on this node (H10).
+func (l *Layer) endToken(w *work, reason LossReason) {
+	token := *w.latest.getToken()
+	if !token.isLive() {
+		return
+	}
+	l.endLocalHandle(w.entry.key, token.Token, reason)
+	w.latest.record = w.latest.record.TrimIdleTimeout()
+	l.setToken(w, tokenState{Token: token.Token, EndReason: reason})
+}
+
+// applyExpiry makes what has expired a change like any other. It also starts or
+// cancels the idle expiry, as the token's state requires.
+func (l *Layer) applyExpiry(w *work) {
+	if w.latest.holder != 0 && !w.hasHolder() {
+		l.expireToken(w)
+	}
+	if next, isChanged := record.Expire(w.latest.record, l.makeContext(w)); isChanged {
+		l.setRecord(w, next)
+	}
+}
+
+// expireToken detaches a token that has no handle (H9), and ends it when its
+// grace period or the idle timeout has passed (H10).
+func (l *Layer) expireToken(w *work) {
+	token, now := *w.latest.getToken(), l.now.UnixMilli()
+	idleExpiresAt := w.latest.record.IdleExpiresAt()
+	switch {
+	case isAttached(w.latest.holder):
+		token.GraceDeadline = l.addMilliseconds(l.config.GracePeriod)
+		l.setToken(w, token)
+	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
+		l.endToken(w, Expired)
+	}
+}
+
+// releaseToken ends token, and reports whether it was the record's live one (H10).
+func (l *Layer) releaseToken(w *work, token uint64) bool {
+	if last := w.latest.getToken(); !last.isLive() || last.Token != token {
+		return false
+	}
+	l.endToken(w, Released)
+	l.applyExpiry(w)
+	return true
+}
