@@ -124,6 +124,8 @@ func (m metricSink) addReplication(stats node.Stats) {
 	m.addCounter("replication_retransmissions", stats.Client.Retransmissions, "Requests sent to replicas again.")
 	m.addCounter("replica_writes", voter.AcceptedWrites, "Writes accepted as a replica.")
 	m.addCounter("replica_dropped_writes", voter.DroppedWrites, "Writes ignored because the disk was backlogged.")
+	m.addCounter("replica_merged_reads", voter.MergedReads, "Retransmitted requests whose disk read was still pending.")
+	m.addCounter("replica_dropped_reads", voter.DroppedReads, "Requests ignored because too many disk reads were pending.")
 	m.addCounter("replica_fetched_bytes", voter.FetchedBytes, "Bytes copied from other replicas.")
 	m.addCounter("replica_purged_tombstones", voter.PurgedTombstones, "Tombstones purged.")
 	m.addGauge("replica_copying_partitions", voter.CopyingPartitions, "Partitions that the node has yet to copy.")
