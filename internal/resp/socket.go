@@ -10,12 +10,19 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/roamkv/roamkv/internal/nonblocking"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
-// backlogChunkBytes is the unit in which a backlog is allocated and freed.
-const backlogChunkBytes = 64 << 10
+const (
+	// backlogChunkBytes is the unit in which a backlog is allocated and freed.
+	backlogChunkBytes = 64 << 10
+	// maxKernelBacklogBytes limits the unsent replies in the kernel, which the budget
+	// does not see. The default is several megabytes for each connection.
+	maxKernelBacklogBytes = 128 << 10
+)
 
 var errSlowClient = errors.New("the client holds memory and makes no progress")
 
@@ -53,6 +60,9 @@ func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket,
 	if err != nil {
 		return nil, err
 	}
+	_ = raw.Control(func(descriptor uintptr) { // a Unix socket lacks the option, and has a small buffer
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxKernelBacklogBytes)
+	})
 	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
 	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
 	return s, nil
