@@ -146,7 +146,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeProbe(writer, s.node.IsReady(), "not ready")
+	writeProbe(writer, s.node.IsReadyForClients(), "not ready")
 }
 
 // writeProbe gives no details, because probes need no password.
