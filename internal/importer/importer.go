@@ -188,13 +188,14 @@ func (i *importer) countItems(items []*item) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, item := range items {
-		if item.isGone {
+		switch {
+		case item.isGone:
 			i.report.ExpiredCount++
-		} else if item.skipReason != "" {
+		case item.skipReason != "":
 			skipped := i.report.Skipped[item.skipReason]
 			skipped.AddKey(item.key)
 			i.report.Skipped[item.skipReason] = skipped
-		} else {
+		default:
 			i.sentCount++
 		}
 	}

@@ -114,6 +114,14 @@ func TestImportAfterFailoverOfSource(t *testing.T) {
 	require.ErrorContains(t, err, "has 0 keys instead of 10000")
 }
 
+func TestImportRefusesClusterThatIsResharding(t *testing.T) {
+	t.Parallel()
+	servers := startValkeyCluster(t)
+	runCommands(t, servers[0], []any{"CLUSTER", "SETSLOT", 0, "MIGRATING", servers[1].ClusterMyID(t.Context()).Val()})
+	_, err := runImport(t, newConfig(servers[2]), "*", startTarget(t))
+	require.ErrorContains(t, err, "is moving a slot")
+}
+
 func TestImportRefusesDisconnectedReplica(t *testing.T) {
 	t.Parallel()
 	// The replica lacks the password of its primary, so it never synchronizes.

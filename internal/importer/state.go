@@ -35,17 +35,22 @@ type sourceState struct {
 
 func readSourceState(ctx context.Context, client redis.UniversalClient) (sourceState, error) {
 	state := sourceState{runIDs: map[string]string{}, slotOwners: map[[2]int]string{}, freeBytes: math.MaxInt64}
+	_, isCluster := client.(*redis.ClusterClient)
 	var mutex sync.Mutex
 	err := visitPrimaries(ctx, client, func(ctx context.Context, server *redis.Client) error {
 		info, keyCount := server.Info(ctx), server.DBSize(ctx)
 		if err := errors.Join(info.Err(), keyCount.Err()); err != nil {
 			return err
 		}
+		// A user without CLUSTER NODES notices only the slots that finish moving.
+		if isCluster && strings.Contains(server.ClusterNodes(ctx).Val(), "->-") {
+			return fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", server.Options().Addr)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		return state.addServer(server.Options().Addr, serverInfo(info.Val()), keyCount.Val())
 	})
-	if _, isCluster := client.(*redis.ClusterClient); isCluster && err == nil {
+	if isCluster && err == nil {
 		var ranges []redis.ClusterSlot
 		ranges, err = client.ClusterSlots(ctx).Result()
 		for _, slots := range ranges {
