@@ -83,7 +83,7 @@ func TestServeOutlivesItsLogDestination(t *testing.T) {
 				err = reader.Close()
 			default:
 				log, err = os.OpenFile("/dev/full", os.O_WRONLY, 0)
-				defer log.Close() //nolint:staticcheck // closing a nil file does nothing
+				defer log.Close()
 			}
 			require.NoError(t, err)
 			node := createSingleNode(t)
