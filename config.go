@@ -57,6 +57,7 @@ type Config struct {
 	Join []string
 
 	// Logger receives the node's log, which never contains record values.
+	// It is called in the background, and loses records if it blocks for long.
 	// If nil, it is [slog.Default].
 	Logger *slog.Logger
 
@@ -90,6 +91,12 @@ type Config struct {
 	// MaxRecordBytes limits the size of a record. Use the same value on every
 	// node. If zero, it is 1 MiB. It can be at most 4 MiB.
 	MaxRecordBytes int
+
+	// ConfirmReads applies [WithConfirmedRead] to every read through this node. Set
+	// it on all nodes if a hypervisor may pause a machine and hide the pause from
+	// both of its clocks. It is off by default, because each read then takes a
+	// round trip to the replicas. See journal/confirmed-reads.md.
+	ConfirmReads bool
 }
 
 // Validate reports the mistakes in c that need no disk or network to find.

@@ -25,6 +25,7 @@ var (
 // Submit starts request. While the node is not a member, the request waits up
 // to its timeout, and its Timeout field is then reduced by the wait.
 func (c *Core) Submit(request *ownership.Request) {
+	request.ConfirmRead = request.ConfirmRead || c.config.Ownership.ConfirmReads
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
 	c.submitLocked(request)

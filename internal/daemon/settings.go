@@ -64,6 +64,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
 	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
 
+	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, so that none depends on a clock")
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
 	flags.DurationVar(&node.DrainPeriod, "drain-period", 5*time.Second, "time over which a drain ends the node's handles")
 	flags.DurationVar(&s.DrainTimeout, "drain-timeout", time.Minute, "time after which a draining node stops regardless")

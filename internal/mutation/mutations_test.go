@@ -36,7 +36,8 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, recoveryMutations, replicationMutations, diskMutations, ownershipMutations, backPressureMutations)
+var allMutations = slices.Concat(membershipMutations, recoveryMutations, replicationMutations, diskMutations, ownershipMutations,
+	confirmedReadMutations, backPressureMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 

@@ -25,6 +25,7 @@ type Config struct {
 	MaxMemoryBytes                  int64
 	IdleRelease                     time.Duration
 	MaxKeyBytes, MaxRecordBytes     int
+	ConfirmReads                    bool
 }
 
 func (c Config) buildCoreConfig(clusterID, address string) core.Config {
@@ -45,5 +46,6 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
 	ownership.MaxKeyBytes = cmp.Or(c.MaxKeyBytes, ownership.MaxKeyBytes)
 	ownership.MaxRecordBytes = cmp.Or(c.MaxRecordBytes, ownership.MaxRecordBytes)
+	ownership.ConfirmReads = c.ConfirmReads
 	return config
 }

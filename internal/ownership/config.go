@@ -16,6 +16,9 @@ const maxResultBytes = RecordBytesLimit + 128<<10
 
 // Config holds the timeouts and limits of the layer.
 type Config struct {
+	// ConfirmReads disables reads without a request. The host sets Request.ConfirmRead (O7).
+	ConfirmReads bool
+
 	MaxKeyBytes    int
 	MaxRecordBytes int
 	// MaxMemoryBytes caps the records that the node owns. See memory.go.

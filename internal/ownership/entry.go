@@ -145,7 +145,7 @@ func (l *Layer) readHeldEntry(e *entry, token uint64) (record.Record, bool) {
 // the two cannot produce a stale read (O7).
 func (l *Layer) readEntry(e *entry) (record.Record, bool) {
 	value, isServed := e.readable.load()
-	if !isServed {
+	if !isServed || l.config.ConfirmReads {
 		return "", false
 	}
 	now := l.host.Now()
