@@ -8,26 +8,19 @@ const closeTimeout = 2 * diskTimeout
 // runSyncLoop implements group commit: each fsync covers every mutation made
 // since the previous one began.
 func (n *Node) runSyncLoop() {
-	pause := time.NewTimer(0)
-	defer pause.Stop()
 	for {
 		select {
 		case <-n.syncSignal:
 		case <-n.closed:
 			return
 		}
-		if !n.needsSync() {
+		if !n.needsSync() || n.commitGroup() == nil {
 			continue
 		}
-		start := time.Now()
-		interval := n.commitGroup()
-		if remaining := interval - time.Since(start); remaining > 0 {
-			pause.Reset(remaining)
-			select {
-			case <-pause.C:
-			case <-n.closed:
-				return
-			}
+		select {
+		case <-time.After(syncRetryInterval):
+		case <-n.closed:
+			return
 		}
 	}
 }
@@ -36,17 +29,16 @@ func (n *Node) runSyncLoop() {
 // retried even without any, or nothing would notice its recovery.
 func (n *Node) needsSync() bool { return n.replicas.IsDirty() || n.getDiskError() != nil }
 
-// commitGroup syncs the replica log, sends the acknowledgements, and returns
-// the least time from its start to the next call.
-func (n *Node) commitGroup() time.Duration {
+// commitGroup syncs the replica log, and sends the acknowledgements.
+func (n *Node) commitGroup() error {
 	position, err := n.syncReplicas()
 	n.watchdog.syncError.store(err)
 	if err != nil {
-		return syncRetryInterval
+		return err
 	}
 	n.core.OnSynced(position)
 	n.Flush()
-	return n.getSyncInterval()
+	return nil
 }
 
 func (n *Node) syncReplicas() (position uint64, err error) {

@@ -18,24 +18,12 @@ const (
 	// delivers on a caller's goroutine. An acquire of a new key takes six.
 	maxLoopbackRounds = 16
 
-	// pacedSyncInterval lets the writes of a busy node share an fsync.
-	pacedSyncInterval = 2 * time.Millisecond
 	// backgroundSyncTicks is the number of ticks between fsyncs that no
 	// acknowledgement waits for: those of spare copies and of memory durability.
 	backgroundSyncTicks = 5
 	// syncRetryInterval follows an fsync that failed.
 	syncRetryInterval = 250 * time.Millisecond
 )
-
-// getSyncInterval returns the least time between the starts of two fsyncs. It
-// is 0 unless the transport has found that waiting costs no throughput. See
-// journal/group-commit.md.
-func (n *Node) getSyncInterval() time.Duration {
-	if n.transport.IsPacing() && !n.replicas.IsBacklogged() {
-		return pacedSyncInterval
-	}
-	return 0
-}
 
 // Flush sends what Submit has buffered. It never waits for a peer or the disk.
 //
@@ -80,7 +68,7 @@ func (n *Node) tickBackground(tickCount int) {
 }
 
 // choosePacing follows the durability: a write that waits for a disk hardly
-// notices a linger, but memory durability is chosen for its latency. See
+// notices a millisecond, but memory durability is chosen for its latency. See
 // journal/pacing.md.
 func choosePacing(current *clustermap.Map) transport.Pacing {
 	switch {

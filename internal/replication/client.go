@@ -277,10 +277,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 func (c *Client) transmit(outstanding *request, now time.Duration) {
 	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
 	lane := wire.DataLane
-	switch outstanding.kind {
-	case writeKind:
-		lane = wire.LingeringLane
-	case scanKind:
+	if outstanding.kind == scanKind {
 		lane = wire.BulkLane
 		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
 	}

@@ -34,8 +34,6 @@ func (b *backgroundLinks) add(l *link) {
 // TickBackground sends the background frames that have waited for ten of its
 // calls. One goroutine must call it regularly.
 func (t *Transport) TickBackground() {
-	// A link may have begun to linger just as the poller stopped pacing.
-	t.lingeringLinks.flush()
 	b := &t.background
 	tick := b.tick.Add(1)
 	if tick%(maxBackgroundTicks/2) != 0 {

@@ -21,7 +21,6 @@ type link struct {
 	mutex      sync.Mutex
 	queue      *buffer // delimited frames, or nil if there are none
 	frameCount int     // in queue
-	isUrgent   bool    // queue has a frame that must not linger
 	connection *connection
 
 	// queuedAtTick is the background tick at which queue got its first frame.
@@ -29,9 +28,7 @@ type link struct {
 	isBackground bool // the link is in the transport's background list
 	isDirty      bool // the link is on a linkStack
 	nextDirty    *link
-	// lingerUntil is the earliest time of the next write while pacing.
-	lingerUntil time.Duration
-	isRemoved   bool // the link is no longer in the transport's map
+	isRemoved    bool // the link is no longer in the transport's map
 
 	dialState   dialState
 	dialError   error
@@ -54,7 +51,6 @@ func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
 	l.queue.bytes = appendDelimited(l.queue.bytes, frame)
 	l.frameCount++
 	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
-	l.isUrgent = l.isUrgent || lane == wire.DataLane
 	if lane == wire.BackgroundLane && len(l.queue.bytes) < maxBackgroundBytes {
 		l.transport.background.add(l)
 		return
@@ -64,15 +60,10 @@ func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
 	}
 }
 
-// canLinger requires the mutex.
-func (l *link) canLinger() bool {
-	return !l.isUrgent && l.frameCount < maxLingeringFrames && l.queue.getLength() < maxLingeringBytes
-}
-
 // takeQueue empties the queue. It requires the mutex.
 func (l *link) takeQueue() (queue *buffer, frameCount uint64) {
 	queue, frameCount = l.queue, uint64(l.frameCount)
-	l.queue, l.frameCount, l.isUrgent = nil, 0, false
+	l.queue, l.frameCount = nil, 0
 	l.transport.counters.queuedBytes.Add(-int64(queue.getLength()))
 	return queue, frameCount
 }

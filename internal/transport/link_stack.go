@@ -19,7 +19,7 @@ func (s *linkStack) push(l *link) {
 	}
 }
 
-// flush empties the stack. Each link is written, or else lingers.
+// flush empties the stack and writes its links.
 func (s *linkStack) flush() {
 	if s.isEmpty() {
 		return
@@ -29,11 +29,6 @@ func (s *linkStack) flush() {
 		l.mutex.Lock()
 		next = l.nextDirty
 		l.isDirty, l.nextDirty = false, nil
-		if l.transport.pacer.admitWrite(l) {
-			l.flushAndUnlock()
-		} else {
-			l.transport.lingeringLinks.push(l)
-			l.mutex.Unlock()
-		}
+		l.flushAndUnlock()
 	}
 }

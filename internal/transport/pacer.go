@@ -21,13 +21,10 @@ const (
 	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
 	// write at once.
 	maxPromptFlushes = 4
-	// lingerInterval is the least time between two writes to one link under
-	// PaceForCPU, until it holds so much that a larger write would save little.
-	lingerInterval     = 3 * time.Millisecond
-	maxLingeringFrames = 8
-	maxLingeringBytes  = 32 << 10
 	// measurementWindow is the time over which the pacer measures the frame rate.
 	measurementWindow = 50 * time.Millisecond
+	// trialWindow replaces it when pacing begins, so that a failed trial delays few calls.
+	trialWindow = 10 * time.Millisecond
 	// minPacedRate is the frames per second from which a round finds several.
 	minPacedRate = 1000
 	// minRetainedShare is the share of the frame rate that pacing must retain.
@@ -35,7 +32,7 @@ const (
 	// After maxPacedTime the pacer measures the unpaced rate again.
 	maxPacedTime = 5 * time.Second
 	// maxTrialDelay bounds the back-off after pacing has lowered the rate.
-	maxTrialDelay = 2 * time.Second
+	maxTrialDelay = 4 * time.Second
 )
 
 // Pacing is how much latency a node may trade for CPU.
@@ -46,8 +43,7 @@ const (
 	NoPacing Pacing = iota
 	// PaceForLatency polls on a timer, which is short on a busy node.
 	PaceForLatency
-	// PaceForCPU polls about once a millisecond, and lets the frames of
-	// wire.LingeringLane wait for others to the same peer.
+	// PaceForCPU polls about once a millisecond.
 	PaceForCPU
 )
 
@@ -73,6 +69,7 @@ type pacer struct {
 	frameCount  uint64
 	unpacedRate float64
 	isDense     bool
+	isTrial     bool
 	// switchAt is the earliest start of pacing or, while pacing, its latest end.
 	switchAt   time.Duration
 	trialDelay time.Duration
@@ -82,9 +79,10 @@ type pacer struct {
 // should follow a timer.
 func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 	p.frameCount += frameCount
-	if elapsed := now - p.windowStart; elapsed >= measurementWindow {
+	if elapsed := now - p.windowStart; elapsed >= measurementWindow || p.isTrial && elapsed >= trialWindow {
 		rate := float64(p.frameCount) / elapsed.Seconds()
-		p.isPacing.Store(p.decide(rate, now))
+		isPacing := p.decide(rate, now)
+		p.isTrial = !p.isPacing.Swap(isPacing) && isPacing
 		p.isDense = rate >= minDenseRate && p.getAllowed() == PaceForLatency
 		p.windowStart, p.frameCount = now, 0
 	}
@@ -115,25 +113,6 @@ func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
 }
 
 func (p *pacer) getAllowed() Pacing { return Pacing(p.allowed.Load()) }
-
-// admitWrite reports whether l may be written now. A busy link may have to
-// linger, but not a quiet one, which has nothing to wait for. It requires the
-// mutex of l.
-func (p *pacer) admitWrite(l *link) bool {
-	if l.lane != wire.DataLane || !p.isPacing.Load() || p.getAllowed() != PaceForCPU {
-		return true
-	}
-	now := time.Since(p.origin)
-	if now < l.lingerUntil && l.canLinger() {
-		return false
-	}
-	l.lingerUntil = now + lingerInterval
-	return true
-}
-
-// IsPacing reports whether the node's traffic is dense, and indifferent to a
-// millisecond of delay.
-func (t *Transport) IsPacing() bool { return t.pacer.isPacing.Load() }
 
 // AllowPacing sets how the node may trade latency for CPU. At first it may not.
 func (t *Transport) AllowPacing(pacing Pacing) { t.pacer.allowed.Store(int32(pacing)) }

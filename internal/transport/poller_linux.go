@@ -105,7 +105,7 @@ func (p *poller) run() {
 	gate, err := p.gate.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
-		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.IsPacing() {
+		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() {
 			// A timer puts the poller in front of all runnable goroutines, so on a
 			// busy processor it would starve the sync loop. See journal/recovery-time.md.
 			runtime.Gosched()
@@ -124,7 +124,6 @@ func (p *poller) run() {
 				time.Sleep(pacingInterval)
 			}
 			isPacing = pollRound(0)
-			t.lingeringLinks.flush()
 			t.Flush()
 		}
 		p.setGateOpen(true)

@@ -66,8 +66,6 @@ type Transport struct {
 	filter     atomic.Pointer[func(address string, outbound bool) bool]
 	// dirtyLinks holds, per lane, the links that await a Flush.
 	dirtyLinks [wire.LaneCount]linkStack
-	// lingeringLinks were flushed too soon after their last write (see pacer).
-	lingeringLinks linkStack
 
 	ctx        context.Context
 	cancel     context.CancelFunc

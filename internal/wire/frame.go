@@ -41,13 +41,8 @@ const (
 	LaneCount
 )
 
-// These name the data lane for a frame that may wait for others to its peer.
-const (
-	// LingeringLane is for a frame that a few milliseconds do not harm.
-	LingeringLane = LaneCount + iota
-	// BackgroundLane is for a frame that nobody waits for.
-	BackgroundLane
-)
+// BackgroundLane names the data lane for a frame that nobody waits for.
+const BackgroundLane = LaneCount
 
 // GetConnectionLane returns the lane of the connection that carries l.
 func (l Lane) GetConnectionLane() Lane {
