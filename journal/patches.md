@@ -79,7 +79,7 @@ of the value, fixed fields included, so a record of 100 B is nearly always sent 
 
 - The index has 3 more bytes for each copy, and about 4 more while it is a chain.
 - A log of the same size has more entries, so start-up and compaction take longer; see below. It also fills more slowly, so it is compacted less often.
-- A chain that is not in the page cache takes one disk read for each patch, one after another. This was not measured.
+- A chain that is not in the page cache takes one disk read for each patch, one after another. See [disk-reads.md](disk-reads.md).
 - The owner still copies the record for each write, compares it, and checksums it twice. A move still carries all of it.
 
 ## Start-up, compaction and scans
