@@ -75,6 +75,7 @@ func (n *Node) Status() Status {
 	status.Settled = health.IsSettled
 	status.DegradedPartitions, status.UnavailablePartitions = health.DegradedPartitions, health.UnavailablePartitions
 	status.Warnings = append(status.Warnings, health.Warnings...)
+	status.Warnings = append(status.Warnings, n.internal.ListTimeWarnings()...)
 	for _, waiting := range health.Waiting {
 		status.Warnings = append(status.Warnings, waiting.Advice)
 	}

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newSafeToStopCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),
+		newStepTimeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),

@@ -48,10 +48,10 @@ func printStatus(output io.Writer, status admin.Status) error {
 
 	if len(status.Nodes) > 0 {
 		rows.addRow()
-		rows.addRow("NODE", "ZONE", "ADDRESS", "ROLE", "HOMES", "REPLICAS")
+		rows.addRow("NODE", "ZONE", "ADDRESS", "ROLE", "HOMES", "REPLICAS", "CLOCK")
 	}
 	for _, member := range status.Nodes {
-		rows.addRow(member.Name, member.Zone, member.Address, describeRole(member, status.Leader), member.Homes, member.Replicas)
+		rows.addRow(member.Name, member.Zone, member.Address, describeRole(member, status.Leader), member.Homes, member.Replicas, formatOffset(member.ClockOffsetSeconds))
 	}
 
 	const maxDepartureCount = 5

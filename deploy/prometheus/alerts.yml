@@ -80,3 +80,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node certificate expires in {{ $value | humanizeDuration }}."
+      - alert: RoamkvClockWrong
+        expr: abs(roamkv_clock_offset_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from cluster time by {{ $value | humanizeDuration }}."

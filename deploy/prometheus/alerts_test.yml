@@ -49,3 +49,15 @@ tests:
           - exp_labels: {job: roamkv, instance: a, severity: warning}
             exp_annotations:
               summary: "a keeps restarting. Its log says why."
+  - name: a slow clock alerts, and a small offset does not
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_clock_offset_seconds{job="roamkv", instance="a"}', values: -30x10}
+      - {series: 'roamkv_clock_offset_seconds{job="roamkv", instance="b"}', values: 0.5x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: RoamkvClockWrong
+        exp_alerts:
+          - exp_labels: {job: roamkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: "The wall clock of a differs from cluster time by 30s."

@@ -69,6 +69,7 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addFlag("lease_valid", stats.HasLease, "Whether the node has a lease.")
 	m.addFlag("leader", status.Leader == status.Self.Name, "Whether the node leads the coordinators.")
 	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether no copy or coordinator is missing or moving.")
+	m.addClocks(status.Clocks)
 	m.addGauge("members", len(status.Nodes), "Members of the cluster.")
 	m.addGauge("map_epoch", int(status.Epoch), "Epoch of the node's cluster map.")
 	m.addGauge("partitions", status.Partitions, "Partitions of the cluster.")

@@ -114,6 +114,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, endpoint(s.endRestore))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
+	handle("POST /v1/step-time", access.RoleReadWrite, endpoint(s.stepTime))
 	if s.config.EnablePprof {
 		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))
 		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))

@@ -49,6 +49,8 @@ type Status struct {
 	Nodes []Member `json:"nodes"`
 	// Health has the counts of partitions, the nodes they wait for, and all warnings.
 	Health placement.Health `json:"health"`
+	// Clocks is absent while the node has no cluster time.
+	Clocks Clocks `json:"clocks,omitzero"`
 	// Departures lists the recent ones that this node saw, oldest first.
 	Departures []Departure `json:"departures"`
 }
@@ -77,6 +79,9 @@ type Member struct {
 	// Homes and Replicas count the partitions of which it is the home and a voter.
 	Homes    int `json:"homes"`
 	Replicas int `json:"replicas"`
+	// ClockOffsetSeconds is its wall clock minus cluster time. Only the 32 largest
+	// offsets of at least 0.1 s are present.
+	ClockOffsetSeconds float64 `json:"clock_offset_s,omitempty"`
 }
 
 // Departure is the expulsion or the orderly exit of a member.
@@ -113,6 +118,7 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 	if current != nil {
 		status.describeCluster(current, local.Coordinators)
 	}
+	status.describeClocks(s.node)
 	if !stats.HasLease {
 		status.State = StateUnknown
 	}

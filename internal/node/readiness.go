@@ -46,6 +46,8 @@ func (n *Node) DescribeUnreadiness() string {
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
 	case len(placement.Diagnose(current).Waiting) > 0:
 		return "its partitions wait for another disk: " + placement.Diagnose(current).Waiting[0].Advice
+	case !n.core.Now().IsSynchronized():
+		return "it waits for cluster time from the leader"
 	default:
 		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
 	}

@@ -1,0 +1,37 @@
+package roamkv_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+func TestWrongWallClockEndsNoSessionOrLock(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	right, wrong := cluster.Node(0), cluster.Node(1)
+	require.NoError(t, right.SetWithTTL(ctx, "session", "value", 30*time.Minute))
+	_, err := right.Lock(ctx, "session", "lock", "first", 30*time.Minute)
+	require.NoError(t, err)
+
+	cluster.Internal(1).SetWallClockOffset(time.Hour)
+	handle, err := wrong.Acquire(ctx, "session")
+	require.NoError(t, err)
+	stored, err := handle.Get(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "value", stored.Value())
+	_, err = handle.Lock(ctx, "lock", "second", time.Minute)
+	require.ErrorIs(t, err, roamkv.ErrLocked)
+
+	now, err := wrong.ClusterTime(ctx)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), now, testcluster.Timeout)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.Equal(t, []string{`the wall clock of node "node-1" is 1h0m0s ahead of cluster time`}, right.Status().Warnings)
+	}, testcluster.Timeout, testcluster.PollInterval)
+}
