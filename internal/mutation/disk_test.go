@@ -50,4 +50,12 @@ var diskMutations = []mutation{
 		"R1 the log removes a segment that a failed manifest update lists", "storage.TestIOErrorsLoseNothingAndEndWithoutRestart",
 		forceFalse("storage/maintenance.go", "l.isManifestInDoubt"),
 	},
+	{
+		"M8 a node with a stuck data path keeps renewing", "node.TestNodeWithStuckDataPathIsExpelledAndRejoins",
+		forceFalse("node/watchdog.go", "n.watchdog.dataPathCalls.measureStall(now) >= dataPathTimeout"),
+	},
+	{
+		"M8 a hung read is not detected", "node.TestHungReadBlocksNothingElse",
+		replaceText("node/filesystem.go", "monitoredFile{file, m.detector}", "file"),
+	},
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -95,7 +96,14 @@ func startFaultyCluster(t *testing.T, nodeCount int) *faultyCluster {
 	var err error
 	c.faultyNode, err = node.StartOnFileSystem(config, &c.faults)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = c.faultyNode.Close() }) // It repeats the result of a test's own call.
+	t.Cleanup(func() {
+		if c.faultyNode.Close() != nil { // It has timed out, and continues in the background.
+			waitUntil(t, func() bool {
+				lock, err := c.faults.Lock(filepath.Join(config.DataDir, "lock"))
+				return err == nil && lock.Close() == nil
+			})
+		}
+	})
 	c.waitUntilHealthy()
 	return c
 }
@@ -218,17 +226,33 @@ func TestHungReadBlocksNothingElse(t *testing.T) {
 	require.ErrorContains(t, c.faultyNode.Close(), "did not respond")
 }
 
-// A callback that blocks holds the owner mutex, as a deadlock would.
+// blockDataPath holds the owner mutex in a callback, as a deadlock would.
+func (c *faultyCluster) blockDataPath() (resume func()) {
+	c.acquireOnFaultyNode("owned")
+	ctx, resume := context.WithCancel(c.t.Context())
+	blocked := make(chan struct{})
+	go c.faultyNode.Submit(&ownership.Request{
+		Key: "owned", Operations: []record.Operation{record.Set("value", 0)},
+		Done: func(*ownership.Request) {
+			close(blocked)
+			<-ctx.Done()
+		},
+	})
+	<-blocked
+	return resume
+}
+
+func TestCloseReturnsOnStuckDataPath(t *testing.T) {
+	t.Parallel()
+	c := startFaultyCluster(t, 3)
+	defer c.blockDataPath()()
+	require.ErrorContains(t, c.faultyNode.Close(), "did not respond")
+}
+
 func TestNodeWithStuckDataPathIsExpelledAndRejoins(t *testing.T) {
 	t.Parallel()
 	c := startFaultyCluster(t, 3)
-	c.acquireOnFaultyNode("owned")
-	ctx, resume := context.WithCancel(t.Context())
-	defer resume()
-	go c.faultyNode.Submit(&ownership.Request{
-		Key: "owned", Operations: []record.Operation{record.Set("value", 0)},
-		Done: func(*ownership.Request) { <-ctx.Done() },
-	})
+	resume := c.blockDataPath()
 	waitForMemberCount(t, c.Node(0), 2)
 	require.Error(t, c.faultyNode.Status().DataPathError)
 	require.False(t, c.faultyNode.IsReady())
