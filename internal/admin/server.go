@@ -143,7 +143,7 @@ func (s *Server) Close() error {
 // restarting this node would not repair that.
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	status := s.node.Status()
-	writeProbe(writer, status.DiskError == nil && status.LogError == nil, "the disk has failed or hangs")
+	writeProbe(writer, status.DiskError == nil && status.LogError == nil && status.DataPathError == nil, "the disk or the data path has failed or hangs")
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

@@ -131,7 +131,7 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 	for _, name := range local.EmptyCoordinators {
 		status.addWarning("%s", placement.DescribeEmptyDisk(name))
 	}
-	for _, err := range []error{local.DiskError, local.LogError, local.JoinError} {
+	for _, err := range []error{local.DiskError, local.DataPathError, local.LogError, local.JoinError} {
 		if err != nil {
 			status.addWarning("%v", err)
 		}
