@@ -30,8 +30,7 @@ func Increment(field string, delta int64) Change {
 }
 
 // ExpireWhenIdle returns a change that makes the record expire once no handle
-// has held it for timeout. It does nothing if the record does not exist, so it
-// should follow the changes that create the record.
+// has held it for timeout.
 func ExpireWhenIdle(timeout time.Duration) Change {
 	milliseconds, err := convertToMilliseconds(timeout)
 	return Change{operation: record.SetIdleTimeout(milliseconds), err: err}

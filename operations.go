@@ -124,7 +124,9 @@ func (t target) Expire(ctx context.Context, ttl time.Duration, options ...Option
 
 // ExpireWhenIdle makes the record expire once no handle has held it for
 // timeout. The time runs from the handle's release or the death of its node,
-// and the next Acquire cancels it. It does nothing if the record does not exist.
+// and the next Acquire cancels it. While a handle holds the record, the timeout
+// applies and lasts even if the record has no contents. Otherwise the call does
+// nothing if the record does not exist.
 func (t target) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
 	result, err := t.runWithDuration(ctx, timeout, options, record.SetIdleTimeout)
 	return result.Found, err

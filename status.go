@@ -19,6 +19,8 @@ type Status struct {
 	OwnedRecords int
 	OwnedBytes   int64
 	Handles      int
+	// UnverifiedHandles counts the Handles that wait to resume after an expulsion.
+	UnverifiedHandles int
 
 	// Leader is the name of the leading coordinator, or "" if none is known.
 	Leader  string
@@ -45,13 +47,14 @@ type Member struct {
 func (n *Node) Status() Status {
 	internal, owned := n.internal.Status(), n.internal.Stats().Ownership
 	status := Status{
-		Name:         n.internal.Name(),
-		Address:      n.internal.Address(),
-		Ready:        n.internal.IsReadyForClients(),
-		OwnedRecords: owned.OwnedRecords,
-		OwnedBytes:   owned.OwnedBytes,
-		Handles:      owned.Handles,
-		Leader:       internal.Leader,
+		Name:              n.internal.Name(),
+		Address:           n.internal.Address(),
+		Ready:             n.internal.IsReadyForClients(),
+		OwnedRecords:      owned.OwnedRecords,
+		OwnedBytes:        owned.OwnedBytes,
+		Handles:           owned.Handles,
+		UnverifiedHandles: owned.UnverifiedHandles,
+		Leader:            internal.Leader,
 	}
 	for _, err := range []error{internal.DiskError, internal.LogError, internal.JoinError} {
 		if err != nil {

@@ -87,6 +87,8 @@ func (m metricSink) addOwnership(stats node.Stats) {
 	m.addGauge("owned_records", owner.OwnedRecords, "Records in the node's memory.")
 	m.addGauge("owned_bytes", int(owner.OwnedBytes), "Size of the records in the node's memory.")
 	m.addGauge("handles", owner.Handles, "Records that a handle holds.")
+	m.addGauge("unverified_handles", owner.UnverifiedHandles, "Handles that wait to resume after an expulsion.")
+	m.addCounter("resumed_handles", owner.ResumedHandles, "Handles that resumed after an expulsion.")
 	m.addGauge("directory_entries", owner.DirectoryEntries, "Keys that the node tracks as their home.")
 	m.addGauge("rebuilding_directories", owner.RebuildingPartitions, "Partitions whose directory awaits reports.")
 	m.addGauge("pending_requests", owner.PendingRequests+stats.WaitingRequests, "Requests in progress.")

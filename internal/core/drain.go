@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -17,6 +18,8 @@ func (c *Core) Drain(period time.Duration) {
 	}
 	if c.owner.layer != nil {
 		c.owner.layer.Drain(period)
+	} else {
+		c.owner.unverified.EndAll(ownership.Drained)
 	}
 }
 

@@ -53,6 +53,7 @@ func (c *Core) Stats() Stats {
 		stats.Ownership, stats.Client = c.owner.layer.Stats(), c.owner.client.Stats()
 	}
 	stats.Ownership.UnverifiedHandles = c.owner.unverified.Len()
+	stats.Ownership.Handles += stats.Ownership.UnverifiedHandles
 	c.owner.mutex.Unlock()
 
 	c.voter.mutex.Lock()

@@ -69,6 +69,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.DurationVar(&node.DrainPeriod, "drain-period", 5*time.Second, "time over which a drain ends the node's handles")
 	flags.DurationVar(&s.DrainTimeout, "drain-timeout", time.Minute, "time after which a draining node stops regardless")
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
+	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
 	defineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
 	defineSize(flags, &node.MaxKeyBytes, "max-key-bytes", 1<<10, "limit on a key; use the same on every node")
 	defineSize(flags, &node.MaxRecordBytes, "max-record-bytes", 1<<20, "limit on a record; use the same on every node")

@@ -36,7 +36,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, recoveryMutations, replicationMutations, diskMutations, ownershipMutations,
+var allMutations = slices.Concat(membershipMutations, recoveryMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations,
 	confirmedReadMutations, backPressureMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }

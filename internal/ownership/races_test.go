@@ -87,10 +87,11 @@ func TestRaceExpelledOwnerAnswersFailedCompareAndSwap(t *testing.T) {
 	c.expel(nodeA)
 	c.execute(nodeB, record.Set("new", 0))
 
+	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))
 	stale := c.submit(nodeA, makeFencedRequest(handle, record.CompareAndSwap("new", "newer")))
 	c.runUntilIdle()
 
-	require.False(t, stale.isDone)
+	require.False(t, read.isDone || stale.isDone)
 	_, isRead := handle.Read()
 	require.False(t, isRead)
 }

@@ -120,7 +120,7 @@ func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
 }
 
 func TestRaceRequestIDWithUnverifiedToken(t *testing.T) {
-	c := newTestCluster(t)
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
 	request.RequestID = "id"
 	c.expel(nodeA)

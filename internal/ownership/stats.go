@@ -12,7 +12,7 @@ import (
 type Stats struct {
 	OwnedRecords int
 	OwnedBytes   int64
-	// Handles counts the current handles, and UnverifiedHandles those that await their resume (H6).
+	// A layer counts its current Handles. Its node adds the UnverifiedHandles (H6).
 	Handles, UnverifiedHandles int
 	DirectoryEntries           int
 	// RebuildingPartitions counts the directories that await reports.

@@ -65,6 +65,7 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
 	c.requireSuccess(acquire)
 	observed := c.execute(nodeB, record.Get()).Value
+	require.Equal(t, "new", observed, "the record must be loaded")
 
 	c.expel(nodeB)
 
@@ -98,6 +99,7 @@ func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
 
 	require.ErrorIs(t, older.Err, ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
+	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 }
 
 func TestRaceReleaseIsDuplicatedAfterReacquire(t *testing.T) {

@@ -65,7 +65,7 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 			options.generation, err = parsePositiveInteger("generation", rest[0])
 		case option == "IFTOKEN" && len(rest) > 1:
 			rest = rest[1:]
-			options.condition.Token, err = parseConditionToken(rest[0])
+			options.condition.Token, err = parseToken(rest[0])
 		case option == "ATTEMPT" && len(rest) > 2 && rest[1] != "":
 			options.condition.ClientID, rest = strings.Clone(rest[1]), rest[2:]
 			options.condition.Attempt, err = parsePositiveInteger("attempt number", rest[0])
@@ -92,14 +92,6 @@ func parsePositiveInteger(name, argument string) (uint64, error) {
 		return 0, newError("ERR %s '%s' is not a positive integer", name, truncateArgument(argument))
 	}
 	return value, nil
-}
-
-// parseConditionToken refuses 0, which the node would take for no condition (H3).
-func parseConditionToken(argument string) (uint64, error) {
-	if argument == "0" {
-		return 0, ownership.ErrZeroToken
-	}
-	return parseToken(argument)
 }
 
 // bindOnLost returns the callback for the end of the handle. It runs under the

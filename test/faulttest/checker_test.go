@@ -45,6 +45,10 @@ func TestCheckerRejectsViolations(t *testing.T) {
 	takeOver := func(generation uint64, reply call.Reply) step {
 		return step{call.Request{Action: call.AcquireAndApply, Generation: generation, Value: 10}, reply}
 	}
+	acquireIf := func(condition uint64, reply call.Reply) step {
+		return step{call.Request{Action: call.Acquire, IfToken: condition}, reply}
+	}
+	continued := acquireIf(1, call.Reply{Outcome: call.Succeeded, Token: 9})
 	unknown := call.Reply{Outcome: call.Unknown}
 	first := increment(0, call.Succeeded, 1)
 	histories := map[string][]step{
@@ -65,6 +69,10 @@ func TestCheckerRejectsViolations(t *testing.T) {
 		"two lock holders":       {apply(call.Lock, time.Second, "a"), apply(call.Lock, time.Second, "b")},
 		"lock token falls":       {apply(call.Lock, time.Millisecond, "b"), apply(call.Lock, time.Second, "a")},
 		"swap of another value":  {first, apply(call.CompareAndSwap, 0, "")},
+
+		"replaced token continues": {acquire(0, 1), acquire(0, 2), continued},
+		"released token continues": {acquire(0, 1), succeed(call.Request{Action: call.Release, Token: 1}, call.Reply{}), continued},
+		"refused token continues":  {acquire(0, 1), acquireIf(1, call.Reply{Outcome: call.Fenced}), continued},
 
 		"takeover returns a stale record": {first, takeOver(0, call.Reply{Outcome: call.Succeeded, Token: 1})},
 		"takeover applied in part":        {takeOver(0, unknown), get(10)},

@@ -33,7 +33,11 @@ func (n *node) attemptCall(request call.Request) call.Reply {
 // execute makes one attempt, and records it.
 func (n *node) execute(request call.Request) call.Reply {
 	o := &operation{Node: n.name, Request: request, CalledAt: time.Now()}
+	called := n.process.Load()
 	o.Reply, o.ReturnedAt = n.attemptCall(request), time.Now()
+	if called != nil && called == n.process.Load() && !called.isDraining.Load() {
+		o.process = called
+	}
 	n.cluster.history.addOperation(o)
 	return o.Reply
 }
@@ -91,7 +95,7 @@ func (s session) executeUntilAnswered(action call.Action) call.Reply {
 }
 
 // tryOpenSession acquires key and increments it through the handle. It starts
-// again if an expulsion ends the handle in between.
+// again if a delayed acquire ends the handle in between.
 func (n *node) tryOpenSession(key string) (opened session, reply call.Reply) {
 	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); {
 		if reply = n.executeUntilAnswered(call.Request{Action: call.Acquire, Key: key}); reply.Outcome != call.Succeeded {

@@ -121,10 +121,14 @@ func buildCommand(request call.Request) (command []any) {
 	case call.Release:
 		return []any{"ROAM.RELEASE", key, request.Token}
 	}
+	command = []any{"ROAM.ACQUIRE", key}
 	if request.Generation != 0 {
-		return []any{"ROAM.ACQUIRE", key, "GENERATION", request.Generation}
+		command = append(command, "GENERATION", request.Generation)
 	}
-	return []any{"ROAM.ACQUIRE", key}
+	if request.IfToken != 0 {
+		command = append(command, "IFTOKEN", request.IfToken)
+	}
+	return command
 }
 
 func classifyRedisError(err error) call.Outcome {

@@ -27,6 +27,8 @@ type operation struct {
 	Request              call.Request
 	Reply                call.Reply
 	CalledAt, ReturnedAt time.Time
+	// process is the one that answered, if it was not draining, or nil.
+	process *process
 }
 
 // isIndeterminate reports whether the operation may take effect at any time
@@ -95,6 +97,9 @@ func (h *history) check(t *testing.T, outputDirectory string) {
 		for _, o := range operations {
 			outcomeCounts[o.Reply.Outcome]++
 			require.NotEqual(t, call.Invalid, o.Reply.Outcome, "%s", o)
+		}
+		if fenced := findFencingWithoutCause(operations); fenced != nil {
+			t.Errorf("a token was fenced without a takeover, a release or the end of its process: %s", fenced)
 		}
 		if result, ordered := checkOperations(operations); result != porcupine.Ok {
 			path := filepath.Join(outputDirectory, key+".history")

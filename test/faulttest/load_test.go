@@ -109,6 +109,9 @@ func (l *load) drawRequest(n *node, key string, view clientView) call.Request {
 			// A delayed reconnect carries a generation from the past.
 			request.Generation = max(1, l.lastGeneration.Add(1)>>rand.IntN(2))
 		}
+		if rand.IntN(4) == 0 {
+			request.IfToken = view.token
+		}
 		return n.varyAcquire(request)
 	case call.Release:
 		if request.Token = view.token; view.token == 0 {

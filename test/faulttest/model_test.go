@@ -24,9 +24,10 @@ type recordState struct {
 	expiry, lock  *operation
 	lastLockToken string
 	// lastToken is the highest that an acquire has returned. isHeld is set until
-	// a client sees that handle end.
+	// a client sees that handle end, and isValid until it sees the token end.
 	lastToken  uint64
 	isHeld     bool
+	isValid    bool
 	generation uint64
 }
 
@@ -82,7 +83,8 @@ func (s recordState) applyOperation(o *operation) (next recordState, isLegal boo
 	case request.Action.IsAcquire():
 		return s.applyAcquire(o)
 	case request.Action == call.Release, o.Reply.Outcome == call.Fenced:
-		// An expulsion can end a handle at any time, but the handle never returns.
+		// checkFencingCauses decides whether the handle may have ended. It never returns.
+		s.isValid = s.isValid && (request.Token != s.lastToken || o.Reply.Outcome != call.Succeeded)
 		s.isHeld = s.isHeld && !isCurrent
 		return s, request.Token != 0
 	case request.Token != 0 && !isCurrent:
@@ -100,21 +102,25 @@ func (s recordState) applyOperation(o *operation) (next recordState, isLegal boo
 }
 
 func (s recordState) applyAcquire(o *operation) (next recordState, isLegal bool) {
-	isStale := o.Request.Generation != 0 && o.Request.Generation < s.generation
+	request := o.Request
+	isStale := request.Generation != 0 && request.Generation < s.generation
 	if o.Reply.Outcome == call.Fenced {
-		return s, isStale
+		if request.IfToken == s.lastToken && request.Generation == 0 {
+			s.isHeld, s.isValid = false, false
+		}
+		return s, isStale || request.IfToken != 0
 	}
 	s.generation = max(s.generation, o.Request.Generation)
-	isLegal = !isStale
+	isLegal = !isStale && (request.IfToken == 0 || request.IfToken == s.lastToken && s.isValid)
 	if o.Request.Action == call.AcquireAndApply && o.Reply.Outcome != call.Unavailable {
 		isLegal = isLegal && (o.isIndeterminate() || o.Reply.Value == s.value && o.Reply.PaddingID == s.paddingID)
-		s.value, s.isHeld = o.Request.Value+1, false
+		s.value, s.isHeld, s.isValid = request.Value+1, false, false
 	}
 	if o.isIndeterminate() {
 		return s, isLegal
 	}
 	isLegal = isLegal && o.Reply.Token > s.lastToken
-	s.lastToken, s.isHeld = o.Reply.Token, true
+	s.lastToken, s.isHeld, s.isValid = o.Reply.Token, true, true
 	return s, isLegal
 }
 

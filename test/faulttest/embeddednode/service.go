@@ -83,12 +83,15 @@ func (s *Service) addHandle(key string, handle *roamkv.Handle) {
 }
 
 func acquireHandle(ctx context.Context, node *roamkv.Node, request call.Request, reply *call.Reply) (*roamkv.Handle, error) {
-	generation := roamkv.WithGeneration(request.Generation)
+	options := []roamkv.AcquireOption{roamkv.WithGeneration(request.Generation)}
+	if request.IfToken != 0 {
+		options = append(options, roamkv.IfToken(request.IfToken))
+	}
 	if request.Action == call.Acquire {
-		return node.Acquire(ctx, request.Key, generation)
+		return node.Acquire(ctx, request.Key, options...)
 	}
 	changes := []roamkv.Change{roamkv.SetField(call.FieldName, formatValue(request.Value)), roamkv.Increment(call.FieldName, 1)}
-	handle, previous, err := node.AcquireAndApply(ctx, request.Key, changes, generation)
+	handle, previous, err := node.AcquireAndApply(ctx, request.Key, changes, options...)
 	*reply, err = parseRecord(previous, err)
 	return handle, err
 }
@@ -161,7 +164,10 @@ func executeByHandle(ctx context.Context, handle *roamkv.Handle, request call.Re
 	case call.Unlock:
 		reply.IsApplied, err = handle.Unlock(ctx, call.LockName, request.LockToken)
 	case call.Release:
-		err = handle.Release(ctx)
+		// A closed node returns nil without ending the token, and this one drains before it closes.
+		if err = handle.Release(ctx); err == nil && (handle.LossReason() == roamkv.LostByDrain || handle.LossReason() == roamkv.LostByClose) {
+			err = roamkv.ErrOutcomeUnknown
+		}
 	default:
 		err = fmt.Errorf("action %q takes no token", request.Action)
 	}

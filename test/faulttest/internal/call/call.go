@@ -56,6 +56,8 @@ type Request struct {
 	Token      uint64 `json:",omitempty"`
 	RequestID  string `json:",omitempty"`
 	Generation uint64 `json:",omitempty"`
+	// IfToken, if not 0, makes an acquire conditional.
+	IfToken uint64 `json:",omitempty"`
 	// Value is what Set and CompareAndSwap write, and names the holder of a Lock.
 	Value int64 `json:",omitempty"`
 	// PaddingID, if not 0, makes Set also write that padding.

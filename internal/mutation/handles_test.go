@@ -1,0 +1,157 @@
+package mutation
+
+// handleMutations remove rules H1 to H13.
+var handleMutations = []mutation{
+	{
+		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
+		replaceText("ownership/token.go", "case token.GraceDeadline <= now,", "case !w.latest.record.Exists(), token.GraceDeadline <= now,"),
+	},
+	{
+		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
+		replaceText("ownership/acquire.go", "l.stats.ResumedHandles++", "e.sequence = resumed.token"),
+	},
+	{
+		"H1 a deletion removes a session's idle timeout", "record.TestIdleTimeoutOutlastsContentsDuringSession",
+		replaceText("record/apply.go", "if !e.context.HasSession {\n\t\te.clearIdleTimeout()", "{\n\t\te.clearIdleTimeout()"),
+	},
+	{
+		"H2 an acquire returns before its token commits", "ownership.TestAcquireReturnsAfterItsTokenCommits",
+		replaceText("ownership/owner.go", "case w.isDirty:", "case w.isDirty && !j.isAcquire():"),
+	},
+	{
+		"H2 a failed change leaves the previous token", "ownership.TestRaceChangeOfAcquireFails",
+		skipStatement("ownership/acquire.go", "l.endToken(w, TakenOver)"),
+	},
+	{
+		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
+		replaceText("ownership/execute.go", "Held: isAttached(w.latest.holder)", "Held: w.entry.isHeld()"),
+	},
+	{
+		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
+		replaceText("ownership/acquire.go", "checkAcquire(message.Condition,", "checkAcquire(Condition{},"),
+	},
+	{
+		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
+		replaceText("ownership/acquire.go", "checkAcquire(request.Condition,", "checkAcquire(Condition{},"),
+	},
+	{
+		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
+		replaceText("ownership/acquire.go", "isChanged || request.Condition.Token != 0", "isChanged"),
+	},
+	{
+		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
+		replaceText("ownership/owner.go", "case w.isDirty:", "case w.isDirty && j.err == nil:"),
+	},
+	{
+		"H4 the owner refuses on uncommitted state", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
+		replaceText("ownership/acquire.go", "newState(new(e.getCommitted()))", "&e.work.latest"),
+	},
+	{
+		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
+		forceFalse("ownership/acquire.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
+		"H5 a retry is fenced by its first attempt", "ownership.TestRaceConditionalAcquireLosesItsReply",
+		skipStatement("ownership/acquire.go", "token.Retried = request.Condition"),
+	},
+	{
+		"H5 another client counts as a retry", "ownership.TestRaceConditionalAcquireLosesItsReply",
+		forceTrue("ownership/token.go", "condition.ClientID == s.Retried.ClientID"),
+	},
+	{
+		"H5 an earlier attempt replaces a later one", "ownership.TestRaceFirstAttemptArrivesAfterRetry",
+		forceTrue("ownership/token.go", "condition.Attempt > s.Retried.Attempt"),
+	},
+	{
+		"H6 a resume has no condition", "ownership.TestHandleThatWasTakenOverDoesNotResume simulator.TestExpulsionEndsOnlyReplacedHandles",
+		replaceText("ownership/resume.go", "Condition: Condition{Token: h.token}, ", ""),
+	},
+	{
+		"H6 a handle has two resumes in flight", "ownership.TestRaceSweepAndFirstUseCoincide",
+		replaceText("ownership/resume.go", "h.isResuming = true", ""),
+	},
+	{
+		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
+		replaceText("ownership/resume.go", "h.isResuming = false", "if h.isResuming = false; request.Err != nil { l.unverified.End(h.key, h.token, Expired) }"),
+	},
+	{
+		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
+		replaceText("ownership/acquire.go", "token.GraceDeadline = 0", "token = tokenState{Token: token.Token}"),
+	},
+	{
+		"H6 the sweep gives up after a timeout", "ownership.TestSweepIsPacedAndTakesShortIdleTimeoutsFirst",
+		skipStatement("ownership/resume.go", "sweep.waiting = append(sweep.waiting, h)"),
+	},
+	{
+		"H6 a node that is expelled while draining keeps its handles", "simulator.TestRaceNodeIsExpelledWhileDraining",
+		skipStatement("core/owner.go", "owner.unverified.EndAll(ownership.Drained)"),
+	},
+	{
+		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
+		replaceText("ownership/resume.go", "t.request.Action != Execute {", `t.request.Action != Execute || t.request.RequestID != "" {`),
+	},
+	{
+		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
+		forceTrue("core/requests.go", "!p.unverified.Contains(request.Key, request.Token)"),
+	},
+	{
+		"H7 a read is repeated after a later write", "ownership.TestReadBeforeUnknownWriteIsNotRepeated",
+		forceTrue("ownership/resume.go", "!hasLaterWrite[request.Key]"),
+	},
+	{
+		"H8 a write in flight is replayed", "ownership.TestRaceWriteIsOnOneVoterAtExpulsion",
+		forceFalse("ownership/resume.go", "t.inDoubt"),
+	},
+	{
+		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
+		skipStatement("ownership/owner.go", "l.holdWriteWithoutLease(w, j.task)"),
+	},
+	{
+		"H9 the token of an abandoned acquire stays attached", "ownership.TestIdleExpiryStartsAfterCancelledAcquire",
+		forceFalse("ownership/owner.go", "w.mustDetach()"),
+	},
+	{
+		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
+		replaceText("ownership/token.go", "case isAttached(w.latest.holder):", "case true:"),
+	},
+	{
+		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
+		replaceText("ownership/execute.go", "request.Token):\n\t\tt.inDoubt = true", "request.Token):"),
+	},
+	{
+		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
+		forceFalse("ownership/task.go", "l.detachHandle(request.Key, request.Token)"),
+	},
+	{
+		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
+		replaceText("ownership/token.go", "l.endToken(w, Released)", "l.endLocalHandle(w.entry.key, token, Released)"),
+	},
+	{
+		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
+		forceFalse("ownership/token.go", "last.Token != token"),
+	},
+	{
+		"H10 the idle expiry leaves the token", "ownership.TestRaceIdleExpiryPrecedesResume",
+		forceFalse("ownership/token.go", "idleExpiresAt <= now"),
+	},
+	{
+		"H12 a former owner does not hint", "ownership.TestRaceAcquirerCrashesAfterHandover ownership.TestRaceOwnerAbandonsUncommittedRelease",
+		skipStatement("ownership/handover.go", "l.scheduleHint(e)"),
+	},
+	{
+		"H12 a hint is sent once", "ownership.TestHintIsRepeatedUntilAnswered",
+		replaceText("ownership/hints.go", "func() { h.enqueue(key) }", "func() {}"),
+	},
+	{
+		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
+		replaceText("replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return never / 2"),
+	},
+	{
+		"H12 no voter hints at a tombstone", "replication.TestTombstoneWithHolderIsHintedAndNotPurged simulator.TestSessionsOfAbsentNodeExpire",
+		replaceText("replication/expiry.go", "checkAt := int64(never)", "checkAt := int64(never); if header.Tombstone { return never }"),
+	},
+	{
+		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",
+		forceTrue("replication/purge.go", "header.Holder == 0"),
+	},
+}
