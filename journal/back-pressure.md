@@ -30,6 +30,7 @@ Single runs on pinned cores of a busy 32-core guest, so differences under a fift
 | Requests wait in their key's queue, and share a commit when the key gets a slot; mutex A; probes gate retransmissions | `burst-12` | Never drains | 150,000 operations/s in the burst; normal 10 s after it |
 | An intake goroutine replaces mutex A | `burst-12` | 150,000/s, 490 MB | 230,000/s, 410 MB; normal 5 s after the burst |
 | Windows narrow above a median latency of 50 ms | 48 nodes on 5 cores, 20 times the load for 5 s | 26,263 unknown outcomes, 24,065 repeated lookups; normal after 10 s | 35 and 265; normal after 5 s |
+| Windows of lookups narrow only above 200 ms | 9,999 Redis connections with pipelines of 16 on one processor, creating 25,000 keys | 4,275 calls for keys not yet owned timed out | None |
 
 - **Why queues by key.** One queue of requests gives each its own commit. With a queue for each key, the requests that pile up share one, so the
   cost of an operation falls as the backlog grows. The queue already existed for lookups. A device that times out and retries also keeps its position.

@@ -12,7 +12,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a window of slow work stays wide", "ownership.TestWindowNarrowsWhileWorkIsSlow",
-		forceTrue("ownership/window.go", "w.medianLatency <= targetLatency"),
+		forceTrue("ownership/window.go", "w.medianLatency <= target"),
 	},
 	{
 		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",

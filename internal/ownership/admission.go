@@ -38,6 +38,8 @@ type admission struct {
 func newAdmission(config *Config) (a admission) {
 	a.local.limit, a.commits.limit = config.MaxLocalWrites, config.MaxOtherCommits
 	a.acquires.limit, a.forwards.limit, a.locates.limit = config.MaxLookups, config.MaxLookups, config.MaxLookups
+	// The lookup takes two, and a load a third.
+	a.acquires.extraRoundTrips, a.forwards.extraRoundTrips = 3, 3
 	return a
 }
 

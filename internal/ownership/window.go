@@ -8,7 +8,8 @@ const (
 	// medianStepDivisor makes each sample move the median by a sixteenth.
 	medianStepDivisor = 16
 	minMedianLatency  = 100 * time.Microsecond
-	// Above targetLatency a window narrows in proportion, by a factor of up to maxNarrowing.
+	// Above targetLatency for each round trip, a window narrows in proportion,
+	// by a factor of up to maxNarrowing.
 	targetLatency = 50 * time.Millisecond
 	maxNarrowing  = 8
 )
@@ -69,6 +70,8 @@ type window struct {
 	limit, heldWeight int
 	holders           indexedSet[*slot]
 	medianLatency     time.Duration
+	// extraRoundTrips is how many round trips the work takes besides one commit.
+	extraRoundTrips int
 	// stallTimeout doubles while full windows expire and nothing completes.
 	stallTimeout time.Duration
 }
@@ -78,10 +81,11 @@ func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 // getLimit narrows the window while its work is slow. On a node with little
 // capacity, a whole window would queue for seconds in its peers' sockets.
 func (w *window) getLimit() int {
-	if w.medianLatency <= targetLatency {
+	target := targetLatency * time.Duration(1+w.extraRoundTrips)
+	if w.medianLatency <= target {
 		return w.limit
 	}
-	return max(int(time.Duration(w.limit)*targetLatency/w.medianLatency), w.limit/maxNarrowing, 1)
+	return max(int(time.Duration(w.limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
 }
 
 // hold gives s a weight of 1, even if the window is full.
