@@ -56,7 +56,7 @@ func (n *Node) Status() Status {
 		UnverifiedHandles: owned.UnverifiedHandles,
 		Leader:            internal.Leader,
 	}
-	for _, err := range []error{internal.DiskError, internal.LogError, internal.JoinError} {
+	for _, err := range []error{internal.DiskError, internal.DataPathError, internal.LogError, internal.JoinError} {
 		if err != nil {
 			status.Warnings = append(status.Warnings, err.Error())
 		}
