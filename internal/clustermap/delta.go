@@ -15,10 +15,10 @@ type Delta struct {
 	// Members lists the changed members and, in ascending order, the new ones.
 	Members    []Member
 	Partitions []PartitionChange
-	// EndsRestore clears Settings.AwaitedBackup (M10).
+	// Settings replaces the settings, unless it is nil.
+	Settings *Settings
+	// EndsRestore clears Settings.AwaitedBackup. Only deltas of format 2 have it.
 	EndsRestore bool
-	// FormatVersion raises the format version of the cluster, unless it is 0.
-	FormatVersion uint32
 }
 
 // PartitionChange replaces one partition.
@@ -34,7 +34,9 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	}
 	next := *m
 	next.Epoch++
-	next.formatVersion = max(m.formatVersion, delta.FormatVersion)
+	if delta.Settings != nil {
+		next.Settings = *delta.Settings
+	}
 	if delta.EndsRestore {
 		next.Settings.AwaitedBackup = ""
 	}

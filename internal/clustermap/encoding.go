@@ -15,6 +15,11 @@ func (s *Settings) Code(c *wire.Codec) {
 	wire.Uint(c, &s.NodesPerVoter)
 	wire.String(c, &s.AwaitedBackup)
 	wire.Uint(c, &s.FirstHomeTerm)
+	wire.Uint(c, &s.FormatVersion)
+	s.Configured.Code(c)
+	s.Inherited.Code(c)
+	wire.Uint(c, &s.ConfiguredEpoch)
+	wire.Int(c, &s.FormerLeaseDuration)
 }
 
 // decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,
@@ -38,6 +43,7 @@ func (m *Member) Code(c *wire.Codec) {
 	wire.Uint(c, &m.JoinEpoch)
 	wire.Bool(c, &m.Draining)
 	if c.Version() >= 3 {
+		wire.Uint(c, &m.MaxFormatVersion)
 		wire.Uint(c, &m.Demotion)
 	}
 }
@@ -68,9 +74,6 @@ func (p *Partition) Code(c *wire.Codec) {
 // Code implements wire.Codable.
 func (m *Map) Code(c *wire.Codec) {
 	m.Settings.Code(c)
-	if c.Version() >= 3 {
-		wire.Uint(c, &m.formatVersion)
-	}
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.LastIncarnation)
 	wire.Slice(c, &m.Members, wire.Struct)
@@ -102,7 +105,6 @@ func (d *Delta) Code(c *wire.Codec) {
 	wire.Slice(c, &d.Members, wire.Struct)
 	wire.Slice(c, &d.Partitions, wire.Struct)
 	if c.Version() >= 3 {
-		wire.Bool(c, &d.EndsRestore)
-		wire.Uint(c, &d.FormatVersion)
+		wire.Optional(c, &d.Settings)
 	}
 }

@@ -5,6 +5,7 @@ package clustermap
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,7 +19,8 @@ type Incarnation uint64
 // PartitionID is the index of a partition in the map.
 type PartitionID uint32
 
-// Settings are chosen when the cluster is created. Only AwaitedBackup changes later.
+// Settings are chosen when the cluster is created. AwaitedBackup and the fields from
+// FormatVersion on change later.
 type Settings struct {
 	ClusterID      string
 	PartitionCount uint32
@@ -35,6 +37,15 @@ type Settings struct {
 	// NodesPerVoter is the number of members for each one that holds seats (R12).
 	// 0 means 1.
 	NodesPerVoter uint32
+
+	// FormatVersion is read with Map.GetFormatVersion (M12).
+	FormatVersion uint32
+	// Configured has what an operator has chosen, most recently at ConfiguredEpoch.
+	// Inherited, which comes from the nodes' configurations, fills in the rest (M11).
+	Configured, Inherited Parameters
+	ConfiguredEpoch       uint64
+	// FormerLeaseDuration is not 0 while leases of a longer, earlier duration may be valid.
+	FormerLeaseDuration time.Duration
 }
 
 // Member is one incarnation of a node.
@@ -45,8 +56,10 @@ type Member struct {
 	Address     string
 	// JoinEpoch is the epoch of the first map that lists this incarnation.
 	JoinEpoch uint64
-	Draining  bool
-	Demotion  Demotion
+	// MaxFormatVersion is the newest format that its release supports (M12).
+	MaxFormatVersion uint32
+	Draining         bool
+	Demotion         Demotion
 }
 
 // Seat is a position in a partition's configuration. It keeps the node's name
@@ -95,8 +108,6 @@ type Map struct {
 	// Members is sorted by incarnation.
 	Members    []Member
 	Partitions []*Partition
-
-	formatVersion uint32
 }
 
 // New returns the map of epoch 0, with no members and no placement.
@@ -111,7 +122,7 @@ func (m *Map) GetFormatVersion() uint32 {
 	if m == nil {
 		return wire.MinVersion
 	}
-	return max(m.formatVersion, wire.MinVersion)
+	return max(m.Settings.FormatVersion, wire.MinVersion)
 }
 
 // HashKey returns the partition of key.

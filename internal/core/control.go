@@ -133,6 +133,23 @@ func (c *Core) RemoveNode(name string, isDiskLost bool, done func(error)) {
 	c.control.layer.RemoveNode(name, isDiskLost, done)
 }
 
+// RequestSettings asks the leader to change the cluster's settings. The caller
+// repeats it until the map shows the change.
+func (c *Core) RequestSettings(request membership.SettingsRequest) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	if !c.isClosed.Load() {
+		c.control.layer.RequestSettings(request)
+	}
+}
+
+// Stop ends the node's membership for good, and reports cause in the status.
+func (c *Core) Stop(cause error) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.Stop(cause)
+}
+
 // Status returns the state of the membership layer.
 func (c *Core) Status() membership.Status {
 	c.control.mutex.Lock()
@@ -149,7 +166,7 @@ type membershipHost struct {
 
 // Send leaves the header's incarnations empty: membership is exempt from M1.
 func (h *membershipHost) Send(address string, message wire.Message) {
-	h.writer.write(h.core.host, address, wire.ControlLane, wire.Header{}, message)
+	h.writer.write(h.core.host, address, wire.ControlLane, wire.Header{Version: h.core.Map().GetFormatVersion()}, message)
 }
 
 func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {

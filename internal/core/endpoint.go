@@ -56,7 +56,7 @@ func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, me
 	if expectsAnswer {
 		receiver.expectFrame(e.view.clusterMap)
 	}
-	header := wire.Header{From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
+	header := wire.Header{Version: e.view.clusterMap.GetFormatVersion(), From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
 	return receiver, e.writer.write(host, receiver.address, lane, header, message)
 }
 

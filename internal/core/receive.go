@@ -1,7 +1,9 @@
 package core
 
 import (
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
@@ -13,26 +15,29 @@ import (
 // DecodeFrame returns the header and the message of frame, which it does not
 // retain. An error wraps wire.ErrMalformed.
 func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
-	return decodeFrame(frame, 0)
+	return decodeFrame(frame, math.MaxUint32, 0)
 }
 
 // decodeFrame does not copy the value of a write whose epoch is at most
 // installedEpoch. Such a write is delivered at once, and the voter passes the
 // value straight to its store. Writes would otherwise make most of the garbage.
-func decodeFrame(frame []byte, installedEpoch uint64) (wire.Header, wire.Message, error) {
+func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.Header, wire.Message, error) {
 	header, body, err := wire.SplitFrame(frame)
 	if err != nil {
 		return header, nil, fmt.Errorf("frame header: %w", err)
+	}
+	if err := wire.CheckVersion(header.Version, maxVersion); err != nil {
+		return header, nil, err
 	}
 	message := newMessage(header.Kind)
 	if message == nil {
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
-	decode := wire.Decode
+	decode := wire.Header.Decode
 	if header.Kind == replication.KindWriteRequest && 0 < header.Epoch && installedEpoch >= header.Epoch {
-		decode = wire.DecodeAliased
+		decode = wire.Header.DecodeAliased
 	}
-	if err := decode(body, message); err != nil {
+	if err := decode(header, body, message); err != nil {
 		return header, nil, fmt.Errorf("message of kind %d: %w", header.Kind, err)
 	}
 	return header, message, nil
@@ -54,11 +59,13 @@ func newMessage(kind wire.Kind) wire.Message {
 }
 
 // Receive handles one frame and does not retain it. It fails only if the frame
-// is malformed. A membership frame may wait for the membership log's fsync.
+// is malformed.
 func (c *Core) Receive(fromAddress string, frame []byte) error {
 	installedEpoch := c.installed.Load().getEpoch()
-	header, message, err := decodeFrame(frame, installedEpoch)
+	header, message, err := decodeFrame(frame, c.config.Membership.MaxFormatVersion, installedEpoch)
 	switch {
+	case errors.Is(err, wire.ErrNewerFormat):
+		c.Stop(err) // M12
 	case err != nil:
 		c.counters.malformedFrames.Add(1)
 		return err

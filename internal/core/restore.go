@@ -30,16 +30,6 @@ func (p *ownerPlane) getWaitError() error {
 // ServesClients reports whether the node is a member of a cluster that awaits no backup.
 func (c *Core) ServesClients() bool { return c.owner.published.Load() != nil }
 
-// ReportRestoreEnd asks the leader to let clients in. The caller repeats it until
-// the map has no AwaitedBackup.
-func (c *Core) ReportRestoreEnd() {
-	c.control.mutex.Lock()
-	defer c.control.mutex.Unlock()
-	if !c.isClosed.Load() {
-		c.control.layer.ReportRestoreEnd()
-	}
-}
-
 // EvictRecords releases those of keys that the node owns and that nobody uses.
 func (c *Core) EvictRecords(keys []string) {
 	c.owner.mutex.Lock()

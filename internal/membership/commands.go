@@ -41,6 +41,15 @@ func (o *command) Code(c *wire.Codec) {
 	}
 }
 
+// decode also refuses the command that raises the cluster's format above maxVersion.
+func (o *command) decode(encoded []byte, maxVersion uint32) error {
+	err := wire.DecodeVersioned(encoded, maxVersion, o)
+	if settings := o.MapChange.Delta.Settings; err == nil && settings != nil {
+		return wire.CheckVersion(settings.FormatVersion, maxVersion)
+	}
+	return err
+}
+
 // mapChange is one epoch's change of the map.
 type mapChange struct {
 	Delta clustermap.Delta
@@ -85,7 +94,7 @@ func decodeEntry(entry *raftpb.Entry, maxVersion uint32) (*decodedEntry, error) 
 	case entry.GetType() != raftpb.EntryNormal:
 		err = fmt.Errorf("type %v is unknown", entry.GetType())
 	case len(data) > 0:
-		err = wire.DecodeVersioned(data, maxVersion, &decoded.command)
+		err = decoded.decode(data, maxVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)

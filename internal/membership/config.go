@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/placement"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -31,10 +32,14 @@ type Config struct {
 	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
 	// run several releases together.
 	MaxFormatVersion uint32
+	// FormatRaiseDelay is how long all members must support a newer format before the
+	// cluster adopts it, so that a node that is briefly absent is not locked out (M12).
+	FormatRaiseDelay time.Duration
+	// Limits has the size limits of the node's own configuration, if any (M11).
+	Limits clustermap.Parameters
 
-	// LeaseDuration is how long a lease lasts, and so how long the leader waits
-	// before it expels a silent member. Only the value given to CreateCluster
-	// counts for leases. Retransmission intervals are fractions of the local one.
+	// LeaseDuration is the default lease of a cluster that CreateCluster creates.
+	// Retransmission intervals are fractions of it, whatever the cluster's lease.
 	LeaseDuration time.Duration
 	// LeaseScalingSize is the member count above which leases grow in proportion,
 	// up to twice LeaseDuration, to limit the leader's load. Only the value given
@@ -81,7 +86,8 @@ func DefaultConfig() Config {
 	return Config{
 		Placement:              placement.DefaultConfig(),
 		MaxFormatVersion:       wire.Version,
-		LeaseDuration:          500 * time.Millisecond,
+		FormatRaiseDelay:       time.Minute,
+		LeaseDuration:          clustermap.DefaultParameters.LeaseDuration,
 		LeaseScalingSize:       250,
 		MaxClockDrift:          0.05,
 		RoundInterval:          25 * time.Millisecond,

@@ -133,7 +133,7 @@ func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	case message.PayloadKind == probePayload:
 		c.send(message.From, noPayload, nil)
 	case message.PayloadKind == logRequestPayload:
-		c.send(message.From, logReportPayload, wire.Append(nil, &c.log))
+		c.send(message.From, logReportPayload, wire.EncodeVersioned(c.layer.maps.current.GetFormatVersion(), &c.log))
 	case message.PayloadKind == logReportPayload && c.recovery != nil:
 		c.handleLogReport(message.From, message.Payload)
 	case message.PayloadKind == raftPayload && c.node != nil:

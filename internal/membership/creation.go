@@ -68,11 +68,12 @@ func newFounderState(config *Config, settings clustermap.Settings, coordinatorNa
 		}
 	}
 	first := directory{Index: firstMarkerIndex, Term: firstMarkerIndex, LastID: voters[len(voters)-1].ID, Coordinators: voters}
+	settings.FormatVersion, settings.Inherited = config.MaxFormatVersion, config.Limits
+	settings.Inherited.LeaseDuration = config.LeaseDuration
 	return &replicatedState{
-		Map:               clustermap.New(settings),
-		Coordinators:      coordinatorSet{Marked: first, Current: voters},
-		BaseLeaseDuration: config.LeaseDuration,
-		LeaseScalingSize:  config.LeaseScalingSize,
+		Map:              clustermap.New(settings),
+		Coordinators:     coordinatorSet{Marked: first, Current: voters},
+		LeaseScalingSize: config.LeaseScalingSize,
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // startDuplicate starts a second process with the name of original.
@@ -89,5 +91,15 @@ func TestOneProcessPrevailsIfTwoFirstCoordinatorsShareName(t *testing.T) {
 		c.run(6 * time.Second)
 		c.requireNoChange(5 * time.Second)
 		require.NotEqual(t, c.nodes[1].isRefusedAsDuplicate(), duplicate.isRefusedAsDuplicate())
+	}
+}
+
+func TestJoinWaitsForHolderOfAddress(t *testing.T) {
+	c := startCluster(t, 4)
+	sender := c.addNode("zone4")
+	for range 20 {
+		sender.Send(c.findLeader().address, &joinRequest{Token: 1, Name: sender.name, Zone: sender.zone, Address: c.nodes[3].address, MaxFormatVersion: wire.Version})
+		c.run(100 * time.Millisecond)
+		require.Nil(t, c.latestMap.FindMemberByName(sender.name))
 	}
 }

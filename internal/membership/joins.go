@@ -70,7 +70,7 @@ func (d *leader) acceptJoin(address string, incarnation clustermap.Incarnation) 
 }
 
 // listJoiners returns the nodes that may join now, sorted by name. A join never
-// evicts the holder of its name (M7).
+// evicts the holder of its name or address (M7).
 func (d *leader) listJoiners() []placement.Joiner {
 	if len(d.joiners) == 0 {
 		return nil
@@ -78,15 +78,18 @@ func (d *leader) listJoiners() []placement.Joiner {
 	current, now := d.getMap(), d.getTableTime()
 	capacity := d.layer.config.MaxMembers - len(current.Members)
 	isHeld := make(map[string]bool, len(current.Members))
+	isAddressHeld := make(map[string]bool, len(current.Members))
 	for _, member := range current.Members {
-		isHeld[member.Name] = true
+		isHeld[member.Name], isAddressHeld[member.Address] = true, true
 	}
 	var joiners []placement.Joiner
 	for _, name := range slices.Sorted(maps.Keys(d.joiners)) {
 		waiting := d.joiners[name]
+		isEligible := !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > d.getLeaseDuration() {
 			delete(d.joiners, name)
-		} else if !isHeld[name] && now >= d.complaints.backoffs[name].endsAt && len(joiners) < capacity {
+		} else if isEligible && now >= d.complaints.backoffs[name].endsAt && len(joiners) < capacity {
+			isAddressHeld[waiting.request.Address] = true
 			joiners = append(joiners, placement.Joiner{Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address})
 		}
 	}

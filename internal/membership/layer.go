@@ -132,7 +132,7 @@ func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message)
 		if !l.acceptDeclaration(fromAddress, message) {
 			l.routeToLeader(fromAddress, message)
 		}
-	case *joinRequest, *leaseRequest, *restoreEnd, *timeStepRequest:
+	case *joinRequest, *leaseRequest, *SettingsRequest, *timeStepRequest:
 		l.routeToLeader(fromAddress, message)
 	}
 }
@@ -163,12 +163,21 @@ func (l *Layer) SetDiskFailed(failed bool) { l.diskFailed = failed }
 
 func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.log.err == nil }
 
-// stop ends the node's part in the cluster, because continuing would be wrong.
-func (l *Layer) stop(cause error) {
+// Stop ends the node's part in the cluster, because continuing would be wrong.
+func (l *Layer) Stop(cause error) {
 	if l.fatalError == nil {
 		l.fatalError = cause
 		l.logger.Error("the node stops renewing and coordinating", "error", cause)
 	}
+}
+
+// checkDecoded reports whether a peer's data was decoded. A newer format proves that
+// the cluster has adopted it, and so stops the node (M12).
+func (l *Layer) checkDecoded(err error) bool {
+	if errors.Is(err, wire.ErrNewerFormat) {
+		l.Stop(err)
+	}
+	return err == nil
 }
 
 func (l *Layer) isLeader() bool { return l.coordinator != nil && l.coordinator.leader != nil }

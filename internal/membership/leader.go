@@ -24,8 +24,7 @@ type leader struct {
 	complaints  complaintState
 	removals    []operatorRemoval
 	time        timeSource
-	// isRestoreComplete is set once a node has reported the end of the restore (M10).
-	isRestoreComplete bool
+	settings    settingsPlan
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -91,8 +90,8 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 		d.handleRemovalRequest(fromAddress, message)
 	case *timeStepRequest:
 		d.handleTimeStepRequest(message)
-	case *restoreEnd:
-		d.isRestoreComplete = true
+	case *SettingsRequest:
+		d.handleSettingsRequest(message)
 	}
 }
 
@@ -122,7 +121,7 @@ func (d *leader) proposeMapChange() {
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	delta := d.addRestoreEnd(d.planner.Plan(current, input))
+	delta := d.addSettingsChange(d.planner.Plan(current, input))
 	if delta == nil {
 		return
 	}

@@ -86,7 +86,8 @@ type roundQueue struct {
 	grants []pendingGrant
 }
 
-func (d *leader) getLeaseDuration() time.Duration { return d.coordinator.state.getLeaseDuration() }
+// getLeaseDuration returns the longest lease that a member can hold.
+func (d *leader) getLeaseDuration() time.Duration { return d.coordinator.state.getMaxLeaseDuration() }
 
 func (d *leader) getTableTime() time.Duration {
 	sinceRound := d.layer.now.Monotonic - d.leases.confirmedAt
@@ -159,7 +160,7 @@ func (d *leader) finishRound(context []byte) {
 		grant := &d.rounds.grants[count]
 		if entry := d.leases.members[grant.incarnation]; entry != nil && entry.removalReason == 0 {
 			d.layer.stats.LeaseGrants++
-			d.sendLeaseReply(grant, d.getLeaseDuration())
+			d.sendLeaseReply(grant, d.coordinator.state.getGrantDuration())
 		}
 	}
 	d.rounds.grants = slices.Delete(d.rounds.grants, 0, count)

@@ -98,7 +98,7 @@ func (l *Layer) handleMapUpdate(fromAddress string, update *mapUpdate) {
 	}
 	if len(update.FullMap) > 0 {
 		full := new(clustermap.Map)
-		if wire.DecodeVersioned(update.FullMap, l.config.MaxFormatVersion, full) == nil && full.Settings.ClusterID == l.config.ClusterID {
+		if l.checkDecoded(wire.DecodeVersioned(update.FullMap, l.config.MaxFormatVersion, full)) && full.Settings.ClusterID == l.config.ClusterID {
 			l.installFullMap(full)
 		}
 		return
@@ -106,7 +106,7 @@ func (l *Layer) handleMapUpdate(fromAddress string, update *mapUpdate) {
 	hasChanged := false
 	for _, encoded := range update.Changes {
 		var decoded command
-		if wire.DecodeVersioned(encoded, l.config.MaxFormatVersion, &decoded) == nil && decoded.Kind == mapCommand && l.applyChange(&decoded.MapChange, encoded) {
+		if l.checkDecoded(decoded.decode(encoded, l.config.MaxFormatVersion)) && decoded.Kind == mapCommand && l.applyChange(&decoded.MapChange, encoded) {
 			hasChanged = true
 		}
 	}

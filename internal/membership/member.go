@@ -23,6 +23,8 @@ type member struct {
 	incarnation   clustermap.Incarnation
 	nextRequestAt time.Duration
 
+	// leaseDuration paces renewals and timeouts. It is that of the latest grant, up to
+	// a limit, so that a long lease does not delay the news that renewals carry.
 	leaseDuration time.Duration
 	expiresAt     clock.Instant
 	lastRequestAt time.Duration
@@ -66,7 +68,10 @@ func (l *Layer) tickMember() {
 	if m.incarnation != 0 {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
-		l.host.Send(l.discovery.leader.Address, &joinRequest{m.token, l.config.Name, l.config.Zone, l.config.Address, m.isDiskLost})
+		l.host.Send(l.discovery.leader.Address, &joinRequest{
+			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsDiskLost: m.isDiskLost,
+			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits,
+		})
 	}
 }
 
@@ -146,13 +151,16 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	// The change is usually on its way already, so the fetch is a fallback.
 	l.scheduleMapFetch(fromAddress, reply.Epoch, l.config.retryInterval()/2)
 	l.adoptTime(reply)
+	if reply.Duration > 0 {
+		m.leaseDuration = min(reply.Duration, maxLeaseScale*l.config.LeaseDuration)
+	}
 
 	// M2: the lease counts from when the request was sent.
 	expiresAt := reply.SentAt.Add(reply.Duration)
 	if reply.Duration <= 0 || l.departure.leaving || expiresAt.Monotonic <= m.expiresAt.Monotonic {
 		return
 	}
-	m.expiresAt, m.leaseDuration = expiresAt, reply.Duration
+	m.expiresAt = expiresAt
 	if l.maps.self != 0 {
 		l.host.SetLease(l.maps.self, expiresAt)
 	}

@@ -19,7 +19,7 @@ const (
 	removalRequestKind
 	removalReplyKind
 	coordinatorKind
-	restoreEndKind
+	settingsRequestKind
 	timeStepRequestKind
 )
 
@@ -48,8 +48,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(removalReply)
 	case coordinatorKind:
 		return new(coordinatorMessage)
-	case restoreEndKind:
-		return new(restoreEnd)
+	case settingsRequestKind:
+		return new(SettingsRequest)
 	case timeStepRequestKind:
 		return new(timeStepRequest)
 	default:
@@ -112,6 +112,8 @@ func (m *discoveryMessage) Code(c *wire.Codec) {
 type joinRequest struct {
 	Token               uint64
 	Name, Zone, Address string
+	MaxFormatVersion    uint32
+	Limits              clustermap.Parameters
 	// IsDiskLost repeats an operator's declaration about the node's former disk (M6).
 	IsDiskLost bool
 }
@@ -123,6 +125,8 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.String(c, &m.Name)
 	wire.String(c, &m.Zone)
 	wire.String(c, &m.Address)
+	wire.Uint(c, &m.MaxFormatVersion)
+	m.Limits.Code(c)
 	wire.Bool(c, &m.IsDiskLost)
 }
 

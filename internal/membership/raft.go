@@ -108,7 +108,7 @@ func (c *coordinator) stepRaft(from uint64, payload []byte) {
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		if err := validateSnapshot(message.GetSnapshot().GetData(), &c.layer.config); err != nil {
-			c.layer.stop(err)
+			c.layer.Stop(err)
 			return
 		}
 	}
@@ -140,7 +140,7 @@ func (c *coordinator) processReady() {
 		c.persist(&ready)
 		if err := c.applyEntries(ready.CommittedEntries); err != nil {
 			c.stopLeading()
-			c.layer.stop(err)
+			c.layer.Stop(err)
 			return
 		}
 		c.finishReads(ready.ReadStates)

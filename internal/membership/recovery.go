@@ -43,7 +43,7 @@ func (c *coordinator) beginRecovery() {
 
 func (c *coordinator) handleLogReport(from uint64, payload []byte) {
 	report := new(raftLog)
-	if wire.Decode(payload, report) != nil || report.validate(&c.layer.config) != nil {
+	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) || !l.checkDecoded(report.validate(&l.config)) {
 		return
 	}
 	c.recovery.reports[from] = report
@@ -174,7 +174,7 @@ func (c *coordinator) finishRecovery(log raftLog) {
 	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
 	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
 		if _, err := c.state.applyEntry(mustDecodeEntry(entry)); err != nil {
-			l.stop(err)
+			l.Stop(err)
 			return
 		}
 	}

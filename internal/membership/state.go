@@ -19,11 +19,10 @@ type replicatedState struct {
 	Tokens       map[clustermap.Incarnation]uint64
 	Coordinators coordinatorSet
 
-	// The lease duration is replicated and never falls, so that a new leader
-	// knows the longest lease that any predecessor can have granted (M3).
-	BaseLeaseDuration time.Duration
-	LeaseScalingSize  int
-	PeakMemberCount   int
+	// These scale the lease. The scale never falls, so that a new leader knows the
+	// longest lease that any predecessor can have granted (M3).
+	LeaseScalingSize int
+	PeakMemberCount  int
 
 	// CommittedTime is a recent cluster time, or 0 (T6).
 	CommittedTime time.Duration
@@ -48,20 +47,31 @@ func (s *replicatedState) Code(c *wire.Codec) {
 		}
 	}
 	s.Coordinators.Code(c)
-	wire.Int(c, &s.BaseLeaseDuration)
+	if c.Version() < 3 {
+		wire.Int(c, &s.Map.Settings.Inherited.LeaseDuration)
+	}
 	wire.Int(c, &s.LeaseScalingSize)
 	wire.Int(c, &s.PeakMemberCount)
 	if c.Version() >= timeFormatVersion {
 		wire.Int(c, &s.CommittedTime)
 	}
-	if s.BaseLeaseDuration <= 0 || s.LeaseScalingSize <= 0 {
-		c.Fail("state has BaseLeaseDuration %v and LeaseScalingSize %d, expected positive values", s.BaseLeaseDuration, s.LeaseScalingSize)
+	if s.LeaseScalingSize <= 0 {
+		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
 	}
 }
 
-func (s *replicatedState) getLeaseDuration() time.Duration {
+func (s *replicatedState) getGrantDuration() time.Duration {
+	return s.scaleLease(s.Map.Settings.GetParameters().LeaseDuration)
+}
+
+// getMaxLeaseDuration also covers leases from before the duration was lowered (M11).
+func (s *replicatedState) getMaxLeaseDuration() time.Duration {
+	return max(s.getGrantDuration(), s.scaleLease(s.Map.Settings.FormerLeaseDuration))
+}
+
+func (s *replicatedState) scaleLease(duration time.Duration) time.Duration {
 	size := min(max(s.PeakMemberCount, s.LeaseScalingSize), maxLeaseScale*s.LeaseScalingSize)
-	return s.BaseLeaseDuration * time.Duration(size) / time.Duration(s.LeaseScalingSize)
+	return duration * time.Duration(size) / time.Duration(s.LeaseScalingSize)
 }
 
 // entryEffects is what applying an entry has changed.

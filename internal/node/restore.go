@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
+
+	"github.com/roamkv/roamkv/internal/membership"
 )
 
 // IsReadyForClients is IsReady, except that it is false while the cluster awaits a restore.
@@ -17,8 +19,7 @@ func (n *Node) EndRestore(ctx context.Context) error {
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
 	err := n.waitUntil(ctx, func() bool {
-		n.core.ReportRestoreEnd()
-		n.flushOutput()
+		n.requestSettings(membership.SettingsRequest{EndsRestore: true})
 		return n.core.ServesClients()
 	})
 	if err != nil {

@@ -55,10 +55,6 @@ func Append(buffer []byte, value Codable) []byte {
 // Decode fills value from input, which must hold exactly one encoding.
 func Decode(input []byte, value Codable) error { return decode(input, Version, value, false) }
 
-// DecodeAliased is Decode, except that the fields visited with Payload refer to
-// input. They are valid only while input is unchanged.
-func DecodeAliased(input []byte, value Codable) error { return decode(input, Version, value, true) }
-
 func decode(input []byte, version uint32, value Codable, isAliasing bool) error {
 	codec := borrowCodec(input, version, true)
 	defer codec.release()
@@ -139,7 +135,7 @@ func String[T ~string](c *Codec, field *T) {
 	*field, c.buffer = T(c.buffer[:length]), c.buffer[length:]
 }
 
-// Payload is String for a large field, which DecodeAliased does not copy.
+// Payload is String for a large field, which Header.DecodeAliased does not copy.
 func Payload(c *Codec, field *string) {
 	if !c.isAliasing {
 		String(c, field)
@@ -165,6 +161,24 @@ func Struct[T any, P interface {
 	Codable
 }](c *Codec, field *T) {
 	P(field).Code(c)
+}
+
+// Optional visits a pointer that may be nil.
+func Optional[T any, P interface {
+	*T
+	Codable
+}](c *Codec, field **T) {
+	isPresent := *field != nil
+	Bool(c, &isPresent)
+	if c.decoding {
+		*field = nil
+		if isPresent {
+			*field = new(T)
+		}
+	}
+	if isPresent {
+		P(*field).Code(c)
+	}
 }
 
 // Slice visits a slice, encoded as its length and its elements. Each element

@@ -27,15 +27,15 @@ func (s *sample) Code(c *Codec) {
 }
 
 var (
-	testSample = sample{Small: 200, Signed: -2, Flag: true, Text: "ab", Data: []byte{9}, Nested: []Header{{1, 2, 3, 4}}}
+	testSample = sample{Small: 200, Signed: -2, Flag: true, Text: "ab", Data: []byte{9}, Nested: []Header{{1, 2, 3, 4, 5}}}
 	// testEncoding pins version 1 of the format.
-	testEncoding = []byte{200, 1, 3, 1, 2, 'a', 'b', 1, 9, 1, 1, 2, 3, 4}
+	testEncoding = []byte{200, 1, 3, 1, 2, 'a', 'b', 1, 9, 1, 1, 2, 3, 4, 5}
 )
 
 func TestFrameRoundTrips(t *testing.T) {
-	header, body, err := SplitFrame(AppendFrame(nil, Header{From: 5, To: 6, Epoch: 700}, &testSample))
+	header, body, err := SplitFrame(AppendFrame(nil, Header{Version: Version, From: 5, To: 6, Epoch: 700}, &testSample))
 	require.NoError(t, err)
-	require.Equal(t, Header{Kind: FirstCoreKind, From: 5, To: 6, Epoch: 700}, header)
+	require.Equal(t, Header{Kind: FirstCoreKind, Version: Version, From: 5, To: 6, Epoch: 700}, header)
 	require.Equal(t, testEncoding, body)
 
 	var decoded sample
@@ -65,11 +65,11 @@ func (s *payloadSample) Code(c *Codec) { Payload(c, &s.Value) }
 func TestOnlyDecodeAliasedRefersToInput(t *testing.T) {
 	input := Append(nil, &payloadSample{"ab"})
 	var copied, aliased payloadSample
-	require.NoError(t, DecodeAliased(input, &aliased))
+	require.NoError(t, Header{Version: Version}.DecodeAliased(input, &aliased))
 	require.NoError(t, Decode(input, &copied))
 	input[1] = 'X'
 	require.Equal(t, []string{"ab", "Xb"}, []string{copied.Value, aliased.Value})
-	require.ErrorIs(t, DecodeAliased(input[:2], &aliased), ErrMalformed)
+	require.ErrorIs(t, Header{Version: Version}.DecodeAliased(input[:2], &aliased), ErrMalformed)
 }
 
 func FuzzDecode(f *testing.F) {

@@ -2,11 +2,11 @@
 //
 // A frame is a header followed by one message. The transport delimits frames.
 //
-//	+------+------------------+----------------+--------------+---------+
-//	| kind | from incarnation | to incarnation | sender epoch | message |
-//	+------+------------------+----------------+--------------+---------+
+//	+------+---------+------------------+----------------+--------------+---------+
+//	| kind | version | from incarnation | to incarnation | sender epoch | message |
+//	+------+---------+------------------+----------------+--------------+---------+
 //
-// All four header fields are varints.
+// All five header fields are varints, in every version.
 package wire
 
 // MaxFrameBytes is the size limit of one frame.
@@ -54,7 +54,9 @@ func (l Lane) GetConnectionLane() Lane {
 
 // Header precedes every message.
 type Header struct {
-	Kind     Kind
+	Kind Kind
+	// Version is the format of the message: the cluster's, as far as the sender knows.
+	Version  uint32
 	From, To uint64
 	Epoch    uint64
 }
@@ -62,15 +64,17 @@ type Header struct {
 // Code implements Codable.
 func (h *Header) Code(c *Codec) {
 	Uint(c, &h.Kind)
+	Uint(c, &h.Version)
 	Uint(c, &h.From)
 	Uint(c, &h.To)
 	Uint(c, &h.Epoch)
 }
 
-// AppendFrame appends a frame to buffer. It takes header.Kind from message.
+// AppendFrame appends a frame to buffer. It takes header.Kind from message, and an
+// unset header.Version means MinVersion.
 func AppendFrame(buffer []byte, header Header, message Message) []byte {
-	header.Kind = message.Kind()
-	codec := borrowCodec(buffer, Version, false)
+	header.Kind, header.Version = message.Kind(), max(header.Version, MinVersion)
+	codec := borrowCodec(buffer, header.Version, false)
 	defer codec.release()
 	header.Code(codec)
 	message.Code(codec)
@@ -83,4 +87,15 @@ func SplitFrame(frame []byte) (Header, []byte, error) {
 	codec := Codec{buffer: frame, decoding: true}
 	header.Code(&codec)
 	return header, codec.buffer, codec.err
+}
+
+// Decode fills message from the body that followed h.
+func (h Header) Decode(body []byte, message Codable) error {
+	return decode(body, h.Version, message, false)
+}
+
+// DecodeAliased is Decode, except that the fields visited with Payload refer to
+// body. They are valid only while body is unchanged.
+func (h Header) DecodeAliased(body []byte, message Codable) error {
+	return decode(body, h.Version, message, true)
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// Version is the newest format that this release reads and writes.
 	Version = 3
-	// MinVersion is the oldest format in which it exchanges frames.
+	// MinVersion is the oldest format of a cluster that it can join.
 	MinVersion = 3
 	// UnprefixedVersion is the format of stored values that do not state theirs.
 	UnprefixedVersion = 2
