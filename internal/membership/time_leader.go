@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,14 +100,16 @@ func (d *leader) recoverTime() {
 	answers, missingCount := d.listPollAnswers()
 	var synchronized []time.Duration
 	var highest time.Duration
+	now := d.layer.now
+	local := cmp.Or(d.layer.member.time.extrapolate(now), now.Wall)
 	for _, sample := range answers {
 		if sample.Estimate == 0 {
 			continue
 		}
-		estimate := sample.Estimate + d.layer.now.Monotonic - sample.receivedAt
+		maxDelay := sample.receivedAt - sample.NewestGrant.SentAt
+		estimate := correctDelay(sample.Estimate+now.Monotonic-sample.receivedAt, min(maxDelay, d.getLeaseDuration()), local)
 		highest = max(highest, estimate)
-		// The estimate is low by the renewal's delay, which the grant's age bounds.
-		if sample.IsSynchronized && sample.receivedAt-sample.NewestGrant.SentAt < d.getLeaseDuration() {
+		if sample.IsSynchronized && maxDelay < d.getLeaseDuration() {
 			synchronized = append(synchronized, estimate)
 		}
 	}
@@ -134,6 +137,7 @@ func (d *leader) startTimeFromWallClocks() {
 	median := findLowerMedian(readings)
 	hasTimedOut := now.Monotonic-d.time.pollStartedAt >= startTimeoutLeases*d.getLeaseDuration()
 	if 2*countAgreeing(readings, median) > len(voters) || hasTimedOut && 2*len(readings) > len(voters) {
+		median = correctDelay(median, d.getLeaseDuration(), now.Wall)
 		// A wall clock may be at or before the Unix epoch, and 0 means no time.
 		d.setTime(max(median, c.state.CommittedTime, time.Millisecond), "wall clocks and committed time")
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clock"
@@ -68,11 +69,21 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	// The grant took between no time and the whole round trip. An estimate within
 	// those bounds stays, so that a slow grant does not set the time back.
 	roundTrip := l.now.Monotonic - reply.SentAt.Monotonic - grant.QueueDelay
+	estimate := cmp.Or(e.extrapolate(l.now), correctDelay(grant.Time, roundTrip, l.now.Wall))
 	reference := l.now
-	reference.Cluster = max(grant.Time, min(e.extrapolate(l.now), grant.Time+roundTrip))
+	reference.Cluster = max(grant.Time, min(estimate, grant.Time+roundTrip))
 	reference.IsAhead = grant.Survey.IsAhead
 	l.logClockOffset(e.reference, reference)
 	e.reference, e.hasJumped, e.survey = reference, false, grant.Survey
+}
+
+// correctDelay returns local if a delay of up to maxDelay explains why it is later
+// than received, a time from a message. Otherwise it returns received.
+func correctDelay(received, maxDelay, local time.Duration) time.Duration {
+	if local >= received && local <= received+maxDelay {
+		return local
+	}
+	return received
 }
 
 // logClockOffset logs when the wall clock becomes wrong.

@@ -254,7 +254,10 @@ func TestRaceOldRenewalsReachUnsynchronizedLeader(t *testing.T) {
 	leader, follower := c.findLeader(), c.listFollowers()[0]
 	leader.suspend(10 * time.Second)
 	c.run(150 * time.Millisecond)
-	follower.pause(10*time.Second - 150*time.Millisecond)
+	healsAt := c.now + 10*time.Second
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.from == follower && sent.kind == leaseRequestKind && c.now < healsAt
+	}
 	c.runWithTimeError(15*time.Second, 0, timeTolerance)
 }
 
@@ -357,4 +360,19 @@ func TestRaceDelayedStepRequest(t *testing.T) {
 	c.nodes[0].layer.RequestTimeStep(time.Hour)
 	c.run(time.Second)
 	c.runWithTimeError(time.Second, time.Hour, timeTolerance)
+}
+
+// With right wall clocks, slow messages must not move a deadline.
+func TestMessageDelayAddsNoTimeError(t *testing.T) {
+	c := newCluster(t, 1, 5, nil)
+	c.shouldDrop = func(sent *packet) bool {
+		c.deliver(sent, c.now+2*timeTolerance)
+		return true
+	}
+	c.startAll()
+	for range 3 {
+		c.runWithTimeError(10*time.Second, 0, timeTolerance/2)
+		leader := c.findLeader()
+		leader.restartWithDisk(leader.disk)
+	}
 }
