@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,7 +61,8 @@ func TestAutoReleaseEndsEveryHandle(t *testing.T) {
 		handleCount = 1000
 	}
 	cluster := testcluster.Start(t, testcluster.Options{})
-	client := connectClient(t, startServer(t, cluster, 0, Config{}))
+	server := startServer(t, cluster, 0, Config{})
+	client := connectClient(t, server)
 	for start := 0; start < handleCount; start += batchSize {
 		var commands []string
 		for index := start; index < start+batchSize; index++ {
@@ -73,16 +75,14 @@ func TestAutoReleaseEndsEveryHandle(t *testing.T) {
 	countHandles := func() int { return cluster.Node(0).Status().Handles }
 	require.Equal(t, handleCount, countHandles())
 	require.NoError(t, client.Close())
-	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Zero(t, countHandles()) }, testcluster.Timeout, testcluster.PollInterval)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Zero(t, countHandles()) }, testcluster.Timeout, time.Second)
 
 	// The idle expiries start at a bounded rate, so only a lack of progress is a failure.
-	ctx := t.Context()
-	for remainingCount := handleCount; remainingCount > 0; {
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			count, err := cluster.Node(0).Count(ctx)
-			require.NoError(t, err)
-			require.Less(t, count, remainingCount)
-			remainingCount = count
-		}, testcluster.Timeout, testcluster.PollInterval)
+	observer := connectClient(t, server)
+	for remainingCount := int64(handleCount); remainingCount > 0; {
+		previousCount, deadline := remainingCount, time.Now().Add(testcluster.Timeout)
+		for ticks := time.Tick(time.Second); remainingCount == previousCount; remainingCount = observer.callCommand("DBSIZE").(int64) {
+			require.True(t, (<-ticks).Before(deadline), "%d records do not expire", remainingCount)
+		}
 	}
 }
