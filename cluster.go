@@ -48,7 +48,7 @@ const (
 	maxTokenFloor = 1 << 62
 )
 
-// ClusterOptions are the settings that are fixed when a cluster is created.
+// ClusterOptions describe a new cluster. Only Settings can be changed later.
 type ClusterOptions struct {
 	// Nodes is how many nodes must join before the cluster starts to serve.
 	// If zero, it is 3. More can join at any time, unless it is 1: a cluster of
@@ -85,6 +85,9 @@ type ClusterOptions struct {
 	// and fail with [ErrUnavailable] until 'roamkv restore' has written all of it.
 	// Its fencing tokens are above those of the cluster that was backed up.
 	AwaitedBackup string
+
+	// Settings has the size limits and the lease. A zero field selects its default.
+	Settings ClusterSettings
 }
 
 // CreateCluster writes a new cluster to the empty DataDir of its first node.
@@ -110,6 +113,7 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		checkRange("Partitions", o.Partitions, maxPartitionCount),
 		checkRange("NodesPerVoter", o.NodesPerVoter, maxNodesPerVoter),
 		checkRange("TokenFloor", o.TokenFloor, maxTokenFloor),
+		clustermap.Parameters(o.Settings).ValidateChange(clustermap.Parameters{}),
 	)
 	if err != nil {
 		return clustermap.Settings{}, err
@@ -128,6 +132,7 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 		MemoryDurability: durability == MemoryDurability,
 		FirstHomeTerm:    firstHomeTerm,
 		AwaitedBackup:    o.AwaitedBackup,
+		Configured:       clustermap.Parameters(o.Settings),
 		NodesPerVoter:    uint32(cmp.Or(o.NodesPerVoter, defaultNodesPerVoter)),
 	}, nil
 }

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // DefaultListenAddress is the default of [Config.ListenAddress].
@@ -20,8 +20,8 @@ const DefaultListenAddress = "127.0.0.1:7400"
 // Limits on the values in Config.
 const (
 	maxNameBytes        = 255
-	maxKeyBytesLimit    = 8 << 10
-	maxRecordBytesLimit = ownership.RecordBytesLimit
+	maxKeyBytesLimit    = clustermap.KeyBytesLimit
+	maxRecordBytesLimit = clustermap.RecordBytesLimit
 )
 
 // Config describes one node. Only DataDir and CredentialsDir are required.
@@ -84,12 +84,9 @@ type Config struct {
 	// node's memory. The record remains on disk. If zero, it is 1 minute.
 	IdleRelease time.Duration
 
-	// MaxKeyBytes limits the size of a key. Use the same value on every node.
-	// If zero, it is 1 KiB. It can be at most 8 KiB.
-	MaxKeyBytes int
-
-	// MaxRecordBytes limits the size of a record. Use the same value on every
-	// node. If zero, it is 1 MiB. It can be at most 4 MiB.
+	// MaxKeyBytes and MaxRecordBytes raise those limits of the whole cluster when
+	// the node joins, unless they were chosen as [ClusterSettings]. Prefer that.
+	MaxKeyBytes    int
 	MaxRecordBytes int
 
 	// ConfirmReads applies [WithConfirmedRead] to every read through this node. Set

@@ -25,6 +25,8 @@ type Status struct {
 	// Leader is the name of the leading coordinator, or "" if none is known.
 	Leader  string
 	Members []Member
+	// Settings is zero until the node has joined.
+	Settings ClusterSettings
 	// Settled is set if every partition has all its copies and none is moving.
 	Settled bool
 	// DegradedPartitions counts the partitions that lack a copy, and
@@ -55,19 +57,13 @@ func (n *Node) Status() Status {
 		Handles:           owned.Handles,
 		UnverifiedHandles: owned.UnverifiedHandles,
 		Leader:            internal.Leader,
-	}
-	for _, err := range []error{internal.DiskError, internal.DataPathError, internal.LogError, internal.JoinError} {
-		if err != nil {
-			status.Warnings = append(status.Warnings, err.Error())
-		}
-	}
-	for _, name := range internal.EmptyCoordinators {
-		status.Warnings = append(status.Warnings, placement.DescribeEmptyDisk(name))
+		Warnings:          n.internal.ListWarnings(),
 	}
 	current := n.internal.Map()
 	if current == nil {
 		return status
 	}
+	status.Settings = ClusterSettings(current.Settings.GetParameters())
 	for _, member := range current.Members {
 		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator membership.Coordinator) bool {
 			return coordinator.IsVoter && coordinator.Name == member.Name

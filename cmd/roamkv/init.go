@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
 func newInitCommand() *cobra.Command {
@@ -29,6 +30,7 @@ has lost its disk, needs only 'roamkv serve'.
 	command.Flags().StringVar((*string)(&options.Durability), "durability", string(roamkv.DiskDurability),
 		"when a write is acknowledged: once two zones have it on disk, or in memory")
 	command.Flags().IntVar(&options.NodesPerVoter, "nodes-per-voter", 2, "store the copies on one node in this many, and on at least six")
+	command.Flags().DurationVar(&options.Settings.LeaseDuration, "lease-duration", clustermap.DefaultParameters.LeaseDuration, leaseDurationUsage)
 	addRestoreFlags(command, &options.AwaitedBackup, &options.TokenFloor)
 	_ = command.RegisterFlagCompletionFunc("durability", cobra.FixedCompletions(
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))

@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(groupOperate, "Operate a cluster:",
 		newStatusCommand(),
+		newConfigureCommand(),
 		newSafeToStopCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),

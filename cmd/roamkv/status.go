@@ -35,7 +35,8 @@ func printStatus(output io.Writer, status admin.Status) error {
 	self, health := status.Self, status.Health
 	rows.addRow("State:", status.State)
 	if status.ClusterID != "" {
-		rows.addRow("Cluster:", fmt.Sprintf("%s, epoch %d, %s durability", status.ClusterID, status.Epoch, status.Durability))
+		rows.addRow("Cluster:", fmt.Sprintf("%s, epoch %d, format %d, %s durability", status.ClusterID, status.Epoch, status.FormatVersion, status.Durability))
+		rows.addRow("Settings:", formatSettings(status.Settings))
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
 			status.Partitions, health.UnavailablePartitions, health.DegradedPartitions, health.ReconfiguringPartitions))
 		if status.NodesPerVoter > 1 {

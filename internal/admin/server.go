@@ -112,6 +112,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/bulk/records", access.RoleReadOnly, endpoint(s.readPage))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, endpoint(s.endRestore))
+	handle("POST /v1/settings", access.RoleReadWrite, endpoint(s.updateSettings))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
 	handle("POST /v1/step-time", access.RoleReadWrite, endpoint(s.stepTime))
@@ -143,7 +144,7 @@ func (s *Server) Close() error {
 // restarting this node would not repair that.
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	status := s.node.Status()
-	writeProbe(writer, status.DiskError == nil && status.LogError == nil && status.DataPathError == nil, "the disk or the data path has failed or hangs")
+	writeProbe(writer, status.FatalError == nil && status.DiskError == nil && status.LogError == nil && status.DataPathError == nil, "the disk or the data path has failed or hangs")
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

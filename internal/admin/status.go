@@ -41,6 +41,9 @@ type Status struct {
 	Epoch      uint64            `json:"epoch"`
 	Partitions int               `json:"partitions"`
 	Durability roamkv.Durability `json:"durability"`
+	Settings   Settings          `json:"settings"`
+	// FormatVersion rises once every member runs a release that supports a newer one.
+	FormatVersion uint32 `json:"format_version"`
 	// NodesPerVoter is the number of members for each one that stores copies.
 	NodesPerVoter int    `json:"nodes_per_voter"`
 	Leader        string `json:"leader"`
@@ -128,14 +131,7 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 	if len(local.AwaitedCoordinators) > 0 {
 		status.addWarning("this restarted coordinator waits for the logs of %q; start those nodes, or an empty node under the name of one whose disk is lost", local.AwaitedCoordinators)
 	}
-	for _, name := range local.EmptyCoordinators {
-		status.addWarning("%s", placement.DescribeEmptyDisk(name))
-	}
-	for _, err := range []error{local.DiskError, local.DataPathError, local.LogError, local.JoinError} {
-		if err != nil {
-			status.addWarning("%v", err)
-		}
-	}
+	status.Health.Warnings = append(status.Health.Warnings, s.node.ListWarnings()...)
 	return status
 }
 
@@ -145,6 +141,7 @@ func (s *Status) addWarning(format string, arguments ...any) {
 
 func (s *Status) describeCluster(current *clustermap.Map, coordinators []membership.Coordinator) {
 	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
+	s.Settings, s.FormatVersion = describeSettings(current), current.GetFormatVersion()
 	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
 	if current.Settings.MemoryDurability {
 		s.Durability = roamkv.MemoryDurability

@@ -70,13 +70,13 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.DurationVar(&s.DrainTimeout, "drain-timeout", time.Minute, "time after which a draining node stops regardless")
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
 	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
-	defineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
-	defineSize(flags, &node.MaxKeyBytes, "max-key-bytes", 1<<10, "limit on a key; use the same on every node")
-	defineSize(flags, &node.MaxRecordBytes, "max-record-bytes", 1<<20, "limit on a record; use the same on every node")
+	DefineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
+	DefineSize(flags, &node.MaxKeyBytes, "max-key-bytes", 0, "raise the cluster's limit on a key (1KiB), unless 'roamkv configure' has set it")
+	DefineSize(flags, &node.MaxRecordBytes, "max-record-bytes", 0, "raise the cluster's limit on a record (1MiB), unless 'roamkv configure' has set it")
 	flags.IntVar(&listeners.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit on Redis connections")
-	defineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
-	defineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
-	defineSize(flags, &listeners.MaxClientMemoryBytes, "max-client-memory-bytes", resp.DefaultMaxMemoryBytes,
+	DefineSize(flags, &listeners.MaxRequestBytes, "max-request-bytes", resp.DefaultMaxRequestBytes, "limit on one Redis command or transaction")
+	DefineSize(flags, &listeners.MaxOutputBytes, "max-output-bytes", resp.DefaultMaxOutputBytes, "limit on the replies that wait for one Redis client")
+	DefineSize(flags, &listeners.MaxClientMemoryBytes, "max-client-memory-bytes", resp.DefaultMaxMemoryBytes,
 		"limit on the input, commands in progress and unread replies of all Redis clients")
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
@@ -138,13 +138,20 @@ func (p *pathValue) Set(text string) error { *p = pathValue(text); return nil }
 // sizeValue is a flag for a number of bytes, such as 1048576 or 1MiB.
 type sizeValue[T int | int64] struct{ target *T }
 
-func defineSize[T int | int64](flags *pflag.FlagSet, target *T, name string, defaultBytes T, usage string) {
+// DefineSize defines a flag for a positive number of bytes. A default of 0 means unset.
+func DefineSize[T int | int64](flags *pflag.FlagSet, target *T, name string, defaultBytes T, usage string) {
 	*target = defaultBytes
 	flags.Var(sizeValue[T]{target}, name, usage)
 }
 
-func (v sizeValue[T]) String() string { return humanize.IBytes(uint64(*v.target)) }
-func (v sizeValue[T]) Type() string   { return "size" }
+func (v sizeValue[T]) String() string {
+	if *v.target == 0 {
+		return ""
+	}
+	return humanize.IBytes(uint64(*v.target))
+}
+
+func (v sizeValue[T]) Type() string { return "size" }
 
 func (v sizeValue[T]) Set(text string) error {
 	// ParseBytes ignores commas, and so would read 1,5GiB as 15GiB.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
 const (
 	// No cluster accepts a larger key or record, so neither is transferred.
 	maxKeyBytes    = 64 << 10
-	maxRecordBytes = ownership.RecordBytesLimit
+	maxRecordBytes = clustermap.RecordBytesLimit
 
 	// The replies of PTTL and HPTTL that are not a time to live.
 	noExpiry = -1

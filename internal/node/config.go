@@ -36,6 +36,7 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
 	membership.ClusterID, membership.Seeds = clusterID, c.Join
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
 	membership.Logger = c.Logger
 
 	const maxDuration = ownership.MaxDuration
@@ -44,8 +45,6 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
 	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
-	ownership.MaxKeyBytes = cmp.Or(c.MaxKeyBytes, ownership.MaxKeyBytes)
-	ownership.MaxRecordBytes = cmp.Or(c.MaxRecordBytes, ownership.MaxRecordBytes)
 	ownership.ConfirmReads = c.ConfirmReads
 	return config
 }

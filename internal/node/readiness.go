@@ -17,7 +17,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	var joinErr error
 	err := n.waitUntil(ctx, func() bool {
 		status := n.core.Status()
-		joinErr = cmp.Or(status.JoinError, status.LogError)
+		joinErr = cmp.Or(status.FatalError, status.JoinError)
 		return joinErr != nil || n.core.IsReady()
 	})
 	if err != nil {
@@ -30,6 +30,8 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 func (n *Node) DescribeUnreadiness() string {
 	current, status := n.core.Map(), n.core.Status()
 	switch {
+	case status.FatalError != nil:
+		return status.FatalError.Error()
 	case n.getDiskError() != nil:
 		return n.getDiskError().Error()
 	case n.core.IsDraining():

@@ -21,7 +21,7 @@ func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Paramete
 	var validationErr error
 	err := n.waitUntil(ctx, func() bool {
 		current := n.core.Map()
-		if current == nil || current.Epoch == 0 {
+		if current == nil || current.Epoch == 0 || n.core.HasUninstalledMap() {
 			return false
 		}
 		settings := &current.Settings

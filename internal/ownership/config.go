@@ -7,20 +7,14 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// RecordBytesLimit is the highest valid Config.MaxRecordBytes. A record, with
-// the results that it remembers, must fit in one frame.
-const RecordBytesLimit = 4 << 20
-
 // maxResultBytes bounds the results of a request that are sent or remembered.
-const maxResultBytes = RecordBytesLimit + 128<<10
+const maxResultBytes = clustermap.RecordBytesLimit + 128<<10
 
 // Config holds the timeouts and limits of the layer.
 type Config struct {
 	// ConfirmReads disables reads without a request. The host sets Request.ConfirmRead (O7).
 	ConfirmReads bool
 
-	MaxKeyBytes    int
-	MaxRecordBytes int
 	// MaxMemoryBytes caps the records that the node owns. See memory.go.
 	MaxMemoryBytes int64
 	// IdleTimeout is the least time for which an unused record without a handle
@@ -108,8 +102,6 @@ type DampingConfig struct {
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		MaxKeyBytes:    1 << 10,
-		MaxRecordBytes: 1 << 20,
 		MaxMemoryBytes: 1 << 30,
 		IdleTimeout:    time.Minute,
 
@@ -162,11 +154,11 @@ func (c *Config) GetTimeout(request *Request) time.Duration {
 	return min(cmp.Or(request.Timeout, c.RequestTimeout), MaxDuration)
 }
 
-// maxRequestBytes bounds the operations of one request. A compare-and-swap
+// getMaxRequestBytes bounds the operations of one request. A compare-and-swap
 // carries two values.
-func (c *Config) maxRequestBytes() int {
+func getMaxRequestBytes(maxRecordBytes int) int {
 	const framingBytes = 64 << 10
-	return 2*c.MaxRecordBytes + framingBytes
+	return 2*maxRecordBytes + framingBytes
 }
 
 // retryTimer schedules retransmissions with exponential back-off.

@@ -26,7 +26,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 
 func (l *Layer) makeContext(w *work) record.Context {
 	return record.Context{
-		Now: l.addMilliseconds(0), Version: w.getNextVersion(), MaxBytes: l.config.MaxRecordBytes,
+		Now: l.addMilliseconds(0), Version: w.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
 		Held: isAttached(w.latest.holder), HasSession: w.latest.holder != 0,
 	}
 }

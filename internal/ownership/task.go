@@ -81,14 +81,15 @@ func (l *Layer) admit(request *Request) error {
 }
 
 func (l *Layer) checkSizes(request *Request) error {
+	parameters := l.clusterMap.Settings.GetParameters()
 	for _, limit := range [...]struct {
 		name      string
 		size, max int
 	}{
-		{"key", len(request.Key), l.config.MaxKeyBytes},
+		{"key", len(request.Key), parameters.MaxKeyBytes},
 		{"request id", len(request.RequestID), MaxRequestIDBytes},
 		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
-		{"request", estimateSize(request.Operations), l.config.maxRequestBytes()},
+		{"request", estimateSize(request.Operations), getMaxRequestBytes(parameters.MaxRecordBytes)},
 	} {
 		if limit.size > limit.max {
 			return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", ErrTooLarge, limit.name, limit.size, limit.max)

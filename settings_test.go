@@ -1,0 +1,52 @@
+package roamkv_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+func TestLimitsOfOneNodeApplyOnEveryNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Configure: func(config *roamkv.Config) {
+		if config.Name == "node-3" {
+			config.MaxKeyBytes, config.MaxRecordBytes = 4<<10, 4<<20
+		}
+	}})
+	ctx, key := t.Context(), strings.Repeat("k", 2000)
+	require.NoError(t, cluster.Node(3).SetField(ctx, key, "padding", strings.Repeat("v", 2<<20)))
+	cluster.Stop(3)
+
+	handle, err := cluster.Node(0).Acquire(ctx, key)
+	require.NoError(t, err)
+	count, err := handle.Increment(ctx, "count", 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, count)
+}
+
+func TestUpdatedSettingsOverrideNodesAndSurviveRestart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxRecordBytes = 5000 }})
+	ctx, large := t.Context(), strings.Repeat("v", 4000)
+	require.NoError(t, cluster.Node(0).Set(ctx, "large", large))
+	require.ErrorIs(t, cluster.Node(0).Set(ctx, "larger", large+large), roamkv.ErrTooLarge)
+
+	expected := roamkv.ClusterSettings{MaxKeyBytes: 2000, MaxRecordBytes: 1000, LeaseDuration: time.Second}
+	require.NoError(t, cluster.Node(1).UpdateClusterSettings(ctx, expected))
+	require.ErrorContains(t, cluster.Node(1).UpdateClusterSettings(ctx, roamkv.ClusterSettings{MaxKeyBytes: 1999}), "cannot fall below 2000")
+	require.NoError(t, cluster.Node(1).Set(ctx, strings.Repeat("k", 2000), "value"))
+	cluster.RestartAll()
+
+	reader := cluster.Node(2)
+	require.Equal(t, expected, reader.Status().Settings)
+	require.Contains(t, strings.Join(reader.Status().Warnings, "\n"), "max_record_bytes is 5000, but the cluster's 1000 applies")
+	require.ErrorIs(t, reader.Set(ctx, "other", large), roamkv.ErrTooLarge)
+	stored, err := reader.Get(ctx, "large")
+	require.NoError(t, err)
+	require.Equal(t, large, stored.Value())
+}
