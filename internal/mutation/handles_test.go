@@ -95,8 +95,8 @@ var handleMutations = []mutation{
 		forceTrue("core/requests.go", "!p.unverified.Contains(request.Key, request.Token)"),
 	},
 	{
-		"H7 a read is repeated after a later write", "ownership.TestReadBeforeUnknownWriteIsNotRepeated",
-		forceTrue("ownership/resume.go", "!hasLaterWrite[request.Key]"),
+		"H7 a read is repeated after a later request", "ownership.TestOvertakenReadIsNotRepeated",
+		forceTrue("ownership/resume.go", "!isOvertaken"),
 	},
 	{
 		"H8 a write in flight is replayed", "ownership.TestRaceWriteIsOnOneVoterAtExpulsion",

@@ -68,6 +68,8 @@ type work struct {
 	isAttaching bool
 	// previousOwner, if not 0, awaits the report of the first commit (H12).
 	previousOwner clustermap.Incarnation
+	// answeredSerial is the latest task that has run and returned (H7).
+	answeredSerial uint64
 	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
 	awaitsConfirmation bool
 	turn               turnState
@@ -243,6 +245,7 @@ func (l *Layer) finishJob(e *entry, j job) {
 	if j.isAcquire() && j.task == e.work.acquirer {
 		l.finishAcquire(e, j.task.request)
 	}
+	e.recordAnswer(j.task)
 	l.completeTask(j.task, j.err)
 }
 

@@ -96,8 +96,14 @@ func (l *Layer) Close() []*Request {
 		return nil
 	}
 	l.closed.Store(true)
+	const reason = "the node has left the cluster"
+	l.tasks.visitAll(func(t *task) {
+		if t.inDoubt || t.hasEndedHandle {
+			l.failTask(t, reason)
+		}
+	})
 	unapplied := l.takeUnappliedRequests()
-	l.tasks.visitAll(func(t *task) { l.failTask(t, "the node has left the cluster") })
+	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
 
 	// A short idle timeout ends a token before its grace period does.
 	urgent := slices.DeleteFunc(slices.Clone(l.entrySet), func(e *entry) bool {
@@ -114,23 +120,25 @@ func (l *Layer) Close() []*Request {
 	return unapplied
 }
 
-// takeUnappliedRequests leaves out those that precede a write in doubt for their
-// key, since they would now run after it.
+// takeUnappliedRequests leaves out those that a later request for their key has
+// overtaken, since they would now run after it.
 func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
-	tasks := slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(b.serial, a.serial) })
-	hasLaterWrite := map[string]bool{}
-	for _, t := range tasks {
-		switch request := t.request; {
-		case request.isInternal:
-		case t.inDoubt, t.hasEndedHandle:
-			hasLaterWrite[request.Key] = true
-		case t.deadline > l.now.Monotonic && (request.Unordered || !hasLaterWrite[request.Key]):
+	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
+		request, e := t.request, l.findEntry(t.request.Key)
+		isOvertaken := !request.Unordered && e != nil && e.work != nil && e.work.answeredSerial > t.serial
+		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
 			request.Timeout = t.deadline - l.now.Monotonic
 			unapplied = append(unapplied, l.removeTask(t))
 		}
 	}
-	slices.Reverse(unapplied)
 	return unapplied
+}
+
+// recordAnswer notes that t, which has run on e or may have, is returning to its client.
+func (e *entry) recordAnswer(t *task) {
+	if e != nil && e.work != nil {
+		e.work.answeredSerial = max(e.work.answeredSerial, t.serial)
+	}
 }
 
 // findAwaitedHandle returns the unverified handle for which t must wait, or nil (H7).

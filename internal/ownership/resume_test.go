@@ -223,14 +223,16 @@ func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
 	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
 }
 
-func TestReadBeforeUnknownWriteIsNotRepeated(t *testing.T) {
-	c := newTestCluster(t)
-	c.acquire(nodeA)
-	read := c.submit(nodeA, Request{ConfirmRead: true, Operations: []record.Operation{record.Get()}})
-	c.submit(nodeA, makeRequest(record.Increment(1)))
+func TestOvertakenReadIsNotRepeated(t *testing.T) {
+	for _, later := range []record.Operation{record.Increment(1), record.Get()} {
+		c := newTestCluster(t)
+		c.acquire(nodeA)
+		read := c.submit(nodeA, Request{ConfirmRead: true, Operations: []record.Operation{record.Get()}})
+		c.submit(nodeA, makeRequest(later))
 
-	require.Empty(t, c.nodes[nodeA].Close())
-	require.ErrorIs(t, read.Err, ErrUnavailable)
+		require.Empty(t, c.nodes[nodeA].Close())
+		require.ErrorIs(t, read.Err, ErrUnavailable)
+	}
 }
 
 func TestRaceLockIsTakenDuringExpulsion(t *testing.T) {

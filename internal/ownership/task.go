@@ -192,6 +192,7 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.inDoubt || t.hasEndedHandle {
 		class = ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
+		l.findEntry(t.request.Key).recordAnswer(t)
 	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {
 		class = errOverloaded
 		l.stats.Refusals++
