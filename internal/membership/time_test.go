@@ -229,7 +229,7 @@ func TestRaceOnlySynchronizedMemberIsPaused(t *testing.T) {
 // T4: the shortest suspend loses the least time.
 func TestUnsynchronizedMembersContinueFromHighestEstimate(t *testing.T) {
 	c := startSynchronizedCluster(t, 2)
-	c.findLeader().suspend(10 * time.Second)
+	c.findLeader().suspend(5 * time.Second)
 	c.listFollowers()[0].wallError = time.Hour
 	c.runWithTimeError(15*time.Second, 0, timeTolerance)
 }
