@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B7.
+// backPressureMutations remove rules B1 to B8.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -41,5 +41,9 @@ var backPressureMutations = []mutation{
 	{
 		"B7 refusals return at once", "node.TestRefusalsArePaced",
 		forceTrue("node/refusals.go", "p.limiter.Allow()"),
+	},
+	{
+		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
+		forceFalse("replication/scan_queue.go", "queue.budget.isExhausted()"),
 	},
 }

@@ -125,6 +125,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
 	keys := v.findLowestKeys(message.Partition, message.AfterKey, maxKeys+1)
+	v.scans.budget.spend(partitionCost + len(keys)*scannedKeyCost)
 	v.startPage(&pageBuilder{
 		request:      requestID{from: from, kind: KindScanRequest, exchange: message.Exchange},
 		keys:         keys[:min(len(keys), maxKeys)],
@@ -143,6 +144,7 @@ func (v *Voter) findLowestKeys(partition clustermap.PartitionID, afterKey string
 	var keys []string
 	pruned := false
 	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
+		v.scans.budget.spend(1)
 		if (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
 			keys = append(keys, key)
 		}

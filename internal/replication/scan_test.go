@@ -104,3 +104,27 @@ func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
 	c.deliver(allPackets)
 	require.Equal(t, []Entry{{Key: "key", Copy: makeCopy(1, 2, "new")}}, entries)
 }
+
+func TestVoterServesScansWithinItsBudget(t *testing.T) {
+	const keyCount, scanCount = 50, 10
+	config := DefaultConfig()
+	config.WorkPerTick = keyCount
+	c := newCluster(t, config)
+	for index := range keyCount {
+		c.write("abc", fmt.Sprint(index), makeCopy(1, 1, "value"))
+	}
+	pageCount := 0
+	for range scanCount {
+		c.getNode("p").client.Scan(0, "", false, time.Minute, func(page ScanPage, err error) {
+			require.NoError(t, err)
+			require.Len(t, page.Entries, keyCount)
+			pageCount++
+		})
+	}
+
+	c.deliver(allPackets)
+	require.Equal(t, 1, pageCount)
+
+	c.runFor(5*time.Second, allPackets)
+	require.Equal(t, scanCount, pageCount)
+}

@@ -56,6 +56,7 @@ type Voter struct {
 	acknowledgements acknowledgementQueue
 	reads            readQueue
 	copies           copyScheduler
+	scans            scanQueue
 	purges           []*purgeTask
 	discards         []scheduledDiscard
 	expiry           expirySweep
@@ -74,7 +75,7 @@ func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap
 		host:       host,
 		partitions: make([]partitionState, len(clusterMap.Partitions)),
 	}
-	v.copies.budget = workBudget(config.WorkPerTick)
+	v.copies.budget, v.scans.budget = workBudget(config.WorkPerTick), workBudget(config.WorkPerTick)
 	v.applyConfigurations(nil)
 	return v
 }
@@ -114,6 +115,8 @@ func (v *Voter) Tick() {
 	v.copies.budget.refill(v.config.WorkPerTick)
 	v.requeueOverdueCopies(now.Monotonic)
 	v.advanceCopies()
+	v.scans.budget.refill(v.config.WorkPerTick)
+	v.advanceScans(now.Monotonic)
 	v.advancePurges(now.Monotonic)
 	v.advanceDiscards(now.Monotonic)
 	v.advanceExpiry(now)
@@ -155,7 +158,7 @@ func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *ConfirmRequest:
 		v.handleConfirm(from, message)
 	case *ScanRequest:
-		v.handleScan(from, message)
+		v.enqueueScan(from, message)
 	case *CompareRequest:
 		v.handleCompare(from, message)
 	case *CompareReply:
