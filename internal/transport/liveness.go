@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -16,6 +17,11 @@ const (
 	livenessInterval = 500 * time.Millisecond
 	probeAfterChecks = 2
 	closeAfterChecks = 6
+	// In overload, pollers run seconds late, and a closure would add a handshake and
+	// lose the queued frames. So once a silence of lateAnswerChecks has ended by
+	// itself, connections get overloadChecks for as many checks.
+	lateAnswerChecks = 3
+	overloadChecks   = 30
 	// maxClosuresPerCheck limits the handshakes that a stalled poller causes.
 	maxClosuresPerCheck = 8
 
@@ -43,12 +49,12 @@ func (f *activityFlag) set() {
 	}
 }
 
-// check returns the frame that the connection must send, or "", and whether the
-// connection must be closed.
-func (l *liveness) check() (frame string, isSilent bool) {
+// check returns the frame that the connection must send, or "", and whether a
+// long silence has just ended.
+func (l *liveness) check() (frame string, isLateAnswer bool) {
 	hasRead, hasWritten := l.hasRead.Swap(false), l.hasWritten.Swap(false)
 	if hasRead {
-		l.silentChecks = 0
+		isLateAnswer, l.silentChecks = l.silentChecks >= lateAnswerChecks, 0
 	} else if hasWritten || l.silentChecks > 0 {
 		l.silentChecks++
 	}
@@ -60,33 +66,48 @@ func (l *liveness) check() (frame string, isSilent bool) {
 		// On a slow link, the peer's probe waits behind the frames that are arriving.
 		return heartbeatFrame, false
 	case l.silentChecks >= probeAfterChecks:
-		return probeFrame, l.silentChecks >= closeAfterChecks
+		return probeFrame, false
 	default:
-		return "", false
+		return "", isLateAnswer
 	}
 }
 
 func (t *Transport) runLivenessChecks() {
+	var limit silenceLimit
 	for t.sleep(livenessInterval) {
-		t.checkLiveness()
+		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool { return c.link == nil })
+		hasLateAnswer := false
+		for _, connection := range connections {
+			frame, isLateAnswer := connection.liveness.check()
+			if hasLateAnswer = hasLateAnswer || isLateAnswer; frame != "" {
+				connection.sendOwnFrame(frame)
+			}
+		}
+		t.closeSilentConnections(connections, limit.update(hasLateAnswer))
 	}
 }
 
-func (t *Transport) checkLiveness() {
-	closureCount := 0
-	for _, connection := range t.listConnections() {
-		if connection.link == nil {
-			continue
-		}
-		switch frame, isSilent := connection.liveness.check(); {
-		case isSilent && closureCount < maxClosuresPerCheck:
-			closureCount++
-			t.counters.silentConnections.Add(1)
-			t.config.Logger.Warn("closed a silent peer connection", "peer", connection.peerAddress, "lane", laneProtocols[connection.link.lane])
-			connection.fail(errSilent)
-		case frame != "":
-			connection.sendOwnFrame(frame)
-		}
+// silenceLimit counts the checks for which an overload is still assumed.
+type silenceLimit int
+
+// update returns the number of silent checks after which a connection is closed.
+func (l *silenceLimit) update(hasLateAnswer bool) int {
+	if hasLateAnswer {
+		*l = overloadChecks
+	}
+	if *l == 0 {
+		return closeAfterChecks
+	}
+	*l--
+	return overloadChecks
+}
+
+func (t *Transport) closeSilentConnections(connections []*connection, minSilentChecks int) {
+	silent := slices.DeleteFunc(connections, func(c *connection) bool { return c.liveness.silentChecks < minSilentChecks })
+	for _, connection := range silent[:min(len(silent), maxClosuresPerCheck)] {
+		t.counters.silentConnections.Add(1)
+		t.config.Logger.Warn("closed a silent peer connection", "peer", connection.peerAddress, "lane", laneProtocols[connection.link.lane])
+		connection.fail(errSilent)
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -112,15 +113,18 @@ func TestLivenessCheck(t *testing.T) {
 		"b.......": "........",
 		"w.wwww":   ".????x",
 		"w.wwb...": ".???....",
-		"rrbrrb":   ".!..!.",
+		// A late answer shows an overload.
+		"w.wrw" + strings.Repeat("w", overloadChecks-1): ".??.." + strings.Repeat("?", overloadChecks-2) + "x",
+		"rrbrrb": ".!..!.",
 	} {
 		var state liveness
+		var limit silenceLimit
 		actual := ""
 		for _, event := range input {
 			state.hasRead.Store(event == 'r' || event == 'b')
 			state.hasWritten.Store(event == 'w' || event == 'b')
-			frame, isSilent := state.check()
-			if isSilent {
+			frame, isLateAnswer := state.check()
+			if state.silentChecks >= limit.update(isLateAnswer) {
 				actual += "x"
 			} else {
 				actual += map[string]string{"": ".", probeFrame: "?", heartbeatFrame: "!"}[frame]
