@@ -43,6 +43,9 @@ type Member struct {
 	// Coordinator is set on the three or five nodes that keep the member list.
 	Coordinator bool
 	Draining    bool
+	// Demoted is set while other members have some of its duties, because it is slow,
+	// flaps or has a bad disk. It still serves its handles. Warnings has the reason.
+	Demoted bool
 }
 
 // Status returns the node's view, without contacting any other node.
@@ -68,7 +71,7 @@ func (n *Node) Status() Status {
 		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator membership.Coordinator) bool {
 			return coordinator.IsVoter && coordinator.Name == member.Name
 		})
-		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining})
+		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})
 	}
 	health := placement.Diagnose(current)
 	status.Settled = health.IsSettled

@@ -83,6 +83,9 @@ func describeRole(member admin.Member, leader string) string {
 	} else if member.IsCoordinator {
 		role = "coordinator"
 	}
+	if len(member.Demotion) > 0 {
+		role += ", demoted"
+	}
 	if member.IsDraining {
 		role += ", draining"
 	}

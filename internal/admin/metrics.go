@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -71,6 +72,9 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether no copy or coordinator is missing or moving.")
 	m.addClocks(status.Clocks)
 	m.addGauge("members", len(status.Nodes), "Members of the cluster.")
+	demoted := slices.DeleteFunc(slices.Clone(status.Nodes), func(member Member) bool { return len(member.Demotion) == 0 })
+	m.addGauge("members_demoted", len(demoted), "Members that are spared duties because they are slow, flap or have a bad disk.")
+	m.addFlag("demoted", slices.ContainsFunc(demoted, func(member Member) bool { return member.Name == status.Self.Name }), "Whether this node is demoted.")
 	m.addGauge("map_epoch", int(status.Epoch), "Epoch of the node's cluster map.")
 	m.addGauge("partitions", status.Partitions, "Partitions of the cluster.")
 	m.addGauge("partitions_unavailable", status.Health.UnavailablePartitions, "Partitions without a write quorum.")
@@ -146,6 +150,7 @@ func (m metricSink) addTransport(stats node.Stats) {
 	m.addGauge("certificate_expiry_timestamp_seconds", int(peers.CertificateExpiresAt.Unix()), "Expiry of the node certificate.")
 	m.addGauge("peer_connections", peers.Connections, "Open connections to other nodes.")
 	m.addGauge("peer_queued_bytes", peers.QueuedBytes, "Bytes that wait to be sent to other nodes.")
+	m.addCounter("peer_silent_connections", peers.SilentConnections, "Connections that were closed because they ignored probes.")
 	m.addCounter("peer_sent_frames", peers.FramesSent, "Frames sent.")
 	m.addCounter("peer_received_frames", peers.FramesReceived, "Frames received.")
 	m.addCounter("peer_dropped_frames", peers.FramesDropped, "Frames dropped at a full queue or after a failed dial.")

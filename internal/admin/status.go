@@ -79,6 +79,8 @@ type Member struct {
 	Incarnation   uint64 `json:"incarnation"`
 	IsCoordinator bool   `json:"coordinator"`
 	IsDraining    bool   `json:"draining"`
+	// Demotion lists, with commas, the reasons for which other members have its duties.
+	Demotion string `json:"demotion,omitempty"`
 	// Homes and Replicas count the partitions of which it is the home and a voter.
 	Homes    int `json:"homes"`
 	Replicas int `json:"replicas"`
@@ -200,6 +202,7 @@ func listMembers(current *clustermap.Map, coordinatorNames []string) []Member {
 			Incarnation:   uint64(member.Incarnation),
 			IsCoordinator: slices.Contains(coordinatorNames, member.Name),
 			IsDraining:    member.Draining,
+			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],
 			Replicas:      replicas[member.Incarnation],
 		}

@@ -1,5 +1,7 @@
 package clustermap
 
+import "strings"
+
 // Demotion is the set of reasons for which a member is spared duties (D1). It
 // keeps its lease, its records and its handles.
 type Demotion uint8
@@ -30,12 +32,20 @@ func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flappi
 // coordinator. A quorum does without one link.
 func (d Demotion) ExcludesStorage() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
 
-// ListNames returns the name of each reason in d.
-func (d Demotion) ListNames() (names []string) {
+// IsSoundVoter reports whether incarnation is a member on whose disk and link a
+// request may depend.
+func (m *Map) IsSoundVoter(incarnation Incarnation) bool {
+	member := m.FindMember(incarnation)
+	return member != nil && !member.Demotion.ExcludesStorage()
+}
+
+// String returns the names of the reasons in d, separated by commas.
+func (d Demotion) String() string {
+	var names []string
 	for bit, name := range demotionNames {
 		if d.Has(1 << bit) {
 			names = append(names, name)
 		}
 	}
-	return names
+	return strings.Join(names, ",")
 }

@@ -27,6 +27,7 @@ type controlPlane struct {
 	mapRequest  atomic.Pointer[mapRequest]
 	unreachable atomic.Pointer[[]clustermap.Incarnation]
 	diskFailed  atomic.Pointer[bool]
+	health      atomic.Pointer[membership.HealthReport]
 }
 
 type syncReport struct {
@@ -68,6 +69,9 @@ func (c *Core) TickMembership() {
 	}
 	if unreachable := control.unreachable.Swap(nil); unreachable != nil {
 		control.layer.SetUnreachable(*unreachable)
+	}
+	if health := control.health.Swap(nil); health != nil {
+		control.layer.SetHealth(*health)
 	}
 	if request := control.mapRequest.Swap(nil); request != nil {
 		control.layer.FetchMap(request.address, request.epoch)
@@ -118,7 +122,7 @@ func (c *Core) requestMap(address string, epoch uint64) {
 }
 
 // SetDiskFailed tells the node whether its disk is hung, full or failed. While
-// it is, the node neither renews its lease nor coordinates (M8). It never blocks.
+// it is, the node is demoted (D2). It never blocks.
 func (c *Core) SetDiskFailed(isFailed bool) { c.control.diskFailed.Store(&isFailed) }
 
 // RemoveNode removes a node for good, and if isDiskLost is set declares that

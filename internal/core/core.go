@@ -92,10 +92,11 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 func (c *Core) TickData() {
 	c.installAnnouncedMap()
 	now := c.host.Now().Monotonic
-	c.tickVoter()
+	syncDelay := c.tickVoter(now)
 	commitLatency := c.tickOwner(now)
 	c.gate.dropExpired(now-c.config.DeferTimeout, &c.counters)
 	c.checkPeers(now, commitLatency)
+	c.sampleHealth(syncDelay)
 }
 
 // Map returns the newest map that the node knows, or nil before the first.

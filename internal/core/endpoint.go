@@ -42,7 +42,7 @@ func (e *endpoint) admit(header wire.Header) bool {
 	if sender == nil {
 		return false
 	}
-	sender.recordFrame()
+	sender.recordFrame(getLane(header.Kind))
 	return true
 }
 
@@ -54,7 +54,7 @@ func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, me
 		return nil, 0
 	}
 	if expectsAnswer {
-		receiver.expectFrame(e.view.clusterMap)
+		receiver.expectFrame(e.view.clusterMap, lane.GetConnectionLane())
 	}
 	header := wire.Header{Version: e.view.clusterMap.GetFormatVersion(), From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
 	return receiver, e.writer.write(host, receiver.address, lane, header, message)

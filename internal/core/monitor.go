@@ -34,49 +34,53 @@ func (p *ping) Code(c *wire.Codec) {
 	}
 }
 
+// silenceCounter is 0 if a peer owes no answer, and otherwise one more than the
+// number of checks since it began to owe one. Counting checks rather than time
+// keeps a pause of this node from counting against the peer.
+type silenceCounter struct{ atomic.Int64 }
+
+// countCheck returns the number of whole check intervals for which the peer has
+// owed an answer.
+func (s *silenceCounter) countCheck() int64 {
+	silence := s.Load()
+	if silence == 0 || !s.CompareAndSwap(silence, silence+1) {
+		return 0
+	}
+	return silence - 1
+}
+
 // peer is the state of one member as this incarnation sees it.
 type peer struct {
 	address string
-	// silence is 0 if the peer owes no answer, and otherwise one more than the
-	// number of checks since it began to owe one. Counting checks rather than
-	// time keeps a pause of this node from counting against the peer.
-	silence atomic.Int64
-	// unansweredCount counts the frames sent since the peer's last, until silence begins.
-	unansweredCount atomic.Int64
+	// silentChecks counts the checks that found a silent lane, since a frame on any lane.
+	silentChecks atomic.Int64
+	lanes        [wire.LaneCount]struct {
+		silence silenceCounter
+		// unansweredCount counts the frames sent since the peer's last, until silence begins.
+		unansweredCount atomic.Int64
+	}
 	// wasHeard is set by the first frame from the peer.
-	wasHeard atomic.Bool
-	flow     flow
+	wasHeard   atomic.Bool
+	flow       flow
+	roundTrips roundTrips
 }
 
 // expectFrame counts a frame that needs an answer. In a large cluster a pair
 // talks so seldom that every one-way message would cost a ping, so a probe
 // begins only after several. See journal/scaling.md.
-func (p *peer) expectFrame(clusterMap *clustermap.Map) {
-	if p.silence.Load() == 0 && p.unansweredCount.Add(1) >= int64(clusterMap.GetSizeFactor()) {
-		p.silence.Store(1)
+func (p *peer) expectFrame(clusterMap *clustermap.Map, lane wire.Lane) {
+	if state := &p.lanes[lane]; state.silence.Load() == 0 && state.unansweredCount.Add(1) >= int64(clusterMap.GetSizeFactor()) {
+		state.silence.Store(1)
 	}
 }
 
-func (p *peer) recordFrame() {
-	if p.silence.Load() != 0 {
-		p.silence.Store(0)
+func (p *peer) recordFrame(lane wire.Lane) {
+	for _, counter := range [...]*atomic.Int64{&p.silentChecks, &p.lanes[lane].silence.Int64, &p.lanes[lane].unansweredCount} {
+		if counter.Load() != 0 {
+			counter.Store(0)
+		}
 	}
-	if p.unansweredCount.Load() != 0 {
-		p.unansweredCount.Store(0)
-	}
-	if !p.wasHeard.Load() {
-		p.wasHeard.Store(true)
-	}
-}
-
-// countSilentCheck returns the number of whole check intervals for which the
-// peer has owed an answer.
-func (p *peer) countSilentCheck() int64 {
-	silence := p.silence.Load()
-	if silence == 0 || !p.silence.CompareAndSwap(silence, silence+1) {
-		return 0
-	}
-	return silence - 1
+	storeIfChanged(&p.wasHeard, true)
 }
 
 // peerMonitor finds the peers that owe an answer and ignore pings (M8).
@@ -84,7 +88,9 @@ type peerMonitor struct {
 	mutex       sync.Mutex
 	nextCheckAt time.Duration
 	writer      frameWriter
-	unreachable []clustermap.Incarnation
+	// silent peers have owed an answer for half as long as unreachable ones, or longer.
+	silent, unreachable []clustermap.Incarnation
+	sampler             healthSampler
 }
 
 // checkPeers pings the silent peers once per PingInterval, and passes changes
@@ -99,14 +105,10 @@ func (c *Core) checkPeers(now, commitLatency time.Duration) {
 	monitor.nextCheckAt = now + c.config.PingInterval
 
 	var unreachable []clustermap.Incarnation
+	monitor.silent = nil
 	if current := c.installed.Load(); current.self != 0 {
 		monitor.nextCheckAt = now + c.getCheckInterval(current.clusterMap, commitLatency)
-		for index := range current.clusterMap.Members {
-			incarnation := current.clusterMap.Members[index].Incarnation
-			if incarnation != current.self && !c.probePeer(current, incarnation) {
-				unreachable = append(unreachable, incarnation)
-			}
-		}
+		monitor.silent, unreachable = c.probePeers(current)
 	}
 	if !slices.Equal(unreachable, monitor.unreachable) {
 		c.config.Logger.Warn("unreachable peers changed", "incarnations", unreachable)
@@ -124,26 +126,60 @@ func (c *Core) getCheckInterval(clusterMap *clustermap.Map, commitLatency time.D
 	return min(max(interval, latencyMargin*commitLatency), maxCongestionFactor*interval)
 }
 
-// probePeer pings a peer if it is silent, and reports whether it still counts
-// as reachable. Its times are unscaled.
-func (c *Core) probePeer(current *view, incarnation clustermap.Incarnation) bool {
+func (c *Core) probePeers(current *view) (silent, unreachable []clustermap.Incarnation) {
+	isFlapping := current.getDemotion().Has(clustermap.Flapping)
+	for index := range current.clusterMap.Members {
+		incarnation := current.clusterMap.Members[index].Incarnation
+		if incarnation == current.self {
+			continue
+		}
+		if target := current.peers[incarnation]; isFlapping && !target.wasHeard.Load() {
+			// A link that is still broken must show before the node regains its duties (D5).
+			target.expectFrame(current.clusterMap, wire.DataLane)
+		}
+		isSilent, isUnreachable := c.probePeer(current, incarnation)
+		if isSilent {
+			silent = append(silent, incarnation)
+		}
+		if isUnreachable {
+			unreachable = append(unreachable, incarnation)
+		}
+	}
+	return silent, unreachable
+}
+
+// probePeer pings a peer on each lane on which it is silent. Its times are unscaled.
+func (c *Core) probePeer(current *view, incarnation clustermap.Incarnation) (isSilent, isUnreachable bool) {
 	target := current.peers[incarnation]
-	silentFor := time.Duration(target.countSilentCheck()) * c.config.PingInterval
-	if silentFor == 0 {
-		return true
+	var laneSilence time.Duration
+	for lane := range wire.LaneCount {
+		if checkCount := target.lanes[lane].silence.countCheck(); checkCount > 0 {
+			laneSilence = max(laneSilence, time.Duration(checkCount)*c.config.PingInterval)
+			c.sendPing(current, incarnation, &ping{Lane: lane})
+		}
+	}
+	if laneSilence == 0 {
+		return false, false
 	}
 	timeout := c.config.PeerTimeout
 	if !target.wasHeard.Load() {
 		timeout = c.config.FirstContactTimeout
 	}
-	header := wire.Header{From: uint64(current.self), To: uint64(incarnation), Epoch: current.getEpoch()}
-	c.monitor.writer.write(c.host, target.address, wire.DataLane, header, &ping{Lane: wire.DataLane})
 	// An overloaded peer still answers on the control lane. That lane is tried
 	// late because it usually needs a new connection.
-	if silentFor >= timeout/3 {
-		c.monitor.writer.write(c.host, target.address, wire.ControlLane, header, &ping{Lane: wire.ControlLane})
+	totalSilence := time.Duration(target.silentChecks.Add(1)) * c.config.PingInterval
+	if totalSilence >= timeout/3 {
+		c.sendPing(current, incarnation, &ping{Lane: wire.ControlLane})
 	}
-	return silentFor <= timeout
+	// One silent lane counts only after the transport has replaced its connection.
+	const laneTimeoutFactor = 2
+	return totalSilence >= c.config.PeerTimeout/2, totalSilence > timeout || laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout
+}
+
+// sendPing requires the monitor's mutex.
+func (c *Core) sendPing(current *view, to clustermap.Incarnation, message *ping) {
+	header := wire.Header{From: uint64(current.self), To: uint64(to), Epoch: current.getEpoch()}
+	c.monitor.writer.write(c.host, current.peers[to].address, message.Lane, header, message)
 }
 
 // receivePing takes no layer's mutex and ignores epochs, so that neither load
@@ -158,9 +194,10 @@ func (c *Core) receivePing(fromAddress string, header wire.Header, message *ping
 		return
 	}
 	if sender := current.peers[clustermap.Incarnation(header.From)]; sender != nil {
-		sender.recordFrame()
+		sender.recordFrame(message.Lane)
 		if message.IsReply {
 			sender.flow.recordReply(message.SentAt)
+			sender.roundTrips.recordReply(message.SentAt, c.host.Now().Monotonic)
 		}
 	}
 	if !message.IsReply {

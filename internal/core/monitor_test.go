@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 func TestLargeClusterProbesOnlyAfterSeveralUnansweredFrames(t *testing.T) {
@@ -14,11 +15,11 @@ func TestLargeClusterProbesOnlyAfterSeveralUnansweredFrames(t *testing.T) {
 		var target peer
 		for range 2 {
 			frameCount := 0
-			for ; target.silence.Load() == 0; frameCount++ {
-				target.expectFrame(clusterMap)
+			for ; target.lanes[wire.DataLane].silence.Load() == 0; frameCount++ {
+				target.expectFrame(clusterMap, wire.DataLane)
 			}
 			require.Equal(t, expected, frameCount, "%d members", memberCount)
-			target.recordFrame()
+			target.recordFrame(wire.DataLane)
 		}
 	}
 }

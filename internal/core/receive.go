@@ -58,6 +58,17 @@ func newMessage(kind wire.Kind) wire.Message {
 	}
 }
 
+// getLane returns the lane that carries the data messages of kind.
+func getLane(kind wire.Kind) wire.Lane {
+	switch kind {
+	case replication.KindScanRequest, replication.KindScanReply, replication.KindCompareRequest, replication.KindCompareReply,
+		replication.KindFetchRequest, replication.KindFetchReply, replication.KindTombstoneList:
+		return wire.BulkLane
+	default:
+		return wire.DataLane
+	}
+}
+
 // Receive handles one frame and does not retain it. It fails only if the frame
 // is malformed.
 func (c *Core) Receive(fromAddress string, frame []byte) error {
@@ -93,7 +104,7 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 		return
 	}
 	if sender := c.installed.Load().peers[clustermap.Incarnation(header.From)]; sender != nil {
-		sender.recordFrame()
+		sender.recordFrame(getLane(header.Kind))
 	}
 	c.requestMap(fromAddress, header.Epoch)
 }
@@ -101,6 +112,7 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 // deliver passes a message to its data layer, whose map is at least as new as
 // the sender's.
 func (c *Core) deliver(header wire.Header, message wire.Message) {
+	storeIfChanged(&c.monitor.sampler.hasTraffic, true)
 	var isAdmitted bool
 	if replication.IsVoterKind(header.Kind) {
 		isAdmitted = c.voter.receive(header, message)

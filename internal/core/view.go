@@ -21,6 +21,11 @@ func (a *announcement) getEpoch() uint64 {
 	return a.clusterMap.Epoch
 }
 
+// getDemotion requires that the node is a member.
+func (a *announcement) getDemotion() clustermap.Demotion {
+	return a.clusterMap.FindMember(a.self).Demotion
+}
+
 // hasFormerSeat reports whether an earlier incarnation of this member is still a
 // voter. Until it has been replaced, a write may be on only one other disk,
 // because this one may be old or empty.
@@ -40,6 +45,8 @@ type view struct {
 	// peers has every member, the node itself included. It is empty while the
 	// node is not a member.
 	peers map[clustermap.Incarnation]*peer
+	// observedPeers are those whose round trips the node measures (D2).
+	observedPeers []clustermap.Incarnation
 	// isPlaced is set if the node is a member and every partition has a home
 	// and voters.
 	isPlaced bool
@@ -60,6 +67,7 @@ func newView(announced *announcement, previous *view) *view {
 	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerSeat()
 
 	members := announced.clusterMap.Members
+	next.observedPeers = listObservedPeers(members, announced.self)
 	var inherited map[clustermap.Incarnation]*peer
 	if previous.self == announced.self {
 		if slices.Equal(previous.clusterMap.Members, members) {

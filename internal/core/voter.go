@@ -3,6 +3,7 @@ package core
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -22,6 +23,7 @@ type voterPlane struct {
 	layer *replication.Voter
 	// syncedPosition outlives an incarnation, as the store does.
 	syncedPosition uint64
+	syncTimer      syncTimer
 	// awaitsSync and hasQueuedRead are the layer's answers as of the last unlock.
 	awaitsSync, hasQueuedRead atomic.Bool
 	// isTicking tells retransmitted requests from replies, which are all that a
@@ -95,7 +97,7 @@ func (p *voterPlane) receive(header wire.Header, message wire.Message) bool {
 	return true
 }
 
-func (c *Core) tickVoter() {
+func (c *Core) tickVoter(now time.Duration) (syncDelay time.Duration) {
 	voter := &c.voter
 	voter.mutex.Lock()
 	defer voter.unlock()
@@ -103,7 +105,9 @@ func (c *Core) tickVoter() {
 		voter.isTicking = true
 		voter.layer.Tick()
 		voter.isTicking = false
+		syncDelay = c.measureSyncDelay(now)
 	}
+	return syncDelay
 }
 
 func (c *Core) installInVoter(next *view) {

@@ -25,7 +25,7 @@ type complaint struct {
 	since  time.Duration
 }
 
-// backoff delays the rejoin of a node that was expelled on complaints.
+// backoff delays the rejoin of a node that was expelled on complaints, or never renewed.
 type backoff struct {
 	duration, endsAt time.Duration
 }
@@ -103,9 +103,12 @@ func (d *leader) selectUnreachableMember() {
 	d.layer.logger.Warn("member is cut off from its peers", "name", selected.Name, "complaint_count", counts[selected.Incarnation])
 	d.leases.members[selected.Incarnation].removalReason = ReasonUnreachable
 	state.nextCheckAt = now + 2*d.getLeaseDuration()
+}
 
-	base := d.layer.config.RejoinBackoff
+// delayRejoin keeps an expelled node out, for twice as long as the last time.
+func (d *leader) delayRejoin(name string) {
+	state, now, base := &d.complaints, d.getTableTime(), d.layer.config.RejoinBackoff
 	maps.DeleteFunc(state.backoffs, func(_ string, past backoff) bool { return now-past.endsAt > backoffMemoryFactor*base })
-	duration := min(max(base, 2*state.backoffs[selected.Name].duration), maxBackoffFactor*base)
-	state.backoffs[selected.Name] = backoff{duration: duration, endsAt: now + d.getLeaseDuration() + duration}
+	duration := min(max(base, 2*state.backoffs[name].duration), maxBackoffFactor*base)
+	state.backoffs[name] = backoff{duration: duration, endsAt: now + duration}
 }

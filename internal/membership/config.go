@@ -56,6 +56,12 @@ type Config struct {
 	// RejoinBackoff is how long a node that was expelled on complaints stays
 	// out (M8). It doubles with each repetition, up to 16 times this value.
 	RejoinBackoff time.Duration
+	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
+	// SlowSync, however fast the others are (D2).
+	SlowRoundTrip, SlowSync time.Duration
+	// DemotionDelay is how long a symptom must last, and DemotionBackoff how long a
+	// first demotion outlasts it (D3).
+	DemotionDelay, DemotionBackoff time.Duration
 	// RemovalTimeout limits RemoveNode.
 	RemovalTimeout time.Duration
 	// EpochIntervalPerMember, times the member count, is the least time between
@@ -93,6 +99,10 @@ func DefaultConfig() Config {
 		RoundInterval:          25 * time.Millisecond,
 		ElectionTimeout:        300 * time.Millisecond,
 		RejoinBackoff:          time.Second,
+		SlowRoundTrip:          20 * time.Millisecond,
+		SlowSync:               150 * time.Millisecond,
+		DemotionDelay:          800 * time.Millisecond,
+		DemotionBackoff:        4 * time.Second,
 		RemovalTimeout:         10 * time.Second,
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       50,
@@ -121,6 +131,7 @@ func (c *Config) validate() error {
 		validatePositive("LeaseScalingSize", c.LeaseScalingSize),
 		validatePositive("RoundInterval", c.RoundInterval),
 		validatePositive("RejoinBackoff", c.RejoinBackoff),
+		validatePositive("DemotionBackoff", c.DemotionBackoff),
 		validatePositive("RemovalTimeout", c.RemovalTimeout),
 		validatePositive("FanOut", c.FanOut),
 		validatePositive("MaxMembers", c.MaxMembers),

@@ -55,7 +55,7 @@ func newDiscovery(config *Config, stored directory, now time.Duration) discovery
 
 // hasLeader reports whether the node has recently heard from the leader.
 func (l *Layer) hasLeader() bool {
-	if l.coordinator != nil && !l.coordinator.hasLeader() {
+	if l.isCoordinating() && !l.coordinator.hasLeader() {
 		return false
 	}
 	return l.now.Monotonic < l.discovery.contactDeadline

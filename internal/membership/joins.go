@@ -62,7 +62,7 @@ func (d *leader) acceptJoin(address string, incarnation clustermap.Incarnation) 
 	config, current := &d.layer.config, d.getMap()
 	reply := &joinReply{Token: d.coordinator.state.Tokens[incarnation], Incarnation: incarnation, Epoch: current.Epoch}
 	if len(current.Members) > 2*config.FanOut {
-		if source := &current.Members[config.Random.IntN(len(current.Members))]; d.isRenewing(source.Incarnation) {
+		if source := &current.Members[config.Random.IntN(len(current.Members))]; d.isPrompt(source) {
 			reply.MapSource = source.Address
 		}
 	}
@@ -90,7 +90,10 @@ func (d *leader) listJoiners() []placement.Joiner {
 			delete(d.joiners, name)
 		} else if isEligible && now >= d.complaints.backoffs[name].endsAt && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
-			joiners = append(joiners, placement.Joiner{Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address})
+			joiners = append(joiners, placement.Joiner{
+				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,
+				Demotion: d.getJoinerDemotion(&waiting.request),
+			})
 		}
 	}
 	return joiners

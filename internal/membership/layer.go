@@ -90,10 +90,10 @@ func (l *Layer) Tick() {
 	l.tickLog()
 	l.tickMapFetch()
 	l.tickRemovals()
-	if !l.hasWorkingDisk() || l.fatalError != nil {
+	if l.fatalError != nil {
 		return
 	}
-	if l.coordinator != nil {
+	if l.isCoordinating() {
 		l.coordinator.tick()
 		l.adoptCommittedDirectory()
 	}
@@ -112,13 +112,13 @@ func (l *Layer) Receive(fromAddress string, message wire.Message) {
 	case *removalReply:
 		l.handleRemovalReply(message)
 	default:
-		if l.hasWorkingDisk() && l.fatalError == nil {
-			l.receiveWithWorkingDisk(fromAddress, message)
+		if l.fatalError == nil {
+			l.receiveUnlessStopped(fromAddress, message)
 		}
 	}
 }
 
-func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message) {
+func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 	switch message := message.(type) {
 	case *discoveryMessage:
 		l.handleDiscovery(fromAddress, message)
@@ -127,7 +127,9 @@ func (l *Layer) receiveWithWorkingDisk(fromAddress string, message wire.Message)
 	case *leaseReply:
 		l.handleLeaseReply(fromAddress, message)
 	case *coordinatorMessage:
-		l.handleCoordinatorMessage(fromAddress, message)
+		if l.log.err == nil {
+			l.handleCoordinatorMessage(fromAddress, message)
+		}
 	case *removalRequest:
 		if !l.acceptDeclaration(fromAddress, message) {
 			l.routeToLeader(fromAddress, message)
@@ -158,7 +160,7 @@ func (l *Layer) routeToLeader(fromAddress string, message wire.Message) {
 }
 
 // SetDiskFailed reports whether the node's disk hangs or fails. While it does,
-// the node neither joins, renews nor coordinates (M8).
+// the node stays a member, and the leader demotes it (D2).
 func (l *Layer) SetDiskFailed(failed bool) { l.diskFailed = failed }
 
 func (l *Layer) hasWorkingDisk() bool { return !l.diskFailed && l.log.err == nil }
@@ -180,7 +182,10 @@ func (l *Layer) checkDecoded(err error) bool {
 	return err == nil
 }
 
-func (l *Layer) isLeader() bool { return l.coordinator != nil && l.coordinator.leader != nil }
+// isCoordinating is false while the Log fails, so that the others elect a leader that can commit.
+func (l *Layer) isCoordinating() bool { return l.coordinator != nil && l.log.err == nil }
+
+func (l *Layer) isLeader() bool { return l.isCoordinating() && l.coordinator.leader != nil }
 
 // drawDuration returns a random duration from 0 to limit.
 func (l *Layer) drawDuration(limit time.Duration) time.Duration {

@@ -22,6 +22,7 @@ type leader struct {
 	rounds      roundQueue
 	joiners     map[string]*joiner
 	complaints  complaintState
+	demotions   demotionTable
 	removals    []operatorRemoval
 	time        timeSource
 	settings    settingsPlan
@@ -43,6 +44,7 @@ func newLeader(c *coordinator) *leader {
 		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic),
 		joiners:            map[string]*joiner{},
 		complaints:         complaintState{backoffs: map[string]backoff{}},
+		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
 	d.synchronizeLeases(0)
@@ -100,8 +102,10 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 func (d *leader) tick() {
 	d.selectSilentMembers()
 	d.selectUnreachableMember()
+	d.reviewDemotions()
 	d.announceToSeed()
-	if c := d.coordinator; c.applied < c.log.getLastIndex() || d.transferLeadership() {
+	// A demoted leader first commits its demotion, of which its successor would not know.
+	if c := d.coordinator; c.applied < c.log.getLastIndex() || len(d.listDemotionChanges()) == 0 && d.transferLeadership() {
 		return
 	}
 	d.proposeMapChange()
@@ -117,7 +121,7 @@ func (d *leader) proposeMapChange() {
 		return
 	}
 	input.Joiners = d.listJoiners()
-	input.LostDisks = d.listLostDisks(input.Joiners)
+	input.LostDisks, input.Demotions = d.listLostDisks(input.Joiners), d.listDemotionChanges()
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
@@ -141,6 +145,7 @@ func (d *leader) proposeMapChange() {
 // handleMapChange acts on a committed change, which followed previous.
 func (d *leader) handleMapChange(previous *clustermap.Map, change *mapChange, encoded []byte) {
 	l, current := d.layer, d.getMap()
+	d.followDemotions(previous, change)
 	d.synchronizeLeases(joinGraceLeases * d.getLeaseDuration())
 	update := &mapUpdate{Epoch: current.Epoch, Changes: [][]byte{encoded}}
 	d.pushUpdate(update, len(change.Delta.Removed) > 0)
@@ -167,7 +172,7 @@ func (d *leader) pushUpdate(update *mapUpdate, isUrgent bool) {
 	for _, member := range current.Members {
 		switch {
 		case member.JoinEpoch == current.Epoch || member.Address == l.config.Address:
-		case d.isRenewing(member.Incarnation):
+		case d.isPrompt(&member):
 			grouped = append(grouped, member.Address)
 		default:
 			direct = append(direct, member.Address)

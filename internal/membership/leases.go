@@ -47,6 +47,8 @@ type lease struct {
 	renewedAt  time.Duration
 	hasRenewed bool
 	draining   bool
+	// awaitsFirstRenewal is set from a join that this leader admitted until the member renews.
+	awaitsFirstRenewal bool
 	// isInMassSilence is set from a mass silence until the member renews (M3).
 	isInMassSilence bool
 	// lateUntil is when the member's last silence of half a lease stops counting.
@@ -55,6 +57,8 @@ type lease struct {
 	removalReason Reason
 	surrendered   bool
 	complaints    []complaint
+	health        HealthReport
+	isDiskFailed  bool
 	time          timeSample
 }
 
@@ -103,7 +107,7 @@ func (d *leader) synchronizeLeases(extension time.Duration) {
 	})
 	for _, member := range current.Members {
 		if d.leases.members[member.Incarnation] == nil {
-			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + extension}
+			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + extension, awaitsFirstRenewal: extension > 0}
 		}
 	}
 }
@@ -112,6 +116,11 @@ func (d *leader) synchronizeLeases(extension time.Duration) {
 func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
 	entry := d.leases.members[incarnation]
 	return entry != nil && entry.hasRenewed && entry.removalReason == 0 && d.getTableTime()-entry.renewedAt < d.getLeaseDuration()/2
+}
+
+// isPrompt reports whether others may depend on a member to pass on a map quickly.
+func (d *leader) isPrompt(member *clustermap.Member) bool {
+	return d.isRenewing(member.Incarnation) && !member.Demotion.ExcludesHomes()
 }
 
 func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
@@ -131,6 +140,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
 	entry.draining = entry.draining || request.Draining
 	entry.time.update(request, grant.receivedAt)
+	entry.health, entry.isDiskFailed, entry.awaitsFirstRenewal = request.Health, request.IsDiskFailed, false
 	d.recordComplaints(entry, request.Unreachable)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {

@@ -292,28 +292,31 @@ func TestBriefComplaintExpelsNobody(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
-func TestFailedDiskStopsRenewingAndCoordinating(t *testing.T) {
+func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
 	c := startCluster(t, 5)
-	node := c.findLeader()
+	node, incarnations := c.findLeader(), c.listIncarnations()
 	node.layer.SetDiskFailed(true)
-	c.waitUntilExpelled(node.self)
-	c.run(2 * time.Second)
-	require.Zero(t, node.self)
+	c.run(3 * time.Second)
+	require.Equal(t, incarnations, c.listIncarnations())
+	require.Equal(t, clustermap.FailedDisk, c.latestMap.FindMember(node.self).Demotion)
 	require.Nil(t, c.findLeader().layer.discovery.directory.Coordinators.findByName(node.name))
 	node.layer.SetDiskFailed(false)
+	c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
 	c.waitUntilStable()
 }
 
-func TestLogErrorStopsLayerUntilWriteSucceeds(t *testing.T) {
+func TestLogErrorStopsCoordinatingUntilWriteSucceeds(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.findLeader()
 	node.diskError = errors.New("no space left on device")
 	c.addNode("zone5").start()
-	c.waitUntilExpelled(node.self)
+	c.waitUntil("the node is demoted", func() bool { return slices.Contains(c.listDemoted(), node) })
+	require.NotEqual(t, node.name, c.findLeader().name)
+	require.True(t, node.hasLease())
 	require.ErrorIs(t, node.layer.Status().LogError, node.diskError)
 
 	node.disk, node.diskError = nil, nil
-	c.waitUntilStable()
+	c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
 	require.NoError(t, node.layer.Status().LogError)
 	node.restartWithDisk(node.disk)
 	c.waitUntilStable()

@@ -125,7 +125,7 @@ func (l *Layer) setLogError(err error) {
 	switch {
 	case err != nil && l.log.err == nil:
 		l.log.err = fmt.Errorf("write membership log: %w", err)
-		l.logger.Error("membership log failed; the node stops renewing and coordinating until a write succeeds", "error", err)
+		l.logger.Error("membership log failed; the node stops coordinating until a write succeeds", "error", err)
 	case err == nil && l.log.err != nil:
 		l.log.err = nil
 		l.logger.Info("membership log is writable again")

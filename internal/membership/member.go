@@ -38,6 +38,7 @@ type member struct {
 	nextRelayAt time.Duration
 
 	unreachable []clustermap.Incarnation
+	health      HealthReport
 	// reports is sorted by partition.
 	reports []syncReport
 	time    timeEstimate
@@ -69,7 +70,7 @@ func (l *Layer) tickMember() {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
-			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsDiskLost: m.isDiskLost,
+			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsDiskLost: m.isDiskLost, IsRejoin: l.stats.Joins > 0,
 			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits,
 		})
 	}
@@ -105,7 +106,8 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Leaving: l.departure.leaving,
-		Unreachable: l.listComplaints(), Reports: m.reports, Time: l.buildTimeReport(),
+		Unreachable: l.listComplaints(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
+		Time: l.buildTimeReport(),
 	}
 	m.lastRequestAt = l.now.Monotonic
 	l.stats.LeaseRequests++

@@ -116,6 +116,8 @@ type joinRequest struct {
 	Limits              clustermap.Parameters
 	// IsDiskLost repeats an operator's declaration about the node's former disk (M6).
 	IsDiskLost bool
+	// IsRejoin says that this process has been a member before (D5).
+	IsRejoin bool
 }
 
 func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
@@ -128,6 +130,7 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.MaxFormatVersion)
 	m.Limits.Code(c)
 	wire.Bool(c, &m.IsDiskLost)
+	wire.Bool(c, &m.IsRejoin)
 }
 
 // joinReply answers a joinRequest. Incarnation is 0 while the node must wait.
@@ -173,10 +176,12 @@ type leaseRequest struct {
 	Origin   string
 	Draining bool
 	// Leaving says that the member has surrendered its lease for good (M9).
-	Leaving     bool
-	Unreachable []clustermap.Incarnation
-	Reports     []syncReport
-	Time        timeReport
+	Leaving      bool
+	Unreachable  []clustermap.Incarnation
+	Reports      []syncReport
+	Health       HealthReport
+	IsDiskFailed bool
+	Time         timeReport
 }
 
 func (*leaseRequest) Kind() wire.Kind { return leaseRequestKind }
@@ -189,6 +194,8 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.Leaving)
 	wire.Slice(c, &m.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)
+	m.Health.Code(c)
+	wire.Bool(c, &m.IsDiskFailed)
 	m.Time.Code(c)
 }
 

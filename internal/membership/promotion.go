@@ -41,7 +41,13 @@ func (d *leader) isSuspect(entry Coordinator) bool {
 	return d.getCoordinatorSilence(entry.ID) > d.layer.config.ElectionTimeout/2
 }
 
+// isResigning reports whether a coordinator should be replaced (M9, D1).
 func (d *leader) isResigning(entry Coordinator) bool {
+	record := d.demotions.records[entry.Name]
+	return record != nil && record.reasons.ExcludesStorage() || d.isDraining(entry)
+}
+
+func (d *leader) isDraining(entry Coordinator) bool {
 	if entry.ID == d.coordinator.identity.ID {
 		return d.layer.departure.draining
 	}
@@ -57,11 +63,11 @@ func (c *coordinator) hasMatched(id, index uint64) bool {
 	return hasMatched
 }
 
-// transferLeadership hands over if this node is draining (M9), and reports
+// transferLeadership hands over if this node is resigning, and reports
 // whether it has just begun to.
 func (d *leader) transferLeadership() bool {
 	l, c := d.layer, d.coordinator
-	if !l.departure.draining || l.now.Monotonic < d.nextTransferAt {
+	if !d.isResigning(Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
@@ -133,7 +139,9 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	}
 	surplus := findFunc(voters, func(entry Coordinator) bool {
 		isCrowded := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
-		return entry.ID != d.coordinator.identity.ID && (d.isResigning(entry) || isCrowded)
+		// A demoted voter stays unless it has a successor: a slow third is better than none.
+		isReplaced := d.isResigning(entry) && len(staying) >= target
+		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isCrowded)
 	})
 	if surplus != nil && len(voters) > minVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
@@ -194,7 +202,7 @@ func (d *leader) findCandidate(zoneCounts map[string]int) *clustermap.Member {
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
-		if !isDraining && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
+		if !isDraining && !member.Demotion.ExcludesStorage() && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			best = member
 		}
 	}

@@ -250,7 +250,7 @@ var membershipMutations = []mutation{
 		skipStatement("membership/leader.go", "d.selectUnreachableMember()"),
 	},
 	{
-		"M8 a node with a failed disk keeps renewing", "membership.TestFailedDiskStopsRenewingAndCoordinating",
+		"D2 a failed disk is not reported", "membership.TestFailedDiskCostsCoordinatorRoleButNotMembership",
 		forceTrue("membership/layer.go", "!l.diskFailed"),
 	},
 	{

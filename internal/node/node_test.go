@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
@@ -36,26 +37,39 @@ func waitForMemberCount(t *testing.T, observer *roamkv.Node, expected int) {
 	require.Eventually(t, func() bool { return len(observer.Status().Members) == expected }, testcluster.Timeout, testcluster.PollInterval)
 }
 
-func TestNodeWithFullDiskIsExpelledAndRejoins(t *testing.T) {
+// waitUntilDemoted waits until node 0 stores no replica.
+func waitUntilDemoted(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		location, err := cluster.Node(1).Locate(t.Context(), "key")
+		require.NoError(c, err)
+		require.NotContains(c, location.Replicas, cluster.Config(0).Name)
+	}, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestNodeWithFullDiskLosesOnlyItsReplicas(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	handle, err := cluster.Node(0).Acquire(ctx, "session")
+	require.NoError(t, err)
 	cluster.Internal(0).SetSyncHook(func() error { return syscall.ENOSPC })
 	require.NoError(t, cluster.Node(1).Set(ctx, "key", "before"))
 
-	waitForMemberCount(t, cluster.Node(1), 2)
+	waitUntilDemoted(t, cluster)
 	require.ErrorIs(t, cluster.Internal(0).Status().DiskError, syscall.ENOSPC)
 	require.Contains(t, cluster.Node(0).Status().Warnings, syscall.ENOSPC.Error())
-	require.False(t, cluster.Node(0).IsReady())
+	require.NoError(t, cluster.Node(0).WaitUntilReady(ctx))
+	require.NoError(t, handle.Set(ctx, "value"))
 	require.NoError(t, cluster.Node(2).Set(ctx, "key", "after"))
 
 	cluster.Internal(0).SetSyncHook(func() error { return nil })
 	cluster.WaitUntilSettled()
 }
 
-func TestNodeWithHungDiskIsExpelledAndRejoins(t *testing.T) {
+func TestNodeWithHungDiskLosesOnlyItsReplicas(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
 	resume := hangDisk(t, cluster, 0)
 	require.NoError(t, cluster.Node(1).Set(ctx, "key", "value"))
-	waitForMemberCount(t, cluster.Node(1), 2)
+	waitUntilDemoted(t, cluster)
 	require.ErrorContains(t, cluster.Internal(0).Status().DiskError, "did not return")
 
 	resume()

@@ -29,11 +29,11 @@ func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
 	} {
 		c := newSettledCluster(t, 6, 2, 96)
 		c.setDemotion("n0", demotion)
-		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.ListNames())
+		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.String())
 		c.run(time.Second)
-		require.Equal(t, kept.seats, c.countSeatsByName()["n0"] > 0, demotion.ListNames())
+		require.Equal(t, kept.seats, c.countSeatsByName()["n0"] > 0, demotion.String())
 		require.True(t, Diagnose(c.current).IsSettled)
-		require.Contains(t, Diagnose(c.current).Warnings[0], "n0 is demoted ("+demotion.ListNames()[0])
+		require.Contains(t, Diagnose(c.current).Warnings[0], "n0 is demoted ("+demotion.String())
 
 		c.setDemotion("n0", 0)
 		c.settle()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
@@ -166,7 +165,7 @@ func listWarnings(m *clustermap.Map) []string {
 	for _, member := range m.Members {
 		if member.Demotion != 0 {
 			warnings = append(warnings, fmt.Sprintf(
-				"%s is demoted (%s): it serves its own records, and other nodes take over its duties", member.Name, strings.Join(member.Demotion.ListNames(), ", ")))
+				"%s is demoted (%s): it serves its own records, and other nodes take over its duties", member.Name, member.Demotion))
 		}
 	}
 	return warnings

@@ -126,7 +126,12 @@ func (v *Voter) beginComparison(task *copyTask) {
 		FirstHash: task.firstHash,
 		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.Number),
 	}
-	for _, peer := range task.peers {
+	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
+	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsSoundVoter(peer) })
+	if len(sources) < task.requiredReplies || task.timeout >= v.config.MaxCopyTimeout {
+		sources = task.peers
+	}
+	for _, peer := range sources {
 		if v.clusterMap.IsMember(peer) {
 			v.host.Send(peer, wire.BulkLane, message)
 		}

@@ -32,7 +32,7 @@ func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Durat
 	spare, slowCount := -1, 0
 	for index := range voters {
 		switch candidate := voters[index].Incarnation; {
-		case c.isSlow(candidate) || !c.clusterMap.IsMember(candidate) || c.sender.IsCongested(candidate):
+		case c.isSlow(candidate) || !c.clusterMap.IsSoundVoter(candidate) || c.sender.IsCongested(candidate):
 			spare = index
 			slowCount++
 		case slowCount == 0 && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation):

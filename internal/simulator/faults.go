@@ -21,6 +21,7 @@ var faults = []fault{
 	{"power loss of all nodes", 1, (*injector).crashAll},
 	{"pause or suspend", 4, (*injector).pause},
 	{"slow membership log", 2, (*injector).stallControl},
+	{"slow processor, link or disk", 4, (*injector).slowDown},
 	{"isolation", 3, (*injector).isolate},
 	{"split", 2, (*injector).split},
 	{"one-way partition", 2, (*injector).cutOneWay},

@@ -116,6 +116,11 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 	if previous == nil {
 		return
 	}
+	for _, member := range next.Members {
+		if before := previous.FindMember(member.Incarnation); member.Demotion != 0 && (before == nil || before.Demotion == 0) {
+			v.cluster.counters["demotions"]++
+		}
+	}
 	for _, member := range previous.Members {
 		if next.IsMember(member.Incarnation) {
 			continue

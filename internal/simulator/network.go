@@ -98,6 +98,9 @@ func (n *network) transmit(sent *packet, quality *linkQuality) {
 	if sent.source == n.slowSender && sent.getKind() >= wire.FirstReplicationKind && c.drawChance(0.5) {
 		latency += c.drawSkewedDuration(8 * c.settings.leaseDuration)
 	}
+	if sent.getKind() >= wire.FirstCoreKind {
+		latency += sent.source.getLinkDelay() + n.listeners[sent.toAddress].getLinkDelay()
+	}
 	c.schedule(latency, func() { n.deliver(sent) })
 }
 

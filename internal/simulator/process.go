@@ -38,6 +38,8 @@ type process struct {
 	paused, controlStall, syncStall stall
 	isSyncing                       bool
 	isControlTickPending            bool
+	// linkDelay is added to each data frame, and syncDelay to each fsync.
+	linkDelay, syncDelay time.Duration
 	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
 	isDiskBroken, isStoreFull bool
 	controlWriteCount         int
@@ -74,7 +76,7 @@ func (p *process) Send(address string, lane wire.Lane, frame []byte) {
 
 // StartLogWrite implements membership.LogWriter.
 func (p *process) StartLogWrite(write membership.LogWrite) {
-	p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxSyncTime), func() {
+	p.cluster.schedule(p.drawSyncTime(), func() {
 		p.runBehind(&p.syncStall, func() {
 			p.core.FinishLogWrite(p.writeControlLog(func() error { return write.Run(p.disk) }))
 		})
@@ -178,7 +180,7 @@ func (p *process) startSync() {
 	}
 	p.isSyncing = true
 	position := p.disk.replicas.Position()
-	p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxSyncTime), func() {
+	p.cluster.schedule(p.drawSyncTime(), func() {
 		p.runBehind(&p.syncStall, func() {
 			p.isSyncing = false
 			p.disk.replicas.SyncTo(position)

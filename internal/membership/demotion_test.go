@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
+
+// reportRoundTrips makes each of observers report 1 ms for every node, but 1 s for the slow ones.
+func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
+	var report HealthReport
+	for _, node := range c.nodes {
+		delay := time.Millisecond
+		if slices.Contains(slow, node) {
+			delay = time.Second
+		}
+		report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, delay})
+	}
+	for _, observer := range observers {
+		observer.layer.SetHealth(report)
+	}
+}
+
+func (c *cluster) listDemoted() []*testNode {
+	return c.filterNodes(func(node *testNode) bool {
+		member := c.latestMap.FindMemberByName(node.name)
+		return member != nil && member.Demotion != 0
+	})
+}
+
+func TestDemotionNeedsTwoObserversAndLastingSymptom(t *testing.T) {
+	c := startCluster(t, 5)
+	slow := c.nodes[4]
+	c.reportRoundTrips(c.nodes)
+	c.reportRoundTrips(c.nodes[:1], slow)
+	c.run(3 * time.Second)
+	require.Empty(t, c.listDemoted())
+
+	for range 5 {
+		c.reportRoundTrips(c.nodes, slow)
+		c.run(500 * time.Millisecond)
+		c.reportRoundTrips(c.nodes)
+		c.run(time.Second)
+		require.Empty(t, c.listDemoted())
+	}
+	c.reportRoundTrips(c.nodes[:2], slow)
+	c.run(1500 * time.Millisecond)
+	require.Equal(t, []*testNode{slow}, c.listDemoted())
+}
+
+func TestDemotionBackoffDoubles(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, expected := range []time.Duration{4 * time.Second, 8 * time.Second, 16 * time.Second} {
+		c.reportRoundTrips(c.nodes, c.nodes[4])
+		c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
+		c.reportRoundTrips(c.nodes)
+		require.InDelta(t, expected, c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 }), float64(time.Second))
+	}
+}
+
+func TestDemotionsAreLimited(t *testing.T) {
+	c := startCluster(t, 2*demotionDivisor)
+	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:4]...)
+	c.run(3 * time.Second)
+	require.Len(t, c.listDemoted(), 2)
+}
+
+func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
+	c := startCluster(t, 3)
+	slow := c.findLeader()
+	c.reportRoundTrips(c.nodes, slow)
+	c.run(5 * time.Second)
+	require.NotEqual(t, slow.name, c.findLeader().name)
+	require.True(t, c.isStable())
+}
+
+func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
+	c := startCluster(t, 5)
+	node, leader := c.listPlainMembers()[0], c.findLeader()
+	node.restartWithDisk(node.disk)
+	c.shouldDrop = func(sent *packet) bool { return sent.from == leader && sent.to == node }
+	lastIncarnation := c.latestMap.LastIncarnation
+	c.run(25 * time.Second)
+	require.LessOrEqual(t, int(c.latestMap.LastIncarnation-lastIncarnation), 5)
+	c.heal()
+	c.waitUntilStable()
+	require.Equal(t, clustermap.Flapping, c.latestMap.FindMemberByName(node.name).Demotion)
+}

@@ -1,0 +1,53 @@
+package mutation
+
+// demotionMutations remove rules D1 to D5.
+var demotionMutations = []mutation{
+	{
+		"D1 a slow member stays a home", "placement.TestDemotedMemberLosesOnlyAffectedDuties simulator.TestSlowMemberLosesDutiesAndKeepsHandles",
+		forceFalse("placement/homes.go", "member.Demotion.ExcludesHomes()"),
+	},
+	{
+		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
+		forceFalse("placement/reconfigure.go", "l.hasReplacedSeat(id, partition.Next)"),
+	},
+	{
+		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
+		forceTrue("membership/promotion.go", "len(staying) >= target"),
+	},
+	{
+		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody",
+		forceFalse("membership/health.go", "len(sorted) > 1"),
+	},
+	{
+		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		replaceText("membership/health.go", "minObserverCount = 2", "minObserverCount = 1"),
+	},
+	{
+		"D2 a broken link demotes nobody", "simulator.TestBrokenLinkStallsOtherNodesOnlyOnce",
+		skipStatement("membership/health.go", "d.addBrokenLinks(found)"),
+	},
+	{
+		"D3 a passing symptom demotes", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		forceFalse("membership/demotion.go", "evidence < delay"),
+	},
+	{
+		"D3 the back-off does not grow", "membership.TestDemotionBackoffDoubles",
+		replaceText("membership/demotion.go", "2*record.backoff", "record.backoff"),
+	},
+	{
+		"D4 any number of members is demoted", "membership.TestDemotionsAreLimited",
+		forceTrue("membership/demotion.go", "limit > 0"),
+	},
+	{
+		"D5 a flapping node regains its duties at once", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		skipStatement("membership/demotion.go", "d.demote(record, clustermap.Flapping)"),
+	},
+	{
+		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		forceFalse("membership/demotion.go", "!request.IsRejoin"),
+	},
+	{
+		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",
+		forceFalse("core/monitor.go", "laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout"),
+	},
+}

@@ -1,0 +1,57 @@
+package faulttest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/test/faulttest/internal/call"
+)
+
+func (c *cluster) waitForMember(target *node, description string, matches func(admin.Member) bool) {
+	c.waitUntil(target.name+" "+description, func() bool {
+		return slices.ContainsFunc(c.pickNode(target).getStatus().Nodes, func(member admin.Member) bool { return member.Name == target.name && matches(member) })
+	})
+}
+
+func isDemotedWithoutDuties(member admin.Member) bool {
+	return member.Demotion != "" && member.Homes+member.Replicas == 0 && !member.IsCoordinator
+}
+
+func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		slow := c.findLeader()
+		kept := slow.openSession(newKey("kept"))
+		stop := repeatUntilStopped(func() {
+			slow.pause()
+			time.Sleep(190 * time.Millisecond)
+			slow.resume()
+			time.Sleep(10 * time.Millisecond)
+		})
+		c.waitForMember(slow, "is demoted", isDemotedWithoutDuties)
+		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
+		stop()
+		c.waitForMember(slow, "regains its duties", func(member admin.Member) bool { return member.Homes > 0 && member.Replicas > 0 })
+	})
+}
+
+func TestFlappingNodeRejoinsWithoutDuties(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		flapping := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+		stop := repeatUntilStopped(func() {
+			flapping.pause()
+			time.Sleep(time.Second)
+			flapping.resume()
+			time.Sleep(2 * time.Second)
+		})
+		c.waitForMember(flapping, "is demoted", func(member admin.Member) bool {
+			return strings.Contains(member.Demotion, "flapping") && isDemotedWithoutDuties(member)
+		})
+		stop()
+		c.waitForMember(flapping, "regains its homes", func(member admin.Member) bool { return member.Homes > 0 })
+	})
+}
