@@ -111,7 +111,7 @@ has finished. If a restore is interrupted, repeat it.`,
 		}
 		if report.TooLarge.Count > 0 {
 			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so it serves no client yet; "+
-				"raise --max-key-bytes or --max-record-bytes on every node, and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
+				"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
 		}
 		return nil
 	})

@@ -61,6 +61,9 @@ type Node struct {
 	watchdog *watchdog
 	syncHook atomic.Pointer[func() error]
 
+	// addressError is set while the node cannot reach its advertised address.
+	addressError atomic.Pointer[error]
+
 	// isStarted is false while the transport listens but the core does not exist.
 	isStarted atomic.Bool
 	closed    chan struct{}
@@ -101,6 +104,9 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	}
 	if err := n.connectCore(loaded); err != nil {
 		return nil, errors.Join(err, directory.Close())
+	}
+	if err := n.startAddressCheck(); err != nil {
+		return nil, errors.Join(err, n.Close())
 	}
 	n.isStarted.Store(true)
 	n.loops.Go(n.runIntakeLoop)

@@ -10,6 +10,9 @@ func (n *Node) ListWarnings() []string {
 			warnings = append(warnings, err.Error())
 		}
 	}
+	if err := n.addressError.Load(); err != nil {
+		warnings = append(warnings, (*err).Error())
+	}
 	for _, name := range status.EmptyCoordinators {
 		warnings = append(warnings, placement.DescribeEmptyDisk(name))
 	}

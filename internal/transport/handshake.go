@@ -22,19 +22,27 @@ const maxHelloBytes = 4096
 // so that every release can read it, whatever its wire version.
 type hello struct {
 	ClusterID string `json:"cluster_id"`
-	// Both ends use the highest wire version in both of their ranges.
+	// The two ends need a common format. Each frame states its own, which is the cluster's (M12).
 	MinVersion int `json:"min_version"`
 	MaxVersion int `json:"max_version"`
 	// Address is the sender's advertised address.
 	Address string `json:"address"`
+	// InstanceID is random for each Transport.
+	InstanceID string `json:"instance_id,omitempty"`
 	// DialedAddress is the address under which the dialler knows the acceptor.
 	DialedAddress string `json:"dialed_address,omitempty"`
 	// IsDuplicate refuses a connection because the acceptor is dialling too.
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
 }
 
+func newHello(clusterID, address string) hello {
+	return hello{ClusterID: clusterID, MinVersion: wire.MinVersion, MaxVersion: wire.Version, Address: address}
+}
+
 func (t *Transport) newHello() hello {
-	return hello{ClusterID: t.config.ClusterID, MinVersion: wire.MinVersion, MaxVersion: wire.Version, Address: t.Address()}
+	message := newHello(t.config.ClusterID, t.Address())
+	message.InstanceID = t.instanceID
+	return message
 }
 
 // checkPeer checks that the sender of peer can talk to the sender of h.

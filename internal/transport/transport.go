@@ -11,6 +11,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,8 +53,9 @@ type Config struct {
 
 // Transport is a node's listener and connections. It is safe for concurrent use.
 type Transport struct {
-	config   Config
-	listener net.Listener
+	instanceID string
+	config     Config
+	listener   net.Listener
 	// handshakes has the accepted sockets that await authentication.
 	handshakes *connlimit.Evictor
 	hosts      hostCache
@@ -104,6 +106,7 @@ func Listen(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
+		instanceID:  rand.Text(),
 		config:      config,
 		listener:    connlimit.NewRetryingListener(listener, config.Logger),
 		handshakes:  connlimit.NewEvictor(connlimit.GetMaxHandshakes),
