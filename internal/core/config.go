@@ -18,6 +18,8 @@ type Config struct {
 	// Logger receives changes of incarnation and of unreachable peers. Nil
 	// discards them.
 	Logger *slog.Logger
+	// ExitWatcher is nil if the node has none.
+	ExitWatcher ExitWatcher
 
 	// MaxDeferredBytes limits the frames that wait for a newer map (M1).
 	MaxDeferredBytes int

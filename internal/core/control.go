@@ -52,7 +52,7 @@ type lease struct {
 // hasLease is lock-free.
 func (c *Core) hasLease(self clustermap.Incarnation, now clock.Instant) bool {
 	current := c.lease.Load()
-	return current.self == self && now.Before(current.expiresAt)
+	return current.self == self && now.Before(current.expiresAt) && !c.isRevoked(self)
 }
 
 // TickMembership drives leases, Raft and placement. Call it about every 10 ms,
@@ -83,6 +83,7 @@ func (c *Core) TickMembership() {
 		}
 	}
 	c.advanceDrain()
+	c.updateExitWatcher()
 	control.layer.Tick()
 	c.publishTimeReference()
 	c.hasLeft.Store(control.layer.HasLeft())
@@ -101,6 +102,7 @@ func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	c.control.layer.Receive(fromAddress, message)
+	c.updateExitWatcher()
 	c.publishTimeReference()
 }
 

@@ -52,6 +52,7 @@ type coordinator struct {
 	isYielding  bool
 	yieldedTerm uint64
 
+	exits     exitState
 	campaigns campaignSeries
 	keepalive keepaliveCycle
 	// tickCredit accumulates until the leader ticks Raft.

@@ -53,6 +53,8 @@ type Layer struct {
 	removals  []pendingRemoval
 	// coordinator is nil unless this node has a Raft ID.
 	coordinator *coordinator
+	// exitPlanInputs belong to the last result of TakeExitPlan.
+	exitPlanInputs exitPlanInputs
 
 	expulsions []Expulsion
 	stats      Stats
@@ -122,6 +124,8 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 	switch message := message.(type) {
 	case *discoveryMessage:
 		l.handleDiscovery(fromAddress, message)
+	case *exitNotice:
+		l.handleExitNotice(message)
 	case *joinReply:
 		l.handleJoinReply(fromAddress, message)
 	case *leaseReply:

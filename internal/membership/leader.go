@@ -100,6 +100,7 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 // tick decides and proposes. It proposes only once its whole log is applied, so
 // every change is decided on the state to which it will apply.
 func (d *leader) tick() {
+	d.selectExitedMembers()
 	d.selectSilentMembers()
 	d.selectUnreachableMember()
 	d.reviewDemotions()

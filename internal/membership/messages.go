@@ -21,6 +21,7 @@ const (
 	coordinatorKind
 	settingsRequestKind
 	timeStepRequestKind
+	exitNoticeKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -52,6 +53,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(SettingsRequest)
 	case timeStepRequestKind:
 		return new(timeStepRequest)
+	case exitNoticeKind:
+		return new(exitNotice)
 	default:
 		return nil
 	}

@@ -106,6 +106,9 @@ func (c *coordinator) stepRaft(from uint64, payload []byte) {
 	if proto.Unmarshal(payload, message) != nil || message.GetFrom() != from || message.GetTerm() == 0 {
 		return
 	}
+	if isFromLeader := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp; isFromLeader && c.hasLeaderExited(message.GetTerm()) {
+		return
+	}
 	if message.GetType() == raftpb.MsgSnap {
 		if err := validateSnapshot(message.GetSnapshot().GetData(), &c.layer.config); err != nil {
 			c.layer.Stop(err)
@@ -145,6 +148,9 @@ func (c *coordinator) processReady() {
 		}
 		c.finishReads(ready.ReadStates)
 		c.deliverMessages(ready.Messages)
+		if len(ready.CommittedEntries) > 0 {
+			c.proposeExits()
+		}
 	}
 }
 

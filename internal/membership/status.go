@@ -31,6 +31,7 @@ const (
 	ReasonSilent      Reason = iota + 1 // it stopped renewing its lease (M3)
 	ReasonUnreachable                   // its peers could not reach it (M8)
 	ReasonLeft                          // it surrendered its lease (M9)
+	ReasonExited                        // its exit watcher reported the end of its process (M13)
 )
 
 // String returns the reason as one lowercase word.
@@ -42,6 +43,8 @@ func (r Reason) String() string {
 		return "unreachable"
 	case ReasonLeft:
 		return "left"
+	case ReasonExited:
+		return "exited"
 	default:
 		return "unknown"
 	}
