@@ -41,6 +41,7 @@ func TestCopyOfRunningCoordinatorExits(t *testing.T) {
 		require.Contains(t, output, "node name is in use")
 		require.NotContains(t, output, "coordinator recovered its log")
 	}
+	waitUntil(t, func() bool { return countLogLines(t, nodes, "a second process claims the name") >= len(nodes) })
 	dev.terminate(t)
 }
 

@@ -18,6 +18,7 @@ const nameConflictLeases = 2
 type joiner struct {
 	request                   joinRequest
 	firstHeardAt, lastHeardAt time.Duration
+	isDuplicate               bool
 }
 
 func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
@@ -46,6 +47,10 @@ func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
 	reply := &joinReply{Token: request.Token}
 	if holder != nil && d.hasKeptRenewing(holder.Incarnation, waiting.firstHeardAt) {
 		reply.HolderAddress = holder.Address
+		if !waiting.isDuplicate {
+			d.layer.logger.Warn("a second process claims the name of a member", "name", request.Name, "address", request.Address, "member_address", holder.Address)
+		}
+		waiting.isDuplicate = true
 	}
 	d.layer.host.Send(fromAddress, reply)
 }

@@ -212,7 +212,10 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 a second founder's start number counts", "membership.TestSecondFounderCausesNoElection",
-		replaceText("membership/coordinator.go", "!l.discovery.directory.permitsID(message.From, message.Name)", "l.discovery.directory.isRetired(message.From)"),
+		slices.Concat(
+			replaceText("membership/coordinator.go", "!l.discovery.directory.permitsID(message.From, message.Name)", "l.discovery.directory.isRetired(message.From)"),
+			forceTrue("membership/duplicates.go", "listed == nil"),
+		),
 	},
 	{
 		"M7 a join evicts the holder of its name", "membership.TestJoinNeverEvictsLiveHolder",

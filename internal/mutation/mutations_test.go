@@ -36,7 +36,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations,
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations,
 	confirmedReadMutations, backPressureMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }

@@ -1,0 +1,57 @@
+package mutation
+
+// coordinatorMutations remove the rules for formats, settings, duplicate processes and elections.
+var coordinatorMutations = []mutation{
+	{
+		"M1 a coordinator skips an entry that it cannot apply", "membership.TestCoordinatorStopsAtEntryThatItCannotApply",
+		replaceText("membership/raft.go", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
+	},
+	{
+		"M2 a round finishes before its index is applied", "membership.TestRaceLeaderGrantsBeforeItHasAppliedLoweredLease",
+		forceTrue("membership/raft.go", "c.pendingReads[0].Index <= c.applied"),
+	},
+	{
+		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
+		forceTrue("membership/raft.go", "c.layer.log.isSynced()"),
+	},
+	{
+		"M6 a start number is used before its sync", "membership.TestCoordinatorIsSilentUntilStartNumberIsDurable",
+		replaceText("membership/coordinator.go", "&c.identity)\n\tc.blockUntilSynced()", "&c.identity)"),
+	},
+	{
+		"M6 a failed term keeps the election timeout", "membership.TestLeaderIsReplacedOverSlowLinks",
+		skipStatement("membership/election.go", "c.leaderlessTermCount++"),
+	},
+	{
+		"M6 a leader with a slow disk stays", "membership.TestOneSlowDiskCostsNoLease",
+		skipStatement("membership/raft.go", "c.transferIfDiskLags()"),
+	},
+	{
+		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
+		forceTrue("membership/duplicates.go", "listed == nil"),
+	},
+	{
+		"M7 two members have one address", "membership.TestJoinWaitsForHolderOfAddress",
+		forceTrue("membership/joins.go", "!isAddressHeld[waiting.request.Address]"),
+	},
+	{
+		"M11 a lowered lease counts at once", "membership.TestLoweredLeaseWaitsForLongerOnes",
+		forceTrue("membership/settings.go", "plan.observedAt <= d.getExpiryCutoff()"),
+	},
+	{
+		"M11 a delayed request reverts a later one", "membership.TestRaceSettingsRequestArrivesAfterNextOne",
+		forceFalse("membership/settings.go", "request.Epoch < next.ConfiguredEpoch"),
+	},
+	{
+		"M11 the key limit falls", "membership.TestLeaderIgnoresUnsafeSettings",
+		forceFalse("clustermap/parameters.go", "p.MaxKeyBytes < current.MaxKeyBytes"),
+	},
+	{
+		"M12 the format rises above that of a member", "membership.TestRollingUpgradeRaisesFormat",
+		replaceText("membership/settings.go", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
+	},
+	{
+		"M12 a release decodes a newer format", "simulator.TestMixedReleasesServeAndOldOneIsThenRefused",
+		forceFalse("wire/version.go", "version > maxVersion"),
+	},
+}
