@@ -13,6 +13,7 @@ const (
 	minDemotingMemberCount = 3
 	// demotionDivisor limits the demoted members to this fraction of all (D4).
 	demotionDivisor = 8
+	endsPerLink     = 2
 	// The limits of a back-off, in multiples of DemotionBackoff. That of a slow
 	// member is higher, because it may seem sound only for lack of duties.
 	maxFlappingBackoffFactor = 4
@@ -41,8 +42,8 @@ type demotionRecord struct {
 
 // demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
 type demotionTable struct {
-	records    map[string]*demotionRecord
-	reviewedAt time.Duration
+	records                     map[string]*demotionRecord
+	reviewedAt, overloadedUntil time.Duration
 }
 
 func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
@@ -111,18 +112,20 @@ func (d *leader) demote(record *demotionRecord, reason clustermap.Demotion) {
 	record.reasons, record.confirmedAt = record.reasons|reason, d.getTableTime()
 }
 
+func getDemotionLimit(memberCount int) int { return max(1, memberCount/demotionDivisor) }
+
 // reserveDemotion reports whether the limit allows one more member to be demoted
 // for reason (D4). To that end it cuts short a back-off that has outlasted the first.
 func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
 	members := d.getMap().Members
-	counted, limit := copyingReasons, max(1, memberCount/demotionDivisor)
+	counted, limit := copyingReasons, getDemotionLimit(memberCount)
 	switch {
 	case reason == clustermap.FailedDisk:
 		return true
 	case memberCount < minDemotingMemberCount:
 		return false
 	case reason == clustermap.BrokenLink:
-		counted, limit = reason, 2*limit
+		counted, limit = reason, endsPerLink*limit
 	}
 	var recovered *demotionRecord
 	for index := range members {
@@ -143,8 +146,7 @@ func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.De
 // followDemotions acts on a committed change, while the lease table still has its expelled members.
 func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 	for _, incarnation := range change.Delta.Removed {
-		// A mass silence says nothing about any one member.
-		if entry := d.leases.members[incarnation]; entry != nil && !entry.surrendered && !entry.isInMassSilence {
+		if entry := d.leases.members[incarnation]; entry != nil && !entry.surrendered {
 			d.recordExpulsion(previous.FindMember(incarnation), entry)
 		}
 	}
@@ -158,12 +160,15 @@ func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 // recordExpulsion prepares the demotion of a member's next incarnation, unless
 // this is its first expulsion and a passing silence explains it (D5).
 func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
-	record := d.getDemotionRecord(member)
-	if entry.removalReason == ReasonUnreachable || entry.awaitsFirstRenewal {
+	isCutOff := entry.removalReason == ReasonUnreachable || entry.awaitsFirstRenewal
+	if isCutOff {
 		d.delayRejoin(member.Name)
-		record.wasExpelled = true
 	}
-	if record.wasExpelled {
+	if entry.isInMassSilence || d.isOverloaded() {
+		return // The expulsion says nothing about this member.
+	}
+	record := d.getDemotionRecord(member)
+	if isCutOff || record.wasExpelled {
 		d.demote(record, clustermap.Flapping)
 	}
 	clear(record.evidence)

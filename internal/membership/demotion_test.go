@@ -90,3 +90,20 @@ func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
 	c.waitUntilStable()
 	require.Equal(t, clustermap.Flapping, c.latestMap.FindMemberByName(node.name).Demotion)
 }
+
+func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
+	c := startCluster(t, 8)
+	for _, outlierDelay := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
+		require.Empty(t, c.listDemoted())
+		report := HealthReport{RoundTrips: []RoundTrip{{c.nodes[7].self, outlierDelay}}}
+		for _, node := range c.nodes[:7] {
+			report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, 40 * time.Millisecond})
+		}
+		for _, node := range c.nodes {
+			node.layer.SetHealth(report)
+		}
+		c.nodes[3].layer.SetHealth(HealthReport{SilentPeers: []clustermap.Incarnation{c.nodes[4].self}})
+		c.run(3 * time.Second)
+	}
+	require.Equal(t, c.nodes[7:], c.listDemoted())
+}

@@ -11,8 +11,11 @@ import (
 
 const (
 	// A delay is slow if it is slowDelayFactor times that of the member at the
-	// upper quartile. In overload all are late, and so none is slow (D2).
-	slowDelayFactor = 4
+	// upper quartile. In overload all are late, and by very different amounts (D4).
+	slowDelayFactor     = 4
+	overloadDelayFactor = 32
+	// overloadMemoryLeases covers the members that are last to work off their backlog.
+	overloadMemoryLeases = 4
 	// minObserverCount keeps a slow member, to which all peers seem slow, from
 	// getting one of them demoted.
 	minObserverCount = 2
@@ -75,37 +78,57 @@ func (d *leader) findSymptoms() symptoms {
 			roundTrips[incarnation] = delays[len(delays)-minObserverCount]
 		}
 	}
-	found.addOutliers(roundTrips, d.layer.config.SlowRoundTrip, clustermap.Slow)
-	found.addOutliers(syncDelays, d.layer.config.SlowSync, clustermap.SlowDisk)
+	config, factor := &d.layer.config, time.Duration(slowDelayFactor)
+	usualRoundTrip := computeUpperQuartile(roundTrips)
+	if usualRoundTrip > config.SlowRoundTrip {
+		d.demotions.overloadedUntil = d.getTableTime() + overloadMemoryLeases*d.getLeaseDuration()
+	}
+	if d.isOverloaded() {
+		factor = overloadDelayFactor
+	}
+	found.addOutliers(roundTrips, max(config.SlowRoundTrip, factor*usualRoundTrip), clustermap.Slow)
+	found.addOutliers(syncDelays, max(config.SlowSync, factor*computeUpperQuartile(syncDelays)), clustermap.SlowDisk)
 	d.addBrokenLinks(found)
 	return found
 }
 
-// addOutliers adds reason to the members whose delay is far above the others' and above floor.
-func (s symptoms) addOutliers(delays map[clustermap.Incarnation]time.Duration, floor time.Duration, reason clustermap.Demotion) {
-	if sorted := slices.Sorted(maps.Values(delays)); len(sorted) > 1 {
-		upperQuartile := sorted[len(sorted)-1-max(1, len(sorted)/4)]
-		floor = max(floor, slowDelayFactor*upperQuartile)
+func (d *leader) isOverloaded() bool { return d.getTableTime() < d.demotions.overloadedUntil }
+
+// computeUpperQuartile never returns the highest delay, and so returns 0 for a single one.
+func computeUpperQuartile(delays map[clustermap.Incarnation]time.Duration) time.Duration {
+	if len(delays) < 2 {
+		return 0
 	}
+	return slices.Sorted(maps.Values(delays))[len(delays)-1-max(1, len(delays)/4)]
+}
+
+func (s symptoms) addOutliers(delays map[clustermap.Incarnation]time.Duration, limit time.Duration, reason clustermap.Demotion) {
 	for incarnation, delay := range delays {
-		if delay > floor {
+		if delay > limit {
 			s[incarnation] |= reason
 		}
 	}
 }
 
 // addBrokenLinks marks both ends of each silent link, because nothing shows which
-// one is at fault. A stopped or slow end explains the silence by itself.
+// one is at fault. A stopped or slow end explains the silence by itself. So does
+// an overload, in which a silent link only prolongs a demotion for flapping.
 func (d *leader) addBrokenLinks(found symptoms) {
 	isSound := func(incarnation clustermap.Incarnation) bool {
 		return d.isRenewing(incarnation) && !found[incarnation].Has(clustermap.Slow)
 	}
+	isEnd := map[clustermap.Incarnation]bool{}
 	for incarnation, entry := range d.leases.members {
 		for _, peer := range entry.health.SilentPeers {
 			if isSound(incarnation) && isSound(peer) {
-				found[incarnation] |= clustermap.BrokenLink
-				found[peer] |= clustermap.BrokenLink
+				isEnd[incarnation], isEnd[peer] = true, true
 			}
+		}
+	}
+	isWidespread := d.isOverloaded() || len(isEnd) > endsPerLink*getDemotionLimit(len(d.leases.members))
+	for incarnation := range isEnd {
+		if !isWidespread || d.getMap().FindMember(incarnation).Demotion.Has(clustermap.Flapping) {
+			found[incarnation] |= clustermap.BrokenLink
 		}
 	}
 }

@@ -16,7 +16,11 @@ var demotionMutations = []mutation{
 	},
 	{
 		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody",
-		forceFalse("membership/health.go", "len(sorted) > 1"),
+		forceTrue("membership/health.go", "len(delays) < 2"),
+	},
+	{
+		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
+		forceFalse("membership/health.go", "usualRoundTrip > config.SlowRoundTrip"),
 	},
 	{
 		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
