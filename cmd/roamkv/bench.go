@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -157,11 +156,7 @@ func writeReport(path string, result *report.Report) error {
 	if path == "" {
 		return nil
 	}
-	encoded, err := json.MarshalIndent(result, "", " ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o600)
+	return result.WriteFile(path)
 }
 
 func writeHTMLReport(path string, result *report.Report) error {

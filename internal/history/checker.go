@@ -1,9 +1,6 @@
 package history
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Options describe the limits of a history.
 type Options struct {
@@ -16,6 +13,9 @@ type Options struct {
 	// IsDeletable reports whether any node was to delete key. It is needed
 	// only with MissingNodes.
 	IsDeletable func(key uint32) bool
+	// LastDepartures has, for each node that was expelled or stopped, a time
+	// after which that did not happen again. Its earlier handles may be lost.
+	LastDepartures map[int]time.Duration
 }
 
 // call is an entry with the bounds within which it took effect, if at all.
@@ -38,21 +38,41 @@ type Checker struct {
 	calls, selected []call
 	times           []time.Duration
 	versions        []version
+	holds           []hold
 }
 
 // NewChecker returns a Checker with an empty Verdict.
 func NewChecker(options Options) *Checker { return &Checker{options: options} }
 
+// Findings is what the check of one record adds to the counts of the Verdict.
+type Findings struct {
+	// Violations describes the record's first few violations.
+	Violations []string
+	// LostHandles has the first fenced call of each handle that ended without a
+	// takeover or a deletion.
+	LostHandles []*Entry
+}
+
 // CheckRecord checks all entries of one key, which are in order of invocation.
-func (c *Checker) CheckRecord(entries []Entry) {
+func (c *Checker) CheckRecord(entries []Entry) Findings {
+	accumulated := c.Verdict
+	c.Verdict = Verdict{}
+	lostHandles := c.checkRefusals(entries)
 	c.collectCalls(entries)
+	c.mergeRepeats()
 	c.checkFencing()
 	if c.checkDeletion() {
 		c.checkGenerations()
+		c.checkLockHolders() // some stores delete the lock with the record
 	}
 	c.checkPayload()
 	c.checkCounter()
-	c.checkLocks()
+	c.checkBusyLocks()
+
+	findings := Findings{Violations: c.Verdict.Examples, LostHandles: lostHandles}
+	accumulated.Merge(&c.Verdict)
+	c.Verdict = accumulated
+	return findings
 }
 
 func (c *Checker) collectCalls(entries []Entry) {
@@ -95,37 +115,6 @@ func (c *Checker) selectCalls(predicate func(*call) bool) []call {
 		}
 	}
 	return c.selected
-}
-
-// checkLocks checks that a lock is found taken only while some call may hold it.
-func (c *Checker) checkLocks() {
-	if len(c.options.MissingNodes) > 0 {
-		return
-	}
-	locks := c.selectCalls(func(candidate *call) bool { return candidate.Kind == KindLock })
-	isBusy := func(lock *call) bool { return lock.Outcome == OutcomeOK && lock.Count == 0 }
-	// heldUntil[index] is the latest release by any of locks[:index+1]. A call
-	// that failed may have locked and not unlocked.
-	heldUntil, latest := c.times[:0], -Never
-	for index := range locks {
-		if lock := &locks[index]; lock.Outcome != OutcomeOK {
-			latest = Never
-		} else if !isBusy(lock) {
-			latest = max(latest, lock.end)
-		}
-		heldUntil = append(heldUntil, latest)
-	}
-	c.times = heldUntil
-	for index := range locks {
-		lock := &locks[index]
-		if !isBusy(lock) {
-			continue
-		}
-		startedCount, _ := slices.BinarySearchFunc(locks, lock.end, compareStart)
-		if startedCount == 0 || heldUntil[startedCount-1] < lock.start {
-			c.Verdict.addViolation(Resurrected, lock.Entry, "found a lock that had been released", nil)
-		}
-	}
 }
 
 // compareStart makes a binary search count the calls that started by limit.

@@ -19,7 +19,8 @@ type Kind uint8
 
 // The kinds of calls.
 const (
-	// KindNone marks the end of an operation without describing a call.
+	// KindNone marks the end of an operation without describing a call. Count is
+	// the Kind of the call that would have completed it.
 	KindNone Kind = iota
 	// KindAcquire returns Token. Count is the generation that it presented.
 	KindAcquire
@@ -27,18 +28,25 @@ const (
 	KindRead
 	// KindUpdate replaces the payload with the one named by WriteID.
 	KindUpdate
-	// KindIncrement returns the new Count.
+	// KindIncrement returns the new Count. WriteID is its request id, or 0.
 	KindIncrement
-	// KindLock takes and releases a lock. Count is 1 if it was free, else 0.
+	// KindLock takes the lock for the holder WriteID, which no other KindLock
+	// uses. Count is 1 if it was granted, else 0.
 	KindLock
+	// KindUnlock releases the lock of the holder WriteID. Count is 1 if that
+	// holder had it, else 0.
+	KindUnlock
 	KindDelete
+
+	// KindCount is the number of kinds.
+	KindCount = int(KindDelete) + 1
 )
 
 // IsWrite reports whether calls of this kind change a record.
 func (k Kind) IsWrite() bool { return k >= KindUpdate }
 
 func (k Kind) String() string {
-	return [...]string{"none", "acquire", "read", "update", "increment", "lock", "delete"}[k]
+	return [...]string{"none", "acquire", "read", "update", "increment", "lock", "unlock", "delete"}[k]
 }
 
 // Outcome is what a client learned about a call.
@@ -65,7 +73,7 @@ func (o Outcome) String() string {
 // or more calls, retries included.
 type Class uint8
 
-// The classes. Those up to ClassHot are timed.
+// The classes. Those up to ClassUnlock are timed.
 const (
 	ClassRead Class = iota
 	ClassWrite
@@ -74,14 +82,23 @@ const (
 	// ClassCreate acquires and writes the record of a new device.
 	ClassCreate
 	ClassHot
+	// ClassUnlock releases the lock that an operation of another class took.
+	ClassUnlock
 	// ClassStale uses the handle of a connection that has been replaced.
 	ClassStale
+	// ClassProbe makes a call only for the checker: it contends for a lock that
+	// is held, repeats a request id, or tests whether a handle is lost.
+	ClassProbe
 	ClassLoad
 	ClassFinalRead
 
 	// TimedClassCount is the number of timed classes.
-	TimedClassCount = int(ClassHot) + 1
+	TimedClassCount = int(ClassUnlock) + 1
 )
+
+func (c Class) String() string {
+	return [...]string{"read", "write", "takeover", "remote", "create", "hot", "unlock", "stale", "probe", "load", "final_read"}[c]
+}
 
 // Completion is how an operation ended.
 type Completion uint8
@@ -95,6 +112,10 @@ const (
 	// Failed means that the operation never succeeded.
 	Failed
 )
+
+// CombinedWithWrite is the WriteID of an acquire that was one call with a write,
+// which has an entry too.
+const CombinedWithWrite = 1
 
 // Never is the return time of a call that may still take effect.
 const Never = time.Duration(math.MaxInt64)
@@ -137,8 +158,8 @@ func (e *Entry) String() string {
 	if e.Returned != Never {
 		returned = fmt.Sprintf("%.6f", e.Returned.Seconds())
 	}
-	return fmt.Sprintf("%s{node=%d token=%d write_id=%#x count=%d outcome=%s invoked=%.6f returned=%s}",
-		e.Kind, e.Node, e.Token, e.WriteID, e.Count, e.Outcome, e.Invoked.Seconds(), returned)
+	return fmt.Sprintf("%s{class=%s node=%d token=%d write_id=%#x count=%d outcome=%s invoked=%.6f returned=%s}",
+		e.Kind, e.Class, e.Node, e.Token, e.WriteID, e.Count, e.Outcome, e.Invoked.Seconds(), returned)
 }
 
 const (

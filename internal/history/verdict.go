@@ -24,6 +24,15 @@ const (
 	TokenRegressed Violation = "token_regressed"
 	// Corrupt means that a read returned a value that nobody had written.
 	Corrupt Violation = "corrupt"
+	// LockNotExclusive means that a lock was granted to, or released by, a second holder.
+	LockNotExclusive Violation = "lock_not_exclusive"
+	// LostLock means that a lock vanished before its unlock and its expiry.
+	LostLock Violation = "lost_lock"
+	// RequestIDIgnored means that the repeat of a request id did not return the first result.
+	RequestIDIgnored Violation = "request_id_ignored"
+	// UnjustifiedRefusal means that the store refused a token or a generation
+	// that nothing in the history had replaced.
+	UnjustifiedRefusal Violation = "unjustified_refusal"
 )
 
 const maxExampleCount = 10

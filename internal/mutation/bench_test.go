@@ -32,12 +32,56 @@ var benchMutations = []struct {
 		[]Patch{{"replication/voter.go", "!found || held.Version != version", "found && !found"}},
 		history.Lost,
 	},
+	{
+		"every takeover is refused as stale",
+		refuseRequests("request.Generation > 1", "ErrStaleGeneration"),
+		history.UnjustifiedRefusal,
+	},
+	{
+		"every write through a handle is fenced",
+		refuseRequests("request.Token != 0", "ErrFenced"),
+		history.UnjustifiedRefusal,
+	},
+	{
+		"every lock is granted and every unlock succeeds",
+		[]Patch{
+			{"record/lock.go", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"},
+			{"../operations.go", "(unlocked bool, err error) {", "(unlocked bool, err error) { defer func() { unlocked = true }()"},
+		},
+		history.LockNotExclusive,
+	},
+	{
+		"every lock is granted",
+		[]Patch{{"record/lock.go", "if found && lock.Holder != holder {", "if found = found && lock.Holder == holder; false {"}},
+		history.LockNotExclusive,
+	},
+	{
+		"any token releases a lock",
+		[]Patch{{"record/lock.go", `(token == "" || token == lock.Token())`, "true"}},
+		history.LostLock,
+	},
+	{
+		"request ids are ignored",
+		insertBeforeExecution(`request.RequestID = ""`),
+		history.RequestIDIgnored,
+	},
+}
+
+// insertBeforeExecution returns patches that run statement before each request of the Go API.
+func insertBeforeExecution(statement string) []Patch {
+	const signature = "func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {"
+	return []Patch{{"node/execute.go", signature, signature + statement}}
+}
+
+func refuseRequests(condition, errorName string) []Patch {
+	return insertBeforeExecution("if " + condition + " { return ownership." + errorName + " }")
 }
 
 type benchResult struct {
 	exitCode   int
 	output     string
 	Violations map[history.Violation]int64 `json:"violations_by_class"`
+	Unserved   []string                    `json:"unserved_calls"`
 }
 
 // runBench builds roamkv with patches and runs a small workload with a crash.
@@ -74,4 +118,11 @@ func TestBenchRejectsBrokenBuilds(t *testing.T) {
 			require.Equal(t, 1, result.exitCode, result.output)
 		})
 	}
+}
+
+// A retryable error is no violation by itself, but a build must not pass by never succeeding.
+func TestBenchRejectsBuildThatNeverServesACall(t *testing.T) {
+	result := runBench(t, refuseRequests(`request.Generation > 1 || request.RequestID != ""`, "ErrUnavailable")...)
+	require.Subset(t, result.Unserved, []string{"takeover/acquire", "write/increment with a request id"}, result.output)
+	require.Equal(t, 1, result.exitCode, result.output)
 }

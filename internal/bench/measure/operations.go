@@ -34,9 +34,18 @@ type Run struct {
 type timedOperation struct {
 	*history.Entry
 	scheduledAt, endedAt time.Duration
-	latency              time.Duration
+	latency, serviceTime time.Duration
+	isCompleted          bool
 	// window is the index of an event, or workload.Steady.
 	window int
+}
+
+func (op *timedOperation) isStalled() bool { return op.latency > StallThreshold }
+
+// isTimed reports whether op counts in latencies. A quick refusal must not
+// improve them, and a stall that ends in a refusal must not vanish from them.
+func (op *timedOperation) isTimed() bool {
+	return op.Completion != history.Superseded || op.isStalled()
 }
 
 // Meter adds the operations of one record at a time to Totals.
@@ -46,9 +55,9 @@ type Meter struct {
 	// cutoffs lists, by node, the events that kill it or cut it off.
 	cutoffs [][]*workload.Event
 	// These buffers are reused between records.
-	operations []timedOperation
-	windows    []int
-	slices     []Slice
+	operations                []timedOperation
+	windows                   []int
+	writeSlices, lookupSlices []Slice
 }
 
 // NewMeter returns a Meter that adds to totals.
@@ -68,12 +77,13 @@ func NewMeter(run *Run, totals *Totals) *Meter {
 // AddRecord adds all entries of one key.
 func (m *Meter) AddRecord(entries []history.Entry) {
 	m.operations, m.windows = m.operations[:0], m.windows[:0]
+	m.totals.Service.addRecord(entries)
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Class == history.ClassStale && entry.Kind.IsWrite() {
 			m.totals.StaleWrites.addOperation(entry.Outcome == history.OutcomeOK)
 		}
-		if int(entry.Class) >= history.TimedClassCount {
+		if int(entry.Class) >= history.TimedClassCount || (entry.Kind == history.KindAcquire && entry.WriteID == history.CombinedWithWrite) {
 			continue
 		}
 		if entry.Returned == history.Never {
@@ -88,7 +98,8 @@ func (m *Meter) AddRecord(entries []history.Entry) {
 		}
 	}
 	for _, eventIndex := range m.windows {
-		m.addEventEffects(entries[0].Key, eventIndex)
+		m.addEventLatencies(entries[0].Key, eventIndex)
+		m.addEventStalls(entries[0].Key, eventIndex)
 	}
 	for eventIndex := range m.run.Workload.Events {
 		if m.run.Workload.Events[eventIndex].DisplacesDevices() && m.isHit(entries[0].Key, eventIndex) {
@@ -104,35 +115,51 @@ func (m *Meter) addOperation(entry *history.Entry) {
 		return
 	}
 	op.latency, op.window = op.endedAt-op.scheduledAt, m.run.Workload.FindWindow(op.scheduledAt)
-	serviceTime := entry.Returned - entry.StartedAt()
+	op.serviceTime = entry.Returned - entry.StartedAt()
 	if entry.Completion == history.Failed {
-		op.latency, serviceTime = Infinite, Infinite
+		op.latency, op.serviceTime = Infinite, Infinite
 	}
-	isCompleted := op.latency != Infinite && op.endedAt <= m.run.Workload.Duration.Duration()+completionMargin
+	op.isCompleted = entry.Completion == history.Succeeded && op.endedAt <= m.run.Workload.Duration.Duration()+completionMargin
 
 	window := &m.totals.Steady
 	if op.window != workload.Steady {
 		window = &m.totals.Events[op.window].Window
+	}
+	window[entry.Class].addTimedOperation(&op)
+	if entry.Class == history.ClassUnlock {
+		return
+	}
+	if entry.Kind == history.KindLock || (entry.Kind == history.KindNone && history.Kind(entry.Count) == history.KindLock) {
+		window[Locks].addTimedOperation(&op)
+	}
+	if op.window != workload.Steady && op.isTimed() {
 		m.operations = append(m.operations, op)
 		if !slices.Contains(m.windows, op.window) {
 			m.windows = append(m.windows, op.window)
 		}
 	}
-	class := &window[entry.Class]
-	class.addOperation(isCompleted)
-	class.Latency.addLatency(op.latency, fineDigits)
-	class.ServiceTime.addLatency(serviceTime, fineDigits)
-	class.Retries += int64(entry.RetryCount)
-	if entry.RetryCount == 0 && op.latency != Infinite {
-		class.FirstAttempts++
-	}
-	if entry.Completion == history.Superseded {
-		class.Superseded++
-	}
 	if entry.Class == history.ClassHot {
-		m.totals.HotNodes[entry.Node].addOperation(isCompleted)
+		m.totals.HotNodes[entry.Node].addOperation(op.isCompleted)
 	}
 	m.addToTimeline(&op)
+}
+
+func (c *Class) addTimedOperation(op *timedOperation) {
+	c.addOperation(op.isCompleted)
+	if op.isTimed() {
+		c.Latency.addLatency(op.latency, fineDigits)
+		c.ServiceTime.addLatency(op.serviceTime, fineDigits)
+	}
+	c.Retries += int64(op.RetryCount)
+	if op.RetryCount == 0 && op.Completion == history.Succeeded {
+		c.FirstAttempts++
+	}
+	if op.Completion == history.Superseded {
+		c.Superseded++
+	}
+	if op.isStalled() {
+		c.Stalled++
+	}
 }
 
 // wasCutOff reports whether op was in flight when its node was killed or cut off.
@@ -143,14 +170,23 @@ func (m *Meter) wasCutOff(op *timedOperation) bool {
 }
 
 func (m *Meter) addToTimeline(op *timedOperation) {
-	m.totals.getInterval(op.scheduledAt).Latency.addLatency(op.latency, coarseDigits)
-	if op.latency == Infinite {
-		return
+	scheduled := m.totals.getInterval(op.scheduledAt)
+	scheduled.Offered++
+	if op.isTimed() {
+		scheduled.Latency.addLatency(op.latency, coarseDigits)
+		if op.Class == history.ClassTakeover {
+			scheduled.TakeoverLatency.addLatency(op.latency, coarseDigits)
+		}
 	}
-	interval := m.totals.getInterval(op.endedAt)
-	interval.Completed++
-	if op.Class == history.ClassTakeover {
-		interval.Takeovers++
+	switch op.Completion {
+	case history.Superseded:
+		m.totals.getInterval(op.endedAt).Superseded++
+	case history.Succeeded:
+		ended := m.totals.getInterval(op.endedAt)
+		ended.Completed++
+		if op.Class == history.ClassTakeover {
+			ended.Takeovers++
+		}
 	}
 }
 
@@ -158,86 +194,16 @@ func (t *Totals) getInterval(at time.Duration) *Interval {
 	return growTo(&t.Timeline, int(at/worker.SampleInterval))
 }
 
-// isHit reports whether the event's nodes had the device, or its storm moved it.
-func (m *Meter) isHit(key uint32, eventIndex int) bool {
-	_, found := slices.BinarySearch(m.run.Schedule.EventKeys[eventIndex], key)
-	return found
-}
-
-func (m *Meter) isAffected(key uint32, eventIndex int) bool {
-	event, homes := &m.run.Workload.Events[eventIndex], m.run.Homes[eventIndex]
-	if m.isHit(key, eventIndex) || (len(homes) > 0 && event.HasNode(homes.FindHome(m.run.Workload.FormatKey(key)))) {
-		return true
-	}
-	// The owner of a hot key is not known, and a device may move to a faulty node.
-	return m.run.Workload.IsHotKey(key) || slices.ContainsFunc(m.operations, func(op timedOperation) bool {
-		return op.window == eventIndex && event.HasNode(int(op.Node))
-	})
-}
-
-// addEventEffects adds the current record's operations in the window of one event.
-func (m *Meter) addEventEffects(key uint32, eventIndex int) {
-	event, totals := &m.run.Workload.Events[eventIndex], &m.totals.Events[eventIndex]
-	isAffected := m.isAffected(key, eventIndex)
-	isStalled := false
-	m.slices = m.slices[:0]
-	for _, op := range m.operations {
-		if op.window != eventIndex {
-			continue
+// AddLostHandles adds history.Findings.LostHandles, except those that a drain ended.
+func (m *Meter) AddLostHandles(fencedCalls []*history.Entry) {
+	for _, fenced := range fencedCalls {
+		isDrained := slices.ContainsFunc(m.run.Workload.Events, func(event workload.Event) bool {
+			// The node's next process has no handle before its rejoin delay has passed.
+			isOldProcess := fenced.ScheduledAt()-m.run.Start-m.run.Workload.RejoinDelay.Duration() < event.GetEnd()
+			return event.Action == workload.Drain && event.HasNode(int(fenced.Node)) && isOldProcess && fenced.Returned-m.run.Start >= event.At.Duration()
+		})
+		if !isDrained {
+			m.totals.LostHandleCount++
 		}
-		if !isAffected {
-			totals.Unaffected.addLatency(op.latency, fineDigits)
-		}
-		// An operation that waits for its device's takeover is not yet at the owner.
-		if (op.Class != history.ClassRead && op.Class != history.ClassWrite) || op.waitedForTakeover() {
-			continue
-		}
-		isStalled = isStalled || op.latency > StallThreshold
-		if op.Class == history.ClassWrite {
-			slice := growTo(&m.slices, int((op.scheduledAt-event.At.Duration())/StallThreshold))
-			slice.WrittenCount = 1
-			if op.latency > StallThreshold {
-				slice.StalledCount = 1
-			}
-		}
-	}
-	if LosesOwner(event) && m.isHit(key, eventIndex) {
-		return
-	}
-	if isStalled {
-		totals.StalledOthers++
-	}
-	totals.addSlices(m.slices)
-}
-
-// waitedForTakeover reports whether op was held up long before its only call.
-func (op *timedOperation) waitedForTakeover() bool {
-	return op.RetryCount == 0 && op.Invoked-op.StartedAt() > StallThreshold/2
-}
-
-// LosesOwner reports whether the records of the event's devices have no working
-// owner until they are taken over. A draining node still serves them.
-func LosesOwner(event *workload.Event) bool {
-	return event.DisplacesDevices() && event.Action != workload.Drain
-}
-
-// addResumption finds a displaced device's first acknowledged write on a new connection.
-func (m *Meter) addResumption(entries []history.Entry, eventIndex int) {
-	event, totals := &m.run.Workload.Events[eventIndex], &m.totals.Events[eventIndex]
-	displacedAt := m.run.Start + event.At.Duration()
-	resumeTime := Infinite
-	for index := range entries {
-		entry := &entries[index]
-		isDeviceWrite := entry.Kind.IsWrite() && entry.Token != 0 && entry.Class != history.ClassStale
-		if isDeviceWrite && entry.Outcome == history.OutcomeOK && entry.ScheduledAt() >= displacedAt {
-			resumeTime = min(resumeTime, entry.Returned-displacedAt)
-		}
-	}
-	if resumeTime != Infinite {
-		totals.ResumedCount++
-		totals.ResumeTime = max(totals.ResumeTime, resumeTime)
-	}
-	if resumeTime > StallThreshold && LosesOwner(event) {
-		totals.StalledDisplaced++
 	}
 }

@@ -40,6 +40,7 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 		m.addExpulsion(sample.At)
 	}
 	m.previous.Health = sample.Health
+	m.totals.Cluster.PeakResidentBytes = max(m.totals.Cluster.PeakResidentBytes, sample.ResidentBytes)
 	m.markEvents(sample.Health, sample.At)
 	if sample.Counters != nil {
 		m.addCounters(sample.Counters, sample.At)
@@ -68,7 +69,7 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 		if m.nextIndex == endIndex-1 {
 			share.Epoch, share.IsDegraded = sample.Health.Epoch, sample.Health.IsDegraded
 		}
-		growTo(&m.totals.Timeline, m.nextIndex).merge(&share)
+		growTo(&m.totals.Timeline, m.nextIndex).Merge(&share)
 	}
 	m.previous.CPU = sample.CPU
 }

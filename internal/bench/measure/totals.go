@@ -26,7 +26,10 @@ type Totals struct {
 	ErrorCount int64
 	// StaleWrites counts the writes through replaced handles; Completed are those accepted.
 	StaleWrites Counts
-	Cluster     Cluster
+	// LostHandleCount counts the handles that ended without a takeover, a deletion or a drain.
+	LostHandleCount int64
+	Service         Service
+	Cluster         Cluster
 }
 
 // Counts holds the numbers of scheduled and completed operations.
@@ -51,15 +54,19 @@ type Class struct {
 	// Retries counts repeated calls and lookups, and FirstAttempts the
 	// operations that completed without any.
 	Retries, FirstAttempts int64
-	Superseded             int64
+	// Superseded operations are not Completed. Stalled ones took over StallThreshold.
+	Superseded, Stalled int64
 }
 
-// Window holds the operations that were scheduled in one window, by history.Class.
-type Window [history.TimedClassCount]Class
+// Locks is the index in a Window of the locks, which also count in their history.Class.
+const Locks = history.TimedClassCount
 
-// SumClasses returns the operations of all classes.
+// Window holds the operations that were scheduled in one window, by history.Class.
+type Window [Locks + 1]Class
+
+// SumClasses returns the operations that the workload schedules, which excludes unlocks.
 func (w *Window) SumClasses() (sum Class) {
-	for index := range w {
+	for index := range history.ClassUnlock {
 		sum.merge(&w[index])
 	}
 	return sum
@@ -72,6 +79,7 @@ func (c *Class) merge(other *Class) {
 	c.Retries += other.Retries
 	c.FirstAttempts += other.FirstAttempts
 	c.Superseded += other.Superseded
+	c.Stalled += other.Stalled
 }
 
 func (w *Window) merge(other *Window) {
@@ -90,15 +98,22 @@ type Event struct {
 	ResumeTime   time.Duration
 	// StalledDisplaced and StalledOthers count the records that were seen to stall.
 	StalledDisplaced, StalledOthers int64
-	// Slices divides the window into periods of StallThreshold.
-	Slices []Slice
+	// WriteSlices and LookupSlices divide the window into periods of StallThreshold.
+	// They sample writes at the owner, and takeovers and operations by key.
+	WriteSlices, LookupSlices []Slice
+	// Unowned has the operations on records that the event's nodes did not own,
+	// for each second of the window.
+	Unowned []UnownedSecond
 	// HitsLeader and HitsVoter are set if one of the event's nodes had that role.
 	HitsLeader, HitsVoter bool
 }
 
+// UnownedSecond holds the latencies of the operations that were scheduled in one second.
+type UnownedSecond struct{ All, Takeovers Histogram }
+
 // Slice is a sample of the records that were not displaced: those that were
-// written at their owner in one period.
-type Slice struct{ WrittenCount, StalledCount int64 }
+// used in one period.
+type Slice struct{ UsedCount, StalledCount int64 }
 
 func (e *Event) merge(other *Event) {
 	e.Window.merge(&other.Window)
@@ -107,25 +122,32 @@ func (e *Event) merge(other *Event) {
 	e.ResumeTime = max(e.ResumeTime, other.ResumeTime)
 	e.StalledDisplaced += other.StalledDisplaced
 	e.StalledOthers += other.StalledOthers
-	e.addSlices(other.Slices)
+	addSlices(&e.WriteSlices, other.WriteSlices)
+	addSlices(&e.LookupSlices, other.LookupSlices)
+	for index := range other.Unowned {
+		merged := growTo(&e.Unowned, index)
+		merged.All.Merge(&other.Unowned[index].All)
+		merged.Takeovers.Merge(&other.Unowned[index].Takeovers)
+	}
 	e.HitsLeader = e.HitsLeader || other.HitsLeader
 	e.HitsVoter = e.HitsVoter || other.HitsVoter
 }
 
-func (e *Event) addSlices(slices []Slice) {
+func addSlices(sums *[]Slice, slices []Slice) {
 	for index, slice := range slices {
-		merged := growTo(&e.Slices, index)
-		merged.WrittenCount += slice.WrittenCount
+		merged := growTo(sums, index)
+		merged.UsedCount += slice.UsedCount
 		merged.StalledCount += slice.StalledCount
 	}
 }
 
 // Interval is one step of the timeline.
 type Interval struct {
-	// Latency holds the operations that were scheduled in the interval.
-	Latency Histogram
-	// Completed and Takeovers count those that ended in it.
-	Completed, Takeovers int64
+	// Offered and the latencies cover the operations that were scheduled in the interval.
+	Offered                  int64
+	Latency, TakeoverLatency Histogram
+	// Completed, its part Takeovers, and Superseded count those that ended in it.
+	Completed, Takeovers, Superseded int64
 
 	CPU time.Duration
 	// LeaderCPU is the part of CPU that the Raft leader's process used.
@@ -152,8 +174,12 @@ func (i *Interval) AddResources(other *Interval) {
 	i.VoterCount += other.VoterCount
 }
 
-func (i *Interval) merge(other *Interval) {
+// Merge adds other, which covers other records, processes or times.
+func (i *Interval) Merge(other *Interval) {
 	i.Latency.Merge(&other.Latency)
+	i.TakeoverLatency.Merge(&other.TakeoverLatency)
+	i.Offered += other.Offered
+	i.Superseded += other.Superseded
 	i.Completed += other.Completed
 	i.Takeovers += other.Takeovers
 	i.AddResources(other)
@@ -170,6 +196,8 @@ type Cluster struct {
 	MaxHops                               int
 	Lookups, LookupRetries, ImplicitMoves uint64
 	DiskBytes                             int64
+	// PeakResidentBytes is the largest sample of any one process.
+	PeakResidentBytes int64
 }
 
 // NewTotals returns empty totals for load.
@@ -185,7 +213,7 @@ func (t *Totals) Merge(other *Totals) {
 		t.Events[index].merge(&other.Events[index])
 	}
 	for index := range other.Timeline {
-		growTo(&t.Timeline, index).merge(&other.Timeline[index])
+		growTo(&t.Timeline, index).Merge(&other.Timeline[index])
 	}
 	for index, counts := range other.HotNodes {
 		t.HotNodes[index].merge(counts)
@@ -193,6 +221,8 @@ func (t *Totals) Merge(other *Totals) {
 	t.UntimedCount += other.UntimedCount
 	t.ErrorCount += other.ErrorCount
 	t.StaleWrites.merge(other.StaleWrites)
+	t.LostHandleCount += other.LostHandleCount
+	t.Service.merge(&other.Service)
 
 	t.Cluster.Expulsions += other.Cluster.Expulsions
 	t.Cluster.FalseExpulsions += other.Cluster.FalseExpulsions
@@ -202,6 +232,7 @@ func (t *Totals) Merge(other *Totals) {
 	t.Cluster.LookupRetries += other.Cluster.LookupRetries
 	t.Cluster.ImplicitMoves += other.Cluster.ImplicitMoves
 	t.Cluster.DiskBytes += other.Cluster.DiskBytes
+	t.Cluster.PeakResidentBytes = max(t.Cluster.PeakResidentBytes, other.Cluster.PeakResidentBytes)
 }
 
 // growTo returns the element at index, after extending elements to include it.

@@ -33,15 +33,20 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		UnreadableRecords: int64(summary.KeyCount) - verdict.FinalReads,
 		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount, CallErrors: totals.ErrorCount,
 		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
+		UnservedCalls: totals.Service.ListUnserved(), LostHandles: totals.LostHandleCount,
 
 		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,
 		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
 		DiskMBPerNode: computeRatio(cluster.DiskBytes, load.CountAllNodes()) / bytesPerMB,
+		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
 	}
+	report.UnfinishedOps, report.SupersededOps = report.Steady.FailedOps, report.Steady.SupersededOps
 	for index := range report.Events {
 		report.Events[index] = b.buildEvent(index)
+		report.UnfinishedOps += report.Events[index].FailedOps
+		report.SupersededOps += report.Events[index].SupersededOps
 	}
 	return report
 }
@@ -107,32 +112,30 @@ func (b *builder) buildSteady() Steady {
 }
 
 func buildTraffic(window *measure.Window, length time.Duration) Traffic {
-	all, takeovers := window.SumClasses(), &window[history.ClassTakeover]
-	var localCount int64
-	for _, class := range []*measure.Class{&window[history.ClassRead], &window[history.ClassWrite]} {
-		localCount += max(0, class.FirstAttempts-class.Superseded)
-	}
+	all, takeovers, unlocks := window.SumClasses(), &window[history.ClassTakeover], &window[history.ClassUnlock]
+	localCount := window[history.ClassRead].FirstAttempts + window[history.ClassWrite].FirstAttempts
 	return Traffic{
 		OfferedOpsPerSecond:        computeRatio(all.Offered, length.Seconds()),
 		OpsPerSecond:               computeRatio(all.Completed, length.Seconds()),
 		OfferedMovesPerSecond:      computeRatio(takeovers.Offered, length.Seconds()),
 		MovesPerSecond:             computeRatio(takeovers.Completed, length.Seconds()),
 		LocalFraction:              computeRatio(localCount, all.Offered-window[history.ClassHot].Offered),
-		FailedOps:                  all.Latency.InfiniteCount,
+		FailedOps:                  all.Latency.InfiniteCount + unlocks.Latency.InfiniteCount,
 		SupersededOps:              all.Superseded,
-		Retries:                    all.Retries,
+		Retries:                    all.Retries + unlocks.Retries,
 		OneAttemptTakeoverFraction: computeRatio(takeovers.FirstAttempts, takeovers.Offered),
-		Latency:                    buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.Latency }),
-		ServiceTime:                buildLatencies(window, &all, func(class *measure.Class) *measure.Histogram { return &class.ServiceTime }),
+		Latency:                    buildByClass(window, &all, func(class *measure.Class) Latency { return buildLatency(&class.Latency) }),
+		ServiceTime:                buildByClass(window, &all, func(class *measure.Class) Latency { return buildLatency(&class.ServiceTime) }),
+		StalledOps:                 buildByClass(window, &all, func(class *measure.Class) int64 { return class.Stalled }),
 	}
 }
 
-func buildLatencies(window *measure.Window, all *measure.Class, selectHistogram func(*measure.Class) *measure.Histogram) Latencies {
-	build := func(class history.Class) Latency { return buildLatency(selectHistogram(&window[class])) }
-	return Latencies{
-		All:  buildLatency(selectHistogram(all)),
-		Read: build(history.ClassRead), Write: build(history.ClassWrite), Takeover: build(history.ClassTakeover),
-		Remote: build(history.ClassRemote), Create: build(history.ClassCreate), Hot: build(history.ClassHot),
+func buildByClass[Value any](window *measure.Window, all *measure.Class, build func(*measure.Class) Value) ByClass[Value] {
+	return ByClass[Value]{
+		All: build(all), Read: build(&window[history.ClassRead]), Write: build(&window[history.ClassWrite]),
+		Takeover: build(&window[history.ClassTakeover]), Remote: build(&window[history.ClassRemote]),
+		Create: build(&window[history.ClassCreate]), Hot: build(&window[history.ClassHot]),
+		Lock: build(&window[measure.Locks]), Unlock: build(&window[history.ClassUnlock]),
 	}
 }
 
@@ -160,16 +163,20 @@ func (b *builder) buildHot() Hot {
 func (b *builder) buildTimeline() []Interval {
 	seconds := worker.SampleInterval.Seconds()
 	timeline := make([]Interval, len(b.totals.Timeline))
+	var backlog int64
 	for index := range timeline {
 		interval := &b.totals.Timeline[index]
+		backlog += getBacklogGrowth(interval)
 		latency := buildLatency(&interval.Latency)
 		timeline[index] = Interval{
 			AtSeconds:           Figure(float64(index) * seconds),
-			OfferedOpsPerSecond: computeRatio(latency.Count, seconds),
+			OfferedOpsPerSecond: computeRatio(interval.Offered, seconds),
 			OpsPerSecond:        computeRatio(interval.Completed, seconds),
 			MovesPerSecond:      computeRatio(interval.Takeovers, seconds),
 			FailedOps:           interval.Latency.InfiniteCount,
 			P50:                 latency.P50, P99: latency.P99, Max: latency.Max,
+			TakeoverP99:  getP99(&interval.TakeoverLatency),
+			BacklogOps:   backlog,
 			Cores:        computeRatio(interval.CPU, worker.SampleInterval),
 			RSSMBPerNode: computeRatio(interval.ResidentBytes, interval.WorkerCount) / bytesPerMB,
 			Nodes:        interval.WorkerCount,

@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// minSliceSize is the fewest written records from which stalls are extrapolated.
+// minSliceSize is the fewest used records from which stalls are extrapolated.
 const minSliceSize = 100
 
 func (b *builder) buildEvent(index int) Event {
@@ -22,10 +22,13 @@ func (b *builder) buildEvent(index int) Event {
 		ResumeSeconds:             Figure(totals.ResumeTime.Seconds()),
 		UnaffectedP99:             buildLatency(&totals.Unaffected).P99,
 		RedundancyRestoredSeconds: b.measureRestoration(event),
-		TakeoversPerSecond:        b.measureTakeoverRate(event),
+		BacklogDrainedSeconds:     b.measureBacklogDrain(event),
+		LatencyNormalSeconds:      b.measureLatencyRecovery(event),
+		Unowned:                   b.buildUnowned(event, totals.Unowned),
 		Traffic:                   buildTraffic(&totals.Window, b.measureWindow(index)),
 	}
-	built.MaxStallSeconds = built.Latency.All.Max / 1e6
+	built.GoodputPerSecond, built.TakeoversPerSecond = b.measureRates(event)
+	built.MaxStallSeconds = max(built.Latency.All.Max, built.Latency.Unlock.Max) / 1e6
 	if event.DisplacesDevices() {
 		built.DisplacedDevices = len(b.schedule.EventKeys[index])
 	}
@@ -36,20 +39,21 @@ func (b *builder) buildEvent(index int) Event {
 	if measure.LosesOwner(event) {
 		otherCount -= built.DisplacedDevices
 	}
-	built.StalledFraction = min(1, computeRatio(Figure(totals.StalledDisplaced)+estimateStalls(totals, otherCount), b.load.Records))
+	// An idle record shows no stall, so the written ones stand in for all.
+	stalledOthers := max(Figure(totals.StalledOthers), findWorstSlice(totals.WriteSlices)*Figure(otherCount))
+	built.StalledFraction = min(1, computeRatio(Figure(totals.StalledDisplaced)+stalledOthers, b.load.Records))
+	built.StalledLookupFraction = findWorstSlice(totals.LookupSlices)
 	return built
 }
 
-// estimateStalls returns how many of the records that kept their owner stalled.
-// An idle record shows no stall, so the written ones stand in for all.
-func estimateStalls(totals *measure.Event, recordCount int) Figure {
-	estimate := Figure(totals.StalledOthers)
-	for _, slice := range totals.Slices {
-		if slice.WrittenCount >= minSliceSize {
-			estimate = max(estimate, computeRatio(slice.StalledCount, slice.WrittenCount)*Figure(recordCount))
+// findWorstSlice returns the highest share of stalled records in any of slices.
+func findWorstSlice(slices []measure.Slice) (fraction Figure) {
+	for _, slice := range slices {
+		if slice.UsedCount >= minSliceSize {
+			fraction = max(fraction, computeRatio(slice.StalledCount, slice.UsedCount))
 		}
 	}
-	return estimate
+	return fraction
 }
 
 // measureRestoration returns the time from event to the end of the first
@@ -96,17 +100,15 @@ func (b *builder) findNextFault(event *workload.Event) time.Duration {
 	return next
 }
 
-// measureTakeoverRate uses the whole window of an event that has no duration.
-func (b *builder) measureTakeoverRate(event *workload.Event) Figure {
+// measureRates returns the operations and the takeovers that succeeded per second
+// of the event's duration, or of its whole window if it has none.
+func (b *builder) measureRates(event *workload.Event) (goodput, takeoverRate Figure) {
 	end := event.GetWindowEnd()
 	if event.Duration > 0 {
 		end = event.GetEnd()
 	}
-	firstIndex := int(event.At.Duration().Round(worker.SampleInterval) / worker.SampleInterval)
-	endIndex := max(firstIndex+1, int(end.Round(worker.SampleInterval)/worker.SampleInterval))
-	var count int64
-	for index := firstIndex; index < min(endIndex, len(b.totals.Timeline)); index++ {
-		count += b.totals.Timeline[index].Takeovers
-	}
-	return computeRatio(count, float64(endIndex-firstIndex)*worker.SampleInterval.Seconds())
+	firstIndex := findIntervalIndex(event.At.Duration())
+	endIndex := max(firstIndex+1, findIntervalIndex(end))
+	sum, seconds := b.sumIntervals(firstIndex, endIndex), float64(endIndex-firstIndex)*worker.SampleInterval.Seconds()
+	return computeRatio(sum.Completed, seconds), computeRatio(sum.Takeovers, seconds)
 }

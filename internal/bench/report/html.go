@@ -56,8 +56,8 @@ func (r *Report) buildPage() htmlPage {
 	for index, event := range r.Events {
 		page.EventSpans = append(page.EventSpans, axis.newSpan(float64(event.AtSeconds), float64(event.WindowEndSeconds), fmt.Sprint(index+1)))
 	}
-	serviceTimes := r.Steady.ServiceTime.listClasses()
-	for index, class := range r.Steady.Latency.listClasses() {
+	serviceTimes := listClasses(&r.Steady.ServiceTime)
+	for index, class := range listClasses(&r.Steady.Latency) {
 		if class.Count > 0 {
 			page.Latencies = append(page.Latencies, latencyRow{class.name, class.Latency, serviceTimes[index].Latency})
 		}

@@ -5,6 +5,7 @@ package report
 import (
 	"encoding/json"
 	"math"
+	"os"
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/bench/workload"
@@ -46,6 +47,14 @@ type Report struct {
 	ViolationsByClass map[history.Violation]int64 `json:"violations_by_class,omitempty"`
 	ViolationExamples []string                    `json:"violation_examples,omitempty"`
 	UnreadableRecords int64                       `json:"unreadable_records"`
+	// UnservedCalls lists the types of call that never succeeded.
+	UnservedCalls []string `json:"unserved_calls,omitempty"`
+	// EvidenceDirectory is where this machine kept the evidence of a failed check.
+	EvidenceDirectory string `json:"evidence_directory,omitempty"`
+	// UnfinishedOps and SupersededOps are sums over all windows.
+	UnfinishedOps int64 `json:"unfinished_ops"`
+	SupersededOps int64 `json:"superseded_ops"`
+	LostHandles   int64 `json:"lost_handles"`
 	// MissingHistories lists the nodes whose calls could not be checked or timed.
 	MissingHistories []int `json:"missing_histories,omitempty"`
 	UnknownWrites    int64 `json:"unknown_writes"`
@@ -63,11 +72,21 @@ type Report struct {
 	Lookups         uint64 `json:"lookups"`
 	LookupRetries   uint64 `json:"lookup_retries"`
 	DiskMBPerNode   Figure `json:"disk_mb_per_node"`
+	PeakRSSMB       Figure `json:"peak_rss_mb"`
 
 	Steady   Steady     `json:"steady"`
 	Hot      Hot        `json:"hot"`
 	Events   []Event    `json:"events"`
 	Timeline []Interval `json:"timeline"`
+}
+
+// WriteFile writes the report as JSON.
+func (r *Report) WriteFile(path string) error {
+	encoded, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o600)
 }
 
 // Latency is a distribution in microseconds.
@@ -79,16 +98,22 @@ type Latency struct {
 	Max   Figure `json:"max"`
 }
 
-// Latencies has one distribution for each class of operation.
-type Latencies struct {
-	All      Latency `json:"all"`
-	Read     Latency `json:"read"`
-	Write    Latency `json:"write"`
-	Takeover Latency `json:"takeover"`
-	Remote   Latency `json:"remote"`
-	Create   Latency `json:"create"`
-	Hot      Latency `json:"hot"`
+// ByClass has one value for each class of operation. All excludes Unlock, and
+// Lock is a part of Write and Remote.
+type ByClass[Value any] struct {
+	All      Value `json:"all"`
+	Read     Value `json:"read"`
+	Write    Value `json:"write"`
+	Takeover Value `json:"takeover"`
+	Remote   Value `json:"remote"`
+	Create   Value `json:"create"`
+	Hot      Value `json:"hot"`
+	Lock     Value `json:"lock"`
+	Unlock   Value `json:"unlock"`
 }
+
+// Latencies has one distribution for each class of operation.
+type Latencies = ByClass[Latency]
 
 // Traffic describes the operations that were scheduled in one window.
 type Traffic struct {
@@ -101,9 +126,10 @@ type Traffic struct {
 	SupersededOps         int64  `json:"superseded_ops"`
 	Retries               int64  `json:"retries"`
 	// OneAttemptTakeoverFraction is the share of takeovers without any retry.
-	OneAttemptTakeoverFraction Figure    `json:"one_attempt_takeover_fraction"`
-	Latency                    Latencies `json:"latency_us"`
-	ServiceTime                Latencies `json:"service_time_us"`
+	OneAttemptTakeoverFraction Figure         `json:"one_attempt_takeover_fraction"`
+	Latency                    Latencies      `json:"latency_us"`
+	ServiceTime                Latencies      `json:"service_time_us"`
+	StalledOps                 ByClass[int64] `json:"stalled_ops"`
 }
 
 // Steady describes the time outside the windows of events.
@@ -139,11 +165,29 @@ type Event struct {
 	ResumeSeconds             Figure          `json:"resume_s"`
 	MaxStallSeconds           Figure          `json:"max_stall_s"`
 	StalledFraction           Figure          `json:"stalled_fraction"`
+	StalledLookupFraction     Figure          `json:"stalled_lookup_fraction"`
 	UnaffectedP99             Figure          `json:"unaffected_p99_us"`
 	RedundancyRestoredSeconds Figure          `json:"redundancy_restored_s"`
 	// TakeoversPerSecond counts those that ended during the event's duration.
 	TakeoversPerSecond Figure `json:"takeovers_per_s"`
+	// GoodputPerSecond does the same for all operations that succeeded.
+	GoodputPerSecond Figure `json:"goodput_ops_per_s"`
+	// BacklogDrainedSeconds and LatencyNormalSeconds count from the end of the event's duration.
+	BacklogDrainedSeconds Figure `json:"backlog_drained_s"`
+	LatencyNormalSeconds  Figure `json:"latency_normal_s"`
+	// Unowned is nil unless the event is aimed at nodes.
+	Unowned *Unowned `json:"unowned,omitempty"`
 	Traffic
+}
+
+// Unowned describes the records that the nodes of an event did not own.
+type Unowned struct {
+	// NormalSeconds counts from the start of the event.
+	NormalSeconds       Figure   `json:"normal_s"`
+	BaselineP99         Figure   `json:"baseline_p99_us"`
+	BaselineTakeoverP99 Figure   `json:"baseline_takeover_p99_us"`
+	P99BySecond         []Figure `json:"p99_us_by_second"`
+	TakeoverP99BySecond []Figure `json:"takeover_p99_us_by_second"`
 }
 
 // Interval is 100 ms of the run. Offered operations, failures and latencies
@@ -157,6 +201,8 @@ type Interval struct {
 	P50                 Figure `json:"p50_us"`
 	P99                 Figure `json:"p99_us"`
 	Max                 Figure `json:"max_us"`
+	TakeoverP99         Figure `json:"takeover_p99_us"`
+	BacklogOps          int64  `json:"backlog_ops"`
 	Cores               Figure `json:"cores"`
 	RSSMBPerNode        Figure `json:"rss_mb_per_node"`
 	Nodes               int    `json:"nodes"`

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
 // CheckCorrectness returns an error if the run broke a promise or left records unchecked.
@@ -17,6 +19,9 @@ func (r *Report) CheckCorrectness() error {
 	}
 	if r.UnreadableRecords > 0 {
 		problems = append(problems, fmt.Errorf("%d records could not be read at the end", r.UnreadableRecords))
+	}
+	if len(r.UnservedCalls) > 0 {
+		problems = append(problems, fmt.Errorf("no call of these types succeeded: %s", strings.Join(r.UnservedCalls, ", ")))
 	}
 	return errors.Join(problems...)
 }
@@ -42,8 +47,8 @@ func (r *Report) writeSteady(text *strings.Builder) {
 
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax\tservice p50\tservice p99\t")
-	serviceTimes := steady.ServiceTime.listClasses()
-	for index, class := range steady.Latency.listClasses() {
+	serviceTimes := listClasses(&steady.ServiceTime)
+	for index, class := range listClasses(&steady.Latency) {
 		if service := serviceTimes[index]; class.Count > 0 {
 			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t\n", class.name, class.Count,
 				formatMicroseconds(class.P50), formatMicroseconds(class.P99), formatMicroseconds(class.P999), formatMicroseconds(class.Max),
@@ -62,10 +67,10 @@ type namedLatency struct {
 	Latency
 }
 
-func (l *Latencies) listClasses() []namedLatency {
+func listClasses(l *Latencies) []namedLatency {
 	return []namedLatency{
 		{"all", l.All}, {"read", l.Read}, {"write", l.Write}, {"takeover", l.Takeover},
-		{"remote", l.Remote}, {"create", l.Create}, {"hot", l.Hot},
+		{"remote", l.Remote}, {"create", l.Create}, {"hot", l.Hot}, {"lock", l.Lock}, {"unlock", l.Unlock},
 	}
 }
 
@@ -86,16 +91,32 @@ func (r *Report) writeEvents(text *strings.Builder) {
 			formatMicroseconds(event.UnaffectedP99), formatFigure(event.RedundancyRestoredSeconds, 1), event.TakeoversPerSecond)
 	}
 	_ = table.Flush() // a strings.Builder does not fail
+	for index := range r.Events {
+		r.Events[index].writeRecovery(text)
+	}
+}
+
+func (e *Event) writeRecovery(text *strings.Builder) {
+	switch e.Action {
+	case workload.Rate, workload.ReconnectStorm:
+		fmt.Fprintf(text, "%s at %v s: goodput %.0f ops/s; seconds from its end until the backlog drained: %s, until latency was normal: %s\n",
+			e.Action, e.AtSeconds, e.GoodputPerSecond, formatFigure(e.BacklogDrainedSeconds, 1), formatFigure(e.LatencyNormalSeconds, 1))
+	}
 }
 
 func (r *Report) writeChecks(text *strings.Builder) {
 	fmt.Fprintf(text, "\nChecked %d calls: %d violations, %d false expulsions, %d errors other than fencing, at most %d hops per lookup\n",
 		r.CheckedOps, r.Violations, r.FalseExpulsions, r.CallErrors, r.MaxHops)
+	fmt.Fprintf(text, "Whole run: %d unfinished and %d superseded operations, %d lost handles, at most %.0f MB in one process\n",
+		r.UnfinishedOps, r.SupersededOps, r.LostHandles, r.PeakRSSMB)
 	if len(r.MissingHistories) > 0 {
 		fmt.Fprintf(text, "The calls of nodes %v are missing, so the check is partial\n", r.MissingHistories)
 	}
 	for _, example := range r.ViolationExamples {
 		fmt.Fprintf(text, "  %s\n", example)
+	}
+	if r.EvidenceDirectory != "" {
+		fmt.Fprintf(text, "The evidence is in %s\n", r.EvidenceDirectory)
 	}
 }
 

@@ -27,7 +27,7 @@ func (r *runner) countShards() int {
 	for _, event := range load.Events {
 		entryCount += rate*event.Factor*float64(event.Duration) + entriesPerRecord*event.DeviceFraction*float64(load.Records)
 	}
-	return len(r.roster.Machines) + int(entryCount/shardEntryCount)
+	return len(r.finalState.Machines) + int(entryCount/shardEntryCount)
 }
 
 func formatShardName(shard int) string { return fmt.Sprint("shard-", shard) }
@@ -37,13 +37,13 @@ func formatShardName(shard int) string { return fmt.Sprint("shard-", shard) }
 func (r *runner) checkHistories(ctx context.Context) error {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	position := slices.Index(r.roster.Machines, r.plan.MachineIndex)
+	position := slices.Index(r.finalState.Machines, r.plan.MachineIndex)
 	if position < 0 {
 		return fmt.Errorf("machine %d returned too late, and the others went on without it", r.plan.MachineIndex)
 	}
 	shardCount := r.countShards()
 	shards := make(chan int, shardCount)
-	for shard := position; shard < shardCount; shard += len(r.roster.Machines) {
+	for shard := position; shard < shardCount; shard += len(r.finalState.Machines) {
 		shards <- shard
 	}
 	close(shards)
@@ -89,7 +89,8 @@ func (r *runner) publishShards(shardCount int) error {
 func (r *runner) checkShards(ctx context.Context, shards <-chan int, checkedCount *atomic.Int64) (*measure.Totals, error) {
 	options := history.Options{
 		ClockUncertainty: worker.LocalClockUncertainty,
-		MissingNodes:     r.roster.MissingNodes,
+		MissingNodes:     r.finalState.MissingNodes,
+		LastDepartures:   r.finalState.LastDepartures,
 		IsDeletable: func(key uint32) bool {
 			_, found := slices.BinarySearch(r.schedule.DeletedKeys, key)
 			return found
@@ -99,7 +100,7 @@ func (r *runner) checkShards(ctx context.Context, shards <-chan int, checkedCoun
 		options.ClockUncertainty += r.config.ClockUncertainty
 	}
 	checker, totals := history.NewChecker(options), measure.NewTotals(r.load)
-	meter := measure.NewMeter(&measure.Run{Workload: r.load, Schedule: r.schedule, Start: r.start, Homes: r.roster.Homes}, totals)
+	meter := measure.NewMeter(&measure.Run{Workload: r.load, Schedule: r.schedule, Start: r.start, Homes: r.finalState.Homes}, totals)
 	var entries []history.Entry
 	for shard := range shards {
 		var err error
@@ -107,7 +108,11 @@ func (r *runner) checkShards(ctx context.Context, shards <-chan int, checkedCoun
 			return totals, err
 		}
 		for recordEntries := range history.GroupByKey(entries) {
-			checker.CheckRecord(recordEntries)
+			findings := checker.CheckRecord(recordEntries)
+			if len(findings.Violations) > 0 {
+				r.evidence.addRecord(r.load.FormatKey(recordEntries[0].Key), findings.Violations, recordEntries)
+			}
+			meter.AddLostHandles(findings.LostHandles)
 			meter.AddRecord(recordEntries)
 		}
 		checkedCount.Add(1)
@@ -117,7 +122,7 @@ func (r *runner) checkShards(ctx context.Context, shards <-chan int, checkedCoun
 }
 
 func (r *runner) downloadShard(ctx context.Context, shard int, entries []history.Entry) ([]history.Entry, error) {
-	machines := r.roster.Machines
+	machines := r.finalState.Machines
 	for offset := range machines {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)

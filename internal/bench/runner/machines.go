@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,14 +21,16 @@ import (
 // event may have destroyed. Each machine's last phases can take this long.
 const absenceTimeout = worker.GracePeriod + redundancyTimeout + 5*time.Second
 
-// roster is the state of the machines after the traffic.
-type roster struct {
+// finalState is the state of the machines after the traffic.
+type finalState struct {
 	// Machines lists those that are still taking part.
 	Machines     []int
 	RunningNodes []int
 	// MissingNodes lists the nodes whose history is lost.
 	MissingNodes []int
 	Homes        []target.Homes
+	// LastDepartures is history.Options.LastDepartures.
+	LastDepartures map[int]time.Duration
 }
 
 // runBarrier has every machine contribute a value, the leader combines
@@ -42,7 +45,7 @@ func runBarrier[Value, Decision any](
 		err = r.exchange.ReadValue(ctx, exchange.Leader, name+"-decision", &decision)
 		return decision, err
 	}
-	if decision, err = combine(exchange.Gather[Value](gatherCtx, r.exchange, r.roster.Machines, name)); err != nil {
+	if decision, err = combine(exchange.Gather[Value](gatherCtx, r.exchange, r.finalState.Machines, name)); err != nil {
 		return decision, err
 	}
 	return decision, r.exchange.PublishValue(name+"-decision", decision)
@@ -65,7 +68,7 @@ func (r *runner) waitForMachines(ctx context.Context, name string) error {
 // compareSettings makes sure that this machine runs the leader's benchmark.
 func (r *runner) compareSettings(ctx context.Context) error {
 	for machine := range r.plan.Machines {
-		r.roster.Machines = append(r.roster.Machines, machine)
+		r.finalState.Machines = append(r.finalState.Machines, machine)
 	}
 	own, err := json.Marshal([]any{r.load, r.plan.Target, r.plan.Options, r.plan.Interface, r.plan.Durability, r.plan.Machines, r.plan.FirstNodeMachine})
 	if err != nil {
@@ -121,10 +124,12 @@ func (r *runner) agreeOnStart(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *runner) agreeOnRoster(ctx context.Context) (err error) {
-	own := roster{Homes: r.homes}
+func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
+	own := finalState{Homes: r.homes, LastDepartures: make(map[int]time.Duration)}
 	for _, s := range r.supervisors {
+		own.LastDepartures[s.node] = r.clock.Now()
 		if s.getRunningProcess() != nil {
+			own.LastDepartures[s.node] = r.monitor.getLastDeparture(s.node)
 			own.RunningNodes = append(own.RunningNodes, s.node)
 		}
 		if s.node < r.load.Nodes && !s.hasFullHistory {
@@ -138,12 +143,12 @@ func (r *runner) agreeOnRoster(ctx context.Context) (err error) {
 		gatherCtx, cancel = context.WithTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
 		defer cancel()
 	}
-	r.roster, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineRosters)
+	r.finalState, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineFinalStates)
 	return err
 }
 
-func (r *runner) combineRosters(parts []exchange.Contribution[roster]) (roster, error) {
-	combined := roster{Homes: make([]target.Homes, len(r.load.Events))}
+func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (finalState, error) {
+	combined := finalState{Homes: make([]target.Homes, len(r.load.Events)), LastDepartures: make(map[int]time.Duration)}
 	for _, part := range parts {
 		if part.Err != nil {
 			nodes := r.plan.ListNodes(part.Machine)
@@ -157,6 +162,7 @@ func (r *runner) combineRosters(parts []exchange.Contribution[roster]) (roster, 
 		combined.Machines = append(combined.Machines, part.Machine)
 		combined.RunningNodes = append(combined.RunningNodes, part.Value.RunningNodes...)
 		combined.MissingNodes = append(combined.MissingNodes, part.Value.MissingNodes...)
+		maps.Copy(combined.LastDepartures, part.Value.LastDepartures)
 		for index, homes := range part.Value.Homes {
 			if combined.Homes[index] == nil {
 				combined.Homes[index] = homes
@@ -178,7 +184,7 @@ func (r *runner) shareReport(ctx context.Context) (err error) {
 			totals.Merge(part.Value)
 		}
 		built := report.Build(r.plan, r.schedule, totals)
-		built.MissingHistories = r.roster.MissingNodes
+		built.MissingHistories = r.finalState.MissingNodes
 		return built, nil
 	})
 	if err != nil {

@@ -24,6 +24,9 @@ type monitor struct {
 	start    time.Duration
 	isClosed bool
 	state    monitorState
+	// lastDepartures has the latest cluster time at which each node's process
+	// started or was seen to have been expelled.
+	lastDepartures map[int]time.Duration
 }
 
 // monitorState sums up the latest samples.
@@ -38,6 +41,7 @@ func (m *monitor) addProcess(node int) func(worker.Sample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	meter := measure.NewProcessMeter(m.load, m.totals, node, m.convertTime(m.clock.Now()))
+	m.lastDepartures[node] = m.clock.Now()
 	var previous worker.Sample
 	return func(sample worker.Sample) {
 		m.mutex.Lock()
@@ -46,6 +50,9 @@ func (m *monitor) addProcess(node int) func(worker.Sample) {
 		m.state.readKeys += sample.ReadKeys - previous.ReadKeys
 		if sample.Health.Epoch > m.state.health.Epoch {
 			m.state.health = sample.Health
+		}
+		if was := previous.Health.Incarnation; was != 0 && was != sample.Health.Incarnation {
+			m.lastDepartures[node] = m.clock.Now()
 		}
 		previous = sample
 		if !m.isClosed {
@@ -73,6 +80,12 @@ func (m *monitor) getState() monitorState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state
+}
+
+func (m *monitor) getLastDeparture(node int) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.lastDepartures[node]
 }
 
 // close ends the measurement and returns its totals.

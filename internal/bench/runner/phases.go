@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +38,7 @@ func (s *supervisor) isInitial() bool { return s.node < s.load.Nodes && !s.plan.
 func (r *runner) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	r.monitor = &monitor{load: r.load, clock: r.clock, totals: measure.NewTotals(r.load)}
+	r.monitor = &monitor{load: r.load, clock: r.clock, totals: measure.NewTotals(r.load), lastDepartures: make(map[int]time.Duration)}
 	var readyCount atomic.Int64
 	return r.showProgress("starting the cluster", int64(len(r.supervisors)), readyCount.Load, func() error {
 		deployment, err := r.config.Target.Deploy(ctx, r.plan)
@@ -108,7 +107,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		observers.Go(func() { r.recordHomes(ctx, index) })
 	}
 
-	description := fmt.Sprintf("running the traffic, from %s", time.Now().Add(r.start-r.clock.Now()).UTC().Format("15:04:05.000 MST"))
+	description := "running the traffic, from " + r.formatStart()
 	getElapsed := func() int64 { return (r.clock.Now() - r.start).Milliseconds() }
 	return r.showProgress(description, r.load.Duration.Duration().Milliseconds(), getElapsed, func() error {
 		if err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error { return s.runTraffic(ctx) }); err != nil {
@@ -117,6 +116,11 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		// The workers' last samples complete the timeline.
 		return r.clock.SleepUntil(ctx, end+worker.SampleInterval)
 	})
+}
+
+// formatStart returns the start of the traffic by the wall clock.
+func (r *runner) formatStart() string {
+	return time.Now().Add(r.start - r.clock.Now()).UTC().Format("15:04:05.000 MST")
 }
 
 // recordHomes asks the local nodes in turn for the placement, until one answers.
@@ -170,11 +174,11 @@ func (r *runner) waitForRedundancy(ctx context.Context) error {
 func (r *runner) readFinalValues(ctx context.Context) error {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	readers := r.roster.RunningNodes
+	readers := r.finalState.RunningNodes
 	getBoundary := func(index int) uint32 {
 		return uint32(uint64(r.schedule.KeyCount) * uint64(index) / uint64(len(readers)))
 	}
-	total := int64(r.schedule.KeyCount) / int64(len(r.roster.Machines))
+	total := int64(r.schedule.KeyCount) / int64(len(r.finalState.Machines))
 	return r.showProgress("reading every record", total, func() int64 { return r.monitor.getState().readKeys }, func() error {
 		err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error {
 			index := slices.Index(readers, s.node)

@@ -49,14 +49,17 @@ type runner struct {
 	// start is the cluster time at which the traffic begins.
 	start time.Duration
 	// homes has the placement before each event, where a local node knew it.
-	homes  []target.Homes
-	roster roster
-	totals *measure.Totals
-	report *report.Report
+	homes      []target.Homes
+	finalState finalState
+	totals     *measure.Totals
+	report     *report.Report
+
+	evidence evidence
 }
 
 // Run runs this machine's part of a benchmark, and returns the report of all
-// machines. It leaves no process and no temporary file behind, even if ctx ends.
+// machines. Even if ctx ends, it leaves no process behind, and no file but the
+// evidence of a failed check.
 func Run(ctx context.Context, config *Config) (result *report.Report, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -68,10 +71,11 @@ func Run(ctx context.Context, config *Config) (result *report.Report, err error)
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
+	r.evidence.parentDirectory = filepath.Dir(r.workspace.history)
 
 	for _, runPhase := range []func(context.Context) error{
 		r.connectMachines, r.writeSchedules, r.startCluster, r.loadRecords, r.agreeOnStart,
-		r.runTraffic, r.waitForRedundancy, r.agreeOnRoster, r.readFinalValues, r.checkHistories, r.shareReport,
+		r.runTraffic, r.waitForRedundancy, r.agreeOnFinalState, r.readFinalValues, r.checkHistories, r.shareReport,
 	} {
 		if err := runPhase(ctx); err != nil || ctx.Err() != nil {
 			// The failure of a worker explains the errors that follow from it.
@@ -86,7 +90,7 @@ func (r *runner) close() error {
 	if r.exchange != nil {
 		err = errors.Join(err, r.exchange.Close())
 	}
-	return errors.Join(err, r.workspace.remove())
+	return errors.Join(err, r.completeEvidence(), r.workspace.remove())
 }
 
 // stopCluster kills the workers: their data is about to be removed.

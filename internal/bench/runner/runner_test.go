@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -122,6 +123,15 @@ func TestRunDetectsBrokenFencing(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, result.ViolationsByClass[history.AppliedThoughFenced])
 	require.Error(t, result.CheckCorrectness())
+
+	require.FileExists(t, filepath.Join(result.EvidenceDirectory, "report.json"))
+	require.FileExists(t, filepath.Join(result.EvidenceDirectory, "node-3.0.log"))
+	recordPaths, err := filepath.Glob(filepath.Join(result.EvidenceDirectory, "device-*.txt"))
+	require.NoError(t, err)
+	require.NotEmpty(t, recordPaths)
+	calls, err := os.ReadFile(recordPaths[0])
+	require.NoError(t, err)
+	require.Contains(t, string(calls), "acquire{class=load")
 }
 
 func TestRunCleansUpWhenInterrupted(t *testing.T) {

@@ -109,6 +109,12 @@ type Record interface {
 	Unlock(ctx context.Context, lockToken string) (bool, error)
 }
 
+// Deduplicator is a Record of a store that has request ids.
+type Deduplicator interface {
+	// IncrementOnce is Increment, but a repeat of requestID returns the first result.
+	IncrementOnce(ctx context.Context, requestID string) (int64, error)
+}
+
 // Handle is a Record whose calls fail with ErrFenced after a later acquire.
 type Handle interface {
 	Record

@@ -28,7 +28,7 @@ func (w *worker) loadDevices(ctx context.Context) error {
 	}
 	return w.runBulk(ctx, len(sessions), &w.loadedKeys, func(index int) operation {
 		return operation{class: history.ClassLoad, kind: history.KindUpdate, key: sessions[index].key, session: sessions[index]}
-	})
+	}, w.runOperation)
 }
 
 // readFinalValues stops at the first record that cannot be read. The report
@@ -36,7 +36,7 @@ func (w *worker) loadDevices(ctx context.Context) error {
 func (w *worker) readFinalValues(ctx context.Context, firstKey, endKey uint32) {
 	err := w.runBulk(ctx, int(endKey-firstKey), &w.readKeys, func(index int) operation {
 		return operation{class: history.ClassFinalRead, kind: history.KindRead, key: firstKey + uint32(index)}
-	})
+	}, w.runOperation)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "the final read stopped:", err)
 		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // only an aid
@@ -44,7 +44,9 @@ func (w *worker) readFinalValues(ctx context.Context, firstKey, endKey uint32) {
 }
 
 // runBulk runs count operations in a closed loop, until one fails.
-func (w *worker) runBulk(ctx context.Context, count int, progress *atomic.Int64, build func(index int) operation) error {
+func (w *worker) runBulk(
+	ctx context.Context, count int, progress *atomic.Int64, build func(index int) operation, run func(context.Context, *operation),
+) error {
 	// In a closed loop, the operations of the whole cluster end up waiting at its slowest machine.
 	const maxConcurrency, maxClusterConcurrency, maxBytesInFlight = 128, 12_000, 4 << 20
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -63,7 +65,7 @@ func (w *worker) runBulk(ctx context.Context, count int, progress *atomic.Int64,
 				op.scheduledAt = w.clock.Now()
 				currentKey.Store(op.key)
 				timer.Reset(bulkTimeout)
-				w.runOperation(ctx, &op)
+				run(ctx, &op)
 				progress.Add(1)
 			}
 		})

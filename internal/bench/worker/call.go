@@ -1,50 +1,83 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"strconv"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/history"
 )
 
-const lockTimeToLive = 5 * time.Second
-
-// makeCall makes one call and records it.
+// makeCall makes one call and records it. token is 0 unless record is a handle.
 func (w *worker) makeCall(ctx context.Context, op *operation, kind history.Kind, record target.Record, token uint64) error {
 	call, payload := w.prepareCall(op, kind, token)
+	if kind == history.KindIncrement && op.isProbed {
+		if _, hasRequestIDs := record.(target.Deduplicator); hasRequestIDs {
+			call.WriteID = w.assignRequestID(op)
+		}
+	}
 	entry := w.beginCall(op, call)
+	ctx, cancel := w.withCallDeadline(ctx, op)
+	defer cancel()
+	var count int64
 	var err error
-	switch kind {
-	case history.KindRead:
+	switch {
+	case kind == history.KindRead:
 		var contents target.Contents
 		if contents, err = record.Read(ctx); err == nil {
 			err = w.storeContents(entry, contents)
 		}
-	case history.KindUpdate:
+	case kind == history.KindUpdate:
 		err = record.Update(ctx, payload)
-	case history.KindIncrement:
-		var count int64
+	case call.HasRequestID():
+		count, err = record.(target.Deduplicator).IncrementOnce(ctx, formatID(call.WriteID))
+		entry.Count = uint32(count)
+	case kind == history.KindIncrement:
 		count, err = record.Increment(ctx)
 		entry.Count = uint32(count)
-	case history.KindLock:
-		err = w.lockAndUnlock(ctx, record, entry)
-	case history.KindDelete:
+	case kind == history.KindLock:
+		if op.lockToken, err = record.Lock(ctx, formatID(op.holder), history.LockTimeToLive); op.lockToken != "" {
+			entry.Count = 1
+		}
+	case kind == history.KindUnlock:
+		// A holder without a token presents its name, which must release nothing.
+		var wasHeld bool
+		if wasHeld, err = record.Unlock(ctx, cmp.Or(op.lockToken, formatID(op.holder))); wasHeld {
+			entry.Count = 1
+		}
+	case kind == history.KindDelete:
 		err = record.(target.Handle).Delete(ctx)
 	}
 	return w.endCall(entry, err)
 }
 
+func formatID(writeID uint64) string { return strconv.FormatUint(writeID, 36) }
+
+// withCallDeadline applies call_deadline_s to a call of the traffic.
+func (w *worker) withCallDeadline(ctx context.Context, op *operation) (context.Context, context.CancelFunc) {
+	if w.load.CallDeadline == 0 || int(op.class) >= history.TimedClassCount || ctx.Err() != nil {
+		return ctx, func() {}
+	}
+	// As children of ctx, all calls would contend for its mutex.
+	return context.WithTimeout(context.WithoutCancel(ctx), w.load.CallDeadline.Duration())
+}
+
 // prepareCall returns the entry of a call and, for an update, its payload.
 func (w *worker) prepareCall(op *operation, kind history.Kind, token uint64) (call history.Entry, payload string) {
 	call = history.Entry{Kind: kind, Token: token}
-	if kind == history.KindUpdate {
+	switch kind {
+	case history.KindUpdate:
 		call.WriteID = w.nextWriteID.Add(1)
 		payload = w.payloads.generate(op.key, call.WriteID)
+	case history.KindLock:
+		op.holder = w.nextWriteID.Add(1)
+		call.WriteID = op.holder
+	case history.KindUnlock:
+		call.WriteID = op.holder
 	}
 	return call, payload
 }
@@ -79,22 +112,6 @@ func (w *worker) storeContents(entry *history.Entry, contents target.Contents) e
 		return target.ErrCorrupt
 	}
 	return nil
-}
-
-func (w *worker) lockAndUnlock(ctx context.Context, record target.Record, entry *history.Entry) error {
-	// A lock expires by the wall clock, which also counts a suspension of the machine.
-	lockedAt := time.Now().Round(0)
-	lockToken, err := record.Lock(ctx, strconv.FormatUint(w.nextWriteID.Add(1), 36), lockTimeToLive)
-	if err != nil || lockToken == "" {
-		return err
-	}
-	entry.Count = 1
-	wasHeld, err := record.Unlock(ctx, lockToken)
-	if err == nil && !wasHeld && time.Since(lockedAt) < lockTimeToLive/2 {
-		// The lock vanished long before its expiry.
-		return target.ErrCorrupt
-	}
-	return err
 }
 
 // beginCall records a call as unknown before it is made, in case the process is killed.

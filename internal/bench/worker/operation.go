@@ -32,6 +32,13 @@ type operation struct {
 	lastCall   *history.Entry
 	// isWritten is set once the acquire has made the operation's write too.
 	isWritten bool
+
+	// isProbed gives an increment a request id and a repeat, and a lock a contender.
+	isProbed bool
+	request  *request
+	// holder is that of the latest lock call, and lockToken is set if it was granted.
+	holder    uint64
+	lockToken string
 }
 
 // runOperation runs op until it ends or ctx does, and records how it ended.
@@ -45,13 +52,31 @@ func (w *worker) runOperation(ctx context.Context, op *operation) {
 		completion = w.retryCall(ctx, op, op.kind)
 	}
 	if completion != history.Succeeded {
-		_ = w.endCall(w.beginCall(op, history.Entry{Kind: history.KindNone}), nil)
+		_ = w.endCall(w.beginCall(op, history.Entry{Kind: history.KindNone, Count: uint32(op.kind)}), nil)
 	}
 	op.lastCall.Completion = completion
+	switch {
+	case completion != history.Succeeded:
+	case op.request != nil:
+		w.repeatRequest(ctx, op)
+	case op.kind == history.KindLock && op.lockToken != "":
+		w.releaseLock(ctx, op)
+	}
+}
+
+// releaseLock follows a granted lock with its unlock, which is timed by itself.
+func (w *worker) releaseLock(ctx context.Context, lock *operation) {
+	if lock.isProbed {
+		w.contendForLock(ctx, lock)
+	}
+	// Reusing the operation saves an allocation.
+	lock.class, lock.kind, lock.scheduledAt, lock.retryCount = history.ClassUnlock, history.KindUnlock, w.clock.Now(), 0
+	w.runOperation(ctx, lock)
 }
 
 // retryCall repeats a call until it succeeds. Each attempt is a separate call
-// in the history, so a repeat after an unknown outcome may apply a second time.
+// in the history, so a repeat after an unknown outcome may apply a second time,
+// unless it has a request id.
 func (w *worker) retryCall(ctx context.Context, op *operation, kind history.Kind) history.Completion {
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		err := w.attemptCall(ctx, op, kind)
@@ -62,7 +87,9 @@ func (w *worker) retryCall(ctx context.Context, op *operation, kind history.Kind
 			return history.Superseded
 		}
 		op.retryCount++
-		time.Sleep(backoff/2 + rand.N(backoff/2))
+		if !w.load.RetryWithoutBackoff {
+			time.Sleep(backoff/2 + rand.N(backoff/2))
+		}
 	}
 	return history.Failed
 }
@@ -109,5 +136,9 @@ func (w *worker) useStaleHandle(ctx context.Context, op *operation) {
 	op.startedAt = w.clock.Now()
 	for _, kind := range []history.Kind{history.KindRead, history.KindUpdate} {
 		_ = w.makeCall(ctx, op, kind, *handle, (*handle).Token())
+	}
+	// The record's request ids must have moved with it.
+	if op.request = op.session.lastRequest.Load(); op.request != nil {
+		w.repeatRequest(ctx, op)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +20,8 @@ const counterInterval = 2 * time.Second
 type sampler struct {
 	mutex          sync.Mutex
 	nextCountersAt time.Duration
+	incarnation    uint64
+	wasExpelled    atomic.Bool
 }
 
 // sendSamples samples at the boundaries of the timeline's intervals.
@@ -38,6 +41,10 @@ func (w *worker) sendSample(needsCounters bool) {
 	defer w.sampler.mutex.Unlock()
 	sample := Sample{At: w.clock.Now(), LoadedKeys: w.loadedKeys.Load(), ReadKeys: w.readKeys.Load(), Health: w.client.GetHealth()}
 	sample.CPU, sample.ResidentBytes = measureProcess()
+	if was := w.sampler.incarnation; was != 0 && was != sample.Health.Incarnation {
+		w.sampler.wasExpelled.Store(true)
+	}
+	w.sampler.incarnation = sample.Health.Incarnation
 	if needsCounters || sample.At >= w.sampler.nextCountersAt {
 		sample.Counters = new(w.client.GetCounters())
 		w.sampler.nextCountersAt = sample.At + counterInterval

@@ -9,14 +9,18 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/target"
 )
 
-// session is one connection of a device. Its operations run concurrently, since
-// an open loop must not wait for answers.
+// session is one connection of a device. By default its operations run
+// concurrently, since an open loop must not wait for answers.
 type session struct {
 	// handle is nil until the record is acquired, and again once it is fenced.
 	handle atomic.Pointer[target.Handle]
 	// acquireMutex lets one operation acquire while the others wait.
 	acquireMutex sync.Mutex
 	inFlight     sync.WaitGroup
+	// lastRequest is the latest acknowledged request id, or nil.
+	lastRequest atomic.Pointer[request]
+	// queue is nil unless the workload has goroutine_per_device.
+	queue *deviceQueue
 
 	key, generation uint32
 	// outageCount is that of the worker when the device connected.
@@ -34,6 +38,9 @@ type session struct {
 
 func (w *worker) connectDevice(key, rank, generation uint32) *session {
 	connected := &session{key: key, generation: generation, outageCount: w.outageCount.Load()}
+	if w.load.GoroutinePerDevice {
+		connected.queue = new(deviceQueue)
+	}
 	w.connected.add(connected, rank)
 	return connected
 }
@@ -53,6 +60,8 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	if s.isSuperseded {
 		return nil, target.ErrStaleGeneration
 	}
+	ctx, cancel := w.withCallDeadline(ctx, op)
+	defer cancel()
 	var handle target.Handle
 	var err error
 	if combiner := w.findCombiner(op); combiner != nil {

@@ -19,26 +19,26 @@ func (w *worker) findCombiner(op *operation) target.Combiner {
 }
 
 // acquireAndWrite makes one combined call, and records it as an acquire, a read
-// and a write over the same interval. If the call fails, only the write is
-// recorded, without a token.
+// and a write over the same interval. If the call fails, there is no read, and
+// the write has no token.
 func (w *worker) acquireAndWrite(ctx context.Context, op *operation, combiner target.Combiner) (target.Handle, error) {
 	call, payload := w.prepareCall(op, op.kind, 0)
 	write := w.beginCall(op, call)
+	acquire := w.appendEntry(op, history.Entry{
+		Kind: history.KindAcquire, Count: op.session.generation, WriteID: history.CombinedWithWrite,
+		Invoked: write.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
+	})
 	result, err := combiner.AcquireAndWrite(ctx, w.load.FormatKey(op.key), uint64(op.session.generation), payload)
 	op.retryCount += result.RetryCount
 	if err != nil {
-		_ = w.endCall(write, err)
+		_, _ = w.endCall(acquire, err), w.endCall(write, err)
 		return nil, err
 	}
-	token := result.Handle.Token()
-	acquire := w.appendEntry(op, history.Entry{
-		Kind: history.KindAcquire, Token: token, Count: op.session.generation,
-		Invoked: write.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
-	})
+	acquire.Token = result.Handle.Token()
 	_ = w.endCall(acquire, nil)
 	w.recordCarriedRead(op, acquire, result.Previous)
 
-	write.Token, write.RetryCount = token, acquire.RetryCount
+	write.Token, write.RetryCount = acquire.Token, op.lastCall.RetryCount
 	if op.kind == history.KindIncrement {
 		write.Count = uint32(result.Previous.Count + 1)
 	}

@@ -36,6 +36,8 @@ type generator struct {
 	// latest reading of the real time. Both count from start.
 	cursor, elapsed time.Duration
 	isInOutage      bool
+
+	requestSelector, lockSelector selector
 }
 
 func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
@@ -62,6 +64,9 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 		cancel()
 	}
 	g.pool.close()
+	if w.sampler.wasExpelled.Load() {
+		w.probeHandles(trafficCtx)
+	}
 	w.sendSample(true)
 	if errors.Is(err, errStopped) {
 		return nil
@@ -77,9 +82,11 @@ func (w *worker) dispatchOperation(ctx context.Context, op *operation) {
 		// A write that followed the deletion would recreate the record.
 		op.session.inFlight.Wait()
 		w.runOperation(ctx, op)
-	default:
+	case op.session == nil:
 		w.runOperation(ctx, op)
-		if op.session != nil {
+	default:
+		for hasNext := true; hasNext; hasNext = op.session.queue.takeNext(op) {
+			w.runOperation(ctx, op)
 			op.session.inFlight.Done()
 		}
 	}
@@ -157,12 +164,19 @@ func (g *generator) issueLocalOperation(s *session) {
 	op := operation{class: history.ClassWrite, kind: g.load.DrawKind(g.random), key: s.key, session: s, scheduledAt: g.start + g.cursor}
 	if op.kind == history.KindRead {
 		op.class = history.ClassRead
-		if g.tryLocalRead(&op) {
+		if s.queue == nil && g.tryLocalRead(&op) {
 			return
 		}
 	}
-	s.inFlight.Add(1)
-	g.pool.submit(op)
+	op.isProbed = g.selectForProbe(op.kind)
+	g.submitToSession(&op)
+}
+
+func (g *generator) submitToSession(op *operation) {
+	op.session.inFlight.Add(1)
+	if !op.session.queue.addIfBusy(op) {
+		g.pool.submit(*op)
+	}
 }
 
 func (g *generator) issueHotOperation(hot *workload.HotKeys) {
@@ -181,8 +195,7 @@ func (g *generator) issueStep(step schedule.Step) {
 		if step.Action == schedule.Create {
 			op.class, op.kind = history.ClassCreate, history.KindUpdate
 		}
-		op.session.inFlight.Add(1)
-		g.pool.submit(op)
+		g.submitToSession(&op)
 	case schedule.Disconnect, schedule.DisconnectAndWrite:
 		if op.session = g.connected.remove(step.Key); op.session == nil {
 			return
@@ -198,7 +211,7 @@ func (g *generator) issueStep(step schedule.Step) {
 			g.pool.submit(op)
 		}
 	case schedule.Remote:
-		op.class = history.ClassRemote
+		op.class, op.isProbed = history.ClassRemote, g.selectForProbe(op.kind)
 		g.pool.submit(op)
 	case schedule.BeginOutage:
 		g.isInOutage = true

@@ -1,14 +1,12 @@
 package worker
 
 import (
-	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 	"github.com/roamkv/roamkv/internal/history"
 )
@@ -72,14 +70,41 @@ func TestOneWayPartitionDropsOnlyWhatItsNodesSend(t *testing.T) {
 	require.True(t, w.buildFilter(3*time.Second)(0, false))
 }
 
-// lockLosingRecord grants every lock, and has lost it by the time of Unlock.
-type lockLosingRecord struct{ target.Record }
-
-func (lockLosingRecord) Lock(context.Context, string, time.Duration) (string, error) {
-	return "token", nil
+func TestSelectorSelectsItsFractionFromTheFirstElement(t *testing.T) {
+	for fraction, expected := range map[float64][]int{0: nil, 0.01: {0}, 0.25: {0, 4}, 1: {0, 1, 2, 3, 4, 5}} {
+		var s selector
+		var selected []int
+		for index := range 6 {
+			if s.selectNext(fraction) {
+				selected = append(selected, index)
+			}
+		}
+		require.Equal(t, expected, selected, fraction)
+	}
 }
-func (lockLosingRecord) Unlock(context.Context, string) (bool, error) { return false, nil }
 
-func TestLockThatVanishesBeforeItsExpiryIsCorrupt(t *testing.T) {
-	require.ErrorIs(t, new(worker).lockAndUnlock(t.Context(), lockLosingRecord{}, new(history.Entry)), target.ErrCorrupt)
+func TestDeviceQueueRunsOneOperationAtATimeInOrder(t *testing.T) {
+	var queue deviceQueue
+	for key := range uint32(3) {
+		require.Equal(t, key > 0, queue.addIfBusy(&operation{key: key}))
+	}
+	var keys []uint32
+	for op := new(operation); queue.takeNext(op); {
+		keys = append(keys, op.key)
+	}
+	require.Equal(t, []uint32{1, 2}, keys)
+	require.False(t, queue.addIfBusy(new(operation)))
+}
+
+func TestCallDeadlineAppliesOnlyToTheTraffic(t *testing.T) {
+	hasDeadline := func(deadline workload.Seconds, class history.Class) bool {
+		w := &worker{load: &workload.Workload{CallDeadline: deadline}}
+		ctx, cancel := w.withCallDeadline(t.Context(), &operation{class: class})
+		defer cancel()
+		_, found := ctx.Deadline()
+		return found
+	}
+	require.True(t, hasDeadline(0.25, history.ClassTakeover))
+	require.False(t, hasDeadline(0.25, history.ClassLoad))
+	require.False(t, hasDeadline(0, history.ClassTakeover))
 }

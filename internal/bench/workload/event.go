@@ -58,6 +58,9 @@ type Event struct {
 	External bool `json:"external,omitempty"`
 }
 
+// IsFault reports whether the event is aimed at nodes.
+func (e *Event) IsFault() bool { return len(e.Nodes) > 0 }
+
 // HasNode reports whether the event is aimed at node.
 func (e *Event) HasNode(node int) bool { return slices.Contains(e.Nodes, node) }
 

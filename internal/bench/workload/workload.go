@@ -47,6 +47,15 @@ type Workload struct {
 	Events              []Event   `json:"events"`
 	// SeparateTakeoverCalls makes a takeover's acquire, read and write three calls.
 	SeparateTakeoverCalls bool `json:"separate_takeover_calls,omitempty"`
+	// RequestIDFraction is the share of increments that have a request id and are repeated.
+	RequestIDFraction float64 `json:"request_id_fraction"`
+	// ContendedLockFraction is the share of locks that a second holder tries to take.
+	ContendedLockFraction float64 `json:"contended_lock_fraction"`
+	// GoroutinePerDevice runs the operations of each connection one at a time.
+	GoroutinePerDevice bool `json:"goroutine_per_device,omitempty"`
+	// CallDeadline, if positive, is the deadline of each call of the traffic.
+	CallDeadline        Seconds `json:"call_deadline_s,omitempty"`
+	RetryWithoutBackoff bool    `json:"retry_without_backoff,omitempty"`
 }
 
 // ByteRange bounds a log-uniform distribution of sizes.
@@ -98,7 +107,7 @@ func Parse(input io.Reader) (*Workload, error) {
 	}
 	workload := &Workload{
 		Seed: 1, NodesPerZone: 1, ValueBytes: ByteRange{Min: 1024, Max: 1024},
-		WriteFraction: 0.5, ReconnectSpread: 1, RejoinDelay: 3,
+		WriteFraction: 0.5, ReconnectSpread: 1, RejoinDelay: 3, RequestIDFraction: 0.01, ContendedLockFraction: 0.02,
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

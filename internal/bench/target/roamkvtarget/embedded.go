@@ -87,6 +87,10 @@ func (h *embeddedHandle) Increment(ctx context.Context) (int64, error) {
 	return h.handle.Increment(ctx, countField, 1)
 }
 
+func (h *embeddedHandle) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
+	return h.handle.Increment(ctx, countField, 1, roamkv.WithRequestID(requestID))
+}
+
 func (h *embeddedHandle) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
 	return getLockToken(h.handle.Lock(ctx, lockName, holder, timeToLive))
 }
@@ -119,6 +123,10 @@ func (k *embeddedKey) Update(ctx context.Context, payload string) error {
 
 func (k *embeddedKey) Increment(ctx context.Context) (int64, error) {
 	return k.public.Increment(ctx, k.key, countField, 1)
+}
+
+func (k *embeddedKey) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
+	return k.public.Increment(ctx, k.key, countField, 1, roamkv.WithRequestID(requestID))
 }
 
 func (k *embeddedKey) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {

@@ -88,15 +88,19 @@ type respRecord struct {
 	key       string
 	token     uint64
 	tokenText string
+	// requestID is set only in the copy that IncrementOnce makes.
+	requestID string
 }
 
 func (r *respRecord) runCommand(ctx context.Context, fencedLane lane, name string, arguments ...string) rueidis.RedisResult {
-	if r.token == 0 {
-		connection := r.client.lanes[lookupLane]
-		return connection.Do(ctx, connection.B().Arbitrary(name, r.key).Args(arguments...).Build())
+	connection, words := r.client.lanes[lookupLane], make([]string, 0, 6)
+	if r.token != 0 {
+		connection, words = r.client.lanes[fencedLane], append(words, "ROAM.FENCED", r.tokenText)
 	}
-	connection := r.client.lanes[fencedLane]
-	return connection.Do(ctx, connection.B().Arbitrary("ROAM.FENCED", r.tokenText, name, r.key).Args(arguments...).Build())
+	if r.requestID != "" {
+		words = append(words, "ROAM.ONCE", r.requestID)
+	}
+	return connection.Do(ctx, connection.B().Arbitrary(append(words, name, r.key)...).Args(arguments...).Build())
 }
 
 func (r *respRecord) Token() uint64 { return r.token }
@@ -121,6 +125,12 @@ func (r *respRecord) Update(ctx context.Context, payload string) error {
 func (r *respRecord) Increment(ctx context.Context) (int64, error) {
 	count, err := r.runCommand(ctx, writeLane, "HINCRBY", countField, "1").AsInt64()
 	return count, classifyError(err)
+}
+
+func (r *respRecord) IncrementOnce(ctx context.Context, requestID string) (int64, error) {
+	identified := *r
+	identified.requestID = requestID
+	return identified.Increment(ctx)
 }
 
 func (r *respRecord) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
