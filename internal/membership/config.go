@@ -62,6 +62,9 @@ type Config struct {
 	// DemotionDelay is how long a symptom must last, and DemotionBackoff how long a
 	// first demotion outlasts it (D3).
 	DemotionDelay, DemotionBackoff time.Duration
+	// StarvationTimeout limits how long a member stays without a renewal while its
+	// watcher reports it as starved (M14). Takeovers of its records wait meanwhile.
+	StarvationTimeout time.Duration
 	// RemovalTimeout limits RemoveNode.
 	RemovalTimeout time.Duration
 	// EpochIntervalPerMember, times the member count, is the least time between
@@ -103,6 +106,7 @@ func DefaultConfig() Config {
 		SlowSync:               150 * time.Millisecond,
 		DemotionDelay:          800 * time.Millisecond,
 		DemotionBackoff:        4 * time.Second,
+		StarvationTimeout:      10 * time.Second,
 		RemovalTimeout:         10 * time.Second,
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       50,

@@ -39,6 +39,8 @@ type ExitPlan struct {
 	Notice       []byte
 	Coordinators []string
 	MemberCount  int
+	// StarvationNotice is the frame that it repeats while the node is starved (M14).
+	StarvationNotice []byte
 }
 
 // exitPlanInputs changes whenever the watcher needs a new ExitPlan.
@@ -59,6 +61,7 @@ func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
 	}
 	l.exitPlanInputs = inputs
 	plan = ExitPlan{Incarnation: l.maps.self, MemberCount: len(l.maps.current.Members)}
+	plan.StarvationNotice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &starvationNotice{l.maps.self})
 	plan.Notice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, new(inputs.notice))
 	for _, entry := range l.discovery.directory.Coordinators {
 		if address := l.resolveAddress(&entry); address != "" && address != l.config.Address {

@@ -46,7 +46,9 @@ type lease struct {
 	// renewedAt is no earlier than the start of any lease that the member holds.
 	renewedAt  time.Duration
 	hasRenewed bool
-	draining   bool
+	// starvedAt is when its watcher last reported it as starved (M14).
+	starvedAt time.Duration
+	draining  bool
 	// awaitsFirstRenewal is set from a join that this leader admitted until the member renews.
 	awaitsFirstRenewal bool
 	// isInMassSilence is set from a mass silence until the member renews (M3).
@@ -202,9 +204,9 @@ func (d *leader) selectSilentMembers() {
 	var lateCount int
 	oldest, isMassSilence := d.getTableTime(), false
 	for _, entry := range d.leases.members {
-		if entry.removalReason == 0 && entry.renewedAt <= cutoff+duration/2 {
+		if entry.removalReason == 0 && entry.getHeardAt() <= cutoff+duration/2 {
 			silent = append(silent, entry)
-			oldest, isMassSilence = min(oldest, entry.renewedAt), isMassSilence || entry.isInMassSilence
+			oldest, isMassSilence = min(oldest, entry.getHeardAt()), isMassSilence || entry.isInMassSilence
 		} else if entry.removalReason == 0 && entry.lateUntil > d.getTableTime() {
 			lateCount++
 		}
@@ -218,7 +220,7 @@ func (d *leader) selectSilentMembers() {
 	for _, entry := range silent {
 		if isMassSilence && oldest > cutoff-duration {
 			entry.isInMassSilence = true
-		} else if entry.renewedAt <= cutoff {
+		} else if entry.getHeardAt() <= cutoff {
 			entry.removalReason = ReasonSilent
 		}
 	}

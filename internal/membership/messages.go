@@ -22,6 +22,7 @@ const (
 	settingsRequestKind
 	timeStepRequestKind
 	exitNoticeKind
+	starvationNoticeKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -53,6 +54,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(SettingsRequest)
 	case timeStepRequestKind:
 		return new(timeStepRequest)
+	case starvationNoticeKind:
+		return new(starvationNotice)
 	case exitNoticeKind:
 		return new(exitNotice)
 	default:

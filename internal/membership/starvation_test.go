@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// starve keeps the node from running for duration, while its watcher reports that.
+func (n *testNode) starve(duration time.Duration) {
+	c := n.cluster
+	n.pause(duration)
+	watcher := &testNode{cluster: c, address: "watcher:1"}
+	for c.now < n.busyUntil && c.latestMap.IsMember(n.self) {
+		for _, entry := range n.layer.discovery.directory.Coordinators {
+			watcher.Send(entry.Address, &starvationNotice{Incarnation: n.self})
+		}
+		c.run(50 * time.Millisecond)
+	}
+}
+
+func TestStarvedMemberStaysAcrossElection(t *testing.T) {
+	c := startCluster(t, 5)
+	incarnations := c.listIncarnations()
+	c.listPlainMembers()[0].starve(5 * time.Second)
+	c.findLeader().starve(5 * time.Second)
+	c.waitUntilStable()
+	require.Equal(t, incarnations, c.listIncarnations())
+}
+
+func TestStarvedMemberIsExpelledAfterTimeout(t *testing.T) {
+	c := startCluster(t, 5)
+	timeout, startedAt := DefaultConfig().StarvationTimeout, c.now
+	c.listPlainMembers()[0].starve(2 * timeout)
+	require.InDelta(t, timeout, c.now-startedAt, float64(time.Second))
+}
