@@ -18,6 +18,8 @@ import (
 // reasons of [LossReason], its operations fail with [ErrFenced].
 type Handle struct {
 	target
+	// buffer is what target.handle points to.
+	buffer ownership.Handle
 }
 
 // Acquire moves the record to this node, fences every earlier handle for it,
@@ -53,7 +55,8 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 }
 
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
-	request.Action, request.Key = ownership.Acquire, key
+	handle := new(Handle)
+	request.Action, request.Key, request.HandleBuffer = ownership.Acquire, key, &handle.buffer
 	if err := applyAcquireOptions(request, options); err != nil {
 		return nil, err
 	}
@@ -64,7 +67,8 @@ func (n *Node) acquire(ctx context.Context, request *ownership.Request, key stri
 		return nil, err
 	}
 	// The node has its own copy of key, so the handle does not keep the caller's alive.
-	return &Handle{target{node: n, key: request.Handle.Key(), handle: request.Handle}}, nil
+	handle.target = target{node: n, key: request.Handle.Key(), handle: request.Handle}
+	return handle, nil
 }
 
 // Key returns the key of the record.

@@ -150,7 +150,10 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		if replaced := l.unverified.byKey[e.key]; replaced != nil {
 			l.unverified.End(e.key, replaced.token, TakenOver)
 		}
-		request.Handle = &Handle{key: e.key, token: e.sequence, onLost: request.OnLost}
+		if request.Handle = request.HandleBuffer; request.Handle == nil {
+			request.Handle = new(Handle)
+		}
+		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost}
 		l.attachHandle(e, request.Handle)
 	case l.unverified.isPending(resumed):
 		l.unverified.remove(resumed)

@@ -80,6 +80,9 @@ type Request struct {
 	Generation uint64
 	// Condition makes Acquire fail with ErrFenced unless it holds.
 	Condition Condition
+	// HandleBuffer, if not nil, is an unused Handle that Acquire fills and returns. Inside
+	// the caller's own object, it saves each local read a cache miss.
+	HandleBuffer *Handle
 	// OnLost, if not nil, is called like Done when the acquired handle ends.
 	OnLost func(*Handle)
 	// ConfirmRead makes a read rely on a quorum instead of the lease.
