@@ -135,6 +135,22 @@ var handleMutations = []mutation{
 		forceFalse("ownership/token.go", "idleExpiresAt <= now"),
 	},
 	{
+		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
+		replaceText("ownership/token.go", "l.addEvent(w, token.Token)", "l.addEvent(w, token.Token); l.config.OnHolderLoss(HolderLoss{w.entry.key, token.Token})"),
+	},
+	{
+		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
+		forceTrue("ownership/token.go", "reason != Released"),
+	},
+	{
+		"H11 a held record does not repeat its events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
+		skipStatement("ownership/acquire.go", "l.scheduleEventCheck(w.entry)"),
+	},
+	{
+		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
+		replaceText("ownership/token.go", "versioned.EncodeHolderDeadline(dueAt)", "0"),
+	},
+	{
 		"H12 a former owner does not hint", "ownership.TestRaceAcquirerCrashesAfterHandover ownership.TestRaceOwnerAbandonsUncommittedRelease",
 		skipStatement("ownership/handover.go", "l.scheduleHint(e)"),
 	},

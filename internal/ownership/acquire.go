@@ -113,7 +113,7 @@ func (l *Layer) executeAcquire(w *work, t *task) error {
 	if refused := w.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
 		return refused.makeError(request)
 	}
-	token := tokenState{Token: w.entry.sequence}
+	token := tokenState{Token: w.entry.sequence, ReportsLoss: request.ReportsLoss}
 	if request.resumed != nil {
 		token = *w.latest.getToken()
 		token.GraceDeadline = 0
@@ -139,6 +139,7 @@ func (l *Layer) executeAcquire(w *work, t *task) error {
 	t.inDoubt = isChanged || request.Condition.Token != 0
 	w.latest.record, w.acquirer, w.isAttaching = next, t, true
 	l.setToken(w, token)
+	l.scheduleEventCheck(w.entry)
 	l.applyExpiry(w)
 	return nil
 }

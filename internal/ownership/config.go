@@ -43,6 +43,11 @@ type Config struct {
 	GracePeriod time.Duration
 	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
 	HintDelay time.Duration
+	// OnHolderLoss receives events under the layer's lock, and must not block. Each
+	// is repeated every EventRetryInterval, for EventRetention or until acknowledged (H11).
+	OnHolderLoss       func(HolderLoss)
+	EventRetryInterval time.Duration
+	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
 	// MaxHints the hints.
 	MaxSweepResumes int
@@ -112,6 +117,10 @@ func DefaultConfig() Config {
 		HandoverTimeout:   2 * time.Second,
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
+
+		OnHolderLoss:       func(HolderLoss) {},
+		EventRetryInterval: 15 * time.Second,
+		EventRetention:     time.Hour,
 
 		GracePeriod:     45 * time.Second,
 		HintDelay:       5 * time.Second,

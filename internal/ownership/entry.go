@@ -42,6 +42,8 @@ type entry struct {
 
 	sweptAt       time.Duration
 	sweptUseCount uint32
+	// hasEvents spares a held record the decoding of its metadata (H11).
+	hasEvents bool
 }
 
 func (l *Layer) addEntry(key string, sequence uint64) *entry {

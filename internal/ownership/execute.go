@@ -27,7 +27,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 func (l *Layer) makeContext(w *work) record.Context {
 	return record.Context{
 		Now: l.addMilliseconds(0), Version: w.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
-		Held: isAttached(w.latest.holder), HasSession: w.latest.holder != 0,
+		Held: isAttached(w.latest.holder), HasSession: w.latest.hasSession(),
 	}
 }
 
@@ -48,6 +48,10 @@ func (l *Layer) executeTask(w *work, t *task) error {
 		t.inDoubt = true
 		encoded := l.executeCall(w, &call{Operations: request.Operations, RequestID: request.RequestID, Fenced: fenced})
 		return l.decodeOutcome(encoded, request)
+	case request.AcknowledgedToken != 0:
+		t.inDoubt = true
+		l.acknowledgeEvent(w, request.AcknowledgedToken)
+		return nil
 	case fenced:
 		return newFencedError(request)
 	case request.Action == Release && l.releaseToken(w, request.Token):
@@ -110,6 +114,9 @@ func (l *Layer) executeCall(w *work, c *call) string {
 }
 
 func (l *Layer) runCall(w *work, c *call) (string, status) {
+	if c.AcknowledgedToken != 0 {
+		l.acknowledgeEvent(w, c.AcknowledgedToken)
+	}
 	result := statusFenced
 	if !c.Fenced && (c.ReleasedToken == 0 || l.releaseToken(w, c.ReleasedToken)) {
 		results := make([]record.Result, len(c.Operations))

@@ -30,7 +30,7 @@ func (l *Layer) startForward(o *origin) {
 			continue
 		}
 		request := t.request
-		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0}
+		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, AcknowledgedToken: request.AcknowledgedToken}
 		if request.Action == Release {
 			next = call{ReleasedToken: request.Token}
 		}

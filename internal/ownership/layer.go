@@ -11,7 +11,8 @@
 //   - As an owner, it holds records in memory, runs operations on them, commits
 //     the changes and hands the records over (owner.go, execute.go, handover.go).
 //
-// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go).
+// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go,
+// holder_loss.go).
 package ownership
 
 import (
@@ -75,6 +76,7 @@ type Layer struct {
 	resumeSweep admissionQueue[*unverifiedHandle]
 	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
 	resumedKeys []string
+	eventChecks []eventCheck
 	hints       hints
 
 	home *home
@@ -208,6 +210,7 @@ func (l *Layer) Tick() {
 	l.sweepEntries()
 	l.tickDrain()
 	l.enqueueDueHints()
+	l.runDueEventChecks()
 	l.admitWaitingWork()
 }
 

@@ -22,6 +22,7 @@ type ledger struct {
 	// Batches has the newest batch of each origin.
 	Batches []batchReceipt
 	Token   tokenState
+	Events  pendingEvents
 }
 
 // requestReceipt is the outcome of a request with a client's id.
@@ -50,6 +51,7 @@ func (g *ledger) Code(c *wire.Codec) {
 	// Format 2 ends here.
 	if !c.Decoding() || c.HasInput() {
 		g.Token.Code(c)
+		g.Events.Code(c)
 	}
 }
 

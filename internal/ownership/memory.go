@@ -101,7 +101,7 @@ func (l *Layer) EvictRecords(keys []string) {
 	l.sendDisowns(released...)
 }
 
-// canRelease reports whether e has neither a handle nor work. Its token is then not attached (H9).
+// canRelease reports whether e has neither a handle nor work.
 func (e *entry) canRelease() bool { return e.work == nil && e.handle == nil }
 
 // releaseEntry removes an idle entry, and returns the claim to disown.

@@ -210,7 +210,8 @@ type call struct {
 	// retrieves an earlier result of RequestID, or records the refusal.
 	Fenced bool
 	// ReleasedToken, if not 0, makes the call a release (H10), which is alone in its batch.
-	ReleasedToken uint64
+	ReleasedToken     uint64
+	AcknowledgedToken uint64
 }
 
 func (m *call) Code(c *wire.Codec) {
@@ -218,11 +219,12 @@ func (m *call) Code(c *wire.Codec) {
 	wire.String(c, &m.RequestID)
 	wire.Bool(c, &m.Fenced)
 	wire.Uint(c, &m.ReleasedToken)
+	wire.Uint(c, &m.AcknowledgedToken)
 }
 
 // isRepeatable reports whether the call may run more than once.
 func (m *call) isRepeatable() bool {
-	return m.RequestID == "" && m.ReleasedToken == 0 && isReadOnly(m.Operations)
+	return m.RequestID == "" && m.ReleasedToken == 0 && m.AcknowledgedToken == 0 && isReadOnly(m.Operations)
 }
 
 // batch is the calls that an origin forwards together (O10). An origin has one

@@ -70,6 +70,8 @@ type work struct {
 	previousOwner clustermap.Incarnation
 	// answeredSerial is the latest task that has run and returned (H7).
 	answeredSerial uint64
+	// deliveryCounter, if not 0, is the version whose commit delivers the events (H11).
+	deliveryCounter uint64
 	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
 	awaitsConfirmation bool
 	turn               turnState
@@ -303,6 +305,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	}
 	l.setCommitted(w.entry, w.sent)
 	l.reportCommit(w)
+	l.deliverEvents(w)
 	for _, j := range w.committing {
 		l.finishJob(w.entry, j)
 	}

@@ -83,6 +83,10 @@ type Request struct {
 	// HandleBuffer, if not nil, is an unused Handle that Acquire fills and returns. Inside
 	// the caller's own object, it saves each local read a cache miss.
 	HandleBuffer *Handle
+	// ReportsLoss makes Acquire ask for a HolderLoss (H11).
+	ReportsLoss bool
+	// AcknowledgedToken, if not 0, makes an Execute without operations acknowledge its HolderLoss.
+	AcknowledgedToken uint64
 	// OnLost, if not nil, is called like Done when the acquired handle ends.
 	OnLost func(*Handle)
 	// ConfirmRead makes a read rely on a quorum instead of the lease.

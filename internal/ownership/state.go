@@ -32,6 +32,8 @@ func (s *state) getLedger() *ledger {
 
 func (s *state) getToken() *tokenState { return &s.getLedger().Token }
 
+func (s *state) getEvents() *pendingEvents { return &s.getLedger().Events }
+
 func decodeLedger(metadata string) *ledger {
 	decoded := new(ledger)
 	if metadata == "" {
@@ -60,7 +62,7 @@ func (w *work) markChanged() {
 // encodeState returns the copy of s that voters store.
 func (l *Layer) encodeState(s *state) versioned.Copy {
 	// Metadata this short is not worth decoding to look for expired receipts.
-	const maxUntrimmedBytes = 24
+	const maxUntrimmedBytes = 36
 	isTombstone := !s.record.Exists()
 	if s.ledger != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getLedger().dropExpired(l.now.UnixMilli())

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"math"
+
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -25,6 +27,8 @@ type tokenState struct {
 	EndReason LossReason
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
 	Retried Condition
+	// ReportsLoss asks for an event if Token ends without a release (H11).
+	ReportsLoss bool
 }
 
 func (s *tokenState) Code(c *wire.Codec) {
@@ -32,6 +36,7 @@ func (s *tokenState) Code(c *wire.Codec) {
 	wire.Int(c, &s.GraceDeadline)
 	wire.Uint(c, &s.EndReason)
 	s.Retried.Code(c)
+	wire.Bool(c, &s.ReportsLoss)
 }
 
 // isLive reports whether the token is attached or detached.
@@ -63,18 +68,35 @@ func (w *work) hasHolder() bool { return w.entry.handle != nil || w.isAttaching 
 // mustDetach reports whether the token is attached although its handle is gone (H9).
 func (w *work) mustDetach() bool { return isAttached(w.latest.holder) && !w.hasHolder() }
 
-// setToken changes the token of w.latest, and derives the holder from it (H12, H13).
 func (l *Layer) setToken(w *work, token tokenState) {
 	*w.latest.getToken() = token
+	l.updateHolder(w)
+}
+
+// updateHolder follows each change of the token or the events, and tells the voters
+// when the record next needs a write (H12, H13).
+func (l *Layer) updateHolder(w *work) {
+	token, events := w.latest.getToken(), w.latest.getEvents()
+	dueAt := int64(math.MaxInt64)
+	if w.entry.hasEvents = len(events.List) > 0; w.entry.hasEvents {
+		dueAt = events.DueAt
+	}
 	switch {
-	case !token.isLive():
-		w.latest.holder = 0
-	case token.GraceDeadline != 0:
-		w.latest.holder = versioned.EncodeHolderDeadline(token.GraceDeadline)
-	default:
+	case token.isLive() && token.GraceDeadline == 0:
 		w.latest.holder = uint64(l.self)
+	case token.isLive():
+		w.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
+	case w.entry.hasEvents:
+		w.latest.holder = versioned.EncodeHolderDeadline(dueAt)
+	default:
+		w.latest.holder = 0
 	}
 	w.markChanged()
+}
+
+// hasSession reports whether the token is live. It decodes the metadata only if it must.
+func (s *state) hasSession() bool {
+	return isAttached(s.holder) || s.holder != 0 && s.getToken().isLive()
 }
 
 // endToken ends the token if it is live, and any handle that it has on this node (H10).
@@ -84,6 +106,9 @@ func (l *Layer) endToken(w *work, reason LossReason) {
 		return
 	}
 	l.endLocalHandle(w.entry.key, token.Token, reason)
+	if token.ReportsLoss && reason != Released {
+		l.addEvent(w, token.Token)
+	}
 	w.latest.record = w.latest.record.TrimIdleTimeout()
 	l.setToken(w, tokenState{Token: token.Token, EndReason: reason})
 }
@@ -93,6 +118,9 @@ func (l *Layer) endToken(w *work, reason LossReason) {
 func (l *Layer) applyExpiry(w *work) {
 	if w.latest.holder != 0 && !w.hasHolder() {
 		l.expireToken(w)
+		l.repeatDueEvents(w)
+	} else if w.entry.hasEvents {
+		l.repeatDueEvents(w)
 	}
 	if next, isChanged := record.Expire(w.latest.record, l.makeContext(w)); isChanged {
 		l.setRecord(w, next)

@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 const (
@@ -35,10 +36,11 @@ type node struct {
 // cluster is the whole simulated system.
 type cluster struct {
 	scheduler
-	settings   settings
-	nodes      []*node
-	network    network
-	invariants *invariants
+	settings     settings
+	nodes        []*node
+	network      network
+	invariants   *invariants
+	onHolderLoss func(ownership.HolderLoss)
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int
@@ -57,6 +59,7 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 // configure creates the nodes, and the cluster on the first node's disk.
 func (c *cluster) configure(chosen settings) {
 	c.settings, c.network.maxLatency = chosen, chosen.maxLatency
+	c.settings.config.Ownership.OnHolderLoss = func(loss ownership.HolderLoss) { c.onHolderLoss(loss) }
 	c.tracef("settings %+v", chosen)
 	for range chosen.nodeCount {
 		c.addNode()

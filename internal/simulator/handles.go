@@ -138,6 +138,9 @@ func (w *workload) awaitResumes() {
 	const resumeTimeout = 5 * time.Second
 	w.waitUntil(resumeTimeout, func() error {
 		for _, p := range w.listProcesses() {
+			if count := p.core.Stats().Ownership.UnverifiedHandles; count > 0 {
+				return fmt.Errorf("a handle has not resumed: %d are unverified on %s", count, p.node.name)
+			}
 			for _, handle := range p.handles {
 				if handle.LossReason() == ownership.NotLost && p.findToken(handle.Key()) != handle.Token() {
 					return fmt.Errorf("a handle has not resumed: %#x of %q on %s", handle.Token(), handle.Key(), p.node.name)

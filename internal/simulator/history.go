@@ -19,6 +19,8 @@ type history struct {
 	cluster    *cluster
 	operations map[string][]*operation
 	detached   map[keyToken]bool
+	// reportedAt has lastIndex at the first event of each token.
+	reportedAt map[keyToken]int64
 	lastID     int64
 	lastIndex  int64
 }
@@ -47,6 +49,7 @@ func (h *history) check() {
 			o.followsAcquire = firstAcquire >= 0 && (o.outcome == outcomeUnknown || operations[firstAcquire].callIndex < o.returnIndex)
 		}
 		h.checkEndedTokens(operations)
+		h.checkReportedTokens(operations)
 		h.checkGenerations(operations)
 		h.checkSubmissionOrder(operations)
 		if !isLinearizable(model, operations) {

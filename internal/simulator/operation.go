@@ -66,9 +66,10 @@ type operation struct {
 	key    string
 	action action
 	// token is that of the handle, or 0 for an operation by key.
-	token      uint64
-	generation uint64
-	condition  ownership.Condition
+	token       uint64
+	generation  uint64
+	condition   ownership.Condition
+	reportsLoss bool
 	// setsValue makes an acquire carry the read and the write of an actionSet.
 	setsValue  bool
 	timeToLive time.Duration
@@ -138,7 +139,7 @@ func (o *operation) buildRequest() ownership.Request {
 	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		request.Action, request.Condition = ownership.Acquire, o.condition
+		request.Action, request.Condition, request.ReportsLoss = ownership.Acquire, o.condition, o.reportsLoss
 		if o.setsValue {
 			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
 		}

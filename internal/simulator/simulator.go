@@ -71,6 +71,7 @@ func runSchedule(c *cluster) {
 	clients.awaitResumes()
 	if c.drawChance(0.15) {
 		clients.awaitExpiries()
+		clients.checkMissingEvents()
 	}
 	clients.verifyEveryRecord()
 	for _, p := range c.listProcesses() {

@@ -47,7 +47,10 @@ type workload struct {
 }
 
 func newWorkload(c *cluster) *workload {
-	w := &workload{cluster: c, history: &history{cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}}}
+	w := &workload{cluster: c, history: &history{
+		cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}, reportedAt: map[keyToken]int64{},
+	}}
+	c.onHolderLoss = w.receiveEvent
 	for index := range drawOne(c.random, 1, 2, 3, 4, 10) {
 		k := &key{
 			name:          fmt.Sprintf("k%d", index),
@@ -132,6 +135,7 @@ func (w *workload) startOperation(p *process, k *key) {
 			o.generation = k.generation + w.random.Uint64N(4)
 		}
 		o.setsValue = k.generation%2 == 0
+		o.reportsLoss = k.generation%3 != 0
 		w.drawCondition(k, o)
 		w.runAcquire(p, k, o)
 		return
