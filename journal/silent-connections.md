@@ -16,4 +16,8 @@ A proxy kept acknowledging one data connection but stopped forwarding one direct
 
 Silence is counted in checks, so a paused process closes nothing when it resumes. A stalled poller makes all of its connections look silent, so a check closes at most eight.
 
+## What failed
+
+A fixed 3 s closed 166 healthy connections in one 20x burst of 48 nodes on 5 cores, where pollers ran seconds late. A silence of 1.5 s that ends by itself now raises the limit to 15 s. Five such runs then closed 3, 13, 1, 2 and 3; back-pressure was improved in between, so not all of that gain is this rule's.
+
 If the new connection is silent too, the peer monitor complains (M8).

@@ -57,6 +57,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps rejoining. Look for pauses, CPU throttling or packet loss."
+      - alert: RoamkvNodeDemoted
+        # A node that is slow only with duties alternates.
+        expr: avg_over_time(roamkv_demoted[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow, flaps or has a bad disk. 'roamkv status' says which."
       - alert: RoamkvRequestsFailing
         expr: rate(roamkv_timeouts_total[5m]) + rate(roamkv_refusals_total[5m]) > 1
         for: 10m

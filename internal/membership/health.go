@@ -80,7 +80,7 @@ func (d *leader) findSymptoms() symptoms {
 	}
 	config, factor := &d.layer.config, time.Duration(slowDelayFactor)
 	usualRoundTrip := computeUpperQuartile(roundTrips)
-	if usualRoundTrip > config.SlowRoundTrip {
+	if usualRoundTrip > config.SlowRoundTrip/2 {
 		d.demotions.overloadedUntil = d.getTableTime() + overloadMemoryLeases*d.getLeaseDuration()
 	}
 	if d.isOverloaded() {

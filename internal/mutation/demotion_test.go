@@ -20,7 +20,7 @@ var demotionMutations = []mutation{
 	},
 	{
 		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
-		forceFalse("membership/health.go", "usualRoundTrip > config.SlowRoundTrip"),
+		forceFalse("membership/health.go", "usualRoundTrip > config.SlowRoundTrip/2"),
 	},
 	{
 		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
