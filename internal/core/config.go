@@ -57,6 +57,7 @@ func (c *Config) validate() error {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	c.Ownership.Logger = c.Logger
 	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
 		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
 			c.MaxDeferredBytes, c.DeferTimeout)

@@ -90,6 +90,9 @@ func newView(announced *announcement, previous *view) *view {
 // HasUninstalledMap reports whether the next TickData has a map to install.
 func (c *Core) HasUninstalledMap() bool { return c.installed.Load().announcement != c.announced.Load() }
 
+// InstallMap installs that map without waiting for the next TickData.
+func (c *Core) InstallMap() { c.installAnnouncedMap() }
+
 // installAnnouncedMap brings the data layers up to membership's newest map and
 // delivers the frames that waited for it. Installing late is safe, because it
 // cannot be told from a delayed message, and it keeps the cost of an
@@ -107,7 +110,7 @@ func (c *Core) installAnnouncedMap() {
 	if previous.self != announced.self {
 		c.config.Logger.Info("incarnation changed", "previous", previous.self, "current", announced.self, "epoch", announced.getEpoch())
 	}
-	next := newView(announced, previous)
+	startedAt, next := c.host.Now().Monotonic, newView(announced, previous)
 	c.installInVoter(next)
 	c.installInOwner(next)
 	// Later frames wait for the mutex until next is published, so they do not
@@ -116,4 +119,7 @@ func (c *Core) installAnnouncedMap() {
 		c.deliver(frame.header, frame.message)
 	}
 	c.installed.Store(next)
+	if previous.clusterMap != nil && len(announced.clusterMap.Members) < len(previous.clusterMap.Members) {
+		c.config.Logger.Info("installed a map with fewer members", "epoch", next.getEpoch(), "duration", c.host.Now().Monotonic-startedAt)
+	}
 }

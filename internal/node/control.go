@@ -59,6 +59,7 @@ func (n *Node) flushControl() {
 	n.transport.FlushLane(wire.ControlLane)
 	if n.core.HasUninstalledMap() {
 		n.markActive()
+		n.dataSignal.Raise()
 	}
 }
 

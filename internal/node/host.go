@@ -83,12 +83,18 @@ func (n *Node) runDataLoop() {
 			tickCount++
 			n.tickData(tickCount)
 		case <-n.dataSignal:
+			n.installMap()
 		case <-n.closed:
 			return
 		}
 		n.Flush()
 		ticker.setInterval(n.getDataTickInterval())
 	}
+}
+
+func (n *Node) installMap() {
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	n.core.InstallMap()
 }
 
 func (n *Node) tickData(tickCount int) {

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"log/slog"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -12,6 +13,8 @@ const maxResultBytes = clustermap.RecordBytesLimit + 128<<10
 
 // Config holds the timeouts and limits of the layer.
 type Config struct {
+	// Logger receives the ends of rebuilds (O8).
+	Logger *slog.Logger
 	// ConfirmReads disables reads without a request. The host sets Request.ConfirmRead (O7).
 	ConfirmReads bool
 
@@ -107,6 +110,7 @@ type DampingConfig struct {
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
+		Logger:         slog.New(slog.DiscardHandler),
 		MaxMemoryBytes: 1 << 30,
 		IdleTimeout:    time.Minute,
 

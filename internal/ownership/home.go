@@ -18,6 +18,8 @@ type home struct {
 	lastRelaySerial uint64
 	auditor         auditor
 	refusalCount    uint64
+	// rebuildStartedAt is when the latest directory was created.
+	rebuildStartedAt time.Duration
 }
 
 func newHome(node *nodeState) *home {

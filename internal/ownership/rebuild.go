@@ -38,11 +38,12 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 			d.unreported[member.Incarnation] = 0
 		}
 	}
-	h.directories[id] = d
+	h.directories[id], h.rebuildStartedAt = d, h.now.Monotonic
 }
 
 func (h *home) handleReport(from clustermap.Incarnation, message *report) {
 	var ack reportAck
+	wasRebuilding := h.isRebuilding()
 	for _, page := range message.Pages {
 		d := h.directories[page.ID.Partition]
 		if d == nil || d.term != page.ID.Term {
@@ -55,6 +56,19 @@ func (h *home) handleReport(from clustermap.Incarnation, message *report) {
 		ack.Pages = append(ack.Pages, page.ID)
 	}
 	h.host.Send(from, &ack)
+	if wasRebuilding && !h.isRebuilding() {
+		h.config.Logger.Info("directories rebuilt", "epoch", h.clusterMap.Epoch, "duration", h.now.Monotonic-h.rebuildStartedAt,
+			"last_reporter", h.clusterMap.FindMember(from).Name)
+	}
+}
+
+func (h *home) isRebuilding() bool {
+	for _, d := range h.directories {
+		if len(d.unreported) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *home) applyReportPage(d *directory, from clustermap.Incarnation, page reportPage) {
