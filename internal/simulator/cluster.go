@@ -153,8 +153,10 @@ func (c *cluster) startNode(n *node) {
 	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
+	config := c.buildConfig(n)
+	config.ExitWatcher = &p.watcher
 	var err error
-	p.core, err = core.New(c.buildConfig(n), p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
+	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
 	if err != nil {
 		c.fail("start %s: %v", n.name, err)
 	}
@@ -178,6 +180,7 @@ func (c *cluster) stopNode(n *node, losesData bool) {
 	c.tracef("%s stops, and keeps %d of %d unsynced mutations", n.name, keptCount, unsyncedCount)
 	n.disk = n.disk.clone(keptCount)
 	p.isDead, n.process = true, nil
+	p.scheduleExitNotice()
 	c.schedule(0, func() {
 		c.collectStats(p)
 		for _, pending := range p.attempts {

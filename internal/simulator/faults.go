@@ -19,6 +19,7 @@ var faults = []fault{
 	{"crash during a write of the membership log", 2, (*injector).crashAtControlWrite},
 	{"power loss of a zone", 2, (*injector).crashZone},
 	{"power loss of all nodes", 1, (*injector).crashAll},
+	{"false exit notice", 2, (*injector).reportFalseExit},
 	{"pause or suspend", 4, (*injector).pause},
 	{"slow membership log", 2, (*injector).stallControl},
 	{"slow processor, link or disk", 4, (*injector).slowDown},

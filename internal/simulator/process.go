@@ -31,6 +31,7 @@ type process struct {
 	disk        *disk
 	connections connections
 	readers     readers
+	watcher     exitWatcher
 
 	isDead bool
 	// paused stops everything, controlStall only membership (as a starved

@@ -1,0 +1,33 @@
+package mutation
+
+// exitMutations remove the parts of M13.
+var exitMutations = []mutation{
+	{
+		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",
+		forceTrue("core/control.go", "!c.isRevoked(self)"),
+	},
+	{
+		"M13 a revoked node keeps renewing", "simulator.TestRevokedNodeRejoinsWithoutNotice",
+		skipStatement("core/exit.go", "c.control.layer.ReportRevocation()"),
+	},
+	{
+		"M13 a notice needs no join token", "membership.TestRaceExitNoticeFromEarlierCreation",
+		forceFalse("membership/exit.go", "c.state.Tokens[notice.Incarnation] != notice.Token"),
+	},
+	{
+		"M13 a notice is not forwarded", "membership.TestExitNoticeNeedsOnlyOneCoordinator",
+		skipStatement("membership/exit.go", "l.sendToCoordinator(&entry, notice)"),
+	},
+	{
+		"M13 the leader's exit starts no election", "membership.TestExitNoticeExpelsWithoutTimeout simulator.TestDeviceResumesSoonAfterExit",
+		skipStatement("membership/exit.go", "c.replaceExitedLeader()"),
+	},
+	{
+		"M13 a heartbeat of the exited leader counts", "membership.TestRaceHeartbeatFollowsExitOfLeader",
+		forceFalse("membership/raft.go", "c.hasLeaderExited(message.GetTerm())"),
+	},
+	{
+		"M13 a notice ends the current term", "membership.TestRaceLateExitNoticeMeetsRestartedLeader",
+		replaceText("membership/exit.go", "if notice.LeaderTerm == c.log.Term &&", "if notice.LeaderTerm = c.log.Term;"),
+	},
+}
