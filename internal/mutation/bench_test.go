@@ -38,8 +38,8 @@ var benchMutations = []struct {
 		history.UnjustifiedRefusal,
 	},
 	{
-		"every write through a handle is fenced",
-		refuseRequests("request.Token != 0", "ErrFenced"),
+		"current handles are fenced",
+		refuseRequests(`request.Token != 0 && request.RequestID != ""`, "ErrFenced"),
 		history.UnjustifiedRefusal,
 	},
 	{
