@@ -75,11 +75,11 @@ func (l *Layer) buildExitNotice() exitNotice {
 	return exitNotice{Incarnation: l.maps.self, Token: l.member.token}
 }
 
-// ReportRevocation replaces a due renewal with an exit notice. Call it before each Tick
+// ReportRevocation precedes a due renewal with an exit notice. Call it before each Tick
 // while the watcher has revoked this member's lease, since its own notice may be lost.
+// The answer to the renewal tells the member of its expulsion.
 func (l *Layer) ReportRevocation() {
-	if now := l.host.Now().Monotonic; now >= l.member.nextRequestAt {
-		l.member.nextRequestAt = now + l.config.retryInterval()
+	if l.host.Now().Monotonic >= l.member.nextRequestAt {
 		l.host.Send(l.discovery.leader.Address, new(l.buildExitNotice()))
 	}
 }
