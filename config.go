@@ -94,6 +94,11 @@ type Config struct {
 	// both of its clocks. It is off by default, because each read then takes a
 	// round trip to the replicas. See journal/confirmed-reads.md.
 	ConfirmReads bool
+
+	// ExitWatcherFile is a file on a memory file system that the node shares with
+	// 'roamkv watch-exit', such as in a sidecar container. That process then replaces
+	// the child of [EnableExitWatcher]. The file is created if missing.
+	ExitWatcherFile string
 }
 
 // Validate reports the mistakes in c that need no disk or network to find.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv"
 )
 
 // The groups of commands in the help text.
@@ -21,6 +23,7 @@ const (
 )
 
 func main() {
+	roamkv.EnableExitWatcher()
 	// The first signal cancels the command's context, and a second ends the process.
 	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
@@ -51,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newInitCommand(),
 		newServeCommand(),
+		newWatchExitCommand(),
 		newBenchCommand(),
 	)
 	addGroup(groupOperate, "Operate a cluster:",

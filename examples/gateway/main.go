@@ -30,6 +30,7 @@ import (
 )
 
 func main() {
+	roamkv.EnableExitWatcher()
 	var (
 		name          = flag.String("name", "a", "unique name of this gateway")
 		directory     = flag.String("dir", "gateway-data", "directory for the credentials and each gateway's data")

@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/resp", "internal/bulk"},
 	{"."},
 	{"internal/node", "internal/simulator"},
-	{"internal/core"},
+	{"internal/core", "internal/exitwatcher"},
 	{"internal/ownership"},
 	{"internal/replication"},
 	{"internal/membership"},

@@ -53,6 +53,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.StringVar(&node.ListenAddress, "listen-address", roamkv.DefaultListenAddress, "`host:port` on which to accept other nodes")
 	flags.StringVar(&node.AdvertiseAddress, "advertise-address", "", "`host:port` that other nodes dial (default: the listen address)")
 	flags.StringSliceVar(&node.Join, "join", nil, "advertised `addresses` of some nodes of the cluster, separated by commas")
+	definePath(&node.ExitWatcherFile, "exit-watcher-file", "file shared with 'roamkv watch-exit' (default: the watcher is a child process)")
 
 	flags.StringVar(&listeners.ClientAddress, "client-address", DefaultClientAddress, "`host:port` of the Redis protocol, or \"\" for none")
 	definePath(&listeners.UnixSocket, "unix-socket", "Unix socket of the Redis protocol")

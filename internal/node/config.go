@@ -26,6 +26,7 @@ type Config struct {
 	IdleRelease                     time.Duration
 	MaxKeyBytes, MaxRecordBytes     int
 	ConfirmReads                    bool
+	ExitWatcherFile                 string
 }
 
 func (c Config) buildCoreConfig(clusterID, address string) core.Config {

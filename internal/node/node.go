@@ -25,6 +25,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/exitwatcher"
 	"github.com/roamkv/roamkv/internal/storage"
 	"github.com/roamkv/roamkv/internal/transport"
 	"github.com/roamkv/roamkv/internal/wakeup"
@@ -42,6 +43,8 @@ type Node struct {
 	transport *transport.Transport
 	directory *storage.Directory
 	replicas  *storage.Log
+	// exitWatcher is nil if the node has none.
+	exitWatcher *exitwatcher.Link
 
 	intake   intake
 	refusals refusalPacer
@@ -140,11 +143,14 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 
 	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
 	n.timeout = coreConfig.Ownership.RequestTimeout
+	if err := n.openExitWatcher(&coreConfig); err != nil {
+		return errors.Join(err, n.transport.Close())
+	}
 	controlLog, storedEntries := n.directory.Control()
 	writer := make(controlLogWriter, 1)
 	n.core, err = core.New(coreConfig, coreHost, n.replicas, writer, storedEntries)
 	if err != nil {
-		return errors.Join(err, n.transport.Close())
+		return errors.Join(err, n.transport.Close(), n.closeExitWatcher())
 	}
 	n.loops.Go(func() { n.runControlLogLoop(writer, controlLog) })
 	return nil
@@ -172,10 +178,10 @@ func (n *Node) Close() error {
 
 func (n *Node) releaseResources() error {
 	n.core.Close()
-	transportErr := n.transport.Close()
+	transportErr, watcherErr := n.transport.Close(), n.closeExitWatcher()
 	n.loops.Wait()
 	substitutesErr := n.substituteTicks.Acquire(context.Background(), maxSubstituteTicks)
-	return errors.Join(transportErr, substitutesErr, n.directory.Close())
+	return errors.Join(transportErr, watcherErr, substitutesErr, n.directory.Close())
 }
 
 // Name returns the node's name.
