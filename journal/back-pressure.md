@@ -43,3 +43,14 @@ Single runs on pinned cores of a busy 32-core guest, so differences under a fift
 - **Why probes.** A sender cannot tell a queued message from a lost one by time. Tracking acknowledgements as TCP does would serve only writes, since
   another node answers a lookup. A ping behind the message serves both, and replaced the extra timeout for large values.
 - **Why third copies are skipped.** No write waits for them, so nothing slowed a weak voter's input, and its own acknowledgements queued behind them.
+
+## What still fed an overload
+
+48 nodes on 5 cores, while other work had the guest at a load average of 100, fell to a quarter of their goodput and did not drain. The profile showed:
+
+| Cause | Share of the CPU | Change |
+|---|---|---|
+| Leases lapsed, and each write then waited for a confirmation (H8): six more messages | 4% in the replies' handler alone | Only while nothing commits |
+| The tick visited 4,096 waiting requests and keys, whatever the node's share of a core | 12% | Deadlines are in an array of their own, and waiting keys are not visited |
+
+On 240 nodes, a backlogged node still sent one packet for each write and voter, because consecutive keys have different voters. Keys now wait in groups by peer.

@@ -3,6 +3,8 @@ package ownership
 import (
 	"fmt"
 	"slices"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
 // This file is the node's back-pressure: rules B1 to B3 of
@@ -24,12 +26,14 @@ var errOverloaded = fmt.Errorf("%w: the node is overloaded", ErrUnavailable)
 // admission has a window for each class of work, so that none starves another.
 type admission struct {
 	// local covers the requests for records that this node owns.
-	local admissionQueue[*origin]
+	local originQueue
 	// acquires covers a takeover from its lookup to its first commit.
-	acquires admissionQueue[*origin]
+	acquires originQueue
 	// forwards covers the other requests for records that are elsewhere.
-	forwards admissionQueue[*origin]
+	forwards originQueue
 	locates  admissionQueue[*task]
+	// congested holds the keys that wait for their homes (B5). Its limit only sizes its groups.
+	congested originQueue
 	// commits covers the loads and writes that have no other slot: those for other
 	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
 	commits admissionQueue[*entry]
@@ -38,6 +42,7 @@ type admission struct {
 func newAdmission(config *Config) (a admission) {
 	a.local.limit, a.commits.limit = config.MaxLocalWrites, config.MaxOtherCommits
 	a.acquires.limit, a.forwards.limit, a.locates.limit = config.MaxLookups, config.MaxLookups, config.MaxLookups
+	a.congested.limit = config.MaxLookups * groupsPerWindow
 	// The lookup takes two, and a load a third.
 	a.acquires.extraRoundTrips, a.forwards.extraRoundTrips = 3, 3
 	return a
@@ -46,11 +51,11 @@ func newAdmission(config *Config) (a admission) {
 // IsBacklogged reports whether requests wait for a slot.
 func (l *Layer) IsBacklogged() bool {
 	a := &l.admission
-	return len(a.local.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting) > 0
+	return len(a.local.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting)+len(a.congested.waiting) > 0
 }
 
 // admitOrigin reports whether o holds a slot of q. If not, o waits in q.
-func (l *Layer) admitOrigin(o *origin, q *admissionQueue[*origin]) bool {
+func (l *Layer) admitOrigin(o *origin, q *originQueue) bool {
 	switch {
 	case o.slot.isHeld() && o.slot.window == &q.window:
 	case o.waitsIn == q:
@@ -60,20 +65,35 @@ func (l *Layer) admitOrigin(o *origin, q *admissionQueue[*origin]) bool {
 		q.hold(&o.slot, l.now.Monotonic)
 	default:
 		o.slot.release()
-		o.waitsIn, q.waiting = q, append(q.waiting, o)
+		q.enqueue(o, l.findFirstPeer(o, q))
 		return false
 	}
 	return true
 }
 
-// admitLookup is admitOrigin for a lookup, which also waits while its home is
-// congested (B5). tickOrigins then tries again.
-func (l *Layer) admitLookup(o *origin, q *admissionQueue[*origin]) bool {
-	if l.host.IsCongested(l.findPartition(o.key).Home) {
-		o.slot.release()
-		return false
+// findFirstPeer returns the home of a lookup, or one voter that stands for all of a write's.
+func (l *Layer) findFirstPeer(o *origin, q *originQueue) (peer clustermap.Incarnation) {
+	partition := l.findPartition(o.key)
+	if q != &l.admission.local {
+		return partition.Home
 	}
-	return l.admitOrigin(o, q)
+	for index := range partition.Voters {
+		peer = max(peer, partition.Voters[index].Incarnation)
+	}
+	return peer
+}
+
+// admitLookup is admitOrigin for a lookup, which also waits while its home is
+// congested (B5).
+func (l *Layer) admitLookup(o *origin, q *originQueue) bool {
+	home, congested := l.findPartition(o.key).Home, &l.admission.congested
+	if o.waitsIn == q || !l.host.IsCongested(home) {
+		return l.admitOrigin(o, q)
+	}
+	if o.slot.release(); o.waitsIn != congested {
+		congested.enqueue(o, home)
+	}
+	return false
 }
 
 // needsLocalSlot reports whether t would run here and may cause a commit of its
@@ -133,10 +153,8 @@ func (l *Layer) admitWaitingWork() {
 	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
 	l.advanceResumes()
 	l.startWaitingHints()
-	for _, q := range [...]*admissionQueue[*origin]{&a.local, &a.acquires, &a.forwards} {
-		q.startWaiting(
-			func(o *origin) bool { return o.waitsIn == q && o.dropCompletedTasks() },
-			func(o *origin) { l.startWaitingOrigin(o, q) })
+	for _, q := range [...]*originQueue{&a.local, &a.acquires, &a.forwards} {
+		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })
 	}
 	a.locates.startWaiting(func(t *task) bool { return !t.isDone() }, l.startLocate)
 }
@@ -161,11 +179,7 @@ func (l *Layer) startWaitingCommit(e *entry) {
 	}
 }
 
-func (l *Layer) startWaitingOrigin(o *origin, q *admissionQueue[*origin]) {
-	if o.waitsIn != q {
-		return
-	}
-	o.waitsIn = nil
+func (l *Layer) startWaitingOrigin(o *origin, q *originQueue) {
 	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool {
 		t.isSkipped = t.isDone() || l.wouldTimeOut(t, &q.window)
 		return t.isSkipped

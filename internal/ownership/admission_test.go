@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -69,6 +70,20 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	require.False(t, short.isDone, "an early refusal would only be retried sooner")
 	c.tick(20 * time.Millisecond)
 	require.ErrorIs(t, short.Err, ErrUnavailable)
+}
+
+func TestWaitingKeysOfOnePeerStartTogether(t *testing.T) {
+	var q originQueue
+	q.limit = 2 * groupsPerWindow
+	for _, key := range []string{"a1", "b1", "a2", "a3", "b2"} {
+		q.enqueue(&origin{key: key}, clustermap.Incarnation(key[0]))
+	}
+
+	var started []string
+	q.startGroups(func(o *origin) { started = append(started, o.key) })
+
+	require.Equal(t, []string{"a1", "a2", "b1", "b2", "a3"}, started)
+	require.Empty(t, q.openGroups)
 }
 
 func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
@@ -264,4 +279,19 @@ func TestNewestGenerationIsServedFirst(t *testing.T) {
 
 	require.ErrorIs(t, older.Err, ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
+}
+
+func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquireKeys(1)
+	c.nodes[nodeB].hasLease = false
+	c.tick(time.Second)
+
+	for range 20 {
+		write := c.submitIncrement("0", 0)
+		c.runFor(100 * time.Millisecond)
+		c.requireSuccess(write)
+	}
+
+	require.EqualValues(t, 1, c.nodes[nodeB].Stats().Confirmations)
 }

@@ -58,22 +58,25 @@ type Layer struct {
 	// lastID numbers lookups and confirmations.
 	lastID uint64
 	stats  Stats
-	// visitBudget grows with each tick until it covers the requests in progress.
-	visitBudget int
 
 	// Origin.
-	tasks      indexedSet[*task]
+	tasks indexedSet[*task]
+	// taskTimers has, for each of tasks, when it next needs a tick.
+	taskTimers []time.Duration
 	lastSerial uint64
 	origins    map[string]*origin
-	originSet  indexedSet[*origin]
-	locates    map[uint64]*task
-	admission  admission
+	// originSet has the origins that need ticks, which leaves out most that wait in a queue.
+	originSet indexedSet[*origin]
+	locates   map[uint64]*task
+	admission admission
 	// batchedEntry sends no write until all of its waiting tasks have run.
 	batchedEntry *entry
 
 	// Handles.
 	unverified  *UnverifiedHandles
 	resumeSweep admissionQueue[*unverifiedHandle]
+	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
+	membershipSeenAt time.Duration
 	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
 	resumedKeys []string
 	eventChecks []eventCheck
@@ -186,6 +189,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 		l.home.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)
+	l.admission.congested.startUnless(func(clustermap.Incarnation) bool { return false }, l.advanceOrigin)
 	l.admitWaitingWork()
 }
 
@@ -195,15 +199,9 @@ func (l *Layer) Tick() {
 		return
 	}
 	l.expireSlots()
-	// Visiting every request costs a tenth of a core at 12,000 of them, just when
-	// the node is overloaded. Their timeouts then fire a few ticks late instead.
-	const maxVisitsPerTick = 4096
-	if l.visitBudget += maxVisitsPerTick; l.visitBudget >= len(l.tasks)+len(l.originSet)+len(l.workSet) {
-		l.visitBudget = 0
-		l.tickTasks()
-		l.tickOrigins()
-		l.tickWork()
-	}
+	l.tickTasks()
+	l.tickOrigins()
+	l.tickWork()
 	l.home.retransmitTransfers()
 	l.sendDueReports()
 	l.home.auditDirectories()

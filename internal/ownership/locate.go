@@ -23,6 +23,7 @@ func (l *Layer) sendLocate(t *task) {
 	attempt.id = l.allocateID()
 	l.locates[attempt.id] = t
 	attempt.timer.schedule(l.now.Monotonic, &l.config)
+	l.taskTimers[t.index] = min(t.deadline, attempt.timer.dueAt)
 	l.sendToHome(&lookup{Key: t.request.Key, Purpose: purposeLocate, ID: attempt.id, Timeout: attempt.timer.interval})
 }
 

@@ -39,7 +39,9 @@ type origin struct {
 
 	slot slot
 	// waitsIn is the queue in which the key waits for a slot, or nil.
-	waitsIn *admissionQueue[*origin]
+	waitsIn *originQueue
+	// isTicked is set while the origin is in Layer.originSet.
+	isTicked bool
 }
 
 // dropCompletedTasks trims the head of the queue, and reports whether a task is left.
@@ -53,12 +55,12 @@ func (o *origin) dropCompletedTasks() bool {
 func (l *Layer) addOrigin(key string) *origin {
 	o := &origin{key: strings.Clone(key)}
 	l.origins[o.key] = o
-	l.originSet.add(o)
 	return o
 }
 
 // advanceOrigin starts what o can do next, and removes o if nothing is left.
 func (l *Layer) advanceOrigin(o *origin) {
+	defer l.updateOriginSet(o)
 	if o.lookupID != 0 {
 		return
 	}
@@ -79,7 +81,6 @@ func (l *Layer) advanceOrigin(o *origin) {
 		o.waitsIn = nil
 		o.slot.release()
 		delete(l.origins, o.key)
-		l.originSet.remove(o)
 	case l.awaitResume(o), l.findPartition(o.key).Home == 0:
 		// Nothing is sent, so a request that times out was certainly not applied.
 		o.slot.release()
@@ -97,6 +98,16 @@ func (l *Layer) advanceOrigin(o *origin) {
 	default:
 		l.startForward(o)
 	}
+}
+
+func (l *Layer) updateOriginSet(o *origin) {
+	needsTicks := o.waitsIn == nil && l.origins[o.key] == o
+	if needsTicks && !o.isTicked {
+		l.originSet.add(o)
+	} else if !needsTicks && o.isTicked {
+		l.originSet.remove(o)
+	}
+	o.isTicked = needsTicks
 }
 
 // runLocalTasks starts the tasks at the head of the queue that need no lookup,
@@ -311,10 +322,10 @@ func (l *Layer) restartLookups(hasRemovals bool) {
 }
 
 func (l *Layer) tickOrigins() {
+	l.admission.congested.startUnless(l.host.IsCongested, l.advanceOrigin)
 	budget := l.config.MaxRetriesPerTick
 	l.originSet.visitAll(func(o *origin) {
 		switch {
-		case o.waitsIn != nil:
 		case o.lookupID == 0:
 			l.advanceOrigin(o)
 		case budget > 0 && l.isLookupOverdue(o):

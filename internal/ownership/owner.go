@@ -304,6 +304,10 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 		return
 	}
 	l.setCommitted(w.entry, w.sent)
+	// The first replies after a pause may be older than an expulsion.
+	if l.isProbablyMember() {
+		l.membershipSeenAt = l.now.Monotonic
+	}
 	l.reportCommit(w)
 	l.deliverEvents(w)
 	for _, j := range w.committing {
@@ -332,6 +336,9 @@ func (l *Layer) OnConfirmed(key string, id uint64) {
 	for _, j := range w.confirming {
 		j.needsConfirmation = false
 		l.finishJob(w.entry, j)
+	}
+	if w.awaitsConfirmation {
+		l.membershipSeenAt = l.now.Monotonic
 	}
 	w.confirming, w.awaitsConfirmation = nil, false
 	if w.sent == nil {

@@ -188,11 +188,20 @@ func (l *Layer) advanceResumes() {
 	}
 }
 
+// isProbablyMember reports whether the last sign of membership is too recent for an expulsion.
+func (l *Layer) isProbablyMember() bool {
+	return l.now.Monotonic-l.membershipSeenAt < l.config.RetryInterval
+}
+
 // holdWriteWithoutLease makes a write wait for a confirmation while the node has no
 // lease, as after a pause. If the node turns out to be expelled, the write has not
 // been sent, and can wait for the next incarnation instead of failing as unknown (H8).
+// Leases also lapse in overload, so writes do not wait while others keep committing.
 func (l *Layer) holdWriteWithoutLease(w *work, t *task) {
-	if t == nil || t.isDone() || w.isLoading || w.awaitsConfirmation || w.turn.holder != 0 || l.host.HasLease(l.now) {
+	if l.host.HasLease(l.now) {
+		l.membershipSeenAt = l.now.Monotonic
+	}
+	if l.isProbablyMember() || t == nil || t.isDone() || w.isLoading || w.awaitsConfirmation || w.turn.holder != 0 {
 		return
 	}
 	if t.request.Action == Release || t.request.Action == Execute && !isReadOnly(t.request.Operations) {

@@ -211,6 +211,7 @@ func TestRaceWriteIsOnOneVoterAtExpulsion(t *testing.T) {
 func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
+	c.now = c.now.Add(700 * time.Millisecond)
 	c.expel(nodeA)
 	write := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
 	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))

@@ -48,6 +48,7 @@ func (l *Layer) addTask(request *Request) *task {
 		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request),
 	}
 	l.tasks.add(request.task)
+	l.taskTimers = append(l.taskTimers, request.task.deadline)
 	return request.task
 }
 
@@ -171,6 +172,9 @@ func (l *Layer) completeTask(t *task, err error) {
 func (l *Layer) removeTask(t *task) *Request {
 	request := t.request
 	t.request, request.task = nil, nil
+	last := len(l.tasks) - 1
+	l.taskTimers[t.index] = l.taskTimers[last]
+	l.taskTimers = l.taskTimers[:last]
 	l.tasks.remove(t)
 	if t.locate != nil {
 		delete(l.locates, t.locate.id)
@@ -210,14 +214,18 @@ func (e *taskError) Error() string { return e.class.Error() + ": " + e.reason }
 
 func (e *taskError) Unwrap() error { return e.class }
 
+// tickTasks reads only the tasks that are due, because most of a backlog is not in the cache.
 func (l *Layer) tickTasks() {
-	l.tasks.visitAll(func(t *task) {
-		switch {
+	for index := len(l.tasks) - 1; index >= 0; index = min(index, len(l.tasks)) - 1 {
+		if l.now.Monotonic < l.taskTimers[index] {
+			continue
+		}
+		switch t := l.tasks[index]; {
 		case l.now.Monotonic >= t.deadline:
 			l.stats.Timeouts++
 			l.failTask(t, "the request timed out")
-		case t.locate != nil && t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
+		case t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
 			l.sendLocate(t)
 		}
-	})
+	}
 }
