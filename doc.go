@@ -55,6 +55,9 @@
 //	<-handle.Lost()
 //	connection.Close()
 //
+// A pause or a network fault does not end a handle: its operations wait, and
+// then continue.
+//
 // # Use a record from anywhere
 //
 // A Node has the same operations by key. They are linearizable on every node,

@@ -69,6 +69,12 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		a.history.cluster.fail("%v completed twice", a.operation)
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
+	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute && request.RequestID == "" &&
+		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
+			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == ownership.NotLost
+		}) {
+		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)
+	}
 	if request.Err != nil {
 		a.finish(result{}, request.Err)
 		return
