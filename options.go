@@ -43,6 +43,7 @@ func mergeOptions(options []Option) (merged Option) {
 type AcquireOption struct {
 	generation           uint64
 	hasToken, hasAttempt bool
+	reportsLoss          bool
 	condition            ownership.Condition
 }
 
@@ -80,6 +81,8 @@ func applyAcquireOptions(request *ownership.Request, options []AcquireOption) er
 			return ownership.ErrZeroToken
 		case option.hasToken:
 			condition.Token = option.condition.Token
+		case option.reportsLoss:
+			request.ReportsLoss = true
 		case option.hasAttempt:
 			condition.ClientID, condition.Attempt, hasAttempt = option.condition.ClientID, option.condition.Attempt, true
 		default:

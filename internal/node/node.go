@@ -41,6 +41,7 @@ type Node struct {
 
 	core      *core.Core
 	transport *transport.Transport
+	losses    *lossQueue
 	directory *storage.Directory
 	replicas  *storage.Log
 	// exitWatcher is nil if the node has none.
@@ -142,6 +143,8 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	n.address = n.transport.Address()
 
 	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
+	n.losses = newLossQueue()
+	coreConfig.Ownership.OnHolderLoss = n.losses.addLoss
 	n.timeout = coreConfig.Ownership.RequestTimeout
 	if err := n.openExitWatcher(&coreConfig); err != nil {
 		return errors.Join(err, n.transport.Close())

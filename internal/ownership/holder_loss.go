@@ -44,8 +44,8 @@ func (e *pendingEvent) Code(c *wire.Codec) {
 // addEvent stores an event in the write that ends token.
 func (l *Layer) addEvent(w *work, token uint64) {
 	events := w.latest.getEvents()
-	kept := events.List[max(0, len(events.List)+1-maxPendingEvents):]
-	events.List = append(kept, pendingEvent{Token: token, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
+	events.List = events.List[max(0, len(events.List)+1-maxPendingEvents):]
+	events.List = append(events.List, pendingEvent{Token: token, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
 	l.deliverAfterCommit(w)
 }
 

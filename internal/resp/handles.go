@@ -14,6 +14,8 @@ var handleCommands = []*command{
 	{name: "roam.release", arity: 3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
 	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
+	{name: "roam.events", arity: 2, flags: isWrite, run: (*connection).runWaitForEvents},
+	{name: "roam.ack", arity: 3, flags: isWrite | hasKey, run: (*connection).runAcknowledge},
 }
 
 // acquisition tracks a handle whose end the client must hear of, or must cause.
@@ -26,7 +28,7 @@ type acquisition struct {
 	isReplied, isLost bool
 }
 
-// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]] [AUTORELEASE] [PUSH] [QUEUE name]
+// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]] [AUTORELEASE] [PUSH] [QUEUE name] [EVENT]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	options, err := parseAcquireOptions(arguments[1:])
 	if err != nil {
@@ -39,7 +41,7 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	pending := c.newCall(respondToAcquire)
 	request := &pending.request
 	request.Action, request.Key = ownership.Acquire, strings.Clone(arguments[0])
-	request.Generation, request.Condition = options.generation, options.condition
+	request.Generation, request.Condition, request.ReportsLoss = options.generation, options.condition, options.reportsLoss
 	pending.size = len(request.Key)
 	if tracked != (acquisition{}) {
 		pending.acquisition = new(tracked)
@@ -51,9 +53,10 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 }
 
 type acquireOptions struct {
-	generation uint64
-	condition  ownership.Condition
-	tracked    acquisition
+	reportsLoss bool
+	generation  uint64
+	condition   ownership.Condition
+	tracked     acquisition
 }
 
 func parseAcquireOptions(arguments []string) (options acquireOptions, err error) {
@@ -74,6 +77,8 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 			options.tracked.queueName, err = parseQueueName(rest[0])
 		case option == "AUTORELEASE":
 			options.tracked.isAutoReleased = true
+		case option == "EVENT":
+			options.reportsLoss = true
 		case option == "PUSH":
 			options.tracked.isPushed = true
 		default:

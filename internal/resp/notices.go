@@ -169,17 +169,13 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 	if err != nil {
 		return err
 	}
-	milliseconds, err := parseInteger(arguments[1])
-	if err != nil || milliseconds < 0 {
-		return newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(arguments[1]))
+	timeout, err := parseWaitTimeout(arguments[1])
+	if err != nil {
+		return err
 	}
 	withReasons := len(arguments) == 3 && strings.EqualFold(arguments[2], "WITHREASONS")
 	if len(arguments) > 2 && !withReasons {
 		return errSyntax
-	}
-	timeout := maxNoticeWait
-	if milliseconds > 0 && milliseconds < timeout.Milliseconds() {
-		timeout = time.Duration(milliseconds) * time.Millisecond
 	}
 	// The reader goes on, so that a client that disconnects takes no notices.
 	c.runInBackground(func() (func(*replyWriter), error) {
@@ -200,4 +196,15 @@ func writeNotices(w *replyWriter, notices []notice, withReasons bool) {
 		}
 		w.writeBulkArray(fields...)
 	}
+}
+
+func parseWaitTimeout(argument string) (time.Duration, error) {
+	milliseconds, err := parseInteger(argument)
+	if err != nil || milliseconds < 0 {
+		return 0, newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(argument))
+	}
+	if milliseconds == 0 || milliseconds > maxNoticeWait.Milliseconds() {
+		return maxNoticeWait, nil
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
 }
