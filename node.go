@@ -51,6 +51,9 @@ func Start(config Config) (*Node, error) {
 		asynclog.FlushLogger(resolved.Logger)
 		return nil, err
 	}
+	if config.Zone == "" {
+		internal.MarkZoneUnset()
+	}
 	return &Node{reference: node.NewReference(internal), internal: internal, logger: resolved.Logger, updates: newKeyQueue()}, nil
 }
 
@@ -60,9 +63,10 @@ func Start(config Config) (*Node, error) {
 // cluster have called [CreateCluster].
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
 
-// IsReady reports whether the node is a member and can serve, and whether the
-// records that it stored before a restart have two current copies. It suits a
-// readiness probe. It is false until an awaited backup is restored, which
+// IsReady suits a readiness probe. It reports whether the node is a member that
+// reaches the leader or most members, whether at least half of the partitions can be
+// written, and whether the records that it stored before a restart have two current
+// copies. It is false until an awaited backup is restored, which
 // [Node.WaitUntilReady] does not wait for, since the restore needs this node.
 func (n *Node) IsReady() bool { return n.internal.IsReadyForClients() }
 

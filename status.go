@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/membership"
-	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 // Status is one node's view of itself and its cluster.
@@ -50,7 +50,8 @@ type Member struct {
 
 // Status returns the node's view, without contacting any other node.
 func (n *Node) Status() Status {
-	internal, owned := n.internal.Status(), n.internal.Stats().Ownership
+	internal, stats, view := n.internal.Status(), n.internal.ReadStats(), n.internal.GetClusterView()
+	owned, current, health := &stats.Ownership, view.Map, &view.Health
 	status := Status{
 		Name:              n.internal.Name(),
 		Address:           n.internal.Address(),
@@ -60,9 +61,8 @@ func (n *Node) Status() Status {
 		Handles:           owned.Handles,
 		UnverifiedHandles: owned.UnverifiedHandles,
 		Leader:            internal.Leader,
-		Warnings:          n.internal.ListWarnings(),
+		Warnings:          node.FormatProblems(slices.Concat(n.internal.ListOwnProblems(), stats.ListProblems(), n.internal.ListClusterProblems(view))),
 	}
-	current := n.internal.Map()
 	if current == nil {
 		return status
 	}
@@ -73,14 +73,8 @@ func (n *Node) Status() Status {
 		})
 		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})
 	}
-	health := placement.Diagnose(current)
 	status.Settled = health.IsSettled
 	status.DegradedPartitions, status.UnavailablePartitions = health.DegradedPartitions, health.UnavailablePartitions
-	status.Warnings = append(status.Warnings, health.Warnings...)
-	status.Warnings = append(status.Warnings, n.internal.ListTimeWarnings()...)
-	for _, waiting := range health.Waiting {
-		status.Warnings = append(status.Warnings, waiting.Advice)
-	}
 	return status
 }
 

@@ -34,9 +34,12 @@ type Config struct {
 	// HTTPAddress is the host:port of the HTTP interface, or empty for none.
 	HTTPAddress string
 
-	// Password permits everything, and ReadOnlyPassword only reads. If both
-	// are empty, TCP ports require the random password in [Server.PasswordFile].
+	// Password permits everything, and ReadOnlyPassword only reads. Without any
+	// password, TCP ports require the random one in [Server.PasswordFile].
 	Password, ReadOnlyPassword string
+	// PasswordFile and ReadOnlyPasswordFile each hold a further password of that role,
+	// or two lines while one replaces the other. They are reloaded when they change.
+	PasswordFile, ReadOnlyPasswordFile string
 	// NoPassword instead lets every user and program of this host read and
 	// write all records. It is valid only on loopback addresses, and meant for
 	// development. See journal/default-password.md.
@@ -69,19 +72,23 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Validate checks c and loads its certificate, without listening.
+// Validate checks c and loads its passwords and its certificate, without listening.
 func (c Config) Validate() error {
+	policy, err := c.loadPolicy()
+	if err != nil {
+		return err
+	}
 	var problems []error
-	if c.NoPassword && c.buildPolicy().RequiresPassword() {
+	if c.NoPassword && c.hasPassword() {
 		problems = append(problems, errors.New("config: NoPassword: it cannot be combined with a password"))
 	}
 	if c.hasClientListener() {
-		if err := c.buildClientConfig().Validate(); err != nil {
+		if err := c.buildClientConfig(policy).Validate(); err != nil {
 			problems = append(problems, fmt.Errorf("config: ClientAddress: %w", err))
 		}
 	}
 	if c.HTTPAddress != "" {
-		if err := c.buildPolicy().Validate(c.HTTPAddress); err != nil {
+		if err := policy.Validate(c.HTTPAddress); err != nil {
 			problems = append(problems, fmt.Errorf("config: HTTPAddress: %w", err))
 		}
 	}
@@ -89,22 +96,36 @@ func (c Config) Validate() error {
 }
 
 // LogValue implements [slog.LogValuer], and keeps the passwords out of logs.
-func (c Config) LogValue() slog.Value { return c.buildPolicy().LogValue() }
+func (c Config) LogValue() slog.Value {
+	return slog.GroupValue(slog.Bool("password", c.hasPassword()), slog.Bool("tls", c.CertificateFile != ""))
+}
+
+func (c Config) hasPassword() bool {
+	return cmp.Or(c.Password, c.ReadOnlyPassword, c.PasswordFile, c.ReadOnlyPasswordFile) != ""
+}
 
 func (c Config) hasClientListener() bool { return c.ClientAddress != "" || c.UnixSocket != "" }
 
 // needsGeneratedPassword is false for a Unix socket alone, which only its owner can open.
 func (c Config) needsGeneratedPassword() bool {
-	return !c.NoPassword && !c.buildPolicy().RequiresPassword() && (c.ClientAddress != "" || c.HTTPAddress != "")
+	return !c.NoPassword && !c.hasPassword() && (c.ClientAddress != "" || c.HTTPAddress != "")
 }
 
-func (c Config) buildPolicy() access.Policy {
-	return access.Policy{Password: c.Password, ReadOnlyPassword: c.ReadOnlyPassword, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}
+func (c Config) loadPolicy() (policy access.Policy, err error) {
+	policy = access.Policy{Password: c.Password, ReadOnlyPassword: c.ReadOnlyPassword, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}
+	logger := cmp.Or(c.Logger, slog.Default())
+	if policy.PasswordFile, err = access.LoadPasswordFile(c.PasswordFile, logger); err != nil {
+		return policy, fmt.Errorf("config: PasswordFile: %w", err)
+	}
+	if policy.ReadOnlyPasswordFile, err = access.LoadPasswordFile(c.ReadOnlyPasswordFile, logger); err != nil {
+		return policy, fmt.Errorf("config: ReadOnlyPasswordFile: %w", err)
+	}
+	return policy, nil
 }
 
-func (c Config) buildClientConfig() resp.Config {
+func (c Config) buildClientConfig(policy access.Policy) resp.Config {
 	return resp.Config{
-		Address: c.ClientAddress, UnixSocket: c.UnixSocket, Access: c.buildPolicy(),
+		Address: c.ClientAddress, UnixSocket: c.UnixSocket, Access: policy,
 		MaxConnections: c.MaxConnections, MaxRequestBytes: c.MaxRequestBytes, MaxOutputBytes: c.MaxOutputBytes,
 		MaxMemoryBytes: c.MaxClientMemoryBytes, Version: c.Version, Logger: c.Logger,
 	}
@@ -128,17 +149,22 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	s := &Server{logger: config.Logger}
 	if config.needsGeneratedPassword() {
 		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
-		if config.Password, err = access.LoadOrGeneratePassword(s.passwordFile); err != nil {
+		config.PasswordFile = s.passwordFile
+		if _, err := access.LoadOrGeneratePassword(s.passwordFile); err != nil {
 			return nil, err
 		}
 		config.Logger.Info("clients need the generated password", "file", s.passwordFile)
 	}
+	policy, err := config.loadPolicy()
+	if err != nil {
+		return nil, err
+	}
 	adminConfig := admin.Config{
-		Address: config.HTTPAddress, Access: config.buildPolicy(), EnablePprof: config.EnablePprof,
+		Address: config.HTTPAddress, Access: policy, EnablePprof: config.EnablePprof,
 		Version: config.Version, Drain: config.Drain, Logger: config.Logger,
 	}
 	if config.hasClientListener() {
-		if s.client, err = resp.Listen(config.buildClientConfig(), node.From(embedded)); err != nil {
+		if s.client, err = resp.Listen(config.buildClientConfig(policy), node.From(embedded)); err != nil {
 			return nil, fmt.Errorf("listen for Redis clients: %w", err)
 		}
 		adminConfig.GetClientStats = s.client.Stats
@@ -148,6 +174,8 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 			return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), s.Close())
 		}
 	}
+	internal := node.From(embedded)
+	internal.SetServerReporter(func() node.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
 	return s, nil
 }
 

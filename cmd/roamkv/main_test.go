@@ -10,8 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
@@ -92,8 +91,10 @@ func TestRecordCommands(t *testing.T) {
 
 func TestStatusSaysWhichNodePartitionsWaitFor(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, printStatus(&output, admin.Status{Health: placement.Health{
-		Waiting: []placement.Waiting{{Node: "edge-7", Partitions: []clustermap.PartitionID{4, 9}, Advice: "start the node"}},
+	require.NoError(t, printStatus(&output, &admin.Overview{Status: admin.Status{
+		Nodes:    []admin.Member{{Name: "edge-1"}},
+		Problems: []node.Problem{{IsCritical: true, Cause: "2 partitions wait for edge-7", Repair: "start the node"}},
 	}}))
-	require.Contains(t, output.String(), "Waiting: 2 partitions, such as 4, wait for edge-7: start the node\n")
+	require.Regexp(t, `edge-1 .* no answer`, output.String())
+	require.Contains(t, output.String(), "Problem: 2 partitions wait for edge-7\n  What to do: start the node\n")
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -96,10 +97,9 @@ func (p Policy) validateForOtherHosts() error {
 	if !p.RequiresPassword() || !p.UsesTLS() {
 		return ErrInsecure
 	}
-	for _, password := range []string{p.Password, p.ReadOnlyPassword} {
-		if password != "" && len(password) < minPasswordBytes {
-			return ErrShortPassword
-		}
+	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
+	if findMinLength(slices.Concat(readWrite, readOnly)) < minPasswordBytes {
+		return ErrShortPassword
 	}
 	return nil
 }

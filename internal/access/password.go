@@ -14,24 +14,39 @@ import (
 	"github.com/roamkv/roamkv/internal/textfile"
 )
 
-// ReadPassword returns the one line of a file that is not blank, or "" if path is empty.
+// ReadPassword returns the first password of a file, which clients send, or "" if path is empty.
 func ReadPassword(path string) (string, error) {
+	passwords, err := readPasswords(path)
+	if len(passwords) == 0 {
+		return "", err
+	}
+	return passwords[0], nil
+}
+
+// maxPasswordCount allows an old and a new password to overlap. A longer file is
+// more likely the wrong file, whose lines may be easy to guess.
+const maxPasswordCount = 2
+
+// readPasswords returns the lines of a file that are not blank, or nil if path is empty.
+func readPasswords(path string) ([]string, error) {
 	if path == "" {
-		return "", nil
+		return nil, nil
 	}
 	content, err := textfile.Read(path)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	lines := strings.FieldsFunc(string(content), func(character rune) bool { return character == '\r' || character == '\n' })
 	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
 	switch {
-	case len(lines) != 1:
-		return "", fmt.Errorf("password file %s must hold exactly one line that is not blank, but has %d", path, len(lines))
-	case lines[0] != strings.TrimSpace(lines[0]):
-		return "", fmt.Errorf("the password in %s starts or ends with white space; remove it", path)
+	case len(lines) == 0 || len(lines) > maxPasswordCount:
+		return nil, fmt.Errorf("password file %s must hold one or two lines that are not blank, but has %d", path, len(lines))
+	case slices.ContainsFunc(lines, func(line string) bool { return line != strings.TrimSpace(line) }):
+		return nil, fmt.Errorf("a password in %s starts or ends with white space; remove it", path)
+	case len(lines) > 1 && slices.ContainsFunc(lines, func(line string) bool { return line[0] == '#' }):
+		return nil, fmt.Errorf("a line of %s starts with #, but password files have no comments; remove it", path)
 	}
-	return lines[0], nil
+	return lines, nil
 }
 
 // LoadOrGeneratePassword returns the password in the file at path. If the file is

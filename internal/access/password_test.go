@@ -36,8 +36,9 @@ func TestEditedPasswordFileIsRead(t *testing.T) {
 
 func TestAmbiguousPasswordFileIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
-		" \n":                        "exactly one line that is not blank, but has 0", //nolint:gocritic // The white space is the input under test.
-		filePassword + "\nanother\n": "exactly one line that is not blank, but has 2",
+		" \n":                        "one or two lines that are not blank, but has 0", //nolint:gocritic // The white space is the input under test.
+		filePassword + "\n2\n3":      "one or two lines that are not blank, but has 3",
+		"# comment\n" + filePassword: "no comments",
 		filePassword + " \n":         "starts or ends with white space",
 	} {
 		for _, readPassword := range passwordReaders {

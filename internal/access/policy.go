@@ -3,10 +3,13 @@
 package access
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"log/slog"
+	"slices"
+	"time"
 )
 
 // Role is what an authenticated client may do. A higher role includes the lower.
@@ -26,13 +29,17 @@ type Policy struct {
 	Password string
 	// ReadOnlyPassword grants RoleReadOnly.
 	ReadOnlyPassword string
+	// PasswordFile and ReadOnlyPasswordFile, if not nil, have further passwords of each role.
+	PasswordFile, ReadOnlyPasswordFile *PasswordFile
 	// CertificateFile and KeyFile are the server's PEM files. They turn on TLS,
 	// and are reloaded when they change.
 	CertificateFile, KeyFile string
 }
 
 // RequiresPassword reports whether a client must authenticate.
-func (p Policy) RequiresPassword() bool { return p.Password != "" || p.ReadOnlyPassword != "" }
+func (p Policy) RequiresPassword() bool {
+	return p.Password != "" || p.ReadOnlyPassword != "" || p.PasswordFile != nil || p.ReadOnlyPasswordFile != nil
+}
 
 // UsesTLS reports whether TCP listeners use TLS.
 func (p Policy) UsesTLS() bool { return p.CertificateFile != "" }
@@ -40,20 +47,57 @@ func (p Policy) UsesTLS() bool { return p.CertificateFile != "" }
 // Authenticate returns the role that password grants, in constant time. The
 // empty password gives the role of a client that has not authenticated.
 func (p Policy) Authenticate(password string) Role {
-	isReadWrite, isReadOnly := matchPassword(p.Password, password), matchPassword(p.ReadOnlyPassword, password)
 	switch {
-	case isReadWrite || !p.RequiresPassword():
+	case !p.RequiresPassword():
 		return RoleReadWrite
-	case isReadOnly:
+	case password == "":
+		return RoleNone
+	}
+	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
+	switch isReadWrite, isReadOnly := matchPassword(readWrite, password), matchPassword(readOnly, password); {
+	case isReadOnly: // a reload can put one password in both lists
 		return RoleReadOnly
+	case isReadWrite:
+		return RoleReadWrite
 	}
 	return RoleNone
 }
 
+func (p Policy) listPasswords() (readWrite, readOnly []string, reloadErr error) {
+	listRole := func(fixed string, file *PasswordFile) []string {
+		passwords, err := file.listPasswords()
+		if reloadErr = cmp.Or(reloadErr, err); fixed != "" {
+			return append([]string{fixed}, passwords...)
+		}
+		return passwords
+	}
+	readWrite, readOnly = listRole(p.Password, p.PasswordFile), listRole(p.ReadOnlyPassword, p.ReadOnlyPasswordFile)
+	return readWrite, readOnly, reloadErr
+}
+
 // matchPassword compares digests, so that not even the length leaks.
-func matchPassword(expected, actual string) bool {
-	expectedDigest, actualDigest := sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(actual))
-	return subtle.ConstantTimeCompare(expectedDigest[:], actualDigest[:]) == 1 && expected != ""
+func matchPassword(accepted []string, actual string) bool {
+	matchCount, actualDigest := 0, sha256.Sum256([]byte(actual))
+	for _, expected := range accepted {
+		expectedDigest := sha256.Sum256([]byte(expected))
+		matchCount += subtle.ConstantTimeCompare(expectedDigest[:], actualDigest[:])
+	}
+	return matchCount > 0
+}
+
+// InspectFiles returns the number of accepted passwords, the expiry of the certificate
+// if there is one, and why a file cannot be reloaded.
+func (p Policy) InspectFiles() (passwordCount int, expiresAt time.Time, err error) {
+	readWrite, readOnly, err := p.listPasswords()
+	if p.UsesTLS() {
+		source := certificateSource{certificateFile: p.CertificateFile, keyFile: p.KeyFile}
+		if _, reloadErr := source.reload(); reloadErr != nil {
+			err = reloadErr
+		} else {
+			expiresAt = source.current.Leaf.NotAfter
+		}
+	}
+	return len(readWrite) + len(readOnly), expiresAt, err
 }
 
 // LogValue implements slog.LogValuer, and keeps the passwords out of logs.
@@ -65,7 +109,8 @@ func (p Policy) validateSettings() error {
 	if (p.CertificateFile == "") != (p.KeyFile == "") {
 		return errors.New("TLS requires both a certificate file and a key file")
 	}
-	if p.Password != "" && p.Password == p.ReadOnlyPassword {
+	readWrite, readOnly, _ := p.listPasswords() // the previous passwords stay in use
+	if slices.ContainsFunc(readWrite, func(password string) bool { return slices.Contains(readOnly, password) }) {
 		return errors.New("the password and the read-only password must differ")
 	}
 	return nil

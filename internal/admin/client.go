@@ -69,6 +69,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return callEndpoint[Status](ctx, c, http.MethodGet, "/v1/status", nil, "")
 }
 
+// GetOverview returns the status with a report from every node.
+func (c *Client) GetOverview(ctx context.Context) (Overview, error) {
+	return callEndpoint[Overview](ctx, c, http.MethodGet, "/v1/overview", nil, "")
+}
+
 // CheckSafeToStop checks the named nodes or, if there are none, the one that answers.
 func (c *Client) CheckSafeToStop(ctx context.Context, names []string) (Safety, error) {
 	return callEndpoint[Safety](ctx, c, http.MethodGet, "/v1/safe-to-stop", url.Values{"node": names}, "")

@@ -31,11 +31,13 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	sink, stats := metricSink(metrics), c.server.node.Stats()
+	sink, stats := metricSink(metrics), c.server.node.ReadStats()
 	sink.addCluster(c.server.buildStatus(stats), stats)
-	sink.addOwnership(stats)
-	sink.addReplication(stats)
-	sink.addTransport(stats)
+	if !stats.IsMissing {
+		sink.addOwnership(stats)
+		sink.addReplication(stats)
+		sink.addTransport(stats)
+	}
 	if getStats := c.server.config.GetClientStats; getStats != nil {
 		sink.addClients(getStats())
 	}
@@ -69,7 +71,7 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addCounter("log_dropped_records", asynclog.GetDroppedCount(), "Log records that the process lost, because their destination was blocked or failed.")
 	m.addFlag("lease_valid", stats.HasLease, "Whether the node has a lease.")
 	m.addFlag("leader", status.Leader == status.Self.Name, "Whether the node leads the coordinators.")
-	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether no copy or coordinator is missing or moving.")
+	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether the cluster's state is healthy.")
 	m.addClocks(status.Clocks)
 	m.addGauge("members", len(status.Nodes), "Members of the cluster.")
 	demoted := slices.DeleteFunc(slices.Clone(status.Nodes), func(member Member) bool { return len(member.Demotion) == 0 })
@@ -80,6 +82,9 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addGauge("partitions_unavailable", status.Health.UnavailablePartitions, "Partitions without a write quorum.")
 	m.addGauge("partitions_degraded", status.Health.DegradedPartitions, "Partitions that lack a copy.")
 	m.addGauge("partitions_reconfiguring", status.Health.ReconfiguringPartitions, "Partitions that are changing their voters.")
+	if stats.IsMissing {
+		return
+	}
 	m.addGauge("unreachable_peers", stats.UnreachablePeers, "Members that do not answer this node.")
 	m.addCounter("joins", stats.Membership.Joins, "Incarnations of this process; more than one means that it was expelled.")
 	m.addCounter("expulsions", stats.Membership.Expulsions, "Expulsions of any member that this node saw.")

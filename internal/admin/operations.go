@@ -11,6 +11,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -35,8 +36,8 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 		names = []string{s.node.Name()}
 	}
 	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
-	if current := s.node.Map(); current != nil && s.node.Stats().HasLease {
-		err = errors.Join(placement.CheckSafeToStop(current, names), checkCoordinatorQuorum(current, s.node.Status().Coordinators, names))
+	if view := s.node.GetClusterView(); view.Map != nil && s.node.HasLease() {
+		err = errors.Join(placement.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -44,8 +45,8 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	return Safety{Nodes: names, IsSafe: true}, nil
 }
 
-func checkCoordinatorQuorum(current *clustermap.Map, coordinators []membership.Coordinator, stopping []string) error {
-	live, absent := splitCoordinators(current, coordinators)
+func checkCoordinatorQuorum(view *node.ClusterView, coordinators []membership.Coordinator, stopping []string) error {
+	live, absent := view.SplitCoordinators(coordinators)
 	totalCount := len(live) + len(absent)
 	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })
 	if len(remaining) < clustermap.WriteQuorumSize(totalCount) {
@@ -88,7 +89,21 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
 	ctx, cancel := context.WithTimeout(request.Context(), removalTimeout)
 	defer cancel()
-	return Action{name}, s.node.RemoveNode(ctx, name, isDiskLost)
+	if err := s.node.RemoveNode(ctx, name, isDiskLost); err != nil {
+		return nil, err
+	}
+	s.forgetNode(name)
+	if current := s.node.Map(); current != nil {
+		queryMembers[Action](s.node, removalTopic, name, listMembers(current, nil)...)
+	}
+	return Action{name}, nil
+}
+
+// forgetNode ends the absence of a removed node, which the map does not record.
+func (s *Server) forgetNode(name string) any {
+	s.history.observeNode(s.node)
+	s.history.forgetAbsence(name)
+	return Action{name}
 }
 
 // isKnownNode keeps a mistyped name from looking like a successful removal.
@@ -103,5 +118,6 @@ func (s *Server) isKnownNode(name string) bool {
 		slices.ContainsFunc(status.Expulsions, func(e membership.Expulsion) bool { return e.Name == name }) ||
 		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
 			return slices.ContainsFunc(partition.Voters, hasName) || slices.ContainsFunc(partition.Next, hasName)
-		})
+		}) ||
+		new(s.buildOverview().Status).isAbsent(name)
 }

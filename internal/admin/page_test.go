@@ -2,6 +2,9 @@ package admin_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"html"
@@ -12,24 +15,22 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/server"
 )
 
 const markupText = `<img src=x onerror=alert(1)>`
 
 // renderPage returns the DOM that Chromium has after a few polls. The browser
 // must not have logged an error, such as a violation of the content security policy.
-func renderPage(t *testing.T, pageURL string) string {
+func renderPage(t *testing.T, pageURL string, flags ...string) string {
 	t.Helper()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") != "true" {
@@ -47,7 +48,7 @@ func renderPage(t *testing.T, pageURL string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	var browserLog strings.Builder
-	command := exec.CommandContext(ctx, chromium, arguments...)
+	command := exec.CommandContext(ctx, chromium, append(flags, arguments...)...)
 	command.Stderr = &browserLog
 	document, err := command.Output()
 	require.NoError(t, err, browserLog.String())
@@ -76,54 +77,53 @@ func requireTexts(t *testing.T, document string, expected ...string) {
 	require.NotContains(t, document, "undefined")
 }
 
-func TestPageShowsRunningCluster(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
-	server := startServer(t, cluster, admin.Config{Access: access.Policy{ReadOnlyPassword: "read"}})
-	var readers sync.WaitGroup
-	t.Cleanup(readers.Wait)
+func TestPageShowsClusterBehindTLSAndPassword(t *testing.T) {
+	c := startServedCluster(t, testcluster.Options{})
+	certificateFile, keyFile := writeCertificate(t)
+	for index := range c.Len() {
+		c.serveNode(index, server.Config{ReadOnlyPassword: "read", CertificateFile: certificateFile, KeyFile: keyFile})
+	}
 	for _, key := range []string{markupText, "\xff"} {
-		handle, err := cluster.Node(0).Acquire(t.Context(), key)
+		handle, err := c.Node(1).Acquire(t.Context(), key)
 		require.NoError(t, err)
 		require.NoError(t, handle.Set(t.Context(), "secret-value"))
-		// A key is hot only while it is in use.
-		readers.Go(func() {
-			for ticks := time.Tick(time.Millisecond); t.Context().Err() == nil; <-ticks {
-				_, _ = handle.Get(t.Context()) // the assertions below detect a failure
-			}
-		})
+		repeatCall(t, time.Millisecond, func() { _, _ = handle.Get(t.Context()) })
 	}
-	document := renderPage(t, "http://user:read@"+server.Address()+"/")
-	requireTexts(t, document, ">healthy<", "node-0", "node-1", "node-2", html.EscapeString(markupText), "base64:/w==")
+	_, err := newClient(t, admin.ClientConfig{Address: c.addresses[0], AuthorityFile: certificateFile}).GetOverview(t.Context())
+	requireCode(t, admin.CodeUnauthorized, err)
+
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	require.NoError(t, err)
+	publicKeyDigest := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
+	trustFlag := "--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(publicKeyDigest[:])
+	document := renderPage(t, "https://user:read@"+c.addresses[0]+"/#key="+url.QueryEscape(markupText), trustFlag)
+	requireTexts(t, document, ">healthy<", `href="https://`+c.addresses[2]+`/"`, "v1.0.2", "base64:/w==",
+		"<code>"+html.EscapeString(markupText)+"</code></td><td>node-1</td>")
 	require.NotContains(t, document, "secret-value")
 }
 
-func TestPageShowsFleetWithWaitingPartitions(t *testing.T) {
-	overview := admin.Overview{HotKeys: []admin.HotKey{}, Status: admin.Status{State: admin.StateUnavailable, Departures: []admin.Departure{}}}
-	for index := range 240 {
-		overview.Status.Nodes = append(overview.Status.Nodes, admin.Member{Name: fmt.Sprint("edge-", index), Zone: fmt.Sprint("zone-", index/80)})
-	}
-	overview.Status.Health = placement.Health{DegradedPartitions: 7, UnavailablePartitions: 3, Waiting: []placement.Waiting{
-		{Node: markupText, Partitions: []clustermap.PartitionID{1, 2}, Advice: "start the node"},
-		{Node: "edge-x", Partitions: []clustermap.PartitionID{2, 3}, Advice: "start the node"},
+func TestPageShowsFleetInOutage(t *testing.T) {
+	overview := admin.Overview{Status: admin.Status{
+		State: admin.StateUnavailable, Departures: []admin.Departure{},
+		Problems: []node.Problem{{IsCritical: true, Cause: "3 partitions wait for " + markupText, Repair: "run 'roamkv remove edge-x'"}},
+		Absent:   []admin.Absence{{Departure: admin.Departure{Name: "edge-x"}, Contact: "connection refused"}},
 	}}
-	activity := &overview.Activity
-	activity.Time, activity.LatencyBounds = time.Now(), []float64{0.002, 0.004}
-	activity.ExecuteLatency, activity.AcquireLatency = make([]uint64, 3), make([]uint64, 3)
-	overview.Recoveries = []admin.Recovery{{StartedAt: activity.Time, EndedAt: activity.Time.Add(1500 * time.Millisecond), Nodes: []string{"edge-7"}}}
+	report := new(admin.MemberReport)
+	report.IsReady, report.CopyingPartitions, report.Certificate.TrustedAuthorities = true, 12, []string{"old", "new"}
+	for index := range 240 {
+		overview.Status.Nodes = append(overview.Status.Nodes, admin.Member{Name: fmt.Sprint("edge-", index), Zone: fmt.Sprint("zone-", index/80), Report: report})
+	}
+	overview.Status.Nodes[200].Report = nil
+	overview.Time, overview.HotKeys = time.Now(), []admin.HotKey{}
+	overview.Totals.OperationsPerSecond, overview.Totals.Latency.P50Seconds = 2100, 0.003
+	overview.Recoveries = []admin.Recovery{{StartedAt: overview.Time, OutageSeconds: 60.2, DurationSeconds: 104, Nodes: []string{"edge-7"}}}
 
-	// The page sends one poll at a time.
-	overviews := make(chan *admin.Overview, 1)
-	overviews <- &overview
 	document := renderWithOverview(t, func(writer http.ResponseWriter, _ *http.Request) {
-		next := <-overviews
-		defer func() { overviews <- next }()
-		next.Activity.Time = next.Activity.Time.Add(2 * time.Second)
-		next.Activity.Operations += 4200
-		next.Activity.ExecuteLatency[1] += 100
-		_ = json.NewEncoder(writer).Encode(next) // the assertions below detect a failure
+		_ = json.NewEncoder(writer).Encode(overview) // the assertions below detect a failure
 	})
-	requireTexts(t, document, "edge-239", "80 nodes", "3 partitions wait for "+html.EscapeString(markupText)+", edge-x.",
-		"What to do: start the node.", "4 partitions lack a copy", "<b>2.1K</b> all", "<b>3 ms</b> p50", "<td>1.5 s</td>")
+	requireTexts(t, document, "edge-239", "3 partitions wait for "+html.EscapeString(markupText), ">roamkv remove edge-x</code>", "connection refused",
+		"<td>12 partitions</td>", "<b>2.1K</b> all", "<b>3 ms</b> p50", "<td>60 s</td><td>104 s so far</td>")
+	require.Less(t, strings.Index(document, ">edge-200<"), strings.Index(document, ">edge-0<"), "a node that does not answer is listed first")
 }
 
 func TestPageReportsFailedPoll(t *testing.T) {

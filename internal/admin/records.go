@@ -10,13 +10,14 @@ import (
 	"unicode/utf8"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 const (
 	// MaxValueBytes limits the body of a request. The node's record limit applies too.
 	MaxValueBytes = 4 << 20
 	// DefaultHotKeyCount is the default length of the list of hot keys.
-	DefaultHotKeyCount = 10
+	DefaultHotKeyCount = node.ReportedHotKeyCount
 	maxHotKeyCount     = 1000
 )
 
@@ -70,9 +71,10 @@ type Location struct {
 	Replicas  []string `json:"replicas"`
 }
 
-// HotKey is a record that the answering node owns, and its recent traffic.
+// HotKey is a record and its traffic over one node.LoadInterval.
 type HotKey struct {
 	Key                 Text    `json:"key"`
+	Node                string  `json:"node"`
 	OperationsPerSecond float64 `json:"operations_per_s"`
 	IsContended         bool    `json:"contended"`
 }
@@ -174,13 +176,14 @@ func (s *Server) listHotKeys(request *http.Request) (any, error) {
 	if limit < 1 || limit > maxHotKeyCount {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
-	return s.findHotKeys(limit), nil
+	load, err := s.node.MeasureLoad(limit)
+	return convertHotKeys(s.node.Name(), load.HotKeys), err
 }
 
-func (s *Server) findHotKeys(limit int) []HotKey {
+func convertHotKeys(owner string, measured []node.HotKey) []HotKey {
 	hotKeys := []HotKey{}
-	for _, hotKey := range s.node.HotKeys(limit) {
-		hotKeys = append(hotKeys, HotKey{Text(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
+	for _, hotKey := range measured {
+		hotKeys = append(hotKeys, HotKey{Text(hotKey.Key), owner, hotKey.OperationsPerSecond, hotKey.IsContended})
 	}
 	return hotKeys
 }

@@ -3,112 +3,99 @@ package admin
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
-const (
-	recoveryPollInterval = 250 * time.Millisecond
-	maxRecoveryCount     = 20
-	maxRecoveryNodeCount = 1000
-)
+const maxRecoveryCount = 20
 
-// Recovery is the period from an expulsion until every copy is back, as one node saw it.
+// Recovery is the period from a failure until the leader and every copy are back, as one node saw it.
 type Recovery struct {
 	StartedAt time.Time `json:"started_at"`
 	// EndedAt is zero while the recovery lasts.
-	EndedAt time.Time `json:"ended_at,omitzero"`
-	// Nodes names the expelled members. It is empty if the recovery predates this node's start.
+	EndedAt         time.Time `json:"ended_at,omitzero"`
+	DurationSeconds float64   `json:"duration_s"`
+	// OutageSeconds is the part of the duration without a leader or with unavailable partitions.
+	OutageSeconds float64 `json:"outage_s"`
+	// Nodes names the failed members. It is empty if the failure predates the node's start.
 	Nodes                     []string `json:"nodes"`
 	PeakDegradedPartitions    int      `json:"peak_degraded_partitions"`
 	PeakUnavailablePartitions int      `json:"peak_unavailable_partitions"`
 }
 
-// recoveryLog derives recoveries from successive maps. It is safe for concurrent use.
+// mapChange is the difference between two polls, which may be none.
+type mapChange struct {
+	// previous is nil at the first poll with a map.
+	previous       *clustermap.Map
+	view           *node.ClusterView
+	time           time.Time
+	failed         []clustermap.Member
+	isSelfExpelled bool
+}
+
 type recoveryLog struct {
-	mutex    sync.Mutex
-	previous *clustermap.Map
-	recent   []Recovery
+	recent []Recovery
 	// expectedVoterCount is the sum of all partitions' voters before the latest recovery.
 	expectedVoterCount int
+	// outageCountedUntil is zero unless the last poll found an outage.
+	outageCountedUntil time.Time
 }
 
-// watchRecoveries runs until the server stops. Polling keeps it off the node's paths.
-func (s *Server) watchRecoveries() {
-	ticker := time.NewTicker(recoveryPollInterval)
-	defer ticker.Stop()
-	for {
-		s.recoveries.observeMap(s.node.Map(), time.Now())
-		select {
-		case <-ticker.C:
-		case <-s.stopped:
-			return
-		}
-	}
-}
-
-func (l *recoveryLog) observeMap(current *clustermap.Map, now time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	previous := l.previous
-	if current == nil || current == previous {
-		return
-	}
-	l.previous = current
-	health := placement.Diagnose(current)
-	if !health.IsPlaced {
-		return
-	}
-	// A short recovery can end between two polls, so the loss is taken from the previous map.
-	lostNames, affectedCount := findLostVoters(previous, current)
-	degradedCount := max(health.DegradedPartitions, affectedCount)
+func (l *recoveryLog) observeChange(change mapChange) {
+	view, health := change.view, &change.view.Health
+	isLeaderless := !view.LeaseLostAt.IsZero()
+	// A short recovery can end between two polls, so the loss is also taken from the previous map.
+	affectedCount := countAffectedPartitions(change.previous, change.failed)
 	if len(l.recent) == 0 || !l.recent[len(l.recent)-1].EndedAt.IsZero() {
-		if degradedCount == 0 || previous != nil && affectedCount == 0 {
+		if !health.IsPlaced || !isLeaderless && affectedCount+health.UnavailablePartitions == 0 && (change.previous != nil || health.DegradedPartitions == 0) {
 			return
 		}
-		l.recent = append(l.recent, Recovery{StartedAt: now, Nodes: []string{}})
-		l.recent = slices.Delete(l.recent, 0, max(0, len(l.recent)-maxRecoveryCount))
-		l.expectedVoterCount = countVoters(cmp.Or(previous, current))
+		l.recent = keepLast(append(l.recent, Recovery{StartedAt: cmp.Or(view.LeaseLostAt, change.time)}), maxRecoveryCount)
+		l.expectedVoterCount = countVoters(cmp.Or(change.previous, view.Map))
 	}
 	recovery := &l.recent[len(l.recent)-1]
-	recovery.PeakDegradedPartitions = max(recovery.PeakDegradedPartitions, degradedCount)
+	recovery.DurationSeconds = change.time.Sub(recovery.StartedAt).Seconds()
+	recovery.PeakDegradedPartitions = max(recovery.PeakDegradedPartitions, health.DegradedPartitions, affectedCount)
 	recovery.PeakUnavailablePartitions = max(recovery.PeakUnavailablePartitions, health.UnavailablePartitions)
-	for _, name := range lostNames {
-		if len(recovery.Nodes) < maxRecoveryNodeCount && !slices.Contains(recovery.Nodes, name) {
-			recovery.Nodes = append(recovery.Nodes, name)
-		}
+	if since := cmp.Or(l.outageCountedUntil, view.LeaseLostAt); !since.IsZero() {
+		recovery.OutageSeconds += change.time.Sub(since).Seconds()
 	}
-	if health.DegradedPartitions == 0 && countVoters(current) >= l.expectedVoterCount {
-		recovery.EndedAt = now
+	if l.outageCountedUntil = (time.Time{}); isLeaderless || health.UnavailablePartitions > 0 {
+		l.outageCountedUntil = change.time
+	}
+	recovery.Nodes = change.addFailedNames(recovery.Nodes)
+	if !isLeaderless && len(view.SilentSince)+health.DegradedPartitions == 0 && countVoters(view.Map) >= l.expectedVoterCount {
+		recovery.EndedAt = change.time
 	}
 }
 
-// findLostVoters returns the sorted names of the voters that were members in
-// previous but are not in current, and the number of their partitions.
-func findLostVoters(previous, current *clustermap.Map) (names []string, partitionCount int) {
-	if previous == nil {
-		return nil, 0
+// addFailedNames returns a new slice, because readers share the old one.
+func (c *mapChange) addFailedNames(known []string) []string {
+	names := []string{}
+	// To a node that was cut off, all others seemed silent.
+	if !c.isSelfExpelled {
+		names = append(names, known...)
 	}
-	isLost := map[clustermap.Incarnation]bool{}
-	for _, member := range previous.Members {
-		if !member.Draining && current.FindMember(member.Incarnation) == nil {
-			isLost[member.Incarnation] = true
-		}
+	for _, member := range c.failed {
+		names = append(names, member.Name)
+	}
+	names = append(names, c.view.ListSilentNames()...)
+	slices.SortFunc(names, node.CompareNames)
+	return keepLast(slices.Compact(names), maxAbsenceCount)
+}
+
+func countAffectedPartitions(previous *clustermap.Map, failed []clustermap.Member) (count int) {
+	if len(failed) == 0 {
+		return 0
 	}
 	for _, partition := range previous.Partitions {
-		previousCount := len(names)
-		for _, seat := range partition.Voters {
-			if isLost[seat.Incarnation] {
-				names = append(names, seat.Name)
-			}
+		if slices.ContainsFunc(failed, func(member clustermap.Member) bool { return clustermap.HasSeat(partition.Voters, member.Incarnation) }) {
+			count++
 		}
-		partitionCount += min(1, len(names)-previousCount)
 	}
-	slices.Sort(names)
-	return slices.Compact(names), partitionCount
+	return count
 }
 
 func countVoters(m *clustermap.Map) (count int) {
@@ -116,10 +103,4 @@ func countVoters(m *clustermap.Map) (count int) {
 		count += len(partition.Voters)
 	}
 	return count
-}
-
-func (l *recoveryLog) listRecent() []Recovery {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return append([]Recovery{}, l.recent...)
 }

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/bulk"
@@ -59,7 +61,8 @@ type Server struct {
 	limiter  *connectionLimiter
 	stopped  chan struct{}
 
-	recoveries recoveryLog
+	history    historyLog
+	overviews  singleflight.Group
 	goroutines sync.WaitGroup
 }
 
@@ -81,7 +84,9 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		WriteTimeout:   writeTimeout,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
-	s.goroutines.Go(s.watchRecoveries)
+	s.node.HandleQueries(historyTopic, func(string) any { return s.history.getHistory(s.node) })
+	s.node.HandleQueries(removalTopic, s.forgetNode)
+	s.goroutines.Go(s.watchHistory)
 	go func() {
 		defer close(s.stopped)
 		if err := s.http.Serve(connlimit.NewRetryingListener(listener, config.Logger)); !errors.Is(err, http.ErrServerClosed) {

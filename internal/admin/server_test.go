@@ -238,7 +238,7 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	require.NoError(t, err)
 
 	cluster.Stop(1)
-	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateUnknown })
+	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateUnavailable })
 	requireStatusCode(t, http.StatusServiceUnavailable, server, "GET /readyz")
 	requireStatusCode(t, http.StatusOK, server, "GET /healthz")
 }

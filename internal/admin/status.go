@@ -2,10 +2,8 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -19,16 +17,20 @@ type State string
 
 // The states.
 const (
-	// StateHealthy means that nothing is missing or moving.
+	// StateHealthy means that no copy or coordinator is missing or moving, and that no problem is critical.
 	StateHealthy State = "healthy"
-	// StateDegraded means that every record is available, but copies or
-	// coordinators are missing or moving.
+	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
+	StateAwaitingRestore State = "awaiting_restore"
+	// StateDegraded means that every partition is available, but the cluster is not healthy.
 	StateDegraded State = "degraded"
-	// StateUnavailable means that some partitions have no write quorum.
+	// StateUnavailable means that some partitions have no write quorum, or the coordinators no majority.
 	StateUnavailable State = "unavailable"
-	// StateUnknown means that the answering node has no lease, so its view may be outdated.
+	// StateUnknown means that the answering node is not a member, or has only just lost its lease.
 	StateUnknown State = "unknown"
 )
+
+// IsSettled reports whether the cluster waits for none of its nodes.
+func (s State) IsSettled() bool { return s == StateHealthy || s == StateAwaitingRestore }
 
 // faultTolerantNodeCount is the fewest members, and the fewest coordinators,
 // that survive a failure.
@@ -50,11 +52,14 @@ type Status struct {
 	Self          Self   `json:"self"`
 	// Nodes lists the members, by zone and name.
 	Nodes []Member `json:"nodes"`
-	// Health has the counts of partitions, the nodes they wait for, and all warnings.
+	// Health has the counts of partitions, the nodes they wait for, and Problems as text.
 	Health placement.Health `json:"health"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
-	// Departures lists the recent ones that this node saw, oldest first.
+	// Problems lists the critical ones first.
+	Problems []node.Problem `json:"problems"`
+	Absent   []Absence      `json:"absent"`
+	// Departures lists the recent ones, oldest first.
 	Departures []Departure `json:"departures"`
 }
 
@@ -64,11 +69,7 @@ type Self struct {
 	Version           string `json:"version"`
 	IsReady           bool   `json:"ready"`
 	IsReadyForRestore bool   `json:"ready_for_restore,omitempty"`
-	OwnedRecords      int    `json:"owned_records"`
-	OwnedBytes        int64  `json:"owned_bytes"`
-	Handles           int    `json:"handles"`
-	ReplicaRecords    int    `json:"replica_records"`
-	DiskBytes         int64  `json:"disk_bytes"`
+	node.Usage
 }
 
 // Member describes one member of the cluster.
@@ -87,105 +88,90 @@ type Member struct {
 	// ClockOffsetSeconds is its wall clock minus cluster time. Only the 32 largest
 	// offsets of at least 0.1 s are present.
 	ClockOffsetSeconds float64 `json:"clock_offset_s,omitempty"`
+	// Report is present only in an Overview, and only if the member has answered.
+	Report *MemberReport `json:"report,omitempty"`
 }
 
-// Departure is the expulsion or the orderly exit of a member.
-type Departure struct {
-	Name   string    `json:"name"`
-	Reason string    `json:"reason"`
-	Time   time.Time `json:"time"`
-}
+func (s *Server) getStatus(*http.Request) (any, error) { return s.buildStatus(s.node.ReadStats()), nil }
 
-func (s *Server) getStatus(*http.Request) (any, error) { return s.buildStatus(s.node.Stats()), nil }
-
+// buildStatus asks no other node.
 func (s *Server) buildStatus(stats node.Stats) Status {
-	local, current := s.node.Status(), s.node.Map()
-	status := Status{
-		State:  StateUnknown,
-		Leader: local.Leader,
-		Self: Self{
-			Name:              s.node.Name(),
-			Version:           s.config.Version,
-			IsReady:           s.node.IsReadyForClients(),
-			IsReadyForRestore: s.node.IsReadyForRestore(),
-			OwnedRecords:      stats.Ownership.OwnedRecords,
-			OwnedBytes:        stats.Ownership.OwnedBytes,
-			Handles:           stats.Ownership.Handles,
-			ReplicaRecords:    stats.Storage.Keys,
-			DiskBytes:         stats.Storage.DiskBytes,
-		},
-		Nodes:      []Member{},
-		Departures: []Departure{},
-	}
-	for _, expulsion := range local.Expulsions {
-		status.Departures = append(status.Departures, Departure{expulsion.Name, expulsion.Reason.String(), expulsion.Time})
-	}
-	if current != nil {
-		status.describeCluster(current, local.Coordinators)
-	}
-	status.describeClocks(s.node)
-	if !stats.HasLease {
-		status.State = StateUnknown
-	}
-	if !status.Self.IsReady && !status.Self.IsReadyForRestore {
-		status.addWarning("this node is not ready: %s", s.node.DescribeUnreadiness())
-	}
-	if len(local.AwaitedCoordinators) > 0 {
-		status.addWarning("this restarted coordinator waits for the logs of %q; start those nodes, or an empty node under the name of one whose disk is lost", local.AwaitedCoordinators)
-	}
-	status.Health.Warnings = append(status.Health.Warnings, s.node.ListWarnings()...)
+	status := s.describeCluster(s.history.getHistory(s.node))
+	status.Self.Usage = stats.GetUsage()
+	var own node.ProblemSet
+	own.Add(s.node.Name(), append(s.node.ListOwnProblems(), stats.ListProblems()...)...)
+	status.addProblems(own.List()...)
 	return status
 }
 
-func (s *Status) addWarning(format string, arguments ...any) {
-	s.Health.Warnings = append(s.Health.Warnings, fmt.Sprintf(format, arguments...))
+// describeCluster leaves out what only each node knows about itself.
+func (s *Server) describeCluster(past history) Status {
+	local, view := s.node.Status(), s.node.GetClusterView()
+	status := Status{
+		State: StateUnknown, Leader: local.Leader, Health: view.Health,
+		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.node.IsReadyForClients(), IsReadyForRestore: s.node.IsReadyForRestore()},
+		Nodes: []Member{}, Problems: []node.Problem{}, Absent: []Absence{}, Departures: past.Departures,
+	}
+	if view.Map != nil {
+		status.describeMap(view.Map, local.Coordinators)
+		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
+	}
+	status.describeClocks(s.node)
+	if view.Map != nil && s.node.HasLease() {
+		status.State = chooseState(view, local.Coordinators)
+	} else if !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0 {
+		status.State = StateUnavailable
+	}
+	status.addProblems(s.node.ListClusterProblems(view)...)
+	if len(status.Absent) > 0 && view.LeaseLostAt.IsZero() {
+		status.addProblems(describeAbsences(status.Absent))
+	}
+	return status
 }
 
-func (s *Status) describeCluster(current *clustermap.Map, coordinators []membership.Coordinator) {
+func (s *Status) addProblems(problems ...node.Problem) {
+	for _, problem := range problems {
+		index := slices.IndexFunc(s.Problems, func(known node.Problem) bool { return problem.IsCritical && !known.IsCritical })
+		if index < 0 {
+			index = len(s.Problems)
+		}
+		s.Problems = slices.Insert(s.Problems, index, problem)
+	}
+	if s.Health.Warnings = node.FormatProblems(s.Problems); s.State.IsSettled() && node.HasCritical(problems) {
+		s.State = StateDegraded
+	}
+}
+
+// chooseState is for a node with a lease.
+func chooseState(view *node.ClusterView, coordinators []membership.Coordinator) State {
+	current := view.Map
+	running, absent := view.SplitCoordinators(coordinators)
+	lacksCoordinators := len(absent) > 0 || len(running) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
+	// The map of a cluster that has lost one of three nodes settles on two copies.
+	lacksNodes := len(current.Members) < faultTolerantNodeCount && len(current.Members) != int(current.Settings.InitialNodeCount)
+	switch {
+	case view.Health.UnavailablePartitions > 0:
+		return StateUnavailable
+	case !view.Health.IsSettled || lacksCoordinators || lacksNodes || len(view.SilentSince) > 0:
+		return StateDegraded
+	case current.Settings.AwaitedBackup != "":
+		return StateAwaitingRestore
+	default:
+		return StateHealthy
+	}
+}
+
+func (s *Status) describeMap(current *clustermap.Map, coordinators []membership.Coordinator) {
 	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
 	s.Settings, s.FormatVersion = describeSettings(current), current.GetFormatVersion()
 	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
 	if current.Settings.MemoryDurability {
 		s.Durability = roamkv.MemoryDurability
 	}
-	s.Health = placement.Diagnose(current)
-	if current.Settings.AwaitedBackup != "" {
-		s.addWarning("the cluster serves no client until 'roamkv restore' has written all of backup %s", current.Settings.AwaitedBackup)
-	}
-
-	live, absent := splitCoordinators(current, coordinators)
-	s.Nodes = listMembers(current, live)
-	if len(absent) > 0 {
-		s.addWarning("the coordinators %q are not running; start them, or remove them with 'roamkv remove'", absent)
-	}
-	lacksCoordinators := len(absent) > 0 || len(live) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
-	// The map of a cluster that has lost one of three nodes settles on two copies.
-	lacksNodes := len(current.Members) < faultTolerantNodeCount && len(current.Members) != int(current.Settings.InitialNodeCount)
-	switch {
-	case s.Health.UnavailablePartitions > 0:
-		s.State = StateUnavailable
-	case !s.Health.IsSettled || lacksCoordinators || lacksNodes:
-		s.State = StateDegraded
-	default:
-		s.State = StateHealthy
-	}
+	s.Nodes = listMembers(current, coordinators)
 }
 
-// splitCoordinators names the voting coordinators that are members, and those that are not.
-func splitCoordinators(current *clustermap.Map, coordinators []membership.Coordinator) (live, absent []string) {
-	for _, coordinator := range coordinators {
-		switch {
-		case !coordinator.IsVoter:
-		case current.FindMemberByName(coordinator.Name) != nil:
-			live = append(live, coordinator.Name)
-		default:
-			absent = append(absent, coordinator.Name)
-		}
-	}
-	return live, absent
-}
-
-func listMembers(current *clustermap.Map, coordinatorNames []string) []Member {
+func listMembers(current *clustermap.Map, coordinators []membership.Coordinator) []Member {
 	homes, replicas := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation]int{}
 	for _, partition := range current.Partitions {
 		homes[partition.Home]++
@@ -200,13 +186,15 @@ func listMembers(current *clustermap.Map, coordinatorNames []string) []Member {
 			Zone:          member.Zone,
 			Address:       member.Address,
 			Incarnation:   uint64(member.Incarnation),
-			IsCoordinator: slices.Contains(coordinatorNames, member.Name),
+			IsCoordinator: slices.ContainsFunc(coordinators, func(c membership.Coordinator) bool { return c.IsVoter && c.Name == member.Name }),
 			IsDraining:    member.Draining,
 			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],
 			Replicas:      replicas[member.Incarnation],
 		}
 	}
-	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(node.CompareNames(a.Zone, b.Zone), node.CompareNames(a.Name, b.Name))
+	})
 	return members
 }

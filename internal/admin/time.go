@@ -44,7 +44,6 @@ func (s *Status) describeClocks(source *node.Node) {
 		member := &s.Nodes[index]
 		member.ClockOffsetSeconds = status.MemberOffsets[clustermap.Incarnation(member.Incarnation)].Seconds()
 	}
-	s.Health.Warnings = append(s.Health.Warnings, source.ListTimeWarnings()...)
 }
 
 func (m metricSink) addClocks(clocks Clocks) {

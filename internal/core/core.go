@@ -110,9 +110,12 @@ func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
 // waits until the node's former copies are on two other disks, or again on its
 // own, and likewise its Raft log, so that an operator who replaces disks in turn
 // loses nothing.
-func (c *Core) IsReady() bool {
+func (c *Core) IsReady() bool { return c.HasLease() && c.IsReadyExceptForLease() }
+
+// IsReadyExceptForLease is for a node that serves without a leader, by confirming its reads.
+func (c *Core) IsReadyExceptForLease() bool {
 	installed := c.installed.Load()
-	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.isDraining.Load() && c.HasLease() && c.Now().IsSynchronized()
+	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.isDraining.Load() && c.Now().IsSynchronized()
 }
 
 // HasLease reports whether the incarnation that Self returns may read locally.

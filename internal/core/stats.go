@@ -68,14 +68,24 @@ func (c *Core) Stats() Stats {
 	return stats
 }
 
-// HotKeys returns up to limit of the node's records with the most traffic.
-func (c *Core) HotKeys(limit int) []ownership.HotKey {
+// SampleUses begins the interval that FindHotKeys ends.
+func (c *Core) SampleUses() ownership.UseSample {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.layer == nil {
+		return ownership.UseSample{}
+	}
+	return c.owner.layer.SampleUses()
+}
+
+// FindHotKeys returns up to limit of the node's records with the most traffic since sample.
+func (c *Core) FindHotKeys(sample ownership.UseSample, limit int) []ownership.HotKey {
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
 	if c.owner.layer == nil {
 		return nil
 	}
-	return c.owner.layer.HotKeys(limit)
+	return c.owner.layer.FindHotKeys(sample, limit)
 }
 
 // ListOwned returns the records that the node owns, for checks of invariants.

@@ -54,7 +54,7 @@ type snapshot struct {
 	clusterID   string
 	certificate tls.Certificate
 	authorities *x509.CertPool
-	expiresAt   time.Time
+	summary     Summary
 }
 
 // Load reads and validates the credentials in directory.
@@ -112,12 +112,18 @@ func parseSnapshot(authorityPEM, certificatePEM, keyPEM []byte) (*snapshot, erro
 	if parsed.clusterID, err = getClusterID(chain[0]); err != nil {
 		return nil, fmt.Errorf("%s: %w", NodeCertificateFile, err)
 	}
+	trusted, err := parseCertificates(AuthorityCertificateFile, authorityPEM)
+	if err != nil {
+		return nil, err
+	}
 	// A node both dials and accepts, so its certificate needs both usages.
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if parsed.expiresAt, err = parsed.verifyChain(chain, usage); err != nil {
+		path, err := parsed.verifyChain(chain, usage)
+		if err != nil {
 			return nil, fmt.Errorf("%s must be valid under %s for server and client authentication: %w",
 				NodeCertificateFile, AuthorityCertificateFile, err)
 		}
+		parsed.summary = newSummary(path, trusted)
 	}
 	return parsed, nil
 }
@@ -126,7 +132,7 @@ func parseSnapshot(authorityPEM, certificatePEM, keyPEM []byte) (*snapshot, erro
 func (c *Credentials) ClusterID() string { return c.current.Load().clusterID }
 
 // ExpiresAt returns the earliest expiry in the node certificate's chain.
-func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
+func (c *Credentials) ExpiresAt() time.Time { return c.GetSummary().ExpiresAt }
 
 // NewTLSConfig returns a mutual TLS 1.3 configuration, for either end of a
 // connection, with the credentials as last loaded.
@@ -165,8 +171,8 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate) error {
 	return nil
 }
 
-// verifyChain returns the earliest expiry on a path from chain[0] to an authority.
-func (s *snapshot) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (time.Time, error) {
+// verifyChain returns a path from chain[0] to an authority.
+func (s *snapshot) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([]*x509.Certificate, error) {
 	intermediates := x509.NewCertPool()
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
@@ -175,9 +181,9 @@ func (s *snapshot) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage
 		Roots: s.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
 	})
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	return slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
+	return paths[0], nil
 }
 
 func getClusterID(certificate *x509.Certificate) (string, error) {

@@ -26,6 +26,10 @@ func readCertificates(directory, name string) ([]*x509.Certificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
+	return parseCertificates(path, content)
+}
+
+func parseCertificates(path string, content []byte) ([]*x509.Certificate, error) {
 	var certificates []*x509.Certificate
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != certificateBlockType {

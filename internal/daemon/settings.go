@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/resp"
 	"github.com/roamkv/roamkv/internal/transport"
@@ -32,10 +31,9 @@ type Settings struct {
 	Node   roamkv.Config
 	Server server.Config
 
-	PasswordFile, ReadOnlyPasswordFile string
-	DrainTimeout                       time.Duration
-	LogLevel                           slog.Level
-	LogFormat                          string
+	DrainTimeout time.Duration
+	LogLevel     slog.Level
+	LogFormat    string
 }
 
 // DefineFlags is the one definition of the settings and their defaults. Each
@@ -58,8 +56,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	flags.StringVar(&listeners.ClientAddress, "client-address", DefaultClientAddress, "`host:port` of the Redis protocol, or \"\" for none")
 	definePath(&listeners.UnixSocket, "unix-socket", "Unix socket of the Redis protocol")
 	flags.StringVar(&listeners.HTTPAddress, "http-address", DefaultHTTPAddress, "`host:port` of the HTTP interface, or \"\" for none")
-	definePath(&s.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports (default: a random one in DATA_DIR/password)")
-	definePath(&s.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
+	definePath(&listeners.PasswordFile, "password-file", "file with the password of the Redis and HTTP ports (default: a random one in DATA_DIR/password)")
+	definePath(&listeners.ReadOnlyPasswordFile, "read-only-password-file", "file with a password that permits only reads")
 	flags.BoolVar(&listeners.NoPassword, "no-password", false, "let every local user read and write through the loopback ports")
 	definePath(&listeners.CertificateFile, "tls-cert-file", "PEM certificate of the Redis and HTTP ports")
 	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
@@ -85,13 +83,10 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	return flags
 }
 
-// Resolve reads the password files, and checks everything that can be checked
+// Resolve checks everything that can be checked
 // without binding a port or opening the data directory.
 func (s *Settings) Resolve() error {
-	var passwordErr, readOnlyErr error
-	s.Server.Password, passwordErr = access.ReadPassword(s.PasswordFile)
-	s.Server.ReadOnlyPassword, readOnlyErr = access.ReadPassword(s.ReadOnlyPasswordFile)
-	problems := []error{renameFields(s.Node.Validate()), passwordErr, readOnlyErr}
+	problems := []error{renameFields(s.Node.Validate())}
 	check := func(setting string, err error) {
 		if err != nil {
 			problems = append(problems, fmt.Errorf("%s: %w", setting, err))

@@ -94,17 +94,17 @@ func TestResolveNamesSettings(t *testing.T) {
 	credentialsDir := t.TempDir()
 	require.NoError(t, roamkv.CreateCredentials(credentialsDir))
 	for argument, expected := range map[string]string{
-		"--data-dir=":                                 "data-dir is required",
-		"--credentials-dir=" + t.TempDir():            "credentials-dir: read credentials",
-		"--join=host":                                 `join has "host"`,
-		"--max-record-bytes=1GiB":                     "max-record-bytes is 1073741824",
-		"--listen-address=0.0.0.0:7400":               "advertise-address: peers cannot dial",
-		"--client-address=0.0.0.0:7401":               "requires a password and a TLS certificate",
-		"--http-address=0.0.0.0:7402":                 "requires a password and a TLS certificate",
-		"--password-file=" + writeTestFile(t, "\n"):   "exactly one line",
-		"--password-file=" + writeTestFile(t, "a\nb"): "exactly one line",
-		"--drain-timeout=1s":                          "must exceed drain-period",
-		"--log-format=xml":                            "must be text or json",
+		"--data-dir=":                                    "data-dir is required",
+		"--credentials-dir=" + t.TempDir():               "credentials-dir: read credentials",
+		"--join=host":                                    `join has "host"`,
+		"--max-record-bytes=1GiB":                        "max-record-bytes is 1073741824",
+		"--listen-address=0.0.0.0:7400":                  "advertise-address: peers cannot dial",
+		"--client-address=0.0.0.0:7401":                  "requires a password and a TLS certificate",
+		"--http-address=0.0.0.0:7402":                    "requires a password and a TLS certificate",
+		"--password-file=" + writeTestFile(t, "\n"):      "one or two lines",
+		"--password-file=" + writeTestFile(t, "a\nb\nc"): "one or two lines",
+		"--drain-timeout=1s":                             "must exceed drain-period",
+		"--log-format=xml":                               "must be text or json",
 	} {
 		settings, err := loadSettings(t, os.DevNull, "--data-dir=data", "--credentials-dir="+credentialsDir, argument)
 		require.NoError(t, err)

@@ -161,7 +161,7 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, node Node) error {
 		status, err := client.GetStatus(attempt)
 		cancel()
 		isReady := status.Self.IsReady || status.Self.IsReadyForRestore
-		if err == nil && isReady && status.State == admin.StateHealthy && len(status.Nodes) >= c.config.NodeCount {
+		if err == nil && isReady && status.State.IsSettled() && len(status.Nodes) >= c.config.NodeCount {
 			return nil
 		}
 		select {

@@ -33,6 +33,9 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	if !n.isStarted.Load() {
 		return nil
 	}
+	if isQueryFrame(frame) {
+		return n.receiveQueryFrame(fromAddress, frame)
+	}
 	if isControlFrame(frame) {
 		return n.core.Receive(fromAddress, frame)
 	}

@@ -8,6 +8,7 @@
 //   - the control loop ticks membership and runs the watchdog;
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
+//   - the liveness loop asks the members directly while there is no leader;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -61,9 +62,10 @@ type Node struct {
 	// activeTicks counts down to 0, at which the node is idle.
 	activeTicks atomic.Int32
 
-	readers  readerPool
-	watchdog *watchdog
-	syncHook atomic.Pointer[func() error]
+	readers    readerPool
+	watchdog   *watchdog
+	monitoring monitoring
+	syncHook   atomic.Pointer[func() error]
 
 	// addressError is set while the node cannot reach its advertised address.
 	addressError atomic.Pointer[error]
@@ -112,6 +114,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	if err := n.startAddressCheck(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.startMonitoring(loaded)
 	n.isStarted.Store(true)
 	n.loops.Go(n.runIntakeLoop)
 	n.loops.Go(n.runControlLoop)

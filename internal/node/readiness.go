@@ -4,13 +4,25 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-
-	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // IsReady reports whether the node is a member with a lease, is not draining,
 // every partition has been placed, and the copies from before a restart are restored.
 func (n *Node) IsReady() bool { return n.core.IsReady() }
+
+// IsReadyForClients is the readiness probe. Unlike IsReady, it needs no lease while most
+// members answer, and is false while most partitions are unavailable or a restore is awaited.
+func (n *Node) IsReadyForClients() bool {
+	if !n.core.IsReadyExceptForLease() || !n.core.ServesClients() || n.getDataPathError() != nil {
+		return false
+	}
+	view := n.GetClusterView()
+	return n.reachesMajority(view) && !view.isMostlyUnavailable()
+}
+
+func (v *ClusterView) isMostlyUnavailable() bool {
+	return 2*v.Health.UnavailablePartitions > len(v.Map.Partitions)
+}
 
 // WaitUntilReady waits for IsReady. It fails early if the node cannot join.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
@@ -28,8 +40,8 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 
 // DescribeUnreadiness says what a node that is not ready waits for.
 func (n *Node) DescribeUnreadiness() string {
-	current, status := n.core.Map(), n.core.Status()
-	switch {
+	view, status := n.GetClusterView(), n.core.Status()
+	switch current := view.Map; {
 	case status.FatalError != nil:
 		return status.FatalError.Error()
 	case n.getDiskError() != nil:
@@ -46,8 +58,12 @@ func (n *Node) DescribeUnreadiness() string {
 		return n.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
-	case len(placement.Diagnose(current).Waiting) > 0:
-		return "its partitions wait for another disk: " + placement.Diagnose(current).Waiting[0].Advice
+	case !n.reachesMajority(view):
+		return "it reaches neither a leader nor a majority of the members"
+	case len(view.Health.Waiting) > 0:
+		return "its partitions wait for another disk: " + view.Health.Waiting[0].Advice
+	case view.Health.IsPlaced && view.isMostlyUnavailable():
+		return "most partitions have no write quorum"
 	case !n.core.Now().IsSynchronized():
 		return "it waits for cluster time from the leader"
 	default:

@@ -7,9 +7,6 @@ import (
 	"github.com/roamkv/roamkv/internal/membership"
 )
 
-// IsReadyForClients is IsReady, except that it is false while the cluster awaits a restore.
-func (n *Node) IsReadyForClients() bool { return n.IsReady() && n.core.ServesClients() }
-
 // IsReadyForRestore reports whether the node waits for nothing but the restore of a backup.
 func (n *Node) IsReadyForRestore() bool { return n.IsReady() && n.Map().Settings.AwaitedBackup != "" }
 

@@ -4,7 +4,6 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/membership"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/storage"
 	"github.com/roamkv/roamkv/internal/transport"
 )
@@ -14,6 +13,9 @@ func (n *Node) Map() *clustermap.Map { return n.core.Map() }
 
 // Self returns the node's incarnation, or 0 while it is not a member.
 func (n *Node) Self() clustermap.Incarnation { return n.core.Self() }
+
+// HasLease reports whether the node may read locally.
+func (n *Node) HasLease() bool { return n.core.HasLease() }
 
 // Status is what a node knows about its membership and its disk.
 type Status struct {
@@ -34,12 +36,11 @@ type Stats struct {
 	core.Stats
 	Transport transport.Stats
 	Storage   storage.Stats
+	// IsMissing is set if the data path is stuck, so that only HasLease is known.
+	IsMissing bool
 }
 
 // Stats takes time in proportion to the number of records that the node owns.
 func (n *Node) Stats() Stats {
 	return Stats{Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.replicas.Stats()}
 }
-
-// HotKeys returns up to limit owned records with the most recent operations.
-func (n *Node) HotKeys(limit int) []ownership.HotKey { return n.core.HotKeys(limit) }

@@ -67,9 +67,8 @@ func (n *Node) StepClusterTime(ctx context.Context, step time.Duration) error {
 	})
 }
 
-// ListTimeWarnings describes the clocks that need an operator's attention.
-func (n *Node) ListTimeWarnings() (warnings []string) {
-	const resolution = 100 * time.Millisecond
+func (n *Node) listTimeProblems() (problems []Problem) {
+	const resolution, clockRepair = 100 * time.Millisecond, "run NTP, as with 'timedatectl set-ntp true'"
 	status, current := n.core.GetTimeStatus(), n.core.Map()
 	if status.WrongClockCount == 0 || current == nil {
 		return nil
@@ -77,22 +76,28 @@ func (n *Node) ListTimeWarnings() (warnings []string) {
 	// Clocks that agree with the majority are presumably right, and cluster time wrong.
 	var expectedOffset time.Duration
 	if !status.HasAgreement {
-		warnings = append(warnings, ErrClocksDisagree.Error()+", so nothing corrects the drift of cluster time")
+		problems = append(problems, Problem{Cause: ErrClocksDisagree.Error() + ", so nothing corrects the drift of cluster time", Repair: clockRepair})
 	} else if status.MedianOffset.Abs() > membership.MaxClockOffset {
 		expectedOffset = status.MedianOffset
-		warnings = append(warnings, fmt.Sprintf("most wall clocks are %s cluster time, which approaches them by 3 s a minute; "+
-			"correct them if they are wrong, or else run 'roamkv step-time'", describeOffset(expectedOffset.Round(resolution))))
+		problems = append(problems, Problem{
+			Cause:  fmt.Sprintf("most wall clocks are %s cluster time, which approaches them by 3 s a minute", describeOffset(expectedOffset.Round(resolution))),
+			Repair: "correct them if they are wrong, or else run 'roamkv step-time'",
+		})
 	}
 	if status.IsAhead {
-		warnings = append(warnings, "absolute expiry times and restores are refused while cluster time is far ahead of the wall clocks")
+		problems = append(problems, Problem{
+			IsCritical: true, Cause: "absolute expiry times and restores are refused while cluster time is far ahead of the wall clocks",
+			Repair: "check the clocks, and run 'roamkv step-time'",
+		})
 	}
 	for _, member := range current.Members {
 		offset, isListed := status.MemberOffsets[member.Incarnation]
 		if isListed && min(offset.Abs(), (offset-expectedOffset).Abs()) > membership.MaxClockOffset {
-			warnings = append(warnings, fmt.Sprintf("the wall clock of node %q is %s cluster time", member.Name, describeOffset(offset.Round(resolution))))
+			cause := fmt.Sprintf("the wall clock of node %q is %s cluster time", member.Name, describeOffset(offset.Round(resolution)))
+			problems = append(problems, Problem{Cause: cause, Repair: clockRepair, Nodes: []string{member.Name}})
 		}
 	}
-	return warnings
+	return problems
 }
 
 func describeOffset(offset time.Duration) string {

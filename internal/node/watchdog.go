@@ -52,6 +52,7 @@ func (n *Node) checkHealth() {
 	now := n.clock.getElapsed()
 	n.checkDisk(now)
 	n.checkDataPath(now)
+	n.checkLease(now)
 }
 
 func (n *Node) checkDisk(now time.Duration) {

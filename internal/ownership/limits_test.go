@@ -99,19 +99,31 @@ func TestDrainEndsHandlesEvenlyThenReleases(t *testing.T) {
 	require.Zero(t, c.nodes[homeNode].Stats().DirectoryEntries)
 }
 
-func TestHotKeysAreOrderedByRate(t *testing.T) {
+func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 	c := newTestCluster(t)
-	for key, readCount := range map[string]int{"cold": 1, "hot": 100, "warm": 10} {
-		c.call(nodeA, Request{Action: Acquire, Key: key})
+	readKey := func(key string, readCount int) {
 		for range readCount {
 			c.nodes[nodeA].ReadLocal(key)
 		}
 	}
+	for _, key := range []string{"unused", "old", "formerly hot"} {
+		c.call(nodeA, Request{Action: Acquire, Key: key})
+	}
+	c.runFor(20 * time.Second)
+	readKey("formerly hot", 10_000)
 
-	hottest := c.nodes[nodeA].HotKeys(2)
+	sample := c.nodes[nodeA].SampleUses()
+	c.call(nodeA, Request{Action: Acquire, Key: "new"})
+	readKey("old", 400)
+	readKey("new", 160)
+	c.runFor(2 * time.Second)
+	hottest := c.nodes[nodeA].FindHotKeys(sample, 3)
 
-	require.Len(t, hottest, 2)
-	require.Equal(t, []string{"hot", "warm"}, []string{hottest[0].Key, hottest[1].Key})
+	require.Len(t, hottest, 3)
+	for index, expected := range []HotKey{{Key: "old", OperationsPerSecond: 200}, {Key: "new", OperationsPerSecond: 80}, {Key: "formerly hot"}} {
+		require.Equal(t, expected.Key, hottest[index].Key)
+		require.InDelta(t, expected.OperationsPerSecond, hottest[index].OperationsPerSecond, 3)
+	}
 }
 
 func FuzzMessageEncodingRoundTrips(f *testing.F) {

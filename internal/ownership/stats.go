@@ -1,10 +1,6 @@
 package ownership
 
 import (
-	"cmp"
-	"slices"
-	"time"
-
 	"github.com/roamkv/roamkv/internal/versioned"
 )
 
@@ -12,6 +8,8 @@ import (
 type Stats struct {
 	OwnedRecords int
 	OwnedBytes   int64
+	// IsAtMemoryLimit is set while the node takes no new records.
+	IsAtMemoryLimit bool
 	// A layer counts its current Handles. Its node adds the UnverifiedHandles (H6).
 	Handles, UnverifiedHandles int
 	DirectoryEntries           int
@@ -58,34 +56,9 @@ func (l *Layer) Stats() Stats {
 	for _, e := range l.entrySet {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
+	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
 	l.home.addStats(&stats)
 	return stats
-}
-
-// HotKey is an owned record and its recent traffic.
-type HotKey struct {
-	Key                 string
-	OperationsPerSecond float64
-	// IsContended is set while damping holds the record on this node.
-	IsContended bool
-}
-
-// HotKeys returns the owned records with the most operations since the sweeper
-// last visited them, which is at most half of Config.IdleTimeout ago.
-func (l *Layer) HotKeys(limit int) []HotKey {
-	now := l.host.Now().Monotonic
-	var hottest []HotKey
-	for _, e := range l.entrySet {
-		rate := float64(e.useCount.Load()-e.sweptUseCount) / max(now-e.sweptAt, time.Second).Seconds()
-		index, _ := slices.BinarySearchFunc(hottest, rate, func(key HotKey, rate float64) int {
-			return cmp.Compare(rate, key.OperationsPerSecond)
-		})
-		if rate > 0 && index < limit {
-			hottest = slices.Insert(hottest, index, HotKey{e.key, rate, e.getRecentMoves() >= l.config.Damping.FreeMoves})
-			hottest = hottest[:min(len(hottest), limit)]
-		}
-	}
-	return hottest
 }
 
 // OwnedRecord describes an entry, for checks of the protocol's invariants.

@@ -33,7 +33,7 @@ func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
 		c.run(time.Second)
 		require.Equal(t, kept.seats, c.countSeatsByName()["n0"] > 0, demotion.String())
 		require.True(t, Diagnose(c.current).IsSettled)
-		require.Contains(t, Diagnose(c.current).Warnings[0], "n0 is demoted ("+demotion.String())
+		require.Equal(t, demotion, c.current.FindMemberByName("n0").Demotion)
 
 		c.setDemotion("n0", 0)
 		c.settle()

@@ -162,12 +162,6 @@ func listWarnings(m *clustermap.Map) []string {
 		warnings = append(warnings, fmt.Sprintf(
 			"%d partitions are recovering from their voters' disks", recoveringCount))
 	}
-	for _, member := range m.Members {
-		if member.Demotion != 0 {
-			warnings = append(warnings, fmt.Sprintf(
-				"%s is demoted (%s): it serves its own records, and other nodes take over its duties", member.Name, member.Demotion))
-		}
-	}
 	return warnings
 }
 

@@ -124,7 +124,12 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 			probes.Go(func() { probeWithoutCoordinators(opened, located, requester) })
 		}
 		probes.Wait()
-		require.Equal(t, admin.StateUnknown, owner.getStatus().State)
+		require.Contains(t, []admin.State{admin.StateUnknown, admin.StateUnavailable}, owner.getStatus().State)
+		c.waitUntil("the status names the dead coordinators", func() bool {
+			status := owner.getStatus()
+			return status.State == admin.StateUnavailable && len(status.Absent) == len(dead) &&
+				slices.Contains(status.Problems[0].Nodes, dead[0].name) && slices.Contains(status.Problems[0].Nodes, dead[1].name)
+		})
 	})
 }
 

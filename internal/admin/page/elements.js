@@ -16,7 +16,7 @@ export function createElement(tag, className, ...children) {
 }
 
 /**
- * @param {string[]} headings
+ * @param {Content[]} headings
  * @param {Content[][]} rows
  * @param {string} emptyText replaces a table without rows
  */
@@ -25,6 +25,20 @@ export function createTable(headings, rows, emptyText) {
   /** @type {(tag: string, cells: Content[]) => HTMLElement} */
   const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   return createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+/**
+ * Returns plain text unless url is a fragment or has the scheme http or https.
+ * @param {string | undefined} url
+ * @param {string} text
+ * @param {string} tooltip
+ */
+export function createLink(url, text, tooltip) {
+  const isLink = /^(#|https?:\/\/)/.test(url ?? "");
+  const link = createElement(isLink ? "a" : "span", "", text);
+  if (isLink) link.setAttribute("href", url ?? "");
+  if (tooltip) link.title = tooltip;
+  return link;
 }
 
 /** @param {string} id */
@@ -47,6 +61,13 @@ export function setChildren(id, ...children) {
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
+/** @param {import("./types.js").Text} text a key or a value */
+export function formatText(text) {
+  const maxLength = 200;
+  const whole = typeof text === "string" ? text : `base64:${text.base64}`;
+  return whole.length > maxLength ? `${whole.slice(0, maxLength)}…` : whole;
+}
+
 /** @param {number} count */
 export function formatCount(count) {
   return count.toLocaleString("en");
@@ -54,12 +75,13 @@ export function formatCount(count) {
 
 /** @param {number} rate */
 export function formatRate(rate) {
-  return compactFormat.format(Math.round(rate * 10) / 10);
+  return compactFormat.format(Math.round(rate));
 }
 
 /** @param {number} seconds */
 export function formatDuration(seconds) {
   if (seconds >= 120) return `${Math.round(seconds / 60)} min`;
+  if (seconds >= 10) return `${Math.round(seconds)} s`;
   const [scale, unit] = seconds >= 1 ? [1, "s"] : seconds >= 1e-3 ? [1e3, "ms"] : [1e6, "µs"];
   return `${Number((seconds * scale).toPrecision(2))} ${unit}`;
 }
@@ -72,9 +94,10 @@ export function formatBytes(byteCount) {
 
 /**
  * Returns the local time, with the date unless that is today.
- * @param {string} timestamp
+ * @param {string | undefined} timestamp
  */
 export function formatTime(timestamp) {
+  if (!timestamp) return "unknown";
   const time = new Date(timestamp);
   const isToday = time.toDateString() === new Date().toDateString();
   const date = isToday ? "" : `${time.toLocaleDateString("en", { month: "short", day: "numeric" })} `;

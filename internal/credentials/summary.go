@@ -1,0 +1,41 @@
+package credentials
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"slices"
+	"time"
+)
+
+// Summary shows how far a node is in a rotation. Authorities appear by fingerprint.
+type Summary struct {
+	// ExpiresAt is the earliest expiry in the node certificate's chain.
+	ExpiresAt time.Time `json:"expires_at"`
+	// Authority is the root of that chain.
+	Authority string `json:"authority"`
+	// TrustedAuthorities are those of ca.crt, oldest first.
+	TrustedAuthorities []string `json:"trusted_authorities"`
+}
+
+// GetSummary describes the credentials in use.
+func (c *Credentials) GetSummary() Summary { return c.current.Load().summary }
+
+// newSummary takes a verified path from the node certificate to an authority.
+func newSummary(path, trusted []*x509.Certificate) Summary {
+	summary := Summary{
+		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
+		Authority: formatFingerprint(path[len(path)-1]),
+	}
+	slices.SortStableFunc(trusted, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
+	for _, authority := range trusted {
+		summary.TrustedAuthorities = append(summary.TrustedAuthorities, formatFingerprint(authority))
+	}
+	return summary
+}
+
+// formatFingerprint returns the first four bytes of the SHA-256 fingerprint.
+func formatFingerprint(certificate *x509.Certificate) string {
+	digest := sha256.Sum256(certificate.Raw)
+	return hex.EncodeToString(digest[:4])
+}
