@@ -54,7 +54,7 @@ func TestEmbeddedNodeServesBothPorts(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, status.Nodes, 3)
 
-	_, err = httpClient.DrainNode(ctx, "")
+	_, err = httpClient.DrainNode(ctx, "", true)
 	require.ErrorContains(t, err, "does not accept drains")
 	require.True(t, node.IsReady())
 }

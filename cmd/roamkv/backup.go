@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,14 +86,25 @@ func printSummary(command *cobra.Command, summary backup.Summary) error {
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Write the records of a backup to a new cluster",
+		Short: "Write the records of a backup to a new cluster, or some to a running one",
 		Long: `Write the records of a backup to a new cluster. Create that cluster with
 'roamkv init --restore ID', where ID is what 'roamkv restore --check FILE' prints. It then
 accepts only this backup, keeps fencing tokens rising, and serves no client until the restore
-has finished. If a restore is interrupted, repeat it.`,
+has finished. If a restore is interrupted, repeat it.
+
+With --key or --prefix, write only those records, to any cluster that serves clients. That
+overwrites no record, so delete a damaged one first, and it restores no locks.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
+	keys := command.Flags().StringArray("key", nil, "restore only this `key`, to a running cluster (repeatable)")
+	prefixes := command.Flags().StringArray("prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
+	isSelected := func(key string) bool {
+		return slices.Contains(*keys, key) || slices.ContainsFunc(*prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	}
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
+		if slices.Contains(*prefixes, "") {
+			return withExitCode(exitUsage, errors.New("--prefix is empty, which would bring back every deleted key"))
+		}
 		file, err := backup.Open(command.Context(), path, display.showProgress)
 		if err != nil {
 			return err
@@ -101,7 +114,12 @@ has finished. If a restore is interrupted, repeat it.`,
 		if *isCheck {
 			return printSummary(command, file.Summary)
 		}
-		report, err := file.Restore(command.Context(), target, display.showProgress)
+		var report backup.Report
+		if len(*keys)+len(*prefixes) > 0 {
+			report, err = file.RestoreKeys(command.Context(), target, isSelected, display.showProgress)
+		} else {
+			report, err = file.Restore(command.Context(), target, display.showProgress)
+		}
 		if err != nil {
 			return explainInterruption(err, report.WrittenCount)
 		}
@@ -110,7 +128,7 @@ has finished. If a restore is interrupted, repeat it.`,
 			return err
 		}
 		if report.TooLarge.Count > 0 {
-			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so it serves no client yet; "+
+			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so the restore is unfinished; "+
 				"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
 		}
 		return nil

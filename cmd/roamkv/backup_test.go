@@ -2,12 +2,14 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
@@ -58,6 +60,7 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 
 	target := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, summary.FormatID()).Node(0)
 	targetReader, targetWriter := serveWithPasswords(t, target)
+	require.Regexp(t, `(?s)State: +awaiting_restore.*'roamkv restore FILE'`, runTransfer(t, exitSuccess, targetReader, "status", "--check"))
 	require.Contains(t, runTransfer(t, exitFailure, targetReader, "restore", path), "read-only password")
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -71,6 +74,34 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	require.Equal(t, "value", stored.Value())
 
 	require.Contains(t, runTransfer(t, exitNegative, targetWriter, "restore", path), "has finished its restore")
+}
+
+func TestOperatorScansDeletesAndRestoresKeys(t *testing.T) {
+	served := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	reader, writer := serveWithPasswords(t, served)
+	expectedKeys := make([]string, 1500) // more than one page
+	var writers errgroup.Group
+	for index := range expectedKeys {
+		expectedKeys[index] = fmt.Sprint("device:", index)
+		writers.Go(func() error { return served.Set(t.Context(), expectedKeys[index], "old") })
+	}
+	require.NoError(t, writers.Wait())
+	runTransfer(t, exitSuccess, writer, "set", "other", "old")
+	require.ElementsMatch(t, expectedKeys, strings.Fields(runTransfer(t, exitSuccess, reader, "scan", "--prefix", "device:")))
+	path := filepath.Join(t.TempDir(), "backup")
+	runTransfer(t, exitSuccess, reader, "backup", path)
+
+	runTransfer(t, exitFailure, reader, "del", "other")
+	for _, key := range []string{"other", "device:99", "device:1"} {
+		runTransfer(t, exitSuccess, writer, "del", key)
+	}
+	runTransfer(t, exitNegative, writer, "del", "other")
+	runTransfer(t, exitSuccess, writer, "set", "device:999", "new")
+	runTransfer(t, exitUsage, writer, "restore", path, "--prefix", "")
+	require.Contains(t, runTransfer(t, exitSuccess, writer, "restore", path, "--key", "other", "--prefix", "device:99"), "Wrote 2 records. 10 keys were already written")
+	require.Equal(t, "old\n", runTransfer(t, exitSuccess, reader, "get", "device:99"))
+	require.Equal(t, "new\n", runTransfer(t, exitSuccess, reader, "get", "device:999"))
+	runTransfer(t, exitNegative, reader, "get", "device:1")
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

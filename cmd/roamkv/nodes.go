@@ -36,16 +36,18 @@ func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain [NODE]",
 		Short: "Hand a node's records and duties to the others, and stop it",
-		Long: `Drain the node at --address, and wait until it has left the cluster. Its process then exits.
-With NODE, refuse unless that is the node's name. Interrupting this command does not stop the drain.`,
+		Long: `Drain the node at --address, and wait until it has left the cluster and every record has three
+copies on other nodes. Its process then exits. With NODE, refuse unless that is the node's name.
+Interrupting this command does not stop the drain. For a restart, SIGTERM copies less.`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	isForced := command.Flags().Bool("force", false, "drain even if only two copies remain")
 	flags := addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		action, err := client.DrainNode(ctx, strings.Join(arguments, ""))
+		action, err := client.DrainNode(ctx, strings.Join(arguments, ""), *isForced)
 		if err != nil {
 			return err
 		}
-		return printMessage(command, action, "Drained %s. Its process is exiting.", action.Node)
+		return printMessage(command, action, "Drained %s. Every record has at least %d copies on other nodes. Its process is exiting.", action.Node, action.Copies)
 	})
 	command.ValidArgsFunction = flags.completeNodeNames
 	return command

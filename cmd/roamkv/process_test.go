@@ -261,7 +261,8 @@ log_level = "debug"
 	for index := range nodes {
 		var log string
 		if index == 0 {
-			requireExitCode(t, exitSuccess, "drain", "edge-0", "--address", httpAddresses[index])
+			require.Contains(t, requireExitCode(t, exitNegative, "drain", "edge-0", "--address", httpAddresses[index]), "--force")
+			require.Contains(t, requireExitCode(t, exitSuccess, "drain", "edge-0", "--force", "--address", httpAddresses[index]), "2 copies")
 			log = nodes[index].requireExit(t, exitSuccess)
 		} else {
 			log = nodes[index].terminate(t)

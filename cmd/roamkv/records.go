@@ -91,6 +91,48 @@ func newSetCommand() *cobra.Command {
 	return command
 }
 
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "del KEY", Aliases: []string{"delete"}, Short: "Delete a record or one of its fields", Args: cobra.ExactArgs(1)}
+	command.Flags().String("field", "", "delete only the field with this `name`")
+	command.Flags().String("request-id", "", "`id` under which a repeat of this deletion has no effect")
+	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		record, err := client.DeleteRecord(ctx, buildRecordQuery(command, arguments[0], "field", "request-id"))
+		if err != nil {
+			return err
+		}
+		return printMessage(command, record, "OK")
+	})
+	return command
+}
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{Use: "scan", Short: "List the cluster's keys, without moving their records", Args: cobra.NoArgs}
+	prefix := command.Flags().String("prefix", "", "list only the keys that start with this `text`")
+	addClientFlags(command, defaultClientTimeout, func(_ context.Context, client *admin.Client, _ []string) error {
+		cursor, err := printKeyPage(command, client, *prefix, "")
+		for err == nil && cursor != "" {
+			cursor, err = printKeyPage(command, client, *prefix, cursor)
+		}
+		return err
+	})
+	return command
+}
+
+// printKeyPage prints a line for each key. The command's timeout applies to each page.
+func printKeyPage(command *cobra.Command, client *admin.Client, prefix, cursor string) (nextCursor string, err error) {
+	timeout, err := command.Flags().GetDuration("timeout")
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	page, err := client.ListKeys(ctx, prefix, cursor)
+	for index := 0; err == nil && index < len(page.Keys); index++ {
+		err = printMessage(command, page.Keys[index], "%s", escapeText(string(page.Keys[index])))
+	}
+	return page.Cursor, err
+}
+
 func newLocateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "locate KEY", Short: "Show a record's home, owner and replicas, without moving it", Args: cobra.ExactArgs(1)}
 	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {

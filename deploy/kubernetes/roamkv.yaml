@@ -38,6 +38,8 @@ metadata:
 spec:
   # A token is valid only on the node that issued it, so a client's connections must share a node.
   sessionAffinity: ClientIP
+  # The affinity ends this long after a client's last new connection. This is the maximum.
+  sessionAffinityConfig: {clientIP: {timeoutSeconds: 86400}}
   selector: {app.kubernetes.io/name: roamkv}
   ports:
     - {name: redis, port: 7401}
@@ -61,9 +63,8 @@ spec:
   replicas: 3
   # After a full outage, no node is ready until the others have started.
   podManagementPolicy: Parallel
-  # One pod at a time. Each drains on SIGTERM, and exits once others hold its replicas.
-  updateStrategy: {type: RollingUpdate}
-  minReadySeconds: 30
+  # With Parallel, RollingUpdate stops a pod even while another is down. Run ./roll instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: roamkv}
   template:

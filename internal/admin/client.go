@@ -99,9 +99,9 @@ func (c *Client) SetRecord(ctx context.Context, query url.Values, value string) 
 	return callEndpoint[Record](ctx, c, http.MethodPut, "/v1/record", query, value)
 }
 
-// DrainNode drains the node that answers, unless expectedName is set and is not its name.
-func (c *Client) DrainNode(ctx context.Context, expectedName string) (Action, error) {
-	return callEndpoint[Action](ctx, c, http.MethodPost, "/v1/drain", url.Values{"node": {expectedName}}, "")
+// DeleteRecord deletes a record. The query has key, and optionally field and request_id.
+func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, error) {
+	return callEndpoint[Record](ctx, c, http.MethodDelete, "/v1/record", query, "")
 }
 
 // RemoveNode removes a stopped node for good.

@@ -47,7 +47,7 @@ func TestStalledConnectionsDisplaceNeitherProbesNorDrains(t *testing.T) {
 		return nil
 	}})
 	drainStatus := make(chan string, 1)
-	go func() { drainStatus <- requestStatus(http.MethodPost, "http://"+address+"/v1/drain") }()
+	go func() { drainStatus <- requestStatus(http.MethodPost, "http://"+address+"/v1/drain?force=true") }()
 	select {
 	case <-drainStarted:
 	case status := <-drainStatus:

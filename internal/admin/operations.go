@@ -25,7 +25,7 @@ type Safety struct {
 	Reason string   `json:"reason,omitempty"`
 }
 
-// Action is the result of a drain or a removal.
+// Action is the result of a removal.
 type Action struct {
 	Node string `json:"node"`
 }
@@ -53,24 +53,6 @@ func checkCoordinatorQuorum(view *node.ClusterView, coordinators []membership.Co
 		return fmt.Errorf("stopping %q would leave %d of %d coordinators, which is not a majority", stopping, len(remaining), totalCount)
 	}
 	return nil
-}
-
-func (s *Server) drainNode(request *http.Request) (any, error) {
-	name := s.node.Name()
-	if s.config.Drain == nil {
-		return nil, newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
-	}
-	if expected := request.URL.Query().Get("node"); expected != "" && expected != name {
-		return nil, newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expected)
-	}
-	if current := s.node.Map(); current != nil && !placement.CanHandOver(current, name) {
-		return nil, newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
-	}
-	s.config.Logger.Info("an operator requested a drain", "remote_address", request.RemoteAddr)
-	if err := s.config.Drain(request.Context()); err != nil {
-		return nil, newError(CodeOutcomeUnknown, "%v", err)
-	}
-	return Action{name}, nil
 }
 
 func (s *Server) removeNode(request *http.Request) (any, error) {

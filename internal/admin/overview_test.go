@@ -209,6 +209,23 @@ func TestNodeWithoutReplicasIsAbsentUntilRemoved(t *testing.T) {
 	require.Empty(t, overview.Status.Absent)
 }
 
+func TestDrainSucceedsWithThreeCopies(t *testing.T) {
+	c := startServedCluster(t, testcluster.Options{Nodes: 4})
+	result, err := c.getClient(3).DrainNode(t.Context(), "", false)
+	require.NoError(t, err)
+	require.Equal(t, admin.DrainResult{Node: "node-3", Copies: 3}, result)
+	for _, partition := range c.Internal(0).Map().Partitions {
+		require.Len(t, partition.Voters, 3)
+	}
+	c.Stop(3)
+	c.WaitUntilSettled()
+	c.waitForWarning(0, "^$")
+
+	_, err = c.getClient(2).DrainNode(t.Context(), "", false)
+	requireCode(t, admin.CodeRefused, err)
+	require.False(t, c.Internal(2).IsDraining())
+}
+
 func TestOverviewHasTheLoadOfOtherNodes(t *testing.T) {
 	const keyCount = 100
 	c := startServedCluster(t, testcluster.Options{})

@@ -168,6 +168,23 @@ func (s *Server) setRecord(request *http.Request) (any, error) {
 	return Record{Key: Text(key)}, err
 }
 
+func (s *Server) deleteRecord(request *http.Request) (any, error) {
+	key, query, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	var existed bool
+	if ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id")); query.Has("field") {
+		existed, err = s.public.DeleteField(ctx, key, query.Get("field"), requestID)
+	} else {
+		existed, err = s.public.Delete(ctx, key, requestID)
+	}
+	if err == nil && !existed {
+		err = newError(CodeNotFound, "key %q has no such record or field", key)
+	}
+	return Record{Key: Text(key)}, err
+}
+
 func (s *Server) listHotKeys(request *http.Request) (any, error) {
 	limit, err := parseParameter(request.URL.Query(), "limit", DefaultHotKeyCount, strconv.Atoi)
 	if err != nil {

@@ -113,6 +113,8 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/locate", access.RoleReadOnly, endpoint(s.locateRecord))
 	handle("GET /v1/record", access.RoleReadOnly, endpoint(s.getRecord))
 	handle("PUT /v1/record", access.RoleReadWrite, endpoint(s.setRecord))
+	handle("DELETE /v1/record", access.RoleReadWrite, endpoint(s.deleteRecord))
+	handle("GET /v1/keys", access.RoleReadOnly, endpoint(s.listKeys))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, endpoint(s.readPage))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))

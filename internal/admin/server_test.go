@@ -68,7 +68,7 @@ func requireCode(t *testing.T, expected admin.Code, err error) {
 	require.Equal(t, expected, reply.Code, reply.Message)
 }
 
-var changingRequests = []string{"PUT /v1/record?key=a", "POST /v1/drain", "POST /v1/remove?node=node-0&disk_lost=true"}
+var changingRequests = []string{"PUT /v1/record?key=a", "DELETE /v1/record?key=a", "POST /v1/drain", "POST /v1/remove?node=node-0&disk_lost=true"}
 
 func TestPasswordsGrantRoles(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
@@ -82,7 +82,7 @@ func TestPasswordsGrantRoles(t *testing.T) {
 	}
 	requireStatusCode(t, http.StatusOK, server, "PUT /v1/record?key=a", "Authorization", "Bearer write")
 	requireStatusCode(t, http.StatusOK, server, "GET /debug/pprof/heap", "Authorization", "Bearer write")
-	for _, path := range []string{"/", "/assets/status.js", "/v1/overview", "/metrics", "/v1/status", "/v1/safe-to-stop", "/v1/hot-keys", "/v1/locate?key=a", "/v1/record?key=a"} {
+	for _, path := range []string{"/", "/assets/status.js", "/v1/overview", "/metrics", "/v1/status", "/v1/safe-to-stop", "/v1/hot-keys", "/v1/keys", "/v1/locate?key=a", "/v1/record?key=a"} {
 		requireStatusCode(t, http.StatusUnauthorized, server, "GET "+path)
 		requireStatusCode(t, http.StatusUnauthorized, server, "GET "+path, "Authorization", "Bearer wrong")
 		requireStatusCode(t, http.StatusOK, server, "GET "+path, "Authorization", "Bearer read")
@@ -222,7 +222,7 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	requireCode(t, admin.CodeRefused, err)
 	_, err = client.RemoveNode(ctx, "mistyped", true)
 	requireCode(t, admin.CodeNotFound, err)
-	_, err = client.DrainNode(ctx, "node-1")
+	_, err = client.DrainNode(ctx, "node-1", true)
 	requireCode(t, admin.CodeRefused, err)
 
 	cluster.Stop(2)
@@ -232,7 +232,7 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 		return status.Health.IsSettled && len(cluster.Internal(0).Status().Coordinators) == 2
 	})
 	require.NotEqual(t, admin.StateHealthy, status.State)
-	_, err = client.DrainNode(ctx, "")
+	_, err = client.DrainNode(ctx, "", true)
 	requireCode(t, admin.CodeRefused, err)
 	_, err = client.RemoveNode(ctx, "node-2", false)
 	require.NoError(t, err)

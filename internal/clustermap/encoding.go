@@ -45,6 +45,7 @@ func (m *Member) Code(c *wire.Codec) {
 	if c.Version() >= 3 {
 		wire.Uint(c, &m.MaxFormatVersion)
 		wire.Uint(c, &m.Demotion)
+		wire.Bool(c, &m.Decommissioning)
 	}
 }
 

@@ -59,7 +59,10 @@ type Member struct {
 	// MaxFormatVersion is the newest format that its release supports (M12).
 	MaxFormatVersion uint32
 	Draining         bool
-	Demotion         Demotion
+	// Decommissioning is set on a draining member that will not return, so that its
+	// replicas are replaced rather than reserved (M9).
+	Decommissioning bool
+	Demotion        Demotion
 }
 
 // Seat is a position in a partition's configuration. It keeps the node's name

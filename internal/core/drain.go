@@ -23,6 +23,14 @@ func (c *Core) Drain(period time.Duration) {
 	}
 }
 
+// Decommission makes a later Drain replace the node's replicas before it gives them up.
+// Otherwise their partitions keep two voters for a while, in case the node returns.
+func (c *Core) Decommission() {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.Decommission()
+}
+
 // IsDraining reports whether Drain was called.
 func (c *Core) IsDraining() bool { return c.isDraining.Load() }
 

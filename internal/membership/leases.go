@@ -47,8 +47,9 @@ type lease struct {
 	renewedAt  time.Duration
 	hasRenewed bool
 	// starvedAt is when its watcher last reported it as starved (M14).
-	starvedAt time.Duration
-	draining  bool
+	starvedAt       time.Duration
+	draining        bool
+	decommissioning bool
 	// awaitsFirstRenewal is set from a join that this leader admitted until the member renews.
 	awaitsFirstRenewal bool
 	// isInMassSilence is set from a mass silence until the member renews (M3).
@@ -141,6 +142,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	}
 	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
 	entry.draining = entry.draining || request.Draining
+	entry.decommissioning = entry.decommissioning || request.Decommissioning
 	entry.time.update(request, grant.receivedAt)
 	entry.health, entry.isDiskFailed, entry.awaitsFirstRenewal = request.Health, request.IsDiskFailed, false
 	d.recordComplaints(entry, request.Unreachable)
@@ -228,15 +230,17 @@ func (d *leader) selectSilentMembers() {
 
 // listDepartures returns the members that may be removed, because they can hold
 // no lease (M3, M9), and those that have begun to drain.
-func (d *leader) listDepartures() (removed, draining []clustermap.Incarnation) {
+func (d *leader) listDepartures() (removed, draining, decommissioning []clustermap.Incarnation) {
 	cutoff := d.getExpiryCutoff()
 	for _, member := range d.getMap().Members {
 		switch entry := d.leases.members[member.Incarnation]; {
 		case entry.surrendered || entry.removalReason != 0 && entry.renewedAt <= cutoff:
 			removed = append(removed, member.Incarnation)
+		case entry.draining && entry.decommissioning && !member.Decommissioning && d.getMap().GetFormatVersion() >= 3:
+			draining, decommissioning = append(draining, member.Incarnation), append(decommissioning, member.Incarnation)
 		case entry.draining && !member.Draining:
 			draining = append(draining, member.Incarnation)
 		}
 	}
-	return removed, draining
+	return removed, draining, decommissioning
 }

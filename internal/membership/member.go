@@ -46,8 +46,8 @@ type member struct {
 
 // departure is the progress of M9. It outlives incarnations.
 type departure struct {
-	draining, leaving bool
-	deadline          time.Duration
+	draining, decommissioning, leaving bool
+	deadline                           time.Duration
 }
 
 // leaveTimeoutLeases is how many lease durations a node tries to leave. After
@@ -105,7 +105,7 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
-		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Leaving: l.departure.leaving,
+		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
 		Unreachable: l.listComplaints(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
 		Time: l.buildTimeReport(),
 	}
@@ -244,6 +244,9 @@ func (l *Layer) Drain() {
 		l.expediteRenewal()
 	}
 }
+
+// Decommission tells the leader that the node will not return from its drain (M9).
+func (l *Layer) Decommission() { l.departure.decommissioning = true }
 
 // Leave surrenders the lease, so that the leader removes this member without
 // waiting for its expiry (M9). The node does not join again.

@@ -179,8 +179,8 @@ type leaseRequest struct {
 	// SentAt is on the member's clocks. The reply echoes it.
 	SentAt clock.Instant
 	// Origin is the member's address if a coordinator relayed the request.
-	Origin   string
-	Draining bool
+	Origin                    string
+	Draining, Decommissioning bool
 	// Leaving says that the member has surrendered its lease for good (M9).
 	Leaving      bool
 	Unreachable  []clustermap.Incarnation
@@ -197,6 +197,7 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	codeInstant(c, &m.SentAt)
 	wire.String(c, &m.Origin)
 	wire.Bool(c, &m.Draining)
+	wire.Bool(c, &m.Decommissioning)
 	wire.Bool(c, &m.Leaving)
 	wire.Slice(c, &m.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)

@@ -44,6 +44,9 @@ func (n *Node) lacksSuccessors() bool {
 	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasDuties(current, self)
 }
 
+// Decommission makes a later Drain keep three copies, for a node that will not return.
+func (n *Node) Decommission() { n.core.Decommission() }
+
 // IsDraining reports whether Drain has been called.
 func (n *Node) IsDraining() bool { return n.core.IsDraining() }
 

@@ -82,6 +82,28 @@ func TestRollingRestartCopiesNothing(t *testing.T) {
 	}
 }
 
+func TestDecommissionKeepsThreeCopies(t *testing.T) {
+	decommissionVoter := func(t *testing.T, c *testCluster, _ int) {
+		for _, changesLeader := range []bool{false, true} {
+			name := c.listVoterNodes()[0]
+			incarnations := c.findIncarnations(name)
+			c.apply(Input{Draining: incarnations, Decommissioning: incarnations})
+			if changesLeader {
+				c.changeLeader()
+			}
+			for range 20 {
+				c.run(100 * time.Millisecond)
+				require.Zero(t, Diagnose(c.current).DegradedPartitions)
+			}
+			require.Equal(t, replicaCount, CountCopiesWithout(c.current, name))
+			c.expel(name)
+			c.settle()
+		}
+	}
+	decommissionVoter(t, newSettledCluster(t, 5, 1, 64), 1)
+	forEachShape(t, decommissionVoter)
+}
+
 func TestRestartAcrossLeaderChangeCopiesNothing(t *testing.T) {
 	c := newSettledCluster(t, 24, 1, 1024)
 	c.expel("n5")

@@ -64,11 +64,25 @@ func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 // CanHandOver reports whether enough members remain for the named node to finish
 // a drain. A partition never goes below two voters (R7).
 func CanHandOver(m *clustermap.Map, name string) bool {
-	remainingCount := 0
+	return CountSuccessors(m, name) >= minVoterCount
+}
+
+// CountSuccessors returns the number of other members that can store the named node's replicas.
+func CountSuccessors(m *clustermap.Map, name string) (remainingCount int) {
 	for _, member := range m.Members {
 		if member.Name != name && !member.Draining && !hasFailedDisk(&member) {
 			remainingCount++
 		}
 	}
-	return remainingCount >= minVoterCount
+	return remainingCount
+}
+
+// CountCopiesWithout returns the fewest copies that a partition has on the other members.
+func CountCopiesWithout(m *clustermap.Map, name string) int {
+	copyCount := replicaCount
+	for _, partition := range m.Partitions {
+		others := slices.DeleteFunc(listWritableSeats(m, partition.Voters), func(voter clustermap.Seat) bool { return voter.Name == name })
+		copyCount = min(copyCount, len(others))
+	}
+	return copyCount
 }

@@ -168,7 +168,7 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			isChanged = true
 		}
 		isChanged = isChanged || known.demotion != member.Demotion
-		if known.demotion = member.Demotion; known.demotion.ExcludesStorage() {
+		if known.demotion = member.Demotion; known.demotion.ExcludesStorage() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
 		}
 	}

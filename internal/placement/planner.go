@@ -81,6 +81,8 @@ type Input struct {
 	Now               time.Duration
 	Joiners           []Joiner
 	Removed, Draining []clustermap.Incarnation
+	// Decommissioning lists those of Draining that will not return (M9).
+	Decommissioning []clustermap.Incarnation
 	// Demotions has the new demotion of each member whose demotion changes (D1).
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
@@ -180,6 +182,7 @@ func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
 		}
 		changed := *member
 		changed.Draining = changed.Draining || slices.Contains(input.Draining, incarnation)
+		changed.Decommissioning = changed.Decommissioning || slices.Contains(input.Decommissioning, incarnation)
 		if demotion, found := input.Demotions[incarnation]; found {
 			changed.Demotion = demotion
 		}

@@ -172,6 +172,13 @@ func (r Record) TrimIdleTimeout() Record {
 	return decoded.encode()
 }
 
+// WithoutLocks returns a copy of the record without its locks.
+func (r Record) WithoutLocks() Record {
+	decoded := r.decode()
+	decoded.locks, decoded.firstLockExpiry = "", 0
+	return decoded.encode(decoded.contents)
+}
+
 // WithValue returns a copy of the record whose contents are the string value.
 func (r Record) WithValue(value string) Record {
 	decoded := r.decode()
