@@ -71,6 +71,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(groupRecords, "Inspect records:",
 		newGetCommand(),
 		newSetCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
 		newLocateCommand(),
 		newHotKeysCommand(),
 	)
