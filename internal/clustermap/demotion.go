@@ -18,9 +18,11 @@ const (
 	BrokenLink
 	// Flapping means that its process keeps being expelled and joining again.
 	Flapping
+	// Persistent accompanies Slow or SlowDisk once that has lasted long enough to justify copying.
+	Persistent
 )
 
-var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping"}
+var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping", "persistent"}
 
 // Has reports whether d has any of reasons.
 func (d Demotion) Has(reasons Demotion) bool { return d&reasons != 0 }
@@ -28,15 +30,18 @@ func (d Demotion) Has(reasons Demotion) bool { return d&reasons != 0 }
 // ExcludesHomes reports whether the member should not be a home. A home needs no disk.
 func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flapping) }
 
-// ExcludesStorage reports whether the member should be neither a voter nor a
-// coordinator. A quorum does without one link.
-func (d Demotion) ExcludesStorage() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
+// DelaysQuorums reports whether no quorum should wait for the member, and so it
+// should not be a coordinator. A quorum does without one link.
+func (d Demotion) DelaysQuorums() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
+
+// ExcludesSeats reports whether the member should not be a voter.
+func (d Demotion) ExcludesSeats() bool { return d.Has(Persistent | FailedDisk | Flapping) }
 
 // IsSoundVoter reports whether incarnation is a member on whose disk and link a
 // request may depend.
 func (m *Map) IsSoundVoter(incarnation Incarnation) bool {
 	member := m.FindMember(incarnation)
-	return member != nil && !member.Demotion.ExcludesStorage()
+	return member != nil && !member.Demotion.DelaysQuorums()
 }
 
 // String returns the names of the reasons in d, separated by commas.

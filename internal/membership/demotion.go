@@ -21,10 +21,12 @@ const (
 	// demotionMemoryFactor is how long the leader remembers a back-off after its
 	// end, in the same unit.
 	demotionMemoryFactor = 16
+	// persistenceFactor is how long a member must be slow before its replicas move, in the same unit.
+	persistenceFactor = 8
 
 	slowReasons = clustermap.Slow | clustermap.SlowDisk
-	// copyingReasons cause copies that are optional.
-	copyingReasons = slowReasons | clustermap.Flapping
+	// limitedReasons share one limit (D4).
+	limitedReasons = slowReasons | clustermap.Persistent | clustermap.Flapping
 )
 
 // demotionRecord is the recent history of one node's process. It outlives incarnations.
@@ -33,6 +35,8 @@ type demotionRecord struct {
 	reasons clustermap.Demotion
 	// evidence rises with the time for which a symptom shows, and otherwise falls.
 	evidence map[clustermap.Demotion]time.Duration
+	// slowTime is how long this demotion has been confirmed for slowness, outside overloads.
+	slowTime time.Duration
 	// The demotion ends at confirmedAt plus backoff.
 	confirmedAt, backoff time.Duration
 	wasExpelled          bool
@@ -81,8 +85,13 @@ func (d *leader) reviewDemotions() {
 // demotion that none has confirmed for the length of its back-off (D3).
 func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion, interval time.Duration) {
 	delay := d.layer.config.DemotionDelay
-	if d.getTableTime() >= record.confirmedAt+record.backoff {
-		record.reasons = 0
+	backoff := record.backoff
+	if d.isOverloaded() && record.reasons.Has(slowReasons) {
+		// The member would be slow again at once, and each move of a home adds to the load.
+		backoff = maxSlowBackoffFactor * d.layer.config.DemotionBackoff
+	}
+	if d.getTableTime() >= record.confirmedAt+backoff {
+		record.reasons, record.slowTime = 0, 0
 	}
 	// A partition may be waiting for any disk that works, so this reason has no back-off.
 	record.reasons &^= clustermap.FailedDisk &^ shown
@@ -96,6 +105,11 @@ func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 			record.evidence[reason] += interval
 		case record.reasons.Has(reason) || d.reserveDemotion(record, reason, len(d.getMap().Members)):
 			d.demote(record, reason)
+		}
+	}
+	if (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
+		if record.slowTime += interval; record.slowTime >= persistenceFactor*d.layer.config.DemotionBackoff {
+			record.reasons |= clustermap.Persistent
 		}
 	}
 }
@@ -118,7 +132,7 @@ func getDemotionLimit(memberCount int) int { return max(1, memberCount/demotionD
 // for reason (D4). To that end it cuts short a back-off that has outlasted the first.
 func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
 	members := d.getMap().Members
-	counted, limit := copyingReasons, getDemotionLimit(memberCount)
+	counted, limit := limitedReasons, getDemotionLimit(memberCount)
 	switch {
 	case reason == clustermap.FailedDisk:
 		return true
@@ -183,8 +197,8 @@ func (d *leader) getJoinerDemotion(request *joinRequest) clustermap.Demotion {
 		delete(d.demotions.records, request.Name)
 		return 0
 	}
-	if record.reasons.Has(copyingReasons) && !d.reserveDemotion(record, clustermap.Flapping, len(d.getMap().Members)+1) {
-		record.reasons &^= copyingReasons
+	if record.reasons.Has(limitedReasons) && !d.reserveDemotion(record, clustermap.Flapping, len(d.getMap().Members)+1) {
+		record.reasons &^= limitedReasons
 	}
 	record.confirmedAt = d.getTableTime()
 	return record.reasons

@@ -105,5 +105,7 @@ func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
 		c.nodes[3].layer.SetHealth(HealthReport{SilentPeers: []clustermap.Incarnation{c.nodes[4].self}})
 		c.run(3 * time.Second)
 	}
+	c.run(time.Minute)
 	require.Equal(t, c.nodes[7:], c.listDemoted())
+	require.Equal(t, clustermap.Slow, c.latestMap.FindMember(c.nodes[7].self).Demotion, "an overload causes no copying")
 }

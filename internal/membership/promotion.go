@@ -44,7 +44,7 @@ func (d *leader) isSuspect(entry Coordinator) bool {
 // isResigning reports whether a coordinator should be replaced (M9, D1).
 func (d *leader) isResigning(entry Coordinator) bool {
 	record := d.demotions.records[entry.Name]
-	return record != nil && record.reasons.ExcludesStorage() || d.isDraining(entry)
+	return record != nil && record.reasons.DelaysQuorums() || d.isDraining(entry)
 }
 
 func (d *leader) isDraining(entry Coordinator) bool {
@@ -202,7 +202,7 @@ func (d *leader) findCandidate(zoneCounts map[string]int) *clustermap.Member {
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
-		if !isDraining && !member.Demotion.ExcludesStorage() && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
+		if !isDraining && !member.Demotion.DelaysQuorums() && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			best = member
 		}
 	}

@@ -39,6 +39,10 @@ var demotionMutations = []mutation{
 		replaceText("membership/demotion.go", "2*record.backoff", "record.backoff"),
 	},
 	{
+		"D4 replicas move in an overload", "membership.TestOverloadDemotesOnlyExtremeOutlier",
+		forceTrue("membership/demotion.go", "!d.isOverloaded()"),
+	},
+	{
 		"D4 any number of members is demoted", "membership.TestDemotionsAreLimited",
 		forceTrue("membership/demotion.go", "limit > 0"),
 	},

@@ -10,6 +10,8 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
+const persistentlySlow = clustermap.Slow | clustermap.Persistent
+
 func (c *testCluster) setDemotion(name string, demotion clustermap.Demotion) {
 	c.apply(Input{Demotions: map[clustermap.Incarnation]clustermap.Demotion{c.findIncarnations(name)[0]: demotion}})
 }
@@ -21,9 +23,10 @@ func (c *testCluster) isHome(name string) bool {
 
 func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
 	for demotion, kept := range map[clustermap.Demotion]struct{ homes, seats bool }{
-		clustermap.Slow:       {},
+		clustermap.Slow:       {seats: true},
+		persistentlySlow:      {},
 		clustermap.Flapping:   {},
-		clustermap.SlowDisk:   {homes: true},
+		clustermap.SlowDisk:   {homes: true, seats: true},
 		clustermap.FailedDisk: {homes: true},
 		clustermap.BrokenLink: {seats: true},
 	} {
@@ -44,7 +47,7 @@ func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
 func TestSlowMemberKeepsSeatsThatNoOtherCanTake(t *testing.T) {
 	// In both clusters the last node is alone in its zone.
 	for name, c := range map[string]*testCluster{"n2": newSettledCluster(t, 3, 1, 8), "n4": newSettledCluster(t, 5, 2, 8)} {
-		c.setDemotion(name, clustermap.Slow)
+		c.setDemotion(name, persistentlySlow)
 		c.settle()
 		require.Equal(t, 8, c.countSeatsByName()[name])
 		require.Zero(t, c.fullCopyCount)
@@ -65,10 +68,10 @@ func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
 	require.Len(t, c.current.Partitions[0].Next, minVoterCount)
 
 	c = newSettledCluster(t, 5, 1, 1)
-	c.setDemotion(c.current.Partitions[0].Voters[0].Name, clustermap.Slow)
+	c.setDemotion(c.current.Partitions[0].Voters[0].Name, persistentlySlow)
 	partition := c.current.Partitions[0]
 	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
-	c.setDemotion(receiver, clustermap.SlowDisk)
+	c.setDemotion(receiver, persistentlySlow)
 	require.Len(t, c.current.Partitions[0].Next, replicaCount)
 	require.NotContains(t, listSeatNames(c.current.Partitions[0].Next), receiver)
 }
@@ -78,7 +81,7 @@ func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
 	name := c.listVoterNodes()[0]
 	seatCount := c.countSeatsByName()[name]
 	for range 3 {
-		c.setDemotion(name, clustermap.Slow)
+		c.setDemotion(name, persistentlySlow)
 		c.settle()
 		c.setDemotion(name, 0)
 		c.settle()

@@ -37,15 +37,16 @@ type node struct {
 	isSelected bool
 }
 
-func (n *node) isAvailable() bool { return n.canHoldSeats() && !n.demotion.ExcludesStorage() }
+func (n *node) isAvailable() bool { return n.canHoldSeats() && !n.demotion.ExcludesSeats() }
 
-// canHoldSeats is also true of a slow node, which keeps the slots that no other
-// node can take: a slow third copy is better than none (D1).
+// canHoldSeats is also true of a persistently slow node, which keeps the slots
+// that no other node can take: a slow third copy is better than none (D1).
 func (n *node) canHoldSeats() bool {
 	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
 }
 
-func (n *node) canReceive() bool { return n.isAvailable() && n.isSelected }
+func (n *node) isSound() bool    { return n.isAvailable() && !n.demotion.DelaysQuorums() }
+func (n *node) canReceive() bool { return n.isSound() && n.isSelected }
 func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.load > 0 }
 
 // assignment names the nodes that should hold a partition.
@@ -61,10 +62,12 @@ type assignment struct {
 	isFrozen bool
 }
 
-func (a *assignment) countAvailable() int {
+func (a *assignment) countAvailable() int { return a.countHolders((*node).isAvailable) }
+
+func (a *assignment) countHolders(matches func(*node) bool) int {
 	count := 0
 	for _, holder := range a.slots {
-		if holder.isAvailable() {
+		if matches(holder) {
 			count++
 		}
 	}
@@ -168,7 +171,7 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			isChanged = true
 		}
 		isChanged = isChanged || known.demotion != member.Demotion
-		if known.demotion = member.Demotion; known.demotion.ExcludesStorage() || member.Decommissioning {
+		if known.demotion = member.Demotion; known.demotion.ExcludesSeats() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
 		}
 	}
@@ -224,7 +227,7 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 		var replacement *node
 		switch {
 		case holder.isAvailable():
-		case holder == nil || now >= holder.reservedUntil || g.countAvailable() < 2:
+		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isSound) < 2:
 			replacement = l.chooseNode(g, slot)
 		case holder == l.unknown:
 			replacement = l.chooseNewcomer(g, slot)

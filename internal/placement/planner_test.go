@@ -201,8 +201,8 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 				input.Removed = append(input.Removed, member.Incarnation)
 			case choice < 7:
 				input.Draining = append(input.Draining, member.Incarnation)
-			case choice < 13:
-				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Flapping >> (choice - 7)}
+			case choice < 14:
+				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Persistent >> (choice - 7)}
 			}
 		}
 		c.reportSyncs(func() bool { return random.IntN(3) > 0 })

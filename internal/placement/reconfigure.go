@@ -60,7 +60,7 @@ func isNextValid(draft *clustermap.Map, partition *clustermap.Partition) bool {
 func (l *layout) hasReplacedSeat(id int, seats []clustermap.Seat) bool {
 	return slices.ContainsFunc(seats, func(seat clustermap.Seat) bool {
 		holder := l.nodes[seat.Name]
-		return holder.demotion.ExcludesStorage() && !slices.Contains(l.assignments[id].slots[:], holder)
+		return holder.demotion.ExcludesSeats() && !slices.Contains(l.assignments[id].slots[:], holder)
 	})
 }
 

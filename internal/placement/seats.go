@@ -50,7 +50,7 @@ func isDraining(member *clustermap.Member) bool    { return member.Draining }
 func hasFailedDisk(member *clustermap.Member) bool { return member.Demotion.Has(clustermap.FailedDisk) }
 
 func isGivingUpSeats(member *clustermap.Member) bool {
-	return member.Draining || member.Demotion.ExcludesStorage()
+	return member.Draining || member.Demotion.ExcludesSeats()
 }
 
 func hasFailedSeat(m *clustermap.Map, seats []clustermap.Seat) bool {

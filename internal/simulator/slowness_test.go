@@ -77,8 +77,11 @@ func TestSlowMemberLosesDutiesAndKeepsHandles(t *testing.T) {
 					end := begin(slow.process)
 					s.runTakeovers(others, 3*time.Second)
 					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
-					require.False(t, s.hasSeats(slow) || s.isCoordinator(slow))
+					require.False(t, s.isCoordinator(slow))
 					require.Equal(t, name == "disk", s.hasHomes(slow))
+					require.True(t, s.hasSeats(slow), "nothing is copied yet")
+					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
+					require.False(t, s.hasSeats(slow))
 					s.execute(slow.process, &operation{key: "own", action: actionIncrement, token: token})
 
 					end()

@@ -18,8 +18,8 @@ func (c *cluster) waitForMember(target *node, description string, matches func(a
 	})
 }
 
-func isDemotedWithoutDuties(member admin.Member) bool {
-	return member.Demotion != "" && member.Homes+member.Replicas == 0 && !member.IsCoordinator
+func isDemotedWithoutRoles(member admin.Member) bool {
+	return member.Demotion != "" && member.Homes == 0 && !member.IsCoordinator
 }
 
 func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
@@ -32,7 +32,7 @@ func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
 			slow.resume()
 			time.Sleep(10 * time.Millisecond)
 		})
-		c.waitForMember(slow, "is demoted", isDemotedWithoutDuties)
+		c.waitForMember(slow, "is demoted", isDemotedWithoutRoles)
 		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
 		stop()
 		c.waitForMember(slow, "regains its duties", func(member admin.Member) bool { return member.Homes > 0 && member.Replicas > 0 })
@@ -49,7 +49,7 @@ func TestFlappingNodeRejoinsWithoutDuties(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		})
 		c.waitForMember(flapping, "is demoted", func(member admin.Member) bool {
-			return strings.Contains(member.Demotion, "flapping") && isDemotedWithoutDuties(member)
+			return strings.Contains(member.Demotion, "flapping") && member.Replicas == 0 && isDemotedWithoutRoles(member)
 		})
 		stop()
 		c.waitForMember(flapping, "regains its homes", func(member admin.Member) bool { return member.Homes > 0 })
