@@ -86,6 +86,7 @@ func (c *Core) TickMembership() {
 	c.updateExitWatcher()
 	control.layer.Tick()
 	c.publishTimeReference()
+	c.monitor.isClusterOverloaded.Store(control.layer.IsClusterOverloaded())
 	c.hasLeft.Store(control.layer.HasLeft())
 	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
 }

@@ -85,6 +85,8 @@ func (p *peer) recordFrame(lane wire.Lane) {
 
 // peerMonitor finds the peers that owe an answer and ignore pings (M8).
 type peerMonitor struct {
+	isClusterOverloaded atomic.Bool
+
 	mutex       sync.Mutex
 	nextCheckAt time.Duration
 	writer      frameWriter
@@ -166,9 +168,9 @@ func (c *Core) probePeer(current *view, incarnation clustermap.Incarnation) (isS
 		timeout = c.config.FirstContactTimeout
 	}
 	// An overloaded peer still answers on the control lane. That lane is tried
-	// late because it usually needs a new connection.
+	// late, and not while all are overloaded, because it usually needs a handshake.
 	totalSilence := time.Duration(target.silentChecks.Add(1)) * c.config.PingInterval
-	if totalSilence >= timeout/3 {
+	if totalSilence >= timeout/3 && !c.monitor.isClusterOverloaded.Load() {
 		c.sendPing(current, incarnation, &ping{Lane: wire.ControlLane})
 	}
 	// One silent lane counts only after the transport has replaced its connection.

@@ -76,7 +76,10 @@ func (d *leader) countActionableComplaints() map[clustermap.Incarnation]int {
 	}
 	minCount := min(len(d.leases.members)/promptComplaintDivisor, maxComplaints)
 	maps.DeleteFunc(counts, func(_ clustermap.Incarnation, count int) bool { return count < minCount })
-	if len(counts) > 0 {
+	// In an overload members send no pings on the control lane, and their complaints outlast it.
+	overloadEnd := d.demotions.overloadedUntil
+	followsOverload := overloadEnd > 0 && d.getTableTime() < overloadEnd+overloadMemoryLeases*d.getLeaseDuration()
+	if len(counts) > 0 && !followsOverload {
 		return counts
 	}
 	return d.countComplaints(sparseComplaintLeases * d.getLeaseDuration())

@@ -55,6 +55,9 @@ func (l *Layer) SetHealth(report HealthReport) {
 	l.member.health = report
 }
 
+// IsClusterOverloaded reports what the leader said in the latest grant (D4).
+func (l *Layer) IsClusterOverloaded() bool { return l.member.isClusterOverloaded }
+
 // symptoms holds the reasons for a demotion that the latest reports show.
 type symptoms map[clustermap.Incarnation]clustermap.Demotion
 

@@ -186,7 +186,7 @@ func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
 		clusterTime = d.buildTimeGrant(grant.receivedAt)
 	}
 	d.layer.host.Send(grant.replyTo, &leaseReply{
-		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin,
+		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin, IsOverloaded: d.isOverloaded(),
 		Leader: d.getInfo(), Epoch: d.getMap().Epoch, DirectoryIndex: d.layer.discovery.directory.Index, Time: clusterTime,
 	})
 }

@@ -37,8 +37,9 @@ type member struct {
 	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
 	nextRelayAt time.Duration
 
-	unreachable []clustermap.Incarnation
-	health      HealthReport
+	unreachable         []clustermap.Incarnation
+	health              HealthReport
+	isClusterOverloaded bool
 	// reports is sorted by partition.
 	reports []syncReport
 	time    timeEstimate

@@ -216,7 +216,9 @@ type leaseReply struct {
 	Leader         leaderInfo
 	Epoch          uint64
 	DirectoryIndex uint64
-	Time           timeGrant
+	// IsOverloaded says that many members answer late (D4).
+	IsOverloaded bool
+	Time         timeGrant
 }
 
 func (*leaseReply) Kind() wire.Kind { return leaseReplyKind }
@@ -229,6 +231,7 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	m.Leader.Code(c)
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.DirectoryIndex)
+	wire.Bool(c, &m.IsOverloaded)
 	m.Time.Code(c)
 }
 

@@ -55,6 +55,10 @@ var demotionMutations = []mutation{
 		forceFalse("membership/demotion.go", "!request.IsRejoin"),
 	},
 	{
+		"M8 complaints expel promptly in an overload", "membership.TestComplaintMustPersistInOverload",
+		forceTrue("membership/complaints.go", "!followsOverload"),
+	},
+	{
 		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",
 		forceFalse("core/monitor.go", "laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout"),
 	},
