@@ -82,6 +82,7 @@ func (c *Core) TickMembership() {
 			control.layer.ReportSync(report.partition, report.number, report.isBlocked)
 		}
 	}
+	control.layer.SetBacklogged(c.IsBacklogged())
 	c.advanceDrain()
 	c.updateExitWatcher()
 	control.layer.Tick()

@@ -14,16 +14,6 @@ const (
 	// joinGraceLeases is how many extra lease durations a new member has for its
 	// first renewal.
 	joinGraceLeases = 2
-	// massSilenceDivisor defines a mass silence: more than one member, and more
-	// than this fraction of them (M3).
-	massSilenceDivisor = 10
-	// silenceMemoryLeases is for how many lease durations a member that has ended
-	// a silence still counts towards a mass silence. In overload members are late
-	// in turn, and an expulsion would add to the load.
-	silenceMemoryLeases = 4
-	// maxOverloadLeases limits the further wait, of one lease duration for each
-	// mass silence's worth of such members.
-	maxOverloadLeases = 2
 	// maxPendingRounds limits the ReadIndex rounds that await a quorum.
 	maxPendingRounds = 64
 )
@@ -39,6 +29,8 @@ type leaseTable struct {
 	members map[clustermap.Incarnation]*lease
 	// confirmedTime is the table time at confirmedAt, when the last round succeeded.
 	confirmedTime, confirmedAt time.Duration
+	// commonBacklog is the backlog score that many members reach.
+	commonBacklog time.Duration
 }
 
 // lease is what the leader knows about one member.
@@ -54,8 +46,9 @@ type lease struct {
 	awaitsFirstRenewal bool
 	// isInMassSilence is set from a mass silence until the member renews (M3).
 	isInMassSilence bool
-	// lateUntil is when the member's last silence of half a lease stops counting.
-	lateUntil time.Duration
+	// extension is how long the leader waits beyond the lease. It only rises during a silence.
+	extension time.Duration
+	overload  overloadScores
 	// removalReason is set once the leader has stopped granting to the member.
 	removalReason Reason
 	surrendered   bool
@@ -137,10 +130,8 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		d.sendLeaseReply(&grant, 0)
 		return
 	}
-	if now, duration := d.getTableTime(), d.getLeaseDuration(); entry.hasRenewed && now-entry.renewedAt >= duration/2 {
-		entry.lateUntil = now + silenceMemoryLeases*duration
-	}
-	entry.renewedAt, entry.hasRenewed, entry.isInMassSilence = d.getTableTime(), true, false
+	d.resetExtension(entry, request)
+	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning
 	entry.time.update(request, grant.receivedAt)
@@ -195,37 +186,6 @@ func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
 // on a slow clock.
 func (d *leader) getExpiryCutoff() time.Duration {
 	return d.getTableTime() - time.Duration(float64(d.getLeaseDuration())*(1+d.layer.config.MaxClockDrift))
-}
-
-// selectSilentMembers stops granting to the members whose leases have expired. In
-// a mass silence it waits one more lease duration, even if most of its members
-// return meanwhile, and then selects the rest together (M3).
-func (d *leader) selectSilentMembers() {
-	cutoff, duration := d.getExpiryCutoff(), d.getLeaseDuration()
-	var silent []*lease
-	var lateCount int
-	oldest, isMassSilence := d.getTableTime(), false
-	for _, entry := range d.leases.members {
-		if entry.removalReason == 0 && entry.getHeardAt() <= cutoff+duration/2 {
-			silent = append(silent, entry)
-			oldest, isMassSilence = min(oldest, entry.getHeardAt()), isMassSilence || entry.isInMassSilence
-		} else if entry.removalReason == 0 && entry.lateUntil > d.getTableTime() {
-			lateCount++
-		}
-	}
-	if oldest > cutoff {
-		return
-	}
-	massCount := max(1, len(d.leases.members)/massSilenceDivisor)
-	isMassSilence = isMassSilence || len(silent)+lateCount > massCount
-	cutoff -= duration * time.Duration(min(lateCount/(massCount+1), maxOverloadLeases))
-	for _, entry := range silent {
-		if isMassSilence && oldest > cutoff-duration {
-			entry.isInMassSilence = true
-		} else if entry.getHeardAt() <= cutoff {
-			entry.removalReason = ReasonSilent
-		}
-	}
 }
 
 // listDepartures returns the members that may be removed, because they can hold

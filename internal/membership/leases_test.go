@@ -215,7 +215,7 @@ func TestLastMemberOfMassSilenceKeepsItsExtension(t *testing.T) {
 	requireLastToReturnStays(t, c, silent[0], incarnations)
 }
 
-// A member's first renewal with a leader is never late, so only isInMassSilence protects the last one.
+// A member's first renewal with a leader is never late, so only the mass silence protects the last one.
 func TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader(t *testing.T) {
 	c := startCluster(t, 8)
 	c.waitUntilPlacedAndStable()

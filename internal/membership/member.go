@@ -37,6 +37,8 @@ type member struct {
 	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
 	nextRelayAt time.Duration
 
+	isBacklogged, hasStayedBacklogged bool
+
 	unreachable         []clustermap.Incarnation
 	health              HealthReport
 	isClusterOverloaded bool
@@ -108,8 +110,9 @@ func (l *Layer) sendLeaseRequest() {
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
 		Unreachable: l.listComplaints(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
-		Time: l.buildTimeReport(),
+		Time: l.buildTimeReport(), IsBacklogged: m.hasStayedBacklogged,
 	}
+	m.hasStayedBacklogged = m.isBacklogged
 	m.lastRequestAt = l.now.Monotonic
 	l.stats.LeaseRequests++
 	l.host.Send(l.discovery.leader.Address, request)

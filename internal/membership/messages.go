@@ -187,6 +187,7 @@ type leaseRequest struct {
 	Reports      []syncReport
 	Health       HealthReport
 	IsDiskFailed bool
+	IsBacklogged bool
 	Time         timeReport
 }
 
@@ -203,6 +204,7 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Reports, wire.Struct)
 	m.Health.Code(c)
 	wire.Bool(c, &m.IsDiskFailed)
+	wire.Bool(c, &m.IsBacklogged)
 	m.Time.Code(c)
 }
 

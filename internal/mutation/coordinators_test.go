@@ -11,6 +11,22 @@ var coordinatorMutations = []mutation{
 		forceTrue("membership/raft.go", "c.pendingReads[0].Index <= c.applied"),
 	},
 	{
+		"M3 a backlog extends no wait", "membership.TestBacklogExtendsTheWait",
+		forceFalse("membership/silence.go", "request.IsBacklogged"),
+	},
+	{
+		"M3 the backlog that a failure causes delays its expulsion", "membership.TestBacklogThatFailureCausesDoesNotExtendTheWait",
+		replaceText("membership/silence.go", "max(entry.extension, commonLateness)", "max(entry.extension, commonLateness, d.leases.commonBacklog)"),
+	},
+	{
+		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
+		skipStatement("membership/starvation.go", "entry.starvedAt = d.getTableTime()"),
+	},
+	{
+		"M14 a starved member stays for ever", "membership.TestStarvedMemberIsExpelledAfterTimeout",
+		forceTrue("membership/starvation.go", "d.getTableTime()-entry.renewedAt < l.config.StarvationTimeout"),
+	},
+	{
 		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
 		forceTrue("membership/raft.go", "c.layer.log.isSynced()"),
 	},

@@ -84,7 +84,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M3 no wait in a mass silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",
-		forceFalse("membership/leases.go", "oldest > cutoff-duration"),
+		forceFalse("membership/silence.go", "len(silent) > massCount"),
 	},
 	{
 		"M4 a drain keeps the home term", "simulator.TestRaceDrainMovesHome",
@@ -184,7 +184,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M3 a mass silence ends with its last member but one", "membership.TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader",
-		skipStatement("membership/leases.go", "entry.isInMassSilence = true"),
+		replaceText("membership/silence.go", "max(entry.extension, commonLateness)", "0 * commonLateness"),
 	},
 	{
 		"M7 the founder is the only first coordinator", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
