@@ -54,3 +54,17 @@ Single runs on pinned cores of a busy 32-core guest, so differences under a fift
 | The tick visited 4,096 waiting requests and keys, whatever the node's share of a core | 12% | Deadlines are in an array of their own, and waiting keys are not visited |
 
 On 240 nodes, a backlogged node still sent one packet for each write and voter, because consecutive keys have different voters. Keys now wait in groups by peer.
+
+## Short deadlines
+
+Three nodes of one core on the busy guest, 25,000 devices each, 40 times the load for 2 s, deadlines of 250 ms and no back-off. A call that timed out cost
+19 µs, nearly all of it cache misses in the caller, its context and the scheduler. 25,000 callers thus needed two cores only to fail, and the poller ran
+once for each pass over them.
+
+| Design | Goodput in the backlog | Result |
+|---|---|---|
+| No deadline, for comparison | 53,000 to 88,000/s | Drained in 5.4 s |
+| Only refusals that take no time are paced | 250/s | Never drained |
+| **Every retryable failure is paced, in batches that must have run before the next** | 21,000 to 60,000/s | Drained in 8.4 s |
+
+The price is that a failure can return after its deadline, but only beyond 32,768 failures, when the run queue would delay it as much.

@@ -39,8 +39,8 @@ var backPressureMutations = []mutation{
 		forceFalse("ownership/owner.go", "w.processedBytes >= l.config.MaxBytesPerCommit"),
 	},
 	{
-		"B7 refusals return at once", "node.TestRefusalsArePaced",
-		forceTrue("node/refusals.go", "p.limiter.Allow()"),
+		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
+		forceTrue("node/failures.go", "p.limiter.Allow()"),
 	},
 	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",

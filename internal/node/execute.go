@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -62,12 +61,10 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	if err := ctx.Err(); err != nil && request.Action != ownership.Release {
 		return WrapUnavailable(err)
 	}
-	startedAt := n.clock.getElapsed()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A Timeout of 0 would select the default.
 		request.Timeout = max(time.Until(deadline), time.Nanosecond)
 	}
-	timeout := cmp.Or(request.Timeout, n.timeout)
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
 	request.Done, request.Unordered = waiter.onDone, true
@@ -75,9 +72,13 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		n.flushSoon()
 		n.expediteControl()
 	}
+	isPaced := false
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():
+		// The core times the request out meanwhile, which saves the cancellation.
+		isPaced = true
+		n.paceFailure(ctx)
 		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {
 			n.flushSoon()
 		}
@@ -88,16 +89,23 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	if request.Err == nil {
 		return nil
 	}
-	return n.reportFailure(ctx, request.Err, timeout-(n.clock.getElapsed()-startedAt))
+	return n.reportFailure(ctx, request.Err, isPaced)
 }
 
-// reportFailure adds the error of ctx to a retryable err. It first paces a refusal
-// that came with remaining time to spare.
-func (n *Node) reportFailure(ctx context.Context, err error, remaining time.Duration) error {
-	if errors.Is(err, ownership.ErrUnavailable) {
-		n.refusals.wait(ctx, remaining)
-	} else if !errors.Is(err, ownership.ErrOutcomeUnknown) {
+// paceFailure exempts a cancelled call, which is not retried.
+func (n *Node) paceFailure(ctx context.Context) {
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		n.failures.wait()
+	}
+}
+
+// reportFailure paces a retryable err, and adds the error of ctx to it.
+func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
+	if !errors.Is(err, ownership.ErrUnavailable) && !errors.Is(err, ownership.ErrOutcomeUnknown) {
 		return err
+	}
+	if !isPaced {
+		n.paceFailure(ctx)
 	}
 	if cause := ctx.Err(); cause != nil {
 		return &contextError{err, cause}

@@ -49,7 +49,7 @@ type Node struct {
 	exitWatcher *exitwatcher.Link
 
 	intake   intake
-	refusals refusalPacer
+	failures *failurePacer
 
 	controlLoopback, dataLoopback         loopback
 	controlSignal, dataSignal, syncSignal wakeup.Signal
@@ -100,7 +100,6 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		directory:       directory,
 		replicas:        directory.Replicas(),
 		intake:          intake{signal: wakeup.NewSignal()},
-		refusals:        newRefusalPacer(),
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		syncSignal:      wakeup.NewSignal(),
@@ -115,6 +114,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		return nil, errors.Join(err, n.Close())
 	}
 	n.startMonitoring(loaded)
+	n.failures = newFailurePacer(n.core.IsBacklogged)
 	n.isStarted.Store(true)
 	n.loops.Go(n.runIntakeLoop)
 	n.loops.Go(n.runControlLoop)

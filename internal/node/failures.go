@@ -1,0 +1,87 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Failures return at once up to promptFailureRate a second, or in a burst that
+	// covers every device of a server.
+	promptFailureRate  = 2000
+	promptFailureBurst = 1 << 15
+	// Beyond that, failuresPerProcessor return after each failureInterval. A failed
+	// call costs about 15 µs with its context and its retry.
+	failuresPerProcessor = 100
+	failureInterval      = 5 * time.Millisecond
+	// idleFailureInterval applies while no requests wait, so that retries can use the capacity.
+	idleFailureInterval = time.Millisecond
+)
+
+// failurePacer limits the share of the processors that failed calls and their
+// retries take (B7). Tens of thousands of callers with short deadlines would
+// otherwise keep the node's own goroutines from running, and so fail for ever.
+type failurePacer struct {
+	limiter      *rate.Limiter
+	isBacklogged func() bool
+
+	mutex sync.Mutex
+	// batches is not empty while releaseBatches runs.
+	batches []*failureBatch
+}
+
+type failureBatch struct {
+	freeCount int
+	released  chan struct{}
+	callers   sync.WaitGroup
+}
+
+func newFailurePacer(isBacklogged func() bool) *failurePacer {
+	return &failurePacer{limiter: rate.NewLimiter(promptFailureRate, promptFailureBurst), isBacklogged: isBacklogged}
+}
+
+// wait returns when the caller may report its failure.
+func (p *failurePacer) wait() {
+	if p.limiter.Allow() {
+		return
+	}
+	batch := p.joinBatch()
+	<-batch.released
+	batch.callers.Done()
+}
+
+func (p *failurePacer) joinBatch() *failureBatch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.batches) == 0 {
+		go p.releaseBatches()
+	}
+	if len(p.batches) == 0 || p.batches[len(p.batches)-1].freeCount == 0 {
+		p.batches = append(p.batches, &failureBatch{freeCount: failuresPerProcessor * runtime.GOMAXPROCS(0), released: make(chan struct{})})
+	}
+	last := p.batches[len(p.batches)-1]
+	last.freeCount--
+	last.callers.Add(1)
+	return last
+}
+
+// releaseBatches waits until each batch has run, so it slows down on a starved host.
+func (p *failurePacer) releaseBatches() {
+	for hasMore := true; hasMore; {
+		if p.isBacklogged() {
+			time.Sleep(failureInterval)
+		} else {
+			time.Sleep(idleFailureInterval)
+		}
+		p.mutex.Lock()
+		first := p.batches[0]
+		p.batches = p.batches[1:]
+		hasMore = len(p.batches) > 0
+		p.mutex.Unlock()
+		close(first.released)
+		first.callers.Wait()
+	}
+}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFailuresArePacedAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newFailurePacer(func() bool { return true }), time.Now()
+		for range promptFailureBurst {
+			pacer.wait()
+		}
+		require.Zero(t, time.Since(start))
+
+		const batchCount = 3
+		var callers sync.WaitGroup
+		for range batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
+			callers.Go(pacer.wait)
+		}
+		callers.Wait()
+		require.Equal(t, batchCount*failureInterval, time.Since(start))
+	})
+}
