@@ -158,6 +158,13 @@ func (c *Core) Stop(cause error) {
 	c.control.layer.Stop(cause)
 }
 
+// ListExpulsions returns the recent removals of members that followed epoch.
+func (c *Core) ListExpulsions(epoch uint64) []membership.Expulsion {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.ListExpulsions(epoch)
+}
+
 // Status returns the state of the membership layer.
 func (c *Core) Status() membership.Status {
 	c.control.mutex.Lock()

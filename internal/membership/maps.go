@@ -126,7 +126,7 @@ func (l *Layer) applyChange(change *mapChange, encoded []byte) bool {
 	if err != nil {
 		return false
 	}
-	l.recordExpulsions(m.current, change)
+	l.recordExpulsions(next, change)
 	l.stats.DeltasInstalled++
 	m.current, m.encoded = next, nil
 	m.history = append(m.history, encoded)
@@ -144,6 +144,7 @@ func (l *Layer) installFullMap(full *clustermap.Map) {
 	if m.hasEpoch(full.Epoch) {
 		return
 	}
+	l.recordExpulsions(full, new(mapChange))
 	l.stats.FullMapsInstalled++
 	m.current, m.encoded, m.history, m.historyBytes = full, nil, nil, 0
 	l.announceMap()

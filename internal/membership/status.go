@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
@@ -19,9 +18,6 @@ var ErrCreatedTwice = errors.New("the cluster was created twice")
 
 // ErrOneNodeCluster reports a join of a cluster that was created with one node (M7).
 var ErrOneNodeCluster = errors.New("the cluster was created with one node")
-
-// maxRecentExpulsions limits Status.Expulsions.
-const maxRecentExpulsions = 64
 
 // Reason says why a member was removed from the map.
 type Reason uint8
@@ -48,17 +44,6 @@ func (r Reason) String() string {
 	default:
 		return "unknown"
 	}
-}
-
-// Expulsion records the removal of a member.
-type Expulsion struct {
-	Name        string
-	Incarnation clustermap.Incarnation
-	Reason      Reason
-	// Epoch is the first epoch without the member.
-	Epoch uint64
-	// Time is when this node learned of the removal.
-	Time time.Time
 }
 
 // Status is a snapshot of what a node knows about the cluster's membership.
@@ -91,8 +76,7 @@ type Status struct {
 	FatalError error
 	// LogError is set while writes to the Log fail or hang.
 	LogError error
-	// Expulsions lists recent removals, oldest first. It omits those that the
-	// node skipped by installing a full map.
+	// Expulsions lists recent removals, oldest first.
 	Expulsions []Expulsion
 }
 
@@ -120,7 +104,7 @@ func (l *Layer) Status() Status {
 		JoinError:    l.member.joinError,
 		FatalError:   l.fatalError,
 		LogError:     l.log.err,
-		Expulsions:   slices.Clone(l.expulsions),
+		Expulsions:   slices.Clone(l.expulsions[max(0, len(l.expulsions)-maxStatusExpulsions):]),
 	}
 	if l.hasLeader() {
 		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address
@@ -161,23 +145,4 @@ func (l *Layer) Stats() Stats {
 		stats.RaftLogEntries = len(l.coordinator.log.Entries)
 	}
 	return stats
-}
-
-// recordExpulsions notes the members that change removes from previous.
-func (l *Layer) recordExpulsions(previous *clustermap.Map, change *mapChange) {
-	for index, incarnation := range change.Delta.Removed {
-		removed := previous.FindMember(incarnation)
-		if removed == nil {
-			continue
-		}
-		reason := change.Reasons[index]
-		if reason != ReasonLeft {
-			l.stats.Expulsions++
-		}
-		l.expulsions = append(l.expulsions, Expulsion{
-			Name: removed.Name, Incarnation: incarnation, Reason: reason,
-			Epoch: previous.Epoch + 1, Time: time.Unix(0, int64(l.now.Wall)),
-		})
-	}
-	l.expulsions = slices.Delete(l.expulsions, 0, max(0, len(l.expulsions)-maxRecentExpulsions))
 }

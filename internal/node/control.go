@@ -57,10 +57,7 @@ func (n *Node) flushControl() {
 		n.controlSignal.Raise()
 	}
 	n.transport.FlushLane(wire.ControlLane)
-	if n.core.HasUninstalledMap() {
-		n.markActive()
-		n.dataSignal.Raise()
-	}
+	n.publishNewMap()
 }
 
 // expediteControl starts a substitute if the control loop's tick is overdue. The

@@ -59,6 +59,10 @@ type Node struct {
 	substituteStartedAt atomic.Int64
 	substituteTicks     *semaphore.Weighted
 
+	// mapChanges is notified when publishedEpoch changes.
+	mapChanges     broadcast
+	publishedEpoch atomic.Uint64
+
 	// activeTicks counts down to 0, at which the node is idle.
 	activeTicks atomic.Int32
 

@@ -13,6 +13,7 @@ var handleCommands = []*command{
 	{name: "roam.acquire", arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
 	{name: "roam.release", arity: 3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
+	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
 	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
 	{name: "roam.events", arity: 2, flags: isWrite, run: (*connection).runWaitForEvents},
 	{name: "roam.ack", arity: 3, flags: isWrite | hasKey, run: (*connection).runAcknowledge},
