@@ -15,7 +15,7 @@ func newProbingNode(t *testing.T) (*testNode, flowControl) {
 	n := newTestNode(t)
 	n.runUntil(t, n.IsReady)
 	n.deliverFrames(t)
-	return n, flowControl{n.Core}
+	return n, flowControl{n.Core, &n.owner.endpoint}
 }
 
 func TestPeerHasDrainedOnlyWhatPrecededAnAnsweredProbe(t *testing.T) {
@@ -45,4 +45,14 @@ func TestPeerIsCongestedUntilItAnswersARepeatedProbe(t *testing.T) {
 
 	n.deliverFrames(t)
 	require.False(t, flow.IsCongested(n.Self()))
+}
+
+func TestProxiedWritesAreProbed(t *testing.T) {
+	n, _ := newProbingNode(t)
+	host := voterHost{n.host, flowControl{n.Core, &n.voter.endpoint}}
+	for range probeSpacing {
+		host.Send(n.Self(), wire.BackgroundLane, &replication.ProxiedWrite{})
+	}
+	n.now.Add(int64(n.config.PingInterval))
+	require.True(t, host.IsCongested(n.Self()))
 }

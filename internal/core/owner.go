@@ -107,8 +107,8 @@ func (c *Core) installInOwner(next *view) {
 func (c *Core) startOwner(first *view) {
 	owner := &c.owner
 	owner.view = first
-	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c}})
-	host := &ownershipHost{c.host, flowControl{c}, first.self}
+	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c, &owner.endpoint}})
+	host := &ownershipHost{c.host, flowControl{c, &owner.endpoint}, first.self}
 	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.unverified)
 	owner.client.SetListener(owner.layer)
 	if c.isDraining.Load() {

@@ -20,7 +20,8 @@ func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
 
 // decodeFrame does not copy the value of a write whose epoch is at most
 // installedEpoch. Such a write is delivered at once, and the voter passes the
-// value straight to its store. Writes would otherwise make most of the garbage.
+// value straight to its store and its peers. Writes would otherwise make most of
+// the garbage.
 func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.Header, wire.Message, error) {
 	header, body, err := wire.SplitFrame(frame)
 	if err != nil {
@@ -34,7 +35,7 @@ func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.H
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
 	decode := wire.Header.Decode
-	if header.Kind == replication.KindWriteRequest && 0 < header.Epoch && installedEpoch >= header.Epoch {
+	if replication.IsWriteKind(header.Kind) && 0 < header.Epoch && installedEpoch >= header.Epoch {
 		decode = wire.Header.DecodeAliased
 	}
 	if err := decode(header, body, message); err != nil {

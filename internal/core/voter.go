@@ -26,8 +26,7 @@ type voterPlane struct {
 	syncTimer      syncTimer
 	// awaitsSync and hasQueuedRead are the layer's answers as of the last unlock.
 	awaitsSync, hasQueuedRead atomic.Bool
-	// isTicking tells retransmitted requests from replies, which are all that a
-	// voter sends otherwise and which nobody answers.
+	// isTicking tells retransmitted requests from replies, which nobody answers.
 	isTicking   bool
 	expiryHints mailbox[string]
 }
@@ -122,7 +121,7 @@ func (c *Core) installInVoter(next *view) {
 		voter.layer.InstallMap(next.clusterMap)
 	default:
 		voter.view = next
-		voter.layer = replication.NewVoter(c.config.Replication, next.self, next.clusterMap, c.store, &voterHost{c.host, c})
+		voter.layer = replication.NewVoter(c.config.Replication, next.self, next.clusterMap, c.store, &voterHost{c.host, flowControl{c, &voter.endpoint}})
 		voter.layer.OnSynced(voter.syncedPosition)
 	}
 }
@@ -130,10 +129,14 @@ func (c *Core) installInVoter(next *view) {
 // voterHost implements replication.VoterHost under the voter mutex.
 type voterHost struct {
 	clock.Clock
-	core *Core
+	flowControl
 }
 
 func (h *voterHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	if message.Kind() == replication.KindProxiedWrite {
+		h.sendAndProbe(to, lane, message, true)
+		return
+	}
 	voter := &h.core.voter
 	voter.send(h.core.host, to, lane, message, voter.isTicking)
 }

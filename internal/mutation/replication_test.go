@@ -18,7 +18,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 an acknowledgement precedes the fsync", "replication.TestWriteCommitsAfterTwoSyncs simulator.TestRacePowerLossBeforeAnyReconfiguration",
-		forceTrue("replication/voter.go", "position <= v.syncedPosition"),
+		forceTrue("replication/acknowledgements.go", "position <= q.syncedPosition"),
 	},
 	{
 		"R1 a sole voter acknowledges from memory", "replication.TestSoleVoterSyncsDespiteMemoryDurability",

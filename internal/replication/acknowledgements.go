@@ -8,36 +8,57 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// maxAcknowledgementsPerReply keeps a WriteReply far below wire.MaxFrameBytes.
+// maxAcknowledgementsPerReply keeps a reply far below wire.MaxFrameBytes.
 const maxAcknowledgementsPerReply = 512
 
-type pendingAcknowledgement struct {
-	position uint64
-	to       clustermap.Incarnation
-	Acknowledgement
+type pendingAcknowledgement[A any] struct {
+	position        uint64
+	to              clustermap.Incarnation
+	acknowledgement A
 }
 
 // acknowledgementQueue holds acknowledgements until their writes are durable,
-// then sends one reply to each owner. It reuses all of its buffers.
-type acknowledgementQueue struct {
+// then sends one reply to each recipient. It reuses all of its buffers.
+type acknowledgementQueue[A any] struct {
+	sender Sender
+	// batch is the list of acknowledgements in reply.
+	reply wire.Message
+	batch *[]A
+
+	syncedPosition uint64
 	// pending is in order of position.
-	pending []pendingAcknowledgement
+	pending []pendingAcknowledgement[A]
 	// order sorts the synced prefix of pending by recipient.
 	order []int32
-	reply WriteReply
 }
 
-func (q *acknowledgementQueue) add(position uint64, to clustermap.Incarnation, acknowledgement Acknowledgement) {
-	q.pending = append(q.pending, pendingAcknowledgement{position: position, to: to, Acknowledgement: acknowledgement})
+func newOwnerQueue(sender Sender) acknowledgementQueue[Acknowledgement] {
+	reply := new(WriteReply)
+	return acknowledgementQueue[Acknowledgement]{sender: sender, reply: reply, batch: &reply.Acknowledgements}
 }
 
-func (q *acknowledgementQueue) sendNow(to clustermap.Incarnation, acknowledgement Acknowledgement, sender Sender) {
-	q.reply.Acknowledgements = append(q.reply.Acknowledgements, acknowledgement)
-	q.sendReply(to, sender)
+func newProxyQueue(sender Sender) acknowledgementQueue[ProxiedAcknowledgement] {
+	reply := new(ProxiedReply)
+	return acknowledgementQueue[ProxiedAcknowledgement]{sender: sender, reply: reply, batch: &reply.Acknowledgements}
 }
 
-func (q *acknowledgementQueue) sendUpTo(position uint64, sender Sender) {
-	q.order = q.order[:0]
+// add sends acknowledgement once the store is durable up to position.
+func (q *acknowledgementQueue[A]) add(position uint64, to clustermap.Incarnation, acknowledgement A) {
+	if position <= q.syncedPosition {
+		*q.batch = append(*q.batch, acknowledgement)
+		q.sendReply(to)
+		return
+	}
+	// A proxy adds its acknowledgement only when the partner's arrives.
+	index := len(q.pending)
+	for index > 0 && q.pending[index-1].position > position {
+		index--
+	}
+	q.pending = slices.Insert(q.pending, index, pendingAcknowledgement[A]{position, to, acknowledgement})
+}
+
+func (q *acknowledgementQueue[A]) sendUpTo(position uint64) {
+	q.syncedPosition, q.order = position, q.order[:0]
 	for index := 0; index < len(q.pending) && q.pending[index].position <= position; index++ {
 		q.order = append(q.order, int32(index))
 	}
@@ -46,16 +67,16 @@ func (q *acknowledgementQueue) sendUpTo(position uint64, sender Sender) {
 	})
 	for rank, index := range q.order {
 		synced := &q.pending[index]
-		q.reply.Acknowledgements = append(q.reply.Acknowledgements, synced.Acknowledgement)
+		*q.batch = append(*q.batch, synced.acknowledgement)
 		isLast := rank+1 == len(q.order) || q.pending[q.order[rank+1]].to != synced.to
-		if isLast || len(q.reply.Acknowledgements) == maxAcknowledgementsPerReply {
-			q.sendReply(synced.to, sender)
+		if isLast || len(*q.batch) == maxAcknowledgementsPerReply {
+			q.sendReply(synced.to)
 		}
 	}
 	q.pending = slices.Delete(q.pending, 0, len(q.order))
 }
 
-func (q *acknowledgementQueue) sendReply(to clustermap.Incarnation, sender Sender) {
-	sender.Send(to, wire.DataLane, &q.reply)
-	q.reply.Acknowledgements = q.reply.Acknowledgements[:0]
+func (q *acknowledgementQueue[A]) sendReply(to clustermap.Incarnation) {
+	q.sender.Send(to, wire.DataLane, q.reply)
+	*q.batch = (*q.batch)[:0]
 }

@@ -18,6 +18,8 @@ type ClientStats struct {
 	Retransmissions uint64
 	// Hedges counts the writes and loads that asked their third voter.
 	Hedges uint64
+	// ProxiedWrites counts the writes sent through a proxy (R13).
+	ProxiedWrites uint64
 	// RepeatedLoads counts the loads whose witness held the highest version.
 	RepeatedLoads uint64
 	// Patches counts the writes sent as a patch, and RefusedPatches the replicas
@@ -53,8 +55,9 @@ type Client struct {
 	// meanLatency runs from a request's transmission to its quorum.
 	meanLatency time.Duration
 
-	// writeRequest is reused, because a message passed to Send escapes.
+	// These are reused, because a message passed to Send escapes.
 	writeRequest WriteRequest
+	proxyRequest ProxyRequest
 }
 
 // NewClient returns the Client of one incarnation. Call SetListener next.
@@ -142,7 +145,11 @@ func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
 	switch message := message.(type) {
 	case *WriteReply:
 		for index := range message.Acknowledgements {
-			c.handleAcknowledgement(from, &message.Acknowledgements[index])
+			acknowledgement := &message.Acknowledgements[index]
+			c.handleAcknowledgement(from, acknowledgement)
+			if partner := acknowledgement.Partner; partner != 0 && c.clusterMap.IsMember(partner) {
+				c.handleAcknowledgement(partner, acknowledgement)
+			}
 		}
 	case *LoadReply:
 		c.handleLoadReply(from, message)
@@ -169,6 +176,7 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 	}
 	// A write survives the loss of a zone only if two zones have it.
 	if write.replied.hasWriteQuorum(c.getConfiguration(write), true) {
+		c.avoidLateRoute(write)
 		c.completeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
@@ -264,6 +272,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	switch outstanding.kind {
 	case writeKind:
 		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
+		outstanding.route, outstanding.lateRoute = c.chooseRoute(outstanding), proxyRoute{}
 	case loadKind:
 		c.planLoad(outstanding, now)
 	case scanKind:
@@ -276,6 +285,10 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 // order of the queue.
 func (c *Client) transmit(outstanding *request, now time.Duration) {
 	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
+	if outstanding.route.proxy != 0 {
+		c.sendToProxy(outstanding, now)
+		return
+	}
 	lane := wire.DataLane
 	if outstanding.kind == scanKind {
 		lane = wire.BulkLane

@@ -7,7 +7,7 @@ import (
 )
 
 // Config holds the timeouts and limits of Client and Voter. Start from
-// DefaultConfig: every field but HedgeTimeout must be positive.
+// DefaultConfig: every field must be positive unless it says otherwise.
 type Config struct {
 	// RetransmitTimeout is the delay before a request is first sent again. It
 	// doubles with each attempt, up to MaxRetransmitTimeout.
@@ -20,6 +20,11 @@ type Config struct {
 	// (journal/write-path.md).
 	HedgeTimeout     time.Duration
 	SlowVoterPenalty time.Duration
+	// A write goes through a proxy (R13) if the cluster has MinProxyMemberCount
+	// members and MinProxyRequestCount other requests are outstanding. Below
+	// either, it would cost a round trip and save few packets
+	// (journal/proxied-writes.md). Both may be 0.
+	MinProxyMemberCount, MinProxyRequestCount int
 	// MeanChainCost is the total cost of the patches between two writes that are
 	// sent whole. A higher one sends less, and makes loads read more. Stores
 	// refuse patches beyond versioned.MaxChainCost (journal/patches.md).
@@ -75,6 +80,8 @@ func DefaultConfig() Config {
 		MaxRetransmitTimeout:       time.Second,
 		HedgeTimeout:               10 * time.Millisecond,
 		SlowVoterPenalty:           500 * time.Millisecond,
+		MinProxyMemberCount:        96,
+		MinProxyRequestCount:       1,
 		MeanChainCost:              versioned.MaxChainCost / 2,
 		MaxRetransmitsPerTick:      256,
 		MaxScans:                   1024,

@@ -50,6 +50,12 @@ func (c *Client) isSlow(voter clustermap.Incarnation) bool {
 	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
 }
 
+func (c *Client) markSlow(voter clustermap.Incarnation, now time.Duration) {
+	if !c.isSlow(voter) {
+		c.slowVoters = append(c.slowVoters, slowVoter{voter, now + c.config.SlowVoterPenalty})
+	}
+}
+
 // sendSpareCopy skips a congested voter, which would otherwise never catch up:
 // no write waits for it, so nothing slows its input (B5). The next write of the
 // key, or else the next reconfiguration, repairs its copy.
@@ -73,12 +79,16 @@ func (c *Client) scheduleHedge(outstanding *request) {
 // If both are late the cause is usually overload, which a hedge would worsen.
 func (c *Client) hedge(outstanding *request, now time.Duration) {
 	for index, seat := range c.getConfiguration(outstanding).Voters {
-		if !outstanding.replied.voters.contains(index) && seat.Incarnation != outstanding.spare && !c.isSlow(seat.Incarnation) {
-			c.slowVoters = append(c.slowVoters, slowVoter{seat.Incarnation, now + c.config.SlowVoterPenalty})
+		if !outstanding.replied.voters.contains(index) && seat.Incarnation != outstanding.spare {
+			c.markSlow(seat.Incarnation, now)
 		}
 	}
 	c.stats.Hedges++
-	c.sender.Send(outstanding.spare, wire.DataLane, c.makeMessage(outstanding, outstanding.spare))
-	outstanding.getRetransmission(outstanding.spare).sentAt = now
+	c.sendHedge(outstanding, outstanding.spare, now)
 	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout
+}
+
+func (c *Client) sendHedge(outstanding *request, voter clustermap.Incarnation, now time.Duration) {
+	c.sender.Send(voter, wire.DataLane, c.makeMessage(outstanding, voter))
+	outstanding.getRetransmission(voter).sentAt = now
 }

@@ -28,11 +28,20 @@ const (
 	KindFetchRequest
 	KindFetchReply
 	KindTombstoneList
+	KindProxyRequest
+	KindProxiedWrite
+	KindProxiedReply
 )
 
 // IsVoterKind reports whether a message of kind is for Voter rather than Client.
 func IsVoterKind(kind wire.Kind) bool {
-	return kind >= KindWriteRequest && kind <= KindTombstoneList
+	return kind >= KindWriteRequest && kind <= KindProxiedReply
+}
+
+// IsWriteKind reports whether a message of kind carries a write. A Voter does not
+// retain the value of such a message.
+func IsWriteKind(kind wire.Kind) bool {
+	return kind == KindWriteRequest || kind == KindProxyRequest || kind == KindProxiedWrite
 }
 
 // NewMessage returns an empty message of kind, or nil if the kind is unknown.
@@ -70,6 +79,12 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(FetchReply)
 	case KindTombstoneList:
 		return new(TombstoneList)
+	case KindProxyRequest:
+		return new(ProxyRequest)
+	case KindProxiedWrite:
+		return new(ProxiedWrite)
+	case KindProxiedReply:
+		return new(ProxiedReply)
 	}
 	return nil
 }
@@ -136,16 +151,23 @@ func (m *WriteRequest) Code(c *wire.Codec) {
 	m.Patch.Code(c)
 }
 
+func (m *WriteRequest) makeAcknowledgement() Acknowledgement {
+	return Acknowledgement{Number: m.Number, KeyVersion: KeyVersion{Key: m.Key, Version: m.Copy.Version}}
+}
+
 // Acknowledgement states that a replica accepted a write under Number (R1).
 type Acknowledgement struct {
 	Number uint64
 	KeyVersion
+	// Partner, if not 0, is a second voter that has stated the same to the sender (R13).
+	Partner clustermap.Incarnation
 }
 
 // Code implements wire.Codable.
 func (a *Acknowledgement) Code(c *wire.Codec) {
 	wire.Uint(c, &a.Number)
 	a.KeyVersion.Code(c)
+	wire.Uint(c, &a.Partner)
 }
 
 // WriteReply acknowledges the writes of one owner that one sync covered.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"container/heap"
 	"math/bits"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -49,7 +50,8 @@ func (r *request) makeWriteRequest() WriteRequest {
 func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMissing) {
 	c.stats.RefusedPatches++
 	whole := WriteRequest{Number: refusal.Number, IsSpare: true, Entry: Entry{Key: refusal.Key}}
-	if write := c.writesAndLoads[refusal.Key]; write == nil {
+	write := c.writesAndLoads[refusal.Key]
+	if write == nil {
 		whole.Copy = c.listener.GetCommitted(refusal.Key)
 	} else if write.kind == writeKind {
 		whole.Copy, whole.IsSpare = write.copied, from == write.spare
@@ -59,8 +61,14 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	}
 	if whole.IsSpare {
 		c.sendSpareCopy(from, &whole)
-	} else {
-		c.sender.Send(from, wire.DataLane, &whole)
+		return
+	}
+	c.sender.Send(from, wire.DataLane, &whole)
+	if write.route.proxy != 0 {
+		// The refusal ended the route, so the other voters must be asked directly.
+		write.route = proxyRoute{}
+		c.transmit(write, c.sender.Now().Monotonic)
+		heap.Fix(&c.queue, write.queueIndex)
 	}
 }
 

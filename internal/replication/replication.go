@@ -1,5 +1,5 @@
 // Package replication keeps backup copies of records on each partition's
-// voters (rules R1 to R11 of docs/protocol.md).
+// voters (rules R1 to R14 of docs/protocol.md).
 //
 // Client is the side of a record's owner: it writes, loads, confirms and scans
 // through quorums. Voter is the side of a replica: it answers those requests
@@ -25,6 +25,8 @@ type Sender interface {
 	// Send encodes message before it returns, and never calls back. The message
 	// may be lost, delayed, duplicated or reordered.
 	Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message)
+	// IsCongested reports whether messages to peer wait in a long queue (B5).
+	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // ClientHost is the environment of a Client.
@@ -33,8 +35,6 @@ type ClientHost interface {
 	// HasDrained reports whether peer has handled or lost every message that was
 	// sent to it up to sentAt. If that is not known, the host finds out (B4).
 	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
-	// IsCongested reports whether messages to peer wait in a long queue (B5).
-	IsCongested(peer clustermap.Incarnation) bool
 }
 
 // Listener receives the results of a Client. It may call the Client.

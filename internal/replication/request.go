@@ -36,6 +36,8 @@ type request struct {
 	replied tally
 	// spare is the voter that a write or load has not asked for a reply, or 0.
 	spare clustermap.Incarnation
+	// route is set while a write waits for its proxy. A hedge moves it to lateRoute.
+	route, lateRoute proxyRoute
 
 	// retransmissions is nil until the request is overdue.
 	retransmissions []retransmission

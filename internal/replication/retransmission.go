@@ -43,6 +43,8 @@ func (c *Client) Tick() {
 		case overdue.kind == scanKind && overdue.scan.deadline <= now:
 			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
 			continue
+		case overdue.route.proxy != 0:
+			c.hedgeProxiedWrite(overdue, now)
 		case overdue.spare != 0 && overdue.replied.voters != 0:
 			c.hedge(overdue, now)
 		case overdue.kind == scanKind:

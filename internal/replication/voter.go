@@ -13,6 +13,8 @@ type VoterStats struct {
 	AcceptedWrites uint64
 	// DroppedWrites counts the writes ignored because the disk was backlogged.
 	DroppedWrites uint64
+	// SkippedCopies counts the proxied writes not passed to a congested voter (B5).
+	SkippedCopies uint64
 	// MergedReads counts the retransmitted requests whose read was still pending,
 	// and DroppedReads the requests ignored because too many were.
 	MergedReads, DroppedReads uint64
@@ -52,14 +54,20 @@ type Voter struct {
 	partitions []partitionState
 	stats      VoterStats
 
-	syncedPosition   uint64
-	acknowledgements acknowledgementQueue
-	reads            readQueue
-	copies           copyScheduler
-	scans            scanQueue
-	purges           []*purgeTask
-	discards         []scheduledDiscard
-	expiry           expirySweep
+	syncedPosition uint64
+	// proxiedPosition covers the writes that this voter has accepted as their proxy.
+	proxiedPosition       uint64
+	ownerAcknowledgements acknowledgementQueue[Acknowledgement]
+	proxyAcknowledgements acknowledgementQueue[ProxiedAcknowledgement]
+	// proxiedWrite is reused, because a message passed to Send escapes.
+	proxiedWrite ProxiedWrite
+
+	reads    readQueue
+	copies   copyScheduler
+	scans    scanQueue
+	purges   []*purgeTask
+	discards []scheduledDiscard
+	expiry   expirySweep
 	// indexBuffer is the reused result of listIndex.
 	indexBuffer []indexEntry
 }
@@ -74,6 +82,9 @@ func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap
 		store:      store,
 		host:       host,
 		partitions: make([]partitionState, len(clusterMap.Partitions)),
+
+		ownerAcknowledgements: newOwnerQueue(host),
+		proxyAcknowledgements: newProxyQueue(host),
 	}
 	v.copies.budget, v.scans.budget = workBudget(config.WorkPerTick), workBudget(config.WorkPerTick)
 	v.applyConfigurations(nil)
@@ -126,19 +137,24 @@ func (v *Voter) Tick() {
 // acknowledgements (R1) and sync reports (R5) that waited for that.
 func (v *Voter) OnSynced(position uint64) {
 	v.syncedPosition = max(v.syncedPosition, position)
-	v.acknowledgements.sendUpTo(v.syncedPosition, v.host)
+	v.proxyAcknowledgements.sendUpTo(v.syncedPosition)
+	v.ownerAcknowledgements.sendUpTo(v.syncedPosition)
 	v.reportSyncedCopies()
 }
 
 // AwaitsSync reports whether an acknowledgement or a sync report waits for OnSynced.
 func (v *Voter) AwaitsSync() bool {
-	return len(v.acknowledgements.pending) > 0 || len(v.copies.unsynced) > 0
+	return v.countPendingAcknowledgements() > 0 || v.proxiedPosition > v.syncedPosition || len(v.copies.unsynced) > 0
+}
+
+func (v *Voter) countPendingAcknowledgements() int {
+	return len(v.ownerAcknowledgements.pending) + len(v.proxyAcknowledgements.pending)
 }
 
 // Stats returns the current counters.
 func (v *Voter) Stats() VoterStats {
 	stats := v.stats
-	stats.PendingAcknowledgements = len(v.acknowledgements.pending)
+	stats.PendingAcknowledgements = v.countPendingAcknowledgements()
 	stats.CopyingPartitions = len(v.copies.waiting) + len(v.copies.active)
 	return stats
 }
@@ -153,6 +169,12 @@ func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
 	switch message := message.(type) {
 	case *WriteRequest:
 		v.handleWrite(from, message)
+	case *ProxyRequest:
+		v.handleProxyRequest(from, message)
+	case *ProxiedWrite:
+		v.handleProxiedWrite(from, message)
+	case *ProxiedReply:
+		v.handleProxiedReply(from, message)
 	case *LoadRequest:
 		v.handleLoad(from, message, nil)
 	case *ConfirmRequest:
@@ -172,46 +194,43 @@ func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
 	}
 }
 
-// handleWrite implements R1.
 func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) {
+	if position, isAccepted := v.acceptWrite(from, message); isAccepted && !message.IsSpare {
+		v.ownerAcknowledgements.add(position, from, message.makeAcknowledgement())
+	}
+}
+
+// acceptWrite implements R1 for a write of the member from. It returns how far the
+// store must be durable before the write is acknowledged.
+func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) (position uint64, isAccepted bool) {
 	partition, version := v.clusterMap.HashKey(message.Key), message.Copy.Version
 	configuration := v.checkNumber(from, partition, message.Number)
 	if configuration == nil || !v.servesWrites(configuration) {
-		return
+		return 0, false
 	}
 	held, found := v.store.GetHeader(uint32(partition), message.Key)
 	if !v.checkSequence(from, Claim{Number: message.Number, Key: message.Key, Sequence: version.Sequence}, held) {
-		return
+		return 0, false
 	}
 	if held.Version.Compare(version) > 0 {
-		return // The owner has since sent a higher counter, and awaits only that.
+		return 0, false // The owner has since sent a higher counter, and awaits only that.
 	}
-	if v.store.IsBacklogged() || len(v.acknowledgements.pending) >= v.config.MaxPendingAcknowledgements {
+	if v.store.IsBacklogged() || v.countPendingAcknowledgements() >= v.config.MaxPendingAcknowledgements {
 		v.stats.DroppedWrites++
-		return
+		return 0, false
 	}
 	if isNew := !found || held.Version != version; isNew && !v.storeWrite(from, partition, message) {
-		return
+		return 0, false
 	}
 	if task := v.partitions[partition].copy; task != nil {
 		task.recordAcceptedWrite(message.Key)
 	}
 	v.stats.AcceptedWrites++
-	if !message.IsSpare {
-		v.acknowledge(from, configuration, Acknowledgement{Number: message.Number, KeyVersion: KeyVersion{Key: message.Key, Version: version}})
+	if v.clusterMap.Settings.MemoryDurability && len(configuration.Voters) > 1 {
+		return 0, true // A second voter replaces the sync.
 	}
-}
-
-// acknowledge sends acknowledgement once everything in the store is durable,
-// which covers the write even if an earlier message stored it. Memory durability
-// relies on a second voter instead, if there is one.
-func (v *Voter) acknowledge(to clustermap.Incarnation, configuration *clustermap.Partition, acknowledgement Acknowledgement) {
-	position := v.store.Position()
-	if position <= v.syncedPosition || v.clusterMap.Settings.MemoryDurability && len(configuration.Voters) > 1 {
-		v.acknowledgements.sendNow(to, acknowledgement, v.host)
-		return
-	}
-	v.acknowledgements.add(position, to, acknowledgement)
+	// The latest position covers the write even if an earlier message stored it.
+	return v.store.Position(), true
 }
 
 // handleConfirm applies the checks of a write, and stores nothing (O7).
