@@ -37,7 +37,7 @@ type mutation struct {
 }
 
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations,
-	confirmedReadMutations, exitMutations, backPressureMutations)
+	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 

@@ -1,0 +1,41 @@
+package mutation
+
+// proxyMutations remove rules R13 and R14, and B4 and B5 for proxied writes.
+var proxyMutations = []mutation{
+	{
+		"R13 a partner accepts the write of an expelled owner", "replication.TestRaceProxyPassesOnWriteOfExpelledOwner",
+		forceFalse("replication/proxy.go", "!v.clusterMap.IsMember(message.Owner)"),
+	},
+	{
+		"R13 a proxy passes on a write that it refused", "replication.TestRaceProxyRefusesWriteThatPartnerWouldAccept",
+		forceFalse("replication/proxy.go", "!isAccepted"),
+	},
+	{
+		"R13 a proxy acknowledges before its fsync", "replication.TestProxiedWriteAwaitsBothSyncs",
+		replaceText("replication/proxy.go", "add(proxied.Position,", "add(0,"),
+	},
+	{
+		"R13 a partner acknowledges before its fsync", "replication.TestProxiedWriteAwaitsBothSyncs",
+		replaceText("replication/proxy.go", "add(position, proxy,", "add(0*position, proxy,"),
+	},
+	{
+		"R14 a late route is used again", "replication.TestLateRouteIsHedgedAndThenAvoided",
+		skipStatement("replication/client.go", "c.avoidLateRoute(write)"),
+	},
+	{
+		"R14 a refused patch waits for the hedge", "replication.TestProxiedPatchWithoutBaseNeedsNoTimeout",
+		forceFalse("replication/patch.go", "write.route.proxy != 0"),
+	},
+	{
+		"B4 a queued proxied write is hedged", "replication.TestProxiedWriteIsNotDuplicatedInOverload",
+		forceFalse("replication/proxy.go", "!drained.isMajority(voters, true)"),
+	},
+	{
+		"B5 a proxy queues writes for a congested voter", "replication.TestProxySkipsCongestedVoter",
+		forceFalse("replication/proxy.go", "v.host.IsCongested(seat.Incarnation)"),
+	},
+	{
+		"B5 a proxy sends no probes", "core.TestProxiedWritesAreProbed",
+		forceFalse("core/voter.go", "message.Kind() == replication.KindProxiedWrite"),
+	},
+}
