@@ -64,6 +64,9 @@ func (c *connection) tryWrite(queue *buffer) bool {
 		c.encryptToSocket(queue.bytes)
 		queue.release()
 	}
+	if c.transport.bandwidthLimit.Load() != nil {
+		return !c.socket.takeOutput()
+	}
 	isComplete, err := c.socket.tryWriteOutput()
 	if err != nil {
 		c.fail(err)
@@ -126,7 +129,14 @@ func (c *connection) readOnce(descriptor uintptr, buffers *readBuffers) (hasMore
 	if c.failure.Load() != nil {
 		return false
 	}
-	count, readErr := c.socket.readInput(descriptor, buffers.ciphertext[:])
+	scratch, limit := buffers.ciphertext[:], c.transport.bandwidthLimit.Load()
+	if limit != nil {
+		scratch = getFirstSegment(scratch)
+	}
+	count, readErr := c.socket.readInput(descriptor, scratch)
+	if limit != nil {
+		waitForBandwidth(limit.inbound, count)
+	}
 	if count > 0 {
 		c.liveness.hasRead.set()
 	}
@@ -136,7 +146,7 @@ func (c *connection) readOnce(descriptor uintptr, buffers *readBuffers) (hasMore
 		c.fail(err)
 		return false
 	}
-	return count == len(buffers.ciphertext)
+	return count == len(scratch)
 }
 
 // handleInput decrypts the socket's input and passes its frames to the handler.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/roamkv/roamkv/internal/nonblocking"
@@ -22,9 +23,10 @@ var errNoInput = os.ErrDeadlineExceeded
 // connection decides when to make system calls.
 type socket struct {
 	net.Conn
-	raw      syscall.RawConn
-	counters *counters
-	polling  pollState
+	raw            syscall.RawConn
+	counters       *counters
+	polling        pollState
+	bandwidthLimit *atomic.Pointer[bandwidthLimit]
 
 	// scheduler is nil after the handshake.
 	scheduler *handshakeScheduler
@@ -41,6 +43,7 @@ type socket struct {
 	// method value of writeUnsent, allocated once.
 	unsent       *buffer
 	writeError   error
+	isLimited    bool
 	tryWriteFunc func(descriptor uintptr) bool
 }
 
@@ -56,7 +59,7 @@ func (t *Transport) newSocket(conn *net.TCPConn, lane wire.Lane) (*socket, error
 	if err = errors.Join(err, optionError); err != nil {
 		return nil, fmt.Errorf("set TCP retransmission timeout: %w", err)
 	}
-	s := &socket{Conn: conn, raw: raw, counters: &t.counters, scheduler: t.scheduler, lane: lane}
+	s := &socket{Conn: conn, raw: raw, counters: &t.counters, bandwidthLimit: &t.bandwidthLimit, scheduler: t.scheduler, lane: lane}
 	s.tryWriteFunc = s.writeUnsent
 	s.scheduler.acquireSlot(lane)
 	return s, nil
@@ -145,7 +148,11 @@ func (s *socket) tryWriteOutput() (isComplete bool, err error) {
 }
 
 func (s *socket) writeUnsent(descriptor uintptr) bool {
-	count, err := nonblocking.Write(descriptor, s.unsent.bytes)
+	ciphertext := s.unsent.bytes
+	if s.isLimited {
+		ciphertext = getFirstSegment(ciphertext)
+	}
+	count, err := nonblocking.Write(descriptor, ciphertext)
 	if err == nil {
 		s.consumeUnsent(count)
 	} else if !errors.Is(err, syscall.EAGAIN) {
@@ -157,8 +164,12 @@ func (s *socket) writeUnsent(descriptor uintptr) bool {
 // writeOutput blocks until the kernel has accepted all output.
 func (s *socket) writeOutput() error {
 	for s.takeOutput() {
+		limit := s.bandwidthLimit.Load()
+		if s.isLimited = limit != nil; s.isLimited {
+			waitForBandwidth(limit.outbound, len(getFirstSegment(s.unsent.bytes)))
+		}
 		isComplete, err := s.tryWriteOutput()
-		if err == nil && !isComplete {
+		if err == nil && !isComplete && !s.isLimited {
 			err = s.waitUntilWritable()
 		}
 		if err != nil {

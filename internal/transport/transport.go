@@ -66,6 +66,8 @@ type Transport struct {
 	pacer      pacer
 	counters   counters
 	filter     atomic.Pointer[func(address string, outbound bool) bool]
+	// bandwidthLimit holds nil unless a slow link is injected.
+	bandwidthLimit atomic.Pointer[bandwidthLimit]
 	// dirtyLinks holds, per lane, the links that await a Flush.
 	dirtyLinks [wire.LaneCount]linkStack
 

@@ -15,6 +15,7 @@ func (b *builder) buildEvent(index int) Event {
 	event, totals := &b.load.Events[index], &b.totals.Events[index]
 	built := Event{
 		Action:                    event.Action,
+		Nodes:                     event.ListNodes(),
 		AtSeconds:                 Figure(event.At),
 		WindowEndSeconds:          Figure(event.GetWindowEnd().Seconds()),
 		HitsLeader:                totals.HitsLeader,
@@ -59,7 +60,7 @@ func findWorstSlice(slices []measure.Slice) (fraction Figure) {
 // measureRestoration returns the time from event to the end of the first
 // degraded period that overlaps its window, or 0 if there is none.
 func (b *builder) measureRestoration(event *workload.Event) Figure {
-	if len(event.Nodes) == 0 {
+	if !event.IsFault() {
 		return 0
 	}
 	wasDegraded, searchEnd := false, event.GetWindowEnd()
@@ -93,7 +94,7 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 func (b *builder) findNextFault(event *workload.Event) time.Duration {
 	next := workload.Forever
 	for _, other := range b.load.Events {
-		if len(other.Nodes) > 0 && other.At > event.At {
+		if other.IsFault() && other.At > event.At {
 			next = min(next, other.At.Duration())
 		}
 	}

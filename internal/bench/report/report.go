@@ -157,6 +157,7 @@ type Hot struct {
 // Event describes the effects of one event.
 type Event struct {
 	Action                    workload.Action `json:"action"`
+	Nodes                     []int           `json:"nodes,omitempty"`
 	AtSeconds                 Figure          `json:"at_s"`
 	WindowEndSeconds          Figure          `json:"window_end_s"`
 	HitsLeader                bool            `json:"hits_leader"`

@@ -101,6 +101,9 @@ func (e *Event) writeRecovery(text *strings.Builder) {
 	case workload.Rate, workload.ReconnectStorm:
 		fmt.Fprintf(text, "%s at %v s: goodput %.0f ops/s; seconds from its end until the backlog drained: %s, until latency was normal: %s\n",
 			e.Action, e.AtSeconds, e.GoodputPerSecond, formatFigure(e.BacklogDrainedSeconds, 1), formatFigure(e.LatencyNormalSeconds, 1))
+	case workload.Slow:
+		fmt.Fprintf(text, "%s at %v s: seconds until the records of other nodes had normal latency: %s\n",
+			e.Action, e.AtSeconds, formatFigure(e.Unowned.NormalSeconds, 0))
 	}
 }
 

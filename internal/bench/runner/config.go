@@ -64,8 +64,6 @@ type Progress interface {
 
 // Validate reports contradictory options.
 func (c *Config) Validate() error {
-	load := c.Workload
-	zoneCount := (load.Nodes + load.NodesPerZone - 1) / load.NodesPerZone
 	switch {
 	case c.WorkerThreads < 0:
 		return fmt.Errorf("--gomaxprocs is %d, expected at least 0", c.WorkerThreads)
@@ -77,12 +75,17 @@ func (c *Config) Validate() error {
 		return errors.New("--resume needs a --machine-index above 0, because the first machine coordinates the run")
 	case c.IsFirstMachineDedicated && len(c.Machines) < 2:
 		return fmt.Errorf("--machines has %d addresses, but --dedicated-first-machine needs at least 2", len(c.Machines))
-	case len(c.Machines)-c.getFirstNodeMachine() > zoneCount:
-		return fmt.Errorf("--machines has %d addresses, but the workload has only %d zones", len(c.Machines), zoneCount)
 	case len(c.Machines) > 0 && (c.CredentialsDirectory == "" || c.DataDirectory == ""):
 		return errors.New("--machines needs --credentials-dir and --data-dir")
 	}
-	_, err := parseMachines(c.Machines)
+	machines, err := parseMachines(c.Machines)
+	plan := target.Plan{Workload: c.Workload, Machines: machines, FirstNodeMachine: c.getFirstNodeMachine()}
+	for machine := plan.FirstNodeMachine; machine < len(machines); machine++ {
+		if len(plan.ListNodes(machine)) == 0 {
+			return fmt.Errorf("--machines has %d addresses, but the workload's %d nodes in %d zones leave machine %d without a node",
+				len(machines), c.Workload.Nodes, c.Workload.CountZones(), machine)
+		}
+	}
 	return err
 }
 

@@ -124,6 +124,14 @@ func (r *runner) agreeOnStart(ctx context.Context) (err error) {
 	return err
 }
 
+// withAbsenceTimeout limits a wait for other machines if an external event may have destroyed one.
+func (r *runner) withAbsenceTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External }) {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return context.WithCancel(ctx)
+}
+
 func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 	own := finalState{Homes: r.homes, LastDepartures: make(map[int]time.Duration)}
 	for _, s := range r.supervisors {
@@ -138,11 +146,8 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 	}
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	gatherCtx := ctx
-	if slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External }) {
-		gatherCtx, cancel = context.WithTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
-		defer cancel()
-	}
+	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
+	defer cancel()
 	r.finalState, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineFinalStates)
 	return err
 }

@@ -27,6 +27,15 @@ type monitor struct {
 	// lastDepartures has the latest cluster time at which each node's process
 	// started or was seen to have been expelled.
 	lastDepartures map[int]time.Duration
+	// healthByNode has the latest sample of each node's current process.
+	healthByNode map[int]target.Health
+}
+
+func newMonitor(load *workload.Workload, clock worker.Clock) *monitor {
+	return &monitor{
+		load: load, clock: clock, totals: measure.NewTotals(load),
+		lastDepartures: make(map[int]time.Duration), healthByNode: make(map[int]target.Health),
+	}
 }
 
 // monitorState sums up the latest samples.
@@ -42,6 +51,7 @@ func (m *monitor) addProcess(node int) func(worker.Sample) {
 	defer m.mutex.Unlock()
 	meter := measure.NewProcessMeter(m.load, m.totals, node, m.convertTime(m.clock.Now()))
 	m.lastDepartures[node] = m.clock.Now()
+	delete(m.healthByNode, node)
 	var previous worker.Sample
 	return func(sample worker.Sample) {
 		m.mutex.Lock()
@@ -54,7 +64,7 @@ func (m *monitor) addProcess(node int) func(worker.Sample) {
 		if was := previous.Health.Incarnation; was != 0 && was != sample.Health.Incarnation {
 			m.lastDepartures[node] = m.clock.Now()
 		}
-		previous = sample
+		previous, m.healthByNode[node] = sample, sample.Health
 		if !m.isClosed {
 			sample.At = m.convertTime(sample.At)
 			meter.AddSample(sample)
@@ -86,6 +96,12 @@ func (m *monitor) getLastDeparture(node int) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.lastDepartures[node]
+}
+
+func (m *monitor) getHealth(node int) target.Health {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.healthByNode[node]
 }
 
 // close ends the measurement and returns its totals.

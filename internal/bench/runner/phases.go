@@ -7,7 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/bench/measure"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/roamkv/roamkv/internal/bench/schedule"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
@@ -28,7 +29,13 @@ func (r *runner) writeSchedules(context.Context) (err error) {
 		hasFullHistory := !r.plan.IsResumed || len(r.workspace.listHistories(node)) > 0
 		r.supervisors = append(r.supervisors, &supervisor{runner: r, node: node, hasFullHistory: hasFullHistory})
 	}
-	r.schedule, err = schedule.WriteFiles(r.load, paths)
+	if r.scheduleWriter, err = schedule.CreateWriter(r.load, paths); err != nil {
+		return err
+	}
+	if indexes := r.listRoleEvents(); len(indexes) > 0 {
+		return r.scheduleWriter.WriteUntil(r.load.Events[indexes[0]].At.Duration()) // extendSchedule continues
+	}
+	r.schedule, err = r.scheduleWriter.WriteRest()
 	return err
 }
 
@@ -38,7 +45,7 @@ func (s *supervisor) isInitial() bool { return s.node < s.load.Nodes && !s.plan.
 func (r *runner) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	r.monitor = &monitor{load: r.load, clock: r.clock, totals: measure.NewTotals(r.load), lastDepartures: make(map[int]time.Duration)}
+	r.monitor = newMonitor(r.load, r.clock)
 	var readyCount atomic.Int64
 	return r.showProgress("starting the cluster", int64(len(r.supervisors)), readyCount.Load, func() error {
 		deployment, err := r.config.Target.Deploy(ctx, r.plan)
@@ -110,7 +117,12 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	description := "running the traffic, from " + r.formatStart()
 	getElapsed := func() int64 { return (r.clock.Now() - r.start).Milliseconds() }
 	return r.showProgress(description, r.load.Duration.Duration().Milliseconds(), getElapsed, func() error {
-		if err := r.forEachNode(ctx, func(ctx context.Context, s *supervisor) error { return s.runTraffic(ctx) }); err != nil {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.Go(func() error { return r.extendSchedule(groupCtx) })
+		for _, s := range r.supervisors {
+			group.Go(func() error { return s.runTraffic(groupCtx) })
+		}
+		if err := group.Wait(); err != nil {
 			return err
 		}
 		// The workers' last samples complete the timeline.
@@ -127,7 +139,7 @@ func (r *runner) formatStart() string {
 func (r *runner) recordHomes(ctx context.Context, eventIndex int) {
 	event := &r.load.Events[eventIndex]
 	at := r.start + event.At.Duration()
-	if len(event.Nodes) == 0 || r.clock.SleepUntil(ctx, at-homesLeadTime) != nil {
+	if !event.IsFault() || r.clock.SleepUntil(ctx, at-homesLeadTime) != nil {
 		return
 	}
 	for _, s := range r.supervisors {
@@ -153,11 +165,11 @@ func (r *runner) waitForRedundancy(ctx context.Context) error {
 	var lastWindowEnd time.Duration
 	survivorCount := r.load.CountAllNodes()
 	for _, event := range r.load.Events {
-		if len(event.Nodes) > 0 {
+		if event.IsFault() {
 			lastWindowEnd = max(lastWindowEnd, event.GetWindowEnd())
 		}
 		if event.GetEnd() == workload.Forever {
-			survivorCount -= len(event.Nodes)
+			survivorCount -= len(event.ListNodes())
 		}
 	}
 	if lastWindowEnd == 0 || survivorCount < fullCopyCount {

@@ -37,10 +37,12 @@ type runner struct {
 	// abort ends the run with an error.
 	abort context.CancelCauseFunc
 
-	plan        *target.Plan
-	exchange    *exchange.Exchange
-	clock       worker.Clock
-	clockOffset time.Duration
+	plan           *target.Plan
+	exchange       *exchange.Exchange
+	clock          worker.Clock
+	clockOffset    time.Duration
+	scheduleWriter *schedule.Writer
+	// schedule is nil until every event has its nodes.
 	schedule    *schedule.Summary
 	deployment  target.Deployment
 	monitor     *monitor
@@ -87,6 +89,9 @@ func Run(ctx context.Context, config *Config) (result *report.Report, err error)
 
 func (r *runner) close() error {
 	err := r.stopCluster()
+	if r.scheduleWriter != nil {
+		err = errors.Join(err, r.scheduleWriter.Close())
+	}
 	if r.exchange != nil {
 		err = errors.Join(err, r.exchange.Close())
 	}

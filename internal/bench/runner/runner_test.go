@@ -162,8 +162,38 @@ func TestDedicatedFirstMachineSharesReport(t *testing.T) {
 	})
 }
 
+func TestRoleIsSelectedAcrossTheMachinesOfOneZone(t *testing.T) {
+	result := requireSharedReport(t, func() *Config {
+		config := newConfig(t, `{"at_s": 1, "action": "kill", "role": "leader", "restart_after_s": 0.2}`)
+		config.Workload.NodesPerZone = config.Workload.Nodes
+		return config
+	})
+	require.Len(t, result.Events[0].Nodes, 1)
+}
+
+func TestRoleIsSelectedWhenItsEventFires(t *testing.T) {
+	config := newConfig(t, `{"at_s": 1, "action": "kill", "role": "leader"}, {"at_s": 1, "action": "partition", "role": "leader", "duration_s": 0.1}`)
+	config.Workload.Duration, config.Workload.Events[1].At = 8, 7.5
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	requireCorrect(t, result)
+	require.Len(t, result.Events[1].Nodes, 1)
+	require.NotEqual(t, result.Events[0].Nodes, result.Events[1].Nodes)
+}
+
+func TestRoleAvoidsTheNodesOfOtherEvents(t *testing.T) {
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 1, "duration_s": 9, "ops_per_s": 1, "events": [
+		{"at_s": 2, "action": "kill", "role": "voter"}, {"at_s": 2, "action": "kill", "role": "leader"},
+		{"at_s": 1, "action": "pause", "nodes": [3], "duration_s": 2}, {"at_s": 5, "action": "drain", "nodes": [2]}]}`))
+	require.NoError(t, err)
+	require.Equal(t, roleDecision{Node: 1}, chooseCandidate(load, 0, []candidate{{Node: 0}, {Node: 1}, {Node: 2}, {Node: 3}}))
+	require.Equal(t, roleDecision{Node: 0}, chooseCandidate(load, 1, []candidate{{Node: 1, Epoch: 4}, {Node: 0, Epoch: 5}}))
+	require.Contains(t, chooseCandidate(load, 0, []candidate{{Node: 2}}).Problem, "events[3] needs node 2")
+	require.Contains(t, chooseCandidate(load, 0, nil).Problem, `no working node has the role "voter"`)
+}
+
 // requireSharedReport runs a benchmark as two machines on this host.
-func requireSharedReport(t *testing.T, buildConfig func() *Config) {
+func requireSharedReport(t *testing.T, buildConfig func() *Config) *report.Report {
 	t.Helper()
 	const machineCount, portsPerMachine = 2, 1 + 4*target.PortsPerNode
 	firstPort, err := freeport.Default.Find(machineCount * portsPerMachine)
@@ -191,4 +221,5 @@ func requireSharedReport(t *testing.T, buildConfig func() *Config) {
 		requireCorrect(t, result)
 		require.Equal(t, results[0].CheckedOps, result.CheckedOps)
 	}
+	return results[0]
 }

@@ -44,7 +44,11 @@ func (s *supervisor) listTransitions() []transition {
 		if slices.Contains(s.load.ListAddedNodes(index), s.node) {
 			transitions = append(transitions, transition{at: event.At.Duration(), event: event, isEnd: true})
 		}
-		if !event.HasNode(s.node) {
+		if !event.MayHitNode(s.node) {
+			continue
+		}
+		if event.Action == workload.Slow {
+			transitions = appendThrottling(transitions, event)
 			continue
 		}
 		transitions = append(transitions, transition{at: event.At.Duration(), event: event})
@@ -56,6 +60,19 @@ func (s *supervisor) listTransitions() []transition {
 	slices.SortStableFunc(transitions, func(a, b transition) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.event.At, b.event.At))
 	})
+	return transitions
+}
+
+// appendThrottling applies cpu_fraction as a CPU quota does: it pauses the process
+// for the rest of each period. The worker applies the event's other limits.
+func appendThrottling(transitions []transition, event *workload.Event) []transition {
+	const period = 100 * time.Millisecond
+	pause := *event
+	pause.Action = workload.Pause
+	for at := event.At.Duration(); event.CPUFraction > 0 && at < event.GetEnd(); at += period {
+		end := min(at+time.Duration((1-event.CPUFraction)*float64(period)), event.GetEnd())
+		transitions = append(transitions, transition{at: at, event: &pause}, transition{at: end, event: &pause, isEnd: true})
+	}
 	return transitions
 }
 
@@ -79,7 +96,7 @@ func (s *supervisor) startWorker(from time.Duration) error {
 	}
 	var nextStop *workload.Event
 	for _, next := range s.listTransitions() {
-		if nextStop == nil && next.at >= from && next.event.StopsProcess() && !next.isEnd && next.event.GetEnd() > from {
+		if nextStop == nil && next.at >= from && next.event.StopsProcess() && next.event.HasNode(s.node) && !next.isEnd && next.event.GetEnd() > from {
 			nextStop, config.Until = next.event, next.event.GetEnd()
 		}
 	}
@@ -108,6 +125,12 @@ func (s *supervisor) runTraffic(ctx context.Context) error {
 		s.beginTraffic()
 	}
 	for _, next := range transitions {
+		if err := next.event.WaitForSelection(ctx); err != nil {
+			return err
+		}
+		if next.event.IsFault() && !next.event.HasNode(s.node) {
+			continue
+		}
 		if err := s.clock.SleepUntil(ctx, s.start+next.at); err != nil {
 			return err
 		}
@@ -194,7 +217,7 @@ func (s *supervisor) endFault(_ context.Context, event *workload.Event) error {
 // saveStaleCopy copies the node's disk if an event will revert to it.
 func (s *supervisor) saveStaleCopy() error {
 	isNeeded := slices.ContainsFunc(s.load.Events, func(event workload.Event) bool {
-		return event.Disk == workload.DiskStale && event.HasNode(s.node)
+		return event.Disk == workload.DiskStale && event.MayHitNode(s.node)
 	})
 	if _, err := os.Stat(s.plan.GetNodeDirectory(s.node)); !isNeeded || errors.Is(err, fs.ErrNotExist) {
 		return nil

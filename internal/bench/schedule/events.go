@@ -10,21 +10,27 @@ import (
 
 func (g *generator) planEvents() {
 	for index, event := range g.load.Events {
-		start := appointment{at: event.At.Duration(), eventIndex: int32(index)}
+		start := timer{at: event.At.Duration(), eventIndex: int32(index)}
 		switch {
 		case event.Action == workload.Rate:
-			g.addAppointment(appointment{at: start.at, run: (*generator).announceRate})
-			g.addAppointment(appointment{at: event.GetEnd(), run: (*generator).announceRate})
+			g.addTimer(timer{at: start.at, run: (*generator).announceRate})
+			g.addTimer(timer{at: event.GetEnd(), run: (*generator).announceRate})
 		case event.Action == workload.ReconnectStorm:
 			start.run = (*generator).planStorm
-			g.addAppointment(start)
-		case len(event.Nodes) > 0:
+			g.addTimer(start)
+		case event.IsFault():
 			start.run = (*generator).beginFault
-			g.addAppointment(start)
+			g.addTimer(start)
 		}
 	}
+	g.planOutageEnds()
+}
+
+func (g *generator) planOutageEnds() {
 	for _, end := range g.listOutageEnds() {
-		g.addAppointment(appointment{at: end, run: (*generator).updateAvailability})
+		if end >= g.now {
+			g.addTimer(timer{at: end, run: (*generator).updateAvailability})
+		}
 	}
 }
 
@@ -42,13 +48,13 @@ func (g *generator) listOutageEnds() []time.Duration {
 	return slices.Compact(ends)
 }
 
-func (g *generator) announceRate(appointment) {
+func (g *generator) announceRate(timer) {
 	for node := range g.isAvailable {
-		g.emit(node, Step{At: g.now, Action: ChangeRate})
+		g.emit(node, Step{At: g.now, Action: Advance})
 	}
 }
 
-func (g *generator) updateAvailability(appointment) {
+func (g *generator) updateAvailability(timer) {
 	g.availableNodes = g.availableNodes[:0]
 	for node, outages := range g.outages {
 		isAvailable := !slices.ContainsFunc(outages, func(outage workload.Outage) bool {
@@ -66,11 +72,16 @@ func (g *generator) updateAvailability(appointment) {
 	}
 }
 
-func (g *generator) beginFault(due appointment) {
+func (g *generator) beginFault(due timer) {
 	event := &g.load.Events[due.eventIndex]
+	if event.Role != "" {
+		// Its node was unknown until now.
+		g.outages = g.load.ListOutages()
+		g.planOutageEnds()
+	}
 	g.updateAvailability(due)
 	isHit := make([]bool, len(g.isAvailable))
-	for _, node := range event.Nodes {
+	for _, node := range event.ListNodes() {
 		isHit[node] = true
 	}
 	reconnectStart, canReconnect := g.findAvailableTime()
@@ -100,10 +111,10 @@ func (g *generator) findAvailableTime() (at time.Duration, found bool) {
 }
 
 func (g *generator) planReconnect(rank uint32, earliest time.Duration) {
-	g.addAppointment(appointment{at: g.drawTime(earliest, g.load.ReconnectSpread), rank: rank, run: (*generator).reconnectDevice})
+	g.addTimer(timer{at: g.drawTime(earliest, g.load.ReconnectSpread), rank: rank, run: (*generator).reconnectDevice})
 }
 
-func (g *generator) reconnectDevice(due appointment) {
+func (g *generator) reconnectDevice(due timer) {
 	if len(g.availableNodes) > 0 {
 		g.connectDevice(due.rank, g.drawOtherNode(g.devices[due.rank].node))
 	} else if earliest, found := g.findAvailableTime(); found {
@@ -112,20 +123,20 @@ func (g *generator) reconnectDevice(due appointment) {
 }
 
 // planStorm selects an exact share of the devices, each subset being equally likely.
-func (g *generator) planStorm(due appointment) {
+func (g *generator) planStorm(due timer) {
 	event := &g.load.Events[due.eventIndex]
 	remainingCount := int(math.Round(event.DeviceFraction * float64(len(g.devices))))
 	for rank := range g.devices {
 		if g.random.IntN(len(g.devices)-rank) < remainingCount {
 			remainingCount--
-			g.addAppointment(appointment{
+			g.addTimer(timer{
 				at: g.drawTime(g.now, event.Duration), rank: uint32(rank), eventIndex: due.eventIndex, run: (*generator).moveInStorm,
 			})
 		}
 	}
 }
 
-func (g *generator) moveInStorm(due appointment) {
+func (g *generator) moveInStorm(due timer) {
 	g.summary.EventKeys[due.eventIndex] = append(g.summary.EventKeys[due.eventIndex], g.devices[due.rank].key)
 	g.moveDevice(due.rank)
 }

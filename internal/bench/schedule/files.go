@@ -4,26 +4,71 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// WriteFiles generates the schedule of load and writes the steps of each node
-// in paths to its file. It discards the steps of other nodes.
-func WriteFiles(load *workload.Workload, paths map[int]string) (summary *Summary, err error) {
-	outputs := make([]*bufio.Writer, load.CountAllNodes())
+// Writer generates a schedule into files. It can do so in parts while workers
+// read the files, because what follows an event with a role depends on its node.
+type Writer struct {
+	generator *generator
+	files     []*os.File
+	// outputs is indexed by node, and nil for the nodes of other machines.
+	outputs []*bufio.Writer
+}
+
+// CreateWriter creates the file of each node in paths. The steps of other nodes
+// are discarded.
+func CreateWriter(load *workload.Workload, paths map[int]string) (*Writer, error) {
+	w := &Writer{outputs: make([]*bufio.Writer, load.CountAllNodes())}
 	for node, path := range paths {
-		file, openErr := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if openErr != nil {
-			return nil, openErr
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return nil, errors.Join(err, w.Close())
 		}
-		outputs[node] = bufio.NewWriterSize(file, 32<<10)
-		defer func() { err = errors.Join(err, outputs[node].Flush(), file.Close()) }()
+		w.files, w.outputs[node] = append(w.files, file), bufio.NewWriterSize(file, 32<<10)
 	}
-	return Generate(load, func(node int, step Step) {
-		if output := outputs[node]; output != nil {
-			// A bufio.Writer keeps its first error for Flush.
-			_, _ = output.Write(step.appendTo(output.AvailableBuffer()))
+	w.generator = newGenerator(load, w.writeStep)
+	return w, nil
+}
+
+func (w *Writer) writeStep(node int, step Step) {
+	if output := w.outputs[node]; output != nil {
+		// A bufio.Writer keeps its first error for Flush.
+		_, _ = output.Write(step.appendTo(output.AvailableBuffer()))
+	}
+}
+
+// flushWith appends step to every file, and makes the files' steps readable.
+func (w *Writer) flushWith(step Step) (err error) {
+	for node, output := range w.outputs {
+		if output != nil {
+			w.writeStep(node, step)
+			err = errors.Join(err, output.Flush())
 		}
-	}), nil
+	}
+	return err
+}
+
+// WriteUntil lets workers run up to the time end, which must not be before that of
+// the previous call or after duration_s. The events before end must have their nodes.
+func (w *Writer) WriteUntil(end time.Duration) error {
+	w.generator.runUntil(end)
+	return w.flushWith(Step{At: end, Action: Advance})
+}
+
+// WriteRest completes the schedule. Every event must have its nodes.
+func (w *Writer) WriteRest() (*Summary, error) {
+	summary := new(*w.generator.finish())
+	w.generator = nil // it has the state of every device
+	return summary, w.flushWith(Step{Action: endSchedule})
+}
+
+// Close closes the files.
+func (w *Writer) Close() (err error) {
+	for _, file := range w.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }

@@ -31,13 +31,13 @@ type device struct {
 	churnCount uint16
 }
 
-// appointment is an action at a time that is known in advance.
-type appointment struct {
+// timer is an action at a time that is known in advance.
+type timer struct {
 	at   time.Duration
 	rank uint32
-	// eventIndex is the event that requires the appointment.
+	// eventIndex is the event that requires the timer.
 	eventIndex int32
-	run        func(*generator, appointment)
+	run        func(*generator, timer)
 }
 
 type generator struct {
@@ -54,14 +54,18 @@ type generator struct {
 	// availableNodes lists the nodes that have no outage now, in order.
 	availableNodes []uint16
 	isAvailable    []bool
-	// appointments is sorted by time unless needsSort is set.
-	appointments []appointment
-	needsSort    bool
+	// timers is sorted by time unless needsSort is set.
+	timers    []timer
+	needsSort bool
 }
 
 // Generate calls emit with every step of the schedule of load, in order of
 // time. At the start, device i has rank i and is connected to node i % nodes.
 func Generate(load *workload.Workload, emit func(node int, step Step)) *Summary {
+	return newGenerator(load, emit).finish()
+}
+
+func newGenerator(load *workload.Workload, emit func(node int, step Step)) *generator {
 	g := &generator{
 		load: load, emit: emit, generation: FirstGeneration,
 		random:      rand.New(rand.NewPCG(uint64(load.Seed), 0)),
@@ -78,10 +82,15 @@ func Generate(load *workload.Workload, emit func(node int, step Step)) *Summary 
 	for node := range load.Nodes {
 		g.isAvailable[node] = true
 	}
-	g.updateAvailability(appointment{})
+	g.updateAvailability(timer{})
 	g.planEvents()
 	g.planChurn()
-	g.run()
+	return g
+}
+
+// finish generates the rest of the schedule.
+func (g *generator) finish() *Summary {
+	g.runUntil(workload.Forever)
 	for _, keys := range g.summary.EventKeys {
 		slices.Sort(keys)
 	}
@@ -89,19 +98,20 @@ func Generate(load *workload.Workload, emit func(node int, step Step)) *Summary 
 	return &g.summary
 }
 
-// run merges the appointments with the Poisson process of moves and remote operations.
-func (g *generator) run() {
+// runUntil merges the timers with the Poisson process of moves and remote
+// operations, up to but excluding the time end.
+func (g *generator) runUntil(end time.Duration) {
 	totalRate := g.load.MovesPerSecond + g.load.GetRemoteRate()
 	for {
 		if g.needsSort {
-			slices.SortStableFunc(g.appointments, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
+			slices.SortStableFunc(g.timers, func(a, b timer) int { return cmp.Compare(a.at, b.at) })
 			g.needsSort = false
 		}
-		limit := g.load.Duration.Duration()
-		if len(g.appointments) > 0 {
-			limit = min(limit, g.appointments[0].at)
+		limit := min(end, g.load.Duration.Duration())
+		if len(g.timers) > 0 {
+			limit = min(limit, g.timers[0].at)
 		}
-		// Every change of rate has an appointment, so the rate holds until limit.
+		// Every change of rate has a timer, so the rate holds until limit.
 		rate := totalRate * g.load.GetRateFactor(g.now)
 		for g.now = DrawArrival(g.random, g.now, rate); g.now < limit; g.now = DrawArrival(g.random, g.now, rate) {
 			if rank := g.zipf.DrawRank(g.random); g.random.Float64()*totalRate < g.load.MovesPerSecond {
@@ -110,11 +120,12 @@ func (g *generator) run() {
 				g.issueRemoteOperation(rank)
 			}
 		}
-		if len(g.appointments) == 0 {
+		if len(g.timers) == 0 || g.timers[0].at >= end {
+			g.now = limit
 			return
 		}
-		next := g.appointments[0]
-		g.appointments, g.now = g.appointments[1:], next.at
+		next := g.timers[0]
+		g.timers, g.now = g.timers[1:], next.at
 		next.run(g, next)
 	}
 }
@@ -129,8 +140,8 @@ func DrawArrival(random *rand.Rand, now time.Duration, rate float64) time.Durati
 	return workload.Forever
 }
 
-func (g *generator) addAppointment(added appointment) {
-	g.appointments, g.needsSort = append(g.appointments, added), true
+func (g *generator) addTimer(added timer) {
+	g.timers, g.needsSort = append(g.timers, added), true
 }
 
 // drawOtherNode returns a random available node other than excluded, or
@@ -211,12 +222,12 @@ func (g *generator) planChurn() {
 		if g.random.Float64()*highestFactor < g.load.GetRateFactor(at) {
 			rank := g.random.Uint32N(uint32(len(g.devices)))
 			g.devices[rank].churnCount++
-			g.addAppointment(appointment{at: at, rank: rank, run: (*generator).replaceDevice})
+			g.addTimer(timer{at: at, rank: rank, run: (*generator).replaceDevice})
 		}
 	}
 }
 
-func (g *generator) replaceDevice(due appointment) {
+func (g *generator) replaceDevice(due timer) {
 	replaced := &g.devices[due.rank]
 	replaced.churnCount--
 	if replaced.isDisplaced {

@@ -93,7 +93,10 @@ func TestDevicesWaitWhileEveryNodeIsDown(t *testing.T) {
 
 func TestFileRepeatsTheGeneratedSteps(t *testing.T) {
 	load, path := parseWorkload(t, mixedEvents), filepath.Join(t.TempDir(), "schedule")
-	written, err := WriteFiles(load, map[int]string{2: path})
+	writer, err := CreateWriter(load, map[int]string{2: path})
+	require.NoError(t, err)
+	defer writer.Close()
+	written, err := writer.WriteRest()
 	require.NoError(t, err)
 	reader, err := OpenReader(path)
 	require.NoError(t, err)
@@ -108,6 +111,23 @@ func TestFileRepeatsTheGeneratedSteps(t *testing.T) {
 	}))
 	_, err = reader.ReadStep()
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestRoleIsSelectedAfterTheEarlierSteps(t *testing.T) {
+	load := parseWorkload(t, `{"at_s": 2, "action": "kill", "role": "leader", "restart_after_s": 1}`)
+	connectCounts := map[time.Duration]int{}
+	g := newGenerator(load, func(node int, step Step) {
+		if node == 3 && step.Action == Connect {
+			connectCounts[step.At/time.Second]++
+		}
+	})
+	g.runUntil(2 * time.Second)
+	require.Len(t, connectCounts, 2)
+	load.Events[0].SelectNode(3)
+	require.InEpsilon(t, 500, len(g.finish().EventKeys[0]), 0.2)
+	for second := range time.Duration(20) {
+		require.Equal(t, second < 2 || second >= 6, connectCounts[second] > 0, second)
+	}
 }
 
 func BenchmarkGenerateFleet(b *testing.B) {

@@ -41,8 +41,10 @@ const (
 	BeginOutage
 	// EndOutage lets the node use the hot keys again.
 	EndOutage
-	// ChangeRate marks the start or end of a rate event.
-	ChangeRate
+	// Advance only marks a time: a change of rate, or the end of a part of the schedule.
+	Advance
+	// endSchedule is the last step of a file.
+	endSchedule
 )
 
 // FirstGeneration is the generation of the connections that exist at the start.
@@ -78,21 +80,35 @@ type Reader struct {
 	buffer [stepBytes]byte
 }
 
-// OpenReader opens a file that WriteFiles wrote.
+// OpenReader opens a file of a Writer.
 func OpenReader(path string) (*Reader, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{file: file, input: bufio.NewReader(file)}, nil
+	return &Reader{file: file, input: bufio.NewReader(growingFile{file})}, nil
 }
 
-// ReadStep returns the next step, or io.EOF.
+// growingFile waits at the end of a file for its writer.
+type growingFile struct{ file *os.File }
+
+func (g growingFile) Read(buffer []byte) (int, error) {
+	const pollInterval = time.Millisecond
+	for {
+		if byteCount, err := g.file.Read(buffer); !errors.Is(err, io.EOF) {
+			return byteCount, err
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// ReadStep waits for the next step, and returns io.EOF after the last.
 func (r *Reader) ReadStep() (Step, error) {
-	if _, err := io.ReadFull(r.input, r.buffer[:]); errors.Is(err, io.EOF) {
-		return Step{}, err
-	} else if err != nil {
+	if _, err := io.ReadFull(r.input, r.buffer[:]); err != nil {
 		return Step{}, fmt.Errorf("read schedule %s: %w", r.file.Name(), err)
+	}
+	if Action(r.buffer[20]) == endSchedule {
+		return Step{}, io.EOF
 	}
 	return Step{
 		At:         time.Duration(binary.LittleEndian.Uint64(r.buffer[0:])),

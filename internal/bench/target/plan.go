@@ -21,8 +21,7 @@ type Machine struct {
 	Port int
 }
 
-// Plan is what runners and workers know about a run before it starts. Zones are
-// assigned to the machines in rotation.
+// Plan is what runners and workers know about a run before it starts.
 type Plan struct {
 	Workload *workload.Workload
 	// Target, Interface and Durability are the values of the command's flags.
@@ -45,9 +44,18 @@ type Plan struct {
 	IsResumed bool
 }
 
-// FindMachine returns the index of the machine that runs node.
+// FindMachine returns the index of the machine that runs node. Zones and machines
+// are paired in rotation, so a machine has several zones or a zone has several
+// machines. In the second case, the zone's nodes rotate over its machines.
 func (p *Plan) FindMachine(node int) int {
-	return p.FirstNodeMachine + node/p.Workload.NodesPerZone%p.CountNodeMachines()
+	zone, indexInZone := node/p.Workload.NodesPerZone, node%p.Workload.NodesPerZone
+	zoneCount, machineCount := p.Workload.CountZones(), p.CountNodeMachines()
+	if machineCount <= zoneCount {
+		return p.FirstNodeMachine + zone%machineCount
+	}
+	zone %= zoneCount // added zones share the machines of the first ones
+	machinesInZone := (machineCount - zone + zoneCount - 1) / zoneCount
+	return p.FirstNodeMachine + zone + indexInZone%machinesInZone*zoneCount
 }
 
 // CountNodeMachines returns the number of machines that run nodes.
@@ -66,9 +74,13 @@ func (p *Plan) ListNodes(machine int) []int {
 
 // GetPort returns one of the ports of node. offset is below PortsPerNode.
 func (p *Plan) GetPort(node, offset int) int {
-	perZone := p.Workload.NodesPerZone
-	localIndex := node/perZone/p.CountNodeMachines()*perZone + node%perZone
-	return p.Machines[p.FindMachine(node)].Port + 1 + localIndex*PortsPerNode + offset
+	machine, localIndex := p.FindMachine(node), 0
+	for earlier := range node {
+		if p.FindMachine(earlier) == machine {
+			localIndex++
+		}
+	}
+	return p.Machines[machine].Port + 1 + localIndex*PortsPerNode + offset
 }
 
 // GetAddress returns the host:port at which others reach a port of node.

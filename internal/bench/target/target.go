@@ -64,6 +64,9 @@ type Client interface {
 	// true with outbound set, and the traffic from those for which it does
 	// without. Nil heals the partition.
 	SetPartition(shouldDrop func(node int, outbound bool) bool)
+	// SetLimits caps the traffic to and from other nodes, each way, and delays
+	// each sync of the disk. Zero removes a limit.
+	SetLimits(bytesPerSecond float64, syncDelay time.Duration)
 	// Drain leaves the cluster gracefully.
 	Drain(ctx context.Context) error
 	// GetHealth is called ten times a second, from one goroutine.
@@ -147,6 +150,20 @@ type Health struct {
 	IsLeader bool
 	// IsVoter is set on a node that stores copies of records.
 	IsVoter bool
+}
+
+// GetRole returns the node's role, or "" for a non-member.
+func (h Health) GetRole() workload.Role {
+	switch {
+	case h.Incarnation == 0:
+		return ""
+	case h.IsLeader:
+		return workload.Leader
+	case h.IsVoter:
+		return workload.Voter
+	default:
+		return workload.Other
+	}
 }
 
 // Counters are cumulative since the worker started.

@@ -43,12 +43,15 @@ const (
 	ReadKeys Action = "read_keys"
 	// GetHomes returns Message.Homes.
 	GetHomes Action = "get_homes"
+	// SelectNode says that this node has the role of the event with EventIndex.
+	SelectNode Action = "select_node"
 )
 
 // Command is a request from the runner.
 type Command struct {
 	Action           Action
 	Start            time.Duration `json:",omitempty"`
+	EventIndex       int           `json:",omitempty"`
 	FirstKey, EndKey uint32        `json:",omitempty"`
 }
 

@@ -50,7 +50,7 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	trafficCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(start+w.load.Duration.Duration()+GracePeriod-w.clock.Now(), cancel).Stop()
-	w.injectPartitions(ctx, start)
+	w.injectFaults(ctx, start)
 
 	g := &generator{
 		worker: w, start: start, cursor: w.config.From, elapsed: w.clock.Now() - start,
@@ -95,8 +95,8 @@ func (w *worker) dispatchOperation(ctx context.Context, op *operation) {
 func (g *generator) issueSchedule(ctx context.Context, steps *schedule.Reader) error {
 	for {
 		step, err := steps.ReadStep()
-		if errors.Is(err, io.EOF) || step.At >= g.config.Until {
-			return g.issueArrivals(ctx, g.config.Until)
+		if until := time.Duration(g.until.Load()); errors.Is(err, io.EOF) || step.At >= until {
+			return g.issueArrivals(ctx, until)
 		} else if err != nil {
 			return err
 		}
@@ -219,6 +219,6 @@ func (g *generator) issueStep(step schedule.Step) {
 		g.connected.deactivateAll()
 	case schedule.EndOutage:
 		g.isInOutage = false
-	case schedule.ChangeRate:
+	case schedule.Advance:
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
@@ -41,6 +40,10 @@ type worker struct {
 	start                atomic.Int64
 	loadedKeys, readKeys atomic.Int64
 	sampler              sampler
+	// until is Config.Until, or the end of an event that selects and stops this node.
+	until atomic.Int64
+	// faultMutex orders the changes of the injected faults.
+	faultMutex sync.Mutex
 }
 
 // errInputEnded is the normal end of a worker.
@@ -74,6 +77,8 @@ func Serve(input io.Reader, output io.Writer, targets map[string]target.Target) 
 func newWorker(config Config, store target.Target) (w *worker, err error) {
 	load := config.Plan.Workload
 	w = &worker{config: config, load: load, payloads: payloadCodec{load.ValueBytes}, connected: newPopulation(load)}
+	load.PrepareSelections()
+	w.until.Store(int64(config.Until))
 	w.nextWriteID.Store(history.MakeFirstWriteID(config.Node, config.StartNumber))
 	if w.clock, err = NewClock(config.ClockOffset); err != nil {
 		return nil, err
@@ -123,6 +128,9 @@ func (w *worker) runCommand(ctx context.Context, command Command, answer *Messag
 	case ReadKeys:
 		w.readFinalValues(ctx, command.FirstKey, command.EndKey)
 		return nil
+	case SelectNode:
+		w.selectNode(&w.load.Events[command.EventIndex])
+		return nil
 	case GetHomes:
 		answer.Homes = w.client.GetHomes()
 		return nil
@@ -136,49 +144,5 @@ func (w *worker) sendMessage(message Message) {
 	defer w.outputMutex.Unlock()
 	if err := w.output.Encode(message); err != nil {
 		w.abort(fmt.Errorf("write to the runner: %w", err))
-	}
-}
-
-// injectPartitions applies the partitions that cut this node off. The nodes on
-// the other side need no filter.
-func (w *worker) injectPartitions(ctx context.Context, start time.Duration) {
-	var mutex sync.Mutex
-	update := func(at time.Duration) {
-		if w.clock.SleepUntil(ctx, start+at) == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			w.client.SetPartition(w.buildFilter(w.clock.Now() - start))
-		}
-	}
-	for index := range w.load.Events {
-		if event := &w.load.Events[index]; w.isPartitionedBy(event) {
-			go update(event.At.Duration())
-			go update(event.GetEnd())
-		}
-	}
-}
-
-func (w *worker) isPartitionedBy(event *workload.Event) bool {
-	return event.Action == workload.Partition && !event.External && event.HasNode(w.config.Node)
-}
-
-// buildFilter returns the filter of the partitions that are active at the given time, or nil.
-func (w *worker) buildFilter(at time.Duration) func(node int, outbound bool) bool {
-	var active []*workload.Event
-	for index := range w.load.Events {
-		if event := &w.load.Events[index]; w.isPartitionedBy(event) && event.At.Duration() <= at && at < event.GetEnd() {
-			active = append(active, event)
-		}
-	}
-	if len(active) == 0 {
-		return nil
-	}
-	return func(node int, outbound bool) bool {
-		for _, event := range active {
-			if !event.HasNode(node) && (outbound || !event.OneWay) {
-				return true
-			}
-		}
-		return false
 	}
 }

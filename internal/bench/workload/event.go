@@ -18,6 +18,7 @@ const (
 	ReconnectStorm Action = "reconnect_storm"
 	Rate           Action = "rate"
 	AddNodes       Action = "add_nodes"
+	Slow           Action = "slow"
 )
 
 // Disk is the state of a killed node's disk at its restart.
@@ -56,25 +57,35 @@ type Event struct {
 	Count          int      `json:"count,omitempty"`
 	// External is set if something other than the benchmark injects the fault.
 	External bool `json:"external,omitempty"`
+
+	// CPUFraction, LinkMegabits and SyncDelay are the limits of Slow. Zero means none.
+	CPUFraction  float64 `json:"cpu_fraction,omitempty"`
+	LinkMegabits float64 `json:"link_mbit_s,omitempty"`
+	SyncDelay    Seconds `json:"sync_delay_s,omitempty"`
+
+	// Role replaces Nodes with one node that is selected just before the event.
+	Role Role `json:"role,omitempty"`
+	// selection is nil without a Role. Copies of the event share it.
+	selection *selection
 }
 
 // IsFault reports whether the event is aimed at nodes.
-func (e *Event) IsFault() bool { return len(e.Nodes) > 0 }
+func (e *Event) IsFault() bool { return len(e.Nodes) > 0 || e.Role != "" }
 
 // HasNode reports whether the event is aimed at node.
-func (e *Event) HasNode(node int) bool { return slices.Contains(e.Nodes, node) }
+func (e *Event) HasNode(node int) bool { return slices.Contains(e.ListNodes(), node) }
 
 // StopsProcess reports whether the processes of the event's nodes end.
 func (e *Event) StopsProcess() bool { return e.Action == Kill || e.Action == Drain }
 
 // DisplacesDevices reports whether the devices of the event's nodes reconnect elsewhere.
 func (e *Event) DisplacesDevices() bool {
-	return e.StopsProcess() || (len(e.Nodes) > 0 && e.Duration.Duration() > reconnectTimeout)
+	return e.StopsProcess() || (e.IsFault() && e.Action != Slow && e.Duration.Duration() > reconnectTimeout)
 }
 
 // JustifiesExpulsion reports whether the store may expel the event's nodes.
 func (e *Event) JustifiesExpulsion() bool {
-	return len(e.Nodes) > 0 && (e.Action != Pause || e.Duration.Duration() > harmlessPause)
+	return e.IsFault() && (e.Action != Pause || e.Duration.Duration() > harmlessPause)
 }
 
 // GetEnd returns the time at which the event ends or its nodes restart, or Forever.
@@ -138,7 +149,7 @@ func (w *Workload) ListOutages() [][]Outage {
 			outages[node] = append(outages[node], Outage{Start: 0, End: end})
 		}
 		if event.DisplacesDevices() {
-			for _, node := range event.Nodes {
+			for _, node := range event.ListNodes() {
 				outages[node] = append(outages[node], Outage{Start: event.At.Duration(), End: end})
 			}
 		}

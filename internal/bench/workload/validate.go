@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,28 +83,36 @@ func (w *Workload) validateEvents() error {
 	return checkRange("the number of nodes after add_nodes", w.CountAllNodes(), 1, maxNodeCount)
 }
 
+// These name groups of fields, of which an event may need one.
+const (
+	targetFields = "nodes or role"
+	limitFields  = "cpu_fraction, link_mbit_s or sync_delay_s"
+)
+
 // actionFields lists the fields that each action requires and allows.
 var actionFields = map[Action]struct{ required, optional []string }{
-	Kill:           {[]string{"nodes"}, []string{"restart_after_s", "disk", "external"}},
-	Pause:          {[]string{"nodes", "duration_s"}, []string{"external"}},
-	Partition:      {[]string{"nodes", "duration_s"}, []string{"one_way", "external"}},
-	Drain:          {[]string{"nodes"}, []string{"restart_after_s", "disk"}},
+	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "external"}},
+	Pause:          {[]string{targetFields, "duration_s"}, []string{"external"}},
+	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "external"}},
+	Drain:          {[]string{targetFields}, []string{"restart_after_s", "disk"}},
 	ReconnectStorm: {[]string{"device_fraction"}, []string{"duration_s"}},
 	Rate:           {[]string{"duration_s", "factor"}, nil},
 	AddNodes:       {[]string{"count"}, nil},
+	Slow:           {[]string{targetFields, "duration_s", limitFields}, nil},
 }
 
 func (w *Workload) validateEventFields(index int) error {
 	event := &w.Events[index]
 	fields, found := actionFields[event.Action]
 	if !found {
-		return fmt.Errorf("action is %q, expected kill, pause, partition, drain, reconnect_storm, rate or add_nodes", event.Action)
+		return fmt.Errorf("action is %q, expected kill, pause, partition, drain, slow, reconnect_storm, rate or add_nodes", event.Action)
 	}
 	for _, field := range []struct {
 		name  string
 		isSet bool
 	}{
-		{"nodes", len(event.Nodes) > 0}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
+		{limitFields, event.CPUFraction != 0 || event.LinkMegabits != 0 || event.SyncDelay != 0},
+		{targetFields, event.IsFault()}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
 		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
 		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External},
 	} {
@@ -118,7 +127,16 @@ func (w *Workload) validateEventFields(index int) error {
 	if !slices.Contains([]Disk{"", DiskKeep, DiskWipe, DiskStale}, event.Disk) {
 		return fmt.Errorf("disk is %q, expected keep, wipe or stale", event.Disk)
 	}
+	if !slices.Contains([]Role{"", Leader, Voter, Other}, event.Role) {
+		return fmt.Errorf("role is %q, expected leader, voter or other", event.Role)
+	}
+	if event.Role != "" && (len(event.Nodes) > 0 || event.External) {
+		return errors.New("role cannot be combined with nodes or external")
+	}
 	problems := []error{
+		checkRange("cpu_fraction", cmp.Or(event.CPUFraction, 1), 0.01, 1),
+		checkRange("link_mbit_s", cmp.Or(event.LinkMegabits, 1), 0.01, maxRate),
+		checkRange("sync_delay_s", event.SyncDelay, 0, maxSeconds),
 		checkRange("at_s", event.At, 0, w.Duration),
 		checkRange("duration_s", event.Duration, 0, maxSeconds),
 		checkRange("device_fraction", event.DeviceFraction, 0, 1),
@@ -143,16 +161,28 @@ func (w *Workload) validateEventNodes(index int) error {
 		if slices.Contains(event.Nodes[:position], node) {
 			return fmt.Errorf("nodes lists node %d twice", node)
 		}
-		for otherIndex := range w.Events {
-			other := &w.Events[otherIndex]
-			if other.Count > 0 && other.At >= event.At && slices.Contains(w.ListAddedNodes(otherIndex), node) {
-				return fmt.Errorf("at_s is %v, but events[%d] adds node %d only at %v", event.At, otherIndex, node, other.At)
-			}
-			isStopped := other.StopsProcess() && other.At <= event.At && event.At.Duration() < other.GetEnd()
-			if otherIndex != index && isStopped && other.HasNode(node) {
-				return fmt.Errorf("at_s is %v, but events[%d] has stopped node %d by then", event.At, otherIndex, node)
-			}
+		if err := w.checkRunning(index, node); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkRunning returns an error unless node runs when the event of the given index begins.
+func (w *Workload) checkRunning(index, node int) error {
+	event := &w.Events[index]
+	for otherIndex := range w.Events {
+		other := &w.Events[otherIndex]
+		if other.Count > 0 && other.At >= event.At && slices.Contains(w.ListAddedNodes(otherIndex), node) {
+			return fmt.Errorf("at_s is %v, but events[%d] adds node %d only at %v", event.At, otherIndex, node, other.At)
+		}
+		if otherIndex != index && other.hasStoppedNodes(event.At) && other.HasNode(node) {
+			return fmt.Errorf("at_s is %v, but events[%d] has stopped node %d by then", event.At, otherIndex, node)
+		}
+	}
+	return nil
+}
+
+func (e *Event) hasStoppedNodes(at Seconds) bool {
+	return e.StopsProcess() && e.At <= at && at.Duration() < e.GetEnd()
 }

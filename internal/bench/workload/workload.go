@@ -117,6 +117,7 @@ func Parse(input io.Reader) (*Workload, error) {
 	if workload.WriteMix == nil {
 		workload.WriteMix = &WriteMix{Update: 0.4, Increment: 0.5, Lock: 0.1}
 	}
+	workload.PrepareSelections()
 	if err := workload.validate(); err != nil {
 		return nil, err
 	}
@@ -159,6 +160,9 @@ func (w *Workload) CountAllNodes() int {
 	}
 	return count
 }
+
+// CountZones returns the number of zones before any event adds nodes.
+func (w *Workload) CountZones() int { return (w.Nodes + w.NodesPerZone - 1) / w.NodesPerZone }
 
 // GetZone returns the name of the zone of node.
 func (w *Workload) GetZone(node int) string { return "zone-" + strconv.Itoa(node/w.NodesPerZone) }

@@ -56,6 +56,13 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "kill", "nodes": [1], "at_s": 11}]`:                  "at_s is 11",
 		`"events": [{"action": "kill", "nodes": [1], "disk": "full"}]`:              `disk is "full"`,
 		`"events": [{"action":"kill","nodes":[1]}, {"action":"drain","nodes":[1]}]`: "has stopped node 1",
+
+		`"events": [{"action": "kill"}]`:                                             "requires nodes or role",
+		`"events": [{"action": "kill", "role": "Leader"}]`:                           `role is "Leader"`,
+		`"events": [{"action": "kill", "role": "voter", "nodes": [1]}]`:              "role cannot be combined",
+		`"events": [{"action": "kill", "role": "voter", "external": true}]`:          "role cannot be combined",
+		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s or sync_delay_s",
+		`"events": [{"action":"slow","nodes":[1],"duration_s":1,"cpu_fraction":10}]`: "cpu_fraction is 10",
 	} {
 		_, err := parseFields(fields)
 		require.ErrorContains(t, err, expected, fields)

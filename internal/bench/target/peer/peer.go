@@ -21,7 +21,9 @@ func CheckPlan(plan *target.Plan) error {
 	for index, event := range plan.Workload.Events {
 		var unsupported string
 		switch {
-		case event.Action == workload.Drain, event.Action == workload.AddNodes, event.Action == workload.Partition && !event.External:
+		case event.Role != "":
+			unsupported = "role"
+		case event.Action == workload.Drain, event.Action == workload.Slow, event.Action == workload.AddNodes, event.Action == workload.Partition && !event.External:
 			unsupported = fmt.Sprintf("action %q", event.Action)
 		case event.Disk == workload.DiskWipe, event.Disk == workload.DiskStale:
 			unsupported = fmt.Sprintf("disk %q", event.Disk)
@@ -79,11 +81,14 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 }
 
 // NonMember implements the methods of target.Client that concern a member of the
-// cluster. CheckPlan refuses the events that call SetPartition and Drain.
+// cluster. CheckPlan refuses the events that call SetPartition, SetLimits and Drain.
 type NonMember struct{}
 
 // SetPartition does nothing.
 func (NonMember) SetPartition(func(node int, outbound bool) bool) {}
+
+// SetLimits does nothing.
+func (NonMember) SetLimits(float64, time.Duration) {}
 
 // Drain returns errors.ErrUnsupported.
 func (NonMember) Drain(context.Context) error { return errors.ErrUnsupported }

@@ -2,6 +2,7 @@ package roamkvtarget
 
 import (
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -35,6 +36,14 @@ func (o *observer) SetPartition(shouldDrop func(node int, outbound bool) bool) {
 	}
 	o.internal.SetFilter(func(address string, outbound bool) bool {
 		return shouldDrop(o.nodesByAddress[address], outbound)
+	})
+}
+
+func (o *observer) SetLimits(bytesPerSecond float64, syncDelay time.Duration) {
+	o.internal.SetBandwidthLimit(bytesPerSecond)
+	o.internal.SetSyncHook(func() error {
+		time.Sleep(syncDelay)
+		return nil
 	})
 }
 

@@ -1,0 +1,81 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
+)
+
+// selectNode aims an event with a role at this node. Other workers need not know.
+func (w *worker) selectNode(event *workload.Event) {
+	if event.StopsProcess() {
+		w.until.Store(min(w.until.Load(), int64(event.GetEnd())))
+	}
+	event.SelectNode(w.config.Node)
+}
+
+// injectFaults applies the faults that happen inside this node's process. The
+// nodes on the other side of a partition need no filter.
+func (w *worker) injectFaults(ctx context.Context, start time.Duration) {
+	for index := range w.load.Events {
+		if event := &w.load.Events[index]; event.Action == workload.Partition || event.Action == workload.Slow {
+			go w.injectFault(ctx, event, start)
+		}
+	}
+}
+
+func (w *worker) injectFault(ctx context.Context, event *workload.Event, start time.Duration) {
+	if event.WaitForSelection(ctx) != nil || !event.HasNode(w.config.Node) {
+		return
+	}
+	for _, at := range []time.Duration{event.At.Duration(), event.GetEnd()} {
+		if w.clock.SleepUntil(ctx, start+at) != nil {
+			return
+		}
+		w.faultMutex.Lock()
+		now := w.clock.Now() - start
+		w.client.SetPartition(w.buildFilter(now))
+		w.client.SetLimits(w.getLimits(now))
+		w.faultMutex.Unlock()
+	}
+}
+
+// listActiveEvents returns the events with action that this node must apply at the given time.
+func (w *worker) listActiveEvents(action workload.Action, at time.Duration) []*workload.Event {
+	var active []*workload.Event
+	for index := range w.load.Events {
+		event := &w.load.Events[index]
+		if event.Action == action && !event.External && event.HasNode(w.config.Node) && event.At.Duration() <= at && at < event.GetEnd() {
+			active = append(active, event)
+		}
+	}
+	return active
+}
+
+// getLimits returns the arguments of SetLimits at the given time. Where events
+// overlap, the one that is listed last decides.
+func (w *worker) getLimits(at time.Duration) (bytesPerSecond float64, syncDelay time.Duration) {
+	const bytesPerMegabit = 1e6 / 8
+	for _, event := range w.listActiveEvents(workload.Slow, at) {
+		bytesPerSecond, syncDelay = cmp.Or(event.LinkMegabits*bytesPerMegabit, bytesPerSecond), cmp.Or(event.SyncDelay.Duration(), syncDelay)
+	}
+	return bytesPerSecond, syncDelay
+}
+
+// buildFilter returns the filter of the partitions that are active at the given time, or nil.
+func (w *worker) buildFilter(at time.Duration) func(node int, outbound bool) bool {
+	active := w.listActiveEvents(workload.Partition, at)
+	if len(active) == 0 {
+		return nil
+	}
+	return func(node int, outbound bool) bool {
+		for _, event := range active {
+			if !event.HasNode(node) && (outbound || !event.OneWay) {
+				return true
+			}
+		}
+		return false
+	}
+}

@@ -1,0 +1,6 @@
+package node
+
+// SetBandwidthLimit injects a slow link. See transport.Transport.SetBandwidthLimit.
+func (n *Node) SetBandwidthLimit(bytesPerSecond float64) {
+	n.transport.SetBandwidthLimit(bytesPerSecond)
+}
