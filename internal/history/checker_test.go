@@ -145,8 +145,11 @@ func TestCheckerAcceptsCorrectHistories(t *testing.T) {
 
 		"a delayed reconnect is refused": {newFailedAcquire(0, 3, 4, OutcomeFenced), newAcquire(2, 9, 1).withCount(5)},
 		"a failed takeover fences":       {newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 3, 2, OutcomeRefused), newFencedRead(4, 5, 1)},
-		"a deletion ends the handle":     {newAcquire(0, 1, 1), newCall(KindDelete, 2, 3).withToken(1), newFencedRead(4, 5, 1)},
-		"an earlier attempt fences":      {newFailedAcquire(0, 1, 1, OutcomeUnknown), newAcquire(2, 3, 1).withCount(1), newFencedRead(4, 5, 1)},
+		"a takeover fences and then loses": {
+			newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 9, 2, OutcomeFenced), newFencedRead(4, 5, 1), newAcquire(6, 7, 2).withCount(3),
+		},
+		"a deletion ends the handle": {newAcquire(0, 1, 1), newCall(KindDelete, 2, 3).withToken(1), newFencedRead(4, 5, 1)},
+		"an earlier attempt fences":  {newFailedAcquire(0, 1, 1, OutcomeUnknown), newAcquire(2, 3, 1).withCount(1), newFencedRead(4, 5, 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			verdict := checkCalls(Options{}, calls...)

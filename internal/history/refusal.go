@@ -7,7 +7,8 @@ import (
 )
 
 // refusalCauses indexes the calls of one record that can justify OutcomeFenced.
-// A failed acquire counts as one, since it may have moved the record.
+// A failed acquire counts as one: it may have moved the record before it timed
+// out or lost to a higher generation.
 type refusalCauses struct {
 	// acquires is sorted by generation, and firstInvoked[index] is the earliest
 	// invocation among acquires[index:].
@@ -24,8 +25,7 @@ func indexRefusalCauses(entries []Entry) *refusalCauses {
 	causes := &refusalCauses{acquiresByToken: map[uint64]*Entry{}, unknownByGeneration: map[uint32]*Entry{}, deletionsByToken: map[uint64]*Entry{}}
 	for index := range slices.Backward(entries) {
 		switch entry := &entries[index]; {
-		case entry.Outcome == OutcomeFenced:
-		case entry.Kind == KindDelete:
+		case entry.Kind == KindDelete && entry.Outcome != OutcomeFenced:
 			causes.deletionsByToken[entry.Token] = entry
 		case entry.Kind == KindAcquire:
 			causes.acquires = append(causes.acquires, entry)
