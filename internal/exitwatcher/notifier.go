@@ -21,30 +21,47 @@ const (
 
 // notifier keeps a connection to each coordinator, so that a notice needs no handshake.
 type notifier struct {
-	connections map[string]context.CancelFunc
+	connections map[string]connection
 	goroutines  sync.WaitGroup
 	// exited is closed once notice is set.
 	exited chan struct{}
 	notice []byte
 }
 
+// connection controls the goroutine that serves one coordinator.
+type connection struct {
+	frames chan []byte
+	cancel context.CancelFunc
+}
+
 func newNotifier() *notifier {
-	return &notifier{connections: map[string]context.CancelFunc{}, exited: make(chan struct{})}
+	return &notifier{connections: map[string]connection{}, exited: make(chan struct{})}
 }
 
 // connect makes the connections match the coordinators of current.
 func (n *notifier) connect(current plan) {
-	for address, disconnect := range n.connections {
+	for address, existing := range n.connections {
 		if !slices.Contains(current.Coordinators, address) {
-			disconnect()
+			existing.cancel()
 			delete(n.connections, address)
 		}
 	}
 	for _, address := range current.Coordinators {
-		if n.connections[address] == nil {
+		if _, exists := n.connections[address]; !exists {
 			ctx, cancel := context.WithCancel(context.Background())
-			n.connections[address] = cancel
-			n.goroutines.Go(func() { n.serveCoordinator(ctx, current, address) })
+			frames := make(chan []byte)
+			n.connections[address] = connection{frames, cancel}
+			n.goroutines.Go(func() { n.serveCoordinator(ctx, current, address, frames) })
+		}
+	}
+}
+
+// sendIfConnected sends frame over the connections that are open and idle.
+func (n *notifier) sendIfConnected(frame []byte) {
+	for _, existing := range n.connections {
+		select {
+		case existing.frames <- frame:
+		default:
 		}
 	}
 }
@@ -58,15 +75,15 @@ func (n *notifier) sendNotice(notice []byte) {
 }
 
 func (n *notifier) close() {
-	for _, disconnect := range n.connections {
-		disconnect()
+	for _, existing := range n.connections {
+		existing.cancel()
 	}
 	n.goroutines.Wait()
 }
 
 // serveCoordinator returns after the first attempt that has sent the notice, or has
 // begun after the exit.
-func (n *notifier) serveCoordinator(ctx context.Context, current plan, address string) {
+func (n *notifier) serveCoordinator(ctx context.Context, current plan, address string, frames <-chan []byte) {
 	for delay := time.Duration(0); ; delay = redialInterval {
 		isLastAttempt := false
 		select {
@@ -76,14 +93,14 @@ func (n *notifier) serveCoordinator(ctx context.Context, current plan, address s
 		case <-ctx.Done():
 			return
 		}
-		if n.sendOnExit(ctx, current.CredentialsDirectory, address) || isLastAttempt {
+		if n.sendOnExit(ctx, current.CredentialsDirectory, address, frames) || isLastAttempt {
 			return
 		}
 	}
 }
 
 // sendOnExit holds one connection, and reports whether it has sent the notice.
-func (n *notifier) sendOnExit(ctx context.Context, credentialsDirectory, address string) bool {
+func (n *notifier) sendOnExit(ctx context.Context, credentialsDirectory, address string, frames <-chan []byte) bool {
 	loaded, err := credentials.Load(credentialsDirectory)
 	if err != nil {
 		return false
@@ -98,10 +115,15 @@ func (n *notifier) sendOnExit(ctx context.Context, credentialsDirectory, address
 		defer cancel()
 		sender.WaitUntilClosed()
 	})
-	select {
-	case <-n.exited:
-		return sender.Send(n.notice) == nil
-	case <-ctx.Done():
-		return false
+	context.AfterFunc(ctx, sender.Close) // A write to a stopped coordinator may block.
+	for {
+		select {
+		case frame := <-frames:
+			_ = sender.Send(frame) // A failure ends WaitUntilClosed too.
+		case <-n.exited:
+			return sender.Send(n.notice) == nil
+		case <-ctx.Done():
+			return false
+		}
 	}
 }

@@ -35,6 +35,7 @@ type page struct {
 	magic atomic.Uint64
 	// minIncarnation is the lowest incarnation whose lease is not revoked.
 	minIncarnation atomic.Uint64
+	tickCount      atomic.Uint64
 	futex          robustFutex
 	// planHeader has the length of the encoded plan in its high half, and the checksum
 	// in its low half.

@@ -1,12 +1,6 @@
 package exitwatcher
 
-import (
-	"context"
-	"time"
-)
-
-// pollInterval bounds the delay after a wake of the futex that nobody awaited.
-const pollInterval = time.Second
+import "context"
 
 // WatchFile reports the exits of the nodes that use the file at path in turn, until
 // ctx ends.
@@ -23,15 +17,15 @@ func WatchFile(ctx context.Context, path string) error {
 	defer shared.unmap()
 	for ctx.Err() == nil {
 		if shared.futex.waitForChange(false, pollInterval); shared.futex.isHeld() {
-			watchProcess(ctx, shared, func() bool { return false })
+			watchProcess(ctx, shared, 0, func() bool { return false })
 		}
 	}
 	return nil
 }
 
 // watchProcess returns once it has reported an exit, or ctx has ended.
-func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
-	n := newNotifier()
+func watchProcess(ctx context.Context, shared *page, pid int, isCrashing func() bool) {
+	n, detector := newNotifier(), starvationDetector{pid: pid}
 	defer n.close()
 	for {
 		// The plan is read first, so that it cannot be that of the exited node's successor.
@@ -47,6 +41,9 @@ func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if detector.isStarved(shared.tickCount.Load()) && isValid {
+			n.sendIfConnected(current.StarvationNotice)
 		}
 		shared.futex.waitForChange(true, pollInterval)
 	}

@@ -50,6 +50,9 @@ func (n *Node) tickControl() {
 		n.core.TickMembership()
 	}
 	n.flushControl()
+	if n.exitWatcher != nil {
+		n.exitWatcher.RecordTick()
+	}
 }
 
 func (n *Node) flushControl() {

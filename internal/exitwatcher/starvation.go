@@ -1,0 +1,52 @@
+package exitwatcher
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Goroutines have no priorities, so a host's own goroutines can keep the node from
+// renewing its lease for seconds. The kernel schedules the watcher separately. It
+// tells the leader that such a node runs, unlike a frozen or dead one (M14).
+
+const (
+	// pollInterval also bounds the delay after a wake of the futex that nobody awaited.
+	pollInterval = 60 * time.Millisecond
+	// starvedPollCount polls outlast the interval between the ticks of an idle node.
+	starvedPollCount = 2
+)
+
+// RecordTick shows the watcher that membership has run and has sent its messages.
+func (l *Link) RecordTick() {
+	l.page.tickCount.Add(1)
+	runtime.KeepAlive(l)
+}
+
+// starvationDetector samples the node's process at every poll.
+type starvationDetector struct {
+	// pid is 0 if the process may be in another PID namespace.
+	pid              int
+	tickCount        uint64
+	cpuTime          unix.Timespec
+	stalledPollCount int
+}
+
+// isStarved reports whether the process uses the CPU but has stopped ticking.
+func (d *starvationDetector) isStarved(tickCount uint64) bool {
+	if tickCount != d.tickCount || d.pid == 0 {
+		d.tickCount, d.stalledPollCount = tickCount, 0
+		return false
+	}
+	previous := d.cpuTime
+	err := unix.ClockGettime(getCPUClockID(d.pid), &d.cpuTime)
+	d.stalledPollCount++
+	return err == nil && d.stalledPollCount >= starvedPollCount && d.cpuTime != previous
+}
+
+// getCPUClockID is clock_getcpuclockid(3) on Linux.
+func getCPUClockID(pid int) int32 {
+	const schedulerClock = 2
+	return int32(^pid<<3 | schedulerClock)
+}
