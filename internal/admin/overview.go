@@ -106,6 +106,7 @@ func (s *Server) collectReports(status Status) map[string]*node.Report {
 	query := node.Query{Topic: node.ReportTopic, Addresses: slices.Collect(maps.Keys(names)), IsAwaited: func(address string) bool {
 		return time.Since(startedAt) < node.LoadInterval+absentQueryTimeout || s.node.GetClusterView().IsRunning(names[address])
 	}}
+	query.UsesControlLane = func(address string) bool { return status.isAbsent(names[address]) }
 	reports := map[string]*node.Report{}
 	for address, report := range node.SendQuery[node.Report](ctx, s.node, query) {
 		if report.Name == names[address] {

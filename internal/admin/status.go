@@ -25,7 +25,7 @@ const (
 	StateDegraded State = "degraded"
 	// StateUnavailable means that some partitions have no write quorum, or the coordinators no majority.
 	StateUnavailable State = "unavailable"
-	// StateUnknown means that the answering node is not a member, or has only just lost its lease.
+	// StateUnknown means that the answering node is not a member, or has just resumed from a long pause.
 	StateUnknown State = "unknown"
 )
 
@@ -117,9 +117,15 @@ func (s *Server) describeCluster(past history) Status {
 		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
 	}
 	status.describeClocks(s.node)
-	if view.Map != nil && s.node.HasLease() {
+	switch {
+	case view.Map != nil && s.node.HasJustLostLease(view):
+		if status.State = chooseState(view, local.Coordinators); status.State.IsSettled() {
+			status.State = StateDegraded
+		}
+		status.addProblems(node.Problem{Cause: s.node.Name() + " has just lost its lease, as in an election or an overload, so its view may be outdated"})
+	case view.Map != nil && s.node.HasLease():
 		status.State = chooseState(view, local.Coordinators)
-	} else if !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0 {
+	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
 		status.State = StateUnavailable
 	}
 	status.addProblems(s.node.ListClusterProblems(view)...)

@@ -62,4 +62,8 @@ var demotionMutations = []mutation{
 		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",
 		forceFalse("core/monitor.go", "laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout"),
 	},
+	{
+		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
+		forceFalse("placement/layout.go", "member.Decommissioning"),
+	},
 }

@@ -255,7 +255,14 @@ func TestNodeWithStuckDataPathIsExpelledAndRejoins(t *testing.T) {
 	resume := c.blockDataPath()
 	waitForMemberCount(t, c.Node(0), 2)
 	require.Error(t, c.faultyNode.Status().DataPathError)
-	require.False(t, c.faultyNode.IsReady())
+	require.False(t, c.faultyNode.IsReady() || c.faultyNode.IsReadyForClients())
+	require.True(t, c.faultyNode.ReadStats().IsMissing)
+	ctx, cancel := c.Internal(0).WithDefaultTimeout(t.Context())
+	defer cancel()
+	query := node.Query{Topic: node.ReportTopic, Addresses: []string{c.faultyNode.Address()}, UsesControlLane: func(string) bool { return true }}
+	report := node.SendQuery[node.Report](ctx, c.Internal(0), query)[c.faultyNode.Address()]
+	require.NotNil(t, report)
+	require.Regexp(t, "data path made no progress.*'kill -QUIT'", report.Problems[0].String())
 	_, err := c.Node(1).Acquire(t.Context(), "owned")
 	require.NoError(t, err)
 	resume()

@@ -205,15 +205,21 @@ func (n *Node) answerLiveness(sender string) any {
 	return n.core.Self()
 }
 
+// HasJustLostLease reports whether the node is a member without a lease, and does
+// not yet know whether that is more than an election or a late renewal.
+func (n *Node) HasJustLostLease(view *ClusterView) bool {
+	return n.core.Self() != 0 && view.LeaseLostAt.IsZero() && !n.core.HasLease() && n.isLeaseRecent()
+}
+
+func (n *Node) isLeaseRecent() bool {
+	return n.getTimeWithoutLease() < leaselessGraceRounds*n.getLivenessInterval()
+}
+
 // reachesMajority reports whether the node has a lease, has only just lost it, or
 // reaches most members without one.
 func (n *Node) reachesMajority(view *ClusterView) bool {
-	switch {
-	case n.core.HasLease():
-		return true
-	case view.LeaseLostAt.IsZero():
-		return n.getTimeWithoutLease() < leaselessGraceRounds*n.getLivenessInterval()
-	default:
-		return 2*len(view.SilentSince) < len(view.Map.Members)
+	if view.LeaseLostAt.IsZero() {
+		return n.core.HasLease() || n.isLeaseRecent()
 	}
+	return n.core.HasLease() || 2*len(view.SilentSince) < len(view.Map.Members)
 }

@@ -57,6 +57,7 @@ func TestNodeWithFullDiskLosesOnlyItsReplicas(t *testing.T) {
 	waitUntilDemoted(t, cluster)
 	require.ErrorIs(t, cluster.Internal(0).Status().DiskError, syscall.ENOSPC)
 	require.Contains(t, cluster.Node(0).Status().Warnings[0], syscall.ENOSPC.Error())
+	require.Regexp(t, `node-0: demoted \(failed_disk\).*; free space`, cluster.Node(1).Status().Warnings)
 	require.NoError(t, cluster.Node(0).WaitUntilReady(ctx))
 	require.NoError(t, handle.Set(ctx, "value"))
 	require.NoError(t, cluster.Node(2).Set(ctx, "key", "after"))

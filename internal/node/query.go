@@ -23,19 +23,11 @@ const (
 // Topic selects the handler of a query.
 type Topic string
 
-// getLane spares the liveness query, which all nodes send at once, new connections.
-func (t Topic) getLane() wire.Lane {
-	if t == livenessTopic {
-		return wire.DataLane
-	}
-	return wire.ControlLane
-}
-
 type queryMessage struct {
-	ID      uint64
-	Topic   Topic
-	IsReply bool
-	Body    string
+	ID                       uint64
+	Topic                    Topic
+	IsReply, UsesControlLane bool
+	Body                     string
 }
 
 // Kind implements wire.Message.
@@ -46,6 +38,7 @@ func (m *queryMessage) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.String(c, &m.Topic)
 	wire.Bool(c, &m.IsReply)
+	wire.Bool(c, &m.UsesControlLane)
 	wire.String(c, &m.Body)
 }
 
@@ -65,6 +58,9 @@ type Query struct {
 	Topic     Topic
 	Argument  string
 	Addresses []string
+	// UsesControlLane, if not nil, selects the nodes whose data lane may be stuck. The others
+	// are asked on the data lane, whose connections are usually open and carry no leases.
+	UsesControlLane func(address string) bool
 	// IsAwaited, if not nil, is polled to tell whose replies are still worth waiting for.
 	IsAwaited func(address string) bool
 }
@@ -75,7 +71,9 @@ func SendQuery[T any](ctx context.Context, n *Node, query Query) map[string]*T {
 	firstID := rand.Uint64()
 	for index, address := range query.Addresses {
 		n.monitoring.queries.replies.Store(firstID+uint64(index), &bodies[index])
-		n.sendQueryMessage(address, &queryMessage{ID: firstID + uint64(index), Topic: query.Topic, Body: query.Argument})
+		n.sendQueryMessage(address, &queryMessage{
+			ID: firstID + uint64(index), Topic: query.Topic, Body: query.Argument, UsesControlLane: query.UsesControlLane != nil && query.UsesControlLane(address),
+		})
 	}
 	_ = n.waitUntil(ctx, func() bool { // the caller sees which replies are missing
 		for index, address := range query.Addresses {
@@ -97,8 +95,12 @@ func SendQuery[T any](ctx context.Context, n *Node, query Query) map[string]*T {
 }
 
 func (n *Node) sendQueryMessage(address string, message *queryMessage) {
-	n.transport.Send(address, message.Topic.getLane(), wire.AppendFrame(nil, wire.Header{}, message))
-	n.transport.FlushLane(message.Topic.getLane())
+	lane := wire.DataLane
+	if message.UsesControlLane {
+		lane = wire.ControlLane
+	}
+	n.transport.Send(address, lane, wire.AppendFrame(nil, wire.Header{}, message))
+	n.transport.FlushLane(lane)
 }
 
 func isQueryFrame(frame []byte) bool { return len(frame) > 0 && wire.Kind(frame[0]) == queryKind }
@@ -138,8 +140,9 @@ func (n *Node) answerQuery(fromAddress string, query queryMessage) {
 		n.logger.Error("cannot encode the reply to a query", "topic", query.Topic, "error", err)
 		return
 	}
-	n.sendQueryMessage(fromAddress, &queryMessage{ID: query.ID, Topic: query.Topic, IsReply: true, Body: string(body)})
+	query.IsReply, query.Body = true, string(body)
+	n.sendQueryMessage(fromAddress, &query)
 }
 
-// GetDialError returns why the last attempt to connect to address failed, or nil.
+// GetDialError returns why the last attempt to open the control lane to address failed, or nil.
 func (n *Node) GetDialError(address string) error { return n.transport.GetDialError(address) }

@@ -19,6 +19,9 @@ func (j *injector) drain(n *node) {
 	j.drainingCount++
 	p := n.process
 	period := j.drawSkewedDuration(j.settings.leaseDuration)
+	if p.core.Self()%2 == 0 {
+		p.core.Decommission()
+	}
 	p.core.Drain(period)
 	var poll func()
 	poll = func() {

@@ -35,7 +35,8 @@ const (
 
 	// retransmissionTimeout is how long the kernel retransmits unacknowledged
 	// data before it fails a connection. Without it, exponential back-off leaves
-	// a connection silent for minutes after a partition heals.
+	// a connection silent for minutes after a partition heals. Linux also applies it to
+	// a peer that reads nothing, and instead of the count of keepAliveConfig.
 	retransmissionTimeout = 2 * time.Second
 	// retirementTimeout is how long a replaced connection is still read.
 	retirementTimeout = 2 * time.Second

@@ -124,7 +124,7 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 			probes.Go(func() { probeWithoutCoordinators(opened, located, requester) })
 		}
 		probes.Wait()
-		require.Contains(t, []admin.State{admin.StateUnknown, admin.StateUnavailable}, owner.getStatus().State)
+		require.NotEqual(t, admin.StateHealthy, owner.getStatus().State)
 		c.waitUntil("the status names the dead coordinators", func() bool {
 			status := owner.getStatus()
 			return status.State == admin.StateUnavailable && len(status.Absent) == len(dead) &&
