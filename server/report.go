@@ -30,9 +30,9 @@ func buildURL(httpAddress, peerAddress string, usesTLS bool) string {
 	}
 	peerHost := (&url.URL{Host: peerAddress}).Hostname()
 	switch bound := net.ParseIP(link.Hostname()); {
-	case bound.IsUnspecified():
+	case bound.IsUnspecified(), bound.IsLoopback() && peerHost == "localhost":
 		link.Host = net.JoinHostPort(peerHost, link.Port())
-	case bound.IsLoopback() && peerHost != "localhost" && !net.ParseIP(peerHost).IsLoopback():
+	case bound.IsLoopback() && !net.ParseIP(peerHost).IsLoopback():
 		return ""
 	}
 	return link.String()

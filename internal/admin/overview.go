@@ -180,7 +180,7 @@ func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64
 			continue
 		}
 		totals.ReportingNodes++
-		totals.Usage.Add(report.Usage)
+		totals.Add(report.Usage)
 		load.Add(&report.Load)
 		if member.Replicas > 0 {
 			copyCount, replicaCount = copyCount+report.ReplicaRecords, replicaCount+member.Replicas

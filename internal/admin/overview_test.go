@@ -75,9 +75,9 @@ func (c *servedCluster) waitForState(index int, expected admin.State, absent ...
 	})
 }
 
-func (c *servedCluster) waitForWarning(index int, expected string) admin.Overview {
+func (c *servedCluster) waitForWarning(expected string) admin.Overview {
 	c.t.Helper()
-	return c.waitForOverview(index, func(t *assert.CollectT, overview admin.Overview) {
+	return c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
 		require.Regexp(t, expected, strings.Join(overview.Status.Health.Warnings, "\n"))
 	})
 }
@@ -219,7 +219,7 @@ func TestDrainSucceedsWithThreeCopies(t *testing.T) {
 	}
 	c.Stop(3)
 	c.WaitUntilSettled()
-	c.waitForWarning(0, "^$")
+	c.waitForWarning("^$")
 
 	_, err = c.getClient(2).DrainNode(t.Context(), "", false)
 	requireCode(t, admin.CodeRefused, err)
@@ -263,7 +263,7 @@ func TestClusterIsNotHealthyWhileAnotherNodeRefusesRequests(t *testing.T) {
 		_, _ = full.Acquire(ctx, "refused")
 	})
 
-	overview := c.waitForWarning(0, `node-1: its records have reached max_memory_bytes.*--max-memory-bytes.*\nnode-1: requests time out or are refused`)
+	overview := c.waitForWarning(`node-1: its records have reached max_memory_bytes.*--max-memory-bytes.*\nnode-1: requests time out or are refused`)
 	require.Equal(t, admin.StateDegraded, overview.Status.State)
 }
 
@@ -273,7 +273,7 @@ func TestOverviewNamesNodeWithoutZone(t *testing.T) {
 			config.Zone = ""
 		}
 	}})
-	c.waitForWarning(0, `^node-2: no zone is set.*--zone.*$`)
+	c.waitForWarning(`^node-2: no zone is set.*--zone.*$`)
 }
 
 func TestOverviewNamesNodeThatMissedRotationStep(t *testing.T) {
@@ -301,8 +301,8 @@ func TestOverviewNamesNodeThatMissedRotationStep(t *testing.T) {
 		{credentials.RemoveOldAuthorities, "ca.crt still has an old authority"},
 	} {
 		require.NoError(t, step.run(sharedDirectory))
-		c.waitForWarning(0, "^node-2: "+step.expected+".*$")
+		c.waitForWarning("^node-2: " + step.expected + ".*$")
 		copyFiles()
-		c.waitForWarning(0, "^$")
+		c.waitForWarning("^$")
 	}
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -120,13 +121,18 @@ func isBlockingSource(m *clustermap.Map, partition *clustermap.Partition, name s
 // blocks a recovery.
 func DescribeEmptyDisk(name string) string {
 	return fmt.Sprintf("%[1]s runs on an empty or old disk, and too few other disks are current; restart it with its latest data directory. "+
-		"If that is gone for good, run 'roamkv remove %[1]s --disk-lost', which can lose acknowledged writes", name)
+		"If that is gone for good, run 'roamkv remove %[2]s --disk-lost', which can lose acknowledged writes", name, escapeArgument(name))
 }
+
+var shellSyntax = regexp.MustCompile(`[^\w.:/@-]`)
+
+// escapeArgument keeps a name one word when an operator pastes it into a shell.
+func escapeArgument(name string) string { return shellSyntax.ReplaceAllString(name, `\$0`) }
 
 func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
 	switch {
 	case awaitsDisk:
-		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[1]s --disk-lost'", name)
+		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[2]s --disk-lost'", name, escapeArgument(name))
 	case hasSource:
 		return fmt.Sprintf("start %s or add another node: a write needs two copies", name)
 	default:

@@ -138,6 +138,10 @@ func TestStatusNamesBlockingSourcesUntilTheyAreDeclaredOrRestart(t *testing.T) {
 	require.Empty(t, Diagnose(c.current).Waiting)
 }
 
+func TestAdviceEscapesNodeName(t *testing.T) {
+	require.Contains(t, DescribeEmptyDisk("rack 1;$a"), `roamkv remove rack\ 1\;\$a --disk-lost`)
+}
+
 func TestDrainWithNowhereToGoKeepsSeats(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 8)
 	c.drain(threeNodes...)

@@ -1,0 +1,49 @@
+# One view of the cluster
+
+## Problem
+
+Tried in a browser on six nodes, the status described only the answering node and its map. Without a leader nobody is expelled, so that map was wrong when it mattered most.
+
+| Trial | Before | After |
+|---|---|---|
+| Kill two coordinators and one other node | `unknown`, 6 nodes, 0 unavailable | `unavailable`, three names, 2,048 unavailable; unready within 3 s |
+| Restart them | 740 ms for an outage of 60 s | 16.3 s for a restart after 15 s, also on a restarted node |
+| 1,000 keys and 280 operations/s on another node | 0 and 0 | 1,000 and 280 |
+| 200 reads/s of an old key, 80 writes/s of a new one | 37 and 80 | 200 and 80 |
+| Kill 7 of 24 | 4 named | 7 named |
+| Drain | Two copies for 6 s | Three throughout |
+
+## How reports travel
+
+| Option | Verdict |
+|---|---|
+| The browser or the node calls every HTTP port | Not built. Embedded nodes may have none, and generated passwords differ. |
+| Reports in lease renewals | Not built. It costs while nobody looks, and ends with the leader. |
+| A query over the peer connections, on demand | Chosen. |
+
+With 240 idle processes on 24 shared cores, an overview takes 1.05 s and is 150 KB. It costs the asking node about 30 ms of CPU; the cost to each other node was below the noise
+of 3 ms. A node with records also makes five passes over them under the owner's mutex, which was not measured. Probes, metrics and `/v1/status` ask no other node.
+
+The first version used the control lane, so as to reach nodes whose data path is stuck. In its one run at 240 nodes, the first overview opened 239 connections at once, took 2.5 s,
+and ended with the asking node's lease expired. On the data lane, first overviews took 1.3 s and ended healthy in 3 of 3. The machine was busy in both runs, so this is weak evidence.
+A stuck node is expelled, so only absent nodes are now asked on the control lane.
+
+## Rates
+
+A key's rate was its count since the sweeper last saw it *change*, so idle time diluted it. A counter per interval would not fit the entry's 160 bytes, and sampling in the background
+would hold the mutex for nobody. Each report therefore compares two samples one second apart. The price is that `roamkv status` takes that second.
+
+## Readiness
+
+Requiring a lease made all five survivors of seven unready while their writes succeeded. Not requiring one would keep a node that is cut off ready. So a member that has had no lease for
+1 s (per 125 members) asks the others directly, and stays ready if most answer. With or without a lease, it is unready if most partitions have no write quorum. In a partial outage some
+requests fail whatever the probe says; the state is then `unavailable`. The same answers name the dead nodes and date the outage.
+
+## Drains
+
+Replacing every draining voter at once would end the property that a roll copies only differences (`TestRollingRestartCopiesNothing`). Waiting after the exit would report the truth but
+keep the window with two copies. So only `roamkv drain` marks the member as decommissioning. SIGTERM and `Node.Drain` keep the reservation, and with it two copies for up to 6 s after the exit.
+
+## An unset zone
+
+No default can know the real zone, and refusing to start would break every deployment that follows the released manual. The status names those nodes, and the manual now sets `zone`.
