@@ -236,6 +236,8 @@ func TestRestoreKeepsWhatHasNotExpired(t *testing.T) {
 	require.Equal(t, map[string]string{"a": "1"}, maps.Collect(o.record.Fields()))
 	require.Equal(t, []int64{1400, 1500}, []int64{o.record.NextExpiry(), o.record.RetainUntil()})
 	require.False(t, o.run(Restore(NewString("x")).With(IfAbsent)).Applied)
+	require.Equal(t, map[string]string{"a": "1"}, maps.Collect(source.record.WithoutLocks().Fields()))
+	require.Zero(t, source.record.WithoutLocks().RetainUntil())
 	require.ErrorIs(t, o.run(Restore("garbage")).Err(), ErrInvalidOperation)
 }
 

@@ -33,6 +33,7 @@ type latencyRow struct {
 // WriteHTML writes the report as one page without scripts or external resources.
 func (r *Report) WriteHTML(output io.Writer) error {
 	page, err := template.New("report").Funcs(template.FuncMap{
+		"describeEvent":      describeEvent,
 		"formatFigure":       formatFigure,
 		"formatMicroseconds": formatMicroseconds,
 		"formatRate":         func(rate Figure) string { return humanize.Comma(int64(math.Round(float64(rate)))) },
@@ -56,6 +57,7 @@ func (r *Report) buildPage() htmlPage {
 	for index, event := range r.Events {
 		page.EventSpans = append(page.EventSpans, axis.newSpan(float64(event.AtSeconds), float64(event.WindowEndSeconds), fmt.Sprint(index+1)))
 	}
+	addActionLabels(page.EventSpans, r.Events)
 	serviceTimes := listClasses(&r.Steady.ServiceTime)
 	for index, class := range listClasses(&r.Steady.Latency) {
 		if class.Count > 0 {

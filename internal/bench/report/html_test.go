@@ -28,7 +28,7 @@ func TestHTMLShowsFaultsAndFailures(t *testing.T) {
 	}
 	page := renderHTML(t, report)
 	for _, expected := range []string{
-		"<h1>&lt;script&gt;</h1>", "Failed: the history has 2 violations", "1. kill [1]", "<td>never</td>",
+		"<h1>&lt;script&gt;</h1>", "Failed: the history has 2 violations", "<td>1. kill node 1", ">1. kill</text>", "<td>Resume</td>", "<td>never</td>",
 		`<g class="event" transform="translate(400.0)"><rect width="200.0"`,
 		`class="degraded" x="10.0" width="20.00"`, `class="failed" x="10.0" width="10.00"`,
 		`d="M5.0,160.0h0L15.0,80.0M35.0,160.0h0"`, // p50, with a gap where nothing was scheduled
