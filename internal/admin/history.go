@@ -95,7 +95,7 @@ func (l *historyLog) observeNode(source *node.Node) {
 	if view.Map == nil {
 		return
 	}
-	change := mapChange{previous: l.previous, view: view, time: now}
+	change := mapChange{previous: l.previous, view: view, time: now, isMember: source.Self() != 0}
 	if l.previous != nil && l.previous != view.Map {
 		change.failed = l.recordDepartures(view.Map, source.Status().Expulsions, now)
 		change.isSelfExpelled = l.previous.IsMember(l.self) && !view.Map.IsMember(l.self)
@@ -103,7 +103,7 @@ func (l *historyLog) observeNode(source *node.Node) {
 	l.recoveries.observeChange(change)
 
 	l.previous, l.self = view.Map, cmp.Or(source.Self(), l.self)
-	if source.Self() == 0 {
+	if !change.isMember {
 		return // the map that shows its own expulsion may be yet to come
 	}
 	if l.silentSince = maps.Clone(view.SilentSince); !view.LeaseLostAt.IsZero() {

@@ -28,11 +28,11 @@ type Recovery struct {
 // mapChange is the difference between two polls, which may be none.
 type mapChange struct {
 	// previous is nil at the first poll with a map.
-	previous       *clustermap.Map
-	view           *node.ClusterView
-	time           time.Time
-	failed         []clustermap.Member
-	isSelfExpelled bool
+	previous                 *clustermap.Map
+	view                     *node.ClusterView
+	time                     time.Time
+	failed                   []clustermap.Member
+	isMember, isSelfExpelled bool
 }
 
 type recoveryLog struct {
@@ -66,7 +66,7 @@ func (l *recoveryLog) observeChange(change mapChange) {
 		l.outageCountedUntil = change.time
 	}
 	recovery.Nodes = change.addFailedNames(recovery.Nodes)
-	if !isLeaderless && len(view.SilentSince)+health.DegradedPartitions == 0 && countVoters(view.Map) >= l.expectedVoterCount {
+	if change.isMember && !isLeaderless && len(view.SilentSince)+health.DegradedPartitions == 0 && countVoters(view.Map) >= l.expectedVoterCount {
 		recovery.EndedAt = change.time
 	}
 }
