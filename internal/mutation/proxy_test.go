@@ -1,6 +1,6 @@
 package mutation
 
-// proxyMutations remove rules R13 and R14, and B4 and B5 for proxied writes.
+// proxyMutations remove rules R13 to R15, and B4 and B5 for proxied writes.
 var proxyMutations = []mutation{
 	{
 		"R13 a partner accepts the write of an expelled owner", "replication.TestRaceProxyPassesOnWriteOfExpelledOwner",
@@ -25,6 +25,18 @@ var proxyMutations = []mutation{
 	{
 		"R14 a refused patch waits for the hedge", "replication.TestProxiedPatchWithoutBaseNeedsNoTimeout",
 		forceFalse("replication/patch.go", "write.route.proxy != 0"),
+	},
+	{
+		"R15 several nodes share the seats of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
+		skipStatement("placement/layout.go", "holder.successor = best"),
+	},
+	{
+		"R15 the loss of a zone dissolves triples at once", "placement.TestTriplesReturnAfterZoneLoss",
+		skipStatement("placement/layout.go", "l.hasSplitTriples = true"),
+	},
+	{
+		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",
+		forceFalse("placement/balance.go", "l.tripleCount > 0"),
 	},
 	{
 		"B4 a queued proxied write is hedged", "replication.TestProxiedWriteIsNotDuplicatedInOverload",

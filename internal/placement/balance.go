@@ -36,6 +36,9 @@ func (l *layout) rebalance(now time.Duration) int {
 		// The nodes that these groups wait for will be selected again when they return.
 		return moveCount
 	}
+	if l.tripleCount > 0 {
+		return moveCount + l.levelTriples(movable, now)
+	}
 	moveCount += l.retireSurplus(movable, now)
 	return moveCount + l.levelLoads(movable)
 }

@@ -177,6 +177,18 @@ func BenchmarkPlan(b *testing.B) {
 			NewPlanner(c.config).Plan(clustermap.New(c.current.Settings), Input{Joiners: joiners})
 		}
 	})
+	subset := newSubsetCluster(b, 1000, 8, 4096, 2)
+	b.Run("rebalancing step with triples", func(b *testing.B) {
+		for b.Loop() {
+			subset.planner.layout.rebalance(subset.now)
+		}
+	})
+	b.Run("expulsion with triples", func(b *testing.B) {
+		removed := subset.findIncarnations(subset.listVoterNodes()[0])
+		for b.Loop() {
+			subset.planner.Plan(subset.current, Input{Now: subset.now, Removed: removed})
+		}
+	})
 	b.Run("rebalancing step with uneven zones", func(b *testing.B) {
 		uneven := newSettledCluster(b, 1000, 450, 4096)
 		for b.Loop() {

@@ -31,10 +31,14 @@ type node struct {
 	isNewcomer bool
 	// load is the number of partitions assigned to the node.
 	load int
+	// lastPartition is the highest of those partitions, or 0.
+	lastPartition int
 	// isFormer is set if some assignment names the node as its former holder.
 	isFormer bool
 	// isSelected is set if the node should hold seats (R12).
 	isSelected bool
+	// successor had no slots when it took the first of this node in the current pass.
+	successor *node
 }
 
 func (n *node) isAvailable() bool { return n.canHoldSeats() && !n.demotion.ExcludesSeats() }
@@ -88,7 +92,9 @@ type layout struct {
 	// unknown stands for the nodes that gave up seats under an earlier leader.
 	unknown *node
 
-	// retireAt is when the surplus nodes lose their slots.
+	// hasSplitTriples is set while lost nodes' slots are on nodes of other triples.
+	hasSplitTriples bool
+	// retireAt is when the surplus nodes lose their slots, and split triples are dissolved.
 	retireAt time.Duration
 
 	// update derives the remaining fields. receivers lists the nodes that are
@@ -96,6 +102,8 @@ type layout struct {
 	receivers []*node
 	groups    []group
 	groupSize int
+	// tripleCount is 0 unless the selection is to form disjoint triples (R15).
+	tripleCount int
 }
 
 // newLayout adopts the placement of draft.
@@ -150,6 +158,9 @@ func (l *layout) update(draft *clustermap.Map, input Input) bool {
 		l.assignments[id].isFrozen = isFrozen
 	}
 	l.buildGroups()
+	if l.hasCompleteTriples() && l.assignments[0] == (assignment{}) {
+		l.placeOnTriples()
+	}
 	for index := range l.groups {
 		isChanged = l.fillVacancies(&l.groups[index], input.Now) || isChanged
 	}
@@ -183,15 +194,15 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 func (l *layout) computeLoads() {
 	l.unknown.load = 0
 	for _, known := range l.nodes {
-		known.load, known.isFormer = 0, false
+		known.load, known.lastPartition, known.isFormer, known.successor = 0, 0, false, nil
 	}
-	for _, assigned := range l.assignments {
+	for id, assigned := range l.assignments {
 		if assigned.former != nil {
 			assigned.former.isFormer = true
 		}
 		for _, holder := range assigned.slots {
 			if holder != nil {
-				holder.load++
+				holder.load, holder.lastPartition = holder.load+1, id
 			}
 		}
 	}
@@ -228,7 +239,7 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 		switch {
 		case holder.isAvailable():
 		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isSound) < 2:
-			replacement = l.chooseNode(g, slot)
+			replacement = l.chooseSuccessor(g, slot)
 		case holder == l.unknown:
 			replacement = l.chooseNewcomer(g, slot)
 		}
@@ -242,6 +253,34 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 		isChanged = true
 	}
 	return isChanged
+}
+
+// chooseSuccessor is chooseNode, except that a node without slots takes all those
+// of one holder. Triples thus stay disjoint when several nodes are lost at once.
+func (l *layout) chooseSuccessor(g *group, slot int) *node {
+	holder, best := g.slots[slot], l.chooseNode(g, slot)
+	if l.tripleCount == 0 || holder == nil || best == nil {
+		return best
+	}
+	if holder == l.unknown {
+		holder = g.slots[0] // Any known node identifies the triple.
+	}
+	if successor := holder.successor; successor != nil && g.countZoneConflicts(slot, successor) <= g.countZoneConflicts(slot, best) &&
+		!slices.Contains(g.slots[:], successor) {
+		return successor
+	}
+	for _, candidate := range l.receivers {
+		if candidate.load == 0 && candidate.zone == holder.zone && g.countZoneConflicts(slot, candidate) == 0 {
+			best = candidate // Another triple may be unable to use this zone.
+			break
+		}
+	}
+	if best.load == 0 {
+		holder.successor = best
+	} else {
+		l.hasSplitTriples = true
+	}
+	return best
 }
 
 // chooseNode returns the best node for a slot of g, or nil. It prefers an
@@ -281,9 +320,9 @@ func (l *layout) chooseNewcomer(g *group, slot int) *node {
 
 // countZoneConflicts scores the other slots in the zone of candidate. An
 // available node counts double, because it certainly stays.
-func (g *group) countZoneConflicts(slot int, candidate *node) int {
+func (a *assignment) countZoneConflicts(slot int, candidate *node) int {
 	conflicts := 0
-	for index, holder := range g.slots {
+	for index, holder := range a.slots {
 		if index != slot && holder != nil && holder.zone == candidate.zone {
 			conflicts++
 			if holder.isAvailable() {

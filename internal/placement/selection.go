@@ -32,19 +32,24 @@ type candidateNode struct {
 	zoneRank int
 }
 
-// selectNodes sets l.receivers and each node's isSelected. A node whose seats
-// are reserved keeps its position, so a restart selects no other node.
+// selectNodes sets l.receivers, l.tripleCount and each node's isSelected. A node
+// whose seats are reserved keeps its position, so a restart selects no other node.
 func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool) {
 	candidates := l.listCandidates(input)
 	count := l.computeSelectionSize(draft.Settings, len(candidates))
+	// Triples need a node outside the selection, to replace a lost one.
+	l.tripleCount = 0
 	if count < len(candidates) {
 		candidates = l.applyReservations(candidates, input.Now)
 		sortCandidates(candidates)
+		if candidates = candidates[:min(count, len(candidates))]; canFormTriples(candidates) {
+			l.tripleCount = count / replicaCount
+		}
 	}
 	for _, known := range l.nodes {
 		known.isSelected = false
 	}
-	for _, selected := range candidates[:min(count, len(candidates))] {
+	for _, selected := range candidates {
 		selected.isSelected = true
 	}
 
@@ -57,7 +62,7 @@ func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool
 		}
 		hasSurplus = hasSurplus || known.isSurplus()
 	}
-	if hasSurplus {
+	if hasSurplus || l.hasSplitTriples && l.tripleCount > 0 {
 		l.retireAt = min(l.retireAt, input.Now+l.config.RetirementDelay)
 	} else {
 		l.retireAt = never
@@ -66,8 +71,9 @@ func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool
 }
 
 func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCount int) int {
-	nodesPerVoter := max(1, int(settings.NodesPerVoter))
-	return max(replicaCount, l.config.MinVoterNodeCount, (candidateCount+nodesPerVoter-1)/nodesPerVoter)
+	nodesPerTriple := replicaCount * max(1, int(settings.NodesPerVoter))
+	tripleCount := (candidateCount + nodesPerTriple - 1) / nodesPerTriple
+	return max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
 }
 
 // listCandidates returns the nodes that are available or have reserved seats, in any order.
@@ -113,11 +119,12 @@ func (l *layout) applyReservations(candidates []candidateNode, now time.Duration
 }
 
 // sortCandidates puts the best node of every zone first, then every second best,
-// and so on, so that each prefix is spread evenly over the zones (R10). Ties go by
-// a hash, because hosts with adjacent names tend to fail together.
+// and so on, so that each prefix is spread evenly over the zones (R10). The nodes
+// of a triple sort together. Other ties go by a hash, because hosts with adjacent
+// names tend to fail together.
 func sortCandidates(candidates []candidateNode) {
 	slices.SortFunc(candidates, func(a, b candidateNode) int {
-		return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(b.load, a.load),
+		return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(b.load, a.load), cmp.Compare(a.lastPartition, b.lastPartition),
 			cmp.Compare(a.nameHash, b.nameHash), cmp.Compare(a.name, b.name))
 	})
 	zoneCounts := map[string]int{}

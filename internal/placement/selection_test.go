@@ -56,7 +56,7 @@ func forEachShape(t *testing.T, run func(t *testing.T, c *testCluster, nodesPerZ
 
 func TestSelectionSize(t *testing.T) {
 	for _, size := range []struct{ nodeCount, nodesPerZone, expectedCount int }{
-		{3, 1, 3}, {6, 2, 6}, {12, 1, 6}, {24, 8, 6}, {25, 1, 7}, {240, 80, 60}, {1000, 8, 250},
+		{3, 1, 3}, {6, 2, 6}, {12, 1, 6}, {24, 8, 6}, {25, 1, 9}, {240, 80, 60}, {1000, 8, 252},
 	} {
 		newSubsetCluster(t, size.nodeCount, size.nodesPerZone, 4096, testNodesPerVoter).requireSelection(size.expectedCount)
 	}
@@ -178,6 +178,6 @@ func TestSelectionGrowsAtOnceAndShrinksAfterDelay(t *testing.T) {
 	c.settle()
 	require.Zero(t, c.fullCopyCount)
 	c.passRetirementDelay()
-	c.requireSelection(7)
+	c.requireSelection(9)
 	require.Subset(t, voters, c.listVoterNodes())
 }

@@ -9,7 +9,7 @@ import (
 
 // In a large cluster an owner's links are too quiet to batch, so each message of
 // a write is a packet. A proxied write (R13) uses one of those links, and
-// otherwise the links within the replica group, which all owners share:
+// otherwise the links within a triple of voters (R15), which all owners share:
 //
 //	owner --ProxyRequest--> proxy --ProxiedWrite--> partner and spare
 //	owner <--WriteReply---- proxy <--ProxiedReply-- partner
@@ -39,7 +39,7 @@ func (c *Client) chooseRoute(write *request) proxyRoute {
 			route = proxyRoute{proxy: voter, partner: route.proxy}
 		}
 	}
-	// An owner has one proxy in each group, and each proxy half of the owners.
+	// An owner has one proxy in each triple, and each proxy half of the owners.
 	if (route.proxy < route.partner) == (c.self%2 == 0) {
 		route.proxy, route.partner = route.partner, route.proxy
 	}
