@@ -7,7 +7,7 @@ Tried in a browser on six nodes, the status described only the answering node an
 | Trial | Before | After |
 |---|---|---|
 | Kill two coordinators and one other node | `unknown`, 6 nodes, 0 unavailable | `unavailable`, three names, 2,048 unavailable; unready within 3 s |
-| Restart them | 740 ms for an outage of 60 s | 16.3 s for a restart after 15 s, also on a restarted node |
+| Restart them after 60 s | An outage of 740 ms | 61.2 s, also on a restarted node |
 | 1,000 keys and 280 operations/s on another node | 0 and 0 | 1,000 and 280 |
 | 200 reads/s of an old key, 80 writes/s of a new one | 37 and 80 | 200 and 80 |
 | Kill 7 of 24 | 4 named | 7 named |
