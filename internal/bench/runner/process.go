@@ -26,6 +26,9 @@ type process struct {
 	exited chan struct{}
 	// mayExit is set if the end of the process is no failure.
 	mayExit atomic.Bool
+	// watcherPID is from the latest sample.
+	watcherPID    atomic.Int64
+	frozenWatcher atomic.Pointer[os.Process]
 
 	mutex sync.Mutex
 	// pending has the recipients of the answers to commands, oldest first.
@@ -80,6 +83,7 @@ func (p *process) readMessages(output io.Reader, onSample func(worker.Sample)) {
 			return
 		}
 		if message.Sample != nil {
+			p.watcherPID.Store(int64(message.Sample.Health.WatcherPID))
 			onSample(*message.Sample)
 			continue
 		}

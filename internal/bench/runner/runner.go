@@ -103,6 +103,7 @@ func (r *runner) stopCluster() error {
 	var group sync.WaitGroup
 	for _, s := range r.supervisors {
 		if current := s.current.Load(); current != nil {
+			current.resumeWatcher()
 			group.Go(current.kill)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/etcdtarget"
@@ -31,6 +32,7 @@ var testTargets = map[string]target.Target{
 }
 
 func TestMain(m *testing.M) {
+	roamkv.EnableExitWatcher()
 	if len(os.Args) < 2 || os.Args[1] != workerArgument {
 		os.Exit(m.Run())
 	}
@@ -112,6 +114,25 @@ func TestRunSurvivesKill(t *testing.T) {
 			require.NoError(t, err)
 			requireCorrect(t, result)
 			requireCleanedUp(t, config)
+		})
+	}
+}
+
+func TestKillOfWatcherTooWaitsForLease(t *testing.T) {
+	for _, fault := range []string{"kill", "freeze"} {
+		t.Run(fault, func(t *testing.T) {
+			config := newConfig(t, `{"at_s": 1, "action": "kill", "nodes": [3], "watcher": "`+fault+`"}`)
+			config.LogDirectory = t.TempDir()
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			requireCorrect(t, result)
+			var logs []byte
+			for node := range 3 {
+				log, err := os.ReadFile(filepath.Join(config.LogDirectory, formatProcessName(node, 0)+".log"))
+				require.NoError(t, err)
+				logs = append(logs, log...)
+			}
+			require.Regexp(t, `name=node-3 incarnation=\d+ reason=silent`, string(logs))
 		})
 	}
 }

@@ -107,7 +107,9 @@ func (s *supervisor) startWorker(from time.Duration) error {
 		return err
 	}
 	started.mayExit.Store(nextStop != nil && nextStop.External)
-	s.current.Store(started)
+	if former := s.current.Swap(started); former != nil {
+		former.resumeWatcher()
+	}
 	s.pauseCount = 0
 	return nil
 }
@@ -172,6 +174,7 @@ func (s *supervisor) beginFault(ctx context.Context, event *workload.Event) erro
 	}
 	switch event.Action {
 	case workload.Kill:
+		current.injectWatcherFault(event.Watcher)
 		current.kill()
 	case workload.Pause:
 		s.pauseCount++

@@ -150,6 +150,8 @@ type Health struct {
 	IsLeader bool
 	// IsVoter is set on a node that stores copies of records.
 	IsVoter bool
+	// WatcherPID is the process id of the node's exit watcher, or 0.
+	WatcherPID int
 }
 
 // GetRole returns the node's role, or "" for a non-member.

@@ -20,8 +20,11 @@ const counterInterval = 2 * time.Second
 type sampler struct {
 	mutex          sync.Mutex
 	nextCountersAt time.Duration
-	incarnation    uint64
-	wasExpelled    atomic.Bool
+	// The exit watcher's usage is read with the counters, and counts as the node's.
+	watcherCPU   time.Duration
+	watcherBytes int64
+	incarnation  uint64
+	wasExpelled  atomic.Bool
 }
 
 // sendSamples samples at the boundaries of the timeline's intervals.
@@ -48,8 +51,24 @@ func (w *worker) sendSample(needsCounters bool) {
 	if needsCounters || sample.At >= w.sampler.nextCountersAt {
 		sample.Counters = new(w.client.GetCounters())
 		w.sampler.nextCountersAt = sample.At + counterInterval
+		w.sampler.measureWatcher(sample.Health.WatcherPID)
 	}
+	sample.CPU, sample.ResidentBytes = sample.CPU+w.sampler.watcherCPU, sample.ResidentBytes+w.sampler.watcherBytes
 	w.sendMessage(Message{Sample: &sample})
+}
+
+// measureWatcher omits the pages of the executable, which the node's process has too.
+func (s *sampler) measureWatcher(pid int) {
+	watcher, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	if stat, err := watcher.Stat(); err == nil {
+		s.watcherCPU = max(s.watcherCPU, time.Duration(stat.CPUTime()*float64(time.Second)))
+	}
+	if memory, err := watcher.Statm(); err == nil {
+		s.watcherBytes = int64(memory.Resident-memory.Shared) * int64(os.Getpagesize())
+	}
 }
 
 func measureProcess() (cpu time.Duration, residentBytes int64) {

@@ -32,6 +32,16 @@ const (
 	DiskStale Disk = "stale"
 )
 
+// WatcherFault is what a kill does to the node's exit watcher, as the loss of a machine
+// would. With the zero value, the watcher reports the kill.
+type WatcherFault string
+
+// The faults of a watcher. A frozen one resumes when its node restarts.
+const (
+	WatcherKill   WatcherFault = "kill"
+	WatcherFreeze WatcherFault = "freeze"
+)
+
 const (
 	// Forever is the end of an outage from which a node does not return.
 	Forever = time.Duration(math.MaxInt64)
@@ -45,16 +55,17 @@ const (
 
 // Event is a fault or a change of traffic.
 type Event struct {
-	At             Seconds  `json:"at_s"`
-	Action         Action   `json:"action"`
-	Nodes          []int    `json:"nodes,omitempty"`
-	RestartAfter   *Seconds `json:"restart_after_s,omitempty"`
-	Disk           Disk     `json:"disk,omitempty"`
-	Duration       Seconds  `json:"duration_s,omitempty"`
-	OneWay         bool     `json:"one_way,omitempty"`
-	DeviceFraction float64  `json:"device_fraction,omitempty"`
-	Factor         float64  `json:"factor,omitempty"`
-	Count          int      `json:"count,omitempty"`
+	At             Seconds      `json:"at_s"`
+	Action         Action       `json:"action"`
+	Nodes          []int        `json:"nodes,omitempty"`
+	RestartAfter   *Seconds     `json:"restart_after_s,omitempty"`
+	Disk           Disk         `json:"disk,omitempty"`
+	Watcher        WatcherFault `json:"watcher,omitempty"`
+	Duration       Seconds      `json:"duration_s,omitempty"`
+	OneWay         bool         `json:"one_way,omitempty"`
+	DeviceFraction float64      `json:"device_fraction,omitempty"`
+	Factor         float64      `json:"factor,omitempty"`
+	Count          int          `json:"count,omitempty"`
 	// External is set if something other than the benchmark injects the fault.
 	External bool `json:"external,omitempty"`
 

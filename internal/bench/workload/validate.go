@@ -91,7 +91,7 @@ const (
 
 // actionFields lists the fields that each action requires and allows.
 var actionFields = map[Action]struct{ required, optional []string }{
-	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "external"}},
+	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "watcher", "external"}},
 	Pause:          {[]string{targetFields, "duration_s"}, []string{"external"}},
 	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "external"}},
 	Drain:          {[]string{targetFields}, []string{"restart_after_s", "disk"}},
@@ -114,7 +114,7 @@ func (w *Workload) validateEventFields(index int) error {
 		{limitFields, event.CPUFraction != 0 || event.LinkMegabits != 0 || event.SyncDelay != 0},
 		{targetFields, event.IsFault()}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
 		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
-		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External},
+		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External}, {"watcher", event.Watcher != ""},
 	} {
 		isRequired := slices.Contains(fields.required, field.name)
 		if isRequired && !field.isSet {
@@ -123,6 +123,9 @@ func (w *Workload) validateEventFields(index int) error {
 		if field.isSet && !isRequired && !slices.Contains(fields.optional, field.name) {
 			return fmt.Errorf("action %q does not take %s", event.Action, field.name)
 		}
+	}
+	if event.Watcher != "" && (event.External || event.Watcher != WatcherKill && event.Watcher != WatcherFreeze) {
+		return fmt.Errorf("watcher is %q, expected kill or freeze in an event that is not external", event.Watcher)
 	}
 	if !slices.Contains([]Disk{"", DiskKeep, DiskWipe, DiskStale}, event.Disk) {
 		return fmt.Errorf("disk is %q, expected keep, wipe or stale", event.Disk)

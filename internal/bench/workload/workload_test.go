@@ -54,6 +54,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "kill", "nodes": [1], "factor": 2}]`:                 "does not take factor",
 		`"events": [{"action": "kill", "nodes": [4]}]`:                              "nodes[0] is 4, expected 0 to 3",
 		`"events": [{"action": "kill", "nodes": [1], "at_s": 11}]`:                  "at_s is 11",
+		`"events": [{"action": "kill", "nodes": [1], "watcher": "stop"}]`:           `watcher is "stop"`,
 		`"events": [{"action": "kill", "nodes": [1], "disk": "full"}]`:              `disk is "full"`,
 		`"events": [{"action":"kill","nodes":[1]}, {"action":"drain","nodes":[1]}]`: "has stopped node 1",
 

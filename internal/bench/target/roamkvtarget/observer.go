@@ -59,6 +59,7 @@ func (o *observer) GetHealth() target.Health {
 		})
 	}
 	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
+	o.health.WatcherPID = o.internal.GetExitWatcherPID()
 	return o.health
 }
 
