@@ -92,7 +92,7 @@ var replicationMutations = []mutation{
 		skipStatement("ownership/owner.go", "l.replicator.Cancel(e.key)"),
 	},
 	{
-		"R3 one voter is a write quorum", "replication.TestWriteCommitsAfterTwoSyncs",
+		"R3 one voter is a write quorum", "replication.TestDiskDurabilityNeedsTwoZones",
 		replaceText("replication/quorum.go", ">= clustermap.WriteQuorumSize(len(seats))", ">= 1"),
 	},
 	{

@@ -17,6 +17,7 @@ func TestDiskDurabilityNeedsTwoZones(t *testing.T) {
 		{"xxyz", "", "oab", false},
 		{"xyyz", "", "oab", true},
 		{"xxxz", "", "oab", true},
+		{"xxxz", "", "oa", false},
 		{"xyzx", "acd", "oabd", false},
 	} {
 		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1}, "o")
