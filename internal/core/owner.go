@@ -138,7 +138,7 @@ type ownershipHost struct {
 }
 
 func (h *ownershipHost) Send(to clustermap.Incarnation, message wire.Message) {
-	h.send(to, wire.DataLane, message)
+	h.send(to, ownership.ChooseLane(h.core.owner.view.clusterMap, h.self, to, message), message)
 }
 
 func (h *ownershipHost) HasLease(now clock.Instant) bool { return h.core.hasLease(h.self, now) }

@@ -166,7 +166,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	if reply.Duration <= 0 || l.departure.leaving || expiresAt.Monotonic <= m.expiresAt.Monotonic {
 		return
 	}
-	m.expiresAt = expiresAt
+	m.expiresAt, m.isClusterOverloaded = expiresAt, reply.IsOverloaded
 	if l.maps.self != 0 {
 		l.host.SetLease(l.maps.self, expiresAt)
 	}

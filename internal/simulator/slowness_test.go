@@ -192,14 +192,33 @@ func TestFlappingNodeRegainsDutiesOnlyAfterBackoff(t *testing.T) {
 func TestSilentDataLaneIsReportedAlthoughControlLaneWorks(t *testing.T) {
 	runOnBalancedCluster(t, 5, func(s *script) {
 		s.network.intercept = func(sent *packet) bool {
-			_, body, err := wire.SplitFrame(sent.frame)
-			require.NoError(t, err)
-			// A ping begins with its lane.
-			isData := sent.getKind() > wire.FirstCoreKind || sent.getKind() == wire.FirstCoreKind && wire.Lane(body[0]) != wire.ControlLane
+			isData := sent.getKind() >= wire.FirstCoreKind && !isControlPing(sent)
 			return isData && sent.source == s.nodes[3] && sent.toAddress == s.nodes[4].address
 		}
 		s.runTakeovers(s.nodes, time.Second)
 		s.runFor(3 * s.settings.config.FirstContactTimeout)
 		require.Positive(t, s.invariants.expulsionCount)
+	})
+}
+
+// isControlPing relies on a ping beginning with its lane.
+func isControlPing(sent *packet) bool {
+	_, body, err := wire.SplitFrame(sent.frame)
+	return err == nil && sent.getKind() == wire.FirstCoreKind && wire.Lane(body[0]) == wire.ControlLane
+}
+
+func TestOverloadOpensNoConnectionsForPings(t *testing.T) {
+	runOnBalancedCluster(t, 5, func(s *script) {
+		for _, n := range s.nodes {
+			n.process.beginSlowLink(10 * time.Millisecond)
+		}
+		s.runTakeovers(s.nodes, 2*time.Second)
+		s.network.intercept = func(sent *packet) bool {
+			require.False(t, isControlPing(sent))
+			return false
+		}
+		s.cutBothWays(s.nodes[3:4], s.nodes[4:])
+		s.runTakeovers(s.nodes, 5*time.Second)
+		require.Zero(t, s.invariants.expulsionCount)
 	})
 }
