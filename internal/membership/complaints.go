@@ -56,7 +56,8 @@ func (d *leader) countComplaints(minAge time.Duration) map[clustermap.Incarnatio
 	cutoff := d.getTableTime() - minAge
 	for incarnation, entry := range d.leases.members {
 		for _, complaint := range entry.complaints {
-			if complaint.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(complaint.target) {
+			if complaint.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(complaint.target) &&
+				!d.isExplainedByStarvation(entry, complaint) {
 				counts[incarnation]++
 				counts[complaint.target]++
 			}

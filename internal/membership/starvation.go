@@ -30,3 +30,10 @@ func (l *Layer) handleStarvationNotice(notice *starvationNotice) {
 
 // getHeardAt returns when the member was last known to run.
 func (e *lease) getHeardAt() time.Duration { return max(e.renewedAt, e.starvedAt) }
+
+// isExplainedByStarvation reports whether an end of a silent link was recently starved.
+// Its control loop may run while the readers of its connections do not.
+func (d *leader) isExplainedByStarvation(sender *lease, report complaint) bool {
+	cutoff := max(d.getTableTime()-d.layer.config.StarvationTimeout, 0)
+	return report.since > cutoff && max(sender.starvedAt, d.leases.members[report.target].starvedAt) > cutoff
+}

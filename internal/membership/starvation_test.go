@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
 // starve keeps the node from running for duration, while its watcher reports that.
@@ -34,4 +36,15 @@ func TestStarvedMemberIsExpelledAfterTimeout(t *testing.T) {
 	timeout, startedAt := DefaultConfig().StarvationTimeout, c.now
 	c.listPlainMembers()[0].starve(2 * timeout)
 	require.InDelta(t, timeout, c.now-startedAt, float64(time.Second))
+}
+
+func TestRecentlyStarvedMemberIsNotUnreachableUntilTimeout(t *testing.T) {
+	c := startCluster(t, 5)
+	starved := c.listPlainMembers()[0]
+	starved.starve(time.Second)
+	for _, peer := range c.listFollowers() {
+		peer.layer.SetUnreachable([]clustermap.Incarnation{starved.self})
+	}
+	c.requireNoChange(DefaultConfig().StarvationTimeout - time.Second)
+	require.Less(t, c.waitUntilExpelled(starved.self), 3*time.Second)
 }
