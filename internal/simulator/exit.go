@@ -24,9 +24,7 @@ func (p *process) reportExit() {
 	c.tracef("the watcher of %s reports the exit of incarnation %d", p.node.name, plan.Incarnation)
 	c.counters["exit notices"]++
 	p.watcher.lastRevoked = plan.Incarnation
-	for _, address := range plan.Coordinators {
-		c.network.send(p.node, "watcher-of-"+p.address, address, plan.Notice)
-	}
+	p.sendFromWatcher(plan.Notice)
 }
 
 // scheduleExitNotice follows the end of p with a prompt notice, a late one or none.
@@ -51,5 +49,21 @@ func (j *injector) reportFalseExit(n *node) {
 	p.reportExit()
 	if j.drawChance(0.5) {
 		j.addCut(j.nodes, []*node{n}, false)
+	}
+}
+
+// reportStarvation repeats the watcher's notice while only membership is stalled (M14).
+func (p *process) reportStarvation() {
+	if p.isDead || p.controlStall.depth == 0 || p.paused.depth > 0 {
+		return
+	}
+	p.cluster.counters["starvation notices"]++
+	p.sendFromWatcher(p.watcher.plan.StarvationNotice)
+	p.cluster.schedule(p.cluster.settings.leaseDuration/5, p.reportStarvation)
+}
+
+func (p *process) sendFromWatcher(frame []byte) {
+	for _, address := range p.watcher.plan.Coordinators {
+		p.cluster.network.send(p.node, "watcher-of-"+p.address, address, frame)
 	}
 }

@@ -147,6 +147,9 @@ func (j *injector) pause(n *node) {
 
 func (j *injector) stallControl(n *node) {
 	j.scheduleRepair(n.process.beginStall(&n.process.controlStall))
+	if j.settings.promptNoticeRate > 0 {
+		n.process.reportStarvation()
+	}
 }
 
 func (j *injector) addCut(sources, targets []*node, isSymmetric bool) {
