@@ -21,8 +21,8 @@ type ClusterSettings struct {
 
 	// LeaseDuration is how long a node may be silent before it is expelled, and
 	// so how long the records of a failed machine stall. A node survives pauses
-	// of half this time. The default is 500 ms, and the range 200 ms to 30 s.
-	// From 250 to 500 nodes, the lease grows to twice this value.
+	// of 70% of this time. The default is 400 ms, and the range 200 ms to 30 s.
+	// Above 192 nodes, the lease grows in proportion, up to three times this value.
 	LeaseDuration time.Duration
 }
 

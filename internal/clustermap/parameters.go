@@ -27,7 +27,7 @@ type Parameters struct {
 }
 
 // DefaultParameters apply where nothing else is set.
-var DefaultParameters = Parameters{MaxKeyBytes: 1 << 10, MaxRecordBytes: 1 << 20, LeaseDuration: 500 * time.Millisecond}
+var DefaultParameters = Parameters{MaxKeyBytes: 1 << 10, MaxRecordBytes: 1 << 20, LeaseDuration: 400 * time.Millisecond}
 
 // GetParameters returns the parameters that are in effect.
 func (s *Settings) GetParameters() Parameters {

@@ -42,7 +42,7 @@ type Config struct {
 	// Retransmission intervals are fractions of it, whatever the cluster's lease.
 	LeaseDuration time.Duration
 	// LeaseScalingSize is the member count above which leases grow in proportion,
-	// up to twice LeaseDuration, to limit the leader's load. Only the value given
+	// up to three times LeaseDuration, to limit the leader's load. Only the value given
 	// to CreateCluster counts.
 	LeaseScalingSize int
 	// MaxClockDrift is the largest relative difference between two clock rates.
@@ -97,7 +97,7 @@ func DefaultConfig() Config {
 		MaxFormatVersion:       wire.Version,
 		FormatRaiseDelay:       time.Minute,
 		LeaseDuration:          clustermap.DefaultParameters.LeaseDuration,
-		LeaseScalingSize:       250,
+		LeaseScalingSize:       192,
 		MaxClockDrift:          0.05,
 		RoundInterval:          25 * time.Millisecond,
 		ElectionTimeout:        300 * time.Millisecond,

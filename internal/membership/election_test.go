@@ -12,8 +12,8 @@ import (
 const largeNodeCount = 251
 
 func TestRepeatedCampaignsRaiseElectionTimeoutOnlyInLargeCluster(t *testing.T) {
-	base := DefaultConfig().ElectionTimeout
-	for nodeCount, expectedFactor := range map[int]float64{5: 1, largeNodeCount: 3} {
+	base, leaseScale := DefaultConfig().ElectionTimeout, largeNodeCount/float64(DefaultConfig().LeaseScalingSize)
+	for nodeCount, expectedFactor := range map[int]float64{5: 1, largeNodeCount: 3 * leaseScale} {
 		c := startCluster(t, nodeCount)
 		follower := c.listFollowers()[0]
 		follower.layer.coordinator.campaigns = campaignSeries{}

@@ -233,7 +233,7 @@ func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	c.waitUntilStable()
 	c.findLeader().crash()
 	c.waitUntilStable()
-	require.Equal(t, 750*time.Millisecond, c.listRunning()[0].layer.member.leaseDuration)
+	require.Equal(t, DefaultConfig().LeaseDuration*6/4, c.listRunning()[0].layer.member.leaseDuration)
 }
 
 func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {

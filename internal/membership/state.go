@@ -9,7 +9,7 @@ import (
 )
 
 // maxLeaseScale limits the growth of leases with the cluster's size.
-const maxLeaseScale = 2
+const maxLeaseScale = 3
 
 // replicatedState is the state machine that the coordinators replicate.
 type replicatedState struct {
