@@ -32,6 +32,9 @@
 //	node, err := roamkv.Open(ctx, config)
 //	defer node.Close()
 //
+// Begin main with [EnableExitWatcher], so that the other servers notice a crash
+// in milliseconds.
+//
 // # Own a record
 //
 // When a device connects, acquire its record. The record moves to this node,

@@ -93,6 +93,22 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app.kubernetes.io/name: roamkv}
+      # A sidecar, because the memory limit kills every process of a container.
+      initContainers:
+        - name: exit-watcher
+          image: roamkv:latest
+          args: [watch-exit, /run/roamkv/watcher]
+          restartPolicy: Always
+          resources:
+            requests: {cpu: 50m, memory: 64Mi}
+            limits: {memory: 64Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: watcher, mountPath: /run/roamkv}
+            - {name: credentials, mountPath: /etc/roamkv/credentials, readOnly: true}
       containers:
         - name: roamkv
           image: roamkv:latest
@@ -108,6 +124,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             # The brackets suit IPv4 and IPv6.
             - {name: ROAMKV_ADVERTISE_ADDRESS, value: "[$(POD_IP)]:7400"}
+            - {name: ROAMKV_EXIT_WATCHER_FILE, value: /run/roamkv/watcher}
             # For 'kubectl exec POD -- roamkv status'.
             - {name: ROAMKV_ADDRESS, value: "localhost:7402"}
             - {name: ROAMKV_CA_FILE, value: /etc/roamkv/clients/server-ca.crt}
@@ -138,10 +155,12 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/roamkv}
+            - {name: watcher, mountPath: /run/roamkv}
             - {name: config, mountPath: /etc/roamkv/config, readOnly: true}
             - {name: credentials, mountPath: /etc/roamkv/credentials, readOnly: true}
             - {name: clients, mountPath: /etc/roamkv/clients, readOnly: true}
       volumes:
+        - {name: watcher, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: config, configMap: {name: roamkv}}
         - {name: credentials, secret: {secretName: roamkv-credentials, defaultMode: 0440}}
         - {name: clients, secret: {secretName: roamkv-clients, defaultMode: 0440}}
