@@ -1,9 +1,9 @@
 // Package placement decides each partition's home and voters. It is the
-// coordinator's side of rules M4, M9, R5 and R7 to R10 and R12 of docs/protocol.md.
+// coordinator's side of rules M4, M9, R5, R7 to R10, R12 and R15 of docs/protocol.md.
 //
 // A Planner works in two stages. The layout (layout.go, selection.go,
-// balance.go) names the nodes that should hold each partition. It is advice that
-// lives in the leader's memory, and safety never depends on it. The
+// balance.go, triples.go) names the nodes that should hold each partition. It is
+// advice that lives in the leader's memory, and safety never depends on it. The
 // reconfiguration rules (reconfigure.go) then take each partition one legal step
 // toward the layout.
 package placement

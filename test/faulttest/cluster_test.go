@@ -63,6 +63,8 @@ type clusterOptions struct {
 	crashInterval time.Duration
 	// isSerial runs the scenario while no other one runs.
 	isSerial bool
+	// binaryDirectory, if set, holds the executables of the nodes.
+	binaryDirectory string
 }
 
 // cluster is a set of real processes, their network and their clients.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -51,13 +52,18 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 		return 0, err
 	}
 	defer os.RemoveAll(binaryDirectory)
-	build := exec.Command("go", "build", "-race="+strconv.FormatBool(*raceNodes), "-o", binaryDirectory, "../../cmd/roamkv", "./embeddednode")
-	build.Stdout, build.Stderr = os.Stdout, os.Stderr
-	if err := build.Run(); err != nil {
+	if err := buildBinaries(binaryDirectory); err != nil {
 		return 0, err
 	}
 	if err := startStallProbe(binaryDirectory); err != nil {
 		return 0, err
 	}
 	return m.Run(), nil
+}
+
+func buildBinaries(outputDirectory string, extraFlags ...string) error {
+	arguments := []string{"build", "-race=" + strconv.FormatBool(*raceNodes), "-o", outputDirectory}
+	build := exec.Command("go", slices.Concat(arguments, extraFlags, []string{"../../cmd/roamkv", "./embeddednode"})...)
+	build.Stdout, build.Stderr = os.Stdout, os.Stderr
+	return build.Run()
 }

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"math/rand/v2"
@@ -105,9 +106,10 @@ func (n *node) start() {
 		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,
 		"--join", strings.Join(c.listSeeds(), ","), "--timeout", c.options.timeout.String(),
 		"--drain-period", "300ms", "--idle-release", "2s", "--no-password")
-	p.command = exec.Command(filepath.Join(binaryDirectory, "roamkv"), append([]string{"serve"}, arguments...)...)
+	directory := cmp.Or(c.options.binaryDirectory, binaryDirectory)
+	p.command = exec.Command(filepath.Join(directory, "roamkv"), append([]string{"serve"}, arguments...)...)
 	if n.isEmbedded {
-		p.command = exec.Command(filepath.Join(binaryDirectory, "embeddednode"), arguments...)
+		p.command = exec.Command(filepath.Join(directory, "embeddednode"), arguments...)
 	}
 	logFile, err := os.OpenFile(n.getDataDirectory()+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(t, err)
