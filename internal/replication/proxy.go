@@ -17,10 +17,6 @@ import (
 // This is routing only: each voter applies R1 and R2 to the owner, which counts
 // the quorum. The proxy keeps no state for a write. See journal/proxied-writes.md.
 
-// proxyLatencyMargin times the mean latency, plus HedgeTimeout, passes before a
-// proxied write counts as late.
-const proxyLatencyMargin = 2
-
 // proxyRoute names the two voters that acknowledge a proxied write. It is zero
 // for a direct write.
 type proxyRoute struct{ proxy, partner clustermap.Incarnation }
@@ -48,9 +44,18 @@ func (c *Client) chooseRoute(write *request) proxyRoute {
 
 func (c *Client) sendToProxy(write *request, now time.Duration) {
 	c.stats.ProxiedWrites++
-	write.retransmitAt = now + min(proxyLatencyMargin*c.meanLatency+c.config.HedgeTimeout, c.config.MaxRetransmitTimeout)
+	write.retransmitAt = now + c.computeProxyTimeout()
 	c.proxyRequest = ProxyRequest{Partner: write.route.partner, WriteRequest: write.makeWriteRequest()}
 	c.sender.Send(write.route.proxy, wire.DataLane, &c.proxyRequest)
+}
+
+// computeProxyTimeout returns the time after which a proxied write is late. A high
+// mean latency indicates overload, in which a hedge is no earlier than a retransmission.
+func (c *Client) computeProxyTimeout() time.Duration {
+	if lossTimeout := latencyMargin * c.meanLatency; lossTimeout > c.config.RetransmitTimeout {
+		return min(lossTimeout, c.config.MaxRetransmitTimeout)
+	}
+	return 2*c.meanLatency + c.config.HedgeTimeout
 }
 
 // hedgeProxiedWrite sends a late write directly, once a quorum has answered

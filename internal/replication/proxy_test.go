@@ -164,6 +164,21 @@ func TestProxiedWriteIsNotDuplicatedInOverload(t *testing.T) {
 	require.Equal(t, 2, c.sentCounts[KindWriteRequest])
 }
 
+func TestProxiedWriteIsHedgedLaterWhileLatencyIsHigh(t *testing.T) {
+	for meanLatency, expectedDelay := range map[time.Duration]time.Duration{
+		10 * time.Millisecond:  30 * time.Millisecond,
+		100 * time.Millisecond: 400 * time.Millisecond,
+	} {
+		c, owner := newProxyingCluster(t)
+		owner.client.meanLatency = meanLatency
+		owner.client.Write("key", makeCopy(1, 1, "value"))
+		c.runFor(expectedDelay-tickInterval, matchNodes("obc"))
+		require.Zero(t, c.sentCounts[KindWriteRequest])
+		c.runFor(tickInterval, matchNodes("obc"))
+		require.Contains(t, owner.committed, "key")
+	}
+}
+
 func TestProxySkipsCongestedVoter(t *testing.T) {
 	for _, name := range []string{"b", "c"} {
 		c, owner := newProxyingCluster(t)
