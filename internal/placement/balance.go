@@ -37,7 +37,10 @@ func (l *layout) rebalance(now time.Duration) int {
 		return moveCount
 	}
 	if l.tripleCount > 0 {
-		return moveCount + l.levelTriples(movable, now)
+		if moveCount > 0 {
+			return moveCount // These moves may change the selection.
+		}
+		return l.levelTriples(movable, now)
 	}
 	moveCount += l.retireSurplus(movable, now)
 	return moveCount + l.levelLoads(movable)

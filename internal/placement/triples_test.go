@@ -67,6 +67,14 @@ func TestTriplesSurviveGrowthAndShrinking(t *testing.T) {
 	})
 }
 
+func TestGrowthIntoNewZonesDoesNotWaitForSurplusVoters(t *testing.T) {
+	c := newSubsetCluster(t, 6, 2, fleetPartitionCount, 2)
+	c.apply(Input{Joiners: makeJoiners(6, fleetNodeCount-6, 2)})
+	c.settle()
+	c.requireSelection(48)
+	requireTriples(t, c, 48, fleetSeatCount)
+}
+
 func TestTriplesSurviveSimultaneousReplacements(t *testing.T) {
 	for _, changesLeader := range []bool{false, true} {
 		forEachZoneCount(t, func(t *testing.T, c *testCluster, _ int) {
