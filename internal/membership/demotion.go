@@ -46,6 +46,7 @@ type demotionRecord struct {
 
 // demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
 type demotionTable struct {
+	usualSyncDelay              time.Duration
 	records                     map[string]*demotionRecord
 	reviewedAt, overloadedUntil time.Duration
 }

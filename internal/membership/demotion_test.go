@@ -76,6 +76,12 @@ func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
 	c.run(5 * time.Second)
 	require.NotEqual(t, slow.name, c.findLeader().name)
 	require.True(t, c.isStable())
+
+	// It is also promoted again, for lack of a better third.
+	c.shouldDrop = func(sent *packet) bool { return sent.from == slow && sent.kind == coordinatorKind }
+	c.waitUntil("it is removed", func() bool { return slow.layer.coordinator == nil })
+	c.heal()
+	c.waitUntilStable()
 }
 
 func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
@@ -119,4 +125,18 @@ func TestComplaintMustPersistInOverload(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 	c.run(4 * lease)
 	require.EqualValues(t, 1, c.nodes[0].layer.Stats().Expulsions)
+}
+
+func TestOnlySyncingMemberIsComparedWithEarlierSyncs(t *testing.T) {
+	c := startCluster(t, 4)
+	for _, node := range c.nodes {
+		node.layer.SetHealth(HealthReport{SyncDelay: 200 * time.Millisecond})
+	}
+	c.run(time.Second)
+	c.reportRoundTrips(c.nodes[:3])
+	c.run(3 * time.Second)
+	require.Empty(t, c.listDemoted())
+	c.nodes[3].layer.SetHealth(HealthReport{SyncDelay: time.Second})
+	c.run(3 * time.Second)
+	require.Equal(t, c.nodes[3:], c.listDemoted())
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -90,7 +91,10 @@ func (d *leader) findSymptoms() symptoms {
 		factor = overloadDelayFactor
 	}
 	found.addOutliers(roundTrips, max(config.SlowRoundTrip, factor*usualRoundTrip), clustermap.Slow)
-	found.addOutliers(syncDelays, max(config.SlowSync, factor*computeUpperQuartile(syncDelays)), clustermap.SlowDisk)
+	// In an idle cluster only a demoted member syncs, so the others' last delay must serve.
+	if d.demotions.usualSyncDelay = cmp.Or(computeUpperQuartile(syncDelays), d.demotions.usualSyncDelay); d.demotions.usualSyncDelay > 0 {
+		found.addOutliers(syncDelays, max(config.SlowSync, factor*d.demotions.usualSyncDelay), clustermap.SlowDisk)
+	}
 	d.addBrokenLinks(found)
 	return found
 }

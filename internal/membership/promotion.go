@@ -128,7 +128,11 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		}
 	}
 	target := d.getTargetVoterCount()
-	if candidate := d.findCandidate(zoneCounts); candidate != nil {
+	candidate := d.findCandidate(zoneCounts, false)
+	if candidate == nil && len(voters) < target {
+		candidate = d.findCandidate(zoneCounts, true)
+	}
+	if candidate != nil {
 		improvesSpread := len(staying) == target && zoneCounts[candidate.Zone]+1 < mostPerZone
 		if len(staying) < target || improvesSpread {
 			d.layer.observeAddress(candidate.Name, candidate.Address, d.layer.now.Monotonic)
@@ -153,7 +157,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
 	// Before it first answers, a learner needs several syncs and round trips.
 	isStarting := d.isRenewing(learner.Incarnation) && d.getCoordinatorSilence(learner.ID) < learnerStartTimeout
-	if d.isDead(learner) && !isStarting || d.isResigning(learner) {
+	if d.isDead(learner) && !isStarting || d.isDraining(learner) {
 		return &coordinatorChange{Coordinator: learner, Remove: true}
 	}
 	if d.isSuspect(learner) || !d.coordinator.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
@@ -193,7 +197,7 @@ func (d *leader) getTargetVoterCount() int {
 }
 
 // findCandidate returns the oldest healthy member of a zone with the fewest voters, or nil.
-func (d *leader) findCandidate(zoneCounts map[string]int) *clustermap.Member {
+func (d *leader) findCandidate(zoneCounts map[string]int, acceptsSlow bool) *clustermap.Member {
 	var best *clustermap.Member
 	members := d.getMap().Members
 	for index := range members {
@@ -202,7 +206,8 @@ func (d *leader) findCandidate(zoneCounts map[string]int) *clustermap.Member {
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
-		if !isDraining && !member.Demotion.DelaysQuorums() && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
+		isEligible := !member.Demotion.DelaysQuorums() || acceptsSlow && !member.Demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
+		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			best = member
 		}
 	}
