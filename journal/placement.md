@@ -17,6 +17,8 @@ Only the last was built; the others were rejected on paper.
 
 A *group* is a run of partitions with the same voters. Its size is the power of two that gives each node 8 to 16 groups, which bounds the peers near 32 and the imbalance at one group. Growth splits groups. They do not merge when a cluster shrinks, so one that shrinks severalfold has more peers per node than a new one.
 
+Where a standby node exists, the groups now lie on disjoint triples (`proxied-writes.md`).
+
 The layout lives only in the leader's memory and names nodes, not incarnations. The seats of a removed node stay reserved for 6 s, which leaves 8 s of the 15 s target for copying. A drain shrinks to two voters in the same way as a crash, so a rolling restart copies only differences. A partition that waits under R8 keeps its layout, or the first nodes back after an outage would be given everything.
 
 ## Results

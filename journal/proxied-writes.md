@@ -1,0 +1,74 @@
+# Proxied writes and triples
+
+## Problem
+
+At 240 nodes an owner writes to 120 voters, so its links are too quiet to batch. A write cost about seven packets, and packets limited the cluster (`scaling.md`).
+
+## Options
+
+Both prototypes ran on 240 nodes and 120 machines.
+
+| Prototype | Packets | CPU of a machine | p99 ms | Lacked |
+|---|---|---|---|---|
+| An owner log (`voter-subset.md`) | -47% | -18% | All operations: from 84-86 to 45 | Any recovery |
+| A relay within triples of voters, on `57e5915` | -40% | -13% | Writes: from 72-79 to 45-50. Takeovers: from 99-109 to 49-56 | A hedge; triples after the first placement |
+
+The relay gains nearly as much and changes only routing, so it was built. At 48 nodes on one machine its prototype added 1-2 ms. It is called a proxy, because ownership has a relay message.
+
+## Differences from the prototype
+
+| Prototype | As built | Why |
+|---|---|---|
+| The relay tracked 16,384 writes in a table | The partner returns the owner and the proxy's log position | No state to bound or expire |
+| Both peers acknowledged | The spare gets a background copy | Two fsyncs, as in a direct write |
+| The relay passed on a write that it refused | The owner sends it again directly | The partner's reply then always stands for two voters |
+| A retransmission after 100 ms | A hedge after twice the mean latency plus 10 ms, once a quorum has answered probes | A proxied write has no first reply to tell a slow voter from overload. The probes cost a further tick of 10 ms |
+
+## When to proxy
+
+From 96 members, and only while the owner has another request in flight, so a sequential caller never pays the round trip. **96 is an interpolation** between the prototype's 48 and 240.
+
+`scripts/bench-variant BINARY workloads/fleet.json nodes=48 records=48000 duration_s=7 ops_per_s=50000 moves_per_s=2000 churn_per_s=100 --gomaxprocs=1`, alternating.
+Other work kept the load average of the 32 cores at 30 to 60. The runs in parentheses fell behind, which enlarges batches. No run had a violation.
+
+| | TCP segments/s, thousands | Operations per CPU-second | Write p99 ms |
+|---|---|---|---|
+| Overlapping groups | 161, (137), (104) | 5,282, (8,315), (8,871) | 48, (931), (2,735) |
+| Triples | 161, (107), 169 | 5,713, (10,083), 5,256 | 67, (1,242), 49 |
+| Triples and proxies | 123, (96), 110 | 6,971, (10,341), 6,416 | 32, (2,533), 158 |
+
+Triples alone save no packets. Proxies save about a quarter even at 48 nodes, so a lower threshold may be right, but these latencies are too noisy to decide that.
+
+Six nodes at 6,000 operations/s, with both thresholds at 0, side by side on the same busy machine:
+
+| ms | Direct | Proxied |
+|---|---|---|
+| Write p50 | 3.0, 2.6, 2.8 | 3.5, 3.0, 3.2 |
+| Write p99 | 10.1, 7.5, 7.3 | 13.8, 7.7, 8.3 |
+
+## Triples
+
+Using only triples was rejected on paper. Four or five nodes would store everything on three, and a small zone would limit the number of triples. Without a standby node,
+each loss would dissolve a triple and copy three nodes' seats. Those clusters keep the overlapping groups of `placement.md`; triples replace only the levelling step.
+
+`go test -v ./internal/placement -run Triples`: 96 nodes, 3,072 seats, 64 for each voter. The cells count the seats copied to a new disk.
+
+| Zones | 3 | 4 | 12 | 96 |
+|---|---|---|---|---|
+| One more triple | 180 | 180 | 180 | 180 |
+| From 51 to 96 voters | 1,440 | 1,440 | 1,440 | 1,440 |
+| From 96 to 84 voters | 324 | 468 | 544 | 324 |
+| A roll by zones | 0 | 0 | 0 | 0 |
+| A zone is lost and returns | 1,024 | 768 | 256 | 0 |
+| From overlapping groups | 1,608 | | 1,680 | |
+
+At 1,000 members, planning an expulsion takes 8.5 ms with triples and 9.1 ms without. A rebalancing step takes 5.2 ms.
+
+Repair from two sources cost no time. With `permanent-loss-24.json` at 4,000 operations/s and three nodes of one zone killed, three copies were back after 7.8, 8.4 and 8.2 s with triples,
+and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver takes a lost voter's seats in both layouts.
+
+## What failed
+
+- Regrouping at once after the loss of one of four zones copied 2,816 seats by the time it had returned. Waiting for the retirement delay copies 768.
+- That wait also stopped a cluster that grew into new zones, which deselects old voters. It no longer applies while a selected node has no seats.
+- When four voters were lost together, a triple took the only standby node whose zone suited another: 384 copies instead of 256. A successor now comes from the lost node's zone, if the leader knows it.
