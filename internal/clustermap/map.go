@@ -3,8 +3,8 @@
 package clustermap
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -135,10 +135,9 @@ func (m *Map) HashKey(key string) PartitionID {
 
 // FindMember returns the member with the given incarnation, or nil.
 func (m *Map) FindMember(incarnation Incarnation) *Member {
-	index, found := slices.BinarySearchFunc(m.Members, incarnation, func(member Member, target Incarnation) int {
-		return cmp.Compare(member.Incarnation, target)
-	})
-	if !found {
+	// slices.BinarySearchFunc would copy each Member that it visits.
+	index := sort.Search(len(m.Members), func(index int) bool { return m.Members[index].Incarnation >= incarnation })
+	if index == len(m.Members) || m.Members[index].Incarnation != incarnation {
 		return nil
 	}
 	return &m.Members[index]
