@@ -17,7 +17,7 @@ A member renews five times per lease. One 250 ms pause of a member, with 0 to 20
 |---|---|---|
 | 300 ms | 2 | 5 ms |
 | 400 ms | 0 | 90 ms |
-| 500 ms (chosen) | 0 | 175 ms |
+| 500 ms (chosen at first) | 0 | 175 ms |
 
 400 ms would pass here, but a real pause comes with scheduling delay and an fsync, and 500 ms already meets the target.
 
@@ -44,6 +44,58 @@ longest lease that any predecessor granted. For the same reason the base duratio
 | 1,000 | 10,412 | 11 | 1.1 s | 293 MiB | 1,062 / 1,415 ms |
 
 One run each. The layer's own code took 6 ms of CPU per second at 1,000 members, so sockets will dominate.
+
+## A shorter lease
+
+Once a crash is reported and handles outlast an expulsion, the lease only times the failure of a machine. The harness, 6 nodes, 40 seeds, with up to 20 ms
+of delay per message for the pauses:
+
+| Lease | Longest pause without an expulsion | Silent death until all have the map, median / maximum | `short-pauses-24`, one run |
+|---|---|---|---|
+| 300 ms | 250 ms | 301 / 324 ms | |
+| 350 ms | 300 ms | 338 / 381 ms | No expulsion |
+| **400 ms** (now the default) | 340 ms | 386 / 432 ms | No expulsion |
+| 500 ms | 420 ms | 493 / 540 ms | |
+
+350 ms would gain 48 ms, and halve the slack for scheduling after a pause or a TCP retransmission. The lease now grows from 192 members, so 240 keep 500 ms,
+and the leader's load stays at 2,400 renewals a second up to 576.
+
+`freeze-24` with `reconnect_spread_s` 0.05 resumed in 0.78, 1.58, 1.01 and 0.87 s, and with 500 ms in 5.45 and 0.86 s. The machine had a load average of 60 to 99
+on 32 cores, so these do not show whether the target of 0.6 s is met. In the slowest run, the extension below presumably outlasted the 3 s pause.
+
+## Silence in overload
+
+In a fourfold burst on 240 saturated machines, two healthy members were expelled as silent. The leader waited longer only if a tenth of the members were late at once.
+
+| Option | Verdict |
+|---|---|
+| A fixed wait of seconds after any sign of overload | Not built. One slow fsync would multiply the time to resume |
+| Count the backlog that members report now | A dead node causes one, and so delays its own expulsion. A mutation shows it |
+| **An extension of three times the duration of the overload, up to ten leases** | Chosen. It replaces the count of late members, and two constants |
+
+In two runs of `freeze-24`, with write p99s of 22 and 97 ms, no renewal was late or backlogged in the steady state. The cost is that a machine that fails during
+an overload is expelled up to 4 s later.
+
+## A host that fills its processors
+
+A goroutine that is preempted goes behind all that are runnable, and so does one that holds a mutex that the renewal needs. Runs of `test/busyhost` in which the
+node was expelled, on a busy machine:
+
+| Load | Without a watcher | With starvation notices (M14) |
+|---|---|---|
+| 64 spinning goroutines for 5 s, one processor | 4 of 4 | 0 of 4 |
+| 25,000 tasks of 200 µs, one processor | 0 of 4 | 0 of 4 |
+| Both ends of 5,000 TLS handshakes, two processors | 2 of 4 | 0 of 4 |
+| 25,000 of them, about 20 s | Not run | 2 of 3; no handle was lost |
+
+One of the last two was expelled as unreachable, which starvation now excuses too. The other presumably met the limit of 10 s. That limit stays: a node that
+answers nothing blocks the takeovers of its records and every directory rebuild, while an expulsion costs it no handle.
+
+Not built: a thread that renews without a processor needs the runtime's private functions and TLS records encrypted in advance. An open TCP connection cannot
+tell a busy process from a frozen one.
+
+The substitute ticks and the handshakes' yield stay, because a notice renews no lease and sends no heartbeat. 24 nodes on 3 cores, without watchers, with 72,000
+operations/s offered for 3 s, had 13, 7 and 12 late renewals with them, and 37, 30 and 39 without. Neither variant expelled anyone.
 
 ## Options not taken (reasoned, not measured)
 

@@ -64,7 +64,7 @@ func TestClusterFormsOnSlowDisks(t *testing.T) {
 
 func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
 	for _, milliseconds := range []time.Duration{150, 300, 500, 1000} {
-		forEachSeed(t, func(t *testing.T, c *cluster) {
+		forEachSeed(t, func(_ *testing.T, c *cluster) {
 			c.setRoundTripTime(milliseconds * time.Millisecond)
 			former := c.findLeader()
 			former.crash()

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"encoding/hex"
 	"testing"
 	"time"
 
@@ -77,4 +78,23 @@ func TestRollingUpgradeRaisesFormat(t *testing.T) {
 	c.crashAll()
 	c.startAll()
 	c.waitUntilStable()
+}
+
+// The first release wrote these bytes.
+func TestSettingsAndRestoreEndOfFormat2Decode(t *testing.T) {
+	snapshot, err := hex.DecodeString("02696401038580808020066261636b75700900000001000000000000000001010101010161000000010101016100000001008094ebdc03f40300")
+	require.NoError(t, err)
+	restoreEnd, err := hex.DecodeString("0200000000000001")
+	require.NoError(t, err)
+	expected := clustermap.Settings{
+		ClusterID: "id", PartitionCount: 1, InitialNodeCount: 3, MemoryDurability: true, FirstHomeTerm: 9, AwaitedBackup: "backup",
+		NodesPerVoter: 2, Inherited: clustermap.Parameters{LeaseDuration: 500 * time.Millisecond},
+	}
+	state := mustDecodeState(snapshot)
+	require.Equal(t, expected, state.Map.Settings)
+
+	_, err = state.applyEntry(mustDecodeEntry(&raftpb.Entry{Data: restoreEnd}))
+	require.NoError(t, err)
+	expected.AwaitedBackup = ""
+	require.Equal(t, expected, state.Map.Settings)
 }

@@ -71,8 +71,11 @@ var membershipMutations = []mutation{
 		replaceText("membership/leases.go", "!= 0 && entry.renewedAt <= cutoff", "!= 0 && cutoff == cutoff"),
 	},
 	{
-		"M3 a new leader assumes no leases", "membership.TestDeadCoordinatorsAreReplaced",
-		replaceText("membership/leader.go", "d.synchronizeLeases(0)", "d.synchronizeLeases(-time.Hour)"),
+		"M3 a new leader assumes no leases", "membership.TestReelectedLeaderHonorsLeasesOfInterveningLeader",
+		slices.Concat(
+			replaceText("membership/leader.go", "d.synchronizeLeases(0)", "d.synchronizeLeases(-time.Hour)"),
+			replaceText("membership/starvation.go", "max(e.renewedAt, e.starvedAt)", "e.renewedAt"),
+		),
 	},
 	{
 		"M3 a lease table survives another leader's term", "membership.TestReelectedLeaderHonorsLeasesOfInterveningLeader",

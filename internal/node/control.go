@@ -15,14 +15,14 @@ const (
 	// maxControlDelay is the age of the last tick from which the next is overdue.
 	maxControlDelay = 5 * tickInterval / 2
 	// maxSubstituteTicks limits the substitutes that have begun and not ended,
-	// because they were preempted or wait for the membership log's fsync.
+	// because they were preempted.
 	maxSubstituteTicks = 16
 	// minSubstituteInterval keeps a burst of callers from starting one each.
 	minSubstituteInterval = time.Millisecond
 )
 
 // runControlLoop drives membership. It has a goroutine of its own because it
-// may wait for an fsync, and must never wait for data traffic.
+// must never wait for data traffic.
 func (n *Node) runControlLoop() {
 	ticker := newAdjustableTicker()
 	defer ticker.Stop()

@@ -125,6 +125,6 @@ func runTogether(count int, task func(index int)) {
 }
 
 func spinUntil(deadline time.Time) {
-	for time.Now().Before(deadline) { //nolint:revive // The loop is the load.
+	for time.Now().Before(deadline) {
 	}
 }
