@@ -15,7 +15,7 @@ import (
 const (
 	// slotBytes of a write take one more slot, so that large values overflow no
 	// queue of the transport.
-	slotBytes = 16 << 10
+	slotBytes = 8 << 10
 	// A task needs latencyMargin times the median latency before its deadline.
 	latencyMargin = 2
 )

@@ -10,7 +10,7 @@ const (
 	minMedianLatency  = 100 * time.Microsecond
 	// Above targetLatency for each round trip, a window narrows in proportion,
 	// by a factor of up to maxNarrowing.
-	targetLatency = 50 * time.Millisecond
+	targetLatency = 75 * time.Millisecond
 	maxNarrowing  = 8
 )
 

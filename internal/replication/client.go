@@ -2,6 +2,7 @@ package replication
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ type Client struct {
 	queue          requestQueue
 	pool           requestPool
 	slowVoters     []slowVoter
+	proxyBatches   proxyBatches
 	lastScanID     uint64
 	closed         bool
 	stats          ClientStats
@@ -69,6 +71,7 @@ func NewClient(config Config, self clustermap.Incarnation, clusterMap *clusterma
 		sender:         sender,
 		writesAndLoads: make(map[string]*request),
 		confirmations:  make(map[string]*request),
+		proxyBatches:   proxyBatches{},
 		scans:          make(map[uint64]*request),
 	}
 }
@@ -109,6 +112,7 @@ func (c *Client) Cancel(key string) {
 // InstallMap restarts the requests whose configuration number changed (R2).
 func (c *Client) InstallMap(clusterMap *clustermap.Map) {
 	c.clusterMap = clusterMap
+	maps.DeleteFunc(c.proxyBatches, func(proxy clustermap.Incarnation, _ *proxyBatch) bool { return !clusterMap.IsMember(proxy) })
 	now := c.sender.Now().Monotonic
 	for _, outstanding := range c.queue {
 		if outstanding.number != clusterMap.Partitions[outstanding.partition].Number {
@@ -286,7 +290,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 func (c *Client) transmit(outstanding *request, now time.Duration) {
 	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
 	if outstanding.route.proxy != 0 {
-		c.sendToProxy(outstanding, now)
+		c.startProxiedWrite(outstanding, now)
 		return
 	}
 	lane := wire.DataLane

@@ -29,21 +29,42 @@ func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Durat
 		return 0
 	}
 	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })
-	spare, slowCount := -1, 0
+	spare, spareDelay := -1, promptVoter
 	for index := range voters {
-		switch candidate := voters[index].Incarnation; {
-		case c.isSlow(candidate) || !c.clusterMap.IsSoundVoter(candidate) || c.sender.IsCongested(candidate):
-			spare = index
-			slowCount++
-		case slowCount == 0 && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation):
-			spare = index
+		candidate := voters[index].Incarnation
+		delay := c.classifyVoter(candidate)
+		if delay > spareDelay || delay == spareDelay && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation) {
+			spare, spareDelay = index, delay
 		}
 	}
 	const allVoters = seatSet(0b111)
-	if slowCount > 1 || !(allVoters&^(1<<spare)).isMajority(voters, true) {
+	if !(allVoters &^ (1 << spare)).isMajority(voters, true) {
 		return 0
 	}
 	return voters[spare].Incarnation
+}
+
+// voterDelay ranks voters by how long a write would probably wait for them. In
+// overload several are late, and asking all three would only add to it.
+type voterDelay uint8
+
+const (
+	promptVoter voterDelay = iota
+	lateVoter
+	congestedVoter
+	unsoundVoter
+)
+
+func (c *Client) classifyVoter(voter clustermap.Incarnation) voterDelay {
+	switch {
+	case !c.clusterMap.IsSoundVoter(voter):
+		return unsoundVoter
+	case c.sender.IsCongested(voter):
+		return congestedVoter
+	case c.isSlow(voter):
+		return lateVoter
+	}
+	return promptVoter
 }
 
 func (c *Client) isSlow(voter clustermap.Incarnation) bool {

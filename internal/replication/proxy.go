@@ -42,7 +42,16 @@ func (c *Client) chooseRoute(write *request) proxyRoute {
 	return route
 }
 
+// startProxiedWrite sends write now, or leaves it to Tick (B9).
+func (c *Client) startProxiedWrite(write *request, now time.Duration) {
+	write.retransmitAt, write.isHeld = c.proxyBatches.scheduleWrite(write.route.proxy, now), true
+	if write.retransmitAt == now {
+		c.sendToProxy(write, now)
+	}
+}
+
 func (c *Client) sendToProxy(write *request, now time.Duration) {
+	write.sentAt, write.isHeld = now, false
 	c.stats.ProxiedWrites++
 	write.retransmitAt = now + c.computeProxyTimeout()
 	c.proxyRequest = ProxyRequest{Partner: write.route.partner, WriteRequest: write.makeWriteRequest()}

@@ -207,3 +207,20 @@ func TestProxiedPatchWithoutBaseNeedsNoTimeout(t *testing.T) {
 		c.requireHeld("abc", "key", written)
 	}
 }
+
+func TestWritesForSlowProxyLeaveTogether(t *testing.T) {
+	c, owner := newProxyingCluster(t)
+	for range 4 * proxyLatencySmoothing {
+		owner.client.proxyBatches.recordLatency(c.getNode("a").member.Incarnation, time.Second)
+	}
+
+	owner.client.Write("first", makeCopy(1, 1, "value"))
+	c.runFor(maxBatchingDelay/2, allPackets)
+	owner.client.Write("second", makeCopy(1, 1, "value"))
+	require.Zero(t, c.sentCounts[KindProxyRequest])
+
+	c.runFor(maxBatchingDelay/2, allPackets)
+	require.Equal(t, 2, c.sentCounts[KindProxyRequest])
+	c.runUntilIdle(allPackets)
+	require.Len(t, owner.committed, 2)
+}

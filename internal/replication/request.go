@@ -39,6 +39,8 @@ type request struct {
 	// route is set while a write waits for its proxy. A hedge moves it to lateRoute.
 	route, lateRoute proxyRoute
 
+	// isHeld is set while a write that has a route waits for others to its proxy (B9).
+	isHeld bool
 	// retransmissions is nil until the request is overdue.
 	retransmissions []retransmission
 	retransmittedAt time.Duration
