@@ -9,20 +9,28 @@ type mailbox[T any] struct {
 	limit int
 }
 
-// put appends item, or drops it if the mailbox is full.
-func (m *mailbox[T]) put(item T) {
+// put appends item, or drops it and returns false if the mailbox is full.
+func (m *mailbox[T]) put(item T) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.items) < m.limit {
+	hasRoom := len(m.items) < m.limit
+	if hasRoom {
 		m.items = append(m.items, item)
 	}
+	return hasRoom
+}
+
+// takeFirst removes and returns up to count items.
+func (m *mailbox[T]) takeFirst(count int) []T {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	count = min(count, len(m.items))
+	items := m.items[:count:count]
+	if m.items = m.items[count:]; len(m.items) == 0 {
+		m.items = nil
+	}
+	return items
 }
 
 // takeAll empties the mailbox and returns its items in order.
-func (m *mailbox[T]) takeAll() []T {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	items := m.items
-	m.items = nil
-	return items
-}
+func (m *mailbox[T]) takeAll() []T { return m.takeFirst(m.limit) }

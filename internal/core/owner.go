@@ -51,9 +51,8 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
-	expiryHints := c.voter.expiryHints.takeAll()
 	if owner.layer != nil {
-		for _, key := range expiryHints {
+		for _, key := range c.voter.expiryHints.takeFirst(owner.layer.CountFreeHintSlots()) {
 			owner.layer.ExpireRecord(key)
 		}
 		owner.client.Tick()

@@ -12,8 +12,8 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// maxExpiryHints limits the hints of one tick. The voter repeats dropped ones.
-const maxExpiryHints = 4096
+// maxExpiryHints limits the hints that wait for the owner. The voter keeps the others.
+const maxExpiryHints = 256
 
 // voterPlane is the replica's side of replication.
 type voterPlane struct {
@@ -145,4 +145,4 @@ func (h *voterHost) ReportSync(partition clustermap.PartitionID, number uint64, 
 	h.core.control.syncReports.put(syncReport{h.core.voter.getSelf(), partition, number, isBlocked})
 }
 
-func (h *voterHost) ExpireRecord(key string) { h.core.voter.expiryHints.put(key) }
+func (h *voterHost) ExpireRecord(key string) bool { return h.core.voter.expiryHints.put(key) }

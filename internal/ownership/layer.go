@@ -212,6 +212,11 @@ func (l *Layer) Tick() {
 	l.admitWaitingWork()
 }
 
+// CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.
+func (l *Layer) CountFreeHintSlots() int {
+	return max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.hints.waiting))
+}
+
 func (l *Layer) allocateID() uint64 {
 	l.lastID++
 	return l.lastID

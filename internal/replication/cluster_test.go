@@ -63,13 +63,14 @@ type testNode struct {
 	// isCongested is set while the node answers no probe.
 	isCongested bool
 
-	written    map[string]versioned.Copy
-	committed  map[string]versioned.Version
-	loaded     map[string]loadResult
-	confirmed  map[string]uint64
-	superseded map[string]uint64
-	reports    map[clustermap.PartitionID]syncReport
-	hints      []string
+	written      map[string]versioned.Copy
+	committed    map[string]versioned.Version
+	loaded       map[string]loadResult
+	confirmed    map[string]uint64
+	superseded   map[string]uint64
+	reports      map[clustermap.PartitionID]syncReport
+	hints        []string
+	refusesHints bool
 }
 
 func newEmptyCluster(t testing.TB, config Config, settings clustermap.Settings, names string) *testCluster {
@@ -401,7 +402,12 @@ func (n *testNode) ReportSync(partition clustermap.PartitionID, number uint64, b
 	n.reports[partition] = syncReport{number: number, blocked: blocked}
 }
 
-func (n *testNode) ExpireRecord(key string) { n.hints = append(n.hints, key) }
+func (n *testNode) ExpireRecord(key string) bool {
+	if !n.refusesHints {
+		n.hints = append(n.hints, key)
+	}
+	return !n.refusesHints
+}
 
 func (n *testNode) OnCommitted(key string, version versioned.Version) { n.committed[key] = version }
 

@@ -103,6 +103,6 @@ func DefaultConfig() Config {
 		PurgeTimeout:          10 * time.Second,
 		DiscardDelay:          5 * time.Minute,
 		ExpiryInterval:        time.Second,
-		MaxExpiryHintsPerTick: 16,
+		MaxExpiryHintsPerTick: 128,
 	}
 }

@@ -21,6 +21,9 @@ const (
 	// fallbackDelayRounds is how long the other voters leave a hint to the first,
 	// which may have missed the write.
 	fallbackDelayRounds = 5
+	// crashFallbackRounds replaces it for that long after a departure. A crashed owner
+	// has not sent its last writes to their third voters (R3).
+	crashFallbackRounds = 1
 )
 
 // expirySweep finds the records that may have expired while no node owns them.
@@ -34,6 +37,8 @@ type expirySweep struct {
 	dueKeys []string
 	// departureTimes has the recent departures, in Unix milliseconds.
 	departureTimes map[clustermap.Incarnation]int64
+	// crashFallbackEnd is in Unix milliseconds too.
+	crashFallbackEnd int64
 }
 
 // getCheckTime returns the Unix time in milliseconds from which a copy needs a hint.
@@ -76,7 +81,9 @@ func (v *Voter) recordDepartures(previous *clustermap.Map) {
 			departureTimes[member.Incarnation] = now
 		}
 	}
-	v.expiry.departureTimes = departureTimes
+	// A round begins now, so that another begins just as the delay ends.
+	v.expiry.departureTimes, v.expiry.nextRoundAt = departureTimes, 0
+	v.expiry.crashFallbackEnd = now + v.convertRounds(fallbackDelayRounds)
 	for index := range v.partitions {
 		state := &v.partitions[index]
 		state.expiryCheckAt = min(state.expiryCheckAt, now+v.convertRounds(departureDelayRounds))
@@ -92,10 +99,13 @@ func hasLostMembers(previous, current *clustermap.Map) bool {
 
 // getHintDelay returns the milliseconds for which a copy must be due before this
 // node hints at it. That is 0 for the partition's first live voter.
-func (v *Voter) getHintDelay(configuration *clustermap.Partition) int64 {
+func (v *Voter) getHintDelay(configuration *clustermap.Partition, now int64) int64 {
 	index := slices.IndexFunc(configuration.Voters, func(seat clustermap.Seat) bool { return v.clusterMap.IsMember(seat.Incarnation) })
 	if index >= 0 && configuration.Voters[index].Incarnation == v.self {
 		return 0
+	}
+	if now < v.expiry.crashFallbackEnd {
+		return v.convertRounds(crashFallbackRounds)
 	}
 	return v.convertRounds(fallbackDelayRounds)
 }
@@ -109,7 +119,9 @@ func (v *Voter) advanceExpiry(now clock.Instant) {
 	for hintCount := 0; hintCount < v.config.MaxExpiryHintsPerTick; {
 		switch {
 		case len(sweep.dueKeys) > 0:
-			v.sendExpiryHint(sweep.dueKeys[0], now.UnixMilli())
+			if !v.sendExpiryHint(sweep.dueKeys[0], now.UnixMilli()) {
+				return
+			}
 			sweep.dueKeys = sweep.dueKeys[1:]
 			hintCount++
 		case sweep.nextPartition < len(v.partitions) && !budget.isExhausted():
@@ -129,7 +141,7 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 		return nil
 	}
 	configuration := v.clusterMap.Partitions[partition]
-	delay := v.getHintDelay(configuration)
+	delay := v.getHintDelay(configuration, now)
 	if state.expiryCheckAt > now-delay {
 		return nil
 	}
@@ -155,10 +167,14 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 	return keys
 }
 
-// sendExpiryHint skips a key that was written while it awaited its hint.
-func (v *Voter) sendExpiryHint(key string, now int64) {
+// sendExpiryHint skips a key that was written while it awaited its hint. It returns
+// false if the host is busy.
+func (v *Voter) sendExpiryHint(key string, now int64) bool {
 	if header, found := v.store.GetHeader(uint32(v.clusterMap.HashKey(key)), key); found && v.getCheckTime(header) <= now {
+		if !v.host.ExpireRecord(key) {
+			return false
+		}
 		v.stats.ExpiryHints++
-		v.host.ExpireRecord(key)
 	}
+	return true
 }

@@ -124,24 +124,31 @@ func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c.installEverywhere()
 	c.runFor(interval/2, allPackets)
 	require.Empty(t, c.getNode("b").hints, "the holder's devices reconnect first")
-	c.runFor(5*interval/2, allPackets)
-	require.Equal(t, []string{"held", "held"}, c.getNode("b").hints)
+	c.runFor(interval, allPackets)
+	require.Equal(t, []string{"held"}, c.getNode("b").hints)
 	require.Empty(t, c.getNode("c").hints)
+	c.runFor(interval, allPackets)
+	require.Equal(t, []string{"held", "held"}, c.getNode("b").hints)
 }
 
 func TestOtherVotersHintIfFirstMissedWrite(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
-	held := makeTombstone(1, 1)
-	held.Holder = uint64(c.getNode("p").member.Incarnation)
-	c.write("bc", "held", held)
-	c.expel("p")
-	c.installEverywhere()
+	for hasDeparted, delayRounds := range map[bool]time.Duration{true: departureDelayRounds + crashFallbackRounds, false: fallbackDelayRounds} {
+		c := newCluster(t, DefaultConfig())
+		held := makeTombstone(1, 1)
+		if held.Holder = versioned.EncodeHolderDeadline(c.getNode("b").Now().UnixMilli()); hasDeparted {
+			held.Holder = uint64(c.getNode("p").member.Incarnation)
+		}
+		if c.write("bc", "held", held); hasDeparted {
+			c.expel("p")
+			c.installEverywhere()
+		}
 
-	c.runFor(fallbackDelayRounds*c.config.ExpiryInterval, matchNodes("abc"))
-	require.Empty(t, c.getNode("b").hints)
-	c.runFor(3*c.config.ExpiryInterval, matchNodes("abc"))
-	require.Empty(t, c.getNode("a").hints)
-	require.Equal(t, []string{"held"}, c.getNode("b").hints)
+		c.runFor(delayRounds*c.config.ExpiryInterval-c.config.ExpiryInterval/2, matchNodes("abc"))
+		require.Empty(t, c.getNode("b").hints)
+		c.runFor(c.config.ExpiryInterval*3/2, matchNodes("abc"))
+		require.Empty(t, c.getNode("a").hints)
+		require.Equal(t, []string{"held"}, c.getNode("b").hints)
+	}
 }
 
 func TestTombstoneWithHolderIsHintedAndNotPurged(t *testing.T) {
@@ -165,14 +172,16 @@ func TestTombstoneWithHolderIsHintedAndNotPurged(t *testing.T) {
 
 func TestExpiryHintsArePaced(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
-	for index := range 100 {
+	keyCount := 6 * c.config.MaxExpiryHintsPerTick
+	for index := range keyCount {
 		c.write("abc", fmt.Sprint(index), versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: 1}, Deadline: 1}})
 	}
 	voter := c.getNode("a")
 	for range c.config.ExpiryInterval * 3 / 2 / tickInterval {
 		hintCount := len(voter.hints)
+		voter.refusesHints = !voter.refusesHints
 		c.tick()
 		require.LessOrEqual(t, len(voter.hints)-hintCount, c.config.MaxExpiryHintsPerTick)
 	}
-	require.Len(t, voter.hints, 100)
+	require.Len(t, voter.hints, keyCount)
 }

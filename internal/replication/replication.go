@@ -61,8 +61,8 @@ type VoterHost interface {
 	// a source (R8). It is called once for each number; the host retransmits.
 	ReportSync(partition clustermap.PartitionID, number uint64, blocked bool)
 	// ExpireRecord hints that the Deadline of a live copy has passed, or that
-	// its Holder is no longer a member.
-	ExpireRecord(key string)
+	// its Holder is no longer a member. A refused hint is offered again at the next tick.
+	ExpireRecord(key string) (isAccepted bool)
 }
 
 // Store holds a node's copies and sync marks. Mutations are visible at once,
