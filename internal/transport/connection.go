@@ -104,6 +104,7 @@ func (c *connection) startReading() {
 		c.fail(err)
 		c.close()
 	}
+	c.liveness.isPolled.Store(true)
 }
 
 // close releases a connection that has failed. Only its poller calls it.

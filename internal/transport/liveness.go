@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -22,7 +23,7 @@ const (
 	// itself, connections get overloadChecks for as many checks.
 	lateAnswerChecks = 3
 	overloadChecks   = 30
-	// maxClosuresPerCheck limits the handshakes that a stalled poller causes.
+	// maxClosuresPerCheck limits the rate of handshakes.
 	maxClosuresPerCheck = 8
 
 	// No message has kind 0, so these frames are the transport's own.
@@ -34,6 +35,8 @@ var errSilent = errors.New("peer does not answer a probe")
 
 // liveness is the recent activity of one connection.
 type liveness struct {
+	// isPolled is set once the socket has its final descriptor.
+	isPolled            atomic.Bool
 	hasRead, hasWritten activityFlag
 	// silentChecks counts the checks without a read since a write, and
 	// readOnlyChecks the consecutive checks with a read but no write.
@@ -75,9 +78,14 @@ func (l *liveness) check() (frame string, isLateAnswer bool) {
 func (t *Transport) runLivenessChecks() {
 	var limit silenceLimit
 	for t.sleep(livenessInterval) {
-		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool { return c.link == nil })
+		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool { return c.link == nil || !c.liveness.isPolled.Load() })
 		hasLateAnswer := false
 		for _, connection := range connections {
+			// A starved poller leaves input unread for seconds. That input still shows
+			// that the connection works, and the heartbeat shows it to the peer.
+			if !connection.liveness.hasRead.Load() && connection.socket.hasUnreadInput() {
+				connection.liveness.hasRead.set()
+			}
 			frame, isLateAnswer := connection.liveness.check()
 			if hasLateAnswer = hasLateAnswer || isLateAnswer; frame != "" {
 				connection.sendOwnFrame(frame)
@@ -85,6 +93,15 @@ func (t *Transport) runLivenessChecks() {
 		}
 		t.closeSilentConnections(connections, limit.update(hasLateAnswer))
 	}
+}
+
+func (s *socket) hasUnreadInput() bool {
+	var count int
+	err := s.raw.Control(func(descriptor uintptr) {
+		var first [1]byte
+		count, _, _ = syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) // An error gives -1.
+	})
+	return err == nil && count > 0
 }
 
 // silenceLimit counts the checks for which an overload is still assumed.

@@ -133,3 +133,21 @@ func TestLivenessCheck(t *testing.T) {
 		require.Equal(t, expected, actual, "input %q", input)
 	}
 }
+
+func TestStalledPollerKeepsItsConnections(t *testing.T) {
+	t.Parallel()
+	directory, stalled, resumed := createCredentials(t), make(chan struct{}), make(chan struct{})
+	defer close(resumed)
+	sender := startPeer(t, directory)
+	receiver := startPeer(t, directory, withFrameHandler(func(string, []byte) error {
+		close(stalled)
+		<-resumed
+		return nil
+	}))
+	sender.sendAndFlush(receiver.Address(), "frame")
+	<-stalled
+	receivedBytes := sender.Stats().BytesReceived
+	sender.getConnection(receiver.Address()).sendOwnFrame(probeFrame)
+	waitUntil(t, func() bool { return sender.Stats().BytesReceived > receivedBytes })
+	require.Zero(t, sender.Stats().SilentConnections+receiver.Stats().SilentConnections)
+}
