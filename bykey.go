@@ -66,6 +66,11 @@ func (n *Node) Update(ctx context.Context, key string, modify func(*Draft) error
 	return n.selectKey(key).Update(ctx, modify, options...)
 }
 
+// UpdateWithResult is [Handle.UpdateWithResult] by key.
+func (n *Node) UpdateWithResult(ctx context.Context, key string, modify func(*Draft) (result string, err error), options ...Option) (string, error) {
+	return n.selectKey(key).UpdateWithResult(ctx, modify, options...)
+}
+
 // Lock is [Handle.Lock] by key.
 func (n *Node) Lock(ctx context.Context, key, name, holder string, ttl time.Duration, options ...Option) (Lock, error) {
 	return n.selectKey(key).Lock(ctx, name, holder, ttl, options...)

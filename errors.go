@@ -13,18 +13,24 @@ import (
 // for them with [errors.Is]. If the context ended, the error also matches the
 // context's error.
 var (
-	// ErrUnavailable means that the operation was certainly not applied, and
-	// may succeed if it is retried.
+	// ErrUnavailable means that this call was certainly not applied, and may succeed
+	// if it is retried. It says nothing about earlier calls with its request id.
 	ErrUnavailable = ownership.ErrUnavailable
 
 	// ErrOutcomeUnknown means that the operation may have been applied. The
 	// node resolves such doubts by itself until the timeout, so this is rare.
-	// Retry with the same [WithRequestID], or read the record.
+	// Retry with the same [WithRequestID]. A read does not settle it, because the
+	// operation may still be applied afterwards.
 	ErrOutcomeUnknown = ownership.ErrOutcomeUnknown
 
 	// ErrFenced means that the handle is no longer current. The operation was
 	// not applied, and the handle will never work again.
 	ErrFenced = ownership.ErrFenced
+
+	// ErrAlreadyApplied means that an earlier AcquireAndApply with the same
+	// [WithAcquireRequestID] applied the changes, but that its generation or token
+	// no longer allows a handle.
+	ErrAlreadyApplied = errors.New("changes were already applied")
 )
 
 // These errors reject an operation, which then changes nothing.
@@ -35,8 +41,8 @@ var (
 	// ErrTooLarge reports a key, record, lock or request id above its limit.
 	ErrTooLarge = ownership.ErrTooLarge
 
-	// ErrRequestIDReused reports a [WithRequestID] that an evidently different
-	// operation has used. Not every such reuse can be detected.
+	// ErrRequestIDReused reports a [WithRequestID] that another operation, or one
+	// with other arguments, has used on the same key. All Updates count as equal.
 	ErrRequestIDReused = ownership.ErrRequestIDReused
 
 	// ErrWrongType reports a field operation on a byte string, or the reverse.

@@ -3,6 +3,8 @@ package roamkv
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -36,7 +38,8 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 // where an Acquire and a write take two.
 //
 // If a change fails, none is applied and there is no handle, but earlier handles
-// are fenced. After [ErrOutcomeUnknown], all of the changes may have been applied.
+// are fenced. After [ErrOutcomeUnknown], all of the changes may have been applied;
+// retry with the same [WithAcquireRequestID].
 func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
 	c := calls.Get().(*call)
 	defer c.recycle()
@@ -48,10 +51,29 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 		}
 		request.Operations = append(request.Operations, changes[index].operation)
 	}
-	if handle, err = n.acquire(ctx, request, key, options); err != nil {
-		return nil, Record{}, err
+	handle, err = n.acquire(ctx, request, key, options)
+	if err == nil {
+		previous = Record{request.Results[0].Record()}
+	} else if request.RequestID != "" && (errors.Is(err, ErrFenced) || errors.Is(err, ErrStaleGeneration)) {
+		previous, err = n.findAppliedChanges(ctx, request, err)
 	}
-	return handle, Record{request.Results[0].Record()}, nil
+	return handle, previous, err
+}
+
+// findAppliedChanges returns refusal, unless the request id of refused has applied its changes.
+func (n *Node) findAppliedChanges(ctx context.Context, refused *ownership.Request, refusal error) (previous Record, err error) {
+	query := ownership.Request{Key: refused.Key, RequestID: refused.RequestID, Operations: slices.Clone(refused.Operations)}
+	query.Token = ownership.InvalidToken
+	if err = n.internal.Execute(ctx, &query); errors.Is(err, ErrFenced) {
+		return Record{}, refusal
+	} else if err != nil {
+		return Record{}, err
+	}
+	if _, err = summarizeResults(query.Results); err != nil {
+		return Record{}, err
+	}
+	// The refusal is not wrapped, because its class means "not applied".
+	return Record{query.Results[0].Record()}, fmt.Errorf("%w, and the acquire was refused: %s", ErrAlreadyApplied, refusal.Error())
 }
 
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {

@@ -16,9 +16,10 @@ type Option struct {
 
 // WithRequestID applies a write at most once. For at least 30 seconds, a
 // repeat with the same id and key, on any node, returns the first result.
-// The id has at most 128 bytes, and must be new for each intended write. Get
-// ignores it. A record remembers about 4,000 ids, and then refuses new ones with
-// ErrUnavailable until the oldest expire.
+// The id has at most 128 bytes, and must be new for each intended write: another
+// operation under it fails with [ErrRequestIDReused]. Get ignores it. A record keeps
+// 4 MiB of ids and results, enough for 3,000 increments a second, and then refuses
+// new ids with ErrUnavailable until the oldest expire.
 func WithRequestID(id string) Option { return Option{requestID: id} }
 
 // WithConfirmedRead makes a read confirm its ownership with the record's
@@ -44,6 +45,8 @@ type AcquireOption struct {
 	generation           uint64
 	hasToken, hasAttempt bool
 	reportsLoss          bool
+	hasRequestID         bool
+	requestID            string
 	condition            ownership.Condition
 }
 
@@ -71,6 +74,14 @@ func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
 	return AcquireOption{hasAttempt: true, condition: ownership.Condition{ClientID: clientID, Attempt: attemptNumber}}
 }
 
+// WithAcquireRequestID is [WithRequestID] for the changes of [Node.AcquireAndApply].
+// A repeat acquires the record again, applies nothing, and returns the record as it was
+// before the first call. If that acquire is refused, it returns [ErrAlreadyApplied].
+// Acquire ignores the option.
+func WithAcquireRequestID(id string) AcquireOption {
+	return AcquireOption{hasRequestID: true, requestID: id}
+}
+
 var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")
 
 func applyAcquireOptions(request *ownership.Request, options []AcquireOption) error {
@@ -81,6 +92,10 @@ func applyAcquireOptions(request *ownership.Request, options []AcquireOption) er
 			return ownership.ErrZeroToken
 		case option.hasToken:
 			condition.Token = option.condition.Token
+		case option.hasRequestID:
+			if len(request.Operations) > 0 {
+				request.RequestID = option.requestID
+			}
 		case option.reportsLoss:
 			request.ReportsLoss = true
 		case option.hasAttempt:

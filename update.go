@@ -3,12 +3,12 @@ package roamkv
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // Update changes the record atomically. It calls modify with a draft of the
@@ -21,114 +21,124 @@ import (
 // have no side effects. It runs on the caller's goroutine and may use the node,
 // except to Update the same key: on one node, those calls run one at a time.
 //
-// A repeat under [WithRequestID] calls modify too, but discards its changes.
+// A repeat under [WithRequestID] of a committed Update returns nil. It may call modify,
+// but discards its changes and its error. In the last such call, [Draft.Increment]
+// returns the sums that were committed. To learn anything else about the first
+// commit, use [Handle.UpdateWithResult].
 func (t target) Update(ctx context.Context, modify func(*Draft) error, options ...Option) error {
+	_, err := t.UpdateWithResult(ctx, func(draft *Draft) (string, error) { return "", modify(draft) }, options...)
+	return err
+}
+
+// UpdateWithResult is [Handle.Update], and returns the result of the call of modify
+// whose draft was committed. A repeat under [WithRequestID] returns the same result.
+func (t target) UpdateWithResult(ctx context.Context, modify func(*Draft) (result string, err error), options ...Option) (string, error) {
 	ctx, cancel := t.node.internal.WithDefaultTimeout(ctx)
 	defer cancel()
 	if err := t.node.updates.enter(ctx, t.key); err != nil {
-		return err
+		return "", err
 	}
 	defer t.node.updates.leave(t.key)
 
-	option := mergeOptions(options)
-	for attempt := 0; ; attempt++ {
-		// The loop ends with ctx, because every attempt checks it.
-		if isConflict, err := t.attemptUpdate(ctx, modify, option, attempt); !isConflict {
-			return err
+	u := update{target: t, modify: modify, option: mergeOptions(options)}
+	// The loop ends with ctx, because every attempt checks it.
+	for readTurn := ownership.NoTurn; ; readTurn = ownership.BeginTurn {
+		if isConflict, err := u.runAttempt(ctx, readTurn); !isConflict {
+			return u.result, err
 		}
 	}
 }
 
-// attemptUpdate reads, modifies and commits once. The first attempt is
+// update is one call of UpdateWithResult.
+type update struct {
+	target
+	modify func(*Draft) (string, error)
+	option Option
+	// commitTurn is EndTurn while the update holds a turn.
+	commitTurn ownership.Turn
+	result     string
+}
+
+// runAttempt reads, modifies and commits once. The first attempt is
 // optimistic, and the later ones hold a turn from the read to the commit.
-func (t target) attemptUpdate(ctx context.Context, modify func(*Draft) error, option Option, attempt int) (isConflict bool, err error) {
-	readTurn, commitTurn := ownership.NoTurn, ownership.NoTurn
-	if attempt > 0 {
-		readTurn, commitTurn = ownership.BeginTurn, ownership.EndTurn
+func (u *update) runAttempt(ctx context.Context, readTurn ownership.Turn) (isConflict bool, err error) {
+	current, err := u.read(ctx, u.option, readTurn)
+	if readTurn == ownership.BeginTurn && (err == nil || errors.Is(err, ErrLockNotHeld)) {
+		u.commitTurn = ownership.EndTurn
+		defer u.abandonTurn()
 	}
-	option.requestID = deriveAttemptID(option.requestID, attempt)
-	current, err := t.read(ctx, option, readTurn)
-	if errors.Is(err, ErrFenced) && option.requestID != "" {
-		// Nothing can be applied now, but an earlier call's result is returned.
-		return t.commitUpdate(ctx, option, ownership.NoTurn, "", "")
-	}
-	if err != nil {
+	if errors.Is(err, ErrFenced) || errors.Is(err, ErrLockNotHeld) {
+		return false, u.failUnlessCommitted(ctx, "", err)
+	} else if err != nil {
 		return false, err
 	}
-	hasTurn := readTurn == ownership.BeginTurn
-	defer func() {
-		if hasTurn {
-			t.abandonTurn()
-		}
-	}()
 
 	draft := Draft{Record: Record{current}}
-	err = modify(&draft)
+	draft.output.Result, err = u.modify(&draft)
 	if err = cmp.Or(err, draft.err); err != nil {
-		return false, err
+		return false, u.failUnlessCommitted(ctx, current, err)
 	}
-	if draft.encoded == current && option.requestID == "" {
-		return false, nil
+	var output string
+	if u.option.requestID != "" {
+		output = string(wire.Append(nil, &draft.output))
 	}
-	hasTurn = false
-	return t.commitUpdate(ctx, option, commitTurn, current, draft.encoded)
+	if draft.encoded != current || output != "" {
+		committed, err := u.commitDraft(ctx, record.RequireRevision(current.Revision()), draft.encoded, output)
+		if err != nil {
+			return errors.Is(err, record.ErrRevisionMismatch), err
+		}
+		if committed != output {
+			return false, u.replayOutput(current, committed)
+		}
+	}
+	u.result = draft.output.Result
+	return false, nil
 }
 
-func (t target) commitUpdate(ctx context.Context, option Option, turn ownership.Turn, current, next record.Record) (isConflict bool, err error) {
-	_, err = t.runStep(ctx, option, turn, record.RequireRevision(current.Revision()), record.Replace(next))
-	return errors.Is(err, record.ErrRevisionMismatch), err
+// commitDraft returns the encoded output of the draft that the request id has committed.
+func (u *update) commitDraft(ctx context.Context, guard record.Operation, next record.Record, output string) (committedOutput string, err error) {
+	turn := u.commitTurn
+	u.commitTurn = ownership.NoTurn
+	result, err := u.runStep(ctx, u.option, turn, guard, record.ReplaceWithResult(next, output))
+	return result.Value, err
+}
+
+// failUnlessCommitted returns cause, unless an earlier call with the request id has
+// committed, which only the record's owner can tell.
+func (u *update) failUnlessCommitted(ctx context.Context, current record.Record, cause error) error {
+	if u.option.requestID == "" {
+		return cause
+	}
+	committed, err := u.commitDraft(ctx, record.RejectAnyRevision(), "", "")
+	switch {
+	case err == nil:
+		return u.replayOutput(current, committed)
+	case errors.Is(err, record.ErrRevisionMismatch):
+		return cause
+	}
+	return err
+}
+
+// replayOutput gives a repeat the output of the first commit.
+func (u *update) replayOutput(current record.Record, encoded string) error {
+	if encoded == "" {
+		return nil // Data directory format 2 stored no output.
+	}
+	var first draftOutput
+	if err := wire.Decode([]byte(encoded), &first); err != nil {
+		return fmt.Errorf("%w: decode the result of the first Update: %w", ErrOutcomeUnknown, err)
+	}
+	if u.result = first.Result; len(first.Sums) > 0 {
+		_, _ = u.modify(&Draft{Record: Record{current}, committedSums: first.Sums})
+	}
+	return nil
 }
 
 // abandonTurn lets competitors continue before the turn's timeout.
-func (t target) abandonTurn() {
-	t.node.internal.Submit(&ownership.Request{Key: t.key, Turn: ownership.EndTurn, Done: func(*ownership.Request) {}})
-	t.node.internal.Flush()
-}
-
-// deriveAttemptID returns the request id of one attempt of an Update. A conflict
-// is stored under its id like any result (O13), so each attempt needs its own.
-// A repeated Update replays the same ids, up to the one that succeeded.
-func deriveAttemptID(requestID string, attempt int) string {
-	if requestID == "" {
-		return ""
+func (u *update) abandonTurn() {
+	if u.commitTurn != ownership.EndTurn {
+		return
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "update %d %s", attempt, requestID))
-	return string(digest[:])
-}
-
-// Draft is the record that an Update closure reads and changes. Reads see the
-// draft's own changes. If a change fails, for example with [ErrWrongType], later
-// changes do nothing and Update returns the error.
-type Draft struct {
-	Record
-	err error
-}
-
-// Set replaces the record with a byte string.
-func (d *Draft) Set(value string) { d.apply(record.Set(value, 0).With(record.KeepExpiry)) }
-
-// SetField sets one field.
-func (d *Draft) SetField(field, value string) { d.apply(record.SetField(field, value)) }
-
-// DeleteField removes one field.
-func (d *Draft) DeleteField(field string) { d.apply(record.DeleteFields(field)) }
-
-// Increment adds delta to the decimal integer in a field, and returns the sum.
-func (d *Draft) Increment(field string, delta int64) int64 {
-	return d.apply(record.IncrementField(field, delta)).Number
-}
-
-// Delete removes the value or all fields.
-func (d *Draft) Delete() { d.apply(record.Delete()) }
-
-func (d *Draft) apply(operation record.Operation) record.Result {
-	if d.err != nil {
-		return record.Result{}
-	}
-	// The owner checks the configured size limit, and assigns the revision.
-	var results [1]record.Result
-	limits := record.Context{Version: d.encoded.Revision(), MaxBytes: maxRecordBytesLimit}
-	d.encoded, _ = record.Apply(d.encoded, []record.Operation{operation}, limits, results[:])
-	d.err = getResultError(&results[0])
-	return results[0]
+	u.node.internal.Submit(&ownership.Request{Key: u.key, Turn: ownership.EndTurn, Done: func(*ownership.Request) {}})
+	u.node.internal.Flush()
 }

@@ -56,7 +56,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
-		forceFalse("ownership/acquire.go", "request.hasFailedOperation()"),
+		forceFalse("ownership/acquire.go", "hasFailure(request.Results)"),
 	},
 	{
 		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
@@ -189,7 +189,7 @@ var ownershipMutations = []mutation{
 		"O10 a duplicated forward runs twice", "ownership.TestRaceForwardedIncrementIsDuplicated",
 		slices.Concat(
 			forceTrue("ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
-			forceFalse("ownership/execute.go", "receipt.ID == forwarded.ID"),
+			forceFalse("ownership/batch.go", "completed.ID == forwarded.ID"),
 		),
 	},
 	{
@@ -232,39 +232,39 @@ var ownershipMutations = []mutation{
 		forceFalse("ownership/damping.go", "isContended && !isDominant"),
 	},
 	{
-		"O13 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
-		replaceText("ownership/ledger.go", "candidate.ID == id", "false"),
+		"O14 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
+		replaceText("ownership/request_log.go", "logged.id == id", "false"),
 	},
 	{
-		"O13 a tombstone drops its receipts", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("ownership/state.go", "s.getLedger().dropExpired(", "if isTombstone { s.getLedger().Requests = nil }; s.getLedger().dropExpired("),
+		"O14 a tombstone drops its request log", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("ownership/state.go", "requests.dropExpired(", "if !s.record.Exists() { requests.dropExpired(1 << 62) }; requests.dropExpired("),
 	},
 	{
-		"O13 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("ownership/state.go", "s.ledger.getLastExpiry()", "0"),
+		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("ownership/state.go", "requests.getLastExpiry()", "0"),
 	},
 	{
-		"O13 a failed conditional write leaves no receipt", "ownership.TestRaceFailedCompareAndSwapIsRetried",
-		replaceText("ownership/execute.go", "result != statusTimeAhead {", "result != statusTimeAhead && w.isDirty {"),
+		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
+		replaceText("ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!w.isDirty {"),
 	},
 	{
 		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",
-		forceFalse("ownership/execute.go", "receipt.ID == forwarded.ID"),
+		forceFalse("ownership/batch.go", "completed.ID == forwarded.ID"),
 	},
 	{
 		"O13 a batch runs after its origin's next one", "ownership.TestRaceBatchIsDelayedPastItsSuccessor",
-		forceFalse("ownership/execute.go", "receipt.ID > forwarded.ID"),
+		forceFalse("ownership/batch.go", "completed.ID > forwarded.ID"),
 	},
 	{
 		"O13 an unanswered batch is sent under a new id", "ownership.TestForwardIsResolvedAfterOwnersCrash",
 		skipStatement("ownership/origin.go", "o.forward.hasUnansweredAttempt = true"),
 	},
 	{
-		"O13 a dropped receipt raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
-		forceFalse("ownership/ledger.go", "forwarded.CreatedAt <= g.Floor"),
+		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
+		forceFalse("ownership/batch.go", "forwarded.CreatedAt <= m.Floor"),
 	},
 	{
 		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
-		forceFalse("ownership/ledger.go", "forwarded.Number <= g.PurgedNumber"),
+		forceFalse("ownership/batch.go", "forwarded.Number <= m.PurgedNumber"),
 	},
 }

@@ -82,7 +82,7 @@ func (s *state) checkAcquire(condition Condition, generation uint64) refusal {
 			return refusal{Cause: refusedForToken, Reason: reason}
 		}
 	}
-	if generation != 0 && generation < s.getLedger().Generation {
+	if generation != 0 && generation < s.getMetadata().Generation {
 		return refusal{Cause: refusedForGeneration}
 	}
 	return refusal{}
@@ -121,23 +121,21 @@ func (l *Layer) executeAcquire(w *work, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	context := l.makeContext(w)
-	context.Held, context.HasSession = true, true
-	next, isChanged, result := l.applyOperations(w, context, request.Operations, request.Results)
+	result, isChanged := l.applyOnce(w, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true})
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}
-	if metadata := w.latest.getLedger(); request.Generation > metadata.Generation {
+	if metadata := w.latest.getMetadata(); request.Generation > metadata.Generation {
 		metadata.Generation = request.Generation
 		w.markChanged()
 	}
-	if request.hasFailedOperation() {
+	if hasFailure(request.Results) {
 		t.inDoubt = request.Condition.Token != 0
 		l.endToken(w, TakenOver)
 		return nil
 	}
 	t.inDoubt = isChanged || request.Condition.Token != 0
-	w.latest.record, w.acquirer, w.isAttaching = next, t, true
+	w.acquirer, w.isAttaching = t, true
 	l.setToken(w, token)
 	l.scheduleEventCheck(w.entry)
 	l.applyExpiry(w)

@@ -8,9 +8,6 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// maxResultBytes bounds the results of a request that are sent or remembered.
-const maxResultBytes = clustermap.RecordBytesLimit + 128<<10
-
 // Config holds the timeouts and limits of the layer.
 type Config struct {
 	// Logger receives the ends of rebuilds (O8).
@@ -60,10 +57,10 @@ type Config struct {
 	// BatchWindow how long it remembers a forwarded batch (O13).
 	RetryWindow time.Duration
 	BatchWindow time.Duration
-	// MaxRequestReceiptBytes and MaxBatchReceiptBytes bound what one record
+	// MaxRequestLogBytes and MaxCompletedBatchBytes bound what one record
 	// remembers of each. Above them, new ids are refused retryably.
-	MaxRequestReceiptBytes int
-	MaxBatchReceiptBytes   int
+	MaxRequestLogBytes     int
+	MaxCompletedBatchBytes int
 	// GenerationRetention is how long after its last write a record that does
 	// not exist remembers its generation.
 	GenerationRetention time.Duration
@@ -133,8 +130,8 @@ func DefaultConfig() Config {
 
 		RetryWindow:            40 * time.Second,
 		BatchWindow:            10 * time.Second,
-		MaxRequestReceiptBytes: 256 << 10,
-		MaxBatchReceiptBytes:   1 << 20,
+		MaxRequestLogBytes:     4 << 20,
+		MaxCompletedBatchBytes: 1 << 20,
 		GenerationRetention:    10 * time.Minute,
 
 		MaxLocalWrites:    512,

@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
@@ -24,6 +23,8 @@ type entry struct {
 
 	setIndex
 	partition clustermap.PartitionID
+	// hasEvents spares a held record the decoding of its metadata (H11).
+	hasEvents bool
 	key       string
 	sequence  uint64
 	work      *work
@@ -33,6 +34,8 @@ type entry struct {
 	deadline int64
 	holder   uint64
 	metadata string
+	// requests is nil unless the record has request ids.
+	requests *requestLog
 
 	// handle is the current handle, from the commit of its acquire or resume.
 	handle *Handle
@@ -40,17 +43,16 @@ type entry struct {
 	// contention is nil unless other nodes compete for the record.
 	contention *contention
 
-	sweptAt       time.Duration
+	// sweptAt is a result of getSweepTime.
+	sweptAt       uint32
 	sweptUseCount uint32
-	// hasEvents spares a held record the decoding of its metadata (H11).
-	hasEvents bool
 }
 
 func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	if l.findEntry(key) != nil {
 		panic("ownership: a record was granted to the node that owns it")
 	}
-	e := &entry{layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: l.now.Monotonic}
+	e := &entry{layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: l.getSweepTime()}
 	// The sweeper treats the arrival as a use, but it is no operation.
 	e.useCount.Store(1)
 	l.stats.Operations--
@@ -68,7 +70,7 @@ func (l *Layer) removeEntry(e *entry) {
 	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
-	e.version, e.metadata = versioned.Version{}, ""
+	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
 	if e.work != nil {
 		l.abortWork(e)
 	}
@@ -77,6 +79,14 @@ func (l *Layer) removeEntry(e *entry) {
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	l.ownedBytes -= e.estimateSize()
+	if e.requests == nil {
+		e.requests = openRequestLog(copied.Log)
+	}
+	if e.requests.isEmpty() && copied.Log.Data == "" {
+		e.requests = nil
+	} else {
+		e.requests.committed = copied.Log
+	}
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
 	e.readable.store(record.Record(copied.Value), e.isServing())
 	l.ownedBytes += e.estimateSize()
@@ -91,6 +101,7 @@ func (e *entry) getCommitted() versioned.Copy {
 		Header:   versioned.Header{Version: e.version, Deadline: e.deadline, Holder: e.holder, Tombstone: !value.Exists()},
 		Value:    string(value),
 		Metadata: e.metadata,
+		Log:      e.requests.getCommitted(),
 	}
 }
 

@@ -39,7 +39,7 @@ func TestExistingSessionsComeFirst(t *testing.T) {
 }
 
 func TestRequestIDsAreBoundedAndForgotten(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxRequestReceiptBytes = 1 })
+	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1 })
 	increment := func(id string) *testRequest {
 		return c.call(nodeA, Request{RequestID: id, Operations: []record.Operation{record.Increment(1)}})
 	}

@@ -29,7 +29,7 @@ func (l *Layer) newMemoryError() error {
 // estimateSize returns the heap bytes that e keeps alive.
 func (e *entry) estimateSize() int64 {
 	const overheadBytes = 224
-	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata))
+	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata) + e.requests.estimateSize())
 }
 
 // sweeper visits the entries in turn, and releases those that have no handle
@@ -73,17 +73,20 @@ func (l *Layer) sweepEntries() {
 	l.sendDisowns(released...)
 }
 
+// getSweepTime returns the monotonic time in milliseconds, modulo 49 days.
+func (l *Layer) getSweepTime() uint32 { return uint32(l.now.Monotonic.Milliseconds()) }
+
 // visitEntry reports whether e can be released, having been unused for minIdleTime.
 func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 	if useCount := e.useCount.Load(); useCount != e.sweptUseCount {
 		l.stats.Operations += uint64(useCount - e.sweptUseCount)
-		e.sweptUseCount, e.sweptAt = useCount, l.now.Monotonic
+		e.sweptUseCount, e.sweptAt = useCount, l.getSweepTime()
 		// Records without a handle must not keep out acquires, however busy they are.
 		if !l.isAbove(forcedEvictionPercent) {
 			return false
 		}
 	}
-	return l.now.Monotonic-e.sweptAt >= minIdleTime && e.canRelease()
+	return time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond >= minIdleTime && e.canRelease()
 }
 
 // EvictRecords releases those of keys that are owned, idle and without a handle,

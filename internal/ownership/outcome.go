@@ -13,8 +13,8 @@ type status uint8
 const (
 	statusApplied status = iota
 	statusFenced
-	statusResultTooLarge
-	statusReceiptsFull
+	statusRequestIDReused
+	statusRequestLogFull
 	statusAnswerFull
 	statusMemoryFull
 	statusTimeAhead
@@ -31,6 +31,14 @@ func (o *outcome) Code(c *wire.Codec) {
 	wire.Slice(c, &o.Results, wire.Struct)
 }
 
+// mustDecodeOutcome decodes a stored outcome, which checksums have covered since an owner wrote it.
+func mustDecodeOutcome(encoded string) (decoded outcome) {
+	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
+		panic(fmt.Sprintf("ownership: a record has an invalid outcome: %v", err))
+	}
+	return decoded
+}
+
 // decodeOutcome fills request.Results, and returns the request's error.
 func (l *Layer) decodeOutcome(encoded string, request *Request) error {
 	var decoded outcome
@@ -38,8 +46,8 @@ func (l *Layer) decodeOutcome(encoded string, request *Request) error {
 		return fmt.Errorf("%w: decode the outcome: %w", ErrOutcomeUnknown, err)
 	}
 	if decoded.Status == statusApplied && len(decoded.Results) != len(request.Operations) {
-		return fmt.Errorf("%w: the request has %d operations, but the first with its id had %d",
-			ErrRequestIDReused, len(request.Operations), len(decoded.Results))
+		return fmt.Errorf("%w: the request has %d operations, but its outcome has %d results",
+			ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
 	}
 	copy(request.Results, decoded.Results)
 	return l.convertStatus(decoded.Status, request)
@@ -51,11 +59,11 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 		return nil
 	case statusFenced:
 		return newFencedError(request)
-	case statusResultTooLarge:
-		return fmt.Errorf("%w: the result exceeds %d bytes", ErrTooLarge, maxResultBytes)
-	case statusReceiptsFull:
+	case statusRequestIDReused:
+		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", ErrRequestIDReused)
+	case statusRequestLogFull:
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
-			ErrUnavailable, l.config.MaxRequestReceiptBytes)
+			ErrUnavailable, l.config.MaxRequestLogBytes)
 	case statusAnswerFull:
 		return fmt.Errorf("%w: the results of the batch exceed %d bytes", ErrUnavailable, l.config.MaxBatchBytes)
 	case statusTimeAhead:

@@ -210,7 +210,7 @@ func (l *Layer) advanceWork(e *entry) {
 	}
 	w.awaitsTime = !l.now.IsSynchronized()
 	if w.isDirty && w.sent == nil && !w.awaitsTime && l.admitCommit(e) {
-		w.sentBuffer = l.encodeState(&w.latest)
+		w.sentBuffer = l.encodeState(w)
 		w.sent, w.isDirty, w.processedBytes = &w.sentBuffer, false, 0
 		w.committing, w.uncommitted = w.uncommitted, w.committing
 		l.stats.Commits++
@@ -283,10 +283,11 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 		return
 	}
 	w.isLoading, w.loaded, w.latest = false, &copied, newState(&copied)
+	w.entry.requests = openRequestLog(copied.Log)
 	if !found {
-		// A tombstone and its receipts may have been purged (O13).
+		// A tombstone and its completed batches may have been purged (O13).
 		w.latest = state{}
-		w.latest.getLedger().PurgedNumber = l.clusterMap.Partitions[w.entry.partition].CopiedNumber
+		w.latest.getMetadata().PurgedNumber = l.clusterMap.Partitions[w.entry.partition].CopiedNumber
 	}
 	w.markChanged()
 	if l.canExecute(w) {

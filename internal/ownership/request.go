@@ -2,7 +2,7 @@ package ownership
 
 import (
 	"errors"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
@@ -22,13 +22,16 @@ var (
 	// ErrTooLarge means that the request or its result exceeds a size limit.
 	// The request was not applied.
 	ErrTooLarge = errors.New("too large")
-	// ErrRequestIDReused means that the request id belongs to a request of another
-	// shape. The request was not applied.
+	// ErrRequestIDReused means that the request id belongs to other operations (O16).
+	// The request was not applied.
 	ErrRequestIDReused = errors.New("request id reused")
 )
 
 // MaxRequestIDBytes is the size limit of Request.RequestID.
 const MaxRequestIDBytes = 128
+
+// InvalidToken is never current. With it, a request only retrieves the first results of its id.
+const InvalidToken = math.MaxUint64
 
 // Action selects what a request does.
 type Action uint8
@@ -72,8 +75,8 @@ type Request struct {
 	// Token, if not 0, is the token of the local handle through which Execute
 	// runs, or that Release ends.
 	Token uint64
-	// RequestID, if not empty, makes a repeat of Execute on any node return
-	// the first result, for Config.RetryWindow.
+	// RequestID, if not empty, makes a repeat of Operations on any node return
+	// the first results, for Config.RetryWindow (O14).
 	RequestID string
 	// Generation, if not 0, makes Acquire fail if the record has been acquired
 	// with a higher one.
@@ -120,10 +123,6 @@ type Request struct {
 	isInternal bool
 	// resumed is the handle that an Acquire attaches in place of a new one (H6).
 	resumed *unverifiedHandle
-}
-
-func (r *Request) hasFailedOperation() bool {
-	return slices.ContainsFunc(r.Results, func(result record.Result) bool { return result.Failure != record.NoFailure })
 }
 
 // Location describes where a record is.

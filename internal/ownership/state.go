@@ -1,8 +1,6 @@
 package ownership
 
 import (
-	"fmt"
-
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -14,37 +12,25 @@ type state struct {
 	record  record.Record
 	// holder is versioned.Header.Holder.
 	holder uint64
-	// ledger is decoded from metadata on first use, and then supersedes it.
+	// decoded is set on first use, and then supersedes metadata.
 	metadata string
-	ledger   *ledger
+	decoded  *recordMetadata
 }
 
 func newState(copied *versioned.Copy) state {
 	return state{version: copied.Version, record: record.Record(copied.Value), holder: copied.Holder, metadata: copied.Metadata}
 }
 
-func (s *state) getLedger() *ledger {
-	if s.ledger == nil {
-		s.ledger = decodeLedger(s.metadata)
+func (s *state) getMetadata() *recordMetadata {
+	if s.decoded == nil {
+		s.decoded = decodeMetadata(s.metadata)
 	}
-	return s.ledger
+	return s.decoded
 }
 
-func (s *state) getToken() *tokenState { return &s.getLedger().Token }
+func (s *state) getToken() *tokenState { return &s.getMetadata().Token }
 
-func (s *state) getEvents() *pendingEvents { return &s.getLedger().Events }
-
-func decodeLedger(metadata string) *ledger {
-	decoded := new(ledger)
-	if metadata == "" {
-		return decoded
-	}
-	// Only an owner writes metadata, and checksums cover it ever after.
-	if err := wire.Decode([]byte(metadata), decoded); err != nil {
-		panic(fmt.Sprintf("ownership: a record has invalid metadata: %v", err))
-	}
-	return decoded
-}
+func (s *state) getEvents() *pendingEvents { return &s.getMetadata().Events }
 
 // getNextVersion returns the version that the next change of w.latest will have.
 func (w *work) getNextVersion() versioned.Version {
@@ -59,23 +45,26 @@ func (w *work) markChanged() {
 	w.latest.version, w.isDirty = w.getNextVersion(), true
 }
 
-// encodeState returns the copy of s that voters store.
-func (l *Layer) encodeState(s *state) versioned.Copy {
-	// Metadata this short is not worth decoding to look for expired receipts.
+// encodeState returns the copy of the latest state that voters store.
+func (l *Layer) encodeState(w *work) versioned.Copy {
+	s, requests := &w.latest, w.entry.requests
+	requests.dropExpired(l.now.UnixMilli())
+	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 36
 	isTombstone := !s.record.Exists()
-	if s.ledger != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
-		s.getLedger().dropExpired(l.now.UnixMilli())
-		s.metadata = l.encodeString(s.ledger)
+	if s.decoded != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
+		s.getMetadata().dropExpired(l.now.UnixMilli())
+		s.metadata = l.encodeString(s.decoded)
 	}
 	copied := versioned.Copy{
 		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},
 		Value:    string(s.record),
 		Metadata: s.metadata,
+		Log:      requests.getLatest(),
 	}
 	if isTombstone {
-		copied.Deadline = max(s.ledger.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
-		if s.ledger.Generation != 0 {
+		copied.Deadline = max(requests.getLastExpiry(), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
+		if s.decoded.Generation != 0 {
 			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))
 		}
 	}

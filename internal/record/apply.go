@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -9,9 +10,9 @@ import (
 const (
 	// DefaultMaxBytes is the default size limit of a record's contents.
 	DefaultMaxBytes = 1 << 20
-	// maxResultBytes bounds the values that one step returns, so that its
-	// results fit in a frame. The operation that crosses it still succeeds.
-	maxResultBytes = 4 << 20
+	// maxResultBytes bounds the results of one step, so that they fit in a frame.
+	// It exceeds the largest record with all its locks.
+	maxResultBytes = 4<<20 + 128<<10
 )
 
 // Context is what an operation needs to know besides the record.
@@ -30,30 +31,49 @@ type Context struct {
 }
 
 // Apply runs operations in order as one atomic step, and stores their outcomes
-// in results, which must have the same length. A failed operation changes
-// nothing and the later ones still run, except after RequireRevision or
-// RequireLock. The caller must have applied Expire with the same Context.Now.
+// in results, which must have the same length. The caller must have applied
+// Expire with the same Context.Now.
+//
+// As in a Redis transaction, a failed operation changes nothing and the others
+// still run. A failed guard or an exceeded size limit aborts the step instead:
+// nothing changes, and only reads that precede every change keep their results.
 func Apply(current Record, operations []Operation, context Context, results []Result) (next Record, changed bool) {
 	context.MaxBytes = cmp.Or(context.MaxBytes, DefaultMaxBytes)
-	resultBytes := 0
+	next = current
+	resultBytes, unchangedCount := 0, 0
 	for index := range operations {
-		operation, result := &operations[index], &results[index]
-		if resultBytes > maxResultBytes {
-			fillResults(results[index:], newFailure(FailureTooLarge,
-				"the results of one step exceed %d bytes", maxResultBytes))
-			break
+		edit := editor{state: next.decode(), record: next, context: context}
+		result := &results[index]
+		*result = edit.run(&operations[index])
+		if resultBytes += result.Size(); resultBytes > maxResultBytes {
+			*result = newFailure(FailureTooLarge, "the results of one step exceed %d bytes", maxResultBytes)
 		}
-		edit := editor{state: current.decode(), record: current, context: context}
-		*result = edit.run(operation)
-		if result.Failure != NoFailure && (operation.Kind == KindRequireRevision || operation.Kind == KindRequireLock) {
-			fillResults(results[index:], *result)
-			break
+		if isFailedGuard(*result) || result.Failure == FailureTooLarge {
+			fillResults(results[unchangedCount:], *result)
+			return current, false
 		}
 		result.Applied = edit.changed
-		current, changed = edit.record, changed || edit.changed || len(edit.record) != len(current)
-		resultBytes += len(result.Value)
+		next, changed = edit.record, changed || edit.changed || len(edit.record) != len(next)
+		if !changed {
+			unchangedCount++
+		}
 	}
-	return current, changed
+	return next, changed
+}
+
+// HasFailedGuard reports whether RequireRevision or RequireLock aborted a step.
+func HasFailedGuard(results []Result) bool { return slices.ContainsFunc(results, isFailedGuard) }
+
+func isFailedGuard(r Result) bool {
+	return r.Failure == FailureRevisionMismatch || r.Failure == FailureLockNotHeld
+}
+
+// MeasureResults returns an upper bound of the encoded size of results.
+func MeasureResults(results []Result) (size int) {
+	for index := range results {
+		size += results[index].Size()
+	}
+	return size
 }
 
 func fillResults(results []Result, result Result) {
@@ -130,7 +150,7 @@ func (e *editor) runRead(operation *Operation) Result {
 	case KindGetRevision:
 		return Result{Found: e.exists(), Value: string(appendVersion(nil, e.revision))}
 	case KindRequireRevision:
-		if e.revision != (versioned.Version{Sequence: uint64(operation.Number), Counter: uint64(operation.SecondNumber)}) {
+		if operation.ChecksRevision() && e.revision != (versioned.Version{Sequence: uint64(operation.Number), Counter: uint64(operation.SecondNumber)}) {
 			return Result{Failure: FailureRevisionMismatch}
 		}
 		return Result{Found: e.exists()}
@@ -257,7 +277,7 @@ func (e *editor) replace(operation *Operation) Result {
 	if err := Record(operation.Value).Validate(); err != nil {
 		return newFailure(FailureInvalidOperation, "%v", err)
 	}
-	source, result := Record(operation.Value).decode(), Result{Found: e.exists()}
+	source, result := Record(operation.Value).decode(), Result{Found: e.exists(), Value: operation.Expected}
 	switch {
 	case !isConditionMet(operation, e.exists(), e.contents):
 	case e.isTooLarge(len(source.contents)):

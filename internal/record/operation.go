@@ -76,6 +76,8 @@ const (
 	// ReturnPrevious returns the previous string in Result.Value, and fails on
 	// a hash (Set, Delete, SetExpiry, Persist).
 	ReturnPrevious
+	// anyRevision makes RequireRevision always succeed.
+	anyRevision
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
@@ -102,6 +104,14 @@ func (o Operation) With(flags Flags) Operation {
 
 // IsReadOnly reports whether the operation can never change a record.
 func (o *Operation) IsReadOnly() bool { return o.Kind <= lastReadOnlyKind }
+
+// IsGuard reports whether the operation is a condition of its whole step.
+func (o *Operation) IsGuard() bool { return o.Kind == KindRequireRevision || o.Kind == KindRequireLock }
+
+// ChecksRevision reports whether the operation fails on a record that has changed.
+func (o *Operation) ChecksRevision() bool {
+	return o.Kind == KindRequireRevision && !o.hasFlag(anyRevision)
+}
 
 // Size returns the approximate size of the encoding in bytes.
 func (o *Operation) Size() int {
@@ -168,6 +178,15 @@ func GetRevision() Operation { return Operation{Kind: KindGetRevision} }
 // operation of the step, unless the record has this revision.
 func RequireRevision(revision versioned.Version) Operation {
 	return Operation{Kind: KindRequireRevision, Number: int64(revision.Sequence), SecondNumber: int64(revision.Counter)}
+}
+
+// AcceptAnyRevision is a RequireRevision that always succeeds.
+func AcceptAnyRevision() Operation { return Operation{Kind: KindRequireRevision, Flags: anyRevision} }
+
+// RejectAnyRevision is a RequireRevision that always fails. Under a request id,
+// its step returns the results of an earlier run, and never runs itself.
+func RejectAnyRevision() Operation {
+	return Operation{Kind: KindRequireRevision, Number: -1, SecondNumber: -1}
 }
 
 // RequireLock fails with ErrLockNotHeld, together with every later operation of
@@ -276,6 +295,11 @@ func ReleaseLock(name, holder, token string) Operation {
 // Replace replaces the contents with those of source, and keeps the locks and
 // the expiry. It is Delete if source does not exist.
 func Replace(source Record) Operation { return Operation{Kind: KindReplace, Value: string(source)} }
+
+// ReplaceWithResult is a Replace that returns result in Value.
+func ReplaceWithResult(source Record, result string) Operation {
+	return Operation{Kind: KindReplace, Value: string(source), Expected: result}
+}
 
 // Restore replaces the contents, the expiry and the locks with those of source.
 // With IfAbsent, a record without contents keeps its own locks and idle timeout.

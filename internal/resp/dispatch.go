@@ -188,16 +188,5 @@ func parseInvocation(found *command, key string, arguments []string) invocation 
 }
 
 func respondToCommand(c *connection, done *call) {
-	done.writeResult(&c.output, &done.invocations[0], &done.request.Results[0])
-}
-
-// writeResult writes the reply of one invocation of the call.
-func (pending *call) writeResult(w *replyWriter, invoked *invocation, result *record.Result) {
-	// The remembered result of a reused id may come from another command.
-	if pending.request.RequestID != "" && invoked.operation.Kind == record.KindRead &&
-		result.Failure == record.NoFailure && result.Record().Validate() != nil {
-		w.writeError(ownership.ErrRequestIDReused)
-		return
-	}
-	invoked.writeResult(w, result)
+	done.invocations[0].writeResult(&c.output, &done.request.Results[0])
 }

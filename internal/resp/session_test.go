@@ -170,10 +170,15 @@ func TestNoticeQueuesDropTheStalestQueue(t *testing.T) {
 }
 
 func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
-	const idCount = 2500 // of 128 bytes, of which a record remembers about 1,750
+	const idCount = 2500 // of 32 bytes in the request log, which has room for about 1,400
 	_, servers := startThreeNodes(t)
 	owner, other := connectClient(t, servers[0]), connectClient(t, servers[1])
 	owner.callForString("ROAM.ACQUIRE d")
+	owner.requireReply("HSET d padding "+strings.Repeat("x", 415_000), int64(1))
+	for index := range 10 {
+		owner.callForString(fmt.Sprintf("ROAM.ONCE read-%d HGET d padding", index))
+	}
+	owner.requireReply("HDEL d padding", int64(1))
 	commands := make([]string, idCount)
 	for index := range commands {
 		commands[index] = fmt.Sprintf("ROAM.ONCE %0128d INCR d", index)
@@ -189,7 +194,7 @@ func TestRequestIDsBeyondTheLimitAreRefusedAndNeverAppliedTwice(t *testing.T) {
 			} else if _, isApplied = reply.(int64); isApplied {
 				firstReplies[index] = reply
 			} else {
-				requireErrorReply(t, reply, "TRYAGAIN unavailable: the record remembers 262144 bytes of request ids")
+				requireErrorReply(t, reply, "TRYAGAIN unavailable: the record remembers 4194304 bytes of request ids")
 				refusalCount++
 			}
 		}

@@ -179,7 +179,7 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 		return err
 	}
 	switch {
-	case t.isWatchBroken:
+	case t.isWatchBroken && (!t.hasKey || t.options.requestID == ""):
 		c.getWriter().writeNull('*')
 	case t.hasKey:
 		c.submitTransaction(&t)
@@ -194,8 +194,11 @@ func (c *connection) submitTransaction(t *transaction) {
 	pending.invocations, pending.size = t.invocations, t.size
 	// The first operation is always the guard, so that a repeat under ROAM.ONCE
 	// has the same shape with or without its WATCH.
-	guard := record.GetType()
-	if t.isWatching {
+	guard := record.AcceptAnyRevision()
+	if t.isWatchBroken {
+		// Only the owner can tell that an earlier EXEC with the id was not applied.
+		guard = record.RejectAnyRevision()
+	} else if t.isWatching {
 		guard = record.RequireRevision(t.revision)
 	}
 	operations := append(make([]record.Operation, 0, 1+len(t.invocations)), guard)
@@ -227,7 +230,7 @@ func (pending *call) writeResults(s *Server, w *replyWriter, results []record.Re
 		case queued.command.answer != nil:
 			queued.command.answer(s, w, queued.arguments)
 		default:
-			pending.writeResult(w, queued, &results[0])
+			queued.writeResult(w, &results[0])
 			results = results[1:]
 		}
 	}

@@ -69,7 +69,7 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		a.history.cluster.fail("%v completed twice", a.operation)
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
-	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute && request.RequestID == "" &&
+	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute &&
 		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
 			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == ownership.NotLost
 		}) {
@@ -92,10 +92,7 @@ func (a *attempt) finish(returned result, err error) {
 	c, o := a.history.cluster, a.operation
 	a.isDone = true
 	if o.outcome == outcomeSucceeded {
-		// The client repeated a request id after its success (O13).
-		if err == nil && returned != o.result || errors.Is(err, ownership.ErrFenced) {
-			c.fail("O13: %v returned %+v, and its repeat returned %+v, %v", o, o.result, returned, err)
-		}
+		a.checkRepeat(returned, err)
 	} else {
 		o.result, o.err, o.outcome = returned, err, a.classify(err)
 		a.history.recordReturn(o)
@@ -107,6 +104,18 @@ func (a *attempt) finish(returned result, err error) {
 		c.tracef("return %s #%d %s: %s", a.process.node.name, o.id, o.key, o.describeOutcome())
 	}
 	c.schedule(0, a.then)
+}
+
+// checkRepeat checks an attempt that follows a result of its request id.
+func (a *attempt) checkRepeat(returned result, err error) {
+	c, o := a.history.cluster, a.operation
+	if isConflict := o.action == actionUpdate && !o.result.isApplied; isConflict {
+		if returned.isApplied {
+			c.fail("O15: %v had a conflict, and its repeat with the same revision was applied", o)
+		}
+	} else if err == nil && returned != o.result || errors.Is(err, ownership.ErrFenced) {
+		c.fail("O14: %v returned %+v, and its repeat returned %+v, %v", o, o.result, returned, err)
+	}
 }
 
 // classify combines err with the outcome of earlier attempts.

@@ -170,8 +170,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
-		ownership.MaxMemoryBytes, ownership.MaxRequestReceiptBytes = scarceMemoryBytes, 400
+		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = scarceMemoryBytes, 400
 	}
-	ownership.MaxBatchReceiptBytes = drawOne(random, ownership.MaxBatchReceiptBytes, ownership.MaxBatchReceiptBytes, 100)
+	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
 	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
 }

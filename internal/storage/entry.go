@@ -23,13 +23,15 @@ import (
 //	removal          key
 //	sync mark        number
 //
+// If its copy has a versioned.Log, an entry ends with that log's data and end offset.
+//
 // The checksum covers all that follows it, and the length counts the whole
 // entry. The partition and the numeric fields are unsigned varints. A string is
 // its length as a varint, then its bytes.
 const entryHeaderBytes = 9
 
 // maxEntryOverheadBytes bounds an entry without the contents of its strings.
-const maxEntryOverheadBytes = entryHeaderBytes + 11*binary.MaxVarintLen64
+const maxEntryOverheadBytes = entryHeaderBytes + 15*binary.MaxVarintLen64
 
 type entryKind uint8
 
@@ -91,6 +93,9 @@ func appendEntry(buffer []byte, e *entry) []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(e.previous.location))
 			buffer = binary.AppendUvarint(buffer, uint64(e.previous.length))
 		}
+		if e.copied.Log.End != 0 {
+			buffer = binary.AppendUvarint(appendField(buffer, e.copied.Log.Data), e.copied.Log.End)
+		}
 	case removalKind:
 		buffer = appendField(buffer, e.key)
 	case syncMarkKind:
@@ -124,6 +129,9 @@ func decodeEntry(input []byte, e *entry) (int, error) {
 		if e.kind == patchKind {
 			e.patch.Checksum = uint32(reader.readUint())
 			e.previous = extent{location(reader.readUint()), int64(reader.readUint())}
+		}
+		if len(reader.input) > 0 {
+			e.copied.Log = versioned.Log{Data: reader.readString(), End: reader.readUint()}
 		}
 	case removalKind:
 		e.key = reader.readString()

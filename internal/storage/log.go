@@ -106,7 +106,7 @@ func (l *Log) appendMutation(e *entry) {
 // appendToPending adds e to the pending batch and the index, and returns its length.
 func (l *Log) appendToPending(e *entry) int64 {
 	at := l.pending.getEnd()
-	l.pending.reserve(maxEntryOverheadBytes + len(e.key) + len(*e.getContents()) + len(e.copied.Metadata))
+	l.pending.reserve(maxEntryOverheadBytes + len(e.key) + len(*e.getContents()) + len(e.copied.Metadata) + len(e.copied.Log.Data))
 	l.pending.data = appendEntry(l.pending.data, e)
 	length := int64(l.pending.getEnd() - at)
 	l.index.applyEntry(e, at, length)

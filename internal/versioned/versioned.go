@@ -65,13 +65,15 @@ func (h *Header) Code(c *wire.Codec) {
 }
 
 // Copy is one version of a record. Replication and storage do not interpret
-// Value or Metadata, and a tombstone may have both.
+// Value, Metadata or Log, and a tombstone may have all three.
 type Copy struct {
 	Header
 	// Value is the encoded record.
 	Value string
-	// Metadata is the ownership layer's state: request ids and the generation.
+	// Metadata is the ownership layer's state, such as the token and the generation.
 	Metadata string
+	// Log holds the ownership layer's request ids.
+	Log Log
 }
 
 // Code implements wire.Codable.
@@ -79,4 +81,5 @@ func (copied *Copy) Code(c *wire.Codec) {
 	copied.Header.Code(c)
 	wire.Payload(c, &copied.Value)
 	wire.String(c, &copied.Metadata)
+	copied.Log.Code(c)
 }

@@ -1,0 +1,152 @@
+package roamkv_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+func TestRequestIDs(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for name, run := range map[string]func(t *testing.T, first, second *roamkv.Node, key string){
+		"refusal is not replayed":                 testRefusalIsNotReplayed,
+		"reused id is rejected":                   testReusedIDIsRejected,
+		"repeat with a relative TTL matches":      testRepeatWithRelativeTTLMatches,
+		"repeated update ignores closure error":   testRepeatedUpdateIgnoresClosureError,
+		"repeated update outlasts its lock":       testRepeatedUpdateOutlastsItsLock,
+		"repeated update returns first output":    testRepeatedUpdateReturnsFirstOutput,
+		"repeated acquire applies changes once":   testRepeatedAcquireAppliesChangesOnce,
+		"refused acquire reports applied changes": testRefusedAcquireReportsAppliedChanges,
+	} {
+		t.Run(name, func(t *testing.T) { run(t, cluster.Node(0), cluster.Node(1), name) })
+	}
+}
+
+var sharedRequestID = roamkv.WithRequestID("id")
+
+func testRefusalIsNotReplayed(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx := t.Context()
+	previous, current := acquireHandle(t, first, key), acquireHandle(t, second, key)
+	lock, err := current.Lock(ctx, "lock", "holder", time.Minute)
+	require.NoError(t, err)
+	_, err = previous.Increment(ctx, "count", 1, sharedRequestID, roamkv.WithLock(lock))
+	require.ErrorIs(t, err, roamkv.ErrFenced)
+	_, err = current.Increment(ctx, "count", 1, sharedRequestID, roamkv.WithLock(roamkv.Lock{Name: "lock", Token: "ended"}))
+	require.ErrorIs(t, err, roamkv.ErrLockNotHeld)
+
+	for _, handle := range []*roamkv.Handle{current, previous, current} {
+		requireResult(t, int64(1))(handle.Increment(ctx, "count", 1, sharedRequestID, roamkv.WithLock(lock)))
+	}
+}
+
+func testReusedIDIsRejected(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx, lockID := t.Context(), roamkv.WithRequestID("lock")
+	handle := acquireHandle(t, first, key)
+	require.NoError(t, handle.SetField(ctx, "state", "open", sharedRequestID))
+	_, err := handle.Lock(ctx, "lock", "first", time.Minute, lockID)
+	require.NoError(t, err)
+
+	for _, node := range []*roamkv.Node{first, second} {
+		_, lockErr := node.Lock(ctx, key, "lock", "second", time.Minute, lockID)
+		_, deleteErr := node.Delete(ctx, key, sharedRequestID)
+		for _, err := range []error{
+			lockErr, deleteErr,
+			node.SetField(ctx, key, "state", "closed", sharedRequestID),
+			node.SetField(ctx, key, "other", "open", sharedRequestID),
+			node.Update(ctx, key, incrementCount, sharedRequestID),
+		} {
+			require.ErrorIs(t, err, roamkv.ErrRequestIDReused)
+		}
+	}
+	requireField(t, first, key, "state", "open")
+}
+
+func testRepeatWithRelativeTTLMatches(t *testing.T, first, second *roamkv.Node, key string) {
+	require.NoError(t, first.SetWithTTL(t.Context(), key, "value", time.Hour, sharedRequestID))
+	require.NoError(t, first.Set(t.Context(), key, "later"))
+
+	require.NoError(t, acquireHandle(t, second, key).SetWithTTL(t.Context(), "value", time.Hour, sharedRequestID))
+
+	require.Equal(t, "later", getRecord(t, first, key).Value())
+}
+
+func testRepeatedUpdateIgnoresClosureError(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx, errInsufficient := t.Context(), errors.New("insufficient balance")
+	withdrawBalance := func(draft *roamkv.Draft) error {
+		if draft.Increment("balance", -100) < 0 {
+			return errInsufficient
+		}
+		return nil
+	}
+	require.ErrorIs(t, first.Update(ctx, key, withdrawBalance, sharedRequestID), errInsufficient)
+	require.NoError(t, first.SetField(ctx, key, "balance", "100"))
+
+	require.NoError(t, first.Update(ctx, key, withdrawBalance, sharedRequestID))
+	require.NoError(t, second.Update(ctx, key, withdrawBalance, sharedRequestID))
+
+	requireField(t, first, key, "balance", "0")
+}
+
+func testRepeatedUpdateOutlastsItsLock(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx := t.Context()
+	lock, err := first.Lock(ctx, key, "lock", "holder", time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, first.Update(ctx, key, incrementCount, sharedRequestID, roamkv.WithLock(lock)))
+	requireResult(t, true)(first.Unlock(ctx, key, lock.Name, lock.Token))
+
+	require.NoError(t, second.Update(ctx, key, incrementCount, sharedRequestID, roamkv.WithLock(lock)))
+
+	require.ErrorIs(t, second.Update(ctx, key, incrementCount, roamkv.WithRequestID("new"), roamkv.WithLock(lock)), roamkv.ErrLockNotHeld)
+	requireField(t, first, key, "count", "1")
+}
+
+func testRepeatedUpdateReturnsFirstOutput(t *testing.T, first, second *roamkv.Node, key string) {
+	require.NoError(t, first.SetField(t.Context(), key, "message", "hello"))
+	for _, node := range []*roamkv.Node{first, second, first} {
+		var sequenceNumber int64
+		requireResult(t, "hello")(node.UpdateWithResult(t.Context(), key, func(draft *roamkv.Draft) (string, error) {
+			message, _ := draft.Field("message")
+			draft.DeleteField("message")
+			sequenceNumber = draft.Increment("count", 1)
+			return message, nil
+		}, sharedRequestID))
+		require.Equal(t, int64(1), sequenceNumber)
+	}
+	requireField(t, first, key, "count", "1")
+}
+
+func testRepeatedAcquireAppliesChangesOnce(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx, id := t.Context(), roamkv.WithAcquireRequestID("id")
+	for _, node := range []*roamkv.Node{first, second} {
+		handle, previous, err := node.AcquireAndApply(ctx, key, []roamkv.Change{roamkv.Increment("count", 1)}, id)
+		require.NoError(t, err)
+		require.False(t, previous.Exists())
+		requireResult(t, int64(1))(handle.Increment(ctx, "count", 0))
+	}
+	_, _, err := first.AcquireAndApply(ctx, key, []roamkv.Change{roamkv.Increment("count", 2)}, id)
+	require.ErrorIs(t, err, roamkv.ErrRequestIDReused)
+	requireField(t, first, key, "count", "1")
+}
+
+func testRefusedAcquireReportsAppliedChanges(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx, changes := t.Context(), []roamkv.Change{roamkv.Increment("count", 1)}
+	condition, generation := roamkv.IfToken(acquireHandle(t, first, key).Token()), roamkv.WithGeneration(1)
+	_, _, err := first.AcquireAndApply(ctx, key, changes, roamkv.WithAcquireRequestID("id"), condition, generation)
+	require.NoError(t, err)
+	current, err := second.Acquire(ctx, key, roamkv.WithGeneration(2))
+	require.NoError(t, err)
+
+	for option, refusal := range map[roamkv.AcquireOption]error{condition: roamkv.ErrFenced, generation: roamkv.ErrStaleGeneration} {
+		_, _, err = first.AcquireAndApply(ctx, key, changes, roamkv.WithAcquireRequestID("id"), option)
+		require.ErrorIs(t, err, roamkv.ErrAlreadyApplied)
+		require.NotErrorIs(t, err, refusal)
+		_, _, err = first.AcquireAndApply(ctx, key, changes, roamkv.WithAcquireRequestID("new"), option)
+		require.ErrorIs(t, err, refusal)
+	}
+	requireResult(t, int64(2))(current.Increment(ctx, "count", 1))
+}
