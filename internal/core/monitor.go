@@ -90,6 +90,8 @@ type peerMonitor struct {
 	mutex       sync.Mutex
 	nextCheckAt time.Duration
 	writer      frameWriter
+	// lastContacted is the highest incarnation that connectToPeers has visited.
+	lastContacted clustermap.Incarnation
 	// silent peers have owed an answer for half as long as unreachable ones, or longer.
 	silent, unreachable []clustermap.Incarnation
 	sampler             healthSampler
@@ -111,6 +113,7 @@ func (c *Core) checkPeers(now, commitLatency time.Duration) {
 	if current := c.installed.Load(); current.self != 0 {
 		monitor.nextCheckAt = now + c.getCheckInterval(current.clusterMap, commitLatency)
 		monitor.silent, unreachable = c.probePeers(current)
+		c.connectToPeers(current)
 	}
 	if !slices.Equal(unreachable, monitor.unreachable) {
 		c.config.Logger.Warn("unreachable peers changed", "incarnations", unreachable)
@@ -176,6 +179,24 @@ func (c *Core) probePeer(current *view, incarnation clustermap.Incarnation) (isS
 	// One silent lane counts only after the transport has replaced its connection.
 	const laneTimeoutFactor = 2
 	return totalSilence >= c.config.PeerTimeout/2, totalSilence > timeout || laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout
+}
+
+// connectToPeers pings a few more of the older members, each once. The rebuild after a
+// crash (O8) would otherwise begin with a handshake between most pairs of a quiet cluster.
+func (c *Core) connectToPeers(current *view) {
+	const maxPingCount = 2
+	pingCount := 0
+	for index := range current.clusterMap.Members {
+		incarnation := current.clusterMap.Members[index].Incarnation
+		if incarnation >= current.self || pingCount == maxPingCount {
+			return
+		}
+		if incarnation > c.monitor.lastContacted && !current.peers[incarnation].wasHeard.Load() {
+			c.monitor.lastContacted = incarnation
+			c.sendPing(current, incarnation, &ping{Lane: wire.DataLane})
+			pingCount++
+		}
+	}
 }
 
 // sendPing requires the monitor's mutex.

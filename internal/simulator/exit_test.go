@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/wire"
 )
 
 // M13: only the revocation keeps the former owner from serving its old value.
@@ -59,4 +61,27 @@ func TestDeviceResumesSoonAfterExit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIdleNodesOpenEachDataConnectionOnce(t *testing.T) {
+	const nodeCount = 8
+	chosen := newProductionSettings(nodeCount)
+	chosen.partitionCount = 1
+	runScript(t, chosen, func(s *script) {
+		frameCount, pairs := 0, map[[2]string]bool{}
+		s.network.intercept = func(sent *packet) bool {
+			if sent.getKind() >= wire.FirstCoreKind && sent.fromAddress < sent.toAddress {
+				frameCount++
+				pairs[[2]string{sent.fromAddress, sent.toAddress}] = true
+			}
+			return false
+		}
+		s.startNodes()
+		s.awaitHealth()
+		s.runFor(2 * time.Second)
+		require.Len(t, pairs, nodeCount*(nodeCount-1)/2)
+		frameCount = 0
+		s.runFor(2 * time.Second)
+		require.Zero(t, frameCount)
+	})
 }
