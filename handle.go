@@ -79,9 +79,11 @@ func (n *Node) findAppliedChanges(ctx context.Context, refused *ownership.Reques
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
 	handle := new(Handle)
 	request.Action, request.Key, request.HandleBuffer = ownership.Acquire, key, &handle.buffer
-	if err := applyAcquireOptions(request, options); err != nil {
+	var requested callbacks
+	if err := applyAcquireOptions(request, &requested, options); err != nil {
 		return nil, err
 	}
+	runner := requested.bindTo(request, handle)
 	if err := n.internal.Execute(ctx, request); err != nil {
 		return nil, err
 	}
@@ -90,6 +92,7 @@ func (n *Node) acquire(ctx context.Context, request *ownership.Request, key stri
 	}
 	// The node has its own copy of key, so the handle does not keep the caller's alive.
 	handle.target = target{node: n, key: request.Handle.Key(), handle: request.Handle}
+	runner.start()
 	return handle, nil
 }
 
@@ -118,14 +121,14 @@ const (
 	NotLost = LossReason(ownership.NotLost)
 	// LostByTakeover follows a later acquire of the key, on any node.
 	LostByTakeover = LossReason(ownership.TakenOver)
-	// LostByRelease follows [Handle.Release].
+	// LostByRelease follows [Handle.Release], [Handle.Abandon] and [Handle.Detach].
 	LostByRelease = LossReason(ownership.Released)
 	// LostByDrain follows [Node.Drain].
 	LostByDrain = LossReason(ownership.Drained)
 	// LostByClose follows [Node.Close].
 	LostByClose = LossReason(ownership.Closed)
 	// LostByExpiry means that the node was out of the cluster for longer than
-	// [Config.GracePeriod] or the record's idle timeout.
+	// the grace period or the record's idle timeout.
 	LostByExpiry = LossReason(ownership.Expired)
 )
 
@@ -139,11 +142,24 @@ func (r LossReason) String() string { return ownership.LossReason(r).String() }
 // The handle ends whatever the result. After an error, [IfToken] may accept the
 // token until the grace period ends or a repeated Release succeeds. If the token
 // has been replaced or has ended, or the node is closed, Release returns nil.
-func (h *Handle) Release(ctx context.Context) error {
+func (h *Handle) Release(ctx context.Context) error { return h.endToken(ctx, false) }
+
+// Abandon is [Handle.Release] for a session that has failed. It causes the event
+// of [WithHolderLossEvent] at once, or after an error when the grace period ends.
+func (h *Handle) Abandon(ctx context.Context) error { return h.endToken(ctx, true) }
+
+// Detach ends the handle at once, as a crash would. Its token lasts for the grace period,
+// and then causes the event of [WithHolderLossEvent], unless the record is acquired first.
+func (h *Handle) Detach() {
+	h.node.internal.Detach(h.key, h.Token())
+	h.node.internal.Flush()
+}
+
+func (h *Handle) endToken(ctx context.Context, isAbandoned bool) error {
 	if ctx.Err() != nil {
 		ctx = context.WithoutCancel(ctx)
 	}
-	request := ownership.Request{Action: ownership.Release, Key: h.key, Token: h.Token()}
+	request := ownership.Request{Action: ownership.Release, Key: h.key, Token: h.Token(), IsAbandoned: isAbandoned}
 	err := h.node.internal.Execute(ctx, &request)
 	if errors.Is(err, ErrFenced) || core.IsClosedError(err) {
 		return nil

@@ -3,6 +3,8 @@ package roamkv
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/ownership"
 )
@@ -42,19 +44,35 @@ func mergeOptions(options []Option) (merged Option) {
 
 // AcquireOption modifies [Node.Acquire] and [Node.AcquireAndApply].
 type AcquireOption struct {
-	generation           uint64
-	hasToken, hasAttempt bool
-	reportsLoss          bool
-	hasRequestID         bool
-	requestID            string
-	condition            ownership.Condition
+	kind acquireOptionKind
+	// The arguments of the option, as far as it has them.
+	number uint64
+	text   string
+	// callback is a pointer, so that options are comparable.
+	callback *func(*Handle)
 }
+
+type acquireOptionKind uint8
+
+const (
+	generationOption acquireOptionKind = iota
+	tokenOption
+	attemptOption
+	requestIDOption
+	gracePeriodOption
+	holderLossOption
+	expiryOption
+	onChangeOption
+	onLostOption
+)
 
 // WithGeneration makes Acquire fail with [ErrStaleGeneration] if the record
 // was acquired with a higher generation. Pass a number that rises with each
 // connection of the device, so that a delayed older reconnect cannot take the
 // session from a newer one. Zero means no generation.
-func WithGeneration(generation uint64) AcquireOption { return AcquireOption{generation: generation} }
+func WithGeneration(generation uint64) AcquireOption {
+	return AcquireOption{kind: generationOption, number: generation}
+}
 
 // IfToken makes Acquire fail with [ErrFenced] unless token is the record's latest
 // and has not ended. The current holder is then undisturbed. Use it to continue a
@@ -62,16 +80,14 @@ func WithGeneration(generation uint64) AcquireOption { return AcquireOption{gene
 //
 // A token outlasts a crash, Drain or Close of its node by [Config.GracePeriod].
 // After [ErrOutcomeUnknown] it may have been replaced; see [WithAttempt].
-func IfToken(token uint64) AcquireOption {
-	return AcquireOption{hasToken: true, condition: ownership.Condition{Token: token}}
-}
+func IfToken(token uint64) AcquireOption { return AcquireOption{kind: tokenOption, number: token} }
 
 // WithAttempt makes an Acquire with [IfToken] safe to retry, on any node. A retry
 // with the same token and clientID and a higher attemptNumber replaces the handle
 // of an earlier attempt, and a delayed earlier attempt fails. clientID names the
 // caller in 1 to 128 bytes.
 func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
-	return AcquireOption{hasAttempt: true, condition: ownership.Condition{ClientID: clientID, Attempt: attemptNumber}}
+	return AcquireOption{kind: attemptOption, text: clientID, number: attemptNumber}
 }
 
 // WithAcquireRequestID is [WithRequestID] for the changes of [Node.AcquireAndApply].
@@ -79,29 +95,56 @@ func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
 // before the first call. If that acquire is refused, it returns [ErrAlreadyApplied].
 // Acquire ignores the option.
 func WithAcquireRequestID(id string) AcquireOption {
-	return AcquireOption{hasRequestID: true, requestID: id}
+	return AcquireOption{kind: requestIDOption, text: id}
 }
+
+// WithGracePeriod sets for how long the token outlasts its handle after a crash, an absence
+// of its node or [Handle.Detach], in place of [Config.GracePeriod]. It must be positive. A
+// pause of the node that is longer than either period ends the handle.
+func WithGracePeriod(period time.Duration) AcquireOption {
+	return AcquireOption{kind: gracePeriodOption, number: uint64(period)}
+}
+
+// WithHolderLossEvent asks for a [HolderLost] event, which carries data of up to 4,096
+// bytes, such as a device's last will. See [Node.HandleEvents].
+func WithHolderLossEvent(data string) AcquireOption {
+	return AcquireOption{kind: holderLossOption, text: data}
+}
+
+// WithExpiryEvent asks for one [RecordExpired] event, at the record's next expiry, even
+// after the handle has ended. The next acquire replaces the request.
+func WithExpiryEvent() AcquireOption { return AcquireOption{kind: expiryOption} }
 
 var errInvalidAttempt = errors.New("WithAttempt requires IfToken and a clientID that is not empty")
 
-func applyAcquireOptions(request *ownership.Request, options []AcquireOption) error {
+func applyAcquireOptions(request *ownership.Request, bound *callbacks, options []AcquireOption) error {
 	condition, hasAttempt := &request.Condition, false
 	for _, option := range options {
-		switch {
-		case option.hasToken && option.condition.Token == 0:
-			return ownership.ErrZeroToken
-		case option.hasToken:
-			condition.Token = option.condition.Token
-		case option.hasRequestID:
-			if len(request.Operations) > 0 {
-				request.RequestID = option.requestID
+		switch option.kind {
+		case generationOption:
+			request.Generation = option.number
+		case tokenOption:
+			if condition.Token = option.number; condition.Token == 0 {
+				return ownership.ErrZeroToken
 			}
-		case option.reportsLoss:
-			request.ReportsLoss = true
-		case option.hasAttempt:
-			condition.ClientID, condition.Attempt, hasAttempt = option.condition.ClientID, option.condition.Attempt, true
-		default:
-			request.Generation = option.generation
+		case attemptOption:
+			condition.ClientID, condition.Attempt, hasAttempt = option.text, option.number, true
+		case requestIDOption:
+			if len(request.Operations) > 0 {
+				request.RequestID = option.text
+			}
+		case gracePeriodOption:
+			if request.Options.GracePeriod = time.Duration(option.number); request.Options.GracePeriod <= 0 {
+				return fmt.Errorf("WithGracePeriod requires a positive period, not %v", request.Options.GracePeriod)
+			}
+		case holderLossOption:
+			request.Options.ReportsLoss, request.Options.LossData = true, option.text
+		case expiryOption:
+			request.Options.ReportsExpiry = true
+		case onChangeOption:
+			bound.onChange = *option.callback
+		case onLostOption:
+			bound.onLost = *option.callback
 		}
 	}
 	if hasAttempt && (condition.Token == 0 || condition.ClientID == "") {

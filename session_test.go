@@ -107,20 +107,3 @@ func TestIfTokenContinuesSessionOfClosedNode(t *testing.T) {
 	require.Greater(t, second.Token(), first.Token())
 	waitUntilLost(t, first)
 }
-
-func TestHolderLossFollowsCrashAndGracePeriod(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Configure: func(config *roamkv.Config) { config.GracePeriod = shortTimeout }})
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	handle, err := cluster.Node(0).Acquire(ctx, "key", roamkv.WithHolderLossEvent())
-	require.NoError(t, err)
-	acquireHandle(t, cluster.Node(0), "unreported")
-	cluster.RestartAll()
-
-	losses, err := cluster.Node(0).ReceiveHolderLosses(ctx)
-	require.NoError(t, err)
-	require.Equal(t, []roamkv.HolderLoss{{Key: "key", Token: handle.Token()}}, losses)
-	require.NoError(t, cluster.Node(0).AcknowledgeHolderLoss(ctx, losses[0]))
-	_, err = cluster.Node(0).Acquire(ctx, "key", roamkv.IfToken(handle.Token()))
-	require.ErrorIs(t, err, roamkv.ErrFenced)
-}

@@ -86,10 +86,14 @@ type Location struct {
 	Home string
 	// Owner is the node that has the record in memory, or "" if none has.
 	Owner string
-	// Sequence is the owner's fencing token, or 0 if there is no owner.
+	// Sequence rises with each change of the owner. It is 0 if there is no owner.
 	Sequence uint64
 	// Replicas are the nodes that keep the record on disk.
 	Replicas []string
+	// Holder is the node on which a handle holds the record, and Token is that handle's.
+	// They are "" and 0 if there is none, or while its node is out of the cluster.
+	Holder string
+	Token  uint64
 }
 
 // Locate returns where a record is, without moving or creating it.

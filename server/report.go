@@ -1,7 +1,6 @@
 package server
 
 import (
-	"net"
 	"net/url"
 
 	"github.com/roamkv/roamkv/internal/access"
@@ -21,19 +20,14 @@ func (s *Server) buildReport(policy access.Policy, version, peerAddress string) 
 	return report
 }
 
-// buildURL returns the status page's URL for whoever reaches peerAddress, or "" if
-// only this host can open it. It prefers the advertised name, which a certificate can have.
+// buildURL returns the status page's URL, or "" if only this host can open it.
 func buildURL(httpAddress, peerAddress string, usesTLS bool) string {
-	link := url.URL{Scheme: "http", Host: httpAddress, Path: "/"}
+	link := url.URL{Scheme: "http", Host: node.ResolveListenAddress(httpAddress, peerAddress), Path: "/"}
+	if link.Host == "" {
+		return ""
+	}
 	if usesTLS {
 		link.Scheme = "https"
-	}
-	peerHost := (&url.URL{Host: peerAddress}).Hostname()
-	switch bound := net.ParseIP(link.Hostname()); {
-	case bound.IsUnspecified(), bound.IsLoopback() && peerHost == "localhost":
-		link.Host = net.JoinHostPort(peerHost, link.Port())
-	case bound.IsLoopback() && !net.ParseIP(peerHost).IsLoopback():
-		return ""
 	}
 	return link.String()
 }

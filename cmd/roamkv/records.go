@@ -145,6 +145,7 @@ func newLocateCommand() *cobra.Command {
 			rows.addRow("Partition:", location.Partition)
 			rows.addRow("Home:", location.Home)
 			rows.addRow("Owner:", cmp.Or(location.Owner, "none"))
+			rows.addRow("Holder:", cmp.Or(location.Holder, "none"))
 			rows.addRow("Sequence:", location.Sequence)
 			rows.addRow("Replicas:", strings.Join(location.Replicas, ", "))
 			return rows.flush()

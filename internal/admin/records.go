@@ -62,13 +62,15 @@ type Field struct {
 	Value Text `json:"value"`
 }
 
-// Location is a [roamkv.Location]. The sequence is a JSON string because it can exceed 2^53.
+// Location is a [roamkv.Location]. The sequence and the token are JSON strings because they can exceed 2^53.
 type Location struct {
 	Partition int      `json:"partition"`
 	Home      string   `json:"home"`
 	Owner     string   `json:"owner"`
 	Sequence  uint64   `json:"sequence,string"`
 	Replicas  []string `json:"replicas"`
+	Holder    string   `json:"holder"`
+	Token     uint64   `json:"token,string"`
 }
 
 // HotKey is a record and its traffic over one node.LoadInterval.

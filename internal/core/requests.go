@@ -70,15 +70,14 @@ func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
 }
 
 // Detach ends a handle at once, and leaves its token valid for the grace period (H9).
-func (c *Core) Detach(key string, token uint64) {
+func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	if owner.layer != nil {
-		owner.layer.Detach(key, token)
-	} else {
-		owner.unverified.End(key, token, ownership.Released)
+		return owner.layer.Detach(key, token)
 	}
+	return owner.unverified.End(key, token, ownership.Released)
 }
 
 // Cancel completes request now, unless it has completed already.

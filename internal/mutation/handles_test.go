@@ -116,7 +116,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
-		replaceText("ownership/execute.go", "request.Token):\n\t\tt.inDoubt = true", "request.Token):"),
+		replaceText("ownership/execute.go", "request.IsAbandoned):\n\t\tt.inDoubt = true", "request.IsAbandoned):"),
 	},
 	{
 		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
@@ -136,7 +136,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("ownership/token.go", "l.addEvent(w, token.Token)", "l.addEvent(w, token.Token); l.config.OnHolderLoss(HolderLoss{w.entry.key, token.Token})"),
+		replaceText("ownership/events.go", "id EventID, data string) {", "id EventID, data string) { l.eventRouter.addEvents(Event{w.entry.key, id, data}); l.routeEvents()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
@@ -144,7 +144,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 a held record does not repeat its events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
-		skipStatement("ownership/acquire.go", "l.scheduleEventCheck(w.entry)"),
+		skipStatement("ownership/admission.go", "l.fireEventTimers()"),
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",

@@ -36,7 +36,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations,
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, noticeMutations,
 	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
@@ -98,7 +98,7 @@ func TestNamedTestsExist(t *testing.T) {
 }
 
 func TestEveryRuleHasMutation(t *testing.T) {
-	for layer, ruleCount := range map[string]int{"D": 5, "T": 8, "M": 9, "R": 11, "O": 13} {
+	for layer, ruleCount := range map[string]int{"N": 8, "D": 5, "T": 8, "M": 9, "R": 11, "O": 13} {
 		for number := 1; number <= ruleCount; number++ {
 			prefix := fmt.Sprintf("%s%d ", layer, number)
 			if !slices.ContainsFunc(allMutations, func(m mutation) bool { return strings.HasPrefix(m.name, prefix) }) {

@@ -31,7 +31,7 @@ func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
 
 // Detach ends a handle at once, and leaves its token valid for the grace period.
 // Like Submit, it needs a Flush.
-func (n *Node) Detach(key string, token uint64) { n.core.Detach(key, token) }
+func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core.Detach(key, token) }
 
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {

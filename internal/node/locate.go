@@ -15,9 +15,11 @@ type Location struct {
 	Owner     string
 	Sequence  uint64
 	Replicas  []string
+	Holder    string
+	Token     uint64
 }
 
-// Locate asks the home of key for its owner. It neither moves nor creates the record.
+// Locate asks the home of key for its owner, and that for its handle. It neither moves nor creates the record.
 func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
 	request := ownership.Request{Action: ownership.Locate, Key: key}
 	if err := n.Execute(ctx, &request); err != nil {
@@ -41,6 +43,9 @@ func (n *Node) ResolveLocation(location ownership.Location) Location {
 		Home:      findName(location.Home),
 		Owner:     findName(location.Owner),
 		Sequence:  location.Sequence,
+	}
+	if location.Token != 0 && resolved.Owner != "" {
+		resolved.Holder, resolved.Token = resolved.Owner, location.Token
 	}
 	for _, voter := range current.Partitions[location.Partition].Voters {
 		resolved.Replicas = append(resolved.Replicas, voter.Name)

@@ -42,7 +42,7 @@ type Node struct {
 
 	core      *core.Core
 	transport *transport.Transport
-	losses    *lossQueue
+	events    *eventQueue
 	directory *storage.Directory
 	replicas  *storage.Log
 	// exitWatcher is nil if the node has none.
@@ -70,6 +70,8 @@ type Node struct {
 	watchdog   *watchdog
 	monitoring monitoring
 	syncHook   atomic.Pointer[func() error]
+
+	clientEndpoints clientEndpointCache
 
 	// addressError is set while the node cannot reach its advertised address.
 	addressError atomic.Pointer[error]
@@ -150,8 +152,8 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	n.address = n.transport.Address()
 
 	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
-	n.losses = newLossQueue()
-	coreConfig.Ownership.OnHolderLoss = n.losses.addLoss
+	n.events = newEventQueue()
+	coreConfig.Ownership.EventSink = n.events
 	n.timeout = coreConfig.Ownership.RequestTimeout
 	if err := n.openExitWatcher(&coreConfig); err != nil {
 		return errors.Join(err, n.transport.Close())

@@ -113,7 +113,7 @@ func (l *Layer) executeAcquire(w *work, t *task) error {
 	if refused := w.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
 		return refused.makeError(request)
 	}
-	token := tokenState{Token: w.entry.sequence, ReportsLoss: request.ReportsLoss}
+	token := tokenState{Token: w.entry.sequence, Options: request.Options}
 	if request.resumed != nil {
 		token = *w.latest.getToken()
 		token.GraceDeadline = 0
@@ -137,7 +137,6 @@ func (l *Layer) executeAcquire(w *work, t *task) error {
 	t.inDoubt = isChanged || request.Condition.Token != 0
 	w.acquirer, w.isAttaching = t, true
 	l.setToken(w, token)
-	l.scheduleEventCheck(w.entry)
 	l.applyExpiry(w)
 	return nil
 }
@@ -152,12 +151,13 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		if request.Handle = request.HandleBuffer; request.Handle == nil {
 			request.Handle = new(Handle)
 		}
-		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost}
+		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
 		l.attachHandle(e, request.Handle)
 	case l.unverified.isPending(resumed):
 		l.unverified.remove(resumed)
 		l.attachHandle(e, resumed.Handle)
 		l.stats.ResumedHandles++
+		resumed.notifyOfChange()
 	}
 	if !isAttached(e.work.latest.holder) {
 		l.revokeHandle(e, Released)

@@ -153,6 +153,7 @@ func (l *Layer) admitWaitingWork() {
 	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
 	l.advanceResumes()
 	l.startWaitingHints()
+	l.fireEventTimers()
 	for _, q := range [...]*originQueue{&a.local, &a.acquires, &a.forwards} {
 		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })
 	}

@@ -43,9 +43,9 @@ type Config struct {
 	GracePeriod time.Duration
 	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
 	HintDelay time.Duration
-	// OnHolderLoss receives events under the layer's lock, and must not block. Each
-	// is repeated every EventRetryInterval, for EventRetention or until acknowledged (H11).
-	OnHolderLoss       func(HolderLoss)
+	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
+	// for EventRetention or until acknowledged (H11).
+	EventSink          EventSink
 	EventRetryInterval time.Duration
 	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
@@ -119,7 +119,6 @@ func DefaultConfig() Config {
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
 
-		OnHolderLoss:       func(HolderLoss) {},
 		EventRetryInterval: 15 * time.Second,
 		EventRetention:     time.Hour,
 

@@ -43,11 +43,11 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	case request.Action == Acquire:
 		l.stats.Operations++
 		return l.executeAcquire(w, t)
-	case request.AcknowledgedToken != 0:
+	case request.Acknowledged.Token != 0:
 		t.inDoubt = true
-		l.acknowledgeEvent(w, request.AcknowledgedToken)
+		l.acknowledgeEvent(w, request.Acknowledged)
 		return nil
-	case request.Action == Release && l.releaseToken(w, request.Token):
+	case request.Action == Release && l.releaseToken(w, request.Token, request.IsAbandoned):
 		t.inDoubt = true
 		return nil
 	case request.Action == Release:
@@ -55,7 +55,7 @@ func (l *Layer) executeTask(w *work, t *task) error {
 	}
 	w.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	s := step{operations: request.Operations, results: request.Results, isFenced: isFenced(request, w.entry)}
+	s := step{operations: request.Operations, results: request.Results, isFenced: isFenced(request, w.entry), usesHandle: request.Token != 0}
 	result, isWritten := l.applyOnce(w, request.RequestID, s)
 	t.inDoubt = isWritten
 	return l.convertStatus(result, request)
@@ -64,11 +64,11 @@ func (l *Layer) executeTask(w *work, t *task) error {
 // executeCall runs a forwarded request, and returns its encoded outcome.
 func (l *Layer) executeCall(w *work, c *call) string {
 	w.entry.useCount.Add(1)
-	if c.AcknowledgedToken != 0 {
-		l.acknowledgeEvent(w, c.AcknowledgedToken)
+	if c.Acknowledged.Token != 0 {
+		l.acknowledgeEvent(w, c.Acknowledged)
 	}
 	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations))}
-	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(w, c.ReleasedToken)
+	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(w, c.ReleasedToken, c.IsAbandoned)
 	if result, _ := l.applyOnce(w, c.RequestID, s); result != statusApplied {
 		return l.encodeString(&outcome{Status: result})
 	}

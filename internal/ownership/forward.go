@@ -30,9 +30,9 @@ func (l *Layer) startForward(o *origin) {
 			continue
 		}
 		request := t.request
-		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, AcknowledgedToken: request.AcknowledgedToken}
+		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged}
 		if request.Action == Release {
-			next = call{ReleasedToken: request.Token}
+			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
 		}
 		isRepeatable := next.isRepeatable()
 		size += estimateSize(next.Operations)

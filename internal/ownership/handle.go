@@ -41,6 +41,7 @@ type Handle struct {
 	lost       atomic.Pointer[chan struct{}]
 	lossReason atomic.Uint32
 	onLost     func(*Handle)
+	onChange   func(*Handle)
 }
 
 var closedChannel = func() *chan struct{} {
@@ -84,8 +85,8 @@ func (h *Handle) end(reason LossReason) {
 	}
 	if h.onLost != nil {
 		h.onLost(h)
-		h.onLost = nil
 	}
+	h.onLost, h.onChange = nil, nil
 }
 
 func (l *Layer) attachHandle(e *entry, h *Handle) {
@@ -125,14 +126,16 @@ func (l *Layer) endLocalHandle(key string, token uint64, reason LossReason) bool
 }
 
 // Detach ends a handle at once but leaves its token valid for the grace period,
-// so that a conditional acquire can continue the session (H9). It cannot fail.
-func (l *Layer) Detach(key string, token uint64) {
-	if l.begin() && l.detachHandle(key, token) {
+// so that a conditional acquire can continue the session (H9). It reports whether
+// the node had the handle.
+func (l *Layer) Detach(key string, token uint64) bool {
+	hadHandle := l.begin() && l.detachHandle(key, token)
+	if hadHandle {
 		l.admitWaitingWork()
 	}
+	return hadHandle
 }
 
-// detachHandle reports whether the node had the handle.
 func (l *Layer) detachHandle(key string, token uint64) bool {
 	hadHandle := l.endLocalHandle(key, token, Released)
 	if hadHandle {

@@ -11,8 +11,8 @@
 //   - As an owner, it holds records in memory, runs operations on them, commits
 //     the changes and hands the records over (owner.go, execute.go, handover.go).
 //
-// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go,
-// holder_loss.go).
+// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go). Their
+// holders get notices (notices.go), and subscribers get events (events.go).
 package ownership
 
 import (
@@ -79,8 +79,11 @@ type Layer struct {
 	membershipSeenAt time.Duration
 	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
 	resumedKeys []string
-	eventChecks []eventCheck
+	eventTimers eventTimers
+	eventRouter eventRouter
 	hints       hints
+	// departedAt has the monotonic time of each recent removal of a member (N6).
+	departedAt map[clustermap.Incarnation]time.Duration
 
 	home *home
 
@@ -106,6 +109,8 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		admission:       newAdmission(&config),
 		origins:         map[string]*origin{},
 		locates:         map[uint64]*task{},
+		departedAt:      map[clustermap.Incarnation]time.Duration{},
+		eventTimers:     eventTimers{dueAt: map[string]int64{}},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
 	l.unverified, l.resumeSweep.waiting, l.resumeSweep.limit = unverified, slices.Clone(unverified.queue), config.MaxSweepResumes
@@ -150,6 +155,14 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 		l.handleAudit(message)
 	case *disown:
 		l.home.handleDisown(from, message)
+	case *subscription:
+		l.handleSubscription(from, message)
+	case *eventBatch:
+		l.handleEventBatch(from, message)
+	case *holderQuery:
+		l.handleHolderQuery(from, message)
+	case *holderAnswer:
+		l.handleHolderAnswer(message)
 	}
 	l.admitWaitingWork()
 }
@@ -171,6 +184,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 	for _, member := range previous.Members {
 		if !next.IsMember(member.Incarnation) {
 			hasRemovals = true
+			l.recordDeparture(member.Incarnation)
 			delete(l.home.lastLookupID, member.Incarnation)
 			delete(l.lastRelaySerial, member.Incarnation)
 		}
@@ -208,7 +222,7 @@ func (l *Layer) Tick() {
 	l.sweepEntries()
 	l.tickDrain()
 	l.enqueueDueHints()
-	l.runDueEventChecks()
+	l.routeEvents()
 	l.admitWaitingWork()
 }
 

@@ -1,5 +1,10 @@
 package ownership
 
+import (
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
 // locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
 // back other requests for the key.
 type locateAttempt struct {
@@ -38,5 +43,47 @@ func (l *Layer) handleLocated(message *answer) {
 		Owner:     message.Owner,
 		Sequence:  message.Sequence,
 	}
-	l.completeTask(t, nil)
+	if message.Owner == 0 {
+		l.completeTask(t, nil)
+	} else {
+		l.host.Send(message.Owner, &holderQuery{Key: message.Key, ID: message.Attempt.ID})
+	}
+}
+
+func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQuery) {
+	answered := &holderAnswer{ID: message.ID}
+	if e := l.findEntry(message.Key); e != nil {
+		answered.Token = e.token.Load()
+	}
+	l.host.Send(from, answered)
+}
+
+func (l *Layer) handleHolderAnswer(message *holderAnswer) {
+	if t := l.locates[message.ID]; t != nil {
+		t.request.Location.Token = message.Token
+		l.completeTask(t, nil)
+	}
+}
+
+// holderQuery goes from the origin of a Locate to the owner that the home has named.
+type holderQuery struct {
+	Key string
+	ID  uint64
+}
+
+func (*holderQuery) Kind() wire.Kind { return kindHolderQuery }
+
+func (m *holderQuery) Code(c *wire.Codec) {
+	wire.String(c, &m.Key)
+	wire.Uint(c, &m.ID)
+}
+
+// holderAnswer has the token of the owner's current handle, or 0.
+type holderAnswer struct{ ID, Token uint64 }
+
+func (*holderAnswer) Kind() wire.Kind { return kindHolderAnswer }
+
+func (m *holderAnswer) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.Uint(c, &m.Token)
 }

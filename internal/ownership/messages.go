@@ -20,6 +20,10 @@ const (
 	kindReportAck
 	kindAudit
 	kindDisown
+	kindSubscription
+	kindEventBatch
+	kindHolderQuery
+	kindHolderAnswer
 	// KindCommitReport answers an earlier message, so its sender expects no reply.
 	KindCommitReport
 )
@@ -48,6 +52,14 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(audit)
 	case kindDisown:
 		return new(disown)
+	case kindSubscription:
+		return new(subscription)
+	case kindEventBatch:
+		return new(eventBatch)
+	case kindHolderQuery:
+		return new(holderQuery)
+	case kindHolderAnswer:
+		return new(holderAnswer)
 	case KindCommitReport:
 		return new(commitReport)
 	}
@@ -210,21 +222,24 @@ type call struct {
 	// retrieves an earlier result of RequestID, or records the refusal.
 	Fenced bool
 	// ReleasedToken, if not 0, makes the call a release (H10), which is alone in its batch.
-	ReleasedToken     uint64
-	AcknowledgedToken uint64
+	ReleasedToken uint64
+	IsAbandoned   bool
+	Acknowledged  EventID
 }
 
 func (m *call) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Operations, wire.Struct)
 	wire.String(c, &m.RequestID)
 	wire.Bool(c, &m.Fenced)
-	wire.Uint(c, &m.ReleasedToken)
-	wire.Uint(c, &m.AcknowledgedToken)
+	if wire.Uint(c, &m.ReleasedToken); m.ReleasedToken != 0 {
+		wire.Bool(c, &m.IsAbandoned)
+	}
+	m.Acknowledged.Code(c)
 }
 
 // isRepeatable reports whether the call may run more than once.
 func (m *call) isRepeatable() bool {
-	return m.RequestID == "" && m.ReleasedToken == 0 && m.AcknowledgedToken == 0 && isReadOnly(m.Operations)
+	return m.RequestID == "" && m.ReleasedToken == 0 && m.Acknowledged.Token == 0 && isReadOnly(m.Operations)
 }
 
 // batch is the calls that an origin forwards together (O10). An origin has one

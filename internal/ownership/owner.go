@@ -72,6 +72,7 @@ type work struct {
 	answeredSerial uint64
 	// deliveryCounter, if not 0, is the version whose commit delivers the events (H11).
 	deliveryCounter uint64
+	outsideChanges  outsideChanges
 	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
 	awaitsConfirmation bool
 	turn               turnState
@@ -213,6 +214,7 @@ func (l *Layer) advanceWork(e *entry) {
 		w.sentBuffer = l.encodeState(w)
 		w.sent, w.isDirty, w.processedBytes = &w.sentBuffer, false, 0
 		w.committing, w.uncommitted = w.uncommitted, w.committing
+		w.outsideChanges.markSent()
 		l.stats.Commits++
 		w.slot.setWeight(1 + l.replicator.Overwrite(e.key, w.getBase(), *w.sent)/slotBytes)
 	}
@@ -314,6 +316,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	for _, j := range w.committing {
 		l.finishJob(w.entry, j)
 	}
+	w.notifyHolder()
 	w.sent, w.loaded, w.committing = nil, nil, clearJobs(w.committing)
 	w.slot.complete(l.now.Monotonic)
 	l.advanceWork(w.entry)

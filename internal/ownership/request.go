@@ -86,10 +86,15 @@ type Request struct {
 	// HandleBuffer, if not nil, is an unused Handle that Acquire fills and returns. Inside
 	// the caller's own object, it saves each local read a cache miss.
 	HandleBuffer *Handle
-	// ReportsLoss makes Acquire ask for a HolderLoss (H11).
-	ReportsLoss bool
-	// AcknowledgedToken, if not 0, makes an Execute without operations acknowledge its HolderLoss.
-	AcknowledgedToken uint64
+	// Options are stored with the token of an Acquire.
+	Options TokenOptions
+	// IsAbandoned makes a Release count as the loss of the holder (H11).
+	IsAbandoned bool
+	// Acknowledged, if not zero, makes an Execute without operations remove that event.
+	Acknowledged EventID
+	// OnChange, if not nil, is called like Done when the record has changed other
+	// than through the acquired handle (N1, N2).
+	OnChange func(*Handle)
 	// OnLost, if not nil, is called like Done when the acquired handle ends.
 	OnLost func(*Handle)
 	// ConfirmRead makes a read rely on a quorum instead of the lease.
@@ -132,6 +137,8 @@ type Location struct {
 	// Owner and Sequence are 0 if the record has no owner.
 	Owner    clustermap.Incarnation
 	Sequence uint64
+	// Token is that of the owner's current handle, or 0.
+	Token uint64
 }
 
 // isReadOnly reports whether running operations can never change a record.

@@ -8,7 +8,8 @@ type step struct {
 	// results has one element for each operation.
 	results []record.Result
 	// isFenced is set if the request's token is not current.
-	isFenced bool
+	isFenced   bool
+	usesHandle bool
 	// isAcquire runs the operations as the record's holder, and applies all or none.
 	isAcquire bool
 	// logBytes is the size of the request log to which the results must be added, or 0.
@@ -38,6 +39,9 @@ func (l *Layer) applyOperations(w *work, s step) (result status, isChanged bool)
 	case len(next) > len(w.latest.record) && l.isMemoryFull():
 		l.stats.Refusals++
 		return statusMemoryFull, false
+	}
+	if !s.usesHandle && !s.isAcquire {
+		w.outsideChanges.inLatest = true
 	}
 	l.setRecord(w, next)
 	return statusApplied, true

@@ -90,6 +90,7 @@ func (l *Layer) checkSizes(request *Request) error {
 		{"key", len(request.Key), parameters.MaxKeyBytes},
 		{"request id", len(request.RequestID), MaxRequestIDBytes},
 		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
+		{"event data", len(request.Options.LossData), MaxEventDataBytes},
 		{"request", estimateSize(request.Operations), getMaxRequestBytes(parameters.MaxRecordBytes)},
 	} {
 		if limit.size > limit.max {

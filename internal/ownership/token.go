@@ -1,8 +1,12 @@
 package ownership
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -27,8 +31,29 @@ type tokenState struct {
 	EndReason LossReason
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
 	Retried Condition
-	// ReportsLoss asks for an event if Token ends without a release (H11).
+	Options TokenOptions
+}
+
+// TokenOptions says what follows when a token's holder or record is gone.
+type TokenOptions struct {
+	// GracePeriod, if not 0, replaces Config.GracePeriod for the detached token (N6).
+	GracePeriod time.Duration
+	// ReportsLoss asks for an event with LossData if the token ends without a release (H11).
 	ReportsLoss bool
+	// ReportsExpiry asks for an event at the record's next expiry, and outlasts the token (N3).
+	ReportsExpiry bool
+	LossData      string
+}
+
+// Code implements wire.Codable. The zero value takes one byte.
+func (o *TokenOptions) Code(c *wire.Codec) {
+	hasOptions := *o != TokenOptions{}
+	if wire.Bool(c, &hasOptions); hasOptions {
+		wire.Int(c, &o.GracePeriod)
+		wire.Bool(c, &o.ReportsLoss)
+		wire.Bool(c, &o.ReportsExpiry)
+		wire.String(c, &o.LossData)
+	}
 }
 
 func (s *tokenState) Code(c *wire.Codec) {
@@ -36,7 +61,7 @@ func (s *tokenState) Code(c *wire.Codec) {
 	wire.Int(c, &s.GraceDeadline)
 	wire.Uint(c, &s.EndReason)
 	s.Retried.Code(c)
-	wire.Bool(c, &s.ReportsLoss)
+	s.Options.Code(c)
 }
 
 // isLive reports whether the token is attached or detached.
@@ -92,6 +117,7 @@ func (l *Layer) updateHolder(w *work) {
 		w.latest.holder = 0
 	}
 	w.markChanged()
+	l.resetEventTimer(w)
 }
 
 // hasSession reports whether the token is live. It decodes the metadata only if it must.
@@ -106,11 +132,11 @@ func (l *Layer) endToken(w *work, reason LossReason) {
 		return
 	}
 	l.endLocalHandle(w.entry.key, token.Token, reason)
-	if token.ReportsLoss && reason != Released {
-		l.addEvent(w, token.Token)
+	if reason != Released {
+		l.reportHolderLoss(w)
 	}
 	w.latest.record = w.latest.record.TrimIdleTimeout()
-	l.setToken(w, tokenState{Token: token.Token, EndReason: reason})
+	l.setToken(w, tokenState{Token: token.Token, EndReason: reason, Options: TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
 }
 
 // applyExpiry makes what has expired a change like any other. It also starts or
@@ -122,9 +148,19 @@ func (l *Layer) applyExpiry(w *work) {
 	} else if w.entry.hasEvents {
 		l.repeatDueEvents(w)
 	}
-	if next, isChanged := record.Expire(w.latest.record, l.makeContext(w)); isChanged {
-		l.setRecord(w, next)
+	previous := w.latest.record
+	next, isChanged := record.Expire(previous, l.makeContext(w))
+	if !isChanged {
+		return
 	}
+	l.setRecord(w, next)
+	if next.Revision() != previous.Revision() {
+		w.outsideChanges.inLatest = true
+	}
+	if previous.Exists() && !next.Exists() {
+		l.reportExpiry(w)
+	}
+	l.resetEventTimer(w)
 }
 
 // expireToken detaches a token that has no handle (H9), and ends it when its
@@ -134,17 +170,40 @@ func (l *Layer) expireToken(w *work) {
 	idleExpiresAt := w.latest.record.IdleExpiresAt()
 	switch {
 	case isAttached(w.latest.holder):
-		token.GraceDeadline = l.addMilliseconds(l.config.GracePeriod)
+		token.GraceDeadline = l.getGraceDeadline(&w.latest)
 		l.setToken(w, token)
 	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
 		l.endToken(w, Expired)
 	}
 }
 
+// maxDetachDelay is the longest time from a holder's departure to the detach that counts
+// towards the grace period. After a longer outage, its device has had no chance to reconnect.
+const maxDetachDelay = 10 * time.Second
+
+// getGraceDeadline counts from the departure of the holder's node, if that is recent (N6).
+func (l *Layer) getGraceDeadline(s *state) int64 {
+	remaining := min(cmp.Or(s.getToken().Options.GracePeriod, l.config.GracePeriod), MaxDuration)
+	if departedAt, isKnown := l.departedAt[clustermap.Incarnation(s.holder)]; isKnown && l.now.Monotonic-departedAt <= maxDetachDelay {
+		remaining -= l.now.Monotonic - departedAt
+	}
+	return l.addMilliseconds(remaining)
+}
+
+func (l *Layer) recordDeparture(member clustermap.Incarnation) {
+	maps.DeleteFunc(l.departedAt, func(_ clustermap.Incarnation, departedAt time.Duration) bool {
+		return l.now.Monotonic-departedAt > maxDetachDelay
+	})
+	l.departedAt[member] = l.now.Monotonic
+}
+
 // releaseToken ends token, and reports whether it was the record's live one (H10).
-func (l *Layer) releaseToken(w *work, token uint64) bool {
+func (l *Layer) releaseToken(w *work, token uint64, isAbandoned bool) bool {
 	if last := w.latest.getToken(); !last.isLive() || last.Token != token {
 		return false
+	}
+	if isAbandoned {
+		l.reportHolderLoss(w)
 	}
 	l.endToken(w, Released)
 	l.applyExpiry(w)

@@ -9,11 +9,7 @@ import (
 //
 // The cursor is an epoch, so it is valid on every node.
 func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) error {
-	cursor, err := parseInteger(arguments[0])
-	if err != nil || cursor < 0 {
-		return newError("ERR cursor '%s' is not 0 or the result of an earlier call", truncateArgument(arguments[0]))
-	}
-	timeout, err := parseWaitTimeout(arguments[1])
+	cursor, timeout, err := parseCursorAndTimeout(arguments)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package resp
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/ownership"
 )
@@ -11,12 +12,15 @@ var handleCommands = []*command{
 	fencedPrefix,
 	oncePrefix,
 	{name: "roam.acquire", arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
-	{name: "roam.release", arity: 3, flags: isWrite | hasKey, run: (*connection).runRelease},
+	{name: "roam.release", arity: -3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
 	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
 	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
 	{name: "roam.events", arity: 2, flags: isWrite, run: (*connection).runWaitForEvents},
-	{name: "roam.ack", arity: 3, flags: isWrite | hasKey, run: (*connection).runAcknowledge},
+	{name: "roam.lease", arity: 2, flags: isWrite, run: (*connection).runCreateLease},
+	{name: "roam.notices", arity: 4, flags: isWrite, run: (*connection).runRenewLease},
+	{name: "roam.nodes", arity: 1, run: (*connection).runListNodes},
+	{name: "roam.ack", arity: 4, flags: isWrite | hasKey, run: (*connection).runAcknowledge},
 }
 
 // acquisition tracks a handle whose end the client must hear of, or must cause.
@@ -24,12 +28,14 @@ type acquisition struct {
 	notice
 	isAutoReleased, isPushed bool
 	queueName                string
+	lease                    *lease
 	// The connection's mutex guards these two. A handle can end before the reply
 	// that carries its token has been written.
 	isReplied, isLost bool
 }
 
-// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]] [AUTORELEASE] [PUSH] [QUEUE name] [EVENT]
+// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
+// [LEASE id [CHANGES] | [AUTORELEASE] [PUSH] [QUEUE name]] [GRACE ms] [ONLOSS data] [ONEXPIRY]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	options, err := parseAcquireOptions(arguments[1:])
 	if err != nil {
@@ -39,11 +45,19 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 	if tracked.isPushed && !c.output.isRESP3 {
 		return replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
 	}
+	if options.hasLease {
+		if tracked.lease, err = c.server.leases.findLease(options.leaseID); err != nil {
+			return err
+		}
+	}
 	pending := c.newCall(respondToAcquire)
 	request := &pending.request
 	request.Action, request.Key = ownership.Acquire, strings.Clone(arguments[0])
-	request.Generation, request.Condition, request.ReportsLoss = options.generation, options.condition, options.reportsLoss
-	pending.size = len(request.Key)
+	request.Generation, request.Condition, request.Options = options.generation, options.condition, options.stored
+	pending.size = len(request.Key) + len(request.Options.LossData)
+	if options.reportsChanges {
+		request.OnChange = tracked.lease.addNotice
+	}
 	if tracked != (acquisition{}) {
 		pending.acquisition = new(tracked)
 		pending.acquisition.key = request.Key
@@ -54,10 +68,24 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 }
 
 type acquireOptions struct {
-	reportsLoss bool
-	generation  uint64
-	condition   ownership.Condition
-	tracked     acquisition
+	generation               uint64
+	condition                ownership.Condition
+	stored                   ownership.TokenOptions
+	tracked                  acquisition
+	leaseID                  string
+	hasLease, reportsChanges bool
+}
+
+func (o *acquireOptions) checkCombination() error {
+	switch {
+	case o.condition.ClientID != "" && o.condition.Token == 0:
+		return replyError("ERR the ATTEMPT option requires IFTOKEN")
+	case o.reportsChanges && !o.hasLease:
+		return replyError("ERR the CHANGES option requires LEASE")
+	case o.hasLease && o.tracked != (acquisition{}):
+		return replyError("ERR the LEASE option replaces AUTORELEASE, PUSH and QUEUE")
+	}
+	return nil
 }
 
 func parseAcquireOptions(arguments []string) (options acquireOptions, err error) {
@@ -78,18 +106,32 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 			options.tracked.queueName, err = parseQueueName(rest[0])
 		case option == "AUTORELEASE":
 			options.tracked.isAutoReleased = true
-		case option == "EVENT":
-			options.reportsLoss = true
+		case option == "LEASE" && len(rest) > 1:
+			options.hasLease, options.leaseID, rest = true, rest[1], rest[1:]
+		case option == "CHANGES":
+			options.reportsChanges = true
+		case option == "GRACE" && len(rest) > 1:
+			rest = rest[1:]
+			options.stored.GracePeriod, err = parseGracePeriod(rest[0])
+		case option == "ONLOSS" && len(rest) > 1:
+			options.stored.ReportsLoss, options.stored.LossData, rest = true, strings.Clone(rest[1]), rest[1:]
+		case option == "ONEXPIRY":
+			options.stored.ReportsExpiry = true
 		case option == "PUSH":
 			options.tracked.isPushed = true
 		default:
 			err = errSyntax
 		}
 	}
-	if err == nil && options.condition.ClientID != "" && options.condition.Token == 0 {
-		err = replyError("ERR the ATTEMPT option requires IFTOKEN")
+	if err != nil {
+		return options, err
 	}
-	return options, err
+	return options, options.checkCombination()
+}
+
+func parseGracePeriod(argument string) (time.Duration, error) {
+	milliseconds, err := parsePositiveInteger("grace period", argument)
+	return time.Duration(min(milliseconds, uint64(ownership.MaxDuration.Milliseconds()))) * time.Millisecond, err
 }
 
 func parsePositiveInteger(name, argument string) (uint64, error) {
@@ -104,6 +146,9 @@ func parsePositiveInteger(name, argument string) (uint64, error) {
 // node's lock, and does not retain the connection.
 func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*ownership.Handle) {
 	return func(lost *ownership.Handle) {
+		if a.lease != nil {
+			a.lease.addNotice(lost)
+		}
 		if a.queueName != "" {
 			queues.addNotice(a.queueName, notice{key: lost.Key(), token: lost.Token(), reason: lost.LossReason()})
 		}
@@ -121,6 +166,8 @@ func respondToAcquire(c *connection, done *call) {
 	}
 	tracked.isReplied = true
 	switch {
+	case tracked.lease != nil && !tracked.lease.addHandle(done.request.Handle):
+		c.detachHandle(tracked.key, tracked.token)
 	case tracked.isLost:
 		c.pushNotice(tracked)
 	case tracked.isAutoReleased && c.autoReleased == nil:
@@ -147,27 +194,52 @@ func (c *connection) handleLostHandles() {
 func (c *connection) releaseHandles() {
 	c.inbox.stopNotices()
 	for tracked := range c.autoReleased {
-		c.server.node.Detach(tracked.key, tracked.token)
-		c.needsNodeFlush = true
+		c.detachHandle(tracked.key, tracked.token)
 	}
 }
 
+func (c *connection) detachHandle(key string, token uint64) (hadHandle bool) {
+	c.needsNodeFlush = true
+	return c.server.node.Detach(key, token)
+}
+
+func (c *connection) runDetach(key string, token uint64) error {
+	c.waitForKey(key)
+	if !c.detachHandle(strings.Clone(key), token) {
+		return newError("FENCED token %d is not current on this node", token)
+	}
+	c.getWriter().writeOK()
+	return nil
+}
+
+// waitForKey precedes a command that the node does not order after the requests for its key.
+func (c *connection) waitForKey(key string) {
+	if c.pipeline.hasKey(key) {
+		c.waitUntilIdle()
+	}
+}
+
+// runRelease runs: ROAM.RELEASE key token [ABANDON | DETACH]
 func (c *connection) runRelease(arguments []string, _ requestOptions) error {
 	token, err := parseToken(arguments[1])
 	if err != nil {
 		return err
 	}
+	hasOption := func(name string) bool { return len(arguments) == 3 && strings.EqualFold(arguments[2], name) }
+	if hasOption("DETACH") {
+		return c.runDetach(arguments[0], token)
+	}
+	if len(arguments) > 2 && !hasOption("ABANDON") {
+		return errSyntax
+	}
 	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
-	pending.request.Action, pending.size = ownership.Release, len(arguments[0])
+	pending.request.Action, pending.request.IsAbandoned, pending.size = ownership.Release, hasOption("ABANDON"), len(arguments[0])
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{token: token})
 	return nil
 }
 
 func (c *connection) runLocate(arguments []string, _ requestOptions) error {
-	// The node does not order a lookup after the other requests for its key.
-	if c.pipeline.hasKey(arguments[0]) {
-		c.waitUntilIdle()
-	}
+	c.waitForKey(arguments[0])
 	pending := c.newCall(respondToLocate)
 	pending.request.Action, pending.size = ownership.Locate, len(arguments[0])
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
@@ -176,7 +248,7 @@ func (c *connection) runLocate(arguments []string, _ requestOptions) error {
 
 func respondToLocate(c *connection, done *call) {
 	w, location := &c.output, c.server.node.ResolveLocation(done.request.Location)
-	w.writeMapHeader(5)
+	w.writeMapHeader(7)
 	w.writeIntegerPair("partition", int64(location.Partition))
 	w.writeBulk("home")
 	w.writeOptionalBulk(location.Home, location.Home != "")
@@ -185,4 +257,8 @@ func respondToLocate(c *connection, done *call) {
 	w.writeIntegerPair("sequence", int64(location.Sequence))
 	w.writeBulk("replicas")
 	w.writeBulkArray(location.Replicas...)
+	w.writeBulk("holder")
+	w.writeOptionalBulk(location.Holder, location.Holder != "")
+	w.writeBulk("token")
+	w.writeOptionalBulk(formatToken(location.Token), location.Token != 0)
 }

@@ -86,16 +86,3 @@ func TestAutoReleaseEndsEveryHandle(t *testing.T) {
 		}
 	}
 }
-
-func TestEventReportsSessionOfClosedConnection(t *testing.T) {
-	server := startSingleNode(t, Config{})
-	closed, consumer := connectClient(t, server), connectClient(t, server)
-	token := closed.callForString("ROAM.ACQUIRE d AUTORELEASE EVENT")
-	closed.requireReply("ROAM.SETIDLE d 1", int64(1))
-	closed.requireReply("SET d will", okReply)
-	require.Empty(t, consumer.callCommand("ROAM.EVENTS 1"))
-	require.NoError(t, closed.Close())
-
-	consumer.requireReply("ROAM.EVENTS 0", []any{[]any{"d", token}})
-	consumer.requireReply("ROAM.ACK d "+token, okReply)
-}

@@ -23,11 +23,18 @@ const (
 	maxNoticeWait = time.Minute
 )
 
-// notice says that the handle with this key and token has ended.
+// notice says why the handle with this key and token has ended, or with NotLost that its record has changed.
 type notice struct {
 	key    string
 	token  uint64
 	reason ownership.LossReason
+}
+
+func (n notice) formatReason() string {
+	if n.reason == ownership.NotLost {
+		return "change"
+	}
+	return n.reason.String()
 }
 
 // inbox is how callbacks under the node's lock reach a connection's responder.
@@ -192,10 +199,18 @@ func writeNotices(w *replyWriter, notices []notice, withReasons bool) {
 	for _, lost := range notices {
 		fields := []string{lost.key, formatToken(lost.token)}
 		if withReasons {
-			fields = append(fields, lost.reason.String())
+			fields = append(fields, lost.formatReason())
 		}
 		w.writeBulkArray(fields...)
 	}
+}
+
+func parseCursorAndTimeout(arguments []string) (cursor int64, timeout time.Duration, err error) {
+	if cursor, err = parseInteger(arguments[0]); err != nil || cursor < 0 {
+		return 0, 0, newError("ERR cursor '%s' is not 0 or the result of an earlier call", truncateArgument(arguments[0]))
+	}
+	timeout, err = parseWaitTimeout(arguments[1])
+	return cursor, timeout, err
 }
 
 func parseWaitTimeout(argument string) (time.Duration, error) {

@@ -32,6 +32,7 @@ type Server struct {
 	listeners []net.Listener
 	startedAt time.Time
 	notices   noticeQueues
+	leases    leaseTable
 	budget    *budget
 
 	refusalWarnings, slowClientWarnings rate.Sometimes
@@ -82,6 +83,7 @@ func Listen(config Config, served *node.Node) (*Server, error) {
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		served.PublishClientAddress(listener.Addr().String())
 		s.startListener(listener, tlsConfig)
 	}
 	if config.UnixSocket != "" {

@@ -39,7 +39,7 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	a.request = o.buildRequest()
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
 	if o.action == actionAcquire {
-		a.request.OnLost = a.checkLoss
+		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
 	}
 	if o.process = nil; o.returnIndex == 0 && o.turn == ownership.NoTurn {
 		o.process = p

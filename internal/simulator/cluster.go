@@ -36,11 +36,11 @@ type node struct {
 // cluster is the whole simulated system.
 type cluster struct {
 	scheduler
-	settings     settings
-	nodes        []*node
-	network      network
-	invariants   *invariants
-	onHolderLoss func(ownership.HolderLoss)
+	settings   settings
+	nodes      []*node
+	network    network
+	invariants *invariants
+	onEvent    func(ownership.Event)
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int
@@ -59,7 +59,6 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 // configure creates the nodes, and the cluster on the first node's disk.
 func (c *cluster) configure(chosen settings) {
 	c.settings, c.network.maxLatency = chosen, chosen.maxLatency
-	c.settings.config.Ownership.OnHolderLoss = func(loss ownership.HolderLoss) { c.onHolderLoss(loss) }
 	c.tracef("settings %+v", chosen)
 	for range chosen.nodeCount {
 		c.addNode()
@@ -154,7 +153,7 @@ func (c *cluster) startNode(n *node) {
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	config := c.buildConfig(n)
-	config.ExitWatcher = &p.watcher
+	config.ExitWatcher, config.Ownership.EventSink = &p.watcher, eventSink{p}
 	var err error
 	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
 	if err != nil {

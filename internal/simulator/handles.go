@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,6 +80,7 @@ func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason ownersh
 	case ownership.Expired:
 		c := h.cluster
 		timeout := c.settings.config.Ownership.GracePeriod
+		timeout = min(timeout, cmp.Or(acquire.options.GracePeriod, timeout))
 		for _, other := range operations {
 			if other.action == actionSetIdleTimeout {
 				timeout = min(timeout, other.timeToLive)

@@ -69,7 +69,10 @@ type operation struct {
 	token       uint64
 	generation  uint64
 	condition   ownership.Condition
-	reportsLoss bool
+	options     ownership.TokenOptions
+	isAbandoned bool
+	// notifiedVersion is the newest version that an acquire's holder has found after a notice.
+	notifiedVersion versioned.Version
 	// setsValue makes an acquire carry the read and the write of an actionSet.
 	setsValue  bool
 	timeToLive time.Duration
@@ -139,12 +142,12 @@ func (o *operation) buildRequest() ownership.Request {
 	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		request.Action, request.Condition, request.ReportsLoss = ownership.Acquire, o.condition, o.reportsLoss
+		request.Action, request.Condition, request.Options = ownership.Acquire, o.condition, o.options
 		if o.setsValue {
 			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
 		}
 	case actionRelease:
-		request.Action = ownership.Release
+		request.Action, request.IsAbandoned = ownership.Release, o.isAbandoned
 	case actionLocate:
 		request.Action = ownership.Locate
 	default:

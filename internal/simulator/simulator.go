@@ -69,6 +69,7 @@ func runSchedule(c *cluster) {
 	c.tracef("verification begins")
 	c.invariants.checkAllReplicas()
 	clients.awaitResumes()
+	clients.checkMissedNotices()
 	if c.drawChance(0.15) {
 		clients.awaitExpiries()
 		clients.checkMissingEvents()

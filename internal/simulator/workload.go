@@ -50,7 +50,7 @@ func newWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, history: &history{
 		cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}, reportedAt: map[keyToken]int64{},
 	}}
-	c.onHolderLoss = w.receiveEvent
+	c.onEvent = w.receiveEvent
 	for index := range drawOne(c.random, 1, 2, 3, 4, 10) {
 		k := &key{
 			name:          fmt.Sprintf("k%d", index),
@@ -135,12 +135,12 @@ func (w *workload) startOperation(p *process, k *key) {
 			o.generation = k.generation + w.random.Uint64N(4)
 		}
 		o.setsValue = k.generation%2 == 0
-		o.reportsLoss = k.generation%3 != 0
+		o.options = w.chooseTokenOptions(k.generation)
 		w.drawCondition(k, o)
 		w.runAcquire(p, k, o)
 		return
 	case actionRelease:
-		if o.token == 0 {
+		if o.isAbandoned = w.history.lastID%3 == 0; o.token == 0 {
 			o.action = actionAcquire
 		} else if other := w.drawProcess(); other != nil && w.drawChance(0.3) {
 			p = other

@@ -63,6 +63,8 @@ type clusterOptions struct {
 	crashInterval time.Duration
 	// isSerial runs the scenario while no other one runs.
 	isSerial bool
+	// bypassesProxies connects the nodes directly, for a scenario without faults of links.
+	bypassesProxies bool
 	// binaryDirectory, if set, holds the executables of the nodes.
 	binaryDirectory string
 }
@@ -138,7 +140,9 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount}
 		added.isEmbedded, added.scalesProcessors = index%3 == 1, index%3 == 2
 		added.zone = fmt.Sprint("zone-", index%cmp.Or(options.zoneCount, index+1))
-		added.address = c.network.openProxy(added)
+		if added.address = c.network.openProxy(added); options.bypassesProxies {
+			added.address = pickAddress(t)
+		}
 		c.nodes = append(c.nodes, added)
 	}
 	c.runInit()

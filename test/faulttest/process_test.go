@@ -101,6 +101,9 @@ func (n *node) start() {
 	n.waitForExit()
 	c.logEvent("start %s", n)
 	p := &process{peerAddress: pickAddress(t), httpAddress: pickAddress(t), exited: make(chan struct{})}
+	if c.options.bypassesProxies {
+		p.peerAddress = n.address
+	}
 	clientAddress := pickAddress(t)
 	arguments := append(n.listIdentityFlags(),
 		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,

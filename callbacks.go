@@ -1,0 +1,74 @@
+package roamkv
+
+import (
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// OnChange runs callback after the commit of each change that was not made through
+// the handle: a write by key from any node, or an expiry. It also runs when the handle
+// resumes after an absence of its node. Calls merge, but while the handle lasts one
+// always starts after the last change. So read the record in callback, and retry
+// that read after [ErrUnavailable].
+//
+// The callbacks of one handle never overlap. They run on a goroutine that exists only
+// meanwhile, so they may block and use the node. They can start before Acquire returns.
+func OnChange(callback func(*Handle)) AcquireOption {
+	return AcquireOption{kind: onChangeOption, callback: &callback}
+}
+
+// OnLost runs callback once, after the handle has ended and any call of [OnChange] has
+// returned. [Handle.LossReason] says why. It replaces a goroutine that waits for [Handle.Lost].
+func OnLost(callback func(*Handle)) AcquireOption {
+	return AcquireOption{kind: onLostOption, callback: &callback}
+}
+
+type callbacks struct{ onChange, onLost func(*Handle) }
+
+// callbackRunner runs the callbacks of one handle outside the node's lock.
+type callbackRunner struct {
+	callbacks
+	handle *Handle
+	// pendingCount counts the notices that no callback has covered. Whoever raises it
+	// from 0 starts the goroutine. It has 1 more until start, and never falls after the loss.
+	pendingCount atomic.Int64
+}
+
+// bindTo returns nil if there is no callback.
+func (c callbacks) bindTo(request *ownership.Request, handle *Handle) *callbackRunner {
+	if c.onChange == nil && c.onLost == nil {
+		return nil
+	}
+	r := &callbackRunner{callbacks: c, handle: handle}
+	r.pendingCount.Store(1)
+	if request.OnLost = r.addNotice; r.onChange != nil {
+		request.OnChange = request.OnLost
+	}
+	return r
+}
+
+// start allows callbacks, once the handle is complete.
+func (r *callbackRunner) start() {
+	if r != nil && r.pendingCount.Add(-1) > 0 {
+		go r.runCallbacks()
+	}
+}
+
+func (r *callbackRunner) addNotice(*ownership.Handle) {
+	if r.pendingCount.Add(1) == 1 {
+		go r.runCallbacks()
+	}
+}
+
+func (r *callbackRunner) runCallbacks() {
+	for count := r.pendingCount.Load(); r.handle.LossReason() == NotLost; {
+		r.onChange(r.handle)
+		if count = r.pendingCount.Add(-count); count == 0 {
+			return
+		}
+	}
+	if r.onLost != nil {
+		r.onLost(r.handle)
+	}
+}

@@ -1,0 +1,66 @@
+package roamkv
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// maxEventHandlers bounds the handlers that one HandleEvents runs at once.
+const maxEventHandlers = 256
+
+// Event reports the end of a session or of a record, even if its node has crashed.
+// Kind, Key and Token identify it.
+type Event struct {
+	Kind EventKind
+	Key  string
+	// Token belongs to the acquire that asked for the event.
+	Token uint64
+	// Data is the argument of [WithHolderLossEvent].
+	Data string
+}
+
+// EventKind says what an [Event] reports.
+type EventKind uint8
+
+// The kinds of events.
+const (
+	// HolderLost means that a token has ended without a release or a successor: by
+	// its grace period or idle timeout, by [Handle.Abandon], or by a failed change of
+	// a later [Node.AcquireAndApply]. The token will never work again.
+	HolderLost = EventKind(ownership.HolderLost)
+	// RecordExpired means that an expiry or an idle timeout has deleted the record.
+	RecordExpired = EventKind(ownership.RecordExpired)
+)
+
+// String returns "lost" or "expired".
+func (k EventKind) String() string { return ownership.EventKind(k).String() }
+
+// HandleEvents subscribes to the events of the whole cluster. Each event goes to one
+// subscriber, on any node. It runs up to 256 handlers at once, and returns an error
+// once ctx has ended or the node has closed, and they have returned.
+//
+// A handler that returns nil acknowledges its event. Until that has committed, the
+// event is repeated every 15 seconds for an hour, so handlers must tolerate
+// duplicates. Events have no order. A record keeps its 16 latest.
+func (n *Node) HandleEvents(ctx context.Context, handler func(context.Context, Event) error) error {
+	var handlers errgroup.Group
+	handlers.SetLimit(maxEventHandlers)
+	for {
+		events, err := n.internal.ReceiveEvents(ctx)
+		if err != nil {
+			_ = handlers.Wait() // no goroutine of the group fails
+			return err
+		}
+		for _, event := range events {
+			handlers.Go(func() error {
+				if handler(ctx, Event{EventKind(event.ID.Kind), event.Key, event.ID.Token, event.Data}) == nil {
+					n.internal.StartAcknowledgement(event)
+				}
+				return nil
+			})
+		}
+	}
+}

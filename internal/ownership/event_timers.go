@@ -1,0 +1,82 @@
+package ownership
+
+import (
+	"container/heap"
+	"math"
+)
+
+// eventTimers make an owner write its record when an event falls due (N5).
+// Voters look only once a second, and never at the events of a held record.
+type eventTimers struct {
+	// dueAt has each key's one valid timer, in Unix milliseconds.
+	dueAt map[string]int64
+	queue timerHeap
+}
+
+type eventTimer struct {
+	key   string
+	dueAt int64
+}
+
+// timerHeap implements heap.Interface.
+type timerHeap []eventTimer
+
+func (h *timerHeap) Len() int           { return len(*h) }
+func (h *timerHeap) Less(a, b int) bool { return (*h)[a].dueAt < (*h)[b].dueAt }
+func (h *timerHeap) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *timerHeap) Push(timer any)     { *h = append(*h, timer.(eventTimer)) }
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	timer := (*h)[last]
+	(*h)[last], *h = eventTimer{}, (*h)[:last]
+	return timer
+}
+
+// getNextEventTime returns when s next creates or repeats an event, or math.MaxInt64.
+func (s *state) getNextEventTime() int64 {
+	token, events, next := s.getToken(), s.getEvents(), int64(math.MaxInt64)
+	includeDeadline := func(deadline int64) {
+		if deadline != 0 {
+			next = min(next, deadline)
+		}
+	}
+	if len(events.List) > 0 {
+		includeDeadline(events.DueAt)
+	}
+	if token.Options.ReportsLoss {
+		includeDeadline(token.GraceDeadline)
+		includeDeadline(s.record.IdleExpiresAt())
+	}
+	if token.Options.ReportsExpiry {
+		includeDeadline(s.record.ExpiresAt())
+	}
+	return next
+}
+
+// resetEventTimer leaves a distant event to the voters, since the record will have
+// left memory by then. That bounds the queue.
+func (l *Layer) resetEventTimer(w *work) {
+	timers, key, dueAt := &l.eventTimers, w.entry.key, w.latest.getNextEventTime()
+	if dueAt > l.addMilliseconds(l.config.IdleTimeout+l.config.EventRetryInterval) && !w.entry.hasEvents {
+		delete(timers.dueAt, key)
+	} else if timers.dueAt[key] != dueAt {
+		timers.dueAt[key] = dueAt
+		heap.Push(&timers.queue, eventTimer{key, dueAt})
+	}
+}
+
+// fireEventTimers uses only the commit slots for which nothing else waits.
+func (l *Layer) fireEventTimers() {
+	timers := &l.eventTimers
+	for len(timers.queue) > 0 && l.now.IsSynchronized() && timers.queue[0].dueAt <= l.now.UnixMilli() && l.admission.commits.admitsAtOnce() {
+		timer := heap.Pop(&timers.queue).(eventTimer)
+		if timers.dueAt[timer.key] != timer.dueAt {
+			continue
+		}
+		delete(timers.dueAt, timer.key)
+		if e := l.findServingEntry(timer.key); e != nil {
+			l.runJob(e, job{})
+		}
+	}
+}

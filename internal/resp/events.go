@@ -1,0 +1,56 @@
+package resp
+
+import (
+	"context"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/ownership"
+)
+
+// runWaitForEvents runs: ROAM.EVENTS timeout-ms
+func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) error {
+	timeout, err := parseWaitTimeout(arguments[0])
+	if err != nil {
+		return err
+	}
+	c.runInBackground(func() (func(*replyWriter), error) {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		defer cancel()
+		events, err := c.server.node.ReceiveEvents(ctx)
+		if ctx.Err() != nil {
+			err = nil
+		}
+		return func(w *replyWriter) {
+			w.writeArrayHeader(len(events))
+			for _, event := range events {
+				w.writeBulkArray(event.Key, formatToken(event.ID.Token), event.ID.Kind.String(), event.Data)
+			}
+		}, err
+	})
+	return nil
+}
+
+// runAcknowledge runs: ROAM.ACK key token kind
+func (c *connection) runAcknowledge(arguments []string, _ requestOptions) error {
+	token, err := parsePositiveInteger("token", arguments[1])
+	if err != nil {
+		return err
+	}
+	kind, err := parseEventKind(arguments[2])
+	if err != nil {
+		return err
+	}
+	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
+	pending.request.Acknowledged, pending.size = ownership.EventID{Kind: kind, Token: token}, len(arguments[0])
+	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
+	return nil
+}
+
+func parseEventKind(argument string) (ownership.EventKind, error) {
+	for _, kind := range [...]ownership.EventKind{ownership.HolderLost, ownership.RecordExpired} {
+		if strings.EqualFold(argument, kind.String()) {
+			return kind, nil
+		}
+	}
+	return 0, newError("ERR event kind '%s' is neither 'lost' nor 'expired'", truncateArgument(argument))
+}

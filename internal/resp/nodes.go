@@ -1,0 +1,15 @@
+package resp
+
+// runListNodes runs: ROAM.NODES
+func (c *connection) runListNodes([]string, requestOptions) error {
+	c.runInBackground(func() (func(*replyWriter), error) {
+		endpoints, err := c.server.node.ListClientEndpoints()
+		return func(w *replyWriter) {
+			w.writeArrayHeader(len(endpoints))
+			for _, endpoint := range endpoints {
+				w.writeBulkArray(endpoint.Name, endpoint.Zone, endpoint.Address)
+			}
+		}, err
+	})
+	return nil
+}
