@@ -133,7 +133,7 @@ func DefaultConfig() Config {
 		MaxCompletedBatchBytes: 1 << 20,
 		GenerationRetention:    10 * time.Minute,
 
-		MaxLocalWrites:    512,
+		MaxLocalWrites:    1024,
 		MaxLookups:        256,
 		MaxOtherCommits:   512,
 		MinSlotTimeout:    30 * time.Millisecond,
