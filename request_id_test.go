@@ -2,6 +2,8 @@ package roamkv_test
 
 import (
 	"errors"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,4 +151,26 @@ func testRefusedAcquireReportsAppliedChanges(t *testing.T, first, second *roamkv
 		require.ErrorIs(t, err, refusal)
 	}
 	requireResult(t, int64(2))(current.Increment(ctx, "count", 1))
+}
+
+func TestWritesWithRequestIDsSendOnlyTheirOwnIDs(t *testing.T) {
+	const writeCount = 1000
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	handle := acquireHandle(t, cluster.Node(0), "key")
+	require.NoError(t, handle.SetField(ctx, "payload", strings.Repeat("x", 1000)))
+	measureSentBytes := func(field string, makeID func(index int) string) uint64 {
+		before := cluster.Internal(0).Stats().Transport.BytesSent
+		for index := range writeCount {
+			requireResult(t, int64(index+1))(handle.Increment(ctx, field, 1, roamkv.WithRequestID(makeID(index))))
+		}
+		return cluster.Internal(0).Stats().Transport.BytesSent - before
+	}
+	plainBytes := measureSentBytes("plain", func(int) string { return "" })
+	require.Less(t, measureSentBytes("count", strconv.Itoa), 3*plainBytes)
+
+	cluster.RestartAll()
+
+	for _, index := range []int{writeCount - 100, writeCount - 1} {
+		requireResult(t, int64(index+1))(cluster.Node(1).Increment(ctx, "key", "count", 1, roamkv.WithRequestID(strconv.Itoa(index))))
+	}
 }

@@ -281,7 +281,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R11 a chain has no limit", "storage.TestChainLimitSurvivesRestart",
-		replaceText("storage/chain.go", "> versioned.MaxChainCost {", "> 1<<30 {"),
+		replaceText("storage/chain.go", "> versioned.MaxChainCost*", "> 1<<30*"),
 	},
 	{
 		"R11 compaction drops the base of a chain", "storage.TestCompactionFlattensChainBeforeRetiringItsBase storage.TestCrashKeepsPrefixThatCoversLastSync",

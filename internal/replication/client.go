@@ -85,10 +85,10 @@ func (c *Client) SetListener(listener Listener) { c.listener = listener }
 // sent, if that is much less (R11). It returns about the size of the message.
 func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes int) {
 	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
-	sentBytes = len(copied.Value)
+	sent := write.patch.TrimCopy(copied)
+	sentBytes = len(sent.Value) + len(sent.Log.Data) + len(write.patch.Edits)
 	if !write.patch.IsZero() {
 		c.stats.Patches++
-		sentBytes = len(write.patch.Edits)
 	}
 	c.startKeyRequest(c.writesAndLoads, write)
 	return sentBytes

@@ -101,7 +101,9 @@ func (e *Entry) Code(c *wire.Codec) {
 	e.Copy.Code(c)
 }
 
-func (e *Entry) countBytes() int { return len(e.Key) + len(e.Copy.Value) + len(e.Copy.Metadata) }
+func (e *Entry) countBytes() int {
+	return len(e.Key) + len(e.Copy.Value) + len(e.Copy.Metadata) + len(e.Copy.Log.Data)
+}
 
 // KeyVersion names one copy of a key.
 type KeyVersion struct {
@@ -136,7 +138,7 @@ type WriteRequest struct {
 	// needs no acknowledgement.
 	IsSpare bool
 	Entry
-	// Patch, if not zero, replaces Copy.Value (R11).
+	// Patch, if not zero, replaces Copy.Value and the start of Copy.Log (R11).
 	Patch versioned.Patch
 }
 

@@ -15,15 +15,22 @@ import (
 
 // makePatch returns the zero Patch if copied should be sent whole.
 func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
-	if base.Version == (versioned.Version{}) || copied.Tombstone {
+	keptLogBytes := copied.Log.CountKeptBytes(&base.Log)
+	if base.Version == (versioned.Version{}) || copied.Tombstone && keptLogBytes == 0 {
 		return versioned.Patch{}
 	}
-	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost)
-	edits, isShort := versioned.Diff(base.Value, copied.Value, len(copied.Value)*allowedCost/versioned.WholeValueCost)
-	if !isShort || edits.ComputeCost(copied.Metadata) > allowedCost {
+	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost*versioned.CostScale)
+	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
+	edits, isShort := versioned.Diff(base.Value, copied.Value, maxEditBytes)
+	if !isShort {
 		return versioned.Patch{}
 	}
-	return versioned.NewPatch(base, copied.Value, edits)
+	patch := versioned.NewPatch(base, copied.Value, edits)
+	patch.KeptLogBytes = keptLogBytes
+	if sent := patch.TrimCopy(*copied); patch.ComputeCost(&sent) > allowedCost {
+		return versioned.Patch{}
+	}
+	return patch
 }
 
 // drawAllowedCost returns a number below meanChainCost. A write whose patch
@@ -37,11 +44,7 @@ func drawAllowedCost(version versioned.Version, meanChainCost int) int {
 }
 
 func (r *request) makeWriteRequest() WriteRequest {
-	message := WriteRequest{Number: r.number, Entry: Entry{Key: r.key, Copy: r.copied}, Patch: r.patch}
-	if !r.patch.IsZero() {
-		message.Copy.Value = ""
-	}
-	return message
+	return WriteRequest{Number: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch}
 }
 
 // handleBaseMissing sends the whole value, unless a later write has replaced it.

@@ -91,7 +91,7 @@ func TestOwnerEndsChainsBeforeStoresRefuseThem(t *testing.T) {
 			if patch := client.makePatch(&base, &copied); patch.IsZero() {
 				costs = append(costs, 0)
 			} else {
-				costs[len(costs)-1] += patch.Edits.ComputeCost("")
+				costs[len(costs)-1] += patch.ComputeCost(&copied) / versioned.CostScale
 			}
 		}
 		require.LessOrEqual(t, slices.Max(costs), versioned.MaxChainCost)

@@ -18,7 +18,7 @@ type extent struct {
 
 // chainState is what the index knows about a chain. It is zero for a whole value.
 type chainState struct {
-	// cost is the sum of the patches' versioned.Edits.ComputeCost.
+	// cost is the sum of the patches' versioned.Patch.ComputeCost.
 	cost int
 	// baseSegment is 0 if replay did not find the base.
 	baseSegment uint32
@@ -32,8 +32,8 @@ func (c chainState) isBroken() bool { return c.cost > 0 && c.baseSegment == 0 }
 func (r *indexRow) extendChain(e *entry, length int64) chainState {
 	edits := e.patch.Edits
 	extended := chainState{
-		cost:            r.chain.cost + edits.ComputeCost(e.copied.Metadata),
-		flattenedLength: length + min(int64(edits.CountResultBytes()-len(edits)), r.getLiveBytes()),
+		cost:            r.chain.cost + e.patch.ComputeCost(&e.copied),
+		flattenedLength: length + min(int64(edits.CountResultBytes()-len(edits)+e.patch.KeptLogBytes), r.getLiveBytes()),
 	}
 	switch {
 	case r.extent != e.previous:
@@ -47,7 +47,7 @@ func (r *indexRow) extendChain(e *entry, length int64) chainState {
 }
 
 // PutPatch sets the copy of key to copied, with the result of patch as its
-// value. It returns false and changes nothing unless the current copy is the
+// value and log. It returns false and changes nothing unless the current copy is the
 // patch's base and its chain stays within versioned.MaxChainCost.
 func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
 	l.mutex.Lock()
@@ -56,7 +56,7 @@ func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patc
 	// The version alone identifies the base (R1). The checksum keeps a value that
 	// was damaged in its owner's memory from making every replica unreadable.
 	isBase := found && row.header.Version == patch.Base && row.valueChecksum == uint16(patch.BaseChecksum)
-	if !isBase || copied.Tombstone || row.chain.cost+patch.Edits.ComputeCost(copied.Metadata) > versioned.MaxChainCost {
+	if !isBase || copied.Tombstone && patch.KeptLogBytes == 0 || row.chain.cost+patch.ComputeCost(&copied) > versioned.MaxChainCost*versioned.CostScale {
 		return false
 	}
 	l.appendMutation(&entry{kind: patchKind, partition: partition, key: key, copied: copied, patch: patch, previous: row.extent})

@@ -18,8 +18,8 @@ var patchedKey = partitionKey{0, "key"}
 func putAsPatch(l *Log, target partitionKey, base, copied versioned.Copy) bool {
 	edits, _ := versioned.Diff(base.Value, copied.Value, math.MaxInt)
 	patch := versioned.NewPatch(&base, copied.Value, edits)
-	copied.Value = ""
-	return l.PutPatch(target.partition, target.key, copied, patch)
+	patch.KeptLogBytes = copied.Log.CountKeptBytes(&base.Log)
+	return l.PutPatch(target.partition, target.key, patch.TrimCopy(copied), patch)
 }
 
 // makeCounterCopy returns a copy of valueBytes that starts with counter.
@@ -70,6 +70,26 @@ func TestChainLimitSurvivesRestart(t *testing.T) {
 		requireCopy(t, l, makeCounterCopy(counter, valueBytes))
 		require.InDelta(t, valueBytes, l.Stats().LiveBytes, 64)
 	}
+}
+
+func TestLongChainOfLogPatchesSurvivesRestart(t *testing.T) {
+	const patchCount, logBytes, appendedBytes = 500, 500_000, 30
+	stream := make([]byte, logBytes+patchCount*appendedBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(stream)
+	makeLogCopy := func(counter uint64) versioned.Copy {
+		copied, end := makeCounterCopy(counter, 100), logBytes+counter*appendedBytes
+		copied.Log, copied.Tombstone = versioned.Log{Data: string(stream[end-logBytes : end]), End: end}, counter%2 == 0
+		return copied
+	}
+	fileSystem := newCrashFileSystem(nil)
+	l := mustOpen(t, fileSystem).Replicas()
+	l.Put(patchedKey.partition, patchedKey.key, makeLogCopy(0))
+	for counter := range uint64(patchCount) {
+		require.True(t, putAsPatch(l, patchedKey, makeLogCopy(counter), makeLogCopy(counter+1)))
+	}
+	syncLog(t, l)
+
+	requireCopy(t, mustOpen(t, fileSystem).Replicas(), makeLogCopy(patchCount))
 }
 
 func compactUnthrottled(l *Log) error {

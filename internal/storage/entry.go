@@ -24,6 +24,7 @@ import (
 //	sync mark        number
 //
 // If its copy has a versioned.Log, an entry ends with that log's data and end offset.
+// A patch has only the appended data, and adds the kept length and 1 for a tombstone or 0.
 //
 // The checksum covers all that follows it, and the length counts the whole
 // entry. The partition and the numeric fields are unsigned varints. A string is
@@ -94,7 +95,7 @@ func appendEntry(buffer []byte, e *entry) []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(e.previous.length))
 		}
 		if e.copied.Log.End != 0 {
-			buffer = binary.AppendUvarint(appendField(buffer, e.copied.Log.Data), e.copied.Log.End)
+			buffer = e.appendLogFields(buffer)
 		}
 	case removalKind:
 		buffer = appendField(buffer, e.key)
@@ -105,6 +106,25 @@ func appendEntry(buffer []byte, e *entry) []byte {
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(encoded, computeChecksum(encoded[4:]))
 	return buffer
+}
+
+func (e *entry) appendLogFields(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(appendField(buffer, e.copied.Log.Data), e.copied.Log.End)
+	if e.kind != patchKind {
+		return buffer
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(e.patch.KeptLogBytes))
+	if e.copied.Tombstone {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+func (e *entry) readLogFields(reader *fieldReader) {
+	e.copied.Log = versioned.Log{Data: reader.readString(), End: reader.readUint()}
+	if e.kind == patchKind {
+		e.patch.KeptLogBytes, e.copied.Tombstone = int(reader.readUint()), reader.readUint() != 0
+	}
 }
 
 // decodeEntry decodes the entry at the start of input into e and returns its
@@ -131,7 +151,7 @@ func decodeEntry(input []byte, e *entry) (int, error) {
 			e.previous = extent{location(reader.readUint()), int64(reader.readUint())}
 		}
 		if len(reader.input) > 0 {
-			e.copied.Log = versioned.Log{Data: reader.readString(), End: reader.readUint()}
+			e.readLogFields(&reader)
 		}
 	case removalKind:
 		e.key = reader.readString()

@@ -67,15 +67,23 @@ func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.
 	}
 	copied, checksum := e.copied, e.patch.Checksum
 	chain := make([]versioned.Edits, 0, versioned.MaxChainCost)
+	var logChain []versioned.LogEdit
 	for e.kind == patchKind {
+		if copied.Log.End != 0 {
+			logChain = append(logChain, versioned.LogEdit{KeptBytes: e.patch.KeptLogBytes, Appended: e.copied.Log.Data})
+		}
 		chain = append(chain, e.patch.Edits)
 		if err := l.readEntry(e.previous, &e); err != nil {
 			return versioned.Copy{}, err
 		}
 	}
 	slices.Reverse(chain)
+	slices.Reverse(logChain)
 	var err error
-	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err != nil {
+	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err == nil {
+		copied.Log.Data, err = versioned.ApplyLogEdits(e.copied.Log.Data, logChain)
+	}
+	if err != nil {
 		return versioned.Copy{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return copied, nil

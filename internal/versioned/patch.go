@@ -17,6 +17,8 @@ const (
 	MaxChainCost = 64
 	// WholeValueCost is the cost of a patch that is as large as its result.
 	WholeValueCost = 32
+	// CostScale is the number of units of Patch.ComputeCost in a cost of 1.
+	CostScale = 64
 	// patchOverheadBytes approximates a stored patch's key and fixed fields.
 	patchOverheadBytes = 64
 )
@@ -24,13 +26,15 @@ const (
 // ErrPatchMismatch reports a patch that was made for another value.
 var ErrPatchMismatch = errors.New("patch does not match its base")
 
-// Patch derives the Value of a copy from that of an earlier version.
+// Patch derives the Value and the Log of a copy from those of an earlier version.
 type Patch struct {
 	// Base is the zero Version if there is no patch.
 	Base Version
 	// BaseChecksum and Checksum are ComputeChecksum of the base and the result.
 	BaseChecksum, Checksum uint32
 	Edits                  Edits
+	// KeptLogBytes of the base's log precede the log data that accompanies the patch.
+	KeptLogBytes int
 }
 
 // NewPatch returns the patch that turns base into value by edits.
@@ -49,7 +53,8 @@ func (p *Patch) Code(c *wire.Codec) {
 	wire.Uint(c, &p.BaseChecksum)
 	wire.Uint(c, &p.Checksum)
 	wire.Payload(c, (*string)(&p.Edits))
-	if c.Decoding() && !p.Edits.IsValid() {
+	wire.Int(c, &p.KeptLogBytes)
+	if c.Decoding() && (!p.Edits.IsValid() || p.KeptLogBytes < 0 || p.KeptLogBytes > wire.MaxFrameBytes) {
 		c.Fail("patch has invalid edits")
 	}
 }
@@ -123,11 +128,21 @@ func (edits Edits) CountResultBytes() int {
 	return resultBytes
 }
 
-// ComputeCost returns what a copy with these edits and metadata adds to a
-// chain: from 1 to WholeValueCost, in proportion to its share of the value.
-func (edits Edits) ComputeCost(metadata string) int {
-	patchBytes := patchOverheadBytes + len(edits) + len(metadata)
-	return max(1, WholeValueCost*patchBytes/max(patchBytes, edits.CountResultBytes()))
+// ComputeCost returns what p adds to a chain, times CostScale: from 1 to WholeValueCost,
+// in proportion to its share of the whole copy. A log that is long enough lowers
+// that minimum, because it is expensive to rewrite. sent is the result of TrimCopy.
+func (p *Patch) ComputeCost(sent *Copy) int {
+	patchBytes := patchOverheadBytes + len(p.Edits) + len(sent.Metadata) + len(sent.Log.Data)
+	minCost := min(CostScale, CostScale*WholeValueCost*patchBytes/max(1, p.KeptLogBytes))
+	return max(1, minCost, WholeValueCost*patchBytes/max(patchBytes, p.Edits.CountResultBytes()+p.KeptLogBytes)*CostScale)
+}
+
+// TrimCopy returns copied without what p derives from the base.
+func (p *Patch) TrimCopy(copied Copy) Copy {
+	if !p.IsZero() {
+		copied.Value, copied.Log.Data = "", copied.Log.Data[p.KeptLogBytes:]
+	}
+	return copied
 }
 
 // ApplyEdits applies a chain to base, oldest first, and requires the result to

@@ -79,13 +79,14 @@ func (s *Store) PutPatch(partition uint32, key string, copied versioned.Copy, pa
 		return false
 	}
 	value, err := versioned.ApplyEdits(base.Value, []versioned.Edits{patch.Edits}, patch.Checksum)
-	if err != nil || versioned.ComputeChecksum(base.Value) != patch.BaseChecksum {
+	logData, logErr := versioned.ApplyLogEdits(base.Log.Data, []versioned.LogEdit{{KeptBytes: patch.KeptLogBytes, Appended: copied.Log.Data}})
+	if err != nil || logErr != nil || versioned.ComputeChecksum(base.Value) != patch.BaseChecksum {
 		panic(fmt.Sprintf("the patch of key %q does not match the value of its base version %v", key, patch.Base))
 	}
 	if s.patchCount++; s.patchCount%patchRefusalInterval == 0 {
 		return false
 	}
-	copied.Value = value
+	copied.Value, copied.Log.Data = value, logData
 	s.Put(partition, key, copied)
 	return true
 }
