@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"hash/crc32"
+
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -27,18 +29,17 @@ func (f fingerprint) matches(other fingerprint) bool {
 }
 
 func (l *Layer) computeFingerprint(operations []record.Operation) (computed fingerprint) {
+	var operation record.Operation
 	l.scratch = l.scratch[:0]
 	for index := range operations {
-		operation := &operations[index]
+		operation = operations[index].Normalize()
+		start := len(l.scratch)
 		l.scratch = append(append(l.scratch, byte(operation.Kind), byte(len(operation.Name))), operation.Name...)
-	}
-	computed.shape = versioned.ComputeChecksum(aliasString(l.scratch))
-	for index := range operations {
-		switch operation := &operations[index]; {
-		case operation.ChecksRevision():
+		computed.shape = crc32.Update(computed.shape, crc32.IEEETable, l.scratch[start:])
+		if operation.ChecksRevision() {
 			computed.arguments = derivedArgumentsBit
-		case !operation.IsGuard() || index == len(operations)-1:
-			l.scratch = wire.Append(l.scratch, operation)
+		} else if !operation.IsGuard() || index == len(operations)-1 {
+			l.scratch = wire.Append(l.scratch, &operation)
 		}
 	}
 	computed.arguments |= versioned.ComputeChecksum(aliasString(l.scratch)) &^ derivedArgumentsBit

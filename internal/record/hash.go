@@ -99,6 +99,9 @@ func (e *editor) setField(operation *Operation) Result {
 	if !isConditionMet(operation, field.found, field.value) {
 		return result
 	}
+	if !field.found {
+		result.Number = 1
+	}
 	return e.commitField(result, field, operation.Name, operation.Value)
 }
 

@@ -230,8 +230,8 @@ func IncrementFloat(delta string) Operation {
 	return Operation{Kind: KindIncrementFloat, Value: delta}
 }
 
-// SetField sets one field. It returns Applied, and in Found whether the field
-// existed.
+// SetField sets one field. It returns Applied, in Found whether the field
+// existed, and the number of new fields in Number.
 func SetField(name, value string) Operation {
 	return Operation{Kind: KindSetField, Name: name, Value: value}
 }

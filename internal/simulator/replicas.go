@@ -22,17 +22,24 @@ type observedStore struct {
 }
 
 func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
-	if tombstones := s.invariants.tombstones; copied.Tombstone && copied.Version.Compare(tombstones[key]) > 0 {
-		tombstones[key] = copied.Version
-	}
+	s.recordTombstone(key, copied)
 	s.Store.Put(partition, key, copied)
 	s.checkValue(partition, key)
 }
 
 func (s observedStore) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
 	isStored := s.Store.PutPatch(partition, key, copied, patch)
+	if isStored {
+		s.recordTombstone(key, copied)
+	}
 	s.checkValue(partition, key)
 	return isStored
+}
+
+func (s observedStore) recordTombstone(key string, copied versioned.Copy) {
+	if tombstones := s.invariants.tombstones; copied.Tombstone && copied.Version.Compare(tombstones[key]) > 0 {
+		tombstones[key] = copied.Version
+	}
 }
 
 // Remove checks the voters once the step that purges or discards has ended.
@@ -47,11 +54,12 @@ func (s observedStore) checkValue(partition uint32, key string) {
 	if !found || err != nil {
 		return
 	}
+	value := held.Value + held.Log.Data
 	id := replication.KeyVersion{Key: key, Version: held.Version}
-	if first, isKnown := s.invariants.values[id]; isKnown && first != held.Value {
-		s.invariants.cluster.fail("R1: %+v names two values, %q and %q", id, first, held.Value)
+	if first, isKnown := s.invariants.values[id]; isKnown && first != value {
+		s.invariants.cluster.fail("R1: %+v names two values, %q and %q", id, first, value)
 	}
-	s.invariants.values[id] = held.Value
+	s.invariants.values[id] = value
 }
 
 // recordCommit notes a version that an owner has published.
