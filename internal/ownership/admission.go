@@ -200,6 +200,10 @@ func (l *Layer) wouldTimeOut(t *task, w *window) bool {
 
 func (l *Layer) expireSlots() {
 	a := &l.admission
+	if a.local.hasPromptCompletion {
+		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
+		a.acquires.stallTimeout = 0
+	}
 	for _, w := range [...]*window{&a.local.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
 		w.expireSlots(l.now.Monotonic, &l.config)
 	}

@@ -195,6 +195,23 @@ func TestBlockedLoadsGiveUpTheirSlotsEverMoreSlowly(t *testing.T) {
 	}
 }
 
+func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	handle := c.acquire(nodeA)
+	c.acquireKeys(10)
+	c.submitAcquires(10, Request{})
+	unrelated := c.submit(nodeA, Request{Action: Acquire, Key: "unrelated"})
+
+	for range 5 {
+		c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
+		c.runUntilIdleExcept(kindTransfer)
+		c.tick(DefaultConfig().MinSlotTimeout)
+	}
+	c.runUntilIdleExcept(kindTransfer)
+
+	c.requireSuccess(unrelated)
+}
+
 // submitLateAcquires returns acquires that are granted after their slots have
 // expired, as after the crash of an owner.
 func (c *testCluster) submitLateAcquires(count int) []*testRequest {

@@ -74,6 +74,8 @@ type window struct {
 	extraRoundTrips int
 	// stallTimeout doubles while full windows expire and nothing completes.
 	stallTimeout time.Duration
+	// hasPromptCompletion is set if work took at most targetLatency since the last tick.
+	hasPromptCompletion bool
 }
 
 func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
@@ -97,6 +99,7 @@ func (w *window) hold(s *slot, startedAt time.Duration) {
 }
 
 func (w *window) recordLatency(latency time.Duration) {
+	w.hasPromptCompletion = w.hasPromptCompletion || latency <= targetLatency
 	step := w.medianLatency / medianStepDivisor
 	if latency < w.medianLatency {
 		step = -step
@@ -107,6 +110,7 @@ func (w *window) recordLatency(latency time.Duration) {
 func (w *window) expireSlots(now time.Duration, config *Config) {
 	timeout := min(max(slotTimeoutMargin*w.medianLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
 	wasFull := !w.hasFreeSlot()
+	w.hasPromptCompletion = false
 	w.holders.visitAll(func(s *slot) {
 		if now-s.startedAt >= timeout {
 			s.setWeight(0)
