@@ -1,7 +1,15 @@
 package mutation
 
-// exitMutations remove the parts of M13.
+// exitMutations remove the parts of M13, and of other rules for a node's departure.
 var exitMutations = []mutation{
+	{
+		"B2 acquires for a silent owner hold back the others", "ownership.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
+		forceFalse("ownership/admission.go", "a.local.hasPromptCompletion"),
+	},
+	{
+		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
+		skipStatement("ownership/drain.go", "l.scheduleHint(e)"),
+	},
 	{
 		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",
 		forceTrue("core/control.go", "!c.isRevoked(self)"),

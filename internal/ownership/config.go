@@ -33,6 +33,8 @@ type Config struct {
 	// HandoverTimeout is how long a transfer waits for the owner's writes to
 	// commit before the owner abandons them (O4).
 	HandoverTimeout time.Duration
+	// HandoverCost is the time that a draining node allows for each of its handles.
+	HandoverCost time.Duration
 	// TurnTimeout is how long one turn can hold back other requests.
 	TurnTimeout time.Duration
 	// AuditInterval is the time in which a home audits all its entries (O11).
@@ -116,6 +118,7 @@ func DefaultConfig() Config {
 		MaxRetryInterval:  time.Second,
 		MaxRetriesPerTick: 256,
 		HandoverTimeout:   2 * time.Second,
+		HandoverCost:      125 * time.Microsecond,
 		TurnTimeout:       250 * time.Millisecond,
 		AuditInterval:     5 * time.Minute,
 

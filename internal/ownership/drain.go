@@ -2,12 +2,18 @@ package ownership
 
 import "time"
 
+// minDrainTime is a delay that no device notices.
+const minDrainTime = 100 * time.Millisecond
+
 // drain is the progress of giving up every record (M9).
 type drain struct {
 	startedAt time.Duration
 	period    time.Duration
 	// handleCount is the number of handles at the start.
 	handleCount int
+	// isAbrupt is set if one node cannot commit and hand over that many records within
+	// period. It then drops them, and their next owners load them from all voters.
+	isAbrupt bool
 }
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
@@ -16,6 +22,7 @@ type drain struct {
 func (l *Layer) Drain(period time.Duration) {
 	if l.begin() && l.drain == nil {
 		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
+		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
 		l.unverified.EndAll(Drained)
 	}
 }
@@ -52,8 +59,13 @@ func (l *Layer) tickDrain() {
 		if !e.isServing() || e.work != nil && e.work.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
-		visitCount++
 		l.revokeHandle(e, Drained)
+		if l.drain.isAbrupt && e.work == nil {
+			l.scheduleHint(e)
+			released = append(released, l.releaseEntry(e))
+			continue
+		}
+		visitCount++
 		l.runJob(e, job{})
 		if remaining > 0 {
 			continue

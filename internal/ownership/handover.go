@@ -76,6 +76,8 @@ func (l *Layer) giveUpRecord(e *entry) {
 	case message == nil:
 		l.stats.Releases++
 		l.sendDisowns(claim{Key: e.key, Sequence: e.sequence})
+	case l.drain != nil && l.drain.isAbrupt:
+		l.answerTransfer(message, transferReleased)
 	case isIdle:
 		l.stats.MovesOut++
 		l.host.Send(message.Attempt.Origin, &handover{

@@ -52,7 +52,7 @@ func (l *Layer) startEmptyCall(w *window, key string, token uint64, onFailure fu
 // scheduleHint runs as e leaves. While its stored token may be attached to a
 // member no voter hints at it, and the next owner may never write it.
 func (l *Layer) scheduleHint(e *entry) {
-	if sent := e.work.sent; isAttached(e.holder) || sent != nil && isAttached(sent.Holder) {
+	if w := e.work; isAttached(e.holder) || w != nil && w.sent != nil && isAttached(w.sent.Holder) {
 		l.hints.unreported[e.key] = e.sequence
 		l.hints.delayed = append(l.hints.delayed, delayedHint{e.key, e.sequence, l.now.Monotonic + l.config.HintDelay})
 	}
