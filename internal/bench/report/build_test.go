@@ -28,8 +28,14 @@ func newOperation(key uint32, node uint16, class history.Class, scheduledAt, end
 // The totals pass through JSON, as they do between machines.
 func buildReport(t *testing.T, entries []history.Entry, addSamples func(*workload.Workload, *measure.Totals)) *Report {
 	t.Helper()
+	return buildEventReport(t, `{"at_s": 4, "action": "kill", "nodes": [1]}`, entries, addSamples)
+}
+
+// buildEventReport is buildReport with another event that hits device 1.
+func buildEventReport(t *testing.T, event string, entries []history.Entry, addSamples func(*workload.Workload, *measure.Totals)) *Report {
+	t.Helper()
 	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 4, "duration_s": 10, "ops_per_s": 1,
-		"events": [{"at_s": 4, "action": "kill", "nodes": [1]}]}`))
+		"events": [` + event + `]}`))
 	require.NoError(t, err)
 	summary, totals := &schedule.Summary{EventKeys: [][]uint32{{1}}}, measure.NewTotals(load)
 	meter := measure.NewMeter(&measure.Run{Workload: load, Schedule: summary, Homes: []target.Homes{{0}}}, totals)
@@ -99,6 +105,7 @@ func TestSamplesGiveCostRedundancyAndExpulsions(t *testing.T) {
 	require.EqualValues(t, 0.5, report.Steady.CoresPerNode)
 	require.EqualValues(t, 0.25, report.Steady.LeaderCores)
 	require.EqualValues(t, 20, report.Steady.RSSMBPerNode)
+	require.EqualValues(t, 10, report.PeakRSSMB)
 	require.EqualValues(t, 3, report.Events[0].RedundancyRestoredSeconds)
 	require.Equal(t, 1, report.FalseExpulsions)
 }
@@ -136,4 +143,105 @@ func TestEventHitsLeaderOnlyIfItsNodeLedJustBefore(t *testing.T) {
 	require.True(t, hitsLeader(1, 3900*time.Millisecond))
 	require.False(t, hitsLeader(1, 3*time.Second))
 	require.False(t, hitsLeader(0, 3900*time.Millisecond))
+}
+
+func TestSupersededTakeoverIsNotCompleted(t *testing.T) {
+	quick, stalled := newOperation(2, 2, history.ClassTakeover, 1000, 1002), newOperation(2, 3, history.ClassTakeover, 4100, 5100)
+	quick.Completion, stalled.Completion = history.Superseded, history.Superseded
+	report := buildReport(t, []history.Entry{quick, stalled, newOperation(0, 2, history.ClassTakeover, 1000, 1020)}, nil)
+
+	require.EqualValues(t, 2, report.SupersededOps)
+	require.EqualValues(t, 2.0/8, report.Steady.OfferedMovesPerSecond)
+	require.EqualValues(t, 1.0/8, report.Steady.MovesPerSecond)
+	require.EqualValues(t, 20_000, report.Steady.Latency.Takeover.P50)
+	require.EqualValues(t, 10, report.Timeline[10].MovesPerSecond)
+	require.Zero(t, report.Timeline[10].BacklogOps)
+	require.Zero(t, report.Events[0].TakeoversPerSecond)
+	require.EqualValues(t, 1, report.Events[0].MaxStallSeconds)
+}
+
+func TestLockAndUnlockAreTimedSeparatelyButAreOneOperation(t *testing.T) {
+	lock, unlock := newOperation(0, 0, history.ClassWrite, 1000, 1005), newOperation(0, 0, history.ClassUnlock, 1005, 1012)
+	lock.Kind, unlock.Kind = history.KindLock, history.KindUnlock
+	steady := buildReport(t, []history.Entry{lock, unlock, newOperation(0, 0, history.ClassWrite, 2000, 2006)}, nil).Steady
+
+	require.EqualValues(t, 2.0/8, steady.OpsPerSecond)
+	require.Equal(t, []Figure{5000, 6000, 7000}, []Figure{steady.Latency.Lock.Max, steady.Latency.Write.Max, steady.Latency.Unlock.Max})
+}
+
+func TestStallsOfTakeoversAndOperationsByKeyAreCounted(t *testing.T) {
+	entries := []history.Entry{newOperation(0, 2, history.ClassTakeover, 4100, 4600), newOperation(2, 3, history.ClassRemote, 4100, 4600)}
+	for key := range uint32(minSliceSize - 2) {
+		entries = append(entries, newOperation(3+key, 2, history.ClassRemote, 4100, 4102))
+	}
+	event := buildReport(t, entries, nil).Events[0]
+
+	require.Equal(t, ByClass[int64]{All: 2, Takeover: 1, Remote: 1}, event.StalledOps)
+	require.EqualValues(t, 0.5, event.StalledFraction)
+	require.EqualValues(t, 0.02, event.StalledLookupFraction)
+}
+
+func TestBurstReportsGoodputAndRecovery(t *testing.T) {
+	const burst = `{"at_s": 2, "action": "rate", "factor": 9, "duration_s": 1}`
+	// One operation is scheduled every 100 ms. Those from 2.5 s wait until 4.45 s,
+	// and latency then stays high until 6 s.
+	var entries []history.Entry
+	for at := time.Duration(0); at < 10_000; at += 100 {
+		endedAt := at + 5
+		if at >= 2500 && at < 6000 {
+			endedAt = max(4450, at+50)
+		}
+		entries = append(entries, newOperation(0, 0, history.ClassWrite, at, endedAt))
+	}
+	report := buildEventReport(t, burst, entries, nil)
+	require.EqualValues(t, 5, report.Events[0].GoodputPerSecond)
+	require.EqualValues(t, 1.5, report.Events[0].BacklogDrainedSeconds)
+	require.EqualValues(t, 3, report.Events[0].LatencyNormalSeconds)
+	require.EqualValues(t, 19, report.Timeline[43].BacklogOps)
+	require.Zero(t, report.UnfinishedOps)
+
+	entries[26].Completion = history.Failed
+	report = buildEventReport(t, burst, entries, nil)
+	require.Equal(t, Never, report.Events[0].BacklogDrainedSeconds)
+	require.EqualValues(t, 1, report.UnfinishedOps)
+}
+
+func TestSlowNodeReportsTheRecordsThatItDoesNotOwn(t *testing.T) {
+	// Node 0 is the home of every record.
+	event := buildEventReport(t, `{"at_s": 4, "action": "slow", "nodes": [0], "cpu_fraction": 0.1, "duration_s": 3}`, []history.Entry{
+		newOperation(2, 2, history.ClassTakeover, 1000, 1010),
+		newOperation(2, 3, history.ClassTakeover, 4100, 4900),
+		newOperation(2, 3, history.ClassWrite, 5100, 5120),
+		newOperation(1, 3, history.ClassTakeover, 5100, 9000), // from the slow node
+		newOperation(3, 0, history.ClassTakeover, 5100, 9000), // to the slow node
+	}, nil).Events[0]
+
+	require.Zero(t, event.DisplacedDevices)
+	require.Equal(t, &Unowned{
+		NormalSeconds: 1, BaselineP99: 10_000, BaselineTakeoverP99: 10_000,
+		P99BySecond: []Figure{800_000, 20_000}, TakeoverP99BySecond: []Figure{800_000, 0},
+	}, event.Unowned)
+}
+
+func TestHandlesThatADrainEndsAreNotLost(t *testing.T) {
+	report := buildEventReport(t, `{"at_s": 4, "action": "drain", "nodes": [1], "restart_after_s": 1}`, nil, func(load *workload.Workload, totals *measure.Totals) {
+		measure.NewMeter(&measure.Run{Workload: load}, totals).AddLostHandles([]*history.Entry{
+			new(newOperation(1, 1, history.ClassWrite, 3000, 3002)),
+			new(newOperation(1, 1, history.ClassWrite, 3990, 4010)), // ended by the drain
+			new(newOperation(1, 2, history.ClassWrite, 3990, 4010)),
+			new(newOperation(1, 1, history.ClassWrite, 9000, 9002)),
+		})
+	})
+	require.EqualValues(t, 3, report.LostHandles)
+}
+
+func TestTypeOfCallThatNeverSucceedsFailsTheRun(t *testing.T) {
+	var entries []history.Entry
+	for key := range uint32(10) {
+		entries = append(entries, newOperation(key, 0, history.ClassRemote, 1000, 1002))
+		entries[key].Outcome = history.OutcomeRefused
+	}
+	require.ErrorContains(t, buildReport(t, entries, nil).CheckCorrectness(), "remote/update")
+	entries[0].Outcome = history.OutcomeOK
+	require.NoError(t, buildReport(t, entries, nil).CheckCorrectness())
 }

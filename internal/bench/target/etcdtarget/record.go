@@ -111,7 +111,7 @@ func (r *record) Increment(ctx context.Context) (int64, error) {
 }
 
 func (r *record) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
-	now := time.Now()
+	now := peer.GetLockTime()
 	lockToken := peer.FormatLock(now.Add(timeToLive), holder)
 	isHeld := clientv3.Compare(clientv3.Value(r.key+lockSuffix), ">", peer.FormatTime(now))
 	response, err := r.executeFenced(ctx, clientv3.OpTxn([]clientv3.Cmp{isHeld}, nil, []clientv3.Op{clientv3.OpPut(r.key+lockSuffix, lockToken)}))

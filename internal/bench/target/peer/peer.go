@@ -125,6 +125,12 @@ func (h *RemoteHandle) TakeAcquiredContents() (target.Contents, bool) {
 	return *acquired, true
 }
 
+var processStart = time.Now()
+
+// GetLockTime returns the wall clock without the steps that it has made since the
+// process started, which would end locks early.
+func GetLockTime() time.Time { return processStart.Add(time.Since(processStart)) }
+
 // FormatLock returns the value of a lock, which is also its token. The lock is
 // held while its value sorts after FormatTime of the present, so the servers need
 // no timer for it.

@@ -144,7 +144,7 @@ func (r *record) Increment(ctx context.Context) (int64, error) {
 }
 
 func (r *record) Lock(ctx context.Context, holder string, timeToLive time.Duration) (string, error) {
-	now := time.Now()
+	now := peer.GetLockTime()
 	lockToken := peer.FormatLock(now.Add(timeToLive), holder)
 	if wasTaken, err := r.callFenced(ctx, "lock", lockToken, peer.FormatTime(now)); err != nil || wasTaken == 0 {
 		return "", err
