@@ -170,4 +170,12 @@ var handleMutations = []mutation{
 		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",
 		forceTrue("replication/purge.go", "header.Holder == 0"),
 	},
+	{
+		"H7 a skipped request runs in the next incarnation", "ownership.TestRaceExpulsionFollowsSkippedWrite",
+		forceFalse("ownership/resume.go", "t.isSkipped"),
+	},
+	{
+		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
+		forceTrue("ownership/task.go", "l.findAwaitedHandle(t) == nil"),
+	},
 }

@@ -121,11 +121,11 @@ func (l *Layer) Close() []*Request {
 }
 
 // takeUnappliedRequests leaves out those that a later request for their key has
-// overtaken, since they would now run after it.
+// overtaken, since they would now run after it. A skipped one (B3) may have been.
 func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
 	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
 		request, e := t.request, l.findEntry(t.request.Key)
-		isOvertaken := !request.Unordered && e != nil && e.work != nil && e.work.answeredSerial > t.serial
+		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.work != nil && e.work.answeredSerial > t.serial)
 		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
 			request.Timeout = t.deadline - l.now.Monotonic
 			unapplied = append(unapplied, l.removeTask(t))

@@ -262,3 +262,17 @@ func TestDrainEndsUnverifiedHandles(t *testing.T) {
 	require.Zero(t, node.Stats().Handles)
 	require.NotZero(t, c.getStoredToken().GraceDeadline)
 }
+
+func TestEndOfTurnDoesNotOvertakeItsResume(t *testing.T) {
+	c := newTestCluster(t)
+	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
+	request.Turn = EndTurn
+	returned := c.rejoin(nodeA)
+	c.tick(time.Millisecond)
+	commit := c.submit(returned, request)
+	c.packets = nil
+
+	c.runFor(2 * time.Second)
+
+	c.requireSuccess(commit)
+}

@@ -111,7 +111,8 @@ func (l *Layer) dispatch(t *task) {
 		o = l.addOrigin(key)
 	}
 	o.dropCompletedTasks()
-	if t.request.Turn == EndTurn {
+	// An unverified handle has lost its turn, and its calls must stay behind its resume.
+	if t.request.Turn == EndTurn && l.findAwaitedHandle(t) == nil {
 		o.queue = slices.Insert(o.queue, 0, t)
 		o.pausedUntil = 0
 	} else {
