@@ -94,13 +94,15 @@ func (d *leader) selectUnreachableMember() {
 		return
 	}
 	state.nextCheckAt = now + d.getLeaseDuration()/renewalsPerLease
-	counts := d.countActionableComplaints()
-	if len(counts) == 0 {
+	actionable := d.countActionableComplaints()
+	if len(actionable) == 0 {
 		return
 	}
+	// The oldest complaint names two members, and only the later ones tell which has failed.
+	counts := d.countComplaints(0)
 	var selected clustermap.Member
 	for _, member := range d.getMap().Members {
-		if counts[member.Incarnation] >= counts[selected.Incarnation] {
+		if actionable[member.Incarnation] > 0 && counts[member.Incarnation] >= counts[selected.Incarnation] {
 			selected = member
 		}
 	}

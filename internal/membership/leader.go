@@ -41,7 +41,7 @@ func newLeader(c *coordinator) *leader {
 		layer:              l,
 		coordinator:        c,
 		planner:            placement.NewPlanner(l.config.Placement),
-		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic),
+		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
 		complaints:         complaintState{backoffs: map[string]backoff{}},
 		demotions:          demotionTable{records: map[string]*demotionRecord{}},

@@ -29,6 +29,9 @@ type leaseTable struct {
 	members map[clustermap.Incarnation]*lease
 	// confirmedTime is the table time at confirmedAt, when the last round succeeded.
 	confirmedTime, confirmedAt time.Duration
+	// maxUnconfirmedTime is how far table time can pass confirmedTime. It changes only
+	// together with that, because a rise in between would make table time jump.
+	maxUnconfirmedTime time.Duration
 	// commonBacklog is the backlog score that many members reach.
 	commonBacklog time.Duration
 }
@@ -61,12 +64,12 @@ type lease struct {
 // newLeaseTable returns an empty table, or former if no other leader can have
 // granted a lease since. The restart of another coordinator thus does not delay
 // expulsions, although it forces an election (M6).
-func newLeaseTable(term uint64, former *leaseTable, now time.Duration) *leaseTable {
+func newLeaseTable(term uint64, former *leaseTable, now, leaseDuration time.Duration) *leaseTable {
 	if former != nil && former.term+1 == term {
 		former.term = term
 		return former
 	}
-	return &leaseTable{term: term, members: map[clustermap.Incarnation]*lease{}, confirmedAt: now}
+	return &leaseTable{term: term, members: map[clustermap.Incarnation]*lease{}, confirmedAt: now, maxUnconfirmedTime: leaseDuration / renewalsPerLease}
 }
 
 // pendingGrant is a lease request that awaits a ReadIndex round.
@@ -91,7 +94,7 @@ func (d *leader) getLeaseDuration() time.Duration { return d.coordinator.state.g
 
 func (d *leader) getTableTime() time.Duration {
 	sinceRound := d.layer.now.Monotonic - d.leases.confirmedAt
-	return d.leases.confirmedTime + min(sinceRound, d.getLeaseDuration()/renewalsPerLease)
+	return d.leases.confirmedTime + min(sinceRound, d.leases.maxUnconfirmedTime)
 }
 
 // synchronizeLeases makes the table list exactly the members. It assumes that an
@@ -158,6 +161,7 @@ func (d *leader) startRound() {
 func (d *leader) finishRound(context []byte) {
 	d.rounds.finished = binary.BigEndian.Uint64(context)
 	d.leases.confirmedTime, d.leases.confirmedAt = d.getTableTime(), d.layer.now.Monotonic
+	d.leases.maxUnconfirmedTime = d.getLeaseDuration() / renewalsPerLease
 	d.layer.noteLeaderContact()
 	d.advanceTime()
 	count := 0

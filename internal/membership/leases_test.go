@@ -244,7 +244,6 @@ func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
 		incarnation := target.self
 		for _, peer := range peers {
 			peer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
-			peer.layer.sendLeaseRequest()
 		}
 		c.waitUntilExpelled(incarnation)
 		require.Equal(t, ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
@@ -253,6 +252,20 @@ func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
 	require.EqualValues(t, 2, peers[0].layer.Stats().Expulsions)
 	require.Greater(t, absences[0], 800*time.Millisecond)
 	require.Greater(t, absences[1], 1800*time.Millisecond)
+}
+
+func TestFirstOfSeveralComplaintsDoesNotExpelItsSender(t *testing.T) {
+	c := startCluster(t, 7)
+	target, newest := c.listPlainMembers()[0], c.addNode("zone7")
+	newest.start()
+	c.waitUntilStable()
+	newest.layer.SetUnreachable([]clustermap.Incarnation{target.self})
+	c.run(DefaultConfig().LeaseDuration / 2)
+	for _, peer := range c.listFollowers() {
+		peer.layer.SetUnreachable([]clustermap.Incarnation{target.self})
+	}
+	c.waitUntil("a member is expelled", func() bool { return newest.layer.Stats().Expulsions > 0 })
+	require.Equal(t, target.name, getLastExpulsion(t, newest).Name)
 }
 
 func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {

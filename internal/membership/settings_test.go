@@ -91,3 +91,21 @@ func TestLoweredLeaseWaitsForLongerOnes(t *testing.T) {
 		require.Less(t, c.waitUntilExpelled(incarnation), 400*time.Millisecond)
 	}
 }
+
+// While the leader syncs the change, no round finishes and table time stands still.
+// The renewals of that period are then granted the longer lease.
+func TestRaceRenewalWaitsForRaisedLease(t *testing.T) {
+	for phase := range time.Duration(8) {
+		c := startCluster(t, 6)
+		c.waitUntilPlacedAndStable()
+		c.run(phase * tickInterval)
+		leader, isolated := c.findLeader(), c.listPlainMembers()[0]
+		leader.syncLatency = 250 * time.Millisecond
+		c.updateParameters(clustermap.Parameters{LeaseDuration: 1250 * time.Millisecond})
+		c.waitUntil("the leader applies the change", func() bool { return leader.current.Settings == c.latestMap.Settings })
+		leader.syncLatency = 0
+		c.isolate(isolated)
+		c.waitUntil("the isolated member is expelled", func() bool { return !c.latestMap.IsMember(isolated.self) })
+		require.False(t, isolated.hasLease())
+	}
+}

@@ -70,4 +70,12 @@ var coordinatorMutations = []mutation{
 		"M12 a release decodes a newer format", "simulator.TestMixedReleasesServeAndOldOneIsThenRefused",
 		forceFalse("wire/version.go", "version > maxVersion"),
 	},
+	{
+		"M11 a raised lease advances table time", "membership.TestRaceRenewalWaitsForRaisedLease",
+		replaceText("membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
+	},
+	{
+		"M8 only the oldest complaint selects the member", "membership.TestFirstOfSeveralComplaintsDoesNotExpelItsSender",
+		replaceText("membership/complaints.go", "d.countComplaints(0)", "actionable"),
+	},
 }

@@ -83,7 +83,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M3 silence counts during the leader's stall", "membership.TestStalledLeaderExpelsNobody",
-		replaceText("membership/leases.go", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)", "sinceRound"),
+		replaceText("membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "sinceRound"),
 	},
 	{
 		"M3 no wait in a mass silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",

@@ -98,7 +98,7 @@ func TestNamedTestsExist(t *testing.T) {
 }
 
 func TestEveryRuleHasMutation(t *testing.T) {
-	for layer, ruleCount := range map[string]int{"N": 8, "D": 5, "T": 8, "M": 9, "R": 11, "O": 13} {
+	for layer, ruleCount := range map[string]int{"B": 8, "H": 13, "N": 8, "D": 5, "T": 8, "M": 14, "R": 11, "O": 14} {
 		for number := 1; number <= ruleCount; number++ {
 			prefix := fmt.Sprintf("%s%d ", layer, number)
 			if !slices.ContainsFunc(allMutations, func(m mutation) bool { return strings.HasPrefix(m.name, prefix) }) {
