@@ -23,13 +23,15 @@ const (
 	demotionMemoryFactor = 16
 	// persistenceFactor is how long a member must be slow before its replicas move, in the same unit.
 	persistenceFactor = 8
+	// crashLoopRestartCount restarts without a drain, each within the leader's memory, are a crash loop (D5).
+	crashLoopRestartCount = 3
 
 	slowReasons = clustermap.Slow | clustermap.SlowDisk
 	// limitedReasons share one limit (D4).
 	limitedReasons = slowReasons | clustermap.Persistent | clustermap.Flapping
 )
 
-// demotionRecord is the recent history of one node's process. It outlives incarnations.
+// demotionRecord is the recent history of one node. It outlives incarnations.
 type demotionRecord struct {
 	// reasons is what the map should show.
 	reasons clustermap.Demotion
@@ -42,6 +44,9 @@ type demotionRecord struct {
 	wasExpelled          bool
 	// missedAdmission is set if the last incarnation never renewed.
 	missedAdmission bool
+	// restartCount counts the processes that followed a crash. The last joined with restartToken.
+	restartCount int
+	restartToken uint64
 }
 
 // demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
@@ -161,8 +166,15 @@ func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.De
 // followDemotions acts on a committed change, while the lease table still has its expelled members.
 func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 	for _, incarnation := range change.Delta.Removed {
-		if entry := d.leases.members[incarnation]; entry != nil && !entry.surrendered {
-			d.recordExpulsion(previous.FindMember(incarnation), entry)
+		switch member, entry := previous.FindMember(incarnation), d.leases.members[incarnation]; {
+		case entry == nil:
+		case entry.removalReason == ReasonLeft:
+			delete(d.demotions.records, member.Name)
+		case entry.removalReason == ReasonExited:
+			record := d.getDemotionRecord(member)
+			record.confirmedAt, record.missedAdmission = d.getTableTime(), false
+		default:
+			d.recordExpulsion(member, entry)
 		}
 	}
 	for _, member := range change.Delta.Members {
@@ -190,13 +202,25 @@ func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
 	record.wasExpelled, record.confirmedAt, record.missedAdmission = true, d.getTableTime(), entry.awaitsFirstRenewal
 }
 
-// getJoinerDemotion returns the demotion with which a node joins. A restart ends
-// its history, but a process that missed its admission cannot be told from a new one.
+// recordRestart ends the history of a node's process, and demotes a crash loop (D5).
+func (d *leader) recordRestart(record *demotionRecord, joinToken uint64) {
+	previous := *record
+	*record = demotionRecord{evidence: map[clustermap.Demotion]time.Duration{}, restartCount: previous.restartCount + 1, restartToken: joinToken}
+	if record.restartCount >= crashLoopRestartCount {
+		record.backoff = previous.backoff
+		d.demote(record, clustermap.Flapping)
+	}
+}
+
+// getJoinerDemotion returns the demotion with which a node joins. A process that
+// missed its admission cannot be told from a new one, and so keeps its history.
 func (d *leader) getJoinerDemotion(request *joinRequest) clustermap.Demotion {
 	record := d.demotions.records[request.Name]
-	if record == nil || !request.IsRejoin && !record.missedAdmission {
-		delete(d.demotions.records, request.Name)
+	if record == nil {
 		return 0
+	}
+	if !request.IsRejoin && !record.missedAdmission && request.Token != record.restartToken {
+		d.recordRestart(record, request.Token)
 	}
 	if record.reasons.Has(limitedReasons) && !d.reserveDemotion(record, clustermap.Flapping, len(d.getMap().Members)+1) {
 		record.reasons &^= limitedReasons

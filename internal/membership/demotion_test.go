@@ -140,3 +140,33 @@ func TestOnlySyncingMemberIsComparedWithEarlierSyncs(t *testing.T) {
 	c.run(3 * time.Second)
 	require.Equal(t, c.nodes[3:], c.listDemoted())
 }
+
+func TestCrashLoopRegainsDutiesOnlyAfterBackoff(t *testing.T) {
+	for name, crash := range map[string]func(*testNode){
+		"with a watcher":    func(node *testNode) { node.crashWithWatcher()() },
+		"without a watcher": (*testNode).crash,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5)
+			node := c.listPlainMembers()[0]
+			requireBackoffs := func(stop func(*testNode), expectedSeconds ...float64) {
+				t.Helper()
+				for _, expected := range expectedSeconds {
+					stop(node)
+					node.start()
+					c.waitUntil("the node joins", node.hasLease)
+					backoff := c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
+					require.InDelta(t, expected, backoff.Seconds(), 0.5)
+				}
+			}
+			requireBackoffs(crash, 0, 0, 4, 8, 16, 16)
+			c.run(2 * time.Minute)
+			requireBackoffs(crash, 0, 0, 4)
+			requireBackoffs(func(node *testNode) {
+				node.layer.Leave()
+				c.waitUntil("the node has left", node.layer.HasLeft)
+				node.crash()
+			}, 0, 0, 0, 0)
+		})
+	}
+}

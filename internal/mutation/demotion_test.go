@@ -48,7 +48,7 @@ var demotionMutations = []mutation{
 	},
 	{
 		"D5 a flapping node regains its duties at once", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
-		skipStatement("membership/demotion.go", "d.demote(record, clustermap.Flapping)"),
+		forceFalse("membership/demotion.go", "isCutOff || record.wasExpelled"),
 	},
 	{
 		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
@@ -65,5 +65,9 @@ var demotionMutations = []mutation{
 	{
 		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
 		forceFalse("placement/layout.go", "member.Decommissioning"),
+	},
+	{
+		"D5 a crash loop regains its duties at once", "membership.TestCrashLoopRegainsDutiesOnlyAfterBackoff",
+		forceFalse("membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
 	},
 }
