@@ -149,9 +149,11 @@ func (s *Server) Close() error {
 
 // serveHealth is the liveness probe. It ignores the rest of the cluster, because
 // restarting this node would not repair that.
+// serveHealth fails only if the node cannot stay a member. One with a full or failed
+// disk still serves its handles, which a restart would end.
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	status := s.node.Status()
-	writeProbe(writer, status.FatalError == nil && status.DiskError == nil && status.LogError == nil && status.DataPathError == nil, "the disk or the data path has failed or hangs")
+	writeProbe(writer, status.FatalError == nil && status.DataPathError == nil, "the node has stopped, or its data path is stuck")
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

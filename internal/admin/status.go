@@ -17,7 +17,8 @@ type State string
 
 // The states.
 const (
-	// StateHealthy means that no copy or coordinator is missing or moving, and that no problem is critical.
+	// StateHealthy means that no copy or coordinator is missing or moving, that no problem
+	// is critical, and that no clock's offset exceeds maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -127,6 +128,9 @@ func (s *Server) describeCluster(past history) Status {
 		status.State = chooseState(view, local.Coordinators)
 	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
 		status.State = StateUnavailable
+	}
+	if status.State.IsSettled() && status.hasLargeClockOffset() {
+		status.State = StateDegraded
 	}
 	status.addProblems(s.node.ListClusterProblems(view)...)
 	if len(status.Absent) > 0 && view.LeaseLostAt.IsZero() {

@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,6 +18,10 @@ import (
 
 // timeStepTimeout covers the expulsion of a member that does not answer (T8).
 const timeStepTimeout = 10 * time.Second
+
+// maxHealthyClockOffset is the largest offset of a healthy cluster. No request depends
+// on one clock, but a full restart takes cluster time from the wall clocks (T6).
+const maxHealthyClockOffset = 10 * time.Second
 
 // Clocks compares wall clocks with cluster time. An offset is positive if the wall
 // clock is ahead.
@@ -44,6 +50,10 @@ func (s *Status) describeClocks(source *node.Node) {
 		member := &s.Nodes[index]
 		member.ClockOffsetSeconds = status.MemberOffsets[clustermap.Incarnation(member.Incarnation)].Seconds()
 	}
+}
+
+func (s *Status) hasLargeClockOffset() bool {
+	return slices.ContainsFunc(s.Nodes, func(member Member) bool { return math.Abs(member.ClockOffsetSeconds) > maxHealthyClockOffset.Seconds() })
 }
 
 func (m metricSink) addClocks(clocks Clocks) {
