@@ -47,8 +47,9 @@ func newUnlock(invoked, returned int, holder uint64, releaseCount uint32) callBu
 	return newCall(KindUnlock, invoked, returned).withWriteID(holder).withCount(releaseCount)
 }
 
-func newFencedRead(invoked, returned int, token uint64) callBuilder {
-	return newRead(invoked, returned, 0, 0).withToken(token).withOutcome(OutcomeFenced)
+// newFencedRead returns a refused read with token 1.
+func newFencedRead(invoked, returned int) callBuilder {
+	return newRead(invoked, returned, 0, 0).withToken(1).withOutcome(OutcomeFenced)
 }
 
 func newFailedAcquire(invoked, returned int, generation uint32, outcome Outcome) callBuilder {
@@ -144,12 +145,12 @@ func TestCheckerAcceptsCorrectHistories(t *testing.T) {
 		},
 
 		"a delayed reconnect is refused": {newFailedAcquire(0, 3, 4, OutcomeFenced), newAcquire(2, 9, 1).withCount(5)},
-		"a failed takeover fences":       {newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 3, 2, OutcomeRefused), newFencedRead(4, 5, 1)},
+		"a failed takeover fences":       {newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 3, 2, OutcomeRefused), newFencedRead(4, 5)},
 		"a takeover fences and then loses": {
-			newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 9, 2, OutcomeFenced), newFencedRead(4, 5, 1), newAcquire(6, 7, 2).withCount(3),
+			newAcquire(0, 1, 1).withCount(1), newFailedAcquire(2, 9, 2, OutcomeFenced), newFencedRead(4, 5), newAcquire(6, 7, 2).withCount(3),
 		},
-		"a deletion ends the handle": {newAcquire(0, 1, 1), newCall(KindDelete, 2, 3).withToken(1), newFencedRead(4, 5, 1)},
-		"an earlier attempt fences":  {newFailedAcquire(0, 1, 1, OutcomeUnknown), newAcquire(2, 3, 1).withCount(1), newFencedRead(4, 5, 1)},
+		"a deletion ends the handle": {newAcquire(0, 1, 1), newCall(KindDelete, 2, 3).withToken(1), newFencedRead(4, 5)},
+		"an earlier attempt fences":  {newFailedAcquire(0, 1, 1, OutcomeUnknown), newAcquire(2, 3, 1).withCount(1), newFencedRead(4, 5)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			verdict := checkCalls(Options{}, calls...)
@@ -223,7 +224,7 @@ func TestCheckerFindsViolations(t *testing.T) {
 
 		"newest generation is refused": {UnjustifiedRefusal, []callBuilder{newAcquire(0, 1, 1).withCount(4), newFailedAcquire(2, 3, 5, OutcomeFenced), newAcquire(4, 5, 2).withCount(6)}},
 		"equal generation is refused":  {UnjustifiedRefusal, []callBuilder{newAcquire(0, 1, 1).withCount(4), newFailedAcquire(2, 3, 4, OutcomeFenced)}},
-		"current handle is fenced":     {UnjustifiedRefusal, []callBuilder{newAcquire(0, 1, 1).withCount(1), newFencedRead(2, 5, 1), newAcquire(4, 6, 2).withCount(1)}},
+		"current handle is fenced":     {UnjustifiedRefusal, []callBuilder{newAcquire(0, 1, 1).withCount(1), newFencedRead(2, 5), newAcquire(4, 6, 2).withCount(1)}},
 		"call by key is fenced":        {UnjustifiedRefusal, []callBuilder{newFinalRead(0, 0).withOutcome(OutcomeFenced)}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -249,7 +250,7 @@ func TestLockHoldersOfOneNodeAreComparedWithoutClockUncertainty(t *testing.T) {
 }
 
 func TestLostHandleIsAViolationUnlessItsNodeLeft(t *testing.T) {
-	entries := []Entry{newAcquire(10, 11, 1).Entry, newFencedRead(20, 21, 1).Entry, newFencedRead(22, 23, 1).Entry}
+	entries := []Entry{newAcquire(10, 11, 1).Entry, newFencedRead(20, 21).Entry, newFencedRead(22, 23).Entry}
 	for departure, expectedCount := range map[time.Duration]int{5 * time.Millisecond: 1, 15 * time.Millisecond: 0} {
 		findings := NewChecker(Options{LastDepartures: map[int]time.Duration{0: departure}}).CheckRecord(entries)
 		require.Equal(t, []*Entry{&entries[1]}, findings.LostHandles)
