@@ -248,6 +248,22 @@ var ownershipMutations = []mutation{
 		replaceText("ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!w.isDirty {"),
 	},
 	{
+		"O15 a fenced request is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
+		replaceText("ownership/request_id.go", "result != statusApplied ||", "result > statusFenced ||"),
+	},
+	{
+		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
+		forceFalse("ownership/request_id.go", "record.HasFailedGuard(s.results)"),
+	},
+	{
+		"O16 a reused id counts as a repeat", "ownership.TestRequestIDOfOtherOperationsIsRejected",
+		forceFalse("ownership/request_id.go", "!first.fingerprint.matches(current.fingerprint)"),
+	},
+	{
+		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum",
+		forceFalse("ownership/miss.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
 		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",
 		forceFalse("ownership/batch.go", "completed.ID == forwarded.ID"),
 	},

@@ -64,7 +64,9 @@ type Layer struct {
 	// taskTimers has, for each of tasks, when it next needs a tick.
 	taskTimers []time.Duration
 	lastSerial uint64
-	origins    map[string]*origin
+
+	recentMisses missCache
+	origins      map[string]*origin
 	// originSet has the origins that need ticks, which leaves out most that wait in a queue.
 	originSet indexedSet[*origin]
 	locates   map[uint64]*task

@@ -286,6 +286,9 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 	}
 	w.isLoading, w.loaded, w.latest = false, &copied, newState(&copied)
 	w.entry.requests = openRequestLog(copied.Log)
+	if !found && l.answerMiss(w) {
+		return
+	}
 	if !found {
 		// A tombstone and its completed batches may have been purged (O13).
 		w.latest = state{}

@@ -62,7 +62,10 @@ func (n *node) executeOnce(request call.Request) call.Reply {
 			}
 			return reply
 		}
-		n = pickOne(c.nodes)
+		// An Update is HINCRBY in the Redis protocol, which is another command.
+		if next := pickOne(c.nodes); request.Action != call.Update || next.isEmbedded == n.isEmbedded {
+			n = next
+		}
 	}
 	return o.Reply
 }

@@ -135,7 +135,7 @@ func (l *load) drawRequest(n *node, key string, view clientView) call.Request {
 	}
 	if view.token != 0 && rand.IntN(3) > 0 {
 		request.Token = view.token
-	} else if request.Action != call.Get && request.Action != call.Update && rand.IntN(3) == 0 {
+	} else if request.Action != call.Get && rand.IntN(3) == 0 {
 		request.RequestID = newKey("request")
 	}
 	return request

@@ -118,7 +118,7 @@ func executeByKey(ctx context.Context, node *roamkv.Node, request call.Request, 
 	case call.Increment:
 		reply.Value, err = node.Increment(ctx, key, call.FieldName, 1, id)
 	case call.Update:
-		err = node.Update(ctx, key, newIncrementClosure(reply))
+		err = node.Update(ctx, key, newIncrementClosure(reply), id)
 	case call.CompareAndSwap:
 		reply.IsApplied, err = node.CompareAndSwapField(ctx, key, call.FieldName, formatValue(request.Expected), value, id)
 	case call.Delete:
