@@ -260,7 +260,7 @@ var ownershipMutations = []mutation{
 		forceFalse("ownership/request_id.go", "!first.fingerprint.matches(current.fingerprint)"),
 	},
 	{
-		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum",
+		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
 		forceFalse("ownership/miss.go", "!l.host.HasLease(l.host.Now())"),
 	},
 	{

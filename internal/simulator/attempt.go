@@ -75,6 +75,9 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		}) {
 		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)
 	}
+	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute && request.Token == 0 {
+		a.history.cluster.fail("O15: %v was fenced, but has no token", a.operation)
+	}
 	if request.Err != nil {
 		a.finish(result{}, request.Err)
 		return

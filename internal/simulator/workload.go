@@ -228,9 +228,12 @@ func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then 
 	lease := w.settings.leaseDuration
 	timeout := drawOne(w.random, 0, lease, lease/4, time.Millisecond+w.drawSkewedDuration(lease))
 	pending := w.history.submit(p, o, timeout, func() {
-		isFinal := errors.Is(o.err, ownership.ErrFenced) || o.err == nil && !w.drawChance(0.1)
+		isFinal := o.err == nil && !w.drawChance(0.1)
 		if next := w.drawProcess(); o.hasID && !isFinal && next != nil && attemptNumber < maxAttempts {
 			w.counters["retries with a request id"]++
+			if errors.Is(o.err, ownership.ErrFenced) {
+				o.token = 0 // The client resends the request by key (O15).
+			}
 			w.runAttempt(next, o, attemptNumber+1, then)
 		} else {
 			then()
