@@ -87,8 +87,8 @@
 // errors with [errors.Is]:
 //
 //   - [ErrUnavailable]: the operation was not applied. Retry it with back-off.
-//   - [ErrOutcomeUnknown]: it may have been applied. Read the record, or retry
-//     with the same [WithRequestID].
+//   - [ErrOutcomeUnknown]: it may have been applied. Retry it with the same
+//     [WithRequestID].
 //   - [ErrFenced]: it was not applied, and the handle is no longer usable.
 //
 // Any other error means that the operation was rejected and not applied.
