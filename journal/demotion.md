@@ -46,4 +46,4 @@ The single late seconds were not traced. Demotion gains nothing measurable for a
 
 - Three nodes on three shared cores still demoted one another in five of six 50x bursts. Only homes and leadership move there. Members' backlogs are no sign of overload, because a slow peer causes them too.
 - A cluster whose usual round trip exceeds 10 ms always counts as overloaded.
-- A restart ends a node's history, so a crash loop is left to the supervisor's back-off.
+- Only the leader counts a crash loop, so a new leader starts again. The first two restarts get their duties at once, because an embedded node that closes without a drain looks like a crash.

@@ -39,3 +39,8 @@ Three processes of the first release stored a 2,000-byte key with 2 MB. After a 
 A new leader must know the longest lease that can still be valid. So the map keeps the former duration until a leader has seen it pass. Without that,
 `TestLoweredLeaseWaitsForLongerOnes` expels a member that holds a lease. Members pace their renewals by a capped duration, because renewals also carry
 the reports that advance a recovery.
+
+## Raising the lease
+
+This looked safe, and was not. Table time stopped a fifth of the lease after the last round, so it jumped when the lease rose. With a leader that took 250 ms to sync
+a change from 400 ms to 1.25 s, a member was expelled with a valid lease (`TestRaceRenewalWaitsForRaisedLease`). That bound now changes only when a round finishes.

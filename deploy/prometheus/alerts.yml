@@ -26,7 +26,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Copies or coordinators have been missing or moving for 15 minutes."
+          summary: "The cluster has been degraded for 15 minutes. 'roamkv status' says why."
       - alert: RoamkvTooFewNodes
         expr: max by (job) (roamkv_members and roamkv_lease_valid == 1) < 3
         for: 5m

@@ -16,7 +16,7 @@ const (
 	FailedDisk
 	// BrokenLink means that it and one of its peers cannot reach each other.
 	BrokenLink
-	// Flapping means that its process keeps being expelled and joining again.
+	// Flapping means that its process keeps crashing or being expelled, and joining again.
 	Flapping
 	// Persistent accompanies Slow or SlowDisk once that has lasted long enough to justify copying.
 	Persistent

@@ -133,7 +133,7 @@ var demotionRepairs = []struct {
 	{clustermap.SlowDisk, "check the disk's latency with 'iostat -x', or take the node out with 'roamkv drain'"},
 	{clustermap.FailedDisk, failedDiskRepair},
 	{clustermap.BrokenLink, "check the firewall and the routes between the nodes' peer ports"},
-	{clustermap.Flapping, "check the host for pauses and packet loss, or take the node out with 'roamkv drain'"},
+	{clustermap.Flapping, "check the host for crashes, pauses and packet loss, or take the node out with 'roamkv drain'"},
 }
 
 func listDemotions(current *clustermap.Map) []Problem {
