@@ -16,6 +16,11 @@ func (n *Node) Get(ctx context.Context, key string, options ...Option) (Record, 
 	return n.selectKey(key).Get(ctx, options...)
 }
 
+// Apply is [Handle.Apply] by key.
+func (n *Node) Apply(ctx context.Context, key string, changes []Change, options ...Option) ([]Result, error) {
+	return n.selectKey(key).Apply(ctx, changes, options...)
+}
+
 // Set is [Handle.Set] by key.
 func (n *Node) Set(ctx context.Context, key, value string, options ...Option) error {
 	return n.selectKey(key).Set(ctx, value, options...)
@@ -59,6 +64,16 @@ func (n *Node) CompareAndSwapField(ctx context.Context, key, field, expected, va
 // Increment is [Handle.Increment] by key.
 func (n *Node) Increment(ctx context.Context, key, field string, delta int64, options ...Option) (int64, error) {
 	return n.selectKey(key).Increment(ctx, field, delta, options...)
+}
+
+// Enqueue is [Handle.Enqueue] by key.
+func (n *Node) Enqueue(ctx context.Context, key, value string, options ...Option) (sequence uint64, err error) {
+	return n.selectKey(key).Enqueue(ctx, value, options...)
+}
+
+// TrimQueue is [Handle.TrimQueue] by key.
+func (n *Node) TrimQueue(ctx context.Context, key string, sequence uint64, options ...Option) (removedCount int, err error) {
+	return n.selectKey(key).TrimQueue(ctx, sequence, options...)
 }
 
 // Update is [Handle.Update] by key.

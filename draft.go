@@ -1,6 +1,7 @@
 package roamkv
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -13,20 +14,30 @@ import (
 // changes do nothing and Update returns the error.
 type Draft struct {
 	Record
-	err    error
-	output draftOutput
+	pending record.Draft
+	err     error
+	output  draftOutput
 	// committedSums is the rest of the sums that a repeat replays.
 	committedSums []fieldSum
 }
 
-// Set replaces the record with a byte string.
-func (d *Draft) Set(value string) { d.apply(record.Set(value, 0).With(record.KeepExpiry)) }
+// Apply makes changes, with the effects that they have in [Handle.Apply]. Reads of
+// the draft do not see new locks and expiries, which begin with the commit.
+func (d *Draft) Apply(changes ...Change) {
+	operations, err := appendOperations(nil, changes)
+	for d.err = cmp.Or(d.err, err); d.err == nil && len(operations) > 0; operations = operations[1:] {
+		d.storeResult(d.pending.Apply(d.encoded, operations[0], maxRecordBytesLimit))
+	}
+}
+
+// Set replaces the record with a byte string, and keeps its expiry.
+func (d *Draft) Set(value string) { d.changeContents(Set(value)) }
 
 // SetField sets one field.
-func (d *Draft) SetField(field, value string) { d.apply(record.SetField(field, value)) }
+func (d *Draft) SetField(field, value string) { d.changeContents(SetField(field, value)) }
 
 // DeleteField removes one field.
-func (d *Draft) DeleteField(field string) { d.apply(record.DeleteFields(field)) }
+func (d *Draft) DeleteField(field string) { d.changeContents(DeleteField(field)) }
 
 // Increment adds delta to the decimal integer in a field, and returns the sum.
 func (d *Draft) Increment(field string, delta int64) int64 {
@@ -36,24 +47,24 @@ func (d *Draft) Increment(field string, delta int64) int64 {
 		d.SetField(field, strconv.FormatInt(sum, 10))
 		return sum
 	}
-	sum := d.apply(record.IncrementField(field, delta)).Number
+	sum := d.changeContents(Increment(field, delta)).Number
 	d.output.Sums = append(d.output.Sums, fieldSum{field, sum})
 	return sum
 }
 
-// Delete removes the value or all fields.
-func (d *Draft) Delete() { d.apply(record.Delete()) }
+// Delete removes the value, the fields and the queue.
+func (d *Draft) Delete() { d.changeContents(Delete()) }
 
-func (d *Draft) apply(operation record.Operation) record.Result {
+func (d *Draft) changeContents(change Change) record.Result {
 	if d.err != nil {
 		return record.Result{}
 	}
-	// The owner checks the configured size limit, and assigns the revision.
-	var results [1]record.Result
-	limits := record.Context{Version: d.encoded.Revision(), MaxBytes: maxRecordBytesLimit}
-	d.encoded, _ = record.Apply(d.encoded, []record.Operation{operation}, limits, results[:])
-	d.err = getResultError(&results[0])
-	return results[0]
+	return d.storeResult(record.ApplyToContents(d.encoded, change.operation, maxRecordBytesLimit))
+}
+
+func (d *Draft) storeResult(next record.Record, result record.Result) record.Result {
+	d.encoded, d.err = next, getResultError(&result)
+	return result
 }
 
 // draftOutput is what an Update stores under its request id.

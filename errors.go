@@ -45,7 +45,7 @@ var (
 	// with other arguments, has used on the same key. All Updates count as equal.
 	ErrRequestIDReused = ownership.ErrRequestIDReused
 
-	// ErrWrongType reports a field operation on a byte string, or the reverse.
+	// ErrWrongType reports a field or queue operation on a byte string, or the reverse.
 	ErrWrongType = record.ErrWrongType
 
 	// ErrNotInteger reports an increment of a field that is not an integer.
@@ -58,7 +58,10 @@ var (
 	ErrInvalidExpiry = record.ErrInvalidExpiry
 
 	// ErrLocked reports a Lock of a lock that another holder has.
-	ErrLocked = errors.New("lock has another holder")
+	ErrLocked = record.ErrLocked
+
+	// ErrMismatch reports a [CompareAndSwap] or [CompareAndSwapField] change that did not swap.
+	ErrMismatch = record.ErrMismatch
 
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.
 	ErrLockNotHeld = record.ErrLockNotHeld

@@ -44,12 +44,9 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 	c := calls.Get().(*call)
 	defer c.recycle()
 	request := &c.request
-	request.Operations, request.Results = append(c.operations[:0], record.Read()), c.results[:0]
-	for index := range changes {
-		if err := changes[index].err; err != nil {
-			return nil, Record{}, err
-		}
-		request.Operations = append(request.Operations, changes[index].operation)
+	request.Results = c.results[:0]
+	if request.Operations, err = appendOperations(append(c.operations[:0], record.Read()), changes); err != nil {
+		return nil, Record{}, err
 	}
 	handle, err = n.acquire(ctx, request, key, options)
 	if err == nil {
@@ -69,7 +66,7 @@ func (n *Node) findAppliedChanges(ctx context.Context, refused *ownership.Reques
 	} else if err != nil {
 		return Record{}, err
 	}
-	if _, err = summarizeResults(query.Results); err != nil {
+	if err = findFailure(query.Results); err != nil {
 		return Record{}, err
 	}
 	// The refusal is not wrapped, because its class means "not applied".
@@ -87,7 +84,7 @@ func (n *Node) acquire(ctx context.Context, request *ownership.Request, key stri
 	if err := n.internal.Execute(ctx, request); err != nil {
 		return nil, err
 	}
-	if _, err := summarizeResults(request.Results); err != nil {
+	if err := findFailure(request.Results); err != nil {
 		return nil, err
 	}
 	// The node has its own copy of key, so the handle does not keep the caller's alive.

@@ -2,9 +2,6 @@ package roamkv
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -18,71 +15,106 @@ func (t target) Get(ctx context.Context, options ...Option) (Record, error) {
 	return Record{encoded}, err
 }
 
+// Apply makes changes in order, in one commit, and returns a result for each. If one
+// fails, none is applied. Unlike Update, it runs at the record's owner and never conflicts.
+func (t target) Apply(ctx context.Context, changes []Change, options ...Option) ([]Result, error) {
+	var buffer [maxOperationsPerCall]record.Operation
+	operations, err := appendOperations(buffer[:0], changes)
+	if err != nil {
+		return nil, err
+	}
+	if len(operations) == 0 {
+		_, err := t.Get(ctx, options...) // fails if a write would be fenced
+		return nil, err
+	}
+	c, err := t.executeStep(ctx, mergeOptions(options), ownership.NoTurn, operations)
+	if err != nil {
+		return nil, err
+	}
+	defer c.recycle()
+	results, outcomes := make([]Result, len(changes)), c.request.Results[len(c.request.Results)-len(changes):]
+	for index := range changes {
+		results[index] = changes[index].convertResult(&outcomes[index])
+	}
+	return results, nil
+}
+
 // Set replaces the record with a byte string, and removes its expiry.
 func (t target) Set(ctx context.Context, value string, options ...Option) error {
-	_, err := t.run(ctx, record.Set(value, 0), options)
+	_, err := t.applyChange(ctx, Set(value), options)
 	return err
 }
 
 // SetWithTTL replaces the record with a byte string that expires after ttl.
 func (t target) SetWithTTL(ctx context.Context, value string, ttl time.Duration, options ...Option) error {
-	_, err := t.runWithDuration(ctx, ttl, options, func(milliseconds int64) record.Operation {
-		return record.Set(value, milliseconds)
-	})
+	_, err := t.applyChange(ctx, SetWithTTL(value, ttl), options)
 	return err
 }
 
 // CompareAndSwap replaces the byte string with value if it exists and equals
 // expected. It keeps the expiry.
 func (t target) CompareAndSwap(ctx context.Context, expected, value string, options ...Option) (swapped bool, err error) {
-	result, err := t.run(ctx, record.CompareAndSwap(expected, value), options)
+	result, err := t.applyChange(ctx, CompareAndSwap(expected, value), options)
 	return result.Applied, err
 }
 
-// Delete removes the record's value or fields, and its expiry. Its locks and
-// its handle stay.
+// Delete removes the record's value, fields and queue, and its expiry. Its locks
+// and its handle stay.
 func (t target) Delete(ctx context.Context, options ...Option) (existed bool, err error) {
-	result, err := t.run(ctx, record.Delete(), options)
+	result, err := t.applyChange(ctx, Delete(), options)
 	return result.Found, err
 }
 
 // SetField sets one field, and creates the record if necessary.
 func (t target) SetField(ctx context.Context, field, value string, options ...Option) error {
-	_, err := t.run(ctx, record.SetField(field, value), options)
+	_, err := t.applyChange(ctx, SetField(field, value), options)
 	return err
 }
 
 // SetFields sets several fields atomically, and leaves the others as they are.
 func (t target) SetFields(ctx context.Context, fields map[string]string, options ...Option) error {
 	if len(fields) == 0 {
-		_, err := t.Get(ctx, options...) // fails if a write would be fenced
+		_, err := t.Apply(ctx, nil, options...)
 		return err
 	}
-	pairs := make([]string, 0, 2*len(fields))
-	for _, field := range slices.Sorted(maps.Keys(fields)) {
-		pairs = append(pairs, field, fields[field])
-	}
-	_, err := t.run(ctx, record.SetFields(pairs...), options)
+	_, err := t.applyChange(ctx, SetFields(fields), options)
 	return err
 }
 
-// DeleteField removes one field. Removing the last one deletes the record.
+// DeleteField removes one field. Removing the last one deletes a record without a queue.
 func (t target) DeleteField(ctx context.Context, field string, options ...Option) (existed bool, err error) {
-	result, err := t.run(ctx, record.DeleteFields(field), options)
+	result, err := t.applyChange(ctx, DeleteField(field), options)
 	return result.Number > 0, err
 }
 
 // CompareAndSwapField sets a field to value if it exists and equals expected.
 func (t target) CompareAndSwapField(ctx context.Context, field, expected, value string, options ...Option) (swapped bool, err error) {
-	result, err := t.run(ctx, record.CompareAndSwapField(field, expected, value), options)
+	result, err := t.applyChange(ctx, CompareAndSwapField(field, expected, value), options)
 	return result.Applied, err
 }
 
 // Increment adds delta to the decimal integer in a field, and returns the sum.
 // A missing field counts as 0.
 func (t target) Increment(ctx context.Context, field string, delta int64, options ...Option) (int64, error) {
-	result, err := t.run(ctx, record.IncrementField(field, delta), options)
+	result, err := t.applyChange(ctx, Increment(field, delta), options)
 	return result.Number, err
+}
+
+// Enqueue appends value to the record's queue, and returns its sequence number. The
+// numbers start at 1 and have no gaps. The queue shares the size limit with the fields.
+//
+// A queue keeps its record and its numbering even when it is empty. Delete, Set and
+// an expiry remove it, and the next one starts at 1 again.
+func (t target) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
+	result, err := t.applyChange(ctx, Enqueue(value), options)
+	return uint64(result.Number), err
+}
+
+// TrimQueue removes the queue's entries up to and including sequence. Read them
+// first, with [Record.QueueAfter].
+func (t target) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
+	result, err := t.applyChange(ctx, TrimQueue(sequence), options)
+	return int(result.Number), err
 }
 
 // Lock takes the record's lock of the given name for ttl. The record need not
@@ -90,9 +122,7 @@ func (t target) Increment(ctx context.Context, field string, delta int64, option
 // again. If another holder has it, Lock does not wait: it returns that holder's
 // name and expiry, and [ErrLocked].
 func (t target) Lock(ctx context.Context, name, holder string, ttl time.Duration, options ...Option) (Lock, error) {
-	result, err := t.runWithDuration(ctx, ttl, options, func(milliseconds int64) record.Operation {
-		return record.AcquireLock(name, holder, milliseconds)
-	})
+	result, err := t.applyChange(ctx, TakeLock(name, holder, ttl), options)
 	if err != nil {
 		return Lock{}, err
 	}
@@ -111,14 +141,14 @@ func (t target) Unlock(ctx context.Context, name, token string, options ...Optio
 	if token == "" {
 		return false, nil
 	}
-	result, err := t.run(ctx, record.ReleaseLock(name, "", token), options)
+	result, err := t.applyChange(ctx, Unlock(name, token), options)
 	return result.Applied, err
 }
 
 // Expire makes the record expire after ttl, whether or not a handle holds it.
 // It does nothing if the record does not exist.
 func (t target) Expire(ctx context.Context, ttl time.Duration, options ...Option) (exists bool, err error) {
-	result, err := t.runWithDuration(ctx, ttl, options, record.SetExpiry)
+	result, err := t.applyChange(ctx, Expire(ttl), options)
 	return result.Found, err
 }
 
@@ -128,31 +158,12 @@ func (t target) Expire(ctx context.Context, ttl time.Duration, options ...Option
 // applies and lasts even if the record has no contents. Otherwise the call does
 // nothing if the record does not exist.
 func (t target) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
-	result, err := t.runWithDuration(ctx, timeout, options, record.SetIdleTimeout)
+	result, err := t.applyChange(ctx, ExpireWhenIdle(timeout), options)
 	return result.Found, err
 }
 
 // Persist undoes Expire and ExpireWhenIdle.
 func (t target) Persist(ctx context.Context, options ...Option) error {
-	_, err := t.run(ctx, record.Persist(), options)
+	_, err := t.applyChange(ctx, Persist(), options)
 	return err
-}
-
-// runWithDuration runs the operation that build makes from duration.
-func (t target) runWithDuration(ctx context.Context, duration time.Duration, options []Option, build func(milliseconds int64) record.Operation) (record.Result, error) {
-	milliseconds, err := convertToMilliseconds(duration)
-	if err != nil {
-		return record.Result{}, err
-	}
-	return t.run(ctx, build(milliseconds), options)
-}
-
-// convertToMilliseconds rounds duration up. It rejects a duration that is not
-// positive, because an unset variable would otherwise delete the record or keep
-// it for ever.
-func convertToMilliseconds(duration time.Duration) (int64, error) {
-	if duration <= 0 {
-		return 0, fmt.Errorf("%w: the duration is %v, but must be positive", ErrInvalidExpiry, duration)
-	}
-	return (duration - 1).Milliseconds() + 1, nil
 }

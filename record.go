@@ -7,15 +7,15 @@ import (
 	"github.com/roamkv/roamkv/internal/record"
 )
 
-// Record is an immutable snapshot of a record: either a byte string or a map of
-// fields, with an optional expiry and named locks. Its strings share the node's
-// memory, so reading them copies nothing. The zero Record does not exist.
+// Record is an immutable snapshot of a record: either a byte string, or a map of
+// fields and a queue, with an optional expiry and named locks. Its strings share the
+// node's memory, so reading them copies nothing. The zero Record does not exist.
 type Record struct {
 	encoded record.Record
 }
 
-// Exists reports whether the record has a value or any field. A record that
-// does not exist can still have locks.
+// Exists reports whether the record has a value, a field or a queue. A record
+// that does not exist can still have locks.
 func (r Record) Exists() bool { return r.encoded.Exists() }
 
 // Value returns the byte string, or "" if the record is not one.
@@ -29,6 +29,19 @@ func (r Record) Fields() iter.Seq2[string, string] { return r.encoded.Fields() }
 
 // FieldCount returns the number of fields, which is 0 for a byte string.
 func (r Record) FieldCount() int { return r.encoded.FieldCount() }
+
+// QueueAfter iterates in order over the sequence numbers and values of the queue's
+// entries that follow sequence. With 0, it yields all of them.
+func (r Record) QueueAfter(sequence uint64) iter.Seq2[uint64, string] {
+	return r.encoded.Queue().SkipThrough(sequence).All()
+}
+
+// QueueLength returns the number of entries in the queue.
+func (r Record) QueueLength() int { return r.encoded.Queue().Len() }
+
+// LastSequence returns the result of the last Enqueue, even if its entry was trimmed,
+// or 0 if the record has no queue.
+func (r Record) LastSequence() uint64 { return r.encoded.Queue().LastSequence() }
 
 // ExpiresAt returns when the record expires, or the zero time if it has no
 // expiry and no idle expiry is running.

@@ -54,14 +54,26 @@ func (c *call) recycle() {
 	calls.Put(c)
 }
 
-// run applies one operation.
-func (t target) run(ctx context.Context, operation record.Operation, options []Option) (record.Result, error) {
-	return t.runStep(ctx, mergeOptions(options), ownership.NoTurn, operation)
+func (t target) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
+	if change.err != nil {
+		return record.Result{}, change.err
+	}
+	return t.runStep(ctx, mergeOptions(options), ownership.NoTurn, change.operation)
 }
 
-// runStep applies operations as one atomic step. It returns the first failure,
-// or else the result of the last operation.
+// runStep is executeStep, and returns the result of the last operation.
 func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn, operations ...record.Operation) (record.Result, error) {
+	c, err := t.executeStep(ctx, option, turn, operations)
+	if err != nil {
+		return record.Result{}, err
+	}
+	defer c.recycle()
+	return c.request.Results[len(c.request.Results)-1], nil
+}
+
+// executeStep applies operations as one atomic step. It returns the first
+// failure, or else the call, which the caller recycles.
+func (t target) executeStep(ctx context.Context, option Option, turn ownership.Turn, operations []record.Operation) (*call, error) {
 	c := calls.Get().(*call)
 	request := &c.request
 	*request = ownership.Request{
@@ -81,19 +93,20 @@ func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn,
 	request.Operations = append(request.Operations, operations...)
 	if err := t.node.internal.Execute(ctx, request); err != nil {
 		// c is not reused: an abandoned batch may still refer to its operations.
-		return record.Result{}, err
+		return nil, err
 	}
-	result, err := summarizeResults(request.Results)
-	c.recycle()
-	return result, err
+	if err := findFailure(request.Results); err != nil {
+		c.recycle()
+		return nil, err
+	}
+	return c, nil
 }
 
-func summarizeResults(results []record.Result) (last record.Result, err error) {
+func findFailure(results []record.Result) error {
 	for index := range results {
 		if err := getResultError(&results[index]); err != nil {
-			return record.Result{}, err
+			return err
 		}
-		last = results[index]
 	}
-	return last, nil
+	return nil
 }

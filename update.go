@@ -14,7 +14,7 @@ import (
 // Update changes the record atomically. It calls modify with a draft of the
 // current record, and commits all of the draft's changes or none. If modify
 // returns an error, Update commits nothing and returns that error. The record
-// keeps its locks and its expiry.
+// keeps its locks and its expiry, unless [Draft.Apply] changes them.
 //
 // If another write comes between the read and the commit, Update takes its turn
 // at the record's owner and calls modify again. So modify should be quick and
@@ -82,8 +82,8 @@ func (u *update) runAttempt(ctx context.Context, readTurn ownership.Turn) (isCon
 	if u.option.requestID != "" {
 		output = string(wire.Append(nil, &draft.output))
 	}
-	if draft.encoded != current || output != "" {
-		committed, err := u.commitDraft(ctx, record.RequireRevision(current.Revision()), draft.encoded, output)
+	if draft.encoded != current || output != "" || draft.pending.HasDeferredOperations() {
+		committed, err := u.commitDraft(ctx, record.RequireRevision(current.Revision()), &draft, output)
 		if err != nil {
 			return errors.Is(err, record.ErrRevisionMismatch), err
 		}
@@ -96,10 +96,10 @@ func (u *update) runAttempt(ctx context.Context, readTurn ownership.Turn) (isCon
 }
 
 // commitDraft returns the encoded output of the draft that the request id has committed.
-func (u *update) commitDraft(ctx context.Context, guard record.Operation, next record.Record, output string) (committedOutput string, err error) {
+func (u *update) commitDraft(ctx context.Context, guard record.Operation, draft *Draft, output string) (committedOutput string, err error) {
 	turn := u.commitTurn
 	u.commitTurn = ownership.NoTurn
-	result, err := u.runStep(ctx, u.option, turn, guard, record.ReplaceWithResult(next, output))
+	result, err := u.runStep(ctx, u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output))
 	return result.Value, err
 }
 
@@ -109,7 +109,7 @@ func (u *update) failUnlessCommitted(ctx context.Context, current record.Record,
 	if u.option.requestID == "" {
 		return cause
 	}
-	committed, err := u.commitDraft(ctx, record.RejectAnyRevision(), "", "")
+	committed, err := u.commitDraft(ctx, record.RejectAnyRevision(), new(Draft), "")
 	switch {
 	case err == nil:
 		return u.replayOutput(current, committed)

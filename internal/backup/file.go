@@ -22,10 +22,11 @@ import (
 //
 // A payload is a bulk.Batch, or the Summary in JSON. A checksum is the CRC-32C
 // of everything before it but the other checksums, so it also detects a block
-// that is missing, repeated or out of order.
+// that is missing, repeated or out of order. Version 2 differs from version 1 only
+// in that a record may have a queue.
 const (
 	magic         = "roamkv backup\n"
-	formatVersion = 1
+	formatVersion = 2
 
 	kindBatch   = 1
 	kindSummary = 2

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/replication"
 )
 
@@ -52,12 +53,12 @@ func DefaultConfig() Config {
 	}
 }
 
-// validate checks the settings of this package and fills in the logger.
+// validate checks the settings of this package and fills in what the layers share.
 func (c *Config) validate() error {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	c.Ownership.Logger = c.Logger
+	c.Ownership.Logger, c.Replication.AlignValues = c.Logger, record.AlignQueues
 	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
 		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
 			c.MaxDeferredBytes, c.DeferTimeout)

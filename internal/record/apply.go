@@ -35,8 +35,8 @@ type Context struct {
 // Expire with the same Context.Now.
 //
 // As in a Redis transaction, a failed operation changes nothing and the others
-// still run. A failed guard or an exceeded size limit aborts the step instead:
-// nothing changes, and only reads that precede every change keep their results.
+// still run. A failed guard, an exceeded size limit or MustSucceed aborts the step
+// instead: nothing changes, and only reads that precede every change keep their results.
 func Apply(current Record, operations []Operation, context Context, results []Result) (next Record, changed bool) {
 	context.MaxBytes = cmp.Or(context.MaxBytes, DefaultMaxBytes)
 	next = current
@@ -45,10 +45,14 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 		edit := editor{state: next.decode(), record: next, context: context}
 		result := &results[index]
 		*result = edit.run(&operations[index])
+		mustSucceed := operations[index].hasFlag(MustSucceed)
+		if mustSucceed && !edit.changed && result.Failure == NoFailure {
+			failUnmetCondition(&operations[index], result)
+		}
 		if resultBytes += result.Size(); resultBytes > maxResultBytes {
 			*result = newFailure(FailureTooLarge, "the results of one step exceed %d bytes", maxResultBytes)
 		}
-		if isFailedGuard(*result) || result.Failure == FailureTooLarge {
+		if isFailedGuard(*result) || result.Failure == FailureTooLarge || mustSucceed && result.Failure != NoFailure {
 			fillResults(results[unchangedCount:], *result)
 			return current, false
 		}
@@ -59,6 +63,15 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 		}
 	}
 	return next, changed
+}
+
+// failUnmetCondition is for an operation that has changed nothing.
+func failUnmetCondition(operation *Operation, result *Result) {
+	if operation.Kind == KindLock {
+		*result = Result{Failure: FailureLocked}
+	} else if operation.hasFlag(IfEqual) {
+		*result = Result{Failure: FailureMismatch}
+	}
 }
 
 // HasFailedGuard reports whether RequireRevision or RequireLock aborted a step.
@@ -114,7 +127,7 @@ func getRequiredType(operation *Operation) Type {
 	case KindGet, KindGetLength, KindGetRange, KindAppend, KindSetRange, KindIncrement, KindIncrementFloat:
 		return TypeString
 	case KindGetField, KindCountFields, KindSetField, KindSetFields, KindDeleteFields,
-		KindIncrementField, KindIncrementFieldFloat:
+		KindIncrementField, KindIncrementFieldFloat, KindEnqueue, KindTrimQueue, KindReadQueue:
 		return TypeHash
 	case KindSet, KindDelete, KindSetExpiry, KindPersist:
 		if operation.hasFlag(IfEqual | ReturnPrevious) {
@@ -139,6 +152,8 @@ func (e *editor) runRead(operation *Operation) Result {
 		return Result{Found: field.found, Value: field.value}
 	case KindCountFields:
 		return Result{Found: e.exists(), Number: int64(e.record.FieldCount())}
+	case KindReadQueue:
+		return e.readQueue(operation)
 	case KindGetType:
 		return Result{Found: e.exists(), Number: int64(e.contentType)}
 	case KindGetExpiry:
@@ -194,7 +209,14 @@ func (e *editor) runWrite(operation *Operation) Result {
 		return e.acquireLock(operation)
 	case KindUnlock:
 		return e.releaseLock(operation)
+	case KindEnqueue:
+		return e.enqueue(operation)
+	case KindTrimQueue:
+		return e.trimQueue(operation)
 	case KindReplace, KindRestore:
+		if len(operation.Fields) > 0 {
+			return e.commitDraft(operation)
+		}
 		return e.replace(operation)
 	}
 	return newFailure(FailureInvalidOperation, "unknown kind %d", operation.Kind)
@@ -223,21 +245,25 @@ func (e *editor) commitEmptyContents() {
 // commitContents commits new contents and returns success, unless they are too
 // large.
 func (e *editor) commitContents(success Result, contentType Type, parts ...string) Result {
-	size := 0
+	queue := e.queue
+	if contentType != TypeHash {
+		queue = Queue{}
+	}
+	size := len(queue.entries)
 	for _, part := range parts {
 		size += len(part)
 	}
 	if e.isTooLarge(size) {
 		return e.newSizeFailure(uint64(size))
 	}
-	e.contentType = contentType
+	e.contentType, e.queue = contentType, queue
 	e.commit(parts...)
 	return success
 }
 
 // isTooLarge lets contents shrink even if they exceed a limit that was lowered.
 func (e *editor) isTooLarge(size int) bool {
-	return size > e.context.MaxBytes && size > len(e.contents)
+	return size > e.context.MaxBytes && size > e.measureContents()
 }
 
 func (e *editor) newSizeFailure(size uint64) Result {
@@ -280,8 +306,8 @@ func (e *editor) replace(operation *Operation) Result {
 	source, result := Record(operation.Value).decode(), Result{Found: e.exists(), Value: operation.Expected}
 	switch {
 	case !isConditionMet(operation, e.exists(), e.contents):
-	case e.isTooLarge(len(source.contents)):
-		return e.newSizeFailure(uint64(len(source.contents)))
+	case e.isTooLarge(source.measureContents()):
+		return e.newSizeFailure(uint64(source.measureContents()))
 	case operation.Kind == KindRestore:
 		if operation.hasFlag(IfAbsent) && e.locks != "" {
 			source.locks, source.firstLockExpiry = e.locks, e.firstLockExpiry
@@ -293,7 +319,7 @@ func (e *editor) replace(operation *Operation) Result {
 		e.expire(&e.context)
 		e.commit(e.contents)
 	case source.contentType != TypeNone:
-		e.contentType = source.contentType
+		e.contentType, e.queue = source.contentType, source.queue
 		e.commit(source.contents)
 	case e.exists():
 		e.commitEmptyContents()

@@ -13,24 +13,26 @@ import (
 // The encoding of a record. Sizes are in bytes and integers are little-endian.
 // A section in brackets is present if its flag is set.
 //
-//	+-------+----------+----------+------------------+------------------------+----------+
-//	| flags | revision | [expiry] | [idle]           | [locks]                | contents |
-//	|   1   |    16    |    8     | timeout 8, end 8 | first expiry 8, size 4 |          |
-//	|       |          |          |                  | lock...                |          |
-//	+-------+----------+----------+------------------+------------------------+----------+
+//	+-------+----------+----------+------------+-----------------+-----------------+----------+
+//	| flags | revision | [expiry] | [idle]     | [locks]         | [queue]         | contents |
+//	|   1   |    16    |    8     | timeout 8, | first expiry 8, | last trimmed 8, |          |
+//	|       |          |          | end 8      | size 4, lock... | last 8, size 4, |          |
+//	|       |          |          |            |                 | entry...        |          |
+//	+-------+----------+----------+------------+-----------------+-----------------+----------+
 //
-//	flags   format version (2 bits), unused, locks, idle, expiry, type (2 bits)
+//	flags   format version (2 bits), queue, locks, idle, expiry, type (2 bits)
 //	lock    token 16, expiry 8, name, holder
 //	hash    name, value, name, value, ...
 //
-// Names, holders and field values are prefixed with their length as a varint.
+// Names, holders, field values and entries are prefixed with their length as a varint.
 // The header has fixed offsets so that a local read parses almost nothing.
 const (
 	typeMask       = 0b0000_0011
 	hasExpiry      = 0b0000_0100
 	hasIdleTimeout = 0b0000_1000
 	hasLocks       = 0b0001_0000
-	formatMask     = 0b1110_0000
+	hasQueue       = 0b0010_0000
+	formatMask     = 0b1100_0000
 	formatVersion1 = 0b0100_0000
 
 	versionBytes     = 16
@@ -38,6 +40,7 @@ const (
 	expiryBytes      = 8
 	idleBytes        = 16
 	locksHeaderBytes = 12
+	queueHeaderBytes = 20
 	maxHeaderBytes   = fixedHeaderBytes + expiryBytes + idleBytes + locksHeaderBytes
 )
 
@@ -54,13 +57,15 @@ type state struct {
 	idleExpiresAt   int64
 	firstLockExpiry int64
 	locks           string
-	contents        string
+	queue           Queue
+	// contents is the byte string or the fields.
+	contents string
 }
 
 func (r Record) hasSection(flags byte) bool { return r != "" && r[0]&flags != 0 }
 
 func (r Record) getContents() string {
-	if !r.hasSection(hasExpiry | hasIdleTimeout | hasLocks) {
+	if !r.hasSection(hasExpiry | hasIdleTimeout | hasLocks | hasQueue) {
 		return string(r[fixedHeaderBytes:])
 	}
 	return r.decode().contents
@@ -83,16 +88,26 @@ func (r Record) decode() (decoded state) {
 		end := locksHeaderBytes + int(readUint32(rest[8:]))
 		decoded.firstLockExpiry, decoded.locks, rest = readInt64(rest), rest[locksHeaderBytes:end], rest[end:]
 	}
+	if r.hasSection(hasQueue) {
+		end := queueHeaderBytes + int(readUint32(rest[16:]))
+		decoded.queue, rest = Queue{readUint64(rest), readUint64(rest[8:]), rest[queueHeaderBytes:end]}, rest[end:]
+	}
 	decoded.contents = rest
 	return decoded
 }
 
 // encode returns the record with this header whose contents are the
 // concatenation of parts. It allocates once.
-func (s *state) encode(parts ...string) Record {
+func (s *state) encode(parts ...string) Record { return s.encodeWithLongerQueue(0, parts...) }
+
+// encodeWithLongerQueue is encode, except that the first addedBytes of parts extend the queue.
+func (s *state) encodeWithLongerQueue(addedBytes int, parts ...string) Record {
 	var buffer [maxHeaderBytes]byte
 	header := s.appendHeader(buffer[:0])
 	size := len(header) + len(s.locks)
+	if s.queue.exists() {
+		size += queueHeaderBytes + len(s.queue.entries)
+	}
 	for _, part := range parts {
 		size += len(part)
 	}
@@ -100,6 +115,11 @@ func (s *state) encode(parts ...string) Record {
 	builder.Grow(size)
 	builder.Write(header)
 	builder.WriteString(s.locks)
+	if s.queue.exists() {
+		header = appendInt64(appendInt64(buffer[:0], int64(s.queue.trimmedSequence)), int64(s.queue.lastSequence))
+		builder.Write(binary.LittleEndian.AppendUint32(header, uint32(len(s.queue.entries)+addedBytes)))
+		builder.WriteString(s.queue.entries)
+	}
 	for _, part := range parts {
 		builder.WriteString(part)
 	}
@@ -120,11 +140,19 @@ func (s *state) appendHeader(header []byte) []byte {
 		header[0] |= hasLocks
 		header = binary.LittleEndian.AppendUint32(appendInt64(header, s.firstLockExpiry), uint32(len(s.locks)))
 	}
+	if s.queue.exists() {
+		header[0] |= hasQueue
+	}
 	return header
 }
 
 // clearContents removes the contents and their expiry.
-func (s *state) clearContents() { s.contentType, s.contents, s.expiresAt = TypeNone, "", 0 }
+func (s *state) clearContents() {
+	s.contentType, s.contents, s.queue, s.expiresAt = TypeNone, "", Queue{}, 0
+}
+
+// measureContents returns the size that Context.MaxBytes limits.
+func (s *state) measureContents() int { return len(s.queue.entries) + len(s.contents) }
 
 func (s *state) clearIdleTimeout() { s.idleTimeout, s.idleExpiresAt = 0, 0 }
 
@@ -146,7 +174,9 @@ func (r Record) Validate() error {
 		return fmt.Errorf("%w: idle expiry without an idle timeout", ErrMalformed)
 	case decoded.contentType == TypeNone && (decoded.contents != "" || r.hasSection(hasExpiry)):
 		return fmt.Errorf("%w: contents or expiry without a type", ErrMalformed)
-	case decoded.contentType == TypeHash && !isValidHash(decoded.contents):
+	case r.hasSection(hasQueue) && (decoded.contentType != TypeHash || !decoded.queue.isValid()):
+		return fmt.Errorf("%w: invalid queue", ErrMalformed)
+	case decoded.contentType == TypeHash && !decoded.hasValidHash():
 		return fmt.Errorf("%w: empty or truncated hash", ErrMalformed)
 	case !areValidLocks(decoded.locks, decoded.firstLockExpiry):
 		return fmt.Errorf("%w: invalid locks", ErrMalformed)
@@ -166,15 +196,23 @@ func (r Record) validateHeader() error {
 		size += idleBytes
 	}
 	if r.hasSection(hasLocks) {
-		size += locksHeaderBytes
-		if size <= uint64(len(r)) {
-			size += uint64(readUint32(string(r[size-4:])))
-		}
+		size = r.skipSizedSection(size + locksHeaderBytes)
+	}
+	if r.hasSection(hasQueue) {
+		size = r.skipSizedSection(size + queueHeaderBytes)
 	}
 	if size > uint64(len(r)) {
 		return fmt.Errorf("%w: header of %d bytes in a record of %d bytes", ErrMalformed, size, len(r))
 	}
 	return nil
+}
+
+// skipSizedSection returns the end of the section whose header ends with its size, at headerEnd.
+func (r Record) skipSizedSection(headerEnd uint64) uint64 {
+	if headerEnd > uint64(len(r)) {
+		return headerEnd
+	}
+	return headerEnd + uint64(readUint32(string(r[headerEnd-4:])))
 }
 
 func readUint32(input string) uint32 { return binary.LittleEndian.Uint32([]byte(input[:4])) }
@@ -218,4 +256,14 @@ func cutString(input string) (value, rest string, ok bool) {
 		}
 	}
 	return "", "", false
+}
+
+// countStrings returns the number of length-prefixed strings in input, or false if it is truncated.
+func countStrings(input string) (count int, ok bool) {
+	for ; input != ""; count++ {
+		if _, input, ok = cutString(input); !ok {
+			return 0, false
+		}
+	}
+	return count, true
 }

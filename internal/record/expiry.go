@@ -83,7 +83,9 @@ func (e *editor) setExpiry(operation *Operation) Result {
 
 func (e *editor) persist(operation *Operation) Result {
 	if e.expiresAt != 0 || e.idleTimeout != 0 {
-		e.expiresAt, e.idleTimeout, e.idleExpiresAt = 0, 0, 0
+		if e.expiresAt = 0; !operation.hasFlag(keepIdleTimeout) {
+			e.clearIdleTimeout()
+		}
 		e.commit(e.contents)
 	}
 	return e.describePrevious(operation)

@@ -58,15 +58,9 @@ func skipOtherFields(hash, name string) string {
 	return hash[min(start, len(hash)):]
 }
 
-func isValidHash(hash string) bool {
-	count := 0
-	for ; hash != ""; count++ {
-		var isValid bool
-		if _, hash, isValid = cutString(hash); !isValid {
-			return false
-		}
-	}
-	return count > 0 && count%2 == 0
+func (s *state) hasValidHash() bool {
+	count, isValid := countStrings(s.contents)
+	return isValid && count%2 == 0 && (count > 0 || s.queue.exists())
 }
 
 func (s *state) encodeWithField(position fieldPosition, name, value string) Record {
@@ -84,7 +78,7 @@ func viewString(buffer []byte) string { return unsafe.String(unsafe.SliceData(bu
 // commitField commits one field and returns success, unless the hash would be
 // too large.
 func (e *editor) commitField(success Result, position fieldPosition, name, value string) Result {
-	size := len(position.before) + getEncodedSize(name) + getEncodedSize(value) + len(position.after)
+	size := len(e.queue.entries) + len(position.before) + getEncodedSize(name) + getEncodedSize(value) + len(position.after)
 	if e.isTooLarge(size) {
 		return e.newSizeFailure(uint64(size))
 	}
@@ -195,7 +189,7 @@ func (e *editor) deleteFields(operation *Operation) Result {
 	}
 	switch {
 	case result.Number == 0:
-	case len(hash) == 0:
+	case len(hash) == 0 && !e.queue.exists():
 		e.commitEmptyContents()
 	default:
 		e.commit(viewString(hash))

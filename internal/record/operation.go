@@ -24,6 +24,7 @@ const (
 	KindRequireRevision
 	KindRequireLock
 	KindGetRevision
+	KindReadQueue
 
 	lastReadOnlyKind Kind = 31
 )
@@ -48,6 +49,8 @@ const (
 	KindUnlock
 	KindReplace
 	KindRestore
+	KindEnqueue
+	KindTrimQueue
 )
 
 // Flags modify an operation.
@@ -78,6 +81,11 @@ const (
 	ReturnPrevious
 	// anyRevision makes RequireRevision always succeed.
 	anyRevision
+	// MustSucceed makes a failure abort the whole step. An unmet IfEqual and a
+	// lock with another holder are then failures too.
+	MustSucceed
+	// keepIdleTimeout makes Persist remove only the expiry.
+	keepIdleTimeout
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
@@ -247,7 +255,7 @@ func CompareAndSwapField(name, expected, value string) Operation {
 func SetFields(pairs ...string) Operation { return Operation{Kind: KindSetFields, Fields: pairs} }
 
 // DeleteFields removes fields, and returns the number removed in Number.
-// Removing the last field deletes the contents.
+// Removing the last field deletes the contents, unless they have a queue.
 func DeleteFields(names ...string) Operation {
 	return Operation{Kind: KindDeleteFields, Fields: names}
 }

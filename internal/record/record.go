@@ -4,6 +4,9 @@
 // A record has contents (a byte string, a hash of fields, or none), an optional
 // expiry, an optional idle timeout, and named locks.
 //
+// A hash may also have a queue, which is part of the contents. An empty queue
+// keeps its last sequence number, and so keeps the record in existence.
+//
 // Locks are independent of the contents. A record without contents can hold
 // locks, and neither deletion nor expiry of the contents releases one: a lock
 // ends only when it is unlocked or reaches its own expiry. The expiry belongs to
@@ -182,7 +185,7 @@ func (r Record) WithoutLocks() Record {
 // WithValue returns a copy of the record whose contents are the string value.
 func (r Record) WithValue(value string) Record {
 	decoded := r.decode()
-	decoded.contentType = TypeString
+	decoded.contentType, decoded.queue = TypeString, Queue{}
 	return decoded.encode(value)
 }
 
@@ -197,14 +200,14 @@ func (r Record) WithField(name, value string) Record {
 }
 
 // WithoutField returns a copy of the record without one field. A hash without
-// fields does not exist.
+// fields or a queue does not exist.
 func (r Record) WithoutField(name string) Record {
 	if r.Type() != TypeHash {
 		return r
 	}
 	decoded := r.decode()
 	field := findField(decoded.contents, name)
-	if field.before == "" && field.after == "" {
+	if field.before == "" && field.after == "" && !decoded.queue.exists() {
 		decoded.clearContents()
 	}
 	return decoded.encode(field.before, field.after)

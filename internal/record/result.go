@@ -25,6 +25,8 @@ const (
 	FailureLockNotHeld
 	FailureInvalidExpiry
 	FailureInvalidOperation
+	FailureMismatch
+	FailureLocked
 )
 
 // The errors that Result.Err wraps. A failed operation changes nothing.
@@ -38,6 +40,8 @@ var (
 	ErrLockNotHeld      = errors.New("lock is not held with this token")
 	ErrInvalidExpiry    = errors.New("invalid expiry")
 	ErrInvalidOperation = errors.New("invalid operation")
+	ErrMismatch         = errors.New("value is not the expected one")
+	ErrLocked           = errors.New("lock has another holder")
 )
 
 var failureErrors = [...]error{
@@ -50,6 +54,8 @@ var failureErrors = [...]error{
 	FailureLockNotHeld:      ErrLockNotHeld,
 	FailureInvalidExpiry:    ErrInvalidExpiry,
 	FailureInvalidOperation: ErrInvalidOperation,
+	FailureMismatch:         ErrMismatch,
+	FailureLocked:           ErrLocked,
 }
 
 // Result is the outcome of one Operation, whose constructor says which fields

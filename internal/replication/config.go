@@ -29,6 +29,8 @@ type Config struct {
 	// sent whole. A higher one sends less, and makes loads read more. Stores
 	// refuse patches beyond versioned.MaxChainCost (journal/patches.md).
 	MeanChainCost int
+	// AlignValues, if not nil, returns the hint for versioned.DiffAligned.
+	AlignValues func(base, value string) (baseOffset, valueOffset int)
 	// MaxRetransmitsPerTick limits the requests that one Tick sends again.
 	MaxRetransmitsPerTick int
 	// MaxScans limits the scans that are outstanding at one Client.

@@ -21,7 +21,11 @@ func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
 	}
 	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost*versioned.CostScale)
 	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
-	edits, isShort := versioned.Diff(base.Value, copied.Value, maxEditBytes)
+	var baseOffset, valueOffset int
+	if c.config.AlignValues != nil {
+		baseOffset, valueOffset = c.config.AlignValues(base.Value, copied.Value)
+	}
+	edits, isShort := versioned.DiffAligned(base.Value, copied.Value, baseOffset, valueOffset, maxEditBytes)
 	if !isShort {
 		return versioned.Patch{}
 	}

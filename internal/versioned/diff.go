@@ -15,9 +15,17 @@ const (
 // maxBytes. It is built for a few changed fields: it compares what is unchanged
 // once, and only samples what has changed. The edits need not be the shortest.
 func Diff(base, value string, maxBytes int) (Edits, bool) {
+	return DiffAligned(base, value, 0, 0, maxBytes)
+}
+
+// DiffAligned is Diff with a hint: a common run starts at baseOffset and valueOffset.
+// Diff cannot find one that has moved far from both ends.
+func DiffAligned(base, value string, baseOffset, valueOffset, maxBytes int) (Edits, bool) {
 	encoded := make([]byte, 0, 128)
-	for value != "" {
-		valueStart, baseStart := findCommonRun(base, value)
+	for valueStart, baseStart := valueOffset, baseOffset; value != ""; valueStart = 0 {
+		if valueStart == 0 {
+			valueStart, baseStart = findCommonRun(base, value)
+		}
 		if len(encoded)+valueStart > maxBytes {
 			return "", false
 		}

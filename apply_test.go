@@ -1,0 +1,138 @@
+package roamkv_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+func TestApplyReturnsEachResultOnce(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	handle := acquireHandle(t, cluster.Node(0), "key")
+	changes := []roamkv.Change{
+		roamkv.Enqueue("a"), roamkv.Enqueue("b"), roamkv.Increment("count", 7), roamkv.DeleteField("absent"), {},
+		roamkv.TakeLock("lock", "holder", time.Hour),
+	}
+	for index := range cluster.Len() {
+		results, err := cluster.Node(index).Apply(ctx, "key", changes, roamkv.WithRequestID("id"))
+		require.NoError(t, err)
+		lock, _ := getRecord(t, cluster.Node(0), "key").Lock("lock")
+		require.Equal(t, []roamkv.Result{
+			{Changed: true, Sequence: 1}, {Changed: true, Sequence: 2}, {Changed: true, Sum: 7}, {}, {}, {Changed: true, Lock: lock},
+		}, results)
+	}
+	changes[1] = roamkv.Enqueue("other")
+	_, err := handle.Apply(ctx, changes, roamkv.WithRequestID("id"))
+	require.ErrorIs(t, err, roamkv.ErrRequestIDReused)
+
+	removedCount, err := handle.TrimQueue(ctx, 1)
+	require.NoError(t, err)
+	require.Equal(t, 1, removedCount)
+	sequence, err := cluster.Node(1).Enqueue(ctx, "key", "c")
+	require.NoError(t, err)
+	require.EqualValues(t, 3, sequence)
+
+	acquireHandle(t, cluster.Node(1), "key")
+	for _, late := range [][]roamkv.Change{nil, {roamkv.TrimQueue(3)}} {
+		_, err = handle.Apply(ctx, late)
+		require.ErrorIs(t, err, roamkv.ErrFenced)
+	}
+	record := getRecord(t, cluster.Node(2), "key")
+	require.Equal(t, map[uint64]string{2: "b", 3: "c"}, maps.Collect(record.QueueAfter(0)))
+	require.Equal(t, map[uint64]string{3: "c"}, maps.Collect(record.QueueAfter(2)))
+}
+
+func describeRecord(record roamkv.Record) string {
+	lock, _ := record.Lock("lock")
+	ttl := max(0, time.Until(record.ExpiresAt()).Round(time.Hour))
+	return fmt.Sprintln(record.Exists(), record.Value(), maps.Collect(record.Fields()),
+		maps.Collect(record.QueueAfter(0)), record.LastSequence(), lock.Holder, ttl)
+}
+
+func TestChangesHaveSameEffectInEveryCall(t *testing.T) {
+	node := testcluster.Start(t, testcluster.Options{Durability: roamkv.MemoryDurability}).Node(0)
+	choices := []roamkv.Change{
+		{}, roamkv.Set("a"), roamkv.SetWithTTL("b", time.Hour), roamkv.CompareAndSwap("a", "c"), roamkv.Delete(), roamkv.Delete(),
+		roamkv.SetField("x", "text"), roamkv.SetFields(map[string]string{"x": "1"}), roamkv.DeleteField("x"),
+		roamkv.CompareAndSwapField("x", "1", "2"), roamkv.Increment("x", 1), roamkv.Enqueue("entry"), roamkv.TrimQueue(1),
+		roamkv.TakeLock("lock", "first", time.Hour), roamkv.TakeLock("lock", "second", time.Hour), roamkv.Unlock("lock", "stale"),
+		roamkv.Expire(2 * time.Hour), roamkv.Expire(0), roamkv.ExpireWhenIdle(3 * time.Hour), roamkv.Persist(),
+	}
+	applyWith := func(ctx context.Context, call string, handle *roamkv.Handle, changes []roamkv.Change) (err error) {
+		switch call {
+		case "Handle.Apply":
+			_, err = handle.Apply(ctx, changes)
+		case "Node.Apply":
+			_, err = node.Apply(ctx, handle.Key(), changes)
+		case "Draft.Apply":
+			err = handle.Update(ctx, func(draft *roamkv.Draft) error { draft.Apply(changes...); return nil })
+		case "AcquireAndApply":
+			_, _, err = node.AcquireAndApply(ctx, handle.Key(), changes)
+		}
+		return err
+	}
+	runSteps := func(call string, seed uint64) (outcomes []string) {
+		random, key := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint(call, seed)
+		for range 5 {
+			changes := make([]roamkv.Change, 1+random.IntN(3))
+			for index := range changes {
+				changes[index] = choices[random.IntN(len(choices))]
+			}
+			previous := describeRecord(getRecord(t, node, key))
+			err := applyWith(t.Context(), call, acquireHandle(t, node, key), changes)
+			require.NoError(t, acquireHandle(t, node, key).Release(t.Context())) // starts the idle expiry
+			current := describeRecord(getRecord(t, node, key))
+			if err != nil {
+				require.Equal(t, previous, current, "%s failed with %v", call, err)
+			}
+			outcomes = append(outcomes, fmt.Sprint(current, err != nil)) // Of two failures, a draft can report the later one.
+		}
+		return outcomes
+	}
+	for seed := range uint64(100) {
+		expected := runSteps("Handle.Apply", seed)
+		for _, call := range []string{"Node.Apply", "Draft.Apply", "AcquireAndApply"} {
+			require.Equal(t, expected, runSteps(call, seed), "%s with seed %d", call, seed)
+		}
+	}
+}
+
+func TestUnmetConditionFailsAllChanges(t *testing.T) {
+	node, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	_, err := node.Lock(ctx, "key", "lock", "first", time.Hour)
+	require.NoError(t, err)
+	for expected, condition := range map[error]roamkv.Change{
+		roamkv.ErrMismatch: roamkv.CompareAndSwapField("state", "online", "online"),
+		roamkv.ErrLocked:   roamkv.TakeLock("lock", "second", time.Hour),
+	} {
+		_, err := node.Apply(ctx, "key", []roamkv.Change{roamkv.Enqueue("before"), condition, roamkv.Enqueue("after")})
+		require.ErrorIs(t, err, expected)
+		require.False(t, getRecord(t, node, "key").Exists())
+	}
+}
+
+func TestRepeatedUpdateMayApplyOtherChanges(t *testing.T) {
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	for _, modify := range []func(*roamkv.Draft) error{
+		func(draft *roamkv.Draft) error {
+			draft.Apply(roamkv.Enqueue("a"), roamkv.Expire(time.Hour))
+			return nil
+		},
+		func(draft *roamkv.Draft) error { draft.Apply(roamkv.Enqueue("a")); return nil },
+		func(draft *roamkv.Draft) error { draft.Apply(roamkv.Persist()); return nil },
+		func(*roamkv.Draft) error { return errors.New("already queued") },
+	} {
+		require.NoError(t, node.Update(t.Context(), "key", modify, roamkv.WithRequestID("id")))
+		require.Equal(t, 1, getRecord(t, node, "key").QueueLength())
+		require.NotZero(t, getRecord(t, node, "key").ExpiresAt())
+	}
+}

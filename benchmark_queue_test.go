@@ -1,0 +1,39 @@
+package roamkv_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testcluster"
+)
+
+// BenchmarkHotKey has 32 callers write by key to a 1 KB record that another node holds.
+// The holder trims the queue once for every 100 entries of 100 bytes.
+func BenchmarkHotKey(b *testing.B) {
+	const callerCount, entriesPerTrim = 32, 100
+	entry := strings.Repeat("e", 100)
+	for _, operation := range []string{"Increment", "Enqueue"} {
+		b.Run(operation, func(b *testing.B) {
+			cluster, ctx := testcluster.Start(b, testcluster.Options{}), b.Context()
+			handle, writer := acquireHandle(b, cluster.Node(0), "key"), cluster.Node(1)
+			require.NoError(b, handle.SetField(ctx, "state", strings.Repeat("v", benchmarkValueBytes)))
+			var startedCount atomic.Int64
+			b.ResetTimer()
+			runConcurrently(b, callerCount, func(int) (err error) {
+				for err == nil && startedCount.Add(1) <= int64(b.N) {
+					var sequence uint64
+					if operation == "Increment" {
+						_, err = writer.Increment(ctx, "key", "count", 1)
+					} else if sequence, err = writer.Enqueue(ctx, "key", entry); err == nil && sequence%entriesPerTrim == 0 {
+						_, err = handle.TrimQueue(ctx, sequence)
+					}
+				}
+				return err
+			})
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "writes/s")
+		})
+	}
+}
