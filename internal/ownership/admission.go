@@ -32,7 +32,7 @@ type admission struct {
 	// forwards covers the other requests for records that are elsewhere.
 	forwards originQueue
 	locates  admissionQueue[*task]
-	// congested holds the keys that wait for their homes (B5). Its limit only sizes its groups.
+	// congested holds the keys that wait for their homes or voters (B5). Its limit only sizes its groups.
 	congested originQueue
 	// commits covers the loads and writes that have no other slot: those for other
 	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
@@ -65,7 +65,7 @@ func (l *Layer) admitOrigin(o *origin, q *originQueue) bool {
 		q.hold(&o.slot, l.now.Monotonic)
 	default:
 		o.slot.release()
-		q.enqueue(o, l.findFirstPeer(o, q))
+		q.enqueue(o, peerPair{l.findFirstPeer(o, q)})
 		return false
 	}
 	return true
@@ -81,19 +81,6 @@ func (l *Layer) findFirstPeer(o *origin, q *originQueue) (peer clustermap.Incarn
 		peer = max(peer, partition.Voters[index].Incarnation)
 	}
 	return peer
-}
-
-// admitLookup is admitOrigin for a lookup, which also waits while its home is
-// congested (B5).
-func (l *Layer) admitLookup(o *origin, q *originQueue) bool {
-	home, congested := l.findPartition(o.key).Home, &l.admission.congested
-	if o.waitsIn == q || !l.host.IsCongested(home) {
-		return l.admitOrigin(o, q)
-	}
-	if o.slot.release(); o.waitsIn != congested {
-		congested.enqueue(o, home)
-	}
-	return false
 }
 
 // needsLocalSlot reports whether t would run here and may cause a commit of its

@@ -76,7 +76,7 @@ func TestWaitingKeysOfOnePeerStartTogether(t *testing.T) {
 	var q originQueue
 	q.limit = 2 * groupsPerWindow
 	for _, key := range []string{"a1", "b1", "a2", "a3", "b2"} {
-		q.enqueue(&origin{key: key}, clustermap.Incarnation(key[0]))
+		q.enqueue(&origin{key: key}, peerPair{clustermap.Incarnation(key[0])})
 	}
 
 	var started []string
@@ -311,4 +311,21 @@ func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
 	}
 
 	require.EqualValues(t, 1, c.nodes[nodeB].Stats().Confirmations)
+}
+
+func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
+	c := newTestCluster(t)
+	partition := *c.clusterMap.Partitions[0]
+	partition.Voters = []clustermap.Seat{{Incarnation: nodeA}, {Incarnation: nodeC}}
+	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
+	c.acquireKeys(1)
+	c.congested = nodeC
+
+	short, long := c.submitIncrement("0", 100*time.Millisecond), c.submitIncrement("0", time.Second)
+	c.runFor(200 * time.Millisecond)
+	c.congested = 0
+	c.runFor(10 * time.Millisecond)
+
+	require.ErrorIs(t, short.Err, ErrUnavailable)
+	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
 }

@@ -205,7 +205,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 		l.home.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)
-	l.admission.congested.startUnless(func(clustermap.Incarnation) bool { return false }, l.advanceOrigin)
+	l.admission.congested.startUnless(func(peerPair) bool { return false }, l.advanceOrigin)
 	l.admitWaitingWork()
 }
 

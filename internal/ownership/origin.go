@@ -116,7 +116,7 @@ func (l *Layer) runLocalTasks(o *origin) (isAdmitted bool) {
 	e := l.findServingEntry(o.key)
 	l.batchedEntry, isAdmitted = e, true
 	for o.dropCompletedTasks() {
-		isAdmitted = o.slot.window != nil || !l.needsLocalSlot(o.queue[0]) || l.admitOrigin(o, &l.admission.local)
+		isAdmitted = !l.needsLocalSlot(o.queue[0]) || l.admitLocalTasks(o)
 		if !isAdmitted || !l.runWithoutLookup(o.queue[0]) {
 			break
 		}
@@ -322,7 +322,7 @@ func (l *Layer) restartLookups(hasRemovals bool) {
 }
 
 func (l *Layer) tickOrigins() {
-	l.admission.congested.startUnless(l.host.IsCongested, l.advanceOrigin)
+	l.admission.congested.startUnless(l.areCongested, l.advanceOrigin)
 	budget := l.config.MaxRetriesPerTick
 	l.originSet.visitAll(func(o *origin) {
 		switch {

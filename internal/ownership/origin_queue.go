@@ -1,7 +1,5 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/clustermap"
-
 // groupsPerWindow makes a group a small share of its window.
 const groupsPerWindow = 32
 
@@ -11,19 +9,19 @@ const groupsPerWindow = 32
 type originQueue struct {
 	admissionQueue[*originGroup]
 	// openGroups has each peer's newest group, until that starts.
-	openGroups map[clustermap.Incarnation]*originGroup
+	openGroups map[peerPair]*originGroup
 }
 
 type originGroup struct {
-	peer    clustermap.Incarnation
+	peer    peerPair
 	origins []*origin
 }
 
-func (q *originQueue) enqueue(o *origin, peer clustermap.Incarnation) {
+func (q *originQueue) enqueue(o *origin, peer peerPair) {
 	group := q.openGroups[peer]
 	if group == nil || len(group.origins) >= q.limit/groupsPerWindow {
 		if q.openGroups == nil {
-			q.openGroups = map[clustermap.Incarnation]*originGroup{}
+			q.openGroups = map[peerPair]*originGroup{}
 		}
 		group = &originGroup{peer: peer}
 		q.openGroups[peer], q.waiting = group, append(q.waiting, group)
@@ -38,7 +36,7 @@ func (q *originQueue) startGroups(start func(*origin)) {
 }
 
 // startUnless passes to start the keys of each group whose peer is not blocked.
-func (q *originQueue) startUnless(isBlocked func(clustermap.Incarnation) bool, start func(*origin)) {
+func (q *originQueue) startUnless(isBlocked func(peerPair) bool, start func(*origin)) {
 	groups := q.waiting
 	q.waiting = nil
 	for _, group := range groups {

@@ -105,7 +105,7 @@ func (l *Layer) dispatch(t *task) {
 	key := t.request.Key
 	o := l.origins[key]
 	if o == nil {
-		if (l.admission.local.admitsAtOnce() || !l.needsLocalSlot(t)) && l.runWithoutLookup(t) {
+		if l.canStartAtOnce(t) && l.runWithoutLookup(t) {
 			return
 		}
 		o = l.addOrigin(key)

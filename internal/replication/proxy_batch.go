@@ -12,7 +12,7 @@ import (
 
 // Writes are held for half of the proxy's latency above minBatchingLatency.
 const (
-	minBatchingLatency = 25 * time.Millisecond
+	minBatchingLatency = 50 * time.Millisecond
 	maxBatchingDelay   = 40 * time.Millisecond
 	// proxyLatencySmoothing is the inverse weight of one sample in a proxy's latency.
 	proxyLatencySmoothing = 8
