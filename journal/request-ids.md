@@ -1,0 +1,37 @@
+# Request ids
+
+## Wrong results
+
+Four places decided what a repeat returned: the owner, `Update`, `EXEC` and the reply's decoder. A fenced refusal was replayed to a current
+handle. A closure's error, an ended lock or a failed `WATCH` reported an applied write as not applied. Each attempt of an `Update` had its own
+id, and the first expired first. An id reused for another command returned the first command's result.
+
+`applyOnce` now decides all of it (O14 to O16).
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a client asks only for the first result | A lookup message | A guard that always fails |
+| What a repeated `Update` learns | Replaying the closure on the stored previous record: 1 KB an id. Skipping the closure: its captured variables stay unset | The sums of `Increment`, and an explicit result |
+| What the fingerprint covers | The exact operations. That broke the fault suite at once, because `SetField` and `HSET` are different operations. A client's map also has no order | Normalized operations; only their shape if both runs require a revision |
+
+## Cost
+
+Every write decoded, encoded, sent and stored all ids. Two alternatives were estimated but not built. Patching the ids as part of the value
+copies and checksums 1.3 MB for each write at 1,000 ids/s, and resends it every 32 writes. Chunks under auxiliary keys make a load depend on
+thousands of other loads.
+
+The ids are now an append-only log in the copy. A patch carries the appended bytes, and a long log lets a chain grow to 4,096 patches.
+
+`go test -run none -bench RequestIDs -benchtime 4000x` and `45000x`: three nodes in one process, totals of all three for each increment,
+ranges of three runs on a busy shared machine. It reached 420 to 870 commits/s, or 260 to 400 with the old ids.
+
+| | CPU, µs | Bytes sent | Bytes stored |
+|---|---|---|---|
+| Before, no ids | 407-562 | 360-387 | 422 |
+| Before, 4,000 ids | 2,195-2,402 | 80,341-80,590 | 120,161-120,289 |
+| After, no ids | 430-553 | 405-413 | 459 |
+| After, 4,000 ids | 414-619 | 563-597 | 697-698 |
+| After, 45,000 ids | 467-574 | 1,161-1,238 | 1,538-1,630 |
+
+A full log still triples the bytes, because it is sent whole about every 2,000 writes. Longer chains would cut that, but a load reads each
+patch separately.
