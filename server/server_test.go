@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -37,6 +37,16 @@ func ExampleListen() {
 	defer listeners.Close()
 }
 
+// readOverRedis returns the value of "key".
+func readOverRedis(ctx context.Context, address, password string) (string, error) {
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, Password: password, ForceSingleClient: true, DisableCache: true})
+	if err != nil {
+		return "", err
+	}
+	defer client.Close()
+	return client.Do(ctx, client.B().Get().Key("key").Build()).ToString()
+}
+
 func TestEmbeddedNodeServesBothPorts(t *testing.T) {
 	node, ctx := testcluster.Start(t, testcluster.Options{}).Node(0), t.Context()
 	listeners, err := server.Listen(node, server.Config{ClientAddress: ":0", HTTPAddress: ":0", Password: "secret"})
@@ -44,9 +54,9 @@ func TestEmbeddedNodeServesBothPorts(t *testing.T) {
 	defer func() { require.NoError(t, listeners.Close()) }()
 	require.NoError(t, node.Set(ctx, "key", "value"))
 
-	redisClient := redis.NewClient(&redis.Options{Addr: listeners.ClientAddress(), Password: "secret"})
-	defer redisClient.Close()
-	require.Equal(t, "value", redisClient.Get(ctx, "key").Val())
+	value, err := readOverRedis(ctx, listeners.ClientAddress(), "secret")
+	require.NoError(t, err)
+	require.Equal(t, "value", value)
 
 	httpClient, err := admin.NewClient(admin.ClientConfig{Address: listeners.HTTPAddress(), Password: "secret"})
 	require.NoError(t, err)
@@ -61,6 +71,7 @@ func TestEmbeddedNodeServesBothPorts(t *testing.T) {
 
 func TestPortsRequireGeneratedPasswordByDefault(t *testing.T) {
 	node, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	require.NoError(t, node.Set(ctx, "key", "value"))
 	passwords := map[string]bool{}
 	for range 2 {
 		listeners, err := server.Listen(node, server.Config{ClientAddress: ":0", HTTPAddress: ":0"})
@@ -74,9 +85,8 @@ func TestPortsRequireGeneratedPasswordByDefault(t *testing.T) {
 		passwords[generated] = true
 
 		for _, password := range []string{"", generated} {
-			redisClient := redis.NewClient(&redis.Options{Addr: listeners.ClientAddress(), Password: password})
-			require.Equal(t, password == generated, redisClient.Exists(ctx, "key").Err() == nil)
-			require.NoError(t, redisClient.Close())
+			_, err := readOverRedis(ctx, listeners.ClientAddress(), password)
+			require.Equal(t, password == generated, err == nil)
 			httpClient, err := admin.NewClient(admin.ClientConfig{Address: listeners.HTTPAddress(), Password: password})
 			require.NoError(t, err)
 			_, err = httpClient.GetStatus(ctx)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/bench/cli"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
@@ -37,7 +38,7 @@ func getExitCode(err error) int {
 	if coded, found := errors.AsType[exitError](err); found {
 		return coded.code
 	}
-	if _, found := errors.AsType[node.OptionError](err); found {
+	if errors.As(err, new(node.OptionError)) || errors.As(err, new(cli.UsageError)) {
 		return exitUsage
 	}
 	if reply, found := errors.AsType[*admin.Error](err); found {

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/terminal"
 )
 
 // The groups of commands in the help text.
@@ -24,14 +23,7 @@ const (
 
 func main() {
 	roamkv.EnableExitWatcher()
-	// The first signal cancels the command's context, and a second ends the process.
-	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
-		stopSignals = append(stopSignals, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
-	context.AfterFunc(ctx, stop)
-	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(runCommand(terminal.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 
 func newRootCommand() *cobra.Command {

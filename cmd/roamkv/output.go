@@ -4,14 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 )
 
 // escapeText quotes text that could move the cursor, reorder the line or break a
@@ -77,9 +75,4 @@ func printMessage(command *cobra.Command, result any, format string, arguments .
 		_, err := fmt.Fprintln(output, escapeLines(fmt.Sprintf(format, arguments...)))
 		return err
 	})
-}
-
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
 }

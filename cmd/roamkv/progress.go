@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+
+	"github.com/roamkv/roamkv/internal/terminal"
 )
 
 // progressDisplay draws one bar for each phase of a transfer.
@@ -17,7 +19,7 @@ type progressDisplay struct {
 }
 
 func newProgressDisplay(output io.Writer) *progressDisplay {
-	if isTerminal(output) {
+	if terminal.IsTerminal(output) {
 		return &progressDisplay{output: output}
 	}
 	return &progressDisplay{}

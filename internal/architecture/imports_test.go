@@ -25,7 +25,7 @@ const (
 // layers lists the packages from the top down. A package may import its own
 // subpackages and the packages of lower rows.
 var layers = [][]string{
-	{"cmd/roamkv", "examples", "internal/architecture", "internal/compatibility", "internal/mutation", "test/faulttest"},
+	{"cmd/roamkv", "cmd/etcdbench", "examples", "internal/architecture", "internal/compatibility", "internal/mutation", "test/faulttest"},
 	{"internal/bench", "internal/devcluster", "internal/importer"},
 	{"internal/daemon", "internal/backup"},
 	{"server", "internal/testcluster"},
@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"internal/placement", "internal/record"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
 	{"internal/versioned", "internal/credentials", "internal/access", "internal/history", "internal/asynclog", "internal/connlimit"},
-	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile", "internal/pemfile"},
+	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile", "internal/pemfile", "internal/terminal"},
 }
 
 // purePackages do no I/O, so that the simulator runs them deterministically.
@@ -167,5 +167,14 @@ func TestLibraryLinksOnlyListedModules(t *testing.T) {
 func TestServerLinksNoPeerClientOrCommandLine(t *testing.T) {
 	for _, module := range listLinkedModules(t, modulePath+"/server") {
 		assert.NotRegexp(t, `redis|valkey|etcd/client|grpc|spf13|HdrHistogram|progressbar|testify`, module)
+	}
+}
+
+// A requirement raises an application's version of a module even if the library does not link it.
+func TestModuleRequiresNoGRPCOrGoRedis(t *testing.T) {
+	graph, err := exec.CommandContext(t.Context(), "go", "mod", "graph").Output()
+	require.NoError(t, err)
+	for requirement := range strings.Lines(string(graph)) {
+		assert.NotRegexp(t, `google.golang.org/grpc|go.etcd.io/etcd/|go-redis`, requirement)
 	}
 }

@@ -8,10 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -64,7 +66,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 }
 
 type importer struct {
-	client   redis.UniversalClient
+	client   *sourceClient
 	target   backup.Connection
 	pattern  string
 	progress backup.Progress
@@ -121,8 +123,9 @@ func (i *importer) scanPrimaries(ctx context.Context, send func(*bulk.Batch) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + readConcurrency)
 	group.Go(func() error {
-		return visitPrimaries(ctx, i.client, func(ctx context.Context, server *redis.Client) error {
-			return i.scanServer(ctx, server, func(keys []string) {
+		addresses := slices.Collect(maps.Keys(i.initialState.runIDs))
+		return i.client.source.visitServers(ctx, addresses, func(ctx context.Context, address string, server rueidis.Client) error {
+			return i.scanServer(ctx, address, server, func(keys []string) {
 				group.Go(func() error { return i.importKeys(ctx, keys, send) })
 			})
 		})
@@ -130,23 +133,23 @@ func (i *importer) scanPrimaries(ctx context.Context, send func(*bulk.Batch) err
 	return group.Wait()
 }
 
-func (i *importer) scanServer(ctx context.Context, server *redis.Client, visit func(keys []string)) error {
-	address := server.Options().Addr
+func (i *importer) scanServer(ctx context.Context, address string, server rueidis.Client, visit func(keys []string)) error {
 	for cursor := uint64(0); ; {
 		// A pipeline uses one connection, so INFO names the process that ran the SCAN.
-		pipeline := server.Pipeline()
-		page, info := pipeline.Scan(ctx, cursor, i.pattern, scanPageKeys), pipeline.Info(ctx, "server")
-		if _, err := pipeline.Exec(ctx); err != nil {
+		replies := server.DoMulti(ctx, server.B().Scan().Cursor(cursor).Match(cmp.Or(i.pattern, "*")).Count(scanPageKeys).Build(),
+			buildCommand(server, "INFO", "server"))
+		page, scanErr := replies[0].AsScanEntry()
+		info, infoErr := replies[1].ToString()
+		if err := cmp.Or(scanErr, infoErr); err != nil {
 			return fmt.Errorf("scan the source at %s: %w", address, err)
 		}
-		if serverInfo(info.Val()).getField("run_id") != i.initialState.runIDs[address] {
+		if serverInfo(info).getField("run_id") != i.initialState.runIDs[address] {
 			return errSourceChanged
 		}
-		keys, next := page.Val()
-		if len(keys) > 0 {
-			visit(keys)
+		if len(page.Elements) > 0 {
+			visit(page.Elements)
 		}
-		if cursor = next; cursor == 0 {
+		if cursor = page.Cursor; cursor == 0 {
 			return nil
 		}
 	}
@@ -157,7 +160,7 @@ func (i *importer) importKeys(ctx context.Context, keys []string, send func(*bul
 	for index, key := range keys {
 		items[index] = &item{key: key}
 	}
-	if err := i.runStages(ctx, items, readType, i.readSize); err != nil {
+	if err := i.runStages(ctx, items, i.readType, i.readSize); err != nil {
 		return err
 	}
 	batch := new(bulk.Batch)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -21,8 +20,8 @@ func startTarget(t *testing.T) *roamkv.Node {
 	return testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
 }
 
-func newConfig(server *redis.Client) SourceConfig {
-	return SourceConfig{URL: "redis://" + server.Options().Addr, Password: testPassword, Timeout: testcluster.Timeout}
+func newConfig(server *testClient) SourceConfig {
+	return SourceConfig{URL: "redis://" + server.address, Password: testPassword, Timeout: testcluster.Timeout}
 }
 
 func runImport(t *testing.T, config SourceConfig, pattern string, target *roamkv.Node) (Report, error) {
@@ -37,13 +36,8 @@ func getRecord(t *testing.T, reader *roamkv.Node, key string) roamkv.Record {
 	return stored
 }
 
-func runCommands(t *testing.T, client redis.UniversalClient, commands ...[]any) {
-	pipeline := client.Pipeline()
-	for _, command := range commands {
-		pipeline.Do(t.Context(), command...)
-	}
-	_, err := pipeline.Exec(t.Context())
-	require.NoError(t, err)
+func runCommands(t *testing.T, client *testClient, commands ...[]any) {
+	require.NoError(t, client.sendCommands(t.Context(), commands...))
 }
 
 func buildHash(key string, fieldCount, valueBytes int) []any {
@@ -103,7 +97,7 @@ func TestImportSkipsHashWithFieldExpiry(t *testing.T) {
 	t.Parallel()
 	server := startValkey(t)
 	runCommands(t, server, buildHash("hash", 2, 1))
-	if err := server.HExpire(t.Context(), "hash", time.Hour, "1").Err(); err != nil {
+	if err := server.sendCommands(t.Context(), []any{"HEXPIRE", "hash", 3600, "FIELDS", 1, "1"}); err != nil {
 		t.Skipf("this valkey-server has no field expiry: %v", err)
 	}
 	report, err := runImport(t, newConfig(server), "*", startTarget(t))
@@ -114,7 +108,7 @@ func TestImportSkipsHashWithFieldExpiry(t *testing.T) {
 func TestImportFromServerWithoutFieldExpiry(t *testing.T) {
 	t.Parallel()
 	var arguments []string
-	if startValkey(t).HPTTL(t.Context(), "hash", "field").Err() == nil {
+	if startValkey(t).sendCommands(t.Context(), []any{"HPTTL", "hash", "FIELDS", 1, "field"}) == nil {
 		arguments = []string{"--rename-command", "HPTTL", ""}
 	}
 	server := startValkey(t, arguments...)
@@ -128,8 +122,7 @@ func TestImportFromCluster(t *testing.T) {
 	t.Parallel()
 	const pairCount = 1500
 	servers, target := startValkeyCluster(t), testcluster.Start(t, testcluster.Options{}).Node(0)
-	cluster := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{servers[0].Options().Addr}, Password: testPassword})
-	defer cluster.Close()
+	cluster := connectClient(t, servers[0].address, true)
 	var commands [][]any
 	for index := range pairCount {
 		commands = append(commands, []any{"SET", fmt.Sprint("string:", index), index}, []any{"HSET", fmt.Sprint("hash:", index), "index", index})
@@ -140,7 +133,7 @@ func TestImportFromCluster(t *testing.T) {
 		runCommands(t, server, []any{"ACL", "SETUSER", "reader", "on", ">" + testPassword, "~*", "+@read", "+@connection", "+info", "+cluster|slots"})
 	}
 	config := newConfig(servers[1])
-	config.URL = "redis://reader@" + servers[1].Options().Addr
+	config.URL = "redis://reader@" + servers[1].address
 	report, err := runImport(t, config, "*", target)
 	require.NoError(t, err)
 	require.Equal(t, Report{WrittenCount: 2 * pairCount, Skipped: map[string]backup.Skipped{}}, report)
@@ -161,11 +154,11 @@ func TestImportSelectsUserDatabaseAndPattern(t *testing.T) {
 		[]any{"MOVE", "other", 3},
 	)
 	config := newConfig(server)
-	config.URL, config.Password = "redis://restricted@"+server.Options().Addr, "reader password"
+	config.URL, config.Password = "redis://restricted@"+server.address, "reader password"
 	_, err := runImport(t, config, "*", target)
 	require.ErrorContains(t, err, "NOPERM")
 
-	config.URL = "redis://reader@" + server.Options().Addr + "/3"
+	config.URL = "redis://reader@" + server.address + "/3"
 	report, err := runImport(t, config, "session:*", target)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.WrittenCount)

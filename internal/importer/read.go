@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
@@ -38,9 +39,10 @@ type item struct {
 
 func (it *item) isPending() bool { return !it.isGone && it.skipReason == "" }
 
-// A stage queues its commands for one item, and returns the function that
-// handles their replies, or nil if it queued none.
-type stage func(ctx context.Context, pipeline redis.Pipeliner, it *item) (handleReplies func() error)
+// A stage returns its commands for one item and the handler of their replies, or nil for both.
+type stage func(ctx context.Context, it *item) ([]rueidis.Completed, replyHandler)
+
+type replyHandler func(replies []rueidis.RedisResult) error
 
 // runStages makes one round trip for each stage.
 func (i *importer) runStages(ctx context.Context, items []*item, stages ...stage) error {
@@ -65,31 +67,36 @@ func (i *importer) readChunk(ctx context.Context, items []*item, replyBytes int6
 	if err != nil {
 		return err
 	}
-	return i.runStages(ctx, items, func(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
-		return readContents(ctx, pipeline, it, clock.Now().UnixMilli())
+	return i.runStages(ctx, items, func(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
+		return i.readContents(it, clock.Now().UnixMilli())
 	}, i.readFieldExpiry)
 }
 
-func (i *importer) runStage(ctx context.Context, items []*item, queueCommands stage) error {
-	pipeline := i.client.Pipeline()
-	handlers := make([]func() error, len(items))
+func (i *importer) runStage(ctx context.Context, items []*item, buildCommands stage) error {
+	var pipeline []rueidis.Completed
+	handlers, offsets := make([]replyHandler, len(items)), make([]int, len(items))
 	for index, it := range items {
 		if it.isPending() {
-			handlers[index] = queueCommands(ctx, pipeline, it)
+			commands, handler := buildCommands(ctx, it)
+			handlers[index], offsets[index] = handler, len(pipeline)
+			pipeline = append(pipeline, commands...)
 		}
 	}
+	replies := i.client.DoMulti(ctx, pipeline...)
 	// An error reply belongs to one command, and its handler returns it.
-	if _, err := pipeline.Exec(ctx); err != nil && !errors.As(err, new(redis.Error)) {
-		return err
+	for _, reply := range replies {
+		if err := reply.NonRedisError(); err != nil {
+			return err
+		}
 	}
 	for index, handleReplies := range handlers {
 		if handleReplies == nil {
 			continue
 		}
-		switch err := handleReplies(); {
-		case errors.Is(err, redis.Nil):
+		switch err := handleReplies(replies[offsets[index]:]); {
+		case rueidis.IsRedisNil(err):
 			items[index].isGone = true
-		case redis.HasErrorPrefix(err, "WRONGTYPE"):
+		case hasErrorPrefix(err, "WRONGTYPE"):
 			items[index].skipReason = reasonTypeChanged
 		case err != nil:
 			return err
@@ -98,10 +105,10 @@ func (i *importer) runStage(ctx context.Context, items []*item, queueCommands st
 	return nil
 }
 
-func readType(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
-	command := pipeline.Type(ctx, it.key)
-	return func() error {
-		switch typeName := command.Val(); typeName {
+func (i *importer) readType(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
+	return []rueidis.Completed{i.client.buildKeyCommand("TYPE", it.key)}, func(replies []rueidis.RedisResult) error {
+		typeName, err := replies[0].ToString()
+		switch typeName {
 		case "none":
 			it.isGone = true
 		case "string", "hash":
@@ -109,23 +116,22 @@ func readType(ctx context.Context, pipeline redis.Pipeliner, it *item) func() er
 		default:
 			it.skipReason = "type " + typeName
 		}
-		return command.Err()
+		return err
 	}
 }
 
-func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item, now int64) func() error {
+func (i *importer) readContents(it *item, now int64) ([]rueidis.Completed, replyHandler) {
 	commandName := "GET"
 	if it.isHash {
 		commandName = "HGETALL"
 	}
-	// Do keeps the order of the fields, and times to live beyond a time.Duration.
-	contents, expiry := pipeline.Do(ctx, commandName, it.key), pipeline.Do(ctx, "PTTL", it.key)
-	return func() error {
-		write, err := decodeContents(contents, it.isHash)
+	commands := []rueidis.Completed{i.client.buildKeyCommand(commandName, it.key), i.client.buildKeyCommand("PTTL", it.key)}
+	return commands, func(replies []rueidis.RedisResult) error {
+		write, err := decodeContents(replies[0], it.isHash)
 		if err != nil {
 			return err
 		}
-		timeToLive, err := expiry.Int64()
+		timeToLive, err := replies[1].ToInt64()
 		if err != nil {
 			return err
 		}
@@ -134,14 +140,14 @@ func readContents(ctx context.Context, pipeline redis.Pipeliner, it *item, now i
 }
 
 // decodeContents returns the operation that writes the reply of GET or HGETALL.
-func decodeContents(reply *redis.Cmd, isHash bool) (record.Operation, error) {
+func decodeContents(reply rueidis.RedisResult, isHash bool) (record.Operation, error) {
 	if !isHash {
-		value, err := reply.Text()
+		value, err := reply.ToString()
 		return record.Set(value, 0), err
 	}
-	pairs, err := reply.StringSlice()
+	pairs, err := reply.AsStrSlice()
 	if err == nil && len(pairs) == 0 {
-		err = redis.Nil
+		err = rueidis.Nil
 	}
 	return record.SetFields(pairs...), err
 }
@@ -165,23 +171,24 @@ func (it *item) buildRecord(write record.Operation, now, timeToLive int64) error
 
 // readFieldExpiry skips a hash whose fields expire by themselves. roamkv has no
 // such expiry, and would keep those fields for ever.
-func (i *importer) readFieldExpiry(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+func (i *importer) readFieldExpiry(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
 	if !it.isHash || i.lacksFieldExpiry.Load() {
-		return nil
+		return nil, nil
 	}
 	var names []string
 	for name := range it.record.Fields() {
 		names = append(names, name)
 	}
-	command := pipeline.HPTTL(ctx, it.key, names...)
-	return func() error {
-		if redis.HasErrorPrefix(command.Err(), "unknown command") {
+	command := i.client.buildKeyCommand("HPTTL", it.key, append([]string{"FIELDS", strconv.Itoa(len(names))}, names...)...)
+	return []rueidis.Completed{command}, func(replies []rueidis.RedisResult) error {
+		timesToLive, err := replies[0].AsIntSlice()
+		if hasErrorPrefix(err, "unknown command") {
 			i.lacksFieldExpiry.Store(true)
 			return nil
 		}
-		if slices.ContainsFunc(command.Val(), func(timeToLive int64) bool { return timeToLive >= 0 }) {
+		if slices.ContainsFunc(timesToLive, func(timeToLive int64) bool { return timeToLive >= 0 }) {
 			it.skipReason = ReasonFieldExpiry
 		}
-		return command.Err()
+		return err
 	}
 }

@@ -2,8 +2,9 @@ package importer
 
 import (
 	"context"
+	"strconv"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 )
 
 // This file finds the size of each reply before it is requested. The source
@@ -23,29 +24,31 @@ const (
 )
 
 // readSize sets replyBytes, and skips an item that is too large.
-func (i *importer) readSize(ctx context.Context, pipeline redis.Pipeliner, it *item) func() error {
+func (i *importer) readSize(ctx context.Context, it *item) ([]rueidis.Completed, replyHandler) {
 	if !it.isHash {
-		length := pipeline.StrLen(ctx, it.key)
-		return func() error {
-			i.setSize(it, length.Val(), 1)
-			return length.Err()
+		return []rueidis.Completed{i.client.buildKeyCommand("STRLEN", it.key)}, func(replies []rueidis.RedisResult) error {
+			length, err := replies[0].ToInt64()
+			i.setSize(it, length, 1)
+			return err
 		}
 	}
-	fieldCount, usage := pipeline.HLen(ctx, it.key), pipeline.MemoryUsage(ctx, it.key, maxSampledFields)
-	return func() (err error) {
-		if fieldCount.Err() != nil {
-			return fieldCount.Err()
+	commands := []rueidis.Completed{
+		i.client.buildKeyCommand("HLEN", it.key), i.client.buildKeyCommand("MEMORY USAGE", it.key, "SAMPLES", strconv.Itoa(maxSampledFields)),
+	}
+	return commands, func(replies []rueidis.RedisResult) error {
+		fieldCount, err := replies[0].ToInt64()
+		if err != nil {
+			return err
 		}
 		// If the source refuses MEMORY USAGE, the hash takes the whole budget.
 		size, pageFields := i.budgetBytes, int64(unknownSizePageFields)
-		if usage.Err() == nil {
-			size = usage.Val()
-			pageFields = i.getChunkBytes() * fieldCount.Val() / max(size, 1)
+		if usedBytes, err := replies[1].ToInt64(); err == nil {
+			size, pageFields = usedBytes, i.getChunkBytes()*fieldCount/max(usedBytes, 1)
 		}
-		if fieldCount.Val() > maxSampledFields || size+framingBytes*fieldCount.Val() > min(maxRecordBytes, i.maxReplyBytes) {
+		if fieldCount > maxSampledFields || size+framingBytes*fieldCount > min(maxRecordBytes, i.maxReplyBytes) {
 			size, err = i.measureHash(ctx, it.key, min(max(pageFields, 1), maxSampledFields))
 		}
-		i.setSize(it, size, fieldCount.Val())
+		i.setSize(it, size, fieldCount)
 		return err
 	}
 }
@@ -62,13 +65,15 @@ func (i *importer) setSize(it *item, contentBytes, elementCount int64) {
 
 // measureHash returns the bytes of a hash, and stops counting above maxRecordBytes.
 func (i *importer) measureHash(ctx context.Context, key string, pageFields int64) (byteCount int64, err error) {
-	iterator := i.client.HScan(ctx, key, 0, "", pageFields).Iterator()
-	for nameOrValue := range iterator.Vals(ctx) {
-		if byteCount += int64(len(nameOrValue)); byteCount > maxRecordBytes {
-			break
+	for cursor := uint64(0); ; {
+		page, err := i.client.Do(ctx, i.client.B().Hscan().Key(key).Cursor(cursor).Count(pageFields).Build()).AsScanEntry()
+		for _, nameOrValue := range page.Elements {
+			byteCount += int64(len(nameOrValue))
+		}
+		if cursor = page.Cursor; err != nil || cursor == 0 || byteCount > maxRecordBytes {
+			return byteCount, err
 		}
 	}
-	return byteCount, iterator.Err()
 }
 
 // getChunkBytes returns one reader's share of the budget.

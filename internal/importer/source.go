@@ -2,7 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,12 +9,9 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/logging"
-	"github.com/redis/go-redis/v9/maintnotifications"
+	"github.com/redis/rueidis"
 
 	"github.com/roamkv/roamkv/internal/access"
 )
@@ -36,7 +32,10 @@ type SourceConfig struct {
 }
 
 // Source is a validated SourceConfig.
-type Source struct{ options redis.UniversalOptions }
+type Source struct {
+	address string
+	options rueidis.ClientOption
+}
 
 // NewSource validates config. It does not connect.
 func NewSource(config SourceConfig) (*Source, error) {
@@ -48,17 +47,19 @@ func NewSource(config SourceConfig) (*Source, error) {
 	if _, hasPassword := parsed.User.Password(); hasPassword {
 		return nil, errors.New("the source URL holds a password, which the process list shows; use a password file")
 	}
-	source := &Source{redis.UniversalOptions{
-		Addrs:                    []string{net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "6379"))},
-		Username:                 parsed.User.Username(),
-		Password:                 config.Password,
-		Protocol:                 2,
-		DisableIdentity:          true,
-		ReadTimeout:              config.Timeout,
-		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	source := &Source{net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "6379")), rueidis.ClientOption{
+		Username:              parsed.User.Username(),
+		Password:              config.Password,
+		AlwaysRESP2:           true, // which keeps the order of a hash's fields
+		DisableCache:          true,
+		DisableAutoPipelining: true,
+		ClientSetInfo:         rueidis.DisableClientSetInfo,
+		ConnWriteTimeout:      config.Timeout,
+		RetryDelay:            getRetryDelay,
+		ClusterOption:         rueidis.ClusterOption{MaxMovedRedirections: maxRetryCount},
 	}}
 	if database := strings.TrimPrefix(parsed.Path, "/"); database != "" {
-		if source.options.DB, err = strconv.Atoi(database); err != nil || source.options.DB < 0 {
+		if source.options.SelectDB, err = strconv.Atoi(database); err != nil || source.options.SelectDB < 0 {
 			return nil, fmt.Errorf("the database of the source is %q, but must be a number from 0", database)
 		}
 	}
@@ -84,34 +85,4 @@ func loadTLSConfig(config SourceConfig) (*tls.Config, error) {
 		tlsConfig.Certificates = []tls.Certificate{certificate}
 	}
 	return tlsConfig, nil
-}
-
-// disableClientLog stops go-redis from printing the errors that it also returns.
-var disableClientLog = sync.OnceFunc(logging.Disable)
-
-// connect returns a cluster client if the server is in a cluster, since a plain
-// one would silently see only that server's keys.
-func (s *Source) connect(ctx context.Context) (redis.UniversalClient, error) {
-	disableClientLog()
-	client := redis.NewClient(s.options.Simple())
-	info, err := client.Info(ctx, "cluster").Result()
-	if err == nil && !strings.Contains(info, "cluster_enabled:1") {
-		return client, nil
-	}
-	client.Close()
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("connect to the source at %s: %w", s.options.Addrs[0], err)
-	case s.options.DB != 0:
-		return nil, fmt.Errorf("the database of the source is %d, but only database 0 of a cluster can be imported", s.options.DB)
-	}
-	return redis.NewClusterClient(s.options.Cluster()), nil
-}
-
-// visitPrimaries calls visit, concurrently, for each server that holds a share of the keys.
-func visitPrimaries(ctx context.Context, client redis.UniversalClient, visit func(context.Context, *redis.Client) error) error {
-	if cluster, isCluster := client.(*redis.ClusterClient); isCluster {
-		return cluster.ForEachMaster(ctx, visit)
-	}
-	return visit(ctx, client.(*redis.Client))
 }

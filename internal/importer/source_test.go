@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -9,27 +10,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
-func getInfoNumber(t *testing.T, server *redis.Client, section, name string) (number int64) {
-	_, err := fmt.Sscan(server.InfoMap(t.Context(), section).Item(section, name), &number)
+func getInfoNumber(t *testing.T, server *testClient, section, name string) (number int64) {
+	_, err := fmt.Sscan(serverInfo(server.readText(t.Context(), "INFO", section)).getField(name), &number)
 	require.NoError(t, err)
 	return number
 }
 
 // limitMemory makes the server evict keys once it uses freeBytes more than now.
-func limitMemory(t *testing.T, server *redis.Client, freeBytes int64) {
+func limitMemory(t *testing.T, server *testClient, freeBytes int64) {
 	usedBytes := getInfoNumber(t, server, "Memory", "used_memory")
 	runCommands(t, server, []any{"CONFIG", "SET", "maxmemory-policy", "allkeys-lru", "maxmemory", usedBytes + freeBytes})
 }
 
-func writeStrings(t *testing.T, server *redis.Client, keyCount int) {
-	commands := [][]any{{"PING"}}
+func writeStrings(t *testing.T, server *testClient, keyCount int) {
+	var commands [][]any
 	for index := range keyCount {
 		commands = append(commands, []any{"SET", fmt.Sprint("key:", index), index})
 	}
@@ -95,10 +95,10 @@ func TestImportAfterFailoverOfSource(t *testing.T) {
 		writeStrings(t, successor, successorKeyCount)
 		source, err := NewSource(newConfig(first))
 		require.NoError(t, err)
-		var primary atomic.Pointer[redis.Client]
+		var primary atomic.Pointer[testClient]
 		primary.Store(first)
-		source.options.Dialer = func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, primary.Load().Options().Addr)
+		source.options.DialCtxFn = func(ctx context.Context, _ string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", primary.Load().address)
 		}
 		return importWithEvent(t, source, func() {
 			primary.Store(successor)
@@ -117,7 +117,7 @@ func TestImportAfterFailoverOfSource(t *testing.T) {
 func TestImportRefusesClusterThatIsResharding(t *testing.T) {
 	t.Parallel()
 	servers := startValkeyCluster(t)
-	runCommands(t, servers[0], []any{"CLUSTER", "SETSLOT", 0, "MIGRATING", servers[1].ClusterMyID(t.Context()).Val()})
+	runCommands(t, servers[0], []any{"CLUSTER", "SETSLOT", 0, "MIGRATING", servers[1].readText(t.Context(), "CLUSTER", "MYID")})
 	_, err := runImport(t, newConfig(servers[2]), "*", startTarget(t))
 	require.ErrorContains(t, err, "is moving a slot")
 }
@@ -125,7 +125,7 @@ func TestImportRefusesClusterThatIsResharding(t *testing.T) {
 func TestImportRefusesDisconnectedReplica(t *testing.T) {
 	t.Parallel()
 	// The replica lacks the password of its primary, so it never synchronizes.
-	replica := startValkey(t, "--replicaof", "127.0.0.1", getPort(startValkey(t).Options().Addr))
+	replica := startValkey(t, "--replicaof", "127.0.0.1", getPort(startValkey(t).address))
 	_, err := runImport(t, newConfig(replica), "*", startTarget(t))
 	require.ErrorContains(t, err, "not connected to its primary")
 }

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 )
 
 // sourceOverheadBytes is the memory that the source needs for the import's
@@ -25,38 +26,44 @@ var errSourceChanged = errors.New("the source restarted, failed over or moved sl
 type sourceState struct {
 	// runIDs has the id of the process at each address.
 	runIDs map[string]string
-	// slotOwners has the id of the primary of each range of slots.
-	slotOwners   map[[2]int]string
+	// slotOwners has the primary of each range of slots.
+	slotOwners   map[[2]int64]slotOwner
 	keyCount     int64
 	evictedCount int64
 	// freeBytes is the least memory that a server can use before it evicts keys.
 	freeBytes int64
 }
 
-func readSourceState(ctx context.Context, client redis.UniversalClient) (sourceState, error) {
-	state := sourceState{runIDs: map[string]string{}, slotOwners: map[[2]int]string{}, freeBytes: math.MaxInt64}
-	_, isCluster := client.(*redis.ClusterClient)
+func readSourceState(ctx context.Context, client *sourceClient) (state sourceState, err error) {
+	state = sourceState{runIDs: map[string]string{}, freeBytes: math.MaxInt64}
+	addresses := []string{client.source.address}
+	if client.isCluster {
+		if state.slotOwners, err = client.readSlotOwners(ctx); err != nil {
+			return state, fmt.Errorf("list the slots of the source: %w", err)
+		}
+		addresses = nil
+		for _, owner := range state.slotOwners {
+			addresses = append(addresses, owner.address)
+		}
+		slices.Sort(addresses)
+	}
 	var mutex sync.Mutex
-	err := visitPrimaries(ctx, client, func(ctx context.Context, server *redis.Client) error {
-		info, keyCount := server.Info(ctx), server.DBSize(ctx)
-		if err := errors.Join(info.Err(), keyCount.Err()); err != nil {
+	err = client.source.visitServers(ctx, slices.Compact(addresses), func(ctx context.Context, address string, server rueidis.Client) error {
+		info, infoErr := server.Do(ctx, buildCommand(server, "INFO")).ToString()
+		keyCount, countErr := server.Do(ctx, buildCommand(server, "DBSIZE")).ToInt64()
+		if err := errors.Join(infoErr, countErr); err != nil {
 			return err
 		}
-		// A user without CLUSTER NODES notices only the slots that finish moving.
-		if isCluster && strings.Contains(server.ClusterNodes(ctx).Val(), "->-") {
-			return fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", server.Options().Addr)
+		if client.isCluster {
+			// A user without CLUSTER NODES notices only the slots that finish moving.
+			if nodes, _ := server.Do(ctx, buildCommand(server, "CLUSTER", "NODES")).ToString(); strings.Contains(nodes, "->-") {
+				return fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", address)
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		return state.addServer(server.Options().Addr, serverInfo(info.Val()), keyCount.Val())
+		return state.addServer(address, serverInfo(info), keyCount)
 	})
-	if isCluster && err == nil {
-		var ranges []redis.ClusterSlot
-		ranges, err = client.ClusterSlots(ctx).Result()
-		for _, slots := range ranges {
-			state.slotOwners[[2]int{slots.Start, slots.End}] = slots.Nodes[0].ID
-		}
-	}
 	if err != nil {
 		return state, fmt.Errorf("inspect the source: %w", err)
 	}

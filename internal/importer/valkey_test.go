@@ -1,11 +1,14 @@
 package importer
 
 import (
+	"cmp"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -13,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +31,7 @@ func getPort(address string) string {
 }
 
 // startValkey runs a server that requires testPassword until the test ends.
-func startValkey(t *testing.T, arguments ...string) *redis.Client {
+func startValkey(t *testing.T, arguments ...string) *testClient {
 	program, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("valkey-server is not on PATH")
@@ -39,33 +42,71 @@ func startValkey(t *testing.T, arguments ...string) *redis.Client {
 	}, arguments...)...)
 	command.Dir, command.Stdout = t.TempDir(), t.Output()
 	require.NoError(t, command.Start())
-	disableClientLog()
-	client := redis.NewClient(&redis.Options{Addr: address, Password: testPassword, ReadTimeout: testcluster.Timeout})
 	t.Cleanup(func() {
-		require.NoError(t, client.Close())
 		require.NoError(t, command.Process.Kill())
 		require.ErrorContains(t, command.Wait(), "killed")
 	})
-	require.Eventually(t, func() bool { return client.Ping(t.Context()).Err() == nil }, testcluster.Timeout, testcluster.PollInterval)
+	return connectClient(t, address, false)
+}
+
+// testClient is a client of the server at address, or of its cluster.
+type testClient struct {
+	rueidis.Client
+	address string
+}
+
+func connectClient(t *testing.T, address string, isCluster bool) *testClient {
+	client := &testClient{address: address}
+	options := rueidis.ClientOption{
+		Password: testPassword, ForceSingleClient: !isCluster, DisableCache: true, PipelineMultiplex: -1, ConnWriteTimeout: testcluster.Timeout,
+	}
+	require.Eventually(t, func() bool {
+		var err error
+		client.Client, err = dialAddress(options, address)
+		return err == nil
+	}, testcluster.Timeout, testcluster.PollInterval)
+	t.Cleanup(client.Close)
 	return client
 }
 
+// sendCommands routes each command by its second word, and returns the first error.
+func (c *testClient) sendCommands(ctx context.Context, commands ...[]any) (err error) {
+	var pipeline []rueidis.Completed
+	for _, command := range commands {
+		var words []string
+		for _, word := range command {
+			words = append(words, fmt.Sprint(word))
+		}
+		pipeline = append(pipeline, c.B().Arbitrary(words[0]).Keys(words[1]).Args(words[2:]...).Build())
+	}
+	for _, reply := range c.DoMulti(ctx, pipeline...) {
+		err = cmp.Or(err, reply.Error())
+	}
+	return err
+}
+
+// readText returns "" if the command fails.
+func (c *testClient) readText(ctx context.Context, words ...string) string {
+	text, _ := c.Do(ctx, buildCommand(c, words...)).ToString()
+	return text
+}
+
 // startValkeyCluster runs three primaries, and returns a client of each.
-func startValkeyCluster(t *testing.T) []*redis.Client {
+func startValkeyCluster(t *testing.T) []*testClient {
 	const serverCount, slotCount = 3, 16384
-	var servers []*redis.Client
+	var servers []*testClient
 	for index := range serverCount {
 		busPort := getPort(testcluster.PickAddress(t))
 		server := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", busPort)
-		require.NoError(t, server.ClusterAddSlotsRange(t.Context(), index*slotCount/serverCount, (index+1)*slotCount/serverCount-1).Err())
+		runCommands(t, server, []any{"CLUSTER", "ADDSLOTSRANGE", index * slotCount / serverCount, (index+1)*slotCount/serverCount - 1})
 		for _, peer := range servers {
-			require.NoError(t, peer.Do(t.Context(), "CLUSTER", "MEET", "127.0.0.1", getPort(server.Options().Addr), busPort).Err())
+			runCommands(t, peer, []any{"CLUSTER", "MEET", "127.0.0.1", getPort(server.address), busPort})
 		}
 		servers = append(servers, server)
 	}
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		for _, server := range servers {
-			require.Contains(collect, server.ClusterInfo(t.Context()).Val(), "cluster_state:ok")
+			require.Contains(collect, server.readText(t.Context(), "CLUSTER", "INFO"), "cluster_state:ok")
 		}
 	}, testcluster.Timeout, testcluster.PollInterval)
 	return servers

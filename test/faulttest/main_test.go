@@ -63,7 +63,7 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 
 func buildBinaries(outputDirectory string, extraFlags ...string) error {
 	arguments := []string{"build", "-race=" + strconv.FormatBool(*raceNodes), "-o", outputDirectory}
-	build := exec.Command("go", slices.Concat(arguments, extraFlags, []string{"../../cmd/roamkv", "./embeddednode"})...)
+	build := exec.Command("go", slices.Concat(arguments, extraFlags, []string{"github.com/roamkv/roamkv/cmd/roamkv", "./embeddednode"})...)
 	build.Stdout, build.Stderr = os.Stdout, os.Stderr
 	return build.Run()
 }

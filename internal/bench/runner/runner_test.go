@@ -15,7 +15,6 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/bench/target/etcdtarget"
 	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
 	"github.com/roamkv/roamkv/internal/bench/target/valkeytarget"
 	"github.com/roamkv/roamkv/internal/bench/worker"
@@ -28,7 +27,7 @@ import (
 const workerArgument = "worker"
 
 var testTargets = map[string]target.Target{
-	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "valkey": valkeytarget.Target{}, "etcd": etcdtarget.Target{},
+	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "valkey": valkeytarget.Target{},
 }
 
 func TestMain(m *testing.M) {

@@ -1,4 +1,4 @@
-package etcdtarget
+package main
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"fmt"
@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+
+	"github.com/roamkv/roamkv/internal/terminal"
 )
 
 // benchProgress prints one line for each phase, and on a terminal a bar for the current one.
@@ -17,7 +19,7 @@ type benchProgress struct {
 }
 
 func newBenchProgress(output io.Writer) *benchProgress {
-	return &benchProgress{output: output, isTerminal: isTerminal(output), startedAt: time.Now()}
+	return &benchProgress{output: output, isTerminal: terminal.IsTerminal(output), startedAt: time.Now()}
 }
 
 func (p *benchProgress) BeginPhase(description string, total int64) {

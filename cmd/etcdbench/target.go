@@ -1,5 +1,4 @@
-// Package etcdtarget benchmarks etcd. It runs etcd from PATH, with TLS on every connection.
-package etcdtarget
+package main
 
 import (
 	"context"
@@ -27,8 +26,8 @@ const (
 	maxRequestBytes = 16 << 20
 )
 
-// Target implements target.Target.
-type Target struct{}
+// etcdTarget implements target.Target.
+type etcdTarget struct{}
 
 // cluster is what the runners and the workers each derive from the plan.
 type cluster struct {
@@ -61,7 +60,7 @@ func newCluster(plan *target.Plan) (*cluster, error) {
 }
 
 // Deploy starts this machine's members, and waits until the cluster answers.
-func (Target) Deploy(ctx context.Context, plan *target.Plan) (target.Deployment, error) {
+func (etcdTarget) Deploy(ctx context.Context, plan *target.Plan) (target.Deployment, error) {
 	c, err := newCluster(plan)
 	if err != nil {
 		return nil, err
@@ -86,7 +85,7 @@ func (Target) Deploy(ctx context.Context, plan *target.Plan) (target.Deployment,
 }
 
 // Connect returns a client that connects in the background.
-func (Target) Connect(plan *target.Plan, node int) (target.Client, error) {
+func (etcdTarget) Connect(plan *target.Plan, node int) (target.Client, error) {
 	c, err := newCluster(plan)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,33 @@
+// Command etcdbench is 'roamkv bench' for etcd, which it runs from PATH with TLS on
+// every connection. It is a separate module, so that roamkv does not require gRPC.
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/roamkv/roamkv/internal/bench/cli"
+	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/terminal"
+)
+
+// These exit codes are those of roamkv.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+func newCommand() *cobra.Command {
+	return cli.NewCommand("etcdbench", "etcd", map[string]target.Target{"etcd": etcdTarget{}})
+}
+
+func main() {
+	err := newCommand().ExecuteContext(terminal.NewSignalContext())
+	if errors.As(err, new(cli.UsageError)) {
+		os.Exit(exitUsage)
+	} else if err != nil {
+		os.Exit(exitFailure)
+	}
+}
