@@ -1,3 +1,5 @@
+//go:build !linux || roamkv_portable
+
 package transport
 
 import (
