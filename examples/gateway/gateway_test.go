@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/roamkvtest"
 )
 
 // startGateway serves devices from node, and returns their address.
@@ -37,7 +37,7 @@ func connectDevice(t *testing.T, address string) device {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	require.NoError(t, connection.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	require.NoError(t, connection.SetDeadline(time.Now().Add(roamkvtest.Timeout)))
 	return device{t, connection, bufio.NewScanner(connection)}
 }
 
@@ -58,7 +58,7 @@ func (d device) requireClosed() {
 }
 
 func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := roamkvtest.Start(t, roamkvtest.Options{})
 	var addresses []string
 	for index := range cluster.Len() {
 		addresses = append(addresses, startGateway(t, cluster.Node(index)))
@@ -88,7 +88,7 @@ func TestSessionFollowsDeviceThroughMoveAndCrash(t *testing.T) {
 }
 
 func TestGatewayRejectsMalformedCommands(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
 	address := startGateway(t, cluster.Node(0))
 
 	require.Equal(t, "BYE expected HELLO device generation", connectDevice(t, address).sendCommand("HI"))

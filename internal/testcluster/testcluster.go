@@ -1,213 +1,36 @@
-// Package testcluster runs a cluster inside a test's process, with real TLS
-// connections on the loopback interface and real files.
+// Package testcluster adds access to the nodes' internals to package roamkvtest.
 package testcluster
 
 import (
-	"cmp"
-	"context"
-	"fmt"
-	"log/slog"
-	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/roamkvtest"
 )
 
+// The limits of a test's waits.
 const (
-	// Timeout limits every wait of a test, and is the nodes' Config.Timeout.
-	// It is long enough for the race detector on a busy machine.
-	Timeout = 30 * time.Second
-	// PollInterval is the interval at which tests check a condition.
-	PollInterval = 10 * time.Millisecond
-
-	defaultNodeCount      = 3
-	defaultPartitionCount = 16
-	minCoordinatorCount   = 3
-	drainPeriod           = 100 * time.Millisecond
+	Timeout      = roamkvtest.Timeout
+	PollInterval = roamkvtest.PollInterval
 )
 
-// Options configure a cluster. The zero value gives three nodes.
-type Options struct {
-	Nodes      int
-	Partitions int
-	Durability roamkv.Durability
-	// Configure, if not nil, modifies the configuration of each node.
-	Configure func(*roamkv.Config)
-}
+// Options configure a cluster.
+type Options = roamkvtest.Options
 
-// Cluster is a set of nodes, each in a zone of its own. Its methods fail the
-// test on any error, so call them only from the test's goroutine.
+// Cluster is a [roamkvtest.Cluster] with its internals.
 type Cluster struct {
-	t         testing.TB
-	options   Options
-	directory string
-	seeds     []string
-	configs   []roamkv.Config
-	// nodes has nil for each node that is stopped.
-	nodes []*roamkv.Node
+	*roamkvtest.Cluster
+	t testing.TB
 }
 
-// Start returns a settled cluster, and closes it when the test ends.
+// Start is [roamkvtest.Start].
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	nodeCount := cmp.Or(options.Nodes, defaultNodeCount)
-	c := &Cluster{t: t, options: options, directory: t.TempDir()}
-	t.Cleanup(c.StopAll)
-	require.NoError(t, roamkv.CreateCredentials(c.getCredentialsDir()))
-	for range nodeCount {
-		c.seeds = append(c.seeds, PickAddress(t))
-	}
-	for _, address := range c.seeds {
-		c.addConfig(address)
-	}
-	require.NoError(t, roamkv.CreateCluster(c.configs[0], roamkv.ClusterOptions{
-		Nodes:        nodeCount,
-		Coordinators: c.ListFirstCoordinators(),
-		Partitions:   cmp.Or(options.Partitions, defaultPartitionCount),
-		Durability:   options.Durability,
-	}))
-	c.RestartAll()
-	c.WaitUntilSettled()
-	return c
+	return &Cluster{roamkvtest.Start(t, options), t}
 }
-
-// ListFirstCoordinators returns the names for [roamkv.ClusterOptions.Coordinators].
-func (c *Cluster) ListFirstCoordinators() (names []string) {
-	for _, config := range c.configs[:membership.CountFirstCoordinators(len(c.configs))] {
-		names = append(names, config.Name)
-	}
-	return names
-}
-
-func (c *Cluster) getCredentialsDir() string { return filepath.Join(c.directory, "credentials") }
-
-func (c *Cluster) addConfig(address string) (index int) {
-	index = len(c.configs)
-	name := fmt.Sprintf("node-%d", index)
-	config := roamkv.Config{
-		Name:           name,
-		Zone:           fmt.Sprintf("zone-%d", index),
-		DataDir:        filepath.Join(c.directory, name),
-		CredentialsDir: c.getCredentialsDir(),
-		ListenAddress:  address,
-		Join:           c.seeds,
-		Logger:         newLogger(c.t),
-		Timeout:        Timeout,
-		DrainPeriod:    drainPeriod,
-	}
-	if c.options.Configure != nil {
-		c.options.Configure(&config)
-	}
-	c.configs, c.nodes = append(c.configs, config), append(c.nodes, nil)
-	return index
-}
-
-// newLogger returns a logger whose output appears if the test fails.
-func newLogger(t testing.TB) *slog.Logger {
-	if _, isBenchmark := t.(*testing.B); isBenchmark {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(slog.NewTextHandler(t.Output(), nil))
-}
-
-// Len returns the number of nodes, stopped ones included.
-func (c *Cluster) Len() int { return len(c.nodes) }
-
-// Node returns the node at index, or nil if it is stopped.
-func (c *Cluster) Node(index int) *roamkv.Node { return c.nodes[index] }
 
 // Internal returns the internal node of the running node at index.
-func (c *Cluster) Internal(index int) *node.Node { return node.From(c.nodes[index]) }
+func (c *Cluster) Internal(index int) *node.Node { return node.From(c.Node(index)) }
 
-// Config returns the configuration of the node at index.
-func (c *Cluster) Config(index int) roamkv.Config { return c.configs[index] }
-
-// Add starts one more node, waits until it is ready, and returns its index.
-func (c *Cluster) Add() int {
-	c.t.Helper()
-	index := c.addConfig(PickAddress(c.t))
-	c.Restart(index)
-	return index
-}
-
-// Stop closes the nodes without a drain, which their peers see as a crash.
-func (c *Cluster) Stop(indexes ...int) {
-	c.t.Helper()
-	for _, index := range indexes {
-		if running := c.nodes[index]; running != nil {
-			c.nodes[index] = nil
-			require.NoError(c.t, running.Close())
-		}
-	}
-}
-
-// StartNodes starts stopped nodes, without waiting for them.
-func (c *Cluster) StartNodes(indexes ...int) {
-	c.t.Helper()
-	for _, index := range indexes {
-		started, err := roamkv.Start(c.configs[index])
-		require.NoError(c.t, err)
-		c.nodes[index] = started
-	}
-}
-
-// Restart stops the nodes if they are running, starts them together, and waits
-// until they are ready.
-func (c *Cluster) Restart(indexes ...int) {
-	c.t.Helper()
-	c.Stop(indexes...)
-	c.StartNodes(indexes...)
-	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
-	defer cancel()
-	for _, index := range indexes {
-		require.NoError(c.t, c.nodes[index].WaitUntilReady(ctx))
-	}
-}
-
-// StopAll stops every node.
-func (c *Cluster) StopAll() { c.Stop(c.listIndexes()...) }
-
-// RestartAll restarts every node.
-func (c *Cluster) RestartAll() { c.Restart(c.listIndexes()...) }
-
-func (c *Cluster) listIndexes() []int {
-	indexes := make([]int, len(c.nodes))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	return indexes
-}
-
-// Isolate drops every frame to and from the node at index.
-func (c *Cluster) Isolate(index int) {
-	c.Internal(index).SetFilter(func(string, bool) bool { return true })
-}
-
-// Heal ends the isolation of the node at index.
-func (c *Cluster) Heal(index int) { c.Internal(index).SetFilter(nil) }
-
-// WaitUntilSettled waits until the running nodes are the only members, no
-// partition is being moved, and the cluster can lose any one node.
-func (c *Cluster) WaitUntilSettled() {
-	c.t.Helper()
-	running := slices.DeleteFunc(slices.Clone(c.nodes), func(n *roamkv.Node) bool { return n == nil })
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		for _, n := range running {
-			status := n.Status()
-			require.True(t, node.From(n).IsReady() && status.Settled, "status: %+v", status)
-			require.Len(t, status.Members, len(running))
-			if len(running) >= minCoordinatorCount {
-				coordinators := slices.DeleteFunc(status.Members, func(member roamkv.Member) bool { return !member.Coordinator })
-				require.GreaterOrEqual(t, len(coordinators), minCoordinatorCount)
-				require.Empty(t, node.From(n).Status().AwaitedCoordinators)
-			}
-		}
-	}, Timeout, PollInterval)
-}
+// PickAddress is [roamkvtest.PickAddress].
+func PickAddress(t testing.TB) string { return roamkvtest.PickAddress(t) }

@@ -1,10 +1,8 @@
-package testcluster
+package roamkvtest
 
 import (
 	"sync"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/freeport"
 )
@@ -19,7 +17,7 @@ func PickAddress(t testing.TB) string {
 	const maxAttempts = 100
 	for range maxAttempts {
 		port, err := freeport.Default.Find(1)
-		require.NoError(t, err)
+		requireNoError(t, err)
 		if _, isPicked := pickedPorts.LoadOrStore(port, true); !isPicked {
 			t.Cleanup(func() { pickedPorts.Delete(port) })
 			return freeport.FormatAddress(port)
