@@ -1,7 +1,6 @@
 package roamkv
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/node"
@@ -30,7 +29,7 @@ var (
 	// ErrAlreadyApplied means that an earlier AcquireAndApply with the same
 	// [WithAcquireRequestID] applied the changes, but that its generation or token
 	// no longer allows a handle.
-	ErrAlreadyApplied = errors.New("changes were already applied")
+	ErrAlreadyApplied = node.ErrAlreadyApplied
 )
 
 // These errors reject an operation, which then changes nothing.

@@ -3,8 +3,6 @@ package roamkv
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -50,27 +48,13 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 	}
 	handle, err = n.acquire(ctx, request, key, options)
 	if err == nil {
-		previous = Record{request.Results[0].Record()}
-	} else if request.RequestID != "" && (errors.Is(err, ErrFenced) || errors.Is(err, ErrStaleGeneration)) {
-		previous, err = n.findAppliedChanges(ctx, request, err)
+		return handle, Record{request.Results[0].Record()}, nil
 	}
-	return handle, previous, err
-}
-
-// findAppliedChanges returns refusal, unless the request id of refused has applied its changes.
-func (n *Node) findAppliedChanges(ctx context.Context, refused *ownership.Request, refusal error) (previous Record, err error) {
-	query := ownership.Request{Key: refused.Key, RequestID: refused.RequestID, Operations: slices.Clone(refused.Operations)}
-	query.Token = ownership.InvalidToken
-	if err = n.internal.Execute(ctx, &query); errors.Is(err, ErrFenced) {
-		return Record{}, refusal
-	} else if err != nil {
-		return Record{}, err
+	results, err := n.internal.FindAppliedChanges(ctx, request, err)
+	if results != nil {
+		previous = Record{results[0].Record()}
 	}
-	if err = findFailure(query.Results); err != nil {
-		return Record{}, err
-	}
-	// The refusal is not wrapped, because its class means "not applied".
-	return Record{query.Results[0].Record()}, fmt.Errorf("%w, and the acquire was refused: %s", ErrAlreadyApplied, refusal.Error())
+	return nil, previous, err
 }
 
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {

@@ -20,9 +20,13 @@ type Entry struct {
 // A scan is not a snapshot. It yields each record that exists throughout the
 // scan exactly once, in a state at least as new as at the start of the scan. It
 // reads from replicas, so it can also see a write that is not yet acknowledged.
-func (n *Node) Scan(ctx context.Context) iter.Seq2[Entry, error] {
+func (n *Node) Scan(ctx context.Context) iter.Seq2[Entry, error] { return n.ScanPrefix(ctx, "") }
+
+// ScanPrefix is [Node.Scan] for the keys that start with prefix. The replicas still
+// check every key, but read and send only the matching records.
+func (n *Node) ScanPrefix(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		err := n.internal.VisitRecords(ctx, func(key string, encoded record.Record) bool {
+		err := n.internal.VisitRecords(ctx, prefix, func(key string, encoded record.Record) bool {
 			return yield(Entry{Key: key, Record: Record{encoded}}, nil)
 		})
 		if err != nil {

@@ -13,6 +13,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/access"
 	"github.com/roamkv/roamkv/internal/admin"
@@ -135,6 +137,7 @@ func (c Config) buildClientConfig(policy access.Policy) resp.Config {
 type Server struct {
 	client       *resp.Server
 	http         *admin.Server
+	collector    prometheus.Collector
 	passwordFile string
 	logger       *slog.Logger
 }
@@ -175,6 +178,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 		}
 	}
 	internal := node.From(embedded)
+	s.collector = admin.NewCollector(adminConfig, internal)
 	internal.SetServerReporter(func() node.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
 	return s, nil
 }

@@ -55,6 +55,10 @@ func printRecord(output io.Writer, record admin.Record, isRaw bool) error {
 		for _, field := range record.Fields {
 			rows.addRow(field.Name, field.Value)
 		}
+		if queue := record.Queue; queue != nil {
+			rows.addRow("(queue length)", queue.Length)
+			rows.addRow("(last sequence)", queue.LastSequence)
+		}
 	}
 	return rows.flush()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/replication"
 )
 
 // A KeyPage ends at either of these, so that a rare prefix delays no reply.
@@ -44,14 +45,12 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 			result.Cursor = strconv.Itoa(partition) + "." + url.QueryEscape(afterKey)
 			break
 		}
-		page, err := s.node.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, false)
+		page, err := s.node.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, replication.ScanOptions{Prefix: query.Get("prefix")})
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range page.Entries {
-			if strings.HasPrefix(entry.Key, query.Get("prefix")) {
-				result.Keys = append(result.Keys, Text(entry.Key))
-			}
+			result.Keys = append(result.Keys, Text(entry.Key))
 		}
 		if afterKey = page.NextKey; page.Done {
 			partition, afterKey = partition+1, ""

@@ -26,6 +26,11 @@ func (s *Server) newMetricsHandler() http.Handler {
 // pays nothing for metrics.
 type collector struct{ server *Server }
 
+// NewCollector returns the metrics of source, without a listener.
+func NewCollector(config Config, source *node.Node) prometheus.Collector {
+	return collector{&Server{config: config, node: source}}
+}
+
 // Describe implements prometheus.Collector. It declares an unchecked collector.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 

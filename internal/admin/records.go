@@ -48,12 +48,19 @@ func (t *Text) UnmarshalJSON(encoded []byte) error {
 	return err
 }
 
-// Record is a byte string or a hash: it has either Value or Fields.
+// Record is a byte string or a hash: it has either Value, or Fields and Queue.
 type Record struct {
 	Key       Text      `json:"key"`
 	Value     *Text     `json:"value,omitempty"`
 	Fields    []Field   `json:"fields,omitempty"`
+	Queue     *Queue    `json:"queue,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// Queue summarizes the queue of a hash.
+type Queue struct {
+	Length       int    `json:"length"`
+	LastSequence uint64 `json:"last_sequence"`
 }
 
 // Field is one field of a hash.
@@ -133,9 +140,12 @@ func (s *Server) getRecord(request *http.Request) (any, error) {
 			return nil, newError(CodeNotFound, "key %q has no field %q", key, query.Get("field"))
 		}
 		result.Value = new(Text(value))
-	case stored.FieldCount() == 0:
+	case stored.FieldCount() == 0 && stored.LastSequence() == 0:
 		result.Value = new(Text(stored.Value()))
 	default:
+		if stored.LastSequence() != 0 {
+			result.Queue = &Queue{stored.QueueLength(), stored.LastSequence()}
+		}
 		for name, value := range stored.Fields() {
 			result.Fields = append(result.Fields, Field{Text(name), Text(value)})
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/replication"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
@@ -69,7 +70,7 @@ func loadRecords(t *testing.T, target *roamkv.Node, recordCount, valueBytes int)
 
 func requireValues(t *testing.T, reader *roamkv.Node, expected map[string]string) {
 	values := map[string]string{}
-	require.NoError(t, node.From(reader).VisitRecords(t.Context(), func(key string, stored record.Record) bool {
+	require.NoError(t, node.From(reader).VisitRecords(t.Context(), "", func(key string, stored record.Record) bool {
 		values[key] = stored.Value()
 		return true
 	}))
@@ -151,7 +152,10 @@ func requireNoService(t *testing.T, served *roamkv.Node) {
 		"set":     func(ctx context.Context) error { return served.Set(ctx, "device:1", "newer") },
 		"delete":  func(ctx context.Context) error { _, err := served.Delete(ctx, "device:2"); return err },
 		"acquire": func(ctx context.Context) error { _, err := served.Acquire(ctx, "device:3"); return err },
-		"scan":    func(ctx context.Context) error { _, err := node.From(served).Scan(ctx, 0, "", true); return err },
+		"scan": func(ctx context.Context) error {
+			_, err := node.From(served).Scan(ctx, 0, "", replication.ScanOptions{WithValues: true})
+			return err
+		},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		require.ErrorIs(t, call(ctx), roamkv.ErrUnavailable, name)

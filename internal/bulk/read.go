@@ -38,7 +38,7 @@ type Page struct {
 func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, error) {
 	builder := pageBuilder{page: Page{Next: cursor}}
 	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
-		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), true)
+		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), replication.ScanOptions{WithValues: true})
 		if err != nil {
 			return Page{}, err
 		}

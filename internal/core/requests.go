@@ -134,12 +134,12 @@ func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
 
 // Scan reads the page of a partition's keys that follows afterKey, and moves no
 // record. done must not block or call the Core.
-func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(replication.ScanPage, error)) {
+func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options replication.ScanOptions, timeout time.Duration, done func(replication.ScanPage, error)) {
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
 	if c.owner.client == nil || c.owner.awaitsRestore() {
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return
 	}
-	c.owner.client.Scan(partition, afterKey, withValues, min(timeout, ownership.MaxDuration), done)
+	c.owner.client.Scan(partition, afterKey, options, min(timeout, ownership.MaxDuration), done)
 }

@@ -1,11 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,22 +14,25 @@ import (
 	"github.com/roamkv/roamkv/internal/replication"
 )
 
-// countConcurrency is the number of partitions that Count reads at once.
-const countConcurrency = 8
+// scanConcurrency is the number of partitions that Count and VisitRecords read at once.
+const scanConcurrency = 8
 
 // Scan returns the page of a partition's records that follows afterKey, and
 // moves none of them. A record whose expiry has passed but is not yet committed
 // is at most in Retained, since its locks may be live. Every error is retryable.
-func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, withValues bool) (replication.ScanPage, error) {
+func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options replication.ScanOptions) (replication.ScanPage, error) {
 	if err := ctx.Err(); err != nil {
 		return replication.ScanPage{}, WrapUnavailable(err)
+	}
+	if len(options.Prefix) > clustermap.KeyBytesLimit {
+		return replication.ScanPage{Done: true}, nil
 	}
 	type outcome struct {
 		page replication.ScanPage
 		err  error
 	}
 	done := make(chan outcome, 1)
-	n.core.Scan(partition, afterKey, withValues, n.timeout, func(page replication.ScanPage, err error) { done <- outcome{page, err} })
+	n.core.Scan(partition, afterKey, options, n.timeout, func(page replication.ScanPage, err error) { done <- outcome{page, err} })
 	n.Flush()
 	select {
 	case <-ctx.Done():
@@ -44,7 +47,7 @@ func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, after
 		}
 		result.page.Entries = slices.DeleteFunc(result.page.Entries, func(entry replication.Entry) bool {
 			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now.UnixMilli()
-			if isExpired && withValues {
+			if isExpired && options.WithValues {
 				result.page.Retained = append(result.page.Retained, entry)
 			}
 			return isExpired
@@ -53,71 +56,68 @@ func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, after
 	}
 }
 
-// VisitRecords calls visit for every record in the cluster, until it returns false.
-func (n *Node) VisitRecords(ctx context.Context, visit func(key string, encoded record.Record) bool) error {
-	partitionCount, err := n.waitForPartitionCount(ctx)
-	if err != nil {
-		return err
-	}
-	for partition := range partitionCount {
-		for entry, err := range n.scanPartition(ctx, partition, true) {
-			if err != nil {
-				return err
-			}
-			encoded := record.Record(entry.Copy.Value)
-			if err := encoded.Validate(); err != nil {
-				return fmt.Errorf("scan partition %d: %w", partition, err)
-			}
-			if !visit(entry.Key, encoded) {
-				return nil
-			}
+// VisitRecords calls visit for every record whose key starts with prefix, until it returns false.
+func (n *Node) VisitRecords(ctx context.Context, prefix string, visit func(key string, encoded record.Record) bool) error {
+	for entry, err := range n.scanCluster(ctx, replication.ScanOptions{Prefix: prefix, WithValues: true}) {
+		encoded := record.Record(entry.Copy.Value)
+		if err = cmp.Or(err, encoded.Validate()); err != nil || !visit(entry.Key, encoded) {
+			return err
 		}
 	}
 	return nil
 }
 
 // Count returns the number of records in the cluster.
-func (n *Node) Count(ctx context.Context) (int, error) {
-	partitionCount, err := n.waitForPartitionCount(ctx)
-	if err != nil {
-		return 0, err
+func (n *Node) Count(ctx context.Context) (count int, _ error) {
+	for _, err := range n.scanCluster(ctx, replication.ScanOptions{}) {
+		if err != nil {
+			return 0, err
+		}
+		count++
 	}
-	var count atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(countConcurrency)
-	for partition := range partitionCount {
-		group.Go(func() error {
-			for _, err := range n.scanPartition(ctx, partition, false) {
-				if err != nil {
-					return err
-				}
-				count.Add(1)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return int(count.Load()), nil
+	return count, nil
 }
 
-// scanPartition iterates over all pages of a partition. An error is the last element.
-func (n *Node) scanPartition(ctx context.Context, partition clustermap.PartitionID, withValues bool) iter.Seq2[replication.Entry, error] {
+// partitionPage is the last page that was read from a partition.
+type partitionPage struct {
+	partition clustermap.PartitionID
+	replication.ScanPage
+}
+
+// scanCluster iterates over all pages of all partitions. An error is the last element.
+func (n *Node) scanCluster(ctx context.Context, options replication.ScanOptions) iter.Seq2[replication.Entry, error] {
 	return func(yield func(replication.Entry, error) bool) {
-		for page := (replication.ScanPage{}); !page.Done; {
-			var err error
-			if page, err = n.Scan(ctx, partition, page.NextKey, withValues); err != nil {
-				yield(replication.Entry{}, err)
-				return
-			}
-			for _, entry := range page.Entries {
-				if !yield(entry, nil) {
-					return
+		var pages []*partitionPage
+		partitionCount, err := n.waitForPartitionCount(ctx)
+		for next := clustermap.PartitionID(0); err == nil; err = n.readNextPages(ctx, pages, options) {
+			for _, page := range pages {
+				for _, entry := range page.Entries {
+					if !yield(entry, nil) {
+						return
+					}
 				}
 			}
+			pages = slices.DeleteFunc(pages, func(page *partitionPage) bool { return page.Done })
+			for ; len(pages) < scanConcurrency && next < partitionCount; next++ {
+				pages = append(pages, &partitionPage{partition: next})
+			}
+			if len(pages) == 0 {
+				return
+			}
 		}
+		yield(replication.Entry{}, err)
 	}
+}
+
+func (n *Node) readNextPages(ctx context.Context, pages []*partitionPage, options replication.ScanOptions) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, page := range pages {
+		group.Go(func() (err error) {
+			page.ScanPage, err = n.Scan(ctx, page.partition, page.NextKey, options)
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // waitForPartitionCount waits until the node serves clients, and so has a map.

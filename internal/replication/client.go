@@ -343,6 +343,7 @@ func (c *Client) makeMessage(outstanding *request, target clustermap.Incarnation
 		return &ConfirmRequest{Claim: outstanding.makeClaim(), ID: outstanding.id}
 	default:
 		exchange := Exchange{Partition: outstanding.partition, Number: outstanding.number, ID: outstanding.id}
-		return &ScanRequest{Exchange: exchange, AfterKey: outstanding.key, WithValues: outstanding.scan.withValues}
+		options := outstanding.scan.options
+		return &ScanRequest{Exchange: exchange, AfterKey: outstanding.key, Prefix: options.Prefix, WithValues: options.WithValues}
 	}
 }

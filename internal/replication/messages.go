@@ -239,6 +239,7 @@ func (*StaleNumber) Code(*wire.Codec) {}
 type ScanRequest struct {
 	Exchange
 	AfterKey   string
+	Prefix     string
 	WithValues bool
 }
 
@@ -249,6 +250,7 @@ func (*ScanRequest) Kind() wire.Kind { return KindScanRequest }
 func (m *ScanRequest) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
 	wire.String(c, &m.AfterKey)
+	wire.String(c, &m.Prefix)
 	wire.Bool(c, &m.WithValues)
 }
 

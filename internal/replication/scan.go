@@ -20,6 +20,13 @@ var (
 	ErrClosed       = errors.New("replication client is closed")
 )
 
+// ScanOptions select what the voters send.
+type ScanOptions struct {
+	// Prefix omits the keys that do not start with it.
+	Prefix     string
+	WithValues bool
+}
+
 // ScanPage is one page of a partition's records.
 type ScanPage struct {
 	// Entries is in key order and has no tombstones. It may be empty although
@@ -35,17 +42,17 @@ type ScanPage struct {
 
 // scan is the part of a request that only scans need.
 type scan struct {
-	withValues bool
-	deadline   time.Duration
-	done       func(ScanPage, error)
-	replies    []*ScanReply
+	options  ScanOptions
+	deadline time.Duration
+	done     func(ScanPage, error)
+	replies  []*ScanReply
 }
 
 // Scan reads one page of the keys above afterKey from a quorum, and moves
 // no record. An empty afterKey starts the partition. Each entry is the highest
 // version in the quorum, which may be a write that has not yet committed. done
 // is called exactly once, inside Scan only if the scan is refused.
-func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, withValues bool, timeout time.Duration, done func(ScanPage, error)) {
+func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options ScanOptions, timeout time.Duration, done func(ScanPage, error)) {
 	switch {
 	case c.closed:
 		done(ScanPage{}, ErrClosed)
@@ -55,7 +62,7 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, withVal
 		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
 	default:
 		c.lastScanID++
-		state := &scan{withValues: withValues, deadline: c.sender.Now().Monotonic + timeout, done: done}
+		state := &scan{options: options, deadline: c.sender.Now().Monotonic + timeout, done: done}
 		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
 	}
 }
@@ -124,7 +131,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		return
 	}
 	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
-	keys := v.findLowestKeys(message.Partition, message.AfterKey, maxKeys+1)
+	keys := v.findLowestKeys(message.Partition, message.Prefix, message.AfterKey, maxKeys+1)
 	v.scans.budget.spend(partitionCost + len(keys)*scannedKeyCost)
 	v.startPage(&pageBuilder{
 		request:      requestID{from: from, kind: KindScanRequest, exchange: message.Exchange},
@@ -138,14 +145,14 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 	})
 }
 
-// findLowestKeys returns, in order, the limit lowest keys above afterKey. It
-// prunes as it goes, so that it never sorts a whole large partition.
-func (v *Voter) findLowestKeys(partition clustermap.PartitionID, afterKey string, limit int) []string {
+// findLowestKeys returns, in order, the limit lowest keys with prefix above afterKey.
+// It prunes as it goes, so that it never sorts a whole large partition.
+func (v *Voter) findLowestKeys(partition clustermap.PartitionID, prefix, afterKey string, limit int) []string {
 	var keys []string
 	pruned := false
 	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
 		v.scans.budget.spend(1)
-		if (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
+		if strings.HasPrefix(key, prefix) && (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
 			keys = append(keys, key)
 		}
 		if len(keys) == 2*limit {

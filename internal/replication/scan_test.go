@@ -30,7 +30,7 @@ func TestScanPagesThroughHighestLiveVersions(t *testing.T) {
 		var entries []Entry
 		for page, pageCount := (ScanPage{}), 0; !page.Done; pageCount++ {
 			require.Less(t, pageCount, 100)
-			c.getNode("p").client.Scan(0, page.NextKey, withValues, time.Second, func(result ScanPage, err error) {
+			c.getNode("p").client.Scan(0, page.NextKey, ScanOptions{WithValues: withValues}, time.Second, func(result ScanPage, err error) {
 				require.NoError(t, err)
 				page, entries = result, append(entries, result.Entries...)
 			})
@@ -51,7 +51,7 @@ func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
 	c.write("abc", "locked", retained)
 
 	var page ScanPage
-	c.getNode("p").client.Scan(0, "", true, time.Second, func(result ScanPage, err error) {
+	c.getNode("p").client.Scan(0, "", ScanOptions{WithValues: true}, time.Second, func(result ScanPage, err error) {
 		require.NoError(t, err)
 		page = result
 	})
@@ -68,17 +68,17 @@ func TestScanErrors(t *testing.T) {
 	var errs []error
 	done := func(_ ScanPage, err error) { errs = append(errs, err) }
 
-	client.Scan(7, "", false, time.Second, done)
+	client.Scan(7, "", ScanOptions{}, time.Second, done)
 	require.EqualError(t, errs[0], "partition is 7, expected less than 1")
-	client.Scan(0, "", false, time.Second, done)
-	client.Scan(0, "", false, time.Second, done)
+	client.Scan(0, "", ScanOptions{}, time.Second, done)
+	client.Scan(0, "", ScanOptions{}, time.Second, done)
 	require.ErrorIs(t, errs[1], ErrTooManyScans)
 	c.runFor(time.Second, matchNodes("pa"))
 	require.ErrorIs(t, errs[2], ErrScanTimeout)
 
-	client.Scan(0, "", false, time.Second, done)
+	client.Scan(0, "", ScanOptions{}, time.Second, done)
 	client.Close()
-	client.Scan(0, "", false, time.Second, done)
+	client.Scan(0, "", ScanOptions{}, time.Second, done)
 	c.runFor(2*time.Second, allPackets)
 	require.Equal(t, []error{ErrClosed, ErrClosed}, errs[3:])
 }
@@ -94,7 +94,7 @@ func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
 	c.write("def", "key", makeCopy(1, 2, "new"))
 
 	var entries []Entry
-	c.getNode("p").client.Scan(0, "", true, time.Second, func(page ScanPage, err error) {
+	c.getNode("p").client.Scan(0, "", ScanOptions{WithValues: true}, time.Second, func(page ScanPage, err error) {
 		require.NoError(t, err)
 		entries = page.Entries
 	})
@@ -115,7 +115,7 @@ func TestVoterServesScansWithinItsBudget(t *testing.T) {
 	}
 	pageCount := 0
 	for range scanCount {
-		c.getNode("p").client.Scan(0, "", false, time.Minute, func(page ScanPage, err error) {
+		c.getNode("p").client.Scan(0, "", ScanOptions{}, time.Minute, func(page ScanPage, err error) {
 			require.NoError(t, err)
 			require.Len(t, page.Entries, keyCount)
 			pageCount++

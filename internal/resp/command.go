@@ -60,7 +60,7 @@ var (
 )
 
 func init() {
-	commandList = slices.Concat(stringCommands, hashCommands, keyCommands, sessionCommands, handleCommands,
+	commandList = slices.Concat(stringCommands, hashCommands, queueCommands, keyCommands, sessionCommands, handleCommands,
 		transactionCommands, scanCommands, connectionCommands, serverCommands, []*command{confirmedPrefix}, listCrossKeyCommands())
 	slices.SortFunc(commandList, func(first, second *command) int { return strings.Compare(first.name, second.name) })
 	for _, listed := range commandList {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -46,6 +47,7 @@ var errorPrefixes = []struct {
 }{
 	{ownership.ErrOutcomeUnknown, "UNKNOWN "},
 	{ownership.ErrUnavailable, "TRYAGAIN "},
+	{node.ErrAlreadyApplied, "APPLIED "},
 	{ownership.ErrFenced, "FENCED "},
 	{ownership.ErrStaleGeneration, "FENCED "},
 	{record.ErrLockNotHeld, "FENCED "},
@@ -77,7 +79,7 @@ func convertFailure(kind record.Kind, result *record.Result) error {
 		return replyError("ERR hash value is not a float")
 	case result.Failure == record.FailureNotFloat:
 		return errNotFloat
-	case result.Failure == record.FailureOverflow && (kind == record.KindIncrement || kind == record.KindIncrementField):
+	case result.Failure == record.FailureOverflow && kind != record.KindIncrementFloat && kind != record.KindIncrementFieldFloat:
 		return replyError("ERR increment or decrement would overflow")
 	case result.Failure == record.FailureOverflow:
 		return replyError("ERR increment would produce NaN or Infinity")

@@ -8,10 +8,12 @@ import (
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
+const acquireName = "roam.acquire"
+
 var handleCommands = []*command{
 	fencedPrefix,
 	oncePrefix,
-	{name: "roam.acquire", arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
+	{name: acquireName, arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
 	{name: "roam.release", arity: -3, flags: isWrite | hasKey, run: (*connection).runRelease},
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
 	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
@@ -37,17 +39,25 @@ type acquisition struct {
 // runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
 // [LEASE id [CHANGES] | [AUTORELEASE] [PUSH] [QUEUE name]] [GRACE ms] [ONLOSS data] [ONEXPIRY]
 func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
+	pending, err := c.newAcquireCall(arguments)
+	if err == nil {
+		c.submitCall(pending)
+	}
+	return err
+}
+
+func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	options, err := parseAcquireOptions(arguments[1:])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tracked := options.tracked
 	if tracked.isPushed && !c.output.isRESP3 {
-		return replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
+		return nil, replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
 	}
 	if options.hasLease {
 		if tracked.lease, err = c.server.leases.findLease(options.leaseID); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	pending := c.newCall(respondToAcquire)
@@ -63,8 +73,7 @@ func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
 		pending.acquisition.key = request.Key
 		request.OnLost = pending.acquisition.bindOnLost(c.inbox, &c.server.notices)
 	}
-	c.submitCall(pending)
-	return nil
+	return pending, nil
 }
 
 type acquireOptions struct {
@@ -160,6 +169,11 @@ func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*owner
 
 func respondToAcquire(c *connection, done *call) {
 	c.output.writeBulk(formatToken(done.request.Handle.Token()))
+	c.trackHandle(done)
+}
+
+// trackHandle follows the reply that carries the token.
+func (c *connection) trackHandle(done *call) {
 	tracked := done.acquisition
 	if tracked == nil {
 		return

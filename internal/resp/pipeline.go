@@ -205,7 +205,8 @@ func (c *connection) runResponder(stop <-chan struct{}) {
 func (c *connection) writeCompletedCalls() {
 	for done := c.pipeline.popDone(); done != nil; done = c.pipeline.popDone() {
 		if done.request.Err != nil {
-			c.output.writeError(done.request.Err)
+			_, err := c.server.node.FindAppliedChanges(c.server.ctx, &done.request, done.request.Err)
+			c.output.writeError(err)
 		} else {
 			done.respond(c, done)
 		}

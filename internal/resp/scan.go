@@ -155,11 +155,13 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 // scanPartitions returns the matching keys of consecutive partitions.
 func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions) ([]string, error) {
 	keys := make([][]string, count)
+	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
+	selection := replication.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range keys {
 		group.Go(func() (err error) {
 			for page := (replication.ScanPage{}); !page.Done && err == nil; {
-				page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, options.typeName != "")
+				page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection)
 				keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
 			}
 			return err

@@ -136,7 +136,7 @@ func (c *connection) queueInTransaction(found *command, arguments []string, opti
 	}
 	t.size += measureArguments(arguments)
 	switch {
-	case found.run != nil:
+	case found.run != nil && found.name != acquireName:
 		return newTransactionError(found.name)
 	case len(t.invocations) == maxTransactionCommands || t.size > c.server.config.MaxRequestBytes:
 		return newError("ERR the transaction exceeds the limit of %d commands or %d bytes",
@@ -153,9 +153,12 @@ func (c *connection) queueInTransaction(found *command, arguments []string, opti
 	return nil
 }
 
-// parseCommand returns an error only for a second key. As in Redis, invalid
-// arguments fail that one command, in the reply of EXEC.
+// parseCommand returns an error only for a second key or a misplaced acquire. As
+// in Redis, invalid arguments fail that one command, in the reply of EXEC.
 func (t *transaction) parseCommand(found *command, arguments []string) (invocation, error) {
+	if found.name == acquireName {
+		return t.parseAcquire(found, arguments)
+	}
 	if found.parse == nil {
 		return invocation{command: found, arguments: cloneArguments(arguments)}, nil
 	}
@@ -181,6 +184,8 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	switch {
 	case t.isWatchBroken && (!t.hasKey || t.options.requestID == ""):
 		c.getWriter().writeNull('*')
+	case t.hasAcquire():
+		return c.submitAcquireTransaction(&t)
 	case t.hasKey:
 		c.submitTransaction(&t)
 	default:
@@ -201,14 +206,17 @@ func (c *connection) submitTransaction(t *transaction) {
 	} else if t.isWatching {
 		guard = record.RequireRevision(t.revision)
 	}
-	operations := append(make([]record.Operation, 0, 1+len(t.invocations)), guard)
+	pending.request.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
+	c.submitOperations(pending, t.key, t.options)
+}
+
+func (t *transaction) appendOperations(operations []record.Operation) []record.Operation {
 	for index := range t.invocations {
 		if queued := &t.invocations[index]; queued.command.parse != nil && queued.err == nil {
 			operations = append(operations, queued.operation)
 		}
 	}
-	pending.request.Operations = operations
-	c.submitOperations(pending, t.key, t.options)
+	return operations
 }
 
 func respondToTransaction(c *connection, done *call) {
@@ -223,6 +231,10 @@ func respondToTransaction(c *connection, done *call) {
 // invocation that became an operation.
 func (pending *call) writeResults(s *Server, w *replyWriter, results []record.Result) {
 	w.writeArrayHeader(len(pending.invocations))
+	pending.writeElements(s, w, results)
+}
+
+func (pending *call) writeElements(s *Server, w *replyWriter, results []record.Result) {
 	for index := range pending.invocations {
 		switch queued := &pending.invocations[index]; {
 		case queued.err != nil:

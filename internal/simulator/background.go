@@ -37,7 +37,9 @@ func (w *workload) startScan(p *process) {
 		}
 	}
 	scanPage = func(afterKey string) {
-		p.runStep(func() { p.core.Scan(partition, afterKey, w.drawChance(0.5), w.settings.leaseDuration, handlePage) })
+		p.runStep(func() {
+			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5)}, w.settings.leaseDuration, handlePage)
+		})
 	}
 	scanPage("")
 }

@@ -26,13 +26,14 @@ async function renderResult(target, load) {
 
 /** @param {string} key */
 async function loadContents(key) {
-  /** @type {{value?: Text, fields?: {name: Text, value: Text}[], expires_at?: string} | null} */
+  /** @type {{value?: Text, fields?: {name: Text, value: Text}[], queue?: {length: number}, expires_at?: string} | null} */
   const record = await fetchJSON("v1/record", { key });
   if (!record) return ["This key has no record."];
-  const fields = record.fields ?? [{ name: "(string)", value: record.value ?? "" }];
+  const fields = record.fields ?? (record.queue ? [] : [{ name: "(string)", value: record.value ?? "" }]);
   return [
     createTable(["Field", "Value"], fields.slice(0, maxFieldCount).map(({ name, value }) => [name, value].map((text) => createElement("code", "", formatText(text)))), ""),
     fields.length > maxFieldCount ? `${fields.length - maxFieldCount} more fields. ` : "",
+    record.queue ? `Queue length: ${record.queue.length}. ` : "",
     record.expires_at ? `Expires at ${formatTime(record.expires_at)}.` : "",
   ];
 }

@@ -1,0 +1,50 @@
+package resp
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAcquireTransactionIsAllOrNothing(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	first, second := connectClient(t, servers[0]), connectClient(t, servers[1])
+	replies := first.runTransaction("ROAM.ACQUIRE key QUEUE lost", "HSET key name text", "ECHO x", "HGETALL key").([]any)
+	require.Equal(t, []any{int64(1), "x", []any{"name", "text"}}, replies[1:])
+	fenced := "ROAM.FENCED " + replies[0].(string)
+
+	for _, invalid := range []string{"HINCRBY key count x", fenced + " DEL key"} {
+		requireErrorReply(t, second.runTransaction("ROAM.ACQUIRE key", "HSET key other 1", invalid), "ERR")
+	}
+	for _, preceding := range [][]string{{"WATCH key", "MULTI"}, {"MULTI", "DEL key"}, {"MULTI", "ROAM.ACQUIRE key"}} {
+		for _, command := range preceding {
+			second.callCommand(command)
+		}
+		second.requireError("ROAM.ACQUIRE key", "ERR 'roam.acquire' must be the first")
+		second.requireError("EXEC", "EXECABORT")
+	}
+	first.requireReply(fenced+" HLEN key", int64(1))
+
+	for failing, prefix := range map[string]string{"HINCRBY key name 1": "ERR", "INCR key": "WRONGTYPE", "ROAM.HCAS key name a b": "ERR"} {
+		requireErrorReply(t, second.runTransaction("ROAM.ACQUIRE key AUTORELEASE", "HSET key other 1", failing, "HLEN key"), prefix)
+		second.requireReply("HLEN key", int64(1))
+	}
+	first.requireError(fenced+" HLEN key", "FENCED")
+	first.requireReply("ROAM.LOST lost 10000", []any{[]any{"key", replies[0]}})
+	require.Len(t, second.runTransaction("ROAM.ACQUIRE key"), 1)
+}
+
+func TestRepeatedAcquireTransactionAppliesOnce(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	commands := []string{"ROAM.ACQUIRE key GENERATION 1", "ROAM.ONCE id HINCRBY key connects 1"}
+	var client *testClient
+	for _, server := range servers {
+		client = connectClient(t, server)
+		replies := client.runTransaction(commands...).([]any)
+		require.Equal(t, int64(1), replies[1])
+		client.requireReply("ROAM.FENCED "+replies[0].(string)+" HGET key connects", "1")
+	}
+	client.callForString("ROAM.ACQUIRE key GENERATION 2")
+	requireErrorReply(t, client.runTransaction(commands...), "APPLIED")
+	requireErrorReply(t, client.runTransaction(commands[0], "ROAM.ONCE new HINCRBY key connects 1"), "FENCED")
+}

@@ -1,0 +1,34 @@
+package resp
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueCommands(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	holder, backEnd := connectClient(t, servers[0]), connectClient(t, servers[1])
+	fenced := "ROAM.FENCED " + holder.callForString("ROAM.ACQUIRE key")
+	holder.requireReply("ROAM.READQUEUE key 0", []any{})
+	backEnd.requireReply("ROAM.ONCE id ROAM.ENQUEUE key a", int64(1))
+	holder.requireReply("ROAM.ONCE id ROAM.ENQUEUE key a", int64(1))
+	backEnd.requireError("ROAM.ONCE id ROAM.ENQUEUE key b", "ERR request id reused")
+	require.Equal(t, []any{int64(2), int64(1)}, backEnd.runTransaction("ROAM.ENQUEUE key b", "HSET key field value"))
+
+	first, second := []any{int64(1), "a"}, []any{int64(2), "b"}
+	for _, client := range []*testClient{holder, backEnd} {
+		client.requireReply("ROAM.READQUEUE key 0", []any{first, second})
+		client.requireReply("ROAM.READQUEUE key 0 count 1", []any{first})
+		client.requireReply("ROAM.READQUEUE key 1", []any{second})
+		client.requireReply("ROAM.READQUEUE key 18446744073709551615", []any{})
+	}
+	for _, invalid := range []string{"TRIMQUEUE key -1", "READQUEUE key x", "READQUEUE key 0 COUNT 0", "READQUEUE key 0 1"} {
+		holder.requireError("ROAM."+invalid, "ERR")
+	}
+	holder.requireReply(fenced+" ROAM.TRIMQUEUE key 9", int64(2))
+	holder.requireReply("HDEL key field", int64(1))
+	backEnd.requireReply("ROAM.ENQUEUE key c", int64(3))
+	backEnd.requireReply("SET key value", okReply)
+	backEnd.requireError("ROAM.ENQUEUE key d", "WRONGTYPE")
+}
