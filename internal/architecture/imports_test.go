@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/bench", "internal/devcluster", "internal/importer"},
 	{"internal/daemon", "internal/backup"},
 	{"server", "internal/testcluster"},
-	{"internal/admin"},
+	{"internal/admin", "roamkvtest"},
 	{"internal/resp", "internal/bulk"},
 	{"."},
 	{"internal/node", "internal/simulator"},
@@ -162,6 +162,7 @@ func listLinkedModules(t *testing.T, importPath string) []string {
 
 func TestLibraryLinksOnlyListedModules(t *testing.T) {
 	require.Subset(t, libraryModules, listLinkedModules(t, modulePath))
+	require.Subset(t, libraryModules, listLinkedModules(t, modulePath+"/roamkvtest"))
 }
 
 func TestServerLinksNoPeerClientOrCommandLine(t *testing.T) {
