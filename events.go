@@ -57,7 +57,7 @@ func (n *Node) HandleEvents(ctx context.Context, handler func(context.Context, E
 		for _, event := range events {
 			handlers.Go(func() error {
 				if handler(ctx, Event{EventKind(event.ID.Kind), event.Key, event.ID.Token, event.Data}) == nil {
-					n.internal.StartAcknowledgement(event)
+					_ = n.internal.StartAcknowledgement(event.Key, event.ID) // after a failure, the event is repeated
 				}
 				return nil
 			})

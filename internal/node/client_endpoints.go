@@ -18,6 +18,8 @@ const (
 	clientAddressTimeout = 500 * time.Millisecond
 )
 
+var errNotJoined = WrapUnavailable(errors.New("the node has not joined its cluster"))
+
 // ClientEndpoint is where a member serves the Redis protocol.
 type ClientEndpoint struct{ Name, Zone, Address string }
 
@@ -58,7 +60,7 @@ func (n *Node) ListClientEndpoints() ([]ClientEndpoint, error) {
 		var endpoints []ClientEndpoint
 		current := n.core.Map()
 		if current == nil {
-			return endpoints, WrapUnavailable(errors.New("the node has not joined its cluster"))
+			return endpoints, errNotJoined
 		}
 		cache.addresses = n.queryClientAddresses(current, cache.addresses)
 		for _, member := range current.Members {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wakeup"
@@ -18,12 +20,16 @@ const (
 	maxEventsPerBatch = 1024
 	// subscriberTimeout is for how long a client that took a batch is expected to return.
 	subscriberTimeout = time.Second
+	// acknowledgementsPerSecond paces all but one batch, so that they delay neither the rest of a
+	// crash's events nor clients. A full queue ends before its events are repeated. See journal/notices.md.
+	acknowledgementsPerSecond = 5000
 )
 
 // eventQueue implements ownership.EventSink. It holds each event once, until a client takes it.
 type eventQueue struct {
-	isNotEmpty       wakeup.Signal
-	acknowledgements *semaphore.Weighted
+	isNotEmpty          wakeup.Signal
+	acknowledgements    *semaphore.Weighted
+	acknowledgementRate *rate.Limiter
 
 	mutex       sync.Mutex
 	events      map[ownership.Event]struct{}
@@ -33,7 +39,8 @@ type eventQueue struct {
 
 func newEventQueue() *eventQueue {
 	return &eventQueue{
-		isNotEmpty: wakeup.NewSignal(), acknowledgements: semaphore.NewWeighted(maxQueuedEvents), events: map[ownership.Event]struct{}{},
+		isNotEmpty: wakeup.NewSignal(), events: map[ownership.Event]struct{}{},
+		acknowledgements: semaphore.NewWeighted(maxQueuedEvents), acknowledgementRate: rate.NewLimiter(acknowledgementsPerSecond, maxEventsPerBatch),
 	}
 }
 
@@ -101,13 +108,23 @@ func (n *Node) ReceiveEvents(ctx context.Context) ([]ownership.Event, error) {
 }
 
 // StartAcknowledgement does not wait for its commit. If that fails, the event is repeated.
-func (n *Node) StartAcknowledgement(event ownership.Event) {
+func (n *Node) StartAcknowledgement(key string, id ownership.EventID) error {
+	current := n.core.Map()
+	if current == nil {
+		return errNotJoined
+	}
+	if limit := current.Settings.GetParameters().MaxKeyBytes; len(key) > limit {
+		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ownership.ErrTooLarge, len(key), limit)
+	}
 	if !n.events.acknowledgements.TryAcquire(1) {
-		return
+		return fmt.Errorf("%w: %d acknowledgements are in progress", ownership.ErrUnavailable, maxQueuedEvents)
 	}
-	request := &ownership.Request{Key: event.Key, Acknowledged: event.ID, Unordered: true}
+	request := &ownership.Request{Key: key, Acknowledged: id, Unordered: true}
 	request.Done = func(*ownership.Request) { n.events.acknowledgements.Release(1) }
-	if n.postCommand(command{request: request}) {
-		n.flushSoon()
-	}
+	time.AfterFunc(n.events.acknowledgementRate.Reserve().Delay(), func() {
+		if n.postCommand(command{request: request}) {
+			n.flushSoon()
+		}
+	})
+	return nil
 }

@@ -40,9 +40,10 @@ func (c *connection) runAcknowledge(arguments []string, _ requestOptions) error 
 	if err != nil {
 		return err
 	}
-	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
-	pending.request.Acknowledged, pending.size = ownership.EventID{Kind: kind, Token: token}, len(arguments[0])
-	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
+	if err := c.server.node.StartAcknowledgement(strings.Clone(arguments[0]), ownership.EventID{Kind: kind, Token: token}); err != nil {
+		return err
+	}
+	c.getWriter().writeOK()
 	return nil
 }
 

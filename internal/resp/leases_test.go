@@ -109,6 +109,7 @@ func TestInvalidLeaseAndEventArgumentsDisturbNoHolder(t *testing.T) {
 		"ROAM.ACK d 1 other":                 "ERR event kind 'other'",
 		"ROAM.RELEASE d 1 DETACH":            "FENCED",
 
+		"ROAM.ACK " + strings.Repeat("x", 1025) + " 1 lost":  "ERR too large: the key has 1025 bytes",
 		"ROAM.RELEASE d " + token + " DETACH ABANDON":        "ERR syntax",
 		"ROAM.ACQUIRE d ONLOSS " + strings.Repeat("x", 4097): "ERR too large: the event data has 4097 bytes",
 	} {
