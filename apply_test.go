@@ -136,3 +136,17 @@ func TestRepeatedUpdateMayApplyOtherChanges(t *testing.T) {
 		require.NotZero(t, getRecord(t, node, "key").ExpiresAt())
 	}
 }
+
+func TestQueueReplicatesAsPatches(t *testing.T) {
+	const entryCount, entryBytes, writeCount = 100, 1000, 200
+	cluster := testcluster.Start(t, testcluster.Options{})
+	handle, random, entry := acquireHandle(t, cluster.Node(0), "key"), rand.NewChaCha8([32]byte{}), make([]byte, entryBytes)
+	for index := range entryCount + writeCount {
+		_, _ = random.Read(entry)
+		_, err := handle.Apply(t.Context(), []roamkv.Change{roamkv.Enqueue(string(entry)), roamkv.TrimQueue(uint64(max(0, index-entryCount)))})
+		require.NoError(t, err)
+	}
+	sentBytes := cluster.Internal(0).ReadStats().Transport.BytesSent
+	require.Greater(t, sentBytes, uint64(writeCount*entryBytes))
+	require.Less(t, sentBytes, uint64(writeCount*entryCount*entryBytes/2))
+}
