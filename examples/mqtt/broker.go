@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	mqtt "github.com/mochi-mqtt/server/v2"
+	"github.com/mochi-mqtt/server/v2/hooks/auth"
+	"github.com/mochi-mqtt/server/v2/listeners"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv"
+)
+
+const (
+	// A session record has a topicPrefix field for each subscription, and a queue
+	// of messages. A topic record has a field for the key of each subscribed session.
+	sessionPrefix, topicPrefix = "session:", "topic:"
+	// gracePeriod is how long a device has to reconnect after its broker ends, before its will is due.
+	gracePeriod = 10 * time.Second
+)
+
+// runBroker serves MQTT clients until ctx ends, and then sends them to the other brokers.
+func runBroker(ctx context.Context, config roamkv.Config, address string) error {
+	node, err := roamkv.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	server, listener := mqtt.New(&mqtt.Options{Logger: slog.Default()}), listeners.NewTCP(listeners.Config{Address: address})
+	server.Options.Capabilities.MaximumQos = 1
+	if err := errors.Join(server.AddHook(new(auth.AllowHook), nil), server.AddHook(new(sessionHook), nil), listener.Init(server.Log)); err != nil {
+		return err
+	}
+	go listener.Serve(func(listenerID string, connection net.Conn) error {
+		s := &session{Conn: connection, node: node}
+		defer s.endHandle()
+		return server.EstablishConnection(listenerID, s)
+	})
+	slog.Info("accepting MQTT clients", "address", address)
+	_ = node.HandleEvents(ctx, func(ctx context.Context, will roamkv.Event) error { return publishMessage(ctx, node, will.Data) })
+	listener.Close(func(string) {})
+	return node.Drain(context.Background())
+}
+
+// encodeMessage relies on MQTT, which forbids NUL in a topic.
+func encodeMessage(topic string, payload []byte) string { return topic + "\x00" + string(payload) }
+
+func decodeMessage(message string) (topic string, payload []byte) {
+	topic, text, _ := strings.Cut(message, "\x00")
+	return topic, []byte(text)
+}
+
+// publishMessage returns once message is durable in the queue of every subscriber.
+func publishMessage(ctx context.Context, node *roamkv.Node, message string) error {
+	topic, _ := decodeMessage(message)
+	key := topicPrefix + topic
+	subscribers, err := retryCall(func() (roamkv.Record, error) { return node.Get(ctx, key) })
+	// The comparison keeps a message out of a session that has unsubscribed or expired.
+	changes := []roamkv.Change{roamkv.CompareAndSwapField(key, "", ""), roamkv.Enqueue(message)}
+	var writes errgroup.Group
+	writes.SetLimit(maxInFlight)
+	for sessionKey, subscriptionID := range subscribers.Fields() {
+		writes.Go(func() error {
+			_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
+			if errors.Is(err, roamkv.ErrMismatch) { // If this removal fails, the next message repeats it.
+				_, _ = node.Apply(ctx, key, []roamkv.Change{roamkv.CompareAndSwapField(sessionKey, subscriptionID, ""), roamkv.DeleteField(sessionKey)})
+				return nil
+			}
+			return err
+		})
+	}
+	return errors.Join(err, writes.Wait())
+}
+
+// retryCall waits out a recovery. It needs no request id, because QoS 1 allows duplicates.
+func retryCall[T any](call func() (T, error)) (T, error) {
+	for delay := 10 * time.Millisecond; ; delay *= 2 {
+		result, err := call()
+		if delay > gracePeriod || !errors.Is(err, roamkv.ErrUnavailable) && !errors.Is(err, roamkv.ErrOutcomeUnknown) {
+			return result, err
+		}
+		time.Sleep(delay)
+	}
+}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	mqtt "github.com/mochi-mqtt/server/v2"
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/roamkv/roamkv"
+)
+
+const (
+	sessionExpiry = 24 * time.Hour
+	maxInFlight   = 256
+)
+
+// session is one client's connection and the handle of its record.
+type session struct {
+	net.Conn
+	node      *roamkv.Node
+	client    *mqtt.Client
+	handle    *roamkv.Handle
+	isPresent bool
+
+	mutex        sync.Mutex
+	inFlight     map[uint16]bool // packet ids that await a PUBACK; nil before the CONNACK
+	sentSequence uint64
+}
+
+// acquireHandle takes the session from whichever broker has it.
+func (s *session) acquireHandle(connect packets.ConnectParams) error {
+	options := []roamkv.AcquireOption{
+		roamkv.OnChange(func(*roamkv.Handle) { s.sendMessages(func() {}) }),
+		roamkv.OnLost(func(*roamkv.Handle) { s.client.Stop(packets.ErrServerUnavailable) }),
+	}
+	if connect.WillFlag {
+		options = append(options, roamkv.WithHolderLossEvent(encodeMessage(connect.WillTopic, connect.WillPayload)))
+	}
+	changes := []roamkv.Change{roamkv.SetField("persistent", ""), roamkv.ExpireWhenIdle(sessionExpiry)}
+	if connect.Clean {
+		changes = []roamkv.Change{roamkv.Delete(), roamkv.ExpireWhenIdle(gracePeriod)}
+	}
+	handle, previous, err := s.node.AcquireAndApply(context.Background(), sessionPrefix+s.client.ID, changes, options...)
+	_, wasPersistent := previous.Field("persistent")
+	s.handle, s.isPresent = handle, wasPersistent && !connect.Clean
+	if previous.Exists() && !wasPersistent && !connect.Clean {
+		return s.applyChanges(append([]roamkv.Change{roamkv.Delete()}, changes...)...)
+	}
+	return err
+}
+
+// endHandle runs when the connection has closed, and decides when the will is due.
+func (s *session) endHandle() {
+	switch {
+	case s.handle == nil:
+	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
+		_, _ = retryCall(func() (any, error) { return nil, s.handle.Release(context.Background()) })
+	case errors.Is(s.client.StopCause(), packets.ErrServerUnavailable): // unless the client reconnects
+		s.handle.Detach()
+	default: // now, or after the grace period if this fails
+		_ = s.handle.Abandon(context.Background())
+	}
+}
+
+func (s *session) applyChanges(changes ...roamkv.Change) error {
+	_, err := retryCall(func() ([]roamkv.Result, error) { return s.handle.Apply(context.Background(), changes) })
+	return err
+}
+
+func (s *session) addSubscription(topic string) error {
+	if err := s.applyChanges(roamkv.SetField(topicPrefix+topic, "")); err != nil {
+		return err
+	}
+	_, err := retryCall(func() (any, error) {
+		return nil, s.node.SetField(context.Background(), topicPrefix+topic, s.handle.Key(), rand.Text())
+	})
+	return err
+}
+
+// sendMessages runs updateInFlight, trims the queue if all that was sent is acknowledged, and sends what follows.
+func (s *session) sendMessages(updateInFlight func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previousCount := len(s.inFlight)
+	if updateInFlight(); s.inFlight == nil {
+		return
+	}
+	if previousCount > 0 && len(s.inFlight) == 0 {
+		s.closeOnError(s.applyChanges(roamkv.TrimQueue(s.sentSequence)))
+	}
+	record, err := retryCall(func() (roamkv.Record, error) { return s.handle.Get(context.Background()) })
+	trimmedSequence := record.LastSequence() - uint64(record.QueueLength())
+	for sequence, message := range record.QueueAfter(s.sentSequence) {
+		if err != nil || sequence > trimmedSequence+maxInFlight {
+			break
+		}
+		packet := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1}, PacketID: uint16(sequence%math.MaxUint16) + 1}
+		packet.TopicName, packet.Payload = decodeMessage(message)
+		s.inFlight[packet.PacketID], s.sentSequence, err = true, sequence, s.client.WritePacket(packet)
+	}
+	s.closeOnError(err)
+}
+
+// closeOnError disconnects the client, so that it gets no acknowledgement of what has failed.
+func (s *session) closeOnError(err error) {
+	if err != nil {
+		slog.Warn("disconnecting", "client", s.client.ID, "error", err)
+		s.client.Stop(packets.ErrServerUnavailable)
+	}
+}
