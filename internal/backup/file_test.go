@@ -73,7 +73,7 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 	require.ErrorIs(t, verifyContents([]byte("REDIS0011 and the rest of a dump")), ErrNotBackup)
 	contents, _ := encodeFile(t)
 	contents[len(magic)]++
-	require.EqualError(t, verifyContents(contents), "written in a newer format: it has format 2 and this release supports up to 1; upgrade roamkv")
+	require.EqualError(t, verifyContents(contents), "written in a newer format: it has format 3 and this release supports up to 2; upgrade roamkv")
 }
 
 func TestTokenFloorIsTheFirstTokenAfterTheMargin(t *testing.T) {
