@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -122,7 +121,8 @@ func (r LossReason) String() string { return ownership.LossReason(r).String() }
 //
 // The handle ends whatever the result. After an error, [IfToken] may accept the
 // token until the grace period ends or a repeated Release succeeds. If the token
-// has been replaced or has ended, or the node is closed, Release returns nil.
+// has been replaced or has ended, Release returns nil. A closed node cannot end a
+// token, and returns [ErrUnavailable].
 func (h *Handle) Release(ctx context.Context) error { return h.endToken(ctx, false) }
 
 // Abandon is [Handle.Release] for a session that has failed. It causes the event
@@ -142,7 +142,7 @@ func (h *Handle) endToken(ctx context.Context, isAbandoned bool) error {
 	}
 	request := ownership.Request{Action: ownership.Release, Key: h.key, Token: h.Token(), IsAbandoned: isAbandoned}
 	err := h.node.internal.Execute(ctx, &request)
-	if errors.Is(err, ErrFenced) || core.IsClosedError(err) {
+	if errors.Is(err, ErrFenced) {
 		return nil
 	}
 	return err

@@ -107,3 +107,14 @@ func TestIfTokenContinuesSessionOfClosedNode(t *testing.T) {
 	require.Greater(t, second.Token(), first.Token())
 	waitUntilLost(t, first)
 }
+
+func TestReleaseOnClosedNodeFailsAndLeavesToken(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 4}), t.Context()
+	handle := acquireHandle(t, cluster.Node(3), "key")
+	cluster.Stop(3)
+	require.ErrorIs(t, handle.Release(ctx), roamkv.ErrUnavailable)
+	require.ErrorIs(t, handle.Abandon(ctx), roamkv.ErrUnavailable)
+
+	_, err := cluster.Node(0).Acquire(ctx, "key", roamkv.IfToken(handle.Token()))
+	require.NoError(t, err)
+}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/replication"
 )
-
-// IsClosedError reports whether a request failed because the node is closed.
-func IsClosedError(err error) bool { return errors.Is(err, errClosed) }
 
 var (
 	errClosed    = fmt.Errorf("%w: the node is closed", ownership.ErrUnavailable)

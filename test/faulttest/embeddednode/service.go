@@ -164,10 +164,7 @@ func executeByHandle(ctx context.Context, handle *roamkv.Handle, request call.Re
 	case call.Unlock:
 		reply.IsApplied, err = handle.Unlock(ctx, call.LockName, request.LockToken)
 	case call.Release:
-		// A closed node returns nil without ending the token, and this one drains before it closes.
-		if err = handle.Release(ctx); err == nil && (handle.LossReason() == roamkv.LostByDrain || handle.LossReason() == roamkv.LostByClose) {
-			err = roamkv.ErrOutcomeUnknown
-		}
+		err = handle.Release(ctx)
 	default:
 		err = fmt.Errorf("action %q takes no token", request.Action)
 	}
