@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B8.
+// backPressureMutations remove rules B1 to B9.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -45,5 +45,9 @@ var backPressureMutations = []mutation{
 	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
 		forceFalse("replication/scan_queue.go", "queue.budget.isExhausted()"),
+	},
+	{
+		"B9 each write for a slow proxy leaves alone", "replication.TestWritesForSlowProxyLeaveTogether",
+		replaceText("replication/proxy_batch.go", "return batch.sendAt", "return now"),
 	},
 }

@@ -97,13 +97,34 @@ func TestNamedTestsExist(t *testing.T) {
 	}
 }
 
+// listRuleIDs returns the ids that begin a heading or a table row in docs/protocol.
+func listRuleIDs(t *testing.T) (ids []string) {
+	paths, err := filepath.Glob("../../docs/protocol/*.md")
+	require.NoError(t, err)
+	definition := regexp.MustCompile(`(?m)^(?:#+|\|) ([A-Z]\d+)(?:\.| \|)`)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range definition.FindAllStringSubmatch(string(text), -1) {
+			require.NotContains(t, ids, match[1], "%s defines a rule again", path)
+			ids = append(ids, match[1])
+		}
+	}
+	return ids
+}
+
 func TestEveryRuleHasMutation(t *testing.T) {
-	for layer, ruleCount := range map[string]int{"B": 8, "H": 13, "N": 8, "D": 5, "T": 8, "M": 14, "R": 11, "O": 14} {
-		for number := 1; number <= ruleCount; number++ {
-			prefix := fmt.Sprintf("%s%d ", layer, number)
-			if !slices.ContainsFunc(allMutations, func(m mutation) bool { return strings.HasPrefix(m.name, prefix) }) {
-				t.Errorf("no mutation has a name that starts with %q", prefix)
-			}
+	ids, hasMutation := listRuleIDs(t), map[string]bool{}
+	for _, m := range allMutations {
+		id, _, _ := strings.Cut(m.name, " ")
+		hasMutation[id] = true
+		if !slices.Contains(ids, id) {
+			t.Errorf("docs/protocol does not define the rule of mutation %q", m.name)
+		}
+	}
+	for _, id := range ids {
+		if !hasMutation[id] {
+			t.Errorf("rule %s has no mutation", id)
 		}
 	}
 }

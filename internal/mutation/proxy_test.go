@@ -1,7 +1,15 @@
 package mutation
 
-// proxyMutations remove rules R13 to R15, and B4 and B5 for proxied writes.
+// proxyMutations remove rules R12 to R15, and B4 and B5 for proxied writes.
 var proxyMutations = []mutation{
+	{
+		"R12 every member is a voter", "placement.TestSelectionSize",
+		replaceText("placement/selection.go", "max(1, int(settings.NodesPerVoter))", "1"),
+	},
+	{
+		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
+		forceFalse("placement/selection.go", "slices.Contains(input.Coordinators, known.name)"),
+	},
 	{
 		"R13 a partner accepts the write of an expelled owner", "replication.TestRaceProxyPassesOnWriteOfExpelledOwner",
 		forceFalse("replication/proxy.go", "!v.clusterMap.IsMember(message.Owner)"),

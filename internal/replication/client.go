@@ -84,6 +84,7 @@ func (c *Client) SetListener(listener Listener) { c.listener = listener }
 // the copy that copied follows, or the zero Copy; only what has changed since is
 // sent, if that is much less (R11). It returns about the size of the message.
 func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes int) {
+	assertVersionRises(base.Version, copied.Version)
 	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
 	sent := write.patch.TrimCopy(copied)
 	sentBytes = len(sent.Value) + len(sent.Log.Data) + len(write.patch.Edits)
@@ -111,6 +112,7 @@ func (c *Client) Cancel(key string) {
 
 // InstallMap restarts the requests whose configuration number changed (R2).
 func (c *Client) InstallMap(clusterMap *clustermap.Map) {
+	assertEpochDoesNotFall(c.clusterMap, clusterMap)
 	c.clusterMap = clusterMap
 	maps.DeleteFunc(c.proxyBatches, func(proxy clustermap.Incarnation, _ *proxyBatch) bool { return !clusterMap.IsMember(proxy) })
 	now := c.sender.Now().Monotonic
@@ -255,6 +257,7 @@ func (c *Client) startRequest(fields request) *request {
 
 // removeRequest forgets a request, whose fields must not be used afterwards.
 func (c *Client) removeRequest(finished *request) {
+	c.assertIsQueued(finished)
 	switch finished.kind {
 	case writeKind, loadKind:
 		delete(c.writesAndLoads, finished.key)

@@ -123,6 +123,7 @@ func (v *Voter) endCopy(task *copyTask) {
 // writeSyncMark completes a copy. The store makes mutations durable in order,
 // so the mark never reaches the disk before the data and removals (R5).
 func (v *Voter) writeSyncMark(task *copyTask) {
+	v.assertIsCurrent(task)
 	number := task.configuration.Number
 	v.endCopy(task)
 	v.copies.budget.spend(v.listTombstones(task.partition, number))

@@ -56,6 +56,7 @@ func (v *Voter) advanceDiscards(now time.Duration) {
 // partition is now empty. The sync mark goes first, so that a partly discarded
 // disk never qualifies as a source (R8).
 func (v *Voter) discardBatch(partition clustermap.PartitionID, budget *workBudget) bool {
+	v.assertIsNoReplica(partition)
 	if v.store.GetSyncMark(uint32(partition)) != 0 {
 		v.store.SetSyncMark(uint32(partition), 0)
 	}

@@ -94,6 +94,7 @@ func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap
 // InstallMap adopts a newer map. From now on, requests under the numbers that
 // it replaces are refused (R2).
 func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
+	assertEpochDoesNotFall(v.clusterMap, clusterMap)
 	previous := v.clusterMap
 	v.clusterMap = clusterMap
 	v.applyConfigurations(previous)
@@ -136,6 +137,7 @@ func (v *Voter) Tick() {
 // OnSynced reports that the store is durable up to position. It releases the
 // acknowledgements (R1) and sync reports (R5) that waited for that.
 func (v *Voter) OnSynced(position uint64) {
+	v.assertWasWritten(position)
 	v.syncedPosition = max(v.syncedPosition, position)
 	v.proxyAcknowledgements.sendUpTo(v.syncedPosition)
 	v.ownerAcknowledgements.sendUpTo(v.syncedPosition)

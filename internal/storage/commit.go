@@ -68,6 +68,7 @@ func (l *Log) commitPending() (uint64, error) {
 
 // swapBuffers ends the pending batch and begins the next one.
 func (l *Log) swapBuffers() {
+	l.index.assertIsConsistent()
 	l.writing, l.pending = l.pending, l.writing
 	l.averageBatchBytes += (int64(len(l.writing.data)) - l.averageBatchBytes) / 8
 	l.active.end += int64(len(l.writing.data))
@@ -103,6 +104,7 @@ func (l *Log) writeBatch() error {
 	if batch.start.getOffset()+int64(len(batch.data)) > maxFileBytes {
 		return l.recordResult(committing, fmt.Errorf("segment %d would exceed %d bytes", target.number, int64(maxFileBytes)))
 	}
+	batch.assertFollows(previousEnd)
 	sealBatch(batch.data, target.tag, previousEnd)
 	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
 		return l.recordResult(committing, err)

@@ -93,6 +93,7 @@ func (l *Log) preserveEntry(e *entry, encoded []byte, at location) (int64, error
 // retireSegment takes the oldest segment out of the log, and keeps its file
 // for recycling if there is a use for it.
 func (l *Log) retireSegment(oldest *segment) error {
+	l.assertCanRetire(oldest)
 	if err := l.updateManifest(oldest.number+1, l.manifest.last); err != nil {
 		return err
 	}

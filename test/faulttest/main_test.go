@@ -5,12 +5,16 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/redis/go-redis/v9/logging"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/mutation"
 )
 
 var (
@@ -66,4 +70,18 @@ func buildBinaries(outputDirectory string, extraFlags ...string) error {
 	build := exec.Command("go", slices.Concat(arguments, extraFlags, []string{"github.com/roamkv/roamkv/cmd/roamkv", "./embeddednode"})...)
 	build.Stdout, build.Stderr = os.Stdout, os.Stderr
 	return build.Run()
+}
+
+// buildPatchedBinaries returns a value for clusterOptions.binaryDirectory.
+func buildPatchedBinaries(t *testing.T, patches []mutation.Patch) (outputDirectory string) {
+	if testing.Short() {
+		t.Skip("the fault suite does not run with -short")
+	}
+	rootDirectory, err := filepath.Abs("../../internal")
+	require.NoError(t, err)
+	overlayPath, err := mutation.WriteOverlay(rootDirectory, t.TempDir(), patches)
+	require.NoError(t, err)
+	outputDirectory = t.TempDir()
+	require.NoError(t, buildBinaries(outputDirectory, "-overlay", overlayPath))
+	return outputDirectory
 }

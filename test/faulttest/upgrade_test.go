@@ -1,0 +1,53 @@
+package faulttest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/mutation"
+	"github.com/roamkv/roamkv/internal/wire"
+)
+
+// nextReleasePatches make a release whose format adds a field to a stored value and
+// to a message, and that raises the cluster's format after a second.
+var nextReleasePatches = []mutation.Patch{
+	{Path: "wire/version.go", Old: "\tVersion = ", New: "\tVersion = 1 + "},
+	{Path: "membership/settings.go", Old: "d.layer.config.FormatRaiseDelay", New: "d.layer.config.FormatRaiseDelay/60"},
+	addField("clustermap/encoding.go", "wire.Uint(c, &m.MaxFormatVersion)"),
+	addField("replication/load.go", "wire.Bool(c, &m.OmitsValue)"),
+}
+
+func addField(path, followingStatement string) mutation.Patch {
+	return mutation.Patch{Path: path, Old: followingStatement, New: "if c.Version() >= wire.Version { wire.Uint(c, new(uint64(1000))) }\n" + followingStatement}
+}
+
+// M12. The timeout is long, as in TestRollingRestartWithDrain.
+func TestRollingUpgradeToNextFormat(t *testing.T) {
+	nextReleaseDirectory := buildPatchedBinaries(t, nextReleasePatches)
+	runScenario(t, clusterOptions{nodeCount: 4, timeout: retryWindow / 2}, func(c *cluster) {
+		rollNodes := func(directory string, nodes ...*node) {
+			c.options.binaryDirectory = directory
+			for _, n := range nodes {
+				c.drainWithoutErrors(n)
+			}
+		}
+		last := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+		others := excludeNodes(c.nodes, last)
+		rollNodes(nextReleaseDirectory, others...)
+
+		// One old node keeps the format, through a crash too, so a node can still go back.
+		others[0].kill()
+		c.repairAll()
+		time.Sleep(faultDuration)
+		require.EqualValues(t, wire.Version, c.waitUntilHealthy().FormatVersion)
+		rollNodes(binaryDirectory, others[0])
+
+		rollNodes(nextReleaseDirectory, others[0], last)
+		c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version+1 })
+		c.waitForProgress()
+		// The control logs now have entries of both formats.
+		c.killAll()
+	})
+}
