@@ -80,6 +80,8 @@ type cluster struct {
 	network *network
 	history *history
 	load    *load
+	// awaitsRestore is set while the nodes must not be ready for clients.
+	awaitsRestore bool
 	// waivedChecks describes the failures that requireUnlessStalled attributed to the machine.
 	waivedChecks []string
 
@@ -284,7 +286,7 @@ func (c *cluster) waitUntilHealthy() (status admin.Status) {
 		for index, n := range running {
 			previousEpoch := status.Epoch
 			status = n.getStatus()
-			if status.State != admin.StateHealthy || !status.Self.IsReady || status.Leader == "" ||
+			if !c.hasExpectedState(&status) || status.Leader == "" ||
 				len(status.Nodes) != len(running) || index > 0 && status.Epoch != previousEpoch {
 				return false
 			}
@@ -292,6 +294,13 @@ func (c *cluster) waitUntilHealthy() (status admin.Status) {
 		return true
 	})
 	return status
+}
+
+func (c *cluster) hasExpectedState(status *admin.Status) bool {
+	if c.awaitsRestore {
+		return status.State == admin.StateAwaitingRestore && status.Self.IsReadyForRestore && !status.Self.IsReady
+	}
+	return status.State == admin.StateHealthy && status.Self.IsReady
 }
 
 // waitUntilBalanced waits until a healthy cluster has stopped changing its map.

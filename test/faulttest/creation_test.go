@@ -72,6 +72,7 @@ func TestClientsNeverSeePartialRestore(t *testing.T) {
 	c.repairAll()
 	time.Sleep(faultDuration)
 	require.NoError(t, c.pickNode().restoreBackup(path, waitTimeout))
+	c.awaitsRestore = false
 	c.waitForProgress()
 	stop()
 	c.finishRound()
@@ -90,6 +91,7 @@ func (c *cluster) replaceWithEmptyCluster(backupPath string) {
 		n.wipeDisk()
 	}
 	c.runInit("--restore", file.Summary.FormatID())
+	c.awaitsRestore = true
 	c.repairAll()
 }
 
