@@ -122,7 +122,7 @@ func (d *leader) proposeMapChange() {
 		return
 	}
 	input.Joiners = d.listJoiners()
-	input.LostDisks, input.Demotions = d.listLostDisks(input.Joiners), d.listDemotionChanges()
+	input.LostDisks, input.Demotions = d.listLostDisks(), d.listDemotionChanges()
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}

@@ -1,11 +1,14 @@
 package membership
 
-import "github.com/roamkv/roamkv/internal/clustermap"
+import (
+	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/placement"
+)
 
 // Coordinators that recover from too few logs could revert the map, and the true
 // logs would then conflict with theirs for ever. So the rule of R8 applies to M6
 // too. As there is no leader yet, the operator's declaration goes to the node
-// that runs on the empty disk, which repeats it to the others and in its join.
+// that runs on the empty disk, which repeats it to the others and later to the leader.
 
 // hasEnoughLogs reports whether a read quorum of voters has a log, or else every
 // other voter's disk was declared lost (M6, step 6). If not, it notes the voters
@@ -85,6 +88,14 @@ func (l *Layer) acceptDeclaration(fromAddress string, request *removalRequest) b
 		return true
 	}
 	return false
+}
+
+// repeatDeclaration passes an accepted declaration to the leader, for as long as
+// partitions wait for it (R8).
+func (l *Layer) repeatDeclaration() {
+	if l.member.isDiskLost && len(l.removals) == 0 && l.maps.current != nil && placement.BlocksRecovery(l.maps.current, l.config.Name) {
+		l.RemoveNode(l.config.Name, true, func(error) {})
+	}
 }
 
 // LacksCoordinatorLog reports whether the directory counts on this node as a voter

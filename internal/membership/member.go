@@ -73,7 +73,7 @@ func (l *Layer) tickMember() {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
-			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsDiskLost: m.isDiskLost, IsRejoin: l.stats.Joins > 0,
+			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
 			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits,
 		})
 	}

@@ -120,8 +120,6 @@ type joinRequest struct {
 	Name, Zone, Address string
 	MaxFormatVersion    uint32
 	Limits              clustermap.Parameters
-	// IsDiskLost repeats an operator's declaration about the node's former disk (M6).
-	IsDiskLost bool
 	// IsRejoin says that this process has been a member before (D5).
 	IsRejoin bool
 }
@@ -135,7 +133,6 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.String(c, &m.Address)
 	wire.Uint(c, &m.MaxFormatVersion)
 	m.Limits.Code(c)
-	wire.Bool(c, &m.IsDiskLost)
 	wire.Bool(c, &m.IsRejoin)
 }
 

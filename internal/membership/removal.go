@@ -52,6 +52,7 @@ func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
 }
 
 func (l *Layer) tickRemovals() {
+	l.repeatDeclaration()
 	for index := len(l.removals) - 1; index >= 0; index-- {
 		removal := &l.removals[index]
 		if l.now.Monotonic >= removal.deadline {
@@ -130,7 +131,7 @@ func (d *leader) expireRemovals() {
 }
 
 // listLostDisks returns the names of the nodes whose disks the map should mark as lost.
-func (d *leader) listLostDisks(joiners []placement.Joiner) []string {
+func (d *leader) listLostDisks() []string {
 	d.expireRemovals()
 	var names []string
 	for _, removal := range d.removals {
@@ -141,11 +142,6 @@ func (d *leader) listLostDisks(joiners []placement.Joiner) []string {
 		}
 		if hasSeat, hasReturned := inspectSeats(d.getMap(), request); hasSeat && !hasReturned {
 			names = append(names, request.Name)
-		}
-	}
-	for _, joiner := range joiners {
-		if d.joiners[joiner.Name].request.IsDiskLost {
-			names = append(names, joiner.Name)
 		}
 	}
 	return names

@@ -14,4 +14,8 @@ var recoveryMutations = []mutation{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
 		forceTrue("membership/recovery.go", "c.hasEnoughLogs(voters)"),
 	},
+	{
+		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",
+		skipStatement("membership/removal.go", "l.repeatDeclaration()"),
+	},
 }

@@ -138,3 +138,26 @@ func TestEmptiedNodeIsNotReadyWhileItsPartitionsWait(t *testing.T) {
 		s.awaitHealth()
 	})
 }
+
+// The leader logs the join of an emptied node just before it notices the loss of its
+// majority. That entry commits only after the declarations.
+func TestRaceJoinIsLoggedBeforeDeclaration(t *testing.T) {
+	runOnHealthyCluster(t, newQuietSettings(3), func(s *script) {
+		lease := s.settings.leaseDuration
+		s.runFor(5 * lease)
+		leader := s.findLeader()
+		emptied := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == leader })
+		s.stopNode(emptied[0], false)
+		s.await("the expulsion", func() bool { return leader.process.core.Map().FindMemberByName(emptied[0].name) == nil })
+		s.stopNode(emptied[1], false)
+		for _, n := range emptied {
+			n.disk = newEmptyDisk()
+			s.startNode(n)
+		}
+		s.runFor(20 * lease)
+		for _, n := range emptied {
+			require.NoError(t, s.declareDiskLost(leader, n))
+		}
+		s.awaitHealth()
+	})
+}
