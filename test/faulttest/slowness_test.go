@@ -12,6 +12,9 @@ import (
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
+// Other scenarios would make the cluster count as overloaded, which suspends demotions (D4).
+var unloadedMachine = clusterOptions{isSerial: true}
+
 func (c *cluster) waitForMember(target *node, description string, matches func(admin.Member) bool) {
 	c.waitUntil(target.name+" "+description, func() bool {
 		return slices.ContainsFunc(c.pickNode(target).getStatus().Nodes, func(member admin.Member) bool { return member.Name == target.name && matches(member) })
@@ -23,7 +26,7 @@ func isDemotedWithoutRoles(member admin.Member) bool {
 }
 
 func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
+	runScenario(t, unloadedMachine, func(c *cluster) {
 		slow := c.findLeader()
 		kept := slow.openSession(newKey("kept"))
 		stop := repeatUntilStopped(func() {
@@ -40,7 +43,7 @@ func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
 }
 
 func TestFlappingNodeRejoinsWithoutDuties(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
+	runScenario(t, unloadedMachine, func(c *cluster) {
 		flapping := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
 		stop := repeatUntilStopped(func() {
 			flapping.pause()
