@@ -266,11 +266,13 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 	c.purge()
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("fenced", 0)))
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	// A cancelled acquire commits no token, so only a write-back supersedes that write.
+	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Action: Acquire}).Request)
 	c.runFor(DefaultConfig().HandoverTimeout + 2*time.Second)
 	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
-	c.requireSuccess(acquire)
-	require.False(t, c.execute(nodeB, record.Get()).Found)
+	for range 2 { // The first miss need not be written back (O17).
+		require.False(t, c.execute(nodeB, record.Get()).Found)
+	}
 
 	c.nodes[nodeA].isQuorumBlocked = false
 	c.runUntilIdle()
