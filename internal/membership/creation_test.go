@@ -76,6 +76,7 @@ func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
 // Each image of the founder's disk is restored at each later moment of the
 // cluster's creation. The harness checks that no epoch gets two maps.
 func TestFounderOnAnyEarlyDiskDoesNotForkCluster(t *testing.T) {
+	t.Parallel()
 	const interval, duration = 20 * time.Millisecond, 400 * time.Millisecond
 	for savedAt := time.Duration(0); savedAt < duration; savedAt += interval {
 		for restoredAt := savedAt; restoredAt < duration; restoredAt += interval {

@@ -24,6 +24,7 @@ func (n *testNode) isRefusedAsDuplicate() bool {
 }
 
 func TestCopyOfRunningNodeDisturbsNobody(t *testing.T) {
+	t.Parallel()
 	forEachSeed(t, func(t *testing.T, c *cluster) {
 		for _, original := range slices.Clone(c.nodes) {
 			for _, address := range []string{"lower:1", "upper:1"} {
@@ -37,6 +38,7 @@ func TestCopyOfRunningNodeDisturbsNobody(t *testing.T) {
 }
 
 func TestDuplicateDoesNotTakeRaftIDDuringElection(t *testing.T) {
+	t.Parallel()
 	for _, hasCopiedDisk := range []bool{false, true} {
 		for _, injectFault := range []func(*cluster){
 			func(c *cluster) { c.findLeader().crash() },
@@ -71,6 +73,7 @@ func TestDuplicateDoesNotTakeRaftIDDuringElection(t *testing.T) {
 
 // The copy is then a restart at another address, and the original returns afterwards.
 func TestOneProcessPrevailsIfCopyStartsDuringPause(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{650 * time.Millisecond, time.Second, 3 * time.Second} {
 		forEachSeed(t, func(t *testing.T, c *cluster) {
 			original := c.findLeader()
@@ -84,6 +87,7 @@ func TestOneProcessPrevailsIfCopyStartsDuringPause(t *testing.T) {
 }
 
 func TestOneProcessPrevailsIfTwoFirstCoordinatorsShareName(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		c := newCluster(t, seed, 3, nil)
 		c.startAll()

@@ -40,6 +40,7 @@ func (c *cluster) setRoundTripTime(roundTripTime time.Duration) {
 }
 
 func TestLeaderIsReplacedOnSlowDisks(t *testing.T) {
+	t.Parallel()
 	for _, milliseconds := range []time.Duration{200, 300, 700, 1200} {
 		forEachSeed(t, func(t *testing.T, c *cluster) {
 			c.syncLatency = milliseconds * time.Millisecond
@@ -63,6 +64,7 @@ func TestClusterFormsOnSlowDisks(t *testing.T) {
 }
 
 func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
+	t.Parallel()
 	for _, milliseconds := range []time.Duration{150, 300, 500, 1000} {
 		forEachSeed(t, func(_ *testing.T, c *cluster) {
 			c.setRoundTripTime(milliseconds * time.Millisecond)
@@ -79,6 +81,7 @@ func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
 }
 
 func TestOneSlowDiskCostsNoLease(t *testing.T) {
+	t.Parallel()
 	for role, selectNode := range map[string]func(*cluster) *testNode{
 		"leader":   (*cluster).findLeader,
 		"follower": func(c *cluster) *testNode { return c.listFollowers()[0] },

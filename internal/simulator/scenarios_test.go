@@ -119,6 +119,9 @@ func TestLeaderFindsNodesWithStaleSeeds(t *testing.T) {
 }
 
 func TestFleetFormsAndRecovers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about a minute under the race detector")
+	}
 	t.Parallel()
 	var report strings.Builder
 	require.NoError(t, RunFleet(1, 70, time.Millisecond, &report))

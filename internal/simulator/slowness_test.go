@@ -20,6 +20,9 @@ var slowFaults = map[string]func(*process) (end func()){
 }
 
 func runOnBalancedCluster(t *testing.T, nodeCount int, steps func(s *script)) {
+	if testing.Short() {
+		t.Skip("takes about a minute under the race detector")
+	}
 	chosen := newProductionSettings(nodeCount)
 	chosen.partitionCount = 32
 	runOnHealthyCluster(t, chosen, func(s *script) {

@@ -147,6 +147,7 @@ func (c *crashTest) runStep(d *Directory, choice int) error {
 }
 
 func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
+	t.Parallel()
 	var compactedSegments uint64
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -181,6 +182,7 @@ func fillDirectory(t testing.TB, random *rand.Rand) (*crashFileSystem, *Director
 }
 
 func TestDamageIsDetectedOrHarmless(t *testing.T) {
+	t.Parallel()
 	quarantineCount := 0
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -53,6 +53,7 @@ func TestFailedCommitIsRepeated(t *testing.T) {
 // Any write, sync, create, rename or remove may fail. The process then either
 // continues, or is restarted with or without its page cache.
 func TestIOErrorsLoseNothingAndEndWithoutRestart(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
