@@ -76,14 +76,9 @@ func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn,
 func (t target) executeStep(ctx context.Context, option Option, turn ownership.Turn, operations []record.Operation) (*call, error) {
 	c := calls.Get().(*call)
 	request := &c.request
-	*request = ownership.Request{
-		Key:         t.key,
-		Operations:  c.operations[:0],
-		Results:     c.results[:0],
-		RequestID:   option.requestID,
-		ConfirmRead: option.confirmRead,
-		Turn:        turn,
-	}
+	// A composite literal would take a copy of the request on each waiting caller's stack.
+	request.Key, request.Operations, request.Results = t.key, c.operations[:0], c.results[:0]
+	request.RequestID, request.ConfirmRead, request.Turn = option.requestID, option.confirmRead, turn
 	if t.handle != nil {
 		request.Token = t.handle.Token()
 	}

@@ -139,9 +139,14 @@ func (l *Layer) sendLookup(o *origin, message *lookup) {
 		o.timer.interval = l.config.MaxRetryInterval
 	}
 	o.timer.schedule(l.now.Monotonic, &l.config)
+	if w := o.slot.window; w != nil {
+		// A probe covers only the home. In overload the owner is often far slower (B4).
+		const medianMargin, maxIntervalMargin = 16, 4
+		o.timer.dueAt = max(o.timer.dueAt, l.now.Monotonic+min(medianMargin*w.medianLatency, maxIntervalMargin*l.config.MaxRetryInterval))
+	}
 	message.Key, message.ID = o.key, o.lookupID
 	// The home keeps the attempt's position until a retry can replace it (O3).
-	message.Timeout = 2 * o.timer.interval
+	message.Timeout = 2 * (o.timer.dueAt - l.now.Monotonic)
 	l.stats.Lookups++
 	l.sendToHome(message)
 }
