@@ -11,9 +11,9 @@ import (
 )
 
 // BenchmarkHotKey has 32 callers write by key to a 1 KB record that another node holds.
-// The holder trims the queue once for every 100 entries of 100 bytes.
+// After every 100 writes, the holder trims the queue of 100-byte entries, or sets a field.
 func BenchmarkHotKey(b *testing.B) {
-	const callerCount, entriesPerTrim = 32, 100
+	const callerCount, holderInterval = 32, 100
 	entry := strings.Repeat("e", 100)
 	for _, operation := range []string{"Increment", "Enqueue"} {
 		b.Run(operation, func(b *testing.B) {
@@ -24,10 +24,15 @@ func BenchmarkHotKey(b *testing.B) {
 			b.ResetTimer()
 			runConcurrently(b, callerCount, func(int) (err error) {
 				for err == nil && startedCount.Add(1) <= int64(b.N) {
-					var sequence uint64
 					if operation == "Increment" {
-						_, err = writer.Increment(ctx, "key", "count", 1)
-					} else if sequence, err = writer.Enqueue(ctx, "key", entry); err == nil && sequence%entriesPerTrim == 0 {
+						var sum int64
+						if sum, err = writer.Increment(ctx, "key", "count", 1); err == nil && sum%holderInterval == 0 {
+							err = handle.SetField(ctx, "read", "true")
+						}
+						continue
+					}
+					var sequence uint64
+					if sequence, err = writer.Enqueue(ctx, "key", entry); err == nil && sequence%holderInterval == 0 {
 						_, err = handle.TrimQueue(ctx, sequence)
 					}
 				}
