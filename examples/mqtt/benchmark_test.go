@@ -14,18 +14,23 @@ import (
 // BenchmarkDelivery publishes b.N messages at a fixed rate to random devices. It measures
 // from the time at which each was due to be published until its device has it.
 func BenchmarkDelivery(b *testing.B) {
+	b.Run("private", func(b *testing.B) { measureDelivery(b, true) })
+	b.Run("shared", func(b *testing.B) { measureDelivery(b, false) })
+}
+
+func measureDelivery(b *testing.B, hasPrivateTopics bool) {
 	const deviceCount, backEndCount, publishInterval, payloadBytes = 10_000, 60, time.Millisecond, 100
 	c, devices := startCluster(b), make([]*device, deviceCount)
 	var clients errgroup.Group
 	clients.SetLimit(backEndCount)
 	for index := range devices {
-		devices[index] = &device{id: fmt.Sprint("device-", index), hasWill: true}
+		devices[index] = &device{id: fmt.Sprint("device-", index), hasWill: true, hasPrivateTopic: hasPrivateTopics}
 		clients.Go(func() error {
 			opened, err := c.tryConnect(devices[index], index)
 			if err != nil {
 				return err
 			}
-			return opened.waitForReply(opened.Subscribe(devices[index].id, 1, nil))
+			return opened.waitForReply(opened.Subscribe(devices[index].getTopic(), 1, nil))
 		})
 	}
 	require.NoError(b, clients.Wait())
@@ -41,7 +46,7 @@ func BenchmarkDelivery(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		time.Sleep(time.Until(getDueTime(index)))
 		receivers = append(receivers, devices[rand.IntN(deviceCount)])
-		backEnds[index%backEndCount].Publish(receivers[index].id, 1, false, formatPayload(index))
+		backEnds[index%backEndCount].Publish(receivers[index].getTopic(), 1, false, formatPayload(index))
 	}
 
 	var milliseconds []float64

@@ -20,6 +20,8 @@ const (
 	// A session record has a topicPrefix field for each subscription, and a queue
 	// of messages. A topic record has a field for the key of each subscribed session.
 	sessionPrefix, topicPrefix = "session:", "topic:"
+	// Only the client ID may subscribe to devices/ID and its subtopics, so they need no record.
+	privatePrefix = "devices/"
 	// gracePeriod is how long a device has to reconnect after its broker ends, before its will is due.
 	gracePeriod = 10 * time.Second
 )
@@ -55,18 +57,34 @@ func decodeMessage(message string) (topic string, payload []byte) {
 	return topic, []byte(text)
 }
 
+func parsePrivateTopic(topic string) (clientID string, isPrivate bool) {
+	rest, isPrivate := strings.CutPrefix(topic, privatePrefix)
+	clientID, _, _ = strings.Cut(rest, "/")
+	return clientID, isPrivate
+}
+
 // publishMessage returns once message is durable in the queue of every subscriber.
 func publishMessage(ctx context.Context, node *roamkv.Node, message string) error {
 	topic, _ := decodeMessage(message)
 	key := topicPrefix + topic
+	enqueue := func(sessionKey string) error {
+		// The comparison keeps a message out of a session that has unsubscribed or expired.
+		changes := []roamkv.Change{roamkv.CompareAndSwapField(key, "", ""), roamkv.Enqueue(message)}
+		_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
+		return err
+	}
+	if clientID, isPrivate := parsePrivateTopic(topic); isPrivate {
+		if err := enqueue(sessionPrefix + clientID); !errors.Is(err, roamkv.ErrMismatch) {
+			return err
+		}
+		return nil
+	}
 	subscribers, err := retryCall(func() (roamkv.Record, error) { return node.Get(ctx, key) })
-	// The comparison keeps a message out of a session that has unsubscribed or expired.
-	changes := []roamkv.Change{roamkv.CompareAndSwapField(key, "", ""), roamkv.Enqueue(message)}
 	var writes errgroup.Group
 	writes.SetLimit(maxInFlight)
 	for sessionKey, subscriptionID := range subscribers.Fields() {
 		writes.Go(func() error {
-			_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
+			err := enqueue(sessionKey)
 			if errors.Is(err, roamkv.ErrMismatch) { // If this removal fails, the next message repeats it.
 				_, _ = node.Apply(ctx, key, []roamkv.Change{roamkv.CompareAndSwapField(sessionKey, subscriptionID, ""), roamkv.DeleteField(sessionKey)})
 				return nil

@@ -51,7 +51,7 @@ func (l *load) startBackEnd(ctx context.Context, brokerIndex int, devices []*dev
 	l.maintainConnection(ctx, backEnd, brokerIndex, func(current *connection) {
 		count++
 		receiver, payload := devices[count%len(devices)], fmt.Sprint(backEnd.id, ":", count)
-		if current.publishPayload(receiver.id, payload) == nil {
+		if current.publishPayload(receiver.getTopic(), payload) == nil {
 			l.acknowledged.Store(payload, receiver)
 			l.acknowledgedCount.Add(1)
 		}
@@ -82,7 +82,7 @@ func TestClientsOutlastPausesKillsAndRoll(t *testing.T) {
 	l.subscribeDevice(offline, 0).Disconnect(disconnectTimeoutMilliseconds)
 	devices := []*device{offline}
 	for index := range deviceCount {
-		devices = append(devices, &device{id: fmt.Sprint("device-", index), hasWill: true})
+		devices = append(devices, &device{id: fmt.Sprint("device-", index), hasWill: true, hasPrivateTopic: index%2 == 0})
 		l.maintainConnection(ctx, devices[index+1], index, func(*connection) {})
 	}
 	for index := range brokerCount {
@@ -137,13 +137,16 @@ func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
 	require.False(t, first.isSessionPresent)
 	require.NoError(t, first.waitForReply(first.Subscribe("dropped", 1, nil)))
 	require.NoError(t, first.waitForReply(first.Unsubscribe("dropped")))
-	refused := first.Subscribe("wildcard/#", 1, nil).(*paho.SubscribeToken)
-	require.NoError(t, first.waitForReply(refused))
-	require.Equal(t, map[string]byte{"wildcard/#": 0x80}, refused.Result())
+	for _, topic := range []string{"wildcard/#", "devices/other"} {
+		refused := first.Subscribe(topic, 1, nil).(*paho.SubscribeToken)
+		require.NoError(t, first.waitForReply(refused))
+		require.Equal(t, map[string]byte{topic: 0x80}, refused.Result())
+	}
 
 	require.True(t, c.connectDevice(roaming, 1).isSessionPresent)
 	c.waitUntil("the takeover closes the first connection", func() bool { return !first.IsConnectionOpen() })
 	require.NoError(t, backEnd.publishPayload("dropped", "unsubscribed"))
+	require.NoError(t, backEnd.publishPayload("devices/roaming", "unsubscribed"))
 	require.NoError(t, backEnd.publishPayload(roaming.id, "subscribed"))
 	c.waitUntil("the message is delivered", func() bool { return roaming.hasReceived("subscribed") })
 	require.False(t, roaming.hasReceived("unsubscribed"))

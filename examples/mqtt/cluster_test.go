@@ -98,12 +98,19 @@ func (c *cluster) waitUntilListening() {
 	}
 }
 
-// device is a client that subscribes to the topic that equals its id.
+// device is a client that subscribes to a topic of its own.
 type device struct {
-	id               string
-	isClean, hasWill bool
+	id                                string
+	isClean, hasWill, hasPrivateTopic bool
 	// receivedAt has the time.Time of the first delivery of each payload.
 	receivedAt sync.Map
+}
+
+func (d *device) getTopic() string {
+	if d.hasPrivateTopic {
+		return privatePrefix + d.id + "/commands"
+	}
+	return d.id
 }
 
 func (d *device) hasReceived(payload string) bool {
@@ -151,7 +158,7 @@ func (c *cluster) connectDevice(d *device, brokerIndex int) *connection {
 
 func (c *cluster) subscribeDevice(d *device, brokerIndex int) *connection {
 	opened := c.connectDevice(d, brokerIndex)
-	require.NoError(c.t, opened.waitForReply(opened.Subscribe(d.id, 1, nil)))
+	require.NoError(c.t, opened.waitForReply(opened.Subscribe(d.getTopic(), 1, nil)))
 	return opened
 }
 

@@ -43,7 +43,8 @@ func (*sessionHook) OnSessionEstablished(client *mqtt.Client, _ packets.Packet) 
 
 func (*sessionHook) OnSubscribed(client *mqtt.Client, packet packets.Packet, grantedQoS []byte) {
 	for index, subscription := range packet.Filters {
-		if s := getSession(client); grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") {
+		clientID, isPrivate := parsePrivateTopic(subscription.Filter)
+		if s := getSession(client); grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != client.ID {
 			grantedQoS[index] = packets.ErrUnspecifiedError.Code
 		} else {
 			s.closeOnError(s.addSubscription(subscription.Filter))

@@ -75,7 +75,8 @@ func (s *session) applyChanges(changes ...roamkv.Change) error {
 }
 
 func (s *session) addSubscription(topic string) error {
-	if err := s.applyChanges(roamkv.SetField(topicPrefix+topic, "")); err != nil {
+	_, isPrivate := parsePrivateTopic(topic)
+	if err := s.applyChanges(roamkv.SetField(topicPrefix+topic, "")); err != nil || isPrivate {
 		return err
 	}
 	_, err := retryCall(func() (any, error) {
