@@ -50,3 +50,16 @@ With 300,000 records, at a load average of about 80, alternating:
 |---|---|---|
 | Before | 811 and 801 MiB | 18.3 and 16.2 s |
 | After, with the other changes of that hour | 96 and 97 MiB | 17.9 and 18.2 s |
+
+### Time by size
+
+Records of 1 KiB, on `roamkv dev` (3 nodes, 4,096 partitions, disk durability). The nodes, the command and Valkey 9.1 shared one 32-core AMD EPYC virtual machine
+and its disk with other work. The source was filled by `DEBUG POPULATE N device 1024`. Ranges are over three runs; the last row is one run.
+
+| Records | File | `backup` | `restore --check` | `restore` | `import` |
+|---|---|---|---|---|---|
+| 1,000 | 1.1 MB | 0.16–0.19 s | 0.01 s | 0.10–0.11 s | 0.06–0.08 s |
+| 300,000 | 317 MB | 2.0–2.1 s | 0.3 s | 8.9–9.3 s | 11.0–11.6 s |
+| 1,500,000 | 1.6 GB | 16 s | 1.8 s | 50 s | 63 s |
+
+The command stayed under 100 MB of memory. In a restore of 300,000 records, the receiving node peaked at 97 MiB of resident memory and the others at 67 MiB.

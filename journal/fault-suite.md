@@ -149,7 +149,21 @@ No node exceeded 86 goroutines, 81 descriptors, 22 MB of heap, 55 MB resident or
 
 ### Separate machines
 
-[Testing](../docs/testing.md#separate-machines) lists the runs, all at f2e06e9. They found no defect in the product, and two in the benchmark.
+`roamkv bench` checks histories under [faults from outside](../docs/benchmark.md#faults-from-outside). Each run below had 24 nodes in 12 zones on 12 virtual machines of 4 cores, 24,000 records
+of 512 B to 32 KiB, and 6,000 operations/s. Four runs shared the machines and their faults. Each row covers both interfaces, and at least two of 1, 2 and 4 nodes per voter.
+
+| Faults in each run | Durability | Runs | Calls checked | Violations |
+|---|---|---|---|---|
+| Five power losses of all machines, one with an old disk, one with an empty disk and one 2 s after a restart; four of one machine | `disk` | 4 | 5.3 million | 0 |
+| Two power losses of all machines, with each disk limited to 400 and 150 operations/s | `disk` | 4 | 3.0 million | 0 |
+| Power loss of eight zones in turn | `memory` | 4 | 4.4 million | 0 |
+| Eight partitions, symmetric and one-way, of one machine or five. Both kinds cut off the Raft leader in both durabilities | Both | 8 | 9.3 million | 0 |
+| Packet loss of 1 to 30%, duplication, reordering, two slow disks, and a power loss of one machine | Both | 4 | 4.3 million | 0 |
+| A power loss of all machines, which `memory` does not promise to survive. It shows that the check can fail; only the Go interface | `memory` | 2 | 0.6 million | 77 |
+
+Every record was readable at the end of every run.
+
+All ran at f2e06e9. They found no defect in the product, and two in the benchmark.
 
 | Observation | Cause | Change |
 |---|---|---|

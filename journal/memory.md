@@ -62,6 +62,15 @@ It is not: marking a value misses the cache on its span, and `runtime.findObject
 The collector's CPU time is the allocation rate times the cost of marking a byte, divided by `GOGC`; the size of the heap cancels. So a `GOGC` proportional to the
 rate bounds that time without a feedback loop. At 5,000 writes a second on each node, five times the fleet's rate, the policy costs no measurable CPU and 1 ms of p99.
 
+The cost on an idle machine, with `scripts/bench-memory --records 100000 --rate 5000`, in three alternating runs:
+
+| Store | `GOGC` | MB per node | CPU µs per write, all nodes | p99 ms |
+|---|---|---|---|---|
+| `roamkv serve` | unset | 239, 239, 239 | 56.2, 53.6, 55.0 | 13.5, 12.4, 12.6 |
+| | 100 | 354, 360, 355 | 56.3, 55.1, 55.5 | 11.6, 11.5, 11.9 |
+| Embedded | 15 | 219, 219, 220 | 79.9, 77.9, 78.6 | 15.2, 16.8, 16.3 |
+| | 100 | 350, 349, 346 | 77.2, 74.8, 74.4 | 10.9, 10.6, 10.7 |
+
 ## Not built
 
 - **Values outside the Go heap.** Every read would have to copy.
