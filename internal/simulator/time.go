@@ -54,6 +54,10 @@ func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 	}
 	// A grant, and a renewal from which a leader continues, can each be a scaled lease old.
 	maxLag := tolerance + t.allowedLag + 4*c.settings.leaseDuration
+	if !c.settings.hasWrongClocks && c.settings.maxSkew == 0 && c.settings.maxDrift == 0 {
+		// The history allows for the error seen here, and no delay explains a lead.
+		tolerance = time.Millisecond
+	}
 	if timeError > tolerance+t.allowedLead || timeError < -maxLag && timeError < -maxLag-c.sumSuspends() {
 		c.fail("T1: the cluster time of %s differs from the true time by %v", p.node.name, timeError)
 	}
