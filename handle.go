@@ -108,7 +108,8 @@ const (
 	// LostByClose follows [Node.Close].
 	LostByClose = LossReason(ownership.Closed)
 	// LostByExpiry means that the node was out of the cluster for longer than
-	// the grace period or the record's idle timeout.
+	// the grace period or the record's idle timeout, or that the token ended
+	// meanwhile and its empty record was purged.
 	LostByExpiry = LossReason(ownership.Expired)
 )
 

@@ -64,6 +64,10 @@ func (a *attempt) checkLoss(lost *ownership.Handle) {
 		return
 	}
 	p.cluster.counters["handles lost by "+reason.String()]++
+	if reason == ownership.Expired && p.cluster.invariants.removedKeys[held.key] &&
+		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, ownership.TakenOver)) {
+		return // A purged record no longer has the reason for which its token ended.
+	}
 	if !a.history.mayHaveEnded(a.operation, held, reason) && (reason != ownership.Drained || !p.core.IsDraining()) {
 		p.cluster.fail("H6: a handle ended by %v without that cause: %v", reason, a.operation)
 	}

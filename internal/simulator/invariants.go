@@ -33,6 +33,8 @@ type invariants struct {
 	commits map[string]versioned.Header
 	// tombstones has the highest tombstone of each key that a voter has stored.
 	tombstones map[string]versioned.Version
+	// removedKeys has the keys whose tombstone a voter has removed.
+	removedKeys map[string]bool
 	// onMapChange, if not nil, runs once when newest changes.
 	onMapChange func()
 	// expulsionCount counts the incarnations that have left the map.
@@ -53,6 +55,7 @@ func newInvariants(c *cluster) *invariants {
 		maps:         map[uint64]*clustermap.Map{},
 		incarnations: map[clustermap.Incarnation]*process{},
 		tombstones:   map[string]versioned.Version{},
+		removedKeys:  map[string]bool{},
 		commits:      map[string]versioned.Header{},
 		owners:       map[string]*owner{},
 		lastHeldAt:   map[keyToken]time.Duration{},
