@@ -90,6 +90,7 @@ func runBench(t *testing.T, patches ...Patch) benchResult {
 	if testing.Short() {
 		t.Skip("compiles roamkv and starts processes")
 	}
+	t.Parallel()
 	executablePath := buildExecutable(t, patches, "../cmd/roamkv", "build")
 	reportPath := filepath.Join(t.TempDir(), "report.json")
 	command := exec.CommandContext(t.Context(), executablePath, "bench", "testdata/workload.json", "--report", reportPath, "--data-dir", t.TempDir())
@@ -110,6 +111,7 @@ func TestBenchAcceptsUnchangedBuild(t *testing.T) {
 }
 
 func TestBenchRejectsBrokenBuilds(t *testing.T) {
+	t.Parallel()
 	for _, broken := range benchMutations {
 		t.Run(broken.name, func(t *testing.T) {
 			result := runBench(t, broken.patches...)
