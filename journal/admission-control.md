@@ -1,4 +1,6 @@
-# Admission control
+# Fixed windows and early refusal
+
+[Back-pressure](back-pressure.md) has replaced this design. The last section shows why.
 
 ## Problem
 
@@ -53,11 +55,34 @@ No healthy node was expelled in any of them. The latency target in overload is m
 in the network. The suspect, not confirmed, is the backlog of callers: over 7,000 waiting goroutines on each node, whose stacks must be allocated
 and scanned on its one processor. Growing them took 10% of the profile after a zone's loss.
 
-`overload.md` continues with leases in overload and early refusal.
-
 ## Large values
 
 The replication window counted requests, so 512 writes of 1 MiB could be in flight, and each was sent again after 100 ms whatever its size. Under the race
 detector, with 12 processors on 2 cores, one write of 4 MiB timed out in 6 of 6 runs. A write now takes a slot for each 16 KiB that it sends, and gets 2 ms
 more for each. That test then passed in its one run. Three nodes that were offered 4,000 operations/s on 1 MB records served 3,002 and 2,825 instead of 2,674 and 2,734,
 in 1.7 GB each instead of 2.1 (busy).
+
+## Early refusal
+
+The set-up is that of [overload.md](overload.md#false-expulsions).
+
+A request is refused if its estimated wait for the replication window, the queue's length times the mean latency over the window's size, exceeds
+a quarter of its timeout (half through a handle). The caller gets a definite outcome at once instead of an unknown one after the timeout.
+
+It does not shorten the benchmark's latency, because the generator retries every refusal and counts from the scheduled time. With limits of an
+eighth and a quarter it served 38,400, 38,600 and 38,000 operations/s, against 31,900 and 45,700 without. A window of 128 instead of 512 served
+27,500 and 25,700, since fewer frames share a write. Acquires still wait instead: a parked goroutine costs less than one that retries.
+
+## Callers that retry without limit
+
+Storms on 240 nodes left some nodes overloaded for good. That reproduces on one machine: 3 nodes on 3 cores at 6,000 operations/s, then 50 times that for 3 s.
+The generator reaches 131,072 goroutines in a process, and each retries a refusal within 100 ms, which leaves little CPU for the admitted requests. Three runs each, side by side:
+
+| Build | Operations/s of the burst's window that completed | Refused or failed calls | False expulsions |
+|---|---|---|---|
+| `6a5732c`, before early refusal | 94,700, 89,200, 93,700 | 1.0 to 1.1 million | 0, 2, 2 |
+| With early refusal, as built | 68,900, 69,400, 69,100 | 7.2 to 9.7 million | 1, 2, 2 |
+| Refusals beyond 5,000 a second wait 2 to 4 s (`d0c6727`, reverted) | 126,100, 106,900, 81,300 | 1.2 to 1.5 million | 2, 3, 5 |
+
+No build had drained its backlog 15 s after the traffic ended, and none had a violation. So early refusal makes this case worse: it turns parked callers into running ones.
+Delaying the refusals recovers the throughput but not the node, and expelled more nodes, so it was not kept. [back-pressure.md](back-pressure.md) solves it.

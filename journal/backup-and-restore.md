@@ -49,7 +49,7 @@ With 300,000 records, at a load average of about 80, alternating:
 | | Peak resident memory of the receiving node | Time |
 |---|---|---|
 | Before | 811 and 801 MiB | 18.3 and 16.2 s |
-| After, with the other changes of that hour | 96 and 97 MiB | 17.9 and 18.2 s |
+| After, with unrelated changes | 96 and 97 MiB | 17.9 and 18.2 s |
 
 ### Time by size
 

@@ -1,6 +1,6 @@
-# The baseline
+# The baseline for comparisons
 
-Commit `5890282b1493ff1b6cfbf22c429606936c517903`, tagged `baseline`, is the first that runs the main job end to end: all three layers, both
+Commit `5890282b1493ff1b6cfbf22c429606936c517903` is the first that runs the main job end to end: all three layers, both
 interfaces, TLS, the benchmark and its checker. Later versions are measured against it.
 
 24 processes, 600,000 records of 1 KB, 50,000 operations/s with 2,000 moves/s, `disk` durability, on an otherwise idle 32-core AMD EPYC

@@ -7,7 +7,7 @@ node's own renewals. On simulated time, a leader's crash was survived in 10 of 1
 
 | Option | Verdict |
 |---|---|
-| Let the election timeout back off to 8 times | A review tried it: a leader within 6 s at up to 500 ms, but no stable cluster from 300 ms |
+| Let the election timeout back off to 8 times | A prototype had a leader within 6 s at up to 500 ms, but no stable cluster from 300 ms |
 | Measure syncs and round trips, and scale every timeout | Not built. A pause looks like a slow disk, followers cannot measure each other, and a sync of 500 ms would still cost the lease |
 | **Write in the background, with Raft's `AsyncStorageWrites`** | Chosen. Only votes and commits wait. A failed write can be retried, since nothing was sent that depends on it |
 

@@ -21,12 +21,12 @@ the product. It sees only what clients see.
 | Defect | Found by | Fix | Scripted test |
 |---|---|---|---|
 | The founder, restored to a disk from when it was the sole voter and cut off for 300 ms, led a second cluster. If the cluster had grown from one node, clients saw two histories of one record. | Known; `TestFounderOnFirstDisk` reproduced it | A sole voter waits to hear from the other initial nodes, or from one if it began alone and has seeds. | `TestFounderOn*DoesNotForkCluster` |
-| `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Code review, then a scripted test | A node whose ID the directory gives to another name deletes its log. A founder that hears of another founder does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
+| `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Reading the code, then a scripted test | A node whose ID the directory gives to another name deletes its log. A founder that hears of another founder does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
 | A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former seat. | `TestRaceDisksAreReplacedInTurn` |
 | A node that could send but not receive complained of one peer first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease complains only of itself. | `TestComplaintWithoutLeaseCountsOnlyAgainstItsSender` |
 | A one-node cluster with `memory` durability lost the writes of its last 50 ms in a single crash. The documented assumption spoke only of two zones. | `TestFounderOnFirstDisk`, once `-memory` ran every scenario in that mode | A sole voter syncs before it acknowledges. | `TestSoleVoterSyncsDespiteMemoryDurability` |
 | A node's `command`, run right after `kill -9`, exited with "in use by another process". A killed node's sockets stayed open for 77 ms in one measurement. Every test had waited for the exit. | A script written from the documentation | `serve` waits up to 2 s for the lock and the ports. | `TestCommandWaitsForExitOfKilledProcess` |
-| After a failed wait, an asynchronous syncer returned to the pool, where its request could have completed a later `fdatasync` early. No cause of such a failure is known. | Code review | It is destroyed. | `TestFailedSyncerIsNotReused` |
+| After a failed wait, an asynchronous syncer returned to the pool, where its request could have completed a later `fdatasync` early. No cause of such a failure is known. | Reading the code | It is destroyed. | `TestFailedSyncerIsNotReused` |
 
 The suite found no history that was not linearizable, other than in the fork and the one-node cluster, and no data race in the nodes.
 
@@ -54,9 +54,9 @@ These rules left two ways to fork, and `creation.md` describes the one that repl
   fork keeps open. Clients now wait for the node's status.
 - Run in the background, paused nodes got SIGHUP when the shell exited. Each node now has its own process group.
 
-## Second review
+## Edits to tests that had failed
 
-A model that had written none of the suite checked the edits that followed test failures.
+Such an edit must leave the test as strict. A model that had written none of the suite checked each.
 
 | Edit | Finding | Now |
 |---|---|---|
@@ -70,7 +70,7 @@ A model that had written none of the suite checked the edits that followed test 
 - An hour's soak could hardly exceed its limits on directory entries and tombstones even if none were ever removed, and a gauge that did not exist counted as 0.
   A first new limit of four copies per tombstone was wrong: a node keeps a partition for 5 minutes after it loses its seat, and the soak reached 4.8.
 
-### Time on two cores
+## Time on two cores
 
 The suite is limited by CPU there, which no one function dominates. It took 615 s within `go test ./...`, on two cores that other work shared. Twelve scenarios, one run each, side by side on a loaded machine:
 
@@ -100,6 +100,23 @@ Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerR
 | One copy acknowledges a write | `TestPartitions/split` | **Survived** one run |
 | The same | `TestIsolatedOwnerIsVoter`, added for it | 1 key not linearizable |
 
+## Promises that no history covered
+
+A model that had written neither the product nor the suite listed them, and added a check for each.
+
+| Promise | Check | Change that it caught |
+|---|---|---|
+| `AcquireAndApply` is atomic, fences, and follows the error classes | Two in three acquires of the embedded nodes' load | The changes are not stored: 12 keys not linearizable |
+| Patches survive compaction, an old disk and a crash of all nodes | `TestPatchesSurviveCompactionAndOldDisk` | Compaction drops chains: two logs were set aside, and the test did not finish |
+| No client sees a partial restore | `TestClientsNeverSeePartialRestore` | No gate: 60 keys |
+| A refusal in overload is never applied | `TestOverloadRefusalsAreNeverApplied` | A refused request runs: 2,444 keys |
+| Voters on a subset survive the loss of a voter, a zone and all nodes | `TestVotersOnSubset` | None tried |
+| A first coordinator may lose its disk as the cluster forms | `TestFirstCoordinatorCrashesDuringCreation` | None tried |
+
+- The overload test first delayed the links once per burst, and got no refusal in two minutes: admission follows the mean latency, which the fast commits after the delay reset. The links are now slow throughout.
+- The restore test first crashed its node at the 30th acknowledgement. They are batched, so the restore had finished by then. It crashes at the first write.
+- The new precondition of `TestMajorityOfCoordinatorsDown` is sound. No assertion changed, and a move that kept every node's counts would make a probe fail, not pass.
+
 ## Runs
 
 On a shared virtual machine with 32 cores, at a load average of 30 to 100.
@@ -116,26 +133,9 @@ On a shared virtual machine with 32 cores, at a load average of 30 to 100.
 These three runs of all scenarios never used the waiver. In the soak no node exceeded 73 goroutines, 14 MB of heap, 7 MB of disk or 23
 directory entries. Tombstones rose for 10 minutes, which is how long a deleted record keeps its generation, and then stayed below 5,200.
 
-With large records and the limits of the second review, a soak at 497de79 passed 36 minutes with each durability: 258 rounds and 1.4 million successful operations, on 1.8 cores.
+With large records and the tighter limits on directory entries and tombstones, a soak at 497de79 passed 36 minutes with each durability: 258 rounds and 1.4 million successful operations, on 1.8 cores.
 No node exceeded 81 goroutines, 17 MB of heap, 50 MB resident or 7.5 MB of disk. No directory entry remained after a round, and a cluster's tombstones stayed below 25,700, half of their limit.
 At e5c3eda, all 85 histories passed in five parts on two cores each, which took 472 s together at a load average of 80.
-
-## Third review
-
-A model that had written neither the product nor the suite listed the promises that no recorded history covered, and added a check for each.
-
-| Promise | Check | Change that it caught |
-|---|---|---|
-| `AcquireAndApply` is atomic, fences, and follows the error classes | Two in three acquires of the embedded nodes' load | The changes are not stored: 12 keys not linearizable |
-| Patches survive compaction, an old disk and a crash of all nodes | `TestPatchesSurviveCompactionAndOldDisk` | Compaction drops chains: two logs were set aside, and the test did not finish |
-| No client sees a partial restore | `TestClientsNeverSeePartialRestore` | No gate: 60 keys |
-| A refusal in overload is never applied | `TestOverloadRefusalsAreNeverApplied` | A refused request runs: 2,444 keys |
-| Voters on a subset survive the loss of a voter, a zone and all nodes | `TestVotersOnSubset` | None tried |
-| A first coordinator may lose its disk as the cluster forms | `TestFirstCoordinatorCrashesDuringCreation` | None tried |
-
-- The overload test first delayed the links once per burst, and got no refusal in two minutes: admission follows the mean latency, which the fast commits after the delay reset. The links are now slow throughout.
-- The restore test first crashed its node at the 30th acknowledgement. They are batched, so the restore had finished by then. It crashes at the first write.
-- The new precondition of `TestMajorityOfCoordinatorsDown` is sound. No assertion changed, and a move that kept every node's counts would make a probe fail, not pass.
 
 | All scenarios at f2e06e9, on 20 cores | Time | Histories | Operations | Result |
 |---|---|---|---|---|

@@ -21,9 +21,7 @@ Each row shows three runs, which alternated between the rows.
 | 2 ms | 337, 312, 333 | 0.42, 0.44, 0.42 | 2.5, 2.3, 2.4 | 7.8, 5.3, 6.1 |
 | 4 ms | 292, 278, 279 | 0.23, 0.23, 0.23 | 3.5, 3.4, 3.4 | 8.1, 5.9, 5.9 |
 
-## First choice
-
-1 ms. It gives most of the saving, and is the longest interval whose p99 is near the 5 ms target for a write.
+1 ms gives most of the saving, and is the longest interval whose p99 is near the 5 ms target for a write.
 
 ## What was unexpected
 
@@ -56,7 +54,7 @@ The raw `pwrite` gained nothing and was dropped. **Part of this gain is accounti
 and adds 1.1 to 1.6 cores here. `scripts/bench-variant` therefore also prints the whole machine's CPU. io_uring would charge the
 process, but container runtimes commonly block it; it was not tried.
 
-## The interval as built
+## An interval of 2 ms
 
 With two-voter writes and paced polling, single runs:
 
@@ -66,5 +64,23 @@ With two-voter writes and paced polling, single runs:
 | 2 ms | 7,500, 8,100, 8,400 (three polling intervals) | 8.4, 7.8, 7.6 | 15.4, 13.8, 15.7 |
 | 4 ms | 8,900 | 6.6 | 17.0 |
 
-It is 2 ms while the transport is pacing, and otherwise 0, so that a client that waits for each reply never waits for a timer. A voter
-that owes no acknowledgement syncs every 50 ms, which also covers `memory` durability.
+The first release used 2 ms while the transport was pacing, and otherwise 0. A voter that owes no acknowledgement syncs every 50 ms,
+which also covers `memory` durability.
+
+## Choice: no timers
+
+A trace of that release showed that a write of 6.2 ms spent 1.55 ms waiting for the next sync, 1.5 ms in the linger of [pacing.md](pacing.md), and only 0.6 ms on the disk.
+A prototype removed each timer. It ran 12 nodes at the fleet's rate per node, on eight pinned cores of a busy guest. Figures are medians of three runs; two in a cell are two series.
+
+| Processors of a node | Timers | Write p50 ms | p99 ms | CPU µs per operation |
+|---|---|---|---|---|
+| 1 | Both | 6.8, 6.3 | 13.0, 10.9 | 102, 94 |
+| | No linger | 5.2 | 15.1 | 117 |
+| | No interval | 5.2 | 17.6 | 118 |
+| | Neither | 3.8, 2.9 | 13.8, 12.3 | 132, 121 |
+| 8 | Both | 6.5 | 10.9 | 171 |
+| | **Neither** | 3.0 | 5.7 | 188 |
+| | Neither, and no paced polling | 2.6 | 6.1 | 207 |
+
+Commit `9bc86c1` removed both, so a batch is now whatever arrived during the previous sync. With several processors, which an embedding server has, that halves the latency
+for a tenth more CPU in the process. With one, it costs 30% and does not improve p99.

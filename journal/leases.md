@@ -35,7 +35,7 @@ The leader sends its appends before its own fsync, which is why 50 ms appears on
 
 At a fixed 500 ms, 1,000 members would send and receive 20,000 messages a second: 0.6 core at 30 µs a message (computed). The lease
 therefore grows from 250 members to 1 s at 500. It follows the replicated *peak* member count, because a new leader must know the
-longest lease that any predecessor granted. For the same reason the base duration is fixed at creation, not read from each node.
+longest lease that any predecessor granted. For the same reason the base duration is a setting of the cluster, not of each node.
 
 | Members (4,096 partitions, fsync 10 ms) | Leader's messages/s | A member's | Formation | Leader sends in formation | Expulsion of a member / the leader |
 |---|---|---|---|---|---|

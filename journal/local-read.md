@@ -36,4 +36,8 @@ is that reading the time stamp counter waits for earlier loads, so that the miss
 ## Not built
 
 - One clock instead of two. The monotonic clock misses a suspend and the wall clock can step back, so the lease needs both.
-- A hash table that points straight to entries. It would save one of the misses by key, but means writing a concurrent table.
+
+## Related decisions
+
+A hash table that points straight to entries saves one more miss by key ([memory.md](memory.md)). A handle now outlasts its entry, so its state lies in
+the public handle instead ([handles.md](handles.md)).

@@ -15,7 +15,7 @@ All tests passed, and so did the simulator's schedules. That says nothing about 
 
 ## Result
 
-There are 195 mutations, and each fails the tests that it names. The counts and the table below date from when there were 173. One of M3 once survived because a newer rule covered its test; it is now tested under a new leader, where that rule does not apply. No defect in the product turned up, by mutation or by reading the code of each rule.
+Each mutation fails the tests that it names. The counts and the tables below cover the first 173, of which a few have since changed with their rules; `internal/mutation` has the current list. One of M3 once survived because a newer rule covered its test; it is now tested under a new leader, where that rule does not apply. No defect in the product turned up, by mutation or by reading the code of each rule.
 
 The simulator can reach 162 of them; the others are in the storage and transport packages, or need a cluster to be created twice. Seeds 1 to 1,500 caught 101, and the 320 seeds of the quick set caught 94. Of the 27 races below, 1,500 seeds caught 18. So a clean run of the simulator does not replace the scripts. Some survivors only cost time, or are covered by a second rule, but the schedules also miss real ones: most of M6, the confirmations of O7, and the purge (R6, R9).
 

@@ -1,4 +1,6 @@
-# Stalls and overload on one processor
+# Keeping leases and latency on a saturated processor
+
+This entry covers the Go scheduler. [admission-control.md](admission-control.md) and [back-pressure.md](back-pressure.md) cover the queueing of requests.
 
 Figures are from `scripts/bench-variant` on `workloads/steady-24.json` with `--durability=memory` and `GOMAXPROCS=1`. "Busy" means pinned cores
 of a 32-core guest that other work shared, where repeats of a p99 differ by half.
@@ -60,15 +62,6 @@ The cause that no scheduling removes: `sysmon` preempts whichever goroutine the 
 it then starves in the global queue. One such tick took 1 s and 99 ms of the process's CPU. So the leader must also tolerate lateness. It does only
 while other members are late, and a crash in a healthy cluster is detected as before.
 
-## Early refusal
-
-A request is refused if its estimated wait for the replication window, the queue's length times the mean latency over the window's size, exceeds
-a quarter of its timeout (half through a handle). The caller gets a definite outcome at once instead of an unknown one after the timeout.
-
-It does not shorten the benchmark's latency, because the generator retries every refusal and counts from the scheduled time. With limits of an
-eighth and a quarter it served 38,400, 38,600 and 38,000 operations/s, against 31,900 and 45,700 without. A window of 128 instead of 512 served
-27,500 and 25,700, since fewer frames share a write. Acquires still wait instead: a parked goroutine costs less than one that retries.
-
 ## An idle node
 
 An idle node used 3% of a core: 38% of it in the scheduler and 14% in `sysmon`, both woken by two tickers of 10 ms. A node that has sent no
@@ -78,7 +71,7 @@ benchmark's sampler, with 120 system calls a second, wakes `sysmon` too. A node 
 
 ## Result
 
-An idle 32-core guest, 120,000 records for 4 s, three alternating runs. The later commit also has that hour's other work (patches, lingering links and paced
+An idle 32-core guest, 120,000 records for 4 s, three alternating runs. The later commit also has other changes (patches, lingering links and paced
 polling for `memory`), so these are not the gains of this entry alone. Valkey was not measured beside them.
 
 | Nodes | Operations/s | p99 ms at `6a5732c` | At `9e419c3` |
@@ -88,18 +81,3 @@ polling for `memory`), so these are not the gains of this entry alone. Valkey wa
 | 24 | 300,000 | 17.8, 16.5, 17.6 | 8.7, 9.2, 8.8 |
 | 240 | 100,000 | 2,164 with 10 false expulsions, 365, 348 | 369, 44, 37 |
 | 240 | 300,000, above what the machine serves | | 6,275, 3,137, 3,993, with no false expulsion |
-
-## Callers that retry without limit
-
-The storms in `../docs/scaling.md` left some nodes overloaded for good. That reproduces on one machine: 3 nodes on 3 cores at 6,000 operations/s, then 50 times that for 3 s.
-The generator reaches 131,072 goroutines in a process, and each retries a refusal within 100 ms, which leaves little CPU for the admitted requests. Three runs each, side by side:
-
-| Build | Operations/s of the burst's window that completed | Refused or failed calls | False expulsions |
-|---|---|---|---|
-| `6a5732c`, before early refusal | 94,700, 89,200, 93,700 | 1.0 to 1.1 million | 0, 2, 2 |
-| With early refusal, as built | 68,900, 69,400, 69,100 | 7.2 to 9.7 million | 1, 2, 2 |
-| Refusals beyond 5,000 a second wait 2 to 4 s (`d0c6727`, reverted) | 126,100, 106,900, 81,300 | 1.2 to 1.5 million | 2, 3, 5 |
-
-No build had drained its backlog 15 s after the traffic ended, and none had a violation. So early refusal makes this case worse: it turns parked callers into running ones.
-Delaying the refusals recovers the throughput but not the node, and expelled more nodes, so it was not kept. The problem is open. The next design to try is a bounded
-queue of callers in front of the core that serves the newest first.

@@ -22,7 +22,9 @@ That is about a quarter of the sockets' cost at 24 processes, so under a tenth o
 delivery through the IP stack, which UDP shares. It would need its own encryption, replay window, path probing and fallback to TCP. The way
 to gain more is to send fewer packets.
 
-## Linger
+## Linger: built, then removed
+
+[group-commit.md](group-commit.md#choice-no-timers) has the reason for the removal.
 
 A link that was written recently holds a write request until 3 ms have passed. A quiet link never waits, so a large cluster, whose links are all quiet, neither
 gains nor loses. Links are busy only when there are few voters (`voter-subset.md`).

@@ -1,4 +1,6 @@
-# Time to resume
+# Keeping a crash's takeovers from stalling other records
+
+[exit-watcher.md](exit-watcher.md) has since removed the wait for the lease, and [back-pressure.md](back-pressure.md) the fixed windows.
 
 ## Problem
 
@@ -46,7 +48,7 @@ Each node logged its counters every 100 ms, and profiled the 500 ms after the ex
 
 Three copies were back 6.8 s after a permanent loss (busy), of which 6 s is the delay that waits for the node's return.
 
-## What limits it now
+## What remained
 
 The expulsion takes 0.5 s, or 1 s for a zone (M3). The rest is 25,000 takeovers, or 200,000, at the 75,000 to 100,000 a second that the
 survivors manage with one processor each. A takeover after a crash reads the record three times and writes it twice to three voters, once for

@@ -77,7 +77,7 @@ One more was found while writing the model: outside membership, core answered `E
 
 No other node was expelled.
 
-## The first million
+## Defects that took a million schedules
 
 Seeds 10,000,000 to 11,039,999 gave nine failures, of two kinds. Shorter runs had shown neither.
 
@@ -94,7 +94,7 @@ with no seed in common with its first peer, and failed about 200 schedules by it
 
 Seeds 20,000,000 to 21,039,999 then ran without a failure. `creation.md` describes the rule that later removed the assumption.
 
-## The million after patches, voter subsets and the new creation
+## Unknown writes that nobody saw
 
 Seeds 30,000,000 to 31,039,999 ran at f2e06e9, on 40 machines of 8 cores, in 67 to 107 s each. One failed, and it was a false alarm.
 

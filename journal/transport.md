@@ -34,6 +34,6 @@ process's CPU per frame, from `getrusage`. The machine was a shared 32-core AMD 
 | Option | Why not |
 |---|---|
 | One poller goroutine for all connections | Saves the stacks, but needs epoll and kqueue code and serializes a lane's handlers. It was built later for Linux, because pacing needs it. It also sees an end of stream at once. |
-| Pings to find black holes | They cost wake-ups on idle links, and mistake a paused peer for a dead link. `TCP_USER_TIMEOUT` of 2 s does the job in the kernel. It also closes a connection whose peer reads nothing for 2 s with full buffers. |
+| Pings to find black holes | They cost wake-ups on idle links, and mistake a paused peer for a dead link. `TCP_USER_TIMEOUT` of 2 s does the job in the kernel. It also closes a connection whose peer reads nothing for 2 s with full buffers. It misses a proxy that stops forwarding, so probes were added (`silent-connections.md`). |
 | Holding a handshake slot for the whole handshake | A paused peer or a silent client would hold it until the timeout, and two nodes could wait for each other's slots. A slot is held only while computing. |
 | Always keeping the connection from the lower address | It would refuse a peer that redials after losing that connection. The newest connection wins; the address breaks only the tie in which both hellos are in flight. |

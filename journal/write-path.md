@@ -94,7 +94,7 @@ The 240 processes shared one machine, at a tenth of the fleet's load per node, s
 - With `memory`, p99 jumps from 5 ms at 75,000 operations/s to 16 to 19 ms from 100,000. Garbage collection was the suspect, but `GOGC=off` gave
   21 ms at 150,000/s. A second processor gave 8 ms, so something blocks the only one, perhaps the log's `pwrite`. It was compaction (`overload.md`).
 
-## Where it ended
+## Result
 
 Patches, pacing and voters on half of the nodes (`patches.md`, `pacing.md`, `voter-subset.md`) took `disk` from 8,500 to 10,200 operations per CPU-second, and `memory` from 6,500 to 9,100.
 Twice Valkey is 13,400 and 10,600, or 74 and 94 µs an operation. `disk` now costs 98 µs, of which the generator's wake-ups are 19.

@@ -1,15 +1,15 @@
-# Where backups live
+# Fixed voters for each partition
 
 ## Problem
 
-A record's live copy moves with its device, 20,000 times a second across the fleet. An acknowledged write must survive the crash of any node, the owner included. So the backups either move with the record or stay put.
+A record's live copy moves with its device, 20,000 times a second across the fleet. An acknowledged write must survive the crash of any node, the owner included. So the replicas either move with the record or stay put.
 
 ## Options
 
 | Option | A move | A write | After the owner's crash |
 |---|---|---|---|
 | A. Three fixed voters per partition, 2 of 3 | No disk, no copy | 3 messages out, 2 fsyncs awaited | Read 2 known nodes |
-| B. Backups that follow the owner | Copies the record to new backups | The same, and batches better | Search the whole cluster, also to prove a key absent |
+| B. Replicas that follow the owner | Copies the record to new replicas | The same, and batches better | Search the whole cluster, also to prove a key absent |
 | C. The owner's memory counts as a voter | Carries durability | 1 copy awaited | A second failure blocks whole partitions |
 | D. Two fixed voters | As A | 2 messages out, both awaited | Read 1 node; one slow voter stalls writes |
 

@@ -1,0 +1,80 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. Its figures belong to the commit that was measured.
+The [manual](../README.md#documentation) describes the present.
+
+## Architecture
+
+- [A home, an owner and voters, instead of Raft for each partition](architecture.md)
+- [Copies stay where they are when a record moves](fixed-voters.md)
+- [One mutex for each role](locking.md)
+- [An own wire codec and Redis parser](codecs.md)
+- [One format version and one set of limits for the cluster](formats-and-settings.md)
+
+## Membership and failures
+
+- [How long a lease lasts, and when the leader waits longer](leases.md)
+- [A second process reports a crash](exit-watcher.md)
+- [A slow node loses duties, not its membership](demotion.md)
+- [Elections survive slow disks, slow links and duplicate processes](elections.md)
+- [Creation names the first coordinators](creation.md)
+- [A recovery from too few disks needs a declaration](lost-disks.md)
+- [Probes find a connection that stopped delivering](silent-connections.md)
+- [The leader keeps the time for deadlines](cluster-time.md)
+
+## Sessions and records
+
+- [The record stores its token, so a handle outlasts an expulsion](handles.md)
+- [A takeover is one commit](takeovers.md)
+- [How holders and subscribers are informed](notices.md)
+- [Request ids are a log in the record](request-ids.md)
+- [Operations on a hot record are forwarded](damping.md)
+- [A local read takes no mutex](local-read.md)
+- [Reads that depend on no clock are optional](confirmed-reads.md)
+- [The first read of an absent key writes nothing](misses.md)
+
+## Replication and placement
+
+- [Two voters and a spare, instead of a log for each owner](write-path.md)
+- [A write sends only the changed bytes](patches.md)
+- [Partitions are placed greedily, in groups](placement.md)
+- [Half of the nodes store the copies](voter-subset.md)
+- [A large cluster writes through one voter of a triple](proxied-writes.md)
+
+## Overload
+
+- [Requests wait by key, before they run](back-pressure.md)
+- [Fixed windows and early refusal, which that replaced](admission-control.md)
+- [A crash's takeovers must not stall other records](recovery-time.md)
+- [Leases and compaction on a saturated processor](overload.md)
+- [One memory budget for all Redis clients](client-memory.md)
+- [What 240 and 1,000 nodes needed](scaling.md)
+
+## Disk, network and memory
+
+- [A log with an index in memory, instead of Pebble](storage-engine.md)
+- [Asynchronous syncs, without a timer](group-commit.md)
+- [A pool of goroutines reads the disk](disk-reads.md)
+- [Every I/O error is retried](io-errors.md)
+- [TLS over memory, with raw system calls](transport.md)
+- [Paced polling, and no datagrams](pacing.md)
+- [Compact tables, and a `GOGC` that follows the load](memory.md)
+- [Blocked logs, descriptor limits and slow name servers](process-environment.md)
+
+## Interfaces and tools
+
+- [Pipelines, prefetching and `GOMAXPROCS` in the Redis server](redis-front-end.md)
+- [Every node shows the whole cluster](status.md)
+- [A generated password by default](default-password.md)
+- [A backup is a scan, and a restore excludes clients](backup-and-restore.md)
+- [An import sizes its reads and verifies its source](import-safety.md)
+
+## Testing and measuring
+
+- [The real protocol code runs on a seed](simulator.md)
+- [Each rule is removed to show that a test fails](mutations.md)
+- [Real processes are judged by what their clients saw](fault-suite.md)
+- [How the benchmark generates load and checks it](benchmark.md)
+- [Refusals, locks and request ids need a cause in the history](benchmark-can-fail.md)
+- [A fair set-up for Valkey and etcd](peer-setup.md)
+- [The commit that later ones are compared with](baseline.md)
