@@ -1,28 +1,17 @@
 package roamkvtest
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/roamkv/roamkv/internal/freeport"
 )
 
-// pickedPorts keeps the parallel tests of one process from sharing a port.
-var pickedPorts sync.Map
-
-// PickAddress returns a free loopback address, which no other test of this
-// process gets until t ends.
+// PickAddress returns a free loopback address. No other call, in any process,
+// returns it until t ends.
 func PickAddress(t testing.TB) string {
 	t.Helper()
-	const maxAttempts = 100
-	for range maxAttempts {
-		port, err := freeport.Default.Find(1)
-		requireNoError(t, err)
-		if _, isPicked := pickedPorts.LoadOrStore(port, true); !isPicked {
-			t.Cleanup(func() { pickedPorts.Delete(port) })
-			return freeport.FormatAddress(port)
-		}
-	}
-	t.Fatalf("found no free port in %d attempts", maxAttempts)
-	return ""
+	port, err := freeport.Default.Reserve(1)
+	requireNoError(t, err)
+	t.Cleanup(func() { freeport.Release(port, 1) })
+	return freeport.FormatAddress(port)
 }

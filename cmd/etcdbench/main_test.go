@@ -89,7 +89,7 @@ func TestEtcdPassesTheChecker(t *testing.T) {
 func TestEtcdSpansMachines(t *testing.T) {
 	skipWithoutEtcd(t)
 	const portsPerMachine = 1 + 4*target.PortsPerNode
-	firstPort, err := freeport.Default.Find(2 * portsPerMachine)
+	firstPort, err := freeport.Default.Reserve(2 * portsPerMachine)
 	require.NoError(t, err)
 	machines, credentialsDirectory := fmt.Sprintf("%s:%d,%[1]s:%[3]d", freeport.Host, firstPort, firstPort+portsPerMachine), t.TempDir()
 	_, err = credentials.Create(credentialsDirectory)

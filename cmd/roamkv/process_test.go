@@ -106,7 +106,7 @@ func waitUntilHealthy(t *testing.T, httpAddress string) {
 
 func startDev(t *testing.T, directory string) (*process, []devcluster.Node) {
 	// The range is apart from those of other tests, whose stopped nodes need their ports back.
-	basePort, err := freeport.Range{First: 6000, End: 7000}.Find(3 * devcluster.PortsPerNode)
+	basePort, err := freeport.Range{First: 6000, End: 7000}.Reserve(3 * devcluster.PortsPerNode)
 	require.NoError(t, err)
 	dev := startProcess(t, "dev", "--data-dir", directory, "--base-port", strconv.Itoa(basePort))
 	var content []byte

@@ -1,4 +1,4 @@
-// Package freeport finds unused TCP ports on the loopback interface, for nodes
+// Package freeport reserves unused TCP ports on the loopback interface, for nodes
 // whose addresses must be known before they start.
 package freeport
 
@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
+	"sync"
+	"syscall"
 )
 
 // Host is the interface on which ports are checked.
@@ -19,20 +22,56 @@ type Range struct{ First, End int }
 // the port of a stopped node.
 var Default = Range{First: 10000, End: 32000}
 
-// Find returns the first of portCount consecutive free ports, chosen at random.
-func (r Range) Find(portCount int) (int, error) {
+// reservations maps ports to UDP sockets. Each reserves the TCP port of its number in
+// all processes that use this package, also while that port's node is stopped.
+var reservations sync.Map
+
+// Reserve returns the first of portCount consecutive free ports, chosen at random.
+// They are reserved until Release, or until this process exits.
+func (r Range) Reserve(portCount int) (int, error) {
 	const maxAttempts = 100
 	candidateCount := r.End - r.First - portCount + 1
 	for range min(maxAttempts, candidateCount) {
-		if firstPort := r.First + rand.IntN(candidateCount); Check(firstPort, portCount) == nil {
+		if firstPort := r.First + rand.IntN(candidateCount); tryReserve(firstPort, portCount) {
 			return firstPort, nil
 		}
 	}
 	return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d", portCount, r.First, r.End-1)
 }
 
+func tryReserve(firstPort, portCount int) bool {
+	for offset := range portCount {
+		socket, err := net.ListenPacket("udp", FormatAddress(firstPort+offset))
+		if err != nil {
+			Release(firstPort, offset)
+			return false
+		}
+		reservations.Store(firstPort+offset, socket)
+	}
+	isFree := Check(firstPort, portCount) == nil
+	if !isFree {
+		Release(firstPort, portCount)
+	}
+	return isFree
+}
+
+// Release ends the reservation of the portCount ports from firstPort.
+func Release(firstPort, portCount int) {
+	for offset := range portCount {
+		if socket, found := reservations.LoadAndDelete(firstPort + offset); found {
+			socket.(net.PacketConn).Close()
+		}
+	}
+}
+
 // Check returns an error unless the portCount ports from firstPort are free.
 func Check(firstPort, portCount int) error {
+	// A concurrent fork would keep the listener open until its exec. On macOS, package
+	// net takes this lock itself, so a second RLock could deadlock.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for port := firstPort; port < firstPort+portCount; port++ {
 		listener, err := net.Listen("tcp", FormatAddress(port))
 		if err != nil {

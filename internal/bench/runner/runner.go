@@ -131,7 +131,7 @@ func (r *runner) buildPlan() (err error) {
 		return err
 	}
 	if len(r.plan.Machines) == 0 {
-		port, err := freeport.Default.Find(1 + r.load.CountAllNodes()*target.PortsPerNode)
+		port, err := freeport.Default.Reserve(1 + r.load.CountAllNodes()*target.PortsPerNode)
 		if err != nil {
 			return err
 		}

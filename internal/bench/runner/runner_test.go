@@ -216,7 +216,7 @@ func TestRoleAvoidsTheNodesOfOtherEvents(t *testing.T) {
 func requireSharedReport(t *testing.T, buildConfig func() *Config) *report.Report {
 	t.Helper()
 	const machineCount, portsPerMachine = 2, 1 + 4*target.PortsPerNode
-	firstPort, err := freeport.Default.Find(machineCount * portsPerMachine)
+	firstPort, err := freeport.Default.Reserve(machineCount * portsPerMachine)
 	require.NoError(t, err)
 	var machines []string
 	for index := range machineCount {

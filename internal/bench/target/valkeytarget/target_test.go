@@ -34,7 +34,7 @@ func startCluster(ctx context.Context, t *testing.T) (target.Deployment, *client
 		t.Skip("starts valkey-server from PATH")
 	}
 	const nodeCount = 9
-	port, err := freeport.Default.Find(1 + nodeCount*target.PortsPerNode)
+	port, err := freeport.Default.Reserve(1 + nodeCount*target.PortsPerNode)
 	require.NoError(t, err)
 	plan := &target.Plan{
 		Workload: &workload.Workload{Nodes: nodeCount, NodesPerZone: 3, ValueBytes: workload.ByteRange{Max: 8}},
