@@ -86,7 +86,7 @@
 // deadline. During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
 //
-//   - [ErrUnavailable]: the operation was not applied. Retry it with back-off.
+//   - [ErrUnavailable]: the operation was not applied. Retry it.
 //   - [ErrOutcomeUnknown]: it may have been applied. Retry it with the same
 //     [WithRequestID].
 //   - [ErrFenced]: it was not applied, and the handle is no longer usable.
@@ -97,5 +97,5 @@
 //
 // [Node.Drain] hands the node's duties to other nodes while it keeps serving,
 // so that no request stalls. [Node.Close] without Drain is as safe as a crash:
-// no acknowledged write is lost, but some records stall for about a second.
+// no acknowledged write is lost, but some records stall for about half a second.
 package roamkv

@@ -20,8 +20,9 @@ type ownerPlane struct {
 	layer  *ownership.Layer
 	client *replication.Client
 	// published is layer, for lock-free reads, or nil until the cluster is restored.
-	published    atomic.Pointer[ownership.Layer]
-	isBacklogged atomic.Bool
+	published atomic.Pointer[ownership.Layer]
+	// isBacklogged and isOverloaded are the layer's answers at the last tick.
+	isBacklogged, isOverloaded atomic.Bool
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
 	sender clustermap.Incarnation
@@ -59,6 +60,7 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		owner.layer.Tick()
 		commitLatency = owner.client.GetMeanLatency()
 	}
+	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
 	owner.isBacklogged.Store(owner.layer != nil && owner.layer.IsBacklogged())
 	owner.unverified.Expire(now)
 	c.expireWaitingRequests(now)

@@ -101,6 +101,7 @@ func (c *Core) tickVoter(now time.Duration) (syncDelay time.Duration) {
 	voter.mutex.Lock()
 	defer voter.unlock()
 	if voter.layer != nil {
+		voter.layer.SetOverloaded(c.owner.isOverloaded.Load())
 		voter.isTicking = true
 		voter.layer.Tick()
 		voter.isTicking = false

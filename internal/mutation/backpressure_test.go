@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B9.
+// backPressureMutations remove rules B1 to B10.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -49,5 +49,9 @@ var backPressureMutations = []mutation{
 	{
 		"B9 each write for a slow proxy leaves alone", "replication.TestWritesForSlowProxyLeaveTogether",
 		replaceText("replication/proxy_batch.go", "return batch.sendAt", "return now"),
+	},
+	{
+		"B10 an overloaded voter stays a proxy", "replication.TestOverloadedProxyBecomesSpare",
+		forceFalse("replication/client.go", "message.IsOverloaded"),
 	},
 }

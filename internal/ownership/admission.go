@@ -54,6 +54,9 @@ func (l *Layer) IsBacklogged() bool {
 	return len(a.local.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting)+len(a.congested.waiting) > 0
 }
 
+// IsOverloaded reports whether more than two windows of requests are pending.
+func (l *Layer) IsOverloaded() bool { return len(l.tasks) > 2*l.config.MaxLocalWrites }
+
 // admitOrigin reports whether o holds a slot of q. If not, o waits in q.
 func (l *Layer) admitOrigin(o *origin, q *originQueue) bool {
 	switch {

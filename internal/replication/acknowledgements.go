@@ -32,8 +32,7 @@ type acknowledgementQueue[A any] struct {
 	order []int32
 }
 
-func newOwnerQueue(sender Sender) acknowledgementQueue[Acknowledgement] {
-	reply := new(WriteReply)
+func newOwnerQueue(sender Sender, reply *WriteReply) acknowledgementQueue[Acknowledgement] {
 	return acknowledgementQueue[Acknowledgement]{sender: sender, reply: reply, batch: &reply.Acknowledgements}
 }
 

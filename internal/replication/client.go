@@ -150,6 +150,9 @@ func (c *Client) Stats() ClientStats {
 func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
 	switch message := message.(type) {
 	case *WriteReply:
+		if message.IsOverloaded && from != c.self {
+			c.markSlow(from, c.sender.Now().Monotonic)
+		}
 		for index := range message.Acknowledgements {
 			acknowledgement := &message.Acknowledgements[index]
 			c.handleAcknowledgement(from, acknowledgement)

@@ -175,13 +175,18 @@ func (a *Acknowledgement) Code(c *wire.Codec) {
 // WriteReply acknowledges the writes of one owner that one sync covered.
 type WriteReply struct {
 	Acknowledgements []Acknowledgement
+	// IsOverloaded asks the owner to make the sender its spare (B10).
+	IsOverloaded bool
 }
 
 // Kind implements wire.Message.
 func (*WriteReply) Kind() wire.Kind { return KindWriteReply }
 
 // Code implements wire.Codable.
-func (m *WriteReply) Code(c *wire.Codec) { wire.Slice(c, &m.Acknowledgements, wire.Struct) }
+func (m *WriteReply) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Acknowledgements, wire.Struct)
+	wire.Bool(c, &m.IsOverloaded)
+}
 
 // Claim states that the sender owns Key under Sequence.
 type Claim struct {

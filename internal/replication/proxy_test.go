@@ -224,3 +224,17 @@ func TestWritesForSlowProxyLeaveTogether(t *testing.T) {
 	c.runUntilIdle(allPackets)
 	require.Len(t, owner.committed, 2)
 }
+
+func TestOverloadedProxyBecomesSpare(t *testing.T) {
+	c, owner := newProxyingCluster(t)
+	proxy := c.getNode("a")
+	proxy.voter.SetOverloaded(true)
+	owner.client.Write("first", makeCopy(1, 1, "value"))
+	require.Same(t, proxy, c.packets[0].to)
+	c.runUntilIdle(allPackets)
+
+	owner.client.Write("second", makeCopy(1, 1, "value"))
+
+	require.Len(t, c.packets, 1)
+	require.NotSame(t, proxy, c.packets[0].to)
+}

@@ -68,6 +68,8 @@ type Voter struct {
 	purges   []*purgeTask
 	discards []scheduledDiscard
 	expiry   expirySweep
+	// writeReply is reused by ownerAcknowledgements.
+	writeReply WriteReply
 	// indexBuffer is the reused result of listIndex.
 	indexBuffer []indexEntry
 }
@@ -83,9 +85,9 @@ func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap
 		host:       host,
 		partitions: make([]partitionState, len(clusterMap.Partitions)),
 
-		ownerAcknowledgements: newOwnerQueue(host),
 		proxyAcknowledgements: newProxyQueue(host),
 	}
+	v.ownerAcknowledgements = newOwnerQueue(host, &v.writeReply)
 	v.copies.budget, v.scans.budget = workBudget(config.WorkPerTick), workBudget(config.WorkPerTick)
 	v.applyConfigurations(nil)
 	return v
@@ -143,6 +145,9 @@ func (v *Voter) OnSynced(position uint64) {
 	v.ownerAcknowledgements.sendUpTo(v.syncedPosition)
 	v.reportSyncedCopies()
 }
+
+// SetOverloaded sets whether the node's own callers have a long backlog (B10).
+func (v *Voter) SetOverloaded(isOverloaded bool) { v.writeReply.IsOverloaded = isOverloaded }
 
 // AwaitsSync reports whether an acknowledgement or a sync report waits for OnSynced.
 func (v *Voter) AwaitsSync() bool {
