@@ -59,5 +59,7 @@ second. The time runs from when a message was due to be published, so it include
 
 Reading a rarely used topic's record from another broker moves it, which is a second commit, so a device's own topics have no record.
 The target of 10 ms at p99 was missed here. Removing the disk gained only 2 ms, and runnable tasks were waiting for a processor 11 to 60% of the time.
+At a load average of 6 to 14, p99 was 11.1, 6.1 and 6.5 ms for a device's own topic, and 8.7, 10.1 and 8.6 ms for shared ones
+(`go -C examples/mqtt test -run '^$' -bench . -benchtime 10000x -count 3`).
 
 The test fails, as it should, when the broker skips queued messages and when it abandons the handles of a drain.
