@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// The operations by key delegate to target, which also implements them for
+// The operations by key delegate to recordRef, which also implements them for
 // Handle.
 
-func (n *Node) selectKey(key string) target { return target{node: n, key: key} }
+func (n *Node) selectKey(key string) recordRef { return recordRef{node: n, key: key} }
 
 // Get returns the record. If there is none, its Exists method returns false.
 // At the record's owner, Get reads local memory and allocates nothing.

@@ -16,8 +16,8 @@ import (
 // record back from a later [Node.Acquire]. Once it has ended, for one of the
 // reasons of [LossReason], its operations fail with [ErrFenced].
 type Handle struct {
-	target
-	// buffer is what target.handle points to.
+	recordRef
+	// buffer is what recordRef.handle points to.
 	buffer ownership.Handle
 }
 
@@ -71,7 +71,7 @@ func (n *Node) acquire(ctx context.Context, request *ownership.Request, key stri
 		return nil, err
 	}
 	// The node has its own copy of key, so the handle does not keep the caller's alive.
-	handle.target = target{node: n, key: request.Handle.Key(), handle: request.Handle}
+	handle.recordRef = recordRef{node: n, key: request.Handle.Key(), handle: request.Handle}
 	runner.start()
 	return handle, nil
 }

@@ -35,10 +35,10 @@ func TestValidateNamesEachInvalidField(t *testing.T) {
 	}
 }
 
-// newOutsiderConfig returns the configuration of a node that cluster does not have.
-func newOutsiderConfig(t *testing.T, cluster *testcluster.Cluster) roamkv.Config {
+// newNonMemberConfig returns the configuration of a node that cluster does not have.
+func newNonMemberConfig(t *testing.T, cluster *testcluster.Cluster) roamkv.Config {
 	config := cluster.Config(0)
-	config.Name, config.DataDir, config.ListenAddress = "outsider", t.TempDir(), testcluster.PickAddress(t)
+	config.Name, config.DataDir, config.ListenAddress = "non-member", t.TempDir(), testcluster.PickAddress(t)
 	return config
 }
 
@@ -59,7 +59,7 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 		require.ErrorContains(t, err, "in use")
 	})
 	t.Run("address in use", func(t *testing.T) {
-		config := newOutsiderConfig(t, cluster)
+		config := newNonMemberConfig(t, cluster)
 		config.ListenAddress = cluster.Config(0).ListenAddress
 		// The second attempt shows that the first released the data directory.
 		for range 2 {
@@ -68,7 +68,7 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 		}
 	})
 	t.Run("name in use", func(t *testing.T) {
-		config := newOutsiderConfig(t, cluster)
+		config := newNonMemberConfig(t, cluster)
 		config.Name = cluster.Config(0).Name
 		ctx, cancel := context.WithTimeout(ctx, testcluster.Timeout)
 		defer cancel()
@@ -77,13 +77,13 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 		require.NoError(t, ctx.Err())
 	})
 	t.Run("missing credentials", func(t *testing.T) {
-		config := newOutsiderConfig(t, cluster)
+		config := newNonMemberConfig(t, cluster)
 		config.CredentialsDir = t.TempDir()
 		_, err := roamkv.Open(ctx, config)
 		require.ErrorContains(t, err, config.CredentialsDir)
 	})
 	t.Run("credentials of another cluster", func(t *testing.T) {
-		config := newOutsiderConfig(t, cluster)
+		config := newNonMemberConfig(t, cluster)
 		config.CredentialsDir = createCredentials(t)
 		_, err := roamkv.Open(withShortTimeout(t), config)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -91,7 +91,7 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 		require.Len(t, cluster.Node(0).Status().Members, 1)
 	})
 	t.Run("empty disk does not found a cluster", func(t *testing.T) {
-		config := newOutsiderConfig(t, cluster)
+		config := newNonMemberConfig(t, cluster)
 		config.Join = nil
 		_, err := roamkv.Open(withShortTimeout(t), config)
 		require.Error(t, err)
@@ -113,7 +113,7 @@ func TestMisconfiguredNodesAreRefusedAndNothingIsLost(t *testing.T) {
 	require.Equal(t, "value", getRecord(t, cluster.Node(0), "key").Value())
 }
 
-func newFounderConfig(t *testing.T) roamkv.Config {
+func newBootstrapConfig(t *testing.T) roamkv.Config {
 	return roamkv.Config{
 		DataDir:        t.TempDir(),
 		CredentialsDir: createCredentials(t),
@@ -123,7 +123,7 @@ func newFounderConfig(t *testing.T) roamkv.Config {
 }
 
 func TestCreateClusterRejectsInvalidOptions(t *testing.T) {
-	config := newFounderConfig(t)
+	config := newBootstrapConfig(t)
 	for expected, options := range map[string]roamkv.ClusterOptions{
 		"Nodes is -1":          {Nodes: -1},
 		"Partitions is 70000":  {Partitions: 70000},
@@ -138,7 +138,7 @@ func TestCreateClusterRejectsInvalidOptions(t *testing.T) {
 
 func TestTokensStartAboveTokenFloor(t *testing.T) {
 	const tokenFloor = 1<<50 + 12345
-	config := newFounderConfig(t)
+	config := newBootstrapConfig(t)
 	require.NoError(t, roamkv.CreateCluster(config, roamkv.ClusterOptions{Nodes: 1, TokenFloor: tokenFloor}))
 	node, err := roamkv.Open(t.Context(), config)
 	require.NoError(t, err)
@@ -147,7 +147,7 @@ func TestTokensStartAboveTokenFloor(t *testing.T) {
 }
 
 func TestOperationWithoutDeadlineUsesConfiguredTimeout(t *testing.T) {
-	config := newFounderConfig(t)
+	config := newBootstrapConfig(t)
 	config.Name, config.Timeout = "first", shortTimeout
 	require.NoError(t, roamkv.CreateCluster(config, roamkv.ClusterOptions{Coordinators: []string{"first", "second", "third"}}))
 	node, err := roamkv.Start(config)

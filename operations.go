@@ -10,24 +10,24 @@ import (
 
 // Get returns the record. If there is none, its Exists method returns false.
 // Get reads local memory and allocates nothing.
-func (t target) Get(ctx context.Context, options ...Option) (Record, error) {
-	encoded, err := t.read(ctx, mergeOptions(options), ownership.NoTurn)
+func (r recordRef) Get(ctx context.Context, options ...Option) (Record, error) {
+	encoded, err := r.read(ctx, mergeOptions(options), ownership.NoTurn)
 	return Record{encoded}, err
 }
 
 // Apply makes changes in order, in one commit, and returns a result for each. If one
 // fails, none is applied. Unlike Update, it runs at the record's owner and never conflicts.
-func (t target) Apply(ctx context.Context, changes []Change, options ...Option) ([]Result, error) {
+func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Option) ([]Result, error) {
 	var buffer [maxOperationsPerCall]record.Operation
 	operations, err := appendOperations(buffer[:0], changes)
 	if err != nil {
 		return nil, err
 	}
 	if len(operations) == 0 {
-		_, err := t.Get(ctx, options...) // fails if a write would be fenced
+		_, err := r.Get(ctx, options...) // fails if a write would be fenced
 		return nil, err
 	}
-	c, err := t.executeStep(ctx, mergeOptions(options), ownership.NoTurn, operations)
+	c, err := r.executeStep(ctx, mergeOptions(options), ownership.NoTurn, operations)
 	if err != nil {
 		return nil, err
 	}
@@ -40,63 +40,63 @@ func (t target) Apply(ctx context.Context, changes []Change, options ...Option) 
 }
 
 // Set replaces the record with a byte string, and removes its expiry.
-func (t target) Set(ctx context.Context, value string, options ...Option) error {
-	_, err := t.applyChange(ctx, Set(value), options)
+func (r recordRef) Set(ctx context.Context, value string, options ...Option) error {
+	_, err := r.applyChange(ctx, Set(value), options)
 	return err
 }
 
 // SetWithTTL replaces the record with a byte string that expires after ttl.
-func (t target) SetWithTTL(ctx context.Context, value string, ttl time.Duration, options ...Option) error {
-	_, err := t.applyChange(ctx, SetWithTTL(value, ttl), options)
+func (r recordRef) SetWithTTL(ctx context.Context, value string, ttl time.Duration, options ...Option) error {
+	_, err := r.applyChange(ctx, SetWithTTL(value, ttl), options)
 	return err
 }
 
 // CompareAndSwap replaces the byte string with value if it exists and equals
 // expected. It keeps the expiry.
-func (t target) CompareAndSwap(ctx context.Context, expected, value string, options ...Option) (swapped bool, err error) {
-	result, err := t.applyChange(ctx, CompareAndSwap(expected, value), options)
+func (r recordRef) CompareAndSwap(ctx context.Context, expected, value string, options ...Option) (swapped bool, err error) {
+	result, err := r.applyChange(ctx, CompareAndSwap(expected, value), options)
 	return result.Applied, err
 }
 
 // Delete removes the record's value, fields and queue, and its expiry. Its locks
 // and its handle stay.
-func (t target) Delete(ctx context.Context, options ...Option) (existed bool, err error) {
-	result, err := t.applyChange(ctx, Delete(), options)
+func (r recordRef) Delete(ctx context.Context, options ...Option) (existed bool, err error) {
+	result, err := r.applyChange(ctx, Delete(), options)
 	return result.Found, err
 }
 
 // SetField sets one field, and creates the record if necessary.
-func (t target) SetField(ctx context.Context, field, value string, options ...Option) error {
-	_, err := t.applyChange(ctx, SetField(field, value), options)
+func (r recordRef) SetField(ctx context.Context, field, value string, options ...Option) error {
+	_, err := r.applyChange(ctx, SetField(field, value), options)
 	return err
 }
 
 // SetFields sets several fields atomically, and leaves the others as they are.
-func (t target) SetFields(ctx context.Context, fields map[string]string, options ...Option) error {
+func (r recordRef) SetFields(ctx context.Context, fields map[string]string, options ...Option) error {
 	if len(fields) == 0 {
-		_, err := t.Apply(ctx, nil, options...)
+		_, err := r.Apply(ctx, nil, options...)
 		return err
 	}
-	_, err := t.applyChange(ctx, SetFields(fields), options)
+	_, err := r.applyChange(ctx, SetFields(fields), options)
 	return err
 }
 
 // DeleteField removes one field. Removing the last one deletes a record without a queue.
-func (t target) DeleteField(ctx context.Context, field string, options ...Option) (existed bool, err error) {
-	result, err := t.applyChange(ctx, DeleteField(field), options)
+func (r recordRef) DeleteField(ctx context.Context, field string, options ...Option) (existed bool, err error) {
+	result, err := r.applyChange(ctx, DeleteField(field), options)
 	return result.Number > 0, err
 }
 
 // CompareAndSwapField sets a field to value if it exists and equals expected.
-func (t target) CompareAndSwapField(ctx context.Context, field, expected, value string, options ...Option) (swapped bool, err error) {
-	result, err := t.applyChange(ctx, CompareAndSwapField(field, expected, value), options)
+func (r recordRef) CompareAndSwapField(ctx context.Context, field, expected, value string, options ...Option) (swapped bool, err error) {
+	result, err := r.applyChange(ctx, CompareAndSwapField(field, expected, value), options)
 	return result.Applied, err
 }
 
 // Increment adds delta to the decimal integer in a field, and returns the sum.
 // A missing field counts as 0.
-func (t target) Increment(ctx context.Context, field string, delta int64, options ...Option) (int64, error) {
-	result, err := t.applyChange(ctx, Increment(field, delta), options)
+func (r recordRef) Increment(ctx context.Context, field string, delta int64, options ...Option) (int64, error) {
+	result, err := r.applyChange(ctx, Increment(field, delta), options)
 	return result.Number, err
 }
 
@@ -105,15 +105,15 @@ func (t target) Increment(ctx context.Context, field string, delta int64, option
 //
 // A queue keeps its record and its numbering even when it is empty. Delete, Set and
 // an expiry remove it, and the next one starts at 1 again.
-func (t target) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
-	result, err := t.applyChange(ctx, Enqueue(value), options)
+func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
+	result, err := r.applyChange(ctx, Enqueue(value), options)
 	return uint64(result.Number), err
 }
 
 // TrimQueue removes the queue's entries up to and including sequence. Read them
 // first, with [Record.QueueAfter].
-func (t target) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
-	result, err := t.applyChange(ctx, TrimQueue(sequence), options)
+func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
+	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
 	return int(result.Number), err
 }
 
@@ -121,8 +121,8 @@ func (t target) TrimQueue(ctx context.Context, sequence uint64, options ...Optio
 // exist. If holder has the lock already, it keeps its token and ttl starts
 // again. If another holder has it, Lock does not wait: it returns that holder's
 // name and expiry, and [ErrLocked].
-func (t target) Lock(ctx context.Context, name, holder string, ttl time.Duration, options ...Option) (Lock, error) {
-	result, err := t.applyChange(ctx, TakeLock(name, holder, ttl), options)
+func (r recordRef) Lock(ctx context.Context, name, holder string, ttl time.Duration, options ...Option) (Lock, error) {
+	result, err := r.applyChange(ctx, TakeLock(name, holder, ttl), options)
 	if err != nil {
 		return Lock{}, err
 	}
@@ -137,18 +137,18 @@ func (t target) Lock(ctx context.Context, name, holder string, ttl time.Duration
 
 // Unlock releases a lock if token is its current [Lock.Token]. It returns false
 // if the lock has expired or has another token.
-func (t target) Unlock(ctx context.Context, name, token string, options ...Option) (unlocked bool, err error) {
+func (r recordRef) Unlock(ctx context.Context, name, token string, options ...Option) (unlocked bool, err error) {
 	if token == "" {
 		return false, nil
 	}
-	result, err := t.applyChange(ctx, Unlock(name, token), options)
+	result, err := r.applyChange(ctx, Unlock(name, token), options)
 	return result.Applied, err
 }
 
 // Expire makes the record expire after ttl, whether or not a handle holds it.
 // It does nothing if the record does not exist.
-func (t target) Expire(ctx context.Context, ttl time.Duration, options ...Option) (exists bool, err error) {
-	result, err := t.applyChange(ctx, Expire(ttl), options)
+func (r recordRef) Expire(ctx context.Context, ttl time.Duration, options ...Option) (exists bool, err error) {
+	result, err := r.applyChange(ctx, Expire(ttl), options)
 	return result.Found, err
 }
 
@@ -157,13 +157,13 @@ func (t target) Expire(ctx context.Context, ttl time.Duration, options ...Option
 // and the next Acquire cancels it. While a handle holds the record, the timeout
 // applies and lasts even if the record has no contents. Otherwise the call does
 // nothing if the record does not exist.
-func (t target) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
-	result, err := t.applyChange(ctx, ExpireWhenIdle(timeout), options)
+func (r recordRef) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
+	result, err := r.applyChange(ctx, ExpireWhenIdle(timeout), options)
 	return result.Found, err
 }
 
 // Persist undoes Expire and ExpireWhenIdle.
-func (t target) Persist(ctx context.Context, options ...Option) error {
-	_, err := t.applyChange(ctx, Persist(), options)
+func (r recordRef) Persist(ctx context.Context, options ...Option) error {
+	_, err := r.applyChange(ctx, Persist(), options)
 	return err
 }

@@ -69,7 +69,7 @@ func (n *Node) Status() Status {
 	status.Settings = ClusterSettings(current.Settings.GetParameters())
 	for _, member := range current.Members {
 		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator membership.Coordinator) bool {
-			return coordinator.IsVoter && coordinator.Name == member.Name
+			return coordinator.IsRaftVoter && coordinator.Name == member.Name
 		})
 		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})
 	}

@@ -25,22 +25,22 @@ import (
 // but discards its changes and its error. In the last such call, [Draft.Increment]
 // returns the sums that were committed. To learn anything else about the first
 // commit, use [Handle.UpdateWithResult].
-func (t target) Update(ctx context.Context, modify func(*Draft) error, options ...Option) error {
-	_, err := t.UpdateWithResult(ctx, func(draft *Draft) (string, error) { return "", modify(draft) }, options...)
+func (r recordRef) Update(ctx context.Context, modify func(*Draft) error, options ...Option) error {
+	_, err := r.UpdateWithResult(ctx, func(draft *Draft) (string, error) { return "", modify(draft) }, options...)
 	return err
 }
 
 // UpdateWithResult is [Handle.Update], and returns the result of the call of modify
 // whose draft was committed. A repeat under [WithRequestID] returns the same result.
-func (t target) UpdateWithResult(ctx context.Context, modify func(*Draft) (result string, err error), options ...Option) (string, error) {
-	ctx, cancel := t.node.internal.WithDefaultTimeout(ctx)
+func (r recordRef) UpdateWithResult(ctx context.Context, modify func(*Draft) (result string, err error), options ...Option) (string, error) {
+	ctx, cancel := r.node.internal.WithDefaultTimeout(ctx)
 	defer cancel()
-	if err := t.node.updates.enter(ctx, t.key); err != nil {
+	if err := r.node.updates.enter(ctx, r.key); err != nil {
 		return "", err
 	}
-	defer t.node.updates.leave(t.key)
+	defer r.node.updates.leave(r.key)
 
-	u := update{target: t, modify: modify, option: mergeOptions(options)}
+	u := update{recordRef: r, modify: modify, option: mergeOptions(options)}
 	// The loop ends with ctx, because every attempt checks it.
 	for readTurn := ownership.NoTurn; ; readTurn = ownership.BeginTurn {
 		if isConflict, err := u.runAttempt(ctx, readTurn); !isConflict {
@@ -51,7 +51,7 @@ func (t target) UpdateWithResult(ctx context.Context, modify func(*Draft) (resul
 
 // update is one call of UpdateWithResult.
 type update struct {
-	target
+	recordRef
 	modify func(*Draft) (string, error)
 	option Option
 	// commitTurn is EndTurn while the update holds a turn.

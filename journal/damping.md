@@ -34,7 +34,7 @@ The rows for 200 and 500, the adaptive row for 5,000 and the last figures for 20
   500 increments/s, and adaptive forwarding 100,000.
 - **A fixed hold time is nearly as good on this traffic**, and the machine's noise exceeds the difference. Forwarding in batches gives
   the gain, not the rule for moving. But its ten moves a second buy nothing when no node dominates. Each one interrupts all 50
-  origins and carries their receipts, and by construction it also takes the record from a node that sends most of the traffic.
+  origins and carries their stored results, and by construction it also takes the record from a node that sends most of the traffic.
 - **Adaptive forwarding** makes its four free moves and then none. It is the default.
 
 A read-mostly record (10% writes) served 200,000 operations/s with a p99 of 22 ms. With its owner killed at 5,000 increments/s, the slowest

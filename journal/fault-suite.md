@@ -20,11 +20,11 @@ the product. It sees only what clients see.
 
 | Defect | Found by | Fix | Scripted test |
 |---|---|---|---|
-| The founder, restored to a disk from when it was the sole voter and cut off for 300 ms, led a second cluster. If the cluster had grown from one node, clients saw two histories of one record. | Known; `TestFounderOnFirstDisk` reproduced it | A sole voter waits to hear from the other initial nodes, or from one if it began alone and has seeds. | `TestFounderOn*DoesNotForkCluster` |
-| `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Reading the code, then a scripted test | A node whose ID the directory gives to another name deletes its log. A founder that hears of another founder does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
-| A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former seat. | `TestRaceDisksAreReplacedInTurn` |
-| A node that could send but not receive complained of one peer first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease complains only of itself. | `TestComplaintWithoutLeaseCountsOnlyAgainstItsSender` |
-| A one-node cluster with `memory` durability lost the writes of its last 50 ms in a single crash. The documented assumption spoke only of two zones. | `TestFounderOnFirstDisk`, once `-memory` ran every scenario in that mode | A sole voter syncs before it acknowledges. | `TestSoleVoterSyncsDespiteMemoryDurability` |
+| The bootstrap node, restored to a disk from when it was the sole voter and cut off for 300 ms, led a second cluster. If the cluster had grown from one node, clients saw two histories of one record. | Known; `TestBootstrapNodeOnFirstDisk` reproduced it | A sole voter waits to hear from the other initial nodes, or from one if it began alone and has seeds. | `TestBootstrapNodeOn*DoesNotForkCluster` |
+| `init` on another node's emptied disk gave two nodes Raft ID 1, and the coordinators never regained a quorum. `init` on every node of a new cluster made each one a leader. | Reading the code, then a scripted test | A node whose ID the registry gives to another name deletes its log. A bootstrap node that hears of another bootstrap node does not start. | `TestSecondCreationJoinsExistingCluster`, `TestCreationOnEveryNodeStartsNoCluster` |
+| A node reported ready as soon as it had rejoined. Replacing each disk in turn at that signal, with 4,096 partitions, left clusters of 3 and of 5 nodes that did not become healthy again. | `TestRestartEachReplicaAsSoonAsReady` with empty disks | A restarted node is not ready while a reconfiguration is still replacing its former replica. | `TestRaceDisksAreReplacedInTurn` |
+| A node that could send but not receive reported one peer as unreachable first. The tie expelled that healthy peer, and then the node itself. With two voters gone, 16 of 64 partitions waited for as long as the fault lasted. | `TestPartitions/inbound`, in a repeated run on a loaded machine | A member without a lease reports only itself. | `TestUnreachabilityReportWithoutLeaseCountsOnlyAgainstItsSender` |
+| A one-node cluster with `memory` durability lost the writes of its last 50 ms in a single crash. The documented assumption spoke only of two zones. | `TestBootstrapNodeOnFirstDisk`, once `-memory` ran every scenario in that mode | A sole voter syncs before it acknowledges. | `TestSoleRaftVoterSyncsDespiteMemoryDurability` |
 | A node's `command`, run right after `kill -9`, exited with "in use by another process". A killed node's sockets stayed open for 77 ms in one measurement. Every test had waited for the exit. | A script written from the documentation | `serve` waits up to 2 s for the lock and the ports. | `TestCommandWaitsForExitOfKilledProcess` |
 | After a failed wait, an asynchronous syncer returned to the pool, where its request could have completed a later `fdatasync` early. No cause of such a failure is known. | Reading the code | It is destroyed. | `TestFailedSyncerIsNotReused` |
 
@@ -34,8 +34,8 @@ The suite found no history that was not linearizable, other than in the fork and
 
 - *Wait for every seed.* Rejected: a seed list may name nodes that do not exist yet, or aliases, so a first start could wait forever.
 - *Wait for the other initial nodes.* Chosen. It costs nothing, because the cluster cannot serve without them.
-- *Also wait for the log of every learner in the founder's log.* Wrong: 5 of 6,000 simulator seeds never recovered, because a learner whose
-  marker has not committed does not know that it is one. The founder now waits only for learners in the directory.
+- *Also wait for the log of every learner in the bootstrap node's log.* Wrong: 5 of 6,000 simulator seeds never recovered, because a learner whose
+  marker has not committed does not know that it is one. The bootstrap node now waits only for learners in the directory.
 
 These rules left two ways to fork, and `creation.md` describes the one that replaced them.
 
@@ -68,7 +68,7 @@ Such an edit must leave the test as strict. A model that had written none of the
 
 - `TestMajorityOfCoordinatorsDown` required a constant epoch as its precondition. The periodic repair raises the epoch every 9.4 s, and a slow run failed with no member changed. It compares the members and their duties now.
 - An hour's soak could hardly exceed its limits on directory entries and tombstones even if none were ever removed, and a gauge that did not exist counted as 0.
-  A first new limit of four copies per tombstone was wrong: a node keeps a partition for 5 minutes after it loses its seat, and the soak reached 4.8.
+  A first new limit of four copies per tombstone was wrong: a node keeps a partition for 5 minutes after it leaves its configuration, and the soak reached 4.8.
 
 ## Time on two cores
 

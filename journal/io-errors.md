@@ -24,8 +24,8 @@ Retrying needed three more rules:
 
 - After a failed update of the manifest, the disk may list the new segment. A retry that fails to prewrite it removes the file, and a crash then finds a
   missing segment. So maintenance first restores the manifest. The random test fails without this.
-- A spare segment that cannot be created must not stop compaction, which is what frees space and a reusable file.
-- Without a spare the active segment grows, and offsets have 32 bits. The log refuses new writes from 2 GiB.
+- A segment that cannot be preallocated must not stop compaction, which is what frees space and a reusable file.
+- Without a preallocated segment the active segment grows, and offsets have 32 bits. The log refuses new writes from 2 GiB.
 
 ## Real processes
 

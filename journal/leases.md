@@ -118,7 +118,7 @@ operations/s offered for 3 s, had 13, 7 and 12 late renewals with them, and 37, 
 | Mutation | Caught by |
 |---|---|
 | M1: apply a change to any epoch | `TestRaceCommitDecidedOnOldNext` |
-| M2: grant without a round | `TestDeposedLeaderGrantsNothing` |
+| M2: grant without a round | `TestReplacedLeaderGrantsNothing` |
 | M2: count the lease from the reply | `TestDelayedGrantCountsFromRequest` |
 | M3: no drift margin | `TestLeaseOnSlowClockExpiresBeforeExpulsion` |
 | M3: count silence during the leader's stall | `TestStalledLeaderExpelsNobody` |
@@ -129,5 +129,5 @@ operations/s offered for 3 s, had 13, 7 and 12 late renewals with them, and 37, 
 | M6: only the last configuration; keep its own log | `TestRaceOldDiskWhileLeaderUsesPreviousConfiguration` |
 | M6: accept another start vector (survived at first) | `TestRaceAppendFromFormerStartArrivesLate` |
 | M6: no rebuild (survived at first) | `TestRaceVoteFromFormerStartArrivesLate` |
-| M6: a sole voter starts at once (survived at first) | `TestFounderOnFirstDiskDoesNotForkCluster` |
-| M9: leave without surrendering the lease | `TestRollingRestartKeepsEveryOtherLease` |
+| M6: a sole Raft voter starts at once (survived at first) | `TestBootstrapNodeOnFirstDiskDoesNotForkCluster` |
+| M9: leave without relinquishing the lease | `TestRollingRestartKeepsEveryOtherLease` |

@@ -41,7 +41,7 @@ seeds 1 to 1,500 caught 99 before and 105 after. The product changed between the
 | A coordinator that changes sides with an old log, and one leader per term | M6 a message with another start vector is accepted | -, 1210 |
 | | M6 a restarted coordinator trusts its disk | 243, 41 |
 | | M6 recovery needs one report fewer | 250, 46 |
-| The founder's first disk among new nodes | M7 the founder is the only first coordinator | new, 7 |
+| The bootstrap node's first disk among new nodes | M7 the bootstrap node is the only first coordinator | new, 7 |
 | New voters have a durable sync mark | R5 a sync is reported before it is durable | -, 1 |
 | Replaced handles are told, and a stale generation ends no handle | O2 the handle is not told; an older generation takes the record | -, 1; -, 5 |
 | None in particular | R4 an absent key is not written back; O5 a node ends its acquire's handle before it exists; O13 a batch runs after its origin's next one | -, 81; -, 5; -, 1010 |
@@ -54,13 +54,13 @@ is also voided by the start vector. "ConfirmRead trusts the lease" needs clocks 
 
 ## What went wrong
 
-- **Rules without a script.** 29 tests were added, 17 of them in `internal/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that vouches for a later read, and a change of home during a load or a transfer.
+- **Rules without a script.** 29 tests were added, 17 of them in `internal/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.
 - **`TestLoadReturnsHighestVersionOfReadQuorum` passed with a quorum of one**, and when the load took the first copy. The voter with the newest copy always answered first.
 - **`TestRaceAcknowledgementsUnderDifferentNumbers` passed when old replies were kept.** The missing majority of the next voters hid it.
 - **`TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight` failed for the wrong reason**: its set-up relied on the rule. Read why a mutant fails, not only that it does.
 - **A new test of O4 was vacuous at first.** With the default timeouts, the requester has retried before the owner gives up, so it drops the faulty handover and loads.
 - **The first build without fencing passed the benchmark.** The local check was gone, but the forwarded call is also marked as fenced.
-- **Other rules are enforced twice too**, so their mutations remove both checks. A duplicated forward meets the relay's serial and the batch's receipt. A grant of an earlier term meets the term check and a cancelled id. An inherited expulsion is covered by the wait for an entry of the leader's own term and by the ReadIndex round.
+- **Other rules are enforced twice too**, so their mutations remove both checks. A duplicated forward meets the relay's serial and the batch's stored result. A grant of an earlier term meets the term check and a cancelled id. An inherited expulsion is covered by the wait for an entry of the leader's own term and by the ReadIndex round.
 
 ## The races
 
@@ -93,7 +93,7 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | A home changes by a drain, with no expulsion | M4 a drain keeps the home term | `simulator.TestRaceDrainMovesHome` | 1 |
 | All nodes restart before the first reconfiguration | R8 the first voters write no sync mark | `replication.TestRaceFirstFullRestartBeforeAnyReconfiguration`, `simulator.TestRacePowerLossBeforeAnyReconfiguration` | 4 |
 | A node joins in the epoch in which a home changes | O8 the home waits for a member that never reports | `ownership.TestRaceJoinAndHomeChangeShareEpoch`, `simulator.TestRaceJoinAndHomeChangeShareEpoch` | 1 |
-| An increment is retried after a delete | O13 a tombstone drops its receipts | `ownership.TestRaceIncrementIsRetriedAfterDelete` | 4 |
+| An increment is retried after a delete | O13 a tombstone drops its stored results | `ownership.TestRaceIncrementIsRetriedAfterDelete` | 4 |
 | A member asks a new leader for a lease while its expulsion is uncommitted in that leader's log | M2 a leader grants before it has applied its inherited log | `membership.TestRaceNewLeaderInheritsUncommittedExpulsion` | 151 |
 
 ## The other mutations
@@ -106,13 +106,13 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | M1 | A frame is handled before its sender's map | `simulator.TestRaceMessageOvertakesMap` | - |
 | M1 | A map goes back | `membership.TestOlderFullMapIsIgnored` | 6 |
 | M1 | An incarnation is reused | `clustermap.TestApplyRejectsInvalidDelta` | - |
-| M2 | A lease is granted without a round | `membership.TestDeposedLeaderGrantsNothing` | 38 |
+| M2 | A lease is granted without a round | `membership.TestReplacedLeaderGrantsNothing` | 38 |
 | M2 | A round that began before the request grants it | `membership.TestRaceRoundBeganBeforeRequest` | - |
 | M2 | A lease counts from the reply | `membership.TestDelayedGrantCountsFromRequest` | 5 |
 | M2 | A suspend does not void the lease | `simulator.TestRaceOwnerResumesFromSuspend` | 94 |
 | M3 | No margin for drift | `membership.TestLeaseOnSlowClockExpiresBeforeExpulsion` | 58 |
-| M3 | A member that is being expelled still gets leases | `membership.TestNodeInMostComplaintsIsExpelledWithBackoff` | 1388 |
-| M3 | An expulsion does not wait for the lease | `membership.TestNodeInMostComplaintsIsExpelledWithBackoff` | 3 |
+| M3 | A member that is being expelled still gets leases | `membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff` | 1388 |
+| M3 | An expulsion does not wait for the lease | `membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff` | 3 |
 | M3 | A new leader assumes no leases | `membership.TestDeadCoordinatorsAreReplaced` | 1 |
 | M3 | A lease table survives another leader's term | `membership.TestReelectedLeaderHonorsLeasesOfInterveningLeader` | 361 |
 | M3 | Silence counts during the leader's stall | `membership.TestStalledLeaderExpelsNobody` | - |
@@ -137,18 +137,18 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | M6 | A change of coordinators does not wait for the marker | `membership.TestCoordinatorChangeNeedsCurrentMarker` | - |
 | M6 | A change of coordinators applies to any marker | `membership.TestCoordinatorChangeNeedsCurrentMarker` | - |
 | M6 | A wiped coordinator skips recovery | `membership.TestWipedCoordinatorDoesNotSkipRecovery` | 67 |
-| M7 | The founder is the only first coordinator (replaced "a sole voter starts at once") | `membership.TestFounderOnFirstDiskDoesNotForkCluster` | 21 |
+| M7 | The bootstrap node is the only first coordinator (replaced "a sole voter starts at once") | `membership.TestBootstrapNodeOnFirstDiskDoesNotForkCluster` | 21 |
 | M7 | A join evicts the holder of its name | `membership.TestJoinNeverEvictsLiveHolder` | - |
 | M7 | A second process gets the holder's incarnation | `membership.TestJoinNeverEvictsLiveHolder` | 1 |
 | M7 | An empty disk founds a cluster | `membership.TestEmptyDisksNeverFoundCluster` | 1 |
-| M7 | A second founder keeps the first founder's Raft ID | `membership.TestSecondCreationJoinsExistingCluster` | n/a |
-| M7 | A founder starts although it knows of another | `membership.TestFounderThatKnowsOfAnotherCreationDoesNotStart` | n/a |
+| M7 | A second bootstrap node keeps the first bootstrap node's Raft ID | `membership.TestSecondCreationJoinsExistingCluster` | n/a |
+| M7 | A bootstrap node starts although it knows of another | `membership.TestBootstrapNodeThatKnowsOfAnotherCreationDoesNotStart` | n/a |
 | M7 | A peer of another cluster is accepted | `transport.TestOtherClusterIsRefused` | n/a |
 | M7 | A disk of another cluster is accepted | `storage.TestOpenRefusalsLoseNothing` | n/a |
-| M8 | Complaints are ignored | `membership.TestNodeInMostComplaintsIsExpelledWithBackoff` | - |
+| M8 | Unreachability reports are ignored | `membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff` | - |
 | M8 | A node with a failed disk keeps renewing | `membership.TestFailedDiskStopsRenewingAndCoordinating` | - |
 | M9 | A leaving node keeps its lease | `membership.TestRollingRestartKeepsEveryOtherLease` | 6 |
-| M9 | A leaving node accepts a late grant | `membership.TestRaceGrantArrivesAfterSurrender` | 13 |
+| M9 | A leaving node accepts a late grant | `membership.TestRaceGrantArrivesAfterLeaseIsRelinquished` | 13 |
 
 ### Replication
 
@@ -158,7 +158,7 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | R1 | A lower counter replaces a higher one | `replication.TestDelayedLowerCounterIsNotStored` | 10 |
 | R1 | A voter accepts an expelled owner's write | `replication.TestRaceExpelledOwnersWriteArrivesAfterLoad` | - |
 | R1 | An acknowledgement precedes the fsync | `replication.TestWriteCommitsAfterTwoSyncs`, `simulator.TestRacePowerLossBeforeAnyReconfiguration` | 20 |
-| R1 | A sole voter acknowledges from memory (added later; not in the counts above) | `replication.TestSoleVoterSyncsDespiteMemoryDurability` | not run |
+| R1 | A sole voter acknowledges from memory (added later; not in the counts above) | `replication.TestSoleRaftVoterSyncsDespiteMemoryDurability` | not run |
 | R1 | Any fsync releases every acknowledgement | `replication.TestAcknowledgementWaitsForItsOwnSync` | 48 |
 | R1 | An acknowledgement of another version counts | `replication.TestAcknowledgementOfReplacedWriteDoesNotCount` | 4 |
 | R1 | The log does not sync its writes | `storage.TestCrashKeepsPrefixThatCoversLastSync` | n/a |
@@ -202,7 +202,7 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | R8 | A recovery without a qualified disk starts empty | `replication.TestRecoveryIsBlockedWithoutQualifiedDisk` | - |
 | R8 | Quorums exist during a recovery | `replication.TestNoQuorumBeforePlacementOrDuringRecovery` | 21 |
 | R8 | A partly discarded disk keeps its sync mark | `replication.TestDiscardRemovesMarkFirstAfterDelay` | - |
-| R8 | A restarted voter discards its former incarnation's data | `replication.TestDataIsKeptWhileNameHasSeat` | 3 |
+| R8 | A restarted voter discards its former incarnation's data | `replication.TestDataIsKeptWhileNameHasReplica` | 3 |
 | R9 | An abandoned reconfiguration purges | `replication.TestPurgeWaitsForCommitAndDeadline` | - |
 | R9 | A purge does not wait for every list | `replication.TestLostTombstoneListPostponesPurge` | - |
 | R9 | Lists match by key alone | `replication.TestPurgeNeedsExactVersionInEveryList` | - |
@@ -253,9 +253,9 @@ Each of these breaks a plainer draft of the protocol. *Seed* is the first simula
 | O12 | A contended record moves freely | `ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools` | - |
 | O13 | A request id runs twice | `ownership.TestFencedRequestWithIDReturnsFirstResult` | 1 |
 | O13 | A tombstone is purged inside the retry window | `ownership.TestRaceIncrementIsRetriedAfterDelete` | - |
-| O13 | A failed conditional write leaves no receipt | `ownership.TestRaceFailedCompareAndSwapIsRetried` | 14 |
+| O13 | A failed conditional write leaves no stored result | `ownership.TestRaceFailedCompareAndSwapIsRetried` | 14 |
 | O13 | A retried batch runs twice | `ownership.TestForwardIsResolvedAfterOwnersCrash` | 3 |
 | O13 | A batch runs after its origin's next one | `ownership.TestRaceBatchIsDelayedPastItsSuccessor` | - |
 | O13 | An unanswered batch is sent under a new id | `ownership.TestForwardIsResolvedAfterOwnersCrash` | 38 |
-| O13 | A dropped receipt raises no floor | `ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone` | 15 |
-| O13 | A purge raises no floor | `ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone` | - |
+| O13 | A dropped stored result raises no floor | `ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped` | 15 |
+| O13 | A purge raises no floor | `ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped` | - |

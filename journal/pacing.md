@@ -61,4 +61,4 @@ some of its peak under a latency bound.
 
 - With three voters for 24 nodes, p99 was 13.6 ms even without pacing, and a blocking `pwrite` was blamed again. It was compaction (`overload.md`).
 - The first linger was tried before that fix and before patches. It gained 26% then, and about 15% once frames were small.
-- The first timerfd only woke the runtime, and no goroutine waited for it. An idle mark worker yields only to a runnable goroutine, so the alarm as built is waited for.
+- The first timerfd only woke the runtime, and no goroutine waited for it. An idle mark worker yields only to a runnable goroutine, so the timer as built is waited for.

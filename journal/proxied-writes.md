@@ -49,9 +49,9 @@ Six nodes at 6,000 operations/s, with both thresholds at 0, side by side on the 
 ## Triples
 
 Using only triples was rejected on paper. Four or five nodes would store everything on three, and a small zone would limit the number of triples. Without a standby node,
-each loss would dissolve a triple and copy three nodes' seats. Those clusters keep the overlapping groups of `placement.md`; triples replace only the levelling step.
+each loss would dissolve a triple and copy three nodes' replicas. Those clusters keep the overlapping groups of `placement.md`; triples replace only the levelling step.
 
-`go test -v ./internal/placement -run Triples`: 96 nodes, 3,072 seats, 64 for each voter. The cells count the seats copied to a new disk.
+`go test -v ./internal/placement -run Triples`: 96 nodes, 3,072 replicas, 64 for each voter. The cells count the replicas copied to a new disk.
 
 | Zones | 3 | 4 | 12 | 96 |
 |---|---|---|---|---|
@@ -65,10 +65,10 @@ each loss would dissolve a triple and copy three nodes' seats. Those clusters ke
 At 1,000 members, planning an expulsion takes 8.5 ms with triples and 9.1 ms without. A rebalancing step takes 5.2 ms.
 
 Repair from two sources cost no time. With `permanent-loss-24.json` at 4,000 operations/s and three nodes of one zone killed, three copies were back after 7.8, 8.4 and 8.2 s with triples,
-and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver takes a lost voter's seats in both layouts.
+and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver takes a lost voter's replicas in both layouts.
 
 ## What failed
 
-- Regrouping at once after the loss of one of four zones copied 2,816 seats by the time it had returned. Waiting for the retirement delay copies 768.
-- That wait also stopped a cluster that grew into new zones, which deselects old voters. It no longer applies while a selected node has no seats.
+- Regrouping at once after the loss of one of four zones copied 2,816 replicas by the time it had returned. Waiting for the retirement delay copies 768.
+- That wait also stopped a cluster that grew into new zones, which deselects old voters. It no longer applies while a selected node has no replicas.
 - When four voters were lost together, a triple took the only standby node whose zone suited another: 384 copies instead of 256. A successor now comes from the lost node's zone, if the leader knows it.

@@ -11,7 +11,7 @@ Each figure is a single run, and later runs include all earlier changes, so the 
 | Run | What happened | Cause | Change |
 |---|---|---|---|
 | 24 nodes, 600,000 devices reconnect at once | Goodput fell to 3,700 operations/s on 25 busy cores, with megabytes in every socket | Queued writes were retransmitted after 100 ms, up to 25,600 a second for each node | A window of 512 requests, and a timeout that follows the mean latency (`replication/congestion.go`) |
-| 240 nodes, four on a machine | 70 false expulsions, and 12,692 records unreadable | The tunnels were full. Each complaint of one node about one peer expelled a node, which added load. Records whose voters included both a killed and an expelled node then waited under R8 | Few complaints must last 20 leases. Two nodes on a machine |
+| 240 nodes, four on a machine | 70 false expulsions, and 12,692 records unreadable | The tunnels were full. Each unreachability report of one node about one peer expelled a node, which added load. Records whose voters included both a killed and an expelled node then waited under R8 | Few unreachability reports must last 20 leases. Two nodes on a machine |
 | 1,000 nodes, loading | 214 expulsions; the load timed out | All 1,000 handshakes of a node ran interleaved and timed out together. Every node pinged a slow one four times a second, and opened a second connection to it | 32 dials at a time. The monitor is slower by the size factor, and ignores single one-way messages. The benchmark loads with 12,000 operations in flight instead of 128,000 |
 | 1,000 nodes, a quarter of the fleet's load per node | The load passed without an expulsion. Then the leader stepped down, and 53 terms passed in 70 s without another | Members asked seeds and coordinators for the leader some 30 times in the first second, on new connections, and reads without a lease went to the voters. The round trip exceeded the election timeout | Members of a large cluster wait for the new leader's announcement. The election timeout grows with the lease and with failed campaigns. The load was halved |
 
@@ -69,7 +69,7 @@ A coordinator that was promoted less than ten leases ago is still only partly co
 | Storm, two nodes on a machine: takeovers/s | 91,293 | 210,551 |
 | Storm and burst: healthy nodes expelled | 25 | 2 |
 
-**A search for a rare violation found none.** One run of `steady-24` on an idle machine had reported 224 violations, whose classes were lost. The suspected cause is a false alarm after the guest
+**A search for a rare violation found none.** One run of `steady-24` on an idle machine had reported 224 violations, whose classes were lost. The suspected cause is a false positive after the guest
 was suspended, which `9a228bc` fixed. Each machine looped this for 3 minutes, with a new seed each time and rates of 20,000, 40,000 and 80,000:
 
 ```sh
@@ -86,5 +86,5 @@ scripts/bench-variant ./roamkv workloads/steady-24.json nodes=12 nodes_per_zone=
   Why so few admitted calls finish was not traced. After a 60/40 split on `e8c7d84`, likewise, 4.6% of the operations never finished.
   The next step is to reproduce it with one CPU-limited node, and to compare callers that shed load when refused.
 - **One pair of nodes appeared to stop talking, once.** After a leader's crash at 24 nodes, 1% of the lookups never finished, and 47,918 records went unread. That count fits one dead data connection.
-  Nobody complained, since pings also use the control lane. The connections' readers have since been replaced by the pollers, and it has not recurred. The cause was not found; the benchmark now logs its stacks when a final read stops.
+  Nobody reported an unreachable peer, since pings also use the control lane. The connections' readers have since been replaced by the pollers, and it has not recurred. The cause was not found; the benchmark now logs its stacks when a final read stops.
 - **A leader's crash cost 3.9 s at 1,000 nodes:** 0.7 s for the election and 1.1 s for the lease. The rest was not traced on the machines. The section above has a likely cause and its fix, neither confirmed there.

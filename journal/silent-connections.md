@@ -22,4 +22,4 @@ A fixed 3 s closed 166 healthy connections in one 20x burst of 48 nodes on 5 cor
 
 That was not enough either. When pollers stopped altogether, no answer was late first, and a starved run of 12 nodes closed 359 connections. The check now peeks at a socket that was not read: waiting input counts as a read, and so also causes a heartbeat.
 
-If the new connection is silent too, the peer monitor complains (M8).
+If the new connection is silent too, the peer monitor reports the peer as unreachable (M8).

@@ -30,7 +30,7 @@ It passed 10,000 schedules at once, which proved little. Removing one safety rul
 | R8: read every disk | 2 failures | 3 in 98 |
 | R2: check the number | missed | 2 in 2,500 |
 | M1: drop frames for another incarnation | missed | 1 in 2,500 |
-| O8, O10, O13 (receipt, floor), M3, M6 | 3 failures each, in 12 to 184 | not repeated |
+| O8, O10, O13 (stored result, floor), M3, M6 | 3 failures each, in 12 to 184 | not repeated |
 
 Seven removals still survive 2,500 or more schedules. A scripted test catches each:
 
@@ -39,7 +39,7 @@ Seven removals still survive 2,500 or more schedules. A scripted test catches ea
 | O2: keep refusing a sequence | `TestRaceRefusedTransferIsDuplicated` |
 | O2: ignore an old transfer | `TestRaceOldTransferArrivesAfterReacquire` |
 | O11: ignore a release during a transfer | `TestRaceAuditReleaseCrossesTransfer` |
-| O13: the floor of a purge | `TestRaceForwardIsRetriedAfterItsReceiptIsGone` |
+| O13: the floor of a purge | `TestRaceForwardIsRetriedAfterItsResultsAreDropped` |
 | R1: refuse a lower sequence | `TestLowerSequenceIsSuperseded` |
 | R9: wait for every list | `TestPurgeNeedsExactVersionInEveryList` |
 | M1: install the sender's map first | `TestRaceMessageOvertakesMap` |
@@ -50,7 +50,7 @@ Seven removals still survive 2,500 or more schedules. A scripted test catches ea
 |---|---|---|---|
 | **Wrong answer.** A scan used a read quorum. Lagging former voters, or one cut-off voter of two, returned data older than an acknowledged write. A load is safe with a read quorum only because it writes back. | 6 in 6,100 | A scan needs a write quorum, as a confirmation does | `TestRaceLaggingFormerVotersAnswerScan` |
 | A node outside the map never found a leader whose address had changed, although it was among the leader's seeds | 2 in 100,000 | The leader announces itself to one seed per lease | `TestLeaderFindsNodesWithStaleSeeds` |
-| A restarted coordinator had every report, but all from before the newest marker, and never asked again. A drain had meanwhile left it one of two voters, so no leader was ever elected. | 1 in 60,000 | It repeats its requests until the highest log has the marker | `TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain` |
+| A restarted coordinator had every report, but all from before the newest marker, and never asked again. A drain had meanwhile left it one of two voters, so no leader was ever elected. | 1 in 60,000 | It repeats its requests until the highest log has the marker | `TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain` |
 | With one coordinator, the leader admitted no third member until it had promoted the second. A draining second member was never promoted and could not leave. | 1 in 150,000 | Draining members do not count | `TestNodeJoinsWhileSecondMemberDrains` |
 | Records without a handle that were read between any two sweeps were never evicted, and refused every acquire on a full node | 1 in 150,000 | From 85% of the limit they are evicted regardless | `TestBusyRecordsDoNotStarveAcquires` |
 | That fix exposed another: the newest record fills a released position, so the sweeper evicted only new records | 2 in 140,000 | An eviction skips that position | `TestEvictionReachesIdleRecords` |
@@ -59,7 +59,7 @@ After these fixes, 138,111 fresh schedules (seeds from 2,000,001, commit 758da5c
 
 One more was found while writing the model: outside membership, core answered `ErrFenced` to a retry with a token and a request id, although its first attempt might have run. It now waits for the owner's answer (`TestTokenOutsideMembership`).
 
-## False alarms
+## False positives
 
 - The store check failed 20 of 2,404 schedules at first. A delete can reach the voters and be purged although its owner died before it saw the commit. The check now tracks the tombstones that voters store.
 - With `MaxPendingRequests` at 12, the final phase's own 10 requests and the expiry hints were refused, as documented (1 in 150,000). The small limit is now 24.
@@ -84,11 +84,11 @@ Seeds 10,000,000 to 11,039,999 gave nine failures, of two kinds. Shorter runs ha
 | Kind | Cause | Fix |
 |---|---|---|
 | No leader, for ever | A restarted coordinator collected its reports, and then learned of a configuration that none of them contained. It never asked again | It drops reports that lack the known marker |
-| Two maps for one epoch | The founder came back on its first disk while every other node was unreachable, and took new, empty nodes for the initial ones | Its witnesses must be its seeds |
+| Two maps for one epoch | The bootstrap node came back on its first disk while every other node was unreachable, and took new, empty nodes for the initial ones | Its witnesses must be its seeds |
 
-The second cannot be closed by the founder alone: a first start among initial nodes that have moved looks exactly like an old disk among new
+The second cannot be closed by the bootstrap node alone: a first start among initial nodes that have moved looks exactly like an old disk among new
 nodes. Waiting for every seed was tried, and blocked clusters that list nodes which do not exist yet. The rule as built prefers waiting
-to forking, and assumes that the founder's join addresses name initial nodes or members. The simulator now gives the founder only such
+to forking, and assumes that the bootstrap node's join addresses name initial nodes or members. The simulator now gives the bootstrap node only such
 addresses, and plays the operator who updates them when it reports that it waits. A first version of that left a lone node that moves
 with no seed in common with its first peer, and failed about 200 schedules by itself.
 
@@ -96,7 +96,7 @@ Seeds 20,000,000 to 21,039,999 then ran without a failure. `creation.md` describ
 
 ## Unknown writes that nobody saw
 
-Seeds 30,000,000 to 31,039,999 ran at f2e06e9, on 40 machines of 8 cores, in 67 to 107 s each. One failed, and it was a false alarm.
+Seeds 30,000,000 to 31,039,999 ran at f2e06e9, on 40 machines of 8 cores, in 67 to 107 s each. One failed, and it was a false positive.
 
 In seed 30,170,115 a record had an idle timeout and an expiry. Two writes of unknown outcome removed the expiry, and an acquire of unknown outcome replaced their value before anyone read it.
 The record later expired as idle, rightly. The checker drops unknown writes that nobody saw, so in its model the record had to expire first, which removes the idle timeout.

@@ -7,16 +7,16 @@ gained 45% with `disk` (`write-path.md`), but had no recovery, and its cost at p
 
 ## Design
 
-The selection is recomputed in each planning pass, from the layout and the members. It sorts each zone's nodes (holders of seats, restarting holders, former holders, others,
+The selection is recomputed in each planning pass, from the layout and the members. It sorts each zone's nodes (holders of replicas, restarting holders, former holders, others,
 coordinators), takes the zones in turn, and cuts the list at the share. A new leader thus needs no state, and the map has only the setting.
 
 | Case | Behaviour | Rejected on paper |
 |---|---|---|
-| A voter restarts | It stays selected while its seats are reserved, so nothing is copied | Selecting by incarnation, which a roll reorders |
-| A voter is lost | One other node takes all its seats. If it returns later, it stays without seats | Spreading the seats first: faster, but it copies them twice |
-| A zone is lost and returns | The other zones take its seats. Its former voters get them back | |
-| Fewer members | A surplus voter keeps its seats for 5 minutes | Retiring at once, which copies data in every zone roll |
-| A leader is elected while a voter is away | Nobody is selected for 6 s; the hash of the names then usually picks the same node | Giving the seats to any node without seats, as with one node per voter |
+| A voter restarts | It stays selected while its replicas are reserved, so nothing is copied | Selecting by incarnation, which a roll reorders |
+| A voter is lost | One other node takes all its replicas. If it returns later, it stays without replicas | Spreading the replicas first: faster, but it copies them twice |
+| A zone is lost and returns | The other zones take its replicas. Its former voters get them back | |
+| Fewer members | A surplus voter keeps its replicas for 5 minutes | Retiring at once, which copies data in every zone roll |
+| A leader is elected while a voter is away | Nobody is selected for 6 s; the hash of the names then usually picks the same node | Giving the replicas to any node without replicas, as with one node per voter |
 | A partition waits under R8 | Loads are not levelled, so a slow full restart copies nothing | |
 
 Scans and backups read from the voters of each partition, and needed no change. The first version failed one test: when every voter drained at once, all kept their reservations and nobody

@@ -106,4 +106,4 @@ That is a small central tier, and it gives up peak rate and time to resume.
 The owner log stayed a prototype. Without any of its recovery it is an upper bound, and it did not reach the target at either size: 8,500 at 24 nodes, and 7,200 at 240 against Valkey's 5,100 (`voter-subset.md`).
 Voters on half of the nodes gain as much in the processes, with no new safety rule. At 240 nodes the owner log does halve the packets, so it is the design to try next on a network that limits them.
 
-Letting an expelled process keep its voter seats, so that a healed split needs no full recovery, was not built or measured. It would change a safety rule to shorten a rare event.
+Letting an expelled process keep its replicas, so that a healed split needs no full recovery, was not built or measured. It would change a safety rule to shorten a rare event.

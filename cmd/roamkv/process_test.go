@@ -184,7 +184,7 @@ func TestDevOutlivesItsNodesAndRestartsItsCluster(t *testing.T) {
 	require.False(t, dev.hasExited())
 	dev.terminate(t)
 
-	// The cluster returns on other ports, without the disk of its founder.
+	// The cluster returns on other ports, without the disk of its bootstrap node.
 	require.NoError(t, os.RemoveAll(nodes[0].DataDir))
 	dev, nodes = startDev(t, directory)
 	require.Equal(t, "value\n", requireExitCode(t, exitSuccess, "get", "key", "--address", nodes[0].HTTPAddress))

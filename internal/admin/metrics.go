@@ -80,7 +80,7 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addClocks(status.Clocks)
 	m.addGauge("members", len(status.Nodes), "Members of the cluster.")
 	demoted := slices.DeleteFunc(slices.Clone(status.Nodes), func(member Member) bool { return len(member.Demotion) == 0 })
-	m.addGauge("members_demoted", len(demoted), "Members that are spared duties because they are slow, flap or have a bad disk.")
+	m.addGauge("members_demoted", len(demoted), "Members that are exempt from duties because they are slow, flap or have a bad disk.")
 	m.addFlag("demoted", slices.ContainsFunc(demoted, func(member Member) bool { return member.Name == status.Self.Name }), "Whether this node is demoted.")
 	m.addGauge("map_epoch", int(status.Epoch), "Epoch of the node's cluster map.")
 	m.addGauge("partitions", status.Partitions, "Partitions of the cluster.")

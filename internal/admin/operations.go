@@ -94,7 +94,7 @@ func (s *Server) isKnownNode(name string) bool {
 	if current == nil {
 		return true // RemoveNode reports the missing map
 	}
-	hasName := func(seat clustermap.Seat) bool { return seat.Name == name }
+	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
 	return current.FindMemberByName(name) != nil ||
 		slices.ContainsFunc(status.Coordinators, func(c membership.Coordinator) bool { return c.Name == name }) ||
 		slices.ContainsFunc(status.Expulsions, func(e membership.Expulsion) bool { return e.Name == name }) ||

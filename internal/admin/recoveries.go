@@ -91,7 +91,9 @@ func countAffectedPartitions(previous *clustermap.Map, failed []clustermap.Membe
 		return 0
 	}
 	for _, partition := range previous.Partitions {
-		if slices.ContainsFunc(failed, func(member clustermap.Member) bool { return clustermap.HasSeat(partition.Voters, member.Incarnation) }) {
+		if slices.ContainsFunc(failed, func(member clustermap.Member) bool {
+			return clustermap.HasReplica(partition.Voters, member.Incarnation)
+		}) {
 			count++
 		}
 	}

@@ -196,7 +196,7 @@ func listMembers(current *clustermap.Map, coordinators []membership.Coordinator)
 			Zone:          member.Zone,
 			Address:       member.Address,
 			Incarnation:   uint64(member.Incarnation),
-			IsCoordinator: slices.ContainsFunc(coordinators, func(c membership.Coordinator) bool { return c.IsVoter && c.Name == member.Name }),
+			IsCoordinator: slices.ContainsFunc(coordinators, func(c membership.Coordinator) bool { return c.IsRaftVoter && c.Name == member.Name }),
 			IsDraining:    member.Draining,
 			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],

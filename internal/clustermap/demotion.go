@@ -2,7 +2,7 @@ package clustermap
 
 import "strings"
 
-// Demotion is the set of reasons for which a member is spared duties (D1). It
+// Demotion is the set of reasons for which a member is exempt from duties (D1). It
 // keeps its lease, its records and its handles.
 type Demotion uint8
 
@@ -34,8 +34,8 @@ func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flappi
 // should not be a coordinator. A quorum does without one link.
 func (d Demotion) DelaysQuorums() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
 
-// ExcludesSeats reports whether the member should not be a voter.
-func (d Demotion) ExcludesSeats() bool { return d.Has(Persistent | FailedDisk | Flapping) }
+// ExcludesReplicas reports whether the member should not be a voter.
+func (d Demotion) ExcludesReplicas() bool { return d.Has(Persistent | FailedDisk | Flapping) }
 
 // IsSoundVoter reports whether incarnation is a member on whose disk and link a
 // request may depend.

@@ -50,7 +50,7 @@ func (m *Member) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Codable.
-func (s *Seat) Code(c *wire.Codec) {
+func (s *Replica) Code(c *wire.Codec) {
 	wire.Uint(c, &s.Incarnation)
 	wire.String(c, &s.Name)
 	wire.String(c, &s.Zone)
@@ -62,11 +62,11 @@ func (p *Partition) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Home)
 	wire.Uint(c, &p.HomeTerm)
 	wire.Uint(c, &p.HomeEpoch)
-	wire.Uint(c, &p.Number)
+	wire.Uint(c, &p.ConfigNumber)
 	wire.Slice(c, &p.Voters, wire.Struct)
 	wire.Slice(c, &p.Next, wire.Struct)
 	wire.Slice(c, &p.RecoverySources, wire.Uint)
-	wire.Uint(c, &p.CopiedNumber)
+	wire.Uint(c, &p.CopiedConfigNumber)
 	if c.Version() >= 3 {
 		wire.Slice(c, &p.BlockingSources, wire.Uint)
 	}

@@ -9,12 +9,12 @@ import "github.com/roamkv/roamkv/internal/wire"
 type interner struct {
 	// Both maps are keyed by the encoding of a Partition.
 	partitions map[string]*Partition
-	voterLists map[string][]Seat
+	voterLists map[string][]Replica
 	buffer     []byte
 }
 
 func newInterner() *interner {
-	return &interner{partitions: map[string]*Partition{}, voterLists: map[string][]Seat{}}
+	return &interner{partitions: map[string]*Partition{}, voterLists: map[string][]Replica{}}
 }
 
 // internPartition returns a copy of partition, or an equal one that it returned before.
@@ -29,7 +29,7 @@ func (n *interner) internPartition(partition *Partition) *Partition {
 	return interned
 }
 
-func (n *interner) internVoters(voters []Seat) []Seat {
+func (n *interner) internVoters(voters []Replica) []Replica {
 	n.buffer = wire.Append(n.buffer[:0], &Partition{Voters: voters})
 	if interned, found := n.voterLists[string(n.buffer)]; found {
 		return interned

@@ -10,10 +10,10 @@ import (
 
 func TestEqualPartitionsShareMemory(t *testing.T) {
 	partitions := []Partition{
-		{Home: 1, Voters: []Seat{{Incarnation: 1}}},
-		{Home: 1, Voters: []Seat{{Incarnation: 1}}},
-		{Home: 2, Voters: []Seat{{Incarnation: 1}}},
-		{Home: 1, Voters: []Seat{{Incarnation: 1, DiskLost: true}}},
+		{Home: 1, Voters: []Replica{{Incarnation: 1}}},
+		{Home: 1, Voters: []Replica{{Incarnation: 1}}},
+		{Home: 2, Voters: []Replica{{Incarnation: 1}}},
+		{Home: 1, Voters: []Replica{{Incarnation: 1, DiskLost: true}}},
 	}
 	var delta Delta
 	for index, partition := range partitions {

@@ -34,7 +34,7 @@ type Settings struct {
 	// AwaitedBackup is the id of the backup that the cluster restores before it
 	// serves clients. It is empty from the end of that restore on (M10).
 	AwaitedBackup string
-	// NodesPerVoter is the number of members for each one that holds seats (R12).
+	// NodesPerVoter is the number of members for each one that holds replicas (R12).
 	// 0 means 1.
 	NodesPerVoter uint32
 
@@ -65,9 +65,9 @@ type Member struct {
 	Demotion        Demotion
 }
 
-// Seat is a position in a partition's configuration. It keeps the node's name
+// Replica is one voter of a partition's configuration. It keeps the node's name
 // and zone because the disk outlives the incarnation (R8).
-type Seat struct {
+type Replica struct {
 	Incarnation Incarnation
 	Name        string
 	Zone        string
@@ -84,21 +84,21 @@ type Partition struct {
 	// HomeEpoch is the epoch that began HomeTerm.
 	HomeEpoch uint64
 
-	// Number identifies the configuration, and rises with every change of the
+	// ConfigNumber identifies the configuration, and rises with every change of the
 	// fields below. It is 0 before placement.
-	Number uint64
+	ConfigNumber uint64
 	// Voters is empty until the first reconfiguration commits.
-	Voters []Seat
+	Voters []Replica
 	// Next is empty unless a reconfiguration is in progress (R5).
-	Next []Seat
+	Next []Replica
 	// RecoverySources is set, with Next, if no read quorum of Voters is alive.
 	// It lists the current incarnations of the voters' nodes (R8).
 	RecoverySources []Incarnation
 	// BlockingSources lists those of RecoverySources whose disks are empty or old,
 	// once they have found that the other disks do not suffice (R8).
 	BlockingSources []Incarnation
-	// CopiedNumber is the number under which Voters copied their data.
-	CopiedNumber uint64
+	// CopiedConfigNumber is the number under which Voters copied their data.
+	CopiedConfigNumber uint64
 }
 
 // Map is an immutable snapshot. Successive maps share the *Partition values
@@ -158,15 +158,15 @@ func (m *Map) IsMember(incarnation Incarnation) bool {
 	return m.FindMember(incarnation) != nil
 }
 
-// HasSeat reports whether incarnation holds one of seats.
-func HasSeat(seats []Seat, incarnation Incarnation) bool {
-	return slices.ContainsFunc(seats, func(seat Seat) bool { return seat.Incarnation == incarnation })
+// HasReplica reports whether incarnation holds one of replicas.
+func HasReplica(replicas []Replica, incarnation Incarnation) bool {
+	return slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Incarnation == incarnation })
 }
 
-// WriteQuorumSize returns the size of a majority of voterCount seats.
+// WriteQuorumSize returns the size of a majority of voterCount replicas.
 func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
 
-// ReadQuorumSize returns the fewest of voterCount seats that intersect every majority.
+// ReadQuorumSize returns the fewest of voterCount replicas that intersect every majority.
 func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
 
 // membersPerSizeFactor is the largest member count whose size factor is 1.

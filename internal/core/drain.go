@@ -8,7 +8,7 @@ import (
 )
 
 // Drain starts to remove the node from the cluster (M9). It gives up its homes
-// and voter seats, releases its records over period, and then surrenders its
+// and replicas, releases its records over period, and then relinquishes its
 // lease. HasLeft reports the end. Further calls do nothing.
 func (c *Core) Drain(period time.Duration) {
 	c.owner.mutex.Lock()

@@ -26,14 +26,14 @@ func (a *announcement) getDemotion() clustermap.Demotion {
 	return a.clusterMap.FindMember(a.self).Demotion
 }
 
-// hasFormerSeat reports whether an earlier incarnation of this member is still a
+// hasFormerReplica reports whether an earlier incarnation of this member is still a
 // voter. Until it has been replaced, a write may be on only one other disk,
 // because this one may be old or empty.
-func (a *announcement) hasFormerSeat() bool {
+func (a *announcement) hasFormerReplica() bool {
 	name := a.clusterMap.FindMember(a.self).Name
 	return slices.ContainsFunc(a.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
-		return slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool {
-			return seat.Name == name && seat.Incarnation != a.self
+		return slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool {
+			return replica.Name == name && replica.Incarnation != a.self
 		})
 	})
 }
@@ -51,7 +51,7 @@ type view struct {
 	// and voters.
 	isPlaced bool
 	// isRestored is set from the first placed map in which this node's earlier
-	// process has no seat.
+	// process has no replica.
 	isRestored bool
 }
 
@@ -64,7 +64,7 @@ func newView(announced *announcement, previous *view) *view {
 	next.isPlaced = !slices.ContainsFunc(announced.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
 		return partition.Home == 0 || len(partition.Voters) == 0
 	})
-	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerSeat()
+	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerReplica()
 
 	members := announced.clusterMap.Members
 	next.observedPeers = listObservedPeers(members, announced.self)

@@ -36,7 +36,7 @@ func (c Config) createCluster(nodes []Node) error {
 	content, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		err = c.writeFounder(nodes)
+		err = c.writeBootstrapNode(nodes)
 	case err == nil && (c.TokenFloor != 0 || c.AwaitedBackup != ""):
 		err = fmt.Errorf("a restore or a token floor applies only to a new cluster, but %s already holds one", c.Directory)
 	case err == nil:
@@ -48,18 +48,18 @@ func (c Config) createCluster(nodes []Node) error {
 	return writeFile(path, fmt.Appendln(nil, c.NodeCount))
 }
 
-// writeFounder also completes a first start that was interrupted.
-func (c Config) writeFounder(nodes []Node) error {
+// writeBootstrapNode also completes a first start that was interrupted.
+func (c Config) writeBootstrapNode(nodes []Node) error {
 	if err := roamkv.CreateCredentials(c.getCredentialsDir()); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	founder, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup}
+	bootstrapNode, options := nodes[0], roamkv.ClusterOptions{Nodes: c.NodeCount, TokenFloor: c.TokenFloor, AwaitedBackup: c.AwaitedBackup}
 	for _, node := range nodes[:membership.CountFirstCoordinators(len(nodes))] {
 		options.Coordinators = append(options.Coordinators, node.Name)
 	}
 	err := roamkv.CreateCluster(roamkv.Config{
-		Name: founder.Name, Zone: founder.Zone, DataDir: founder.DataDir,
-		CredentialsDir: c.getCredentialsDir(), ListenAddress: founder.PeerAddress,
+		Name: bootstrapNode.Name, Zone: bootstrapNode.Zone, DataDir: bootstrapNode.DataDir,
+		CredentialsDir: c.getCredentialsDir(), ListenAddress: bootstrapNode.PeerAddress,
 	}, options)
 	if errors.Is(err, roamkv.ErrClusterExists) {
 		return nil

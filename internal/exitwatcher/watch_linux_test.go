@@ -209,7 +209,7 @@ func TestCloseEndsPausedWatcher(t *testing.T) {
 	require.ErrorIs(t, unix.Kill(pid, 0), unix.ESRCH)
 }
 
-func TestRevocationLastsAndSparesLaterIncarnations(t *testing.T) {
+func TestRevocationLastsAndDoesNotAffectLaterIncarnations(t *testing.T) {
 	c, path := startCoordinator(t), filepath.Join(t.TempDir(), "page")
 	link, err := c.openLink(path)
 	require.NoError(t, err)

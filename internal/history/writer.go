@@ -42,7 +42,7 @@ func CreateWriter(path string) (*Writer, error) {
 
 // Append stores entry and returns its address in the file. Until Close, the
 // caller may update it there. It must assign Outcome and Completion after the
-// fields that they vouch for, because the process may die between any two stores.
+// fields that they mark as valid, because the process may die between any two stores.
 func (w *Writer) Append(entry Entry) (*Entry, error) {
 	w.mutex.Lock()
 	if len(w.unused) == 0 {

@@ -53,7 +53,7 @@ type Config struct {
 	// ElectionTimeout is how long a coordinator waits for a silent leader. It
 	// campaigns up to a third of this later.
 	ElectionTimeout time.Duration
-	// RejoinBackoff is how long a node that was expelled on complaints stays
+	// RejoinBackoff is how long a node that was expelled as unreachable stays
 	// out (M8). It doubles with each repetition, up to 16 times this value.
 	RejoinBackoff time.Duration
 	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs

@@ -101,15 +101,15 @@ func (c *coordinator) tick() {
 }
 
 func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinatorMessage) {
-	// A removed coordinator that returns, or a second founder, learns so without
+	// A removed coordinator that returns, or a second bootstrap node, learns so without
 	// disturbing the others.
-	if !l.discovery.directory.permitsID(message.From, message.Name) {
+	if !l.discovery.registry.permitsID(message.From, message.Name) {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(false))
 		return
 	}
 	if c := l.coordinator; c != nil && message.To == c.identity.ID && message.From != c.identity.ID && c.admitSender(message.From, fromAddress) {
 		c.receive(fromAddress, message)
-		l.adoptCommittedDirectory()
+		l.adoptCommittedRegistry()
 	}
 }
 
@@ -190,7 +190,7 @@ func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind,
 
 // findCoordinator returns at least the ID, name and address of a coordinator, or nil.
 func (c *coordinator) findCoordinator(id uint64) *Coordinator {
-	listed := cmp.Or(c.layer.discovery.directory.Coordinators.findByID(id), c.state.Coordinators.Current.findByID(id))
+	listed := cmp.Or(c.layer.discovery.registry.Coordinators.findByID(id), c.state.Coordinators.Current.findByID(id))
 	if known, found := c.peers[id]; found && listed == nil {
 		return &Coordinator{ID: id, Name: known.name, Address: known.address}
 	}
@@ -198,7 +198,7 @@ func (c *coordinator) findCoordinator(id uint64) *Coordinator {
 }
 
 func (c *coordinator) forgetRetiredPeers() {
-	maps.DeleteFunc(c.peers, func(id uint64, _ peer) bool { return c.layer.discovery.directory.isRetired(id) })
+	maps.DeleteFunc(c.peers, func(id uint64, _ peer) bool { return c.layer.discovery.registry.isRetired(id) })
 }
 
 // findMissingID returns the Raft ID that the node with the given name should
@@ -206,7 +206,7 @@ func (c *coordinator) forgetRetiredPeers() {
 // lost its disk instead, so a second process cannot take over a live ID (M7).
 func (c *coordinator) findMissingID(name, address string) uint64 {
 	l := c.layer
-	listed := l.discovery.directory.Coordinators.findByName(name)
+	listed := l.discovery.registry.Coordinators.findByName(name)
 	if listed == nil || listed.ID == c.identity.ID || c.hasLeader() {
 		return 0
 	}
@@ -217,10 +217,10 @@ func (c *coordinator) findMissingID(name, address string) uint64 {
 }
 
 // isReplaceable reports whether the leader can remove this coordinator without
-// going below minVoterCount.
+// going below minRaftVoterCount.
 func (c *coordinator) isReplaceable() bool {
-	coordinators := c.layer.discovery.directory.Coordinators
-	if len(coordinators) > minVoterCount {
+	coordinators := c.layer.discovery.registry.Coordinators
+	if len(coordinators) > minRaftVoterCount {
 		return true
 	}
 	if current := c.layer.maps.current; current != nil {

@@ -38,7 +38,7 @@ func TestDeadCoordinatorsAreReplaced(t *testing.T) {
 	}
 	c.listFollowers()[0].crash()
 	c.run(3 * time.Second)
-	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, minVoterCount)
+	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, minRaftVoterCount)
 	c.startAll()
 	c.waitUntilStable()
 }
@@ -138,7 +138,7 @@ func TestLogAndStartVectorStayBounded(t *testing.T) {
 	}
 	starts := c.findLeader().layer.coordinator.identity.Starts
 	require.NotZero(t, starts.Pruned.Index)
-	require.LessOrEqual(t, len(starts.Starts), maxRetired+defaultVoterCount)
+	require.LessOrEqual(t, len(starts.Starts), maxRetired+defaultRaftVoterCount)
 }
 
 func TestRollingRestartKeepsEveryOtherLease(t *testing.T) {
@@ -211,7 +211,7 @@ func TestLostDiskUnblocksPartition(t *testing.T) {
 	c.waitUntilPlacedAndStable()
 	var lost *testNode
 	for _, node := range c.listPlainMembers() {
-		if slices.ContainsFunc(c.latestMap.Partitions, func(p *clustermap.Partition) bool { return clustermap.HasSeat(p.Voters, node.self) }) {
+		if slices.ContainsFunc(c.latestMap.Partitions, func(p *clustermap.Partition) bool { return clustermap.HasReplica(p.Voters, node.self) }) {
 			lost = node
 		}
 	}
@@ -223,8 +223,8 @@ func TestLostDiskUnblocksPartition(t *testing.T) {
 	}
 	c.waitUntilStable()
 	c.run(5 * time.Second)
-	hasSeat, _ := inspectSeats(c.latestMap, &removalRequest{Name: lost.name})
-	require.True(t, hasSeat)
+	hasReplica, _ := inspectReplicas(c.latestMap, &removalRequest{Name: lost.name})
+	require.True(t, hasReplica)
 	require.NoError(t, removeNode(c, c.listRunning()[0], lost.name, true))
 	c.waitUntilPlaced()
 }

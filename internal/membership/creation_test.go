@@ -11,7 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// createClusterAgain replaces the node's disk with that of a founder, whose
+// createClusterAgain replaces the node's disk with that of a bootstrap node, whose
 // settings differ from those of the first cluster.
 func (n *testNode) createClusterAgain(nodeCount uint32) {
 	n.crash()
@@ -42,51 +42,51 @@ func TestClusterFormsOnlyWithItsFirstCoordinators(t *testing.T) {
 	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
 	c.startAll()
 	c.waitUntilStable()
-	require.EqualValues(t, defaultVoterCount, c.findLeader().layer.discovery.directory.LastID, "a first coordinator was replaced")
+	require.EqualValues(t, defaultRaftVoterCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
 }
 
 // Nothing but their names distinguishes the new nodes from the initial ones.
-func TestFounderOnFirstDiskDoesNotForkCluster(t *testing.T) {
+func TestBootstrapNodeOnFirstDiskDoesNotForkCluster(t *testing.T) {
 	for _, nodeCount := range []int{2, 3, 5} {
 		for _, seeds := range [][]string{nil, {"node-1:1"}, {"new-0:1", "new-1:1"}} {
 			c := newCluster(t, 1, nodeCount, nil)
-			founder, firstDisk := c.nodes[0], c.nodes[0].disk
+			bootstrapNode, firstDisk := c.nodes[0], c.nodes[0].disk
 			c.startAll()
 			c.waitUntilStable()
 			lastIncarnation := c.latestMap.LastIncarnation
 			c.crashAll()
-			founder.seeds = seeds
-			founder.restartWithDisk(firstDisk)
+			bootstrapNode.seeds = seeds
+			bootstrapNode.restartWithDisk(firstDisk)
 			for index := range nodeCount {
 				added := c.addNode("new")
-				added.address, added.seeds = fmt.Sprintf("new-%d:1", index), []string{founder.address}
+				added.address, added.seeds = fmt.Sprintf("new-%d:1", index), []string{bootstrapNode.address}
 				added.start()
 			}
 			c.run(10 * time.Second)
 			require.Nil(t, c.findLeader())
-			require.Equal(t, c.listFirstNames(nodeCount)[1:], founder.layer.Status().AwaitedCoordinators)
+			require.Equal(t, c.listFirstNames(nodeCount)[1:], bootstrapNode.layer.Status().AwaitedCoordinators)
 
 			c.startAll()
 			c.waitUntilStable()
-			require.Greater(t, founder.self, lastIncarnation)
+			require.Greater(t, bootstrapNode.self, lastIncarnation)
 		}
 	}
 }
 
-// Each image of the founder's disk is restored at each later moment of the
+// Each image of the bootstrap node's disk is restored at each later moment of the
 // cluster's creation. The harness checks that no epoch gets two maps.
-func TestFounderOnAnyEarlyDiskDoesNotForkCluster(t *testing.T) {
+func TestBootstrapNodeOnAnyEarlyDiskDoesNotForkCluster(t *testing.T) {
 	t.Parallel()
 	const interval, duration = 20 * time.Millisecond, 400 * time.Millisecond
 	for savedAt := time.Duration(0); savedAt < duration; savedAt += interval {
 		for restoredAt := savedAt; restoredAt < duration; restoredAt += interval {
 			c := newCluster(t, 1, 3, nil)
-			founder := c.nodes[0]
+			bootstrapNode := c.nodes[0]
 			c.startAll()
 			c.run(savedAt)
-			oldDisk := founder.disk
+			oldDisk := bootstrapNode.disk
 			c.run(restoredAt - savedAt)
-			founder.restartWithDisk(oldDisk)
+			bootstrapNode.restartWithDisk(oldDisk)
 			c.waitUntilStable()
 		}
 	}
@@ -101,22 +101,22 @@ func TestOneNodeClusterAdmitsNoOtherNode(t *testing.T) {
 	require.ErrorIs(t, added.layer.Status().JoinError, ErrOneNodeCluster)
 }
 
-func TestSoleVoterWithSeedsDoesNotRunAlone(t *testing.T) {
+func TestSoleRaftVoterWithSeedsDoesNotRunAlone(t *testing.T) {
 	c := newCluster(t, 1, 1, nil)
-	founder := c.nodes[0]
-	founder.seeds = []string{c.addNode("zone1").address}
+	bootstrapNode := c.nodes[0]
+	bootstrapNode.seeds = []string{c.addNode("zone1").address}
 	c.startAll()
 	c.run(5 * time.Second)
 	require.Nil(t, c.findLeader())
-	require.True(t, founder.layer.Status().RefusesToRunAlone)
+	require.True(t, bootstrapNode.layer.Status().RefusesToRunAlone)
 }
 
 // An earlier release wrote such a first disk for clusters of any size.
-func TestSoleVoterOfSeveralNodesDoesNotRunAlone(t *testing.T) {
+func TestSoleRaftVoterOfSeveralNodesDoesNotRunAlone(t *testing.T) {
 	c := newCluster(t, 1, 1, nil)
-	founder, config := c.nodes[0], c.nodes[0].newConfig()
+	bootstrapNode, config := c.nodes[0], c.nodes[0].newConfig()
 	settings := clustermap.Settings{ClusterID: testClusterID, PartitionCount: 4, InitialNodeCount: 3, FirstHomeTerm: 1}
-	founder.restartWithDisk(encodeFounderRecords(newFounderState(&config, settings, nil)))
+	bootstrapNode.restartWithDisk(encodeBootstrapRecords(newBootstrapState(&config, settings, nil)))
 	c.run(5 * time.Second)
 	require.Nil(t, c.findLeader())
 }
@@ -132,12 +132,12 @@ func TestRaceSecondCreationPrecedesFirstElection(t *testing.T) {
 	require.Len(t, c.nodes[0].current.Partitions, 8)
 }
 
-func TestSecondFounderCausesNoElection(t *testing.T) {
+func TestSecondBootstrapNodeCausesNoElection(t *testing.T) {
 	c := startCluster(t, 4)
 	node, term := c.listPlainMembers()[0], c.findLeader().layer.Status().Term
 	node.createClusterAgain(3)
 	node.start()
-	for _, other := range c.nodes[:defaultVoterCount] {
+	for _, other := range c.nodes[:defaultRaftVoterCount] {
 		node.layer.observeAddress(other.name, other.address, node.Now().Monotonic)
 	}
 	c.waitUntilStable()
@@ -163,7 +163,7 @@ func TestSecondCreationJoinsExistingCluster(t *testing.T) {
 				require.Len(t, node.current.Partitions, 8)
 				require.NoError(t, node.layer.Status().JoinError)
 				if coordinator := node.layer.coordinator; coordinator != nil {
-					require.Equal(t, node.name, node.layer.discovery.directory.Coordinators.findByID(coordinator.identity.ID).Name)
+					require.Equal(t, node.name, node.layer.discovery.registry.Coordinators.findByID(coordinator.identity.ID).Name)
 				}
 			}
 		}
@@ -183,13 +183,13 @@ func TestCreationOnEveryNodeStartsNoCluster(t *testing.T) {
 	}
 }
 
-func TestFounderThatKnowsOfAnotherCreationDoesNotStart(t *testing.T) {
+func TestBootstrapNodeThatKnowsOfAnotherCreationDoesNotStart(t *testing.T) {
 	c := newCluster(t, 1, 4, nil)
 	first, second := c.nodes[0], c.nodes[3]
 	second.createClusterAgain(3)
 	first.start()
 	second.start()
-	c.waitUntil("the founders meet", func() bool { return first.layer.Status().JoinError != nil })
+	c.waitUntil("the bootstrap nodes meet", func() bool { return first.layer.Status().JoinError != nil })
 	second.crash()
 	c.nodes[1].start()
 	c.nodes[2].start()

@@ -116,12 +116,12 @@ func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
 	require.Equal(t, clustermap.Slow, c.latestMap.FindMember(c.nodes[7].self).Demotion, "an overload causes no copying")
 }
 
-func TestComplaintMustPersistInOverload(t *testing.T) {
+func TestUnreachabilityReportMustPersistInOverload(t *testing.T) {
 	c := startCluster(t, 5)
 	c.reportRoundTrips(c.nodes, c.nodes...)
 	incarnations, lease := c.listIncarnations(), DefaultConfig().LeaseDuration
 	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self})
-	c.run((sparseComplaintLeases - 1) * lease)
+	c.run((sparseUnreachabilityLeases - 1) * lease)
 	require.Equal(t, incarnations, c.listIncarnations())
 	c.run(4 * lease)
 	require.EqualValues(t, 1, c.nodes[0].layer.Stats().Expulsions)

@@ -12,7 +12,7 @@ const (
 	// seedsPerAttempt limits the seeds that one discovery attempt contacts.
 	seedsPerAttempt = 3
 	// addressLifetimeLeases is how many lease durations an observed address
-	// overrides the one in the directory.
+	// overrides the one in the registry.
 	addressLifetimeLeases = 4
 )
 
@@ -26,7 +26,7 @@ type observedAddress struct {
 // a leader exchange it with their seeds, so any common seed brings the
 // coordinators together even if every address has changed (M7).
 type discovery struct {
-	directory directory
+	registry  registry
 	addresses map[string]observedAddress
 	leader    leaderInfo
 	// contactDeadline is when the leader counts as lost, unless it is heard again.
@@ -45,10 +45,10 @@ func (d *discovery) hasOtherSeed() bool {
 	return len(d.seeds) > 1 || len(d.seeds) == 1 && !d.hasOwnAlias
 }
 
-func newDiscovery(config *Config, stored directory, now time.Duration) discovery {
+func newDiscovery(config *Config, stored registry, now time.Duration) discovery {
 	seeds := slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed == config.Address })
 	return discovery{
-		directory: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
+		registry: stored, addresses: map[string]observedAddress{}, contactDeadline: now,
 		seeds: seeds, nextAttemptAt: now, emptyUntil: map[string]time.Duration{},
 	}
 }
@@ -80,7 +80,7 @@ func (l *Layer) observeAddress(name, address string, observedAt time.Duration) {
 	known, isKnown := addresses[name]
 	if !isKnown && len(addresses) >= l.config.MaxMembers {
 		maps.DeleteFunc(addresses, func(name string, _ observedAddress) bool {
-			return l.discovery.directory.Coordinators.findByName(name) == nil
+			return l.discovery.registry.Coordinators.findByName(name) == nil
 		})
 	}
 	if !isKnown || observedAt >= known.observedAt {
@@ -122,7 +122,7 @@ func (l *Layer) tickDiscovery() {
 	if l.now.Monotonic < d.nextAttemptAt {
 		return
 	}
-	coordinators, maxInterval, sizeFactor := d.directory.Coordinators, 2*l.config.retryInterval(), time.Duration(1)
+	coordinators, maxInterval, sizeFactor := d.registry.Coordinators, 2*l.config.retryInterval(), time.Duration(1)
 	if len(coordinators) > 0 && l.coordinator == nil && coordinators.findByName(l.config.Name) == nil {
 		index := d.attemptCount % len(coordinators)
 		coordinators, maxInterval = coordinators[index:index+1], l.config.LeaseDuration
@@ -161,11 +161,11 @@ func (l *Layer) askForLeader(coordinators []Coordinator) {
 }
 
 func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {
-	message := &discoveryMessage{Name: l.config.Name, ExpectsReply: expectsReply, Directory: l.discovery.directory, AwaitsDeclaration: l.awaitsDeclaration()}
+	message := &discoveryMessage{Name: l.config.Name, ExpectsReply: expectsReply, Registry: l.discovery.registry, AwaitsDeclaration: l.awaitsDeclaration()}
 	if l.hasLeader() {
 		message.Leader = l.discovery.leader
 	}
-	for _, entry := range message.Directory.Coordinators {
+	for _, entry := range message.Registry.Coordinators {
 		if observed, found := l.findObservedAddress(entry.Name); found {
 			message.Hints = append(message.Hints, addressHint{entry.Name, observed.address, l.now.Monotonic - observed.observedAt})
 		}
@@ -175,12 +175,12 @@ func (l *Layer) newDiscoveryMessage(expectsReply bool) *discoveryMessage {
 
 func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	d := &l.discovery
-	l.adoptDirectory(message.Directory)
+	l.adoptRegistry(message.Registry)
 	l.learnLeader(message.Leader)
 	l.recordEmptyDisk(message)
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
-		l.coordinator.checkCreation(&message.Directory)
+		l.coordinator.checkCreation(&message.Registry)
 	}
 	// While there is a leader, a second process with a coordinator's name must not
 	// divert that coordinator's traffic.
@@ -190,7 +190,7 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 			l.observeAddress(hint.Name, hint.Address, l.now.Monotonic-hint.Age)
 		}
 	}
-	if own := d.directory.Coordinators.findByName(l.config.Name); own != nil && own.ID == message.ResumeID && l.coordinator == nil {
+	if own := d.registry.Coordinators.findByName(l.config.Name); own != nil && own.ID == message.ResumeID && l.coordinator == nil {
 		l.coordinator = newCoordinator(l, identity{ID: own.ID}, raftLog{})
 		l.coordinator.beginRecovery()
 	}
@@ -203,13 +203,13 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	}
 }
 
-// adoptDirectory stores a newer directory, and starts or ends this node's
+// adoptRegistry stores a newer registry, and starts or ends this node's
 // service as a coordinator accordingly.
-func (l *Layer) adoptDirectory(newer directory) {
-	if newer.Index <= l.discovery.directory.Index {
+func (l *Layer) adoptRegistry(newer registry) {
+	if newer.Index <= l.discovery.registry.Index {
 		return
 	}
-	l.discovery.directory = newer
+	l.discovery.registry = newer
 	mustRewrite := l.log.appendCount >= l.config.MaxLogEntries
 	if l.coordinator != nil && !newer.permitsID(l.coordinator.identity.ID, l.config.Name) {
 		l.logger.Info("node is no longer a coordinator", "raft_id", l.coordinator.identity.ID)
@@ -221,7 +221,7 @@ func (l *Layer) adoptDirectory(newer directory) {
 	if mustRewrite {
 		l.rewriteLog()
 	} else {
-		l.appendRecord(directoryRecord, &newer)
+		l.appendRecord(registryRecord, &newer)
 	}
 	own := newer.Coordinators.findByName(l.config.Name)
 	if l.coordinator == nil && own != nil && own.Incarnation != 0 && own.Incarnation == l.member.incarnation {
@@ -232,15 +232,15 @@ func (l *Layer) adoptDirectory(newer directory) {
 	}
 }
 
-// adoptCommittedDirectory adopts the directory that this coordinator has applied.
+// adoptCommittedRegistry adopts the registry that this coordinator has applied.
 // The leader then announces it.
-func (l *Layer) adoptCommittedDirectory() {
+func (l *Layer) adoptCommittedRegistry() {
 	committed := l.coordinator.state.Coordinators.Marked
-	if committed.Index <= l.discovery.directory.Index {
+	if committed.Index <= l.discovery.registry.Index {
 		return
 	}
-	previous := l.discovery.directory.Coordinators
-	l.adoptDirectory(committed)
+	previous := l.discovery.registry.Coordinators
+	l.adoptRegistry(committed)
 	if !l.isLeader() {
 		return
 	}

@@ -13,7 +13,7 @@ const probeTimeoutElections = 2
 
 // admitSender reports whether the process at address may act as the coordinator id.
 // If not, it probes the process that does. Of two live processes, all coordinators
-// choose the same: the one in the directory, or else the one with the lower address.
+// choose the same: the one in the registry, or else the one with the lower address.
 func (c *coordinator) admitSender(id uint64, address string) bool {
 	l, known := c.layer, c.peers[id]
 	listed := c.findCoordinator(id)

@@ -106,7 +106,7 @@ func (c *coordinator) transferIfDiskLags() {
 		return
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
-		return entry.IsVoter && entry.ID != c.identity.ID && c.hasMatched(entry.ID, c.log.getLastIndex())
+		return entry.IsRaftVoter && entry.ID != c.identity.ID && c.hasMatched(entry.ID, c.log.getLastIndex())
 	})
 	if successor != nil {
 		c.node.TransferLeader(successor.ID)

@@ -11,10 +11,10 @@ import (
 )
 
 // campaignSlotsPerTimeout spaces the campaigns that follow the leader's exit: each
-// voter starts this fraction of an election timeout after the one before it.
+// Raft voter starts this fraction of an election timeout after the one before it.
 const campaignSlotsPerTimeout = 10
 
-// exitNotice surrenders the lease of Incarnation, which has been revoked on its host (M13).
+// exitNotice relinquishes the lease of Incarnation, which has been revoked on its host (M13).
 type exitNotice struct {
 	Incarnation clustermap.Incarnation
 	// Token is its join token, because a cluster that is created again with the same
@@ -45,14 +45,14 @@ type ExitPlan struct {
 
 // exitPlanInputs changes whenever the watcher needs a new ExitPlan.
 type exitPlanInputs struct {
-	notice         exitNotice
-	directoryIndex uint64
-	formatVersion  uint32
+	notice        exitNotice
+	registryIndex uint64
+	formatVersion uint32
 }
 
 // TakeExitPlan returns the plan of this member if it has changed since the last call.
 func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
-	inputs := exitPlanInputs{l.buildExitNotice(), l.discovery.directory.Index, l.maps.current.GetFormatVersion()}
+	inputs := exitPlanInputs{l.buildExitNotice(), l.discovery.registry.Index, l.maps.current.GetFormatVersion()}
 	if l.isLeader() {
 		inputs.notice.LeaderTerm = l.coordinator.log.Term
 	}
@@ -63,7 +63,7 @@ func (l *Layer) TakeExitPlan() (plan ExitPlan, hasChanged bool) {
 	plan = ExitPlan{Incarnation: l.maps.self, MemberCount: len(l.maps.current.Members)}
 	plan.StarvationNotice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, &starvationNotice{l.maps.self})
 	plan.Notice = wire.AppendFrame(nil, wire.Header{Version: inputs.formatVersion}, new(inputs.notice))
-	for _, entry := range l.discovery.directory.Coordinators {
+	for _, entry := range l.discovery.registry.Coordinators {
 		if address := l.resolveAddress(&entry); address != "" && address != l.config.Address {
 			plan.Coordinators = append(plan.Coordinators, address)
 		}
@@ -123,19 +123,19 @@ func (l *Layer) handleExitNotice(notice *exitNotice) {
 	}
 	c.proposeExits()
 	c.processReady()
-	l.adoptCommittedDirectory()
+	l.adoptCommittedRegistry()
 }
 
 func (c *coordinator) hasLeaderExited(term uint64) bool {
 	return term == c.exits.leaderTerm && c.layer.now.Monotonic < c.exits.ignoreUntil
 }
 
-// replaceExitedLeader makes the remaining voters campaign in order of Raft ID.
+// replaceExitedLeader makes the remaining Raft voters campaign in order of Raft ID.
 func (c *coordinator) replaceExitedLeader() {
 	rank := 0
-	for _, voter := range c.state.Coordinators.Current.listVoters() {
-		member := c.state.Map.FindMemberByName(voter.Name)
-		if voter.ID < c.identity.ID && member != nil && !slices.Contains(c.exits.incarnations, member.Incarnation) {
+	for _, raftVoter := range c.state.Coordinators.Current.listRaftVoters() {
+		member := c.state.Map.FindMemberByName(raftVoter.Name)
+		if raftVoter.ID < c.identity.ID && member != nil && !slices.Contains(c.exits.incarnations, member.Incarnation) {
 			rank++
 		}
 	}
@@ -155,11 +155,11 @@ func (c *coordinator) proposeExits() {
 	}
 }
 
-// selectExitedMembers treats each notice as the surrender of a lease (M9).
+// selectExitedMembers treats each notice as a relinquished lease (M9).
 func (d *leader) selectExitedMembers() {
 	for _, incarnation := range d.coordinator.exits.incarnations {
-		if entry := d.leases.members[incarnation]; entry != nil && !entry.surrendered {
-			entry.removalReason, entry.surrendered = ReasonExited, true
+		if entry := d.leases.members[incarnation]; entry != nil && !entry.relinquished {
+			entry.removalReason, entry.relinquished = ReasonExited, true
 		}
 	}
 }

@@ -26,11 +26,11 @@ func (n *testNode) crashWithWatcher() (sendNotice func()) {
 	}
 }
 
-// measureExits returns the time from the exits of victims until every map lacks them.
-func (c *cluster) measureExits(victims ...*testNode) time.Duration {
+// measureExits returns the time from the exits of failedNodes until every map lacks them.
+func (c *cluster) measureExits(failedNodes ...*testNode) time.Duration {
 	startedAt, incarnations := c.now, c.listIncarnations()
-	for _, victim := range victims {
-		victim.crashWithWatcher()()
+	for _, failedNode := range failedNodes {
+		failedNode.crashWithWatcher()()
 	}
 	survivors := c.listIncarnations()
 	for _, incarnation := range incarnations {
@@ -42,7 +42,7 @@ func (c *cluster) measureExits(victims ...*testNode) time.Duration {
 }
 
 func TestExitNoticeExpelsWithoutTimeout(t *testing.T) {
-	for role, selectVictims := range map[string]func(*cluster) []*testNode{
+	for role, selectFailedNodes := range map[string]func(*cluster) []*testNode{
 		"member":              func(c *cluster) []*testNode { return c.listPlainMembers()[:1] },
 		"follower":            func(c *cluster) []*testNode { return c.listFollowers()[:1] },
 		"leader":              func(c *cluster) []*testNode { return []*testNode{c.findLeader()} },
@@ -53,7 +53,7 @@ func TestExitNoticeExpelsWithoutTimeout(t *testing.T) {
 				c := newCluster(t, seed, 8, func(config *Config) { config.LargeClusterSize = 5 })
 				c.startAll()
 				c.waitUntilPlacedAndStable()
-				require.Less(t, c.measureExits(selectVictims(c)...), 30*time.Millisecond, "seed %d", seed)
+				require.Less(t, c.measureExits(selectFailedNodes(c)...), 30*time.Millisecond, "seed %d", seed)
 				survivors := c.listIncarnations()
 				c.waitUntilStable()
 				require.Equal(t, survivors, c.listIncarnations())
@@ -73,9 +73,9 @@ func TestSimultaneousExitsShareEpoch(t *testing.T) {
 func TestExitNoticeNeedsOnlyOneCoordinator(t *testing.T) {
 	c := startCluster(t, 5)
 	c.waitUntilPlacedAndStable()
-	victim, recipient := c.listPlainMembers()[0], c.listFollowers()[0]
-	c.shouldDrop = func(sent *packet) bool { return sent.from == victim && sent.to != recipient }
-	require.Less(t, c.measureExits(victim), 15*time.Millisecond)
+	failedNode, recipient := c.listPlainMembers()[0], c.listFollowers()[0]
+	c.shouldDrop = func(sent *packet) bool { return sent.from == failedNode && sent.to != recipient }
+	require.Less(t, c.measureExits(failedNode), 15*time.Millisecond)
 }
 
 func TestRaceHeartbeatFollowsExitOfLeader(t *testing.T) {

@@ -9,16 +9,16 @@ import (
 func TestFullMapRecordsSkippedRemovals(t *testing.T) {
 	c := startCluster(t, 5)
 	c.waitUntilPlacedAndStable()
-	observer, victim := c.listPlainMembers()[0], c.listPlainMembers()[1]
-	epoch, incarnation := observer.current.Epoch, victim.self
+	observer, failedNode := c.listPlainMembers()[0], c.listPlainMembers()[1]
+	epoch, incarnation := observer.current.Epoch, failedNode.self
 	c.isolate(observer)
-	victim.crashWithWatcher()()
+	failedNode.crashWithWatcher()()
 	c.waitUntil("the member is expelled", func() bool { return !c.latestMap.IsMember(incarnation) })
 
 	observer.layer.installFullMap(c.latestMap)
 	removals := observer.layer.ListExpulsions(epoch)
 	require.Len(t, removals, 1)
-	require.Equal(t, victim.name, removals[0].Name)
+	require.Equal(t, failedNode.name, removals[0].Name)
 	require.Equal(t, "unknown", removals[0].Reason.String())
 	require.Empty(t, observer.layer.ListExpulsions(removals[0].Epoch))
 }

@@ -31,7 +31,7 @@ func TestNewRejectsBadRecords(t *testing.T) {
 	node := newCluster(t, 1, 1, nil).nodes[0]
 	for expected, record := range map[string][]byte{
 		"truncated":          {},
-		"first byte is 2":    {2, byte(directoryRecord)},
+		"first byte is 2":    {2, byte(registryRecord)},
 		"kind 99 is unknown": {0, wire.Version, 99},
 		"malformed encoding": {0, wire.Version, byte(raftLogRecord), 1},
 		"commit index is 5":  encodeRecord(wire.Version, raftLogRecord, &raftLog{Commit: 5}),

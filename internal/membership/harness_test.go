@@ -308,8 +308,8 @@ func (n *testNode) step() {
 func (n *testNode) reportSyncs() {
 	n.reported = n.current
 	for id, partition := range n.current.Partitions {
-		if clustermap.HasSeat(partition.Next, n.self) {
-			n.layer.ReportSync(clustermap.PartitionID(id), partition.Number, false)
+		if clustermap.HasReplica(partition.Next, n.self) {
+			n.layer.ReportSync(clustermap.PartitionID(id), partition.ConfigNumber, false)
 		}
 	}
 }
@@ -343,19 +343,19 @@ func (c *cluster) waitUntilStable() time.Duration {
 }
 
 // isStable reports whether exactly the running nodes are members with leases and
-// the latest map, and whether enough of them are voters that run Raft.
+// the latest map, and whether enough of them are Raft voters that run Raft.
 func (c *cluster) isStable() bool {
 	leader, running := c.findLeader(), c.listRunning()
 	if leader == nil || len(c.latestMap.Members) != len(running) {
 		return false
 	}
-	known := leader.layer.discovery.directory
+	known := leader.layer.discovery.registry
 	for _, node := range running {
-		if !node.hasLease() || node.current.Epoch != c.latestMap.Epoch || node.layer.discovery.directory.Index != known.Index {
+		if !node.hasLease() || node.current.Epoch != c.latestMap.Epoch || node.layer.discovery.registry.Index != known.Index {
 			return false
 		}
 		entry, own := known.Coordinators.findByName(node.name), node.layer.coordinator
-		if (entry != nil) != (own != nil) || own != nil && (!own.hasLeader() || !entry.IsVoter || entry.Address != node.address) {
+		if (entry != nil) != (own != nil) || own != nil && (!own.hasLeader() || !entry.IsRaftVoter || entry.Address != node.address) {
 			return false
 		}
 	}
@@ -364,7 +364,7 @@ func (c *cluster) isStable() bool {
 			return false
 		}
 	}
-	return len(known.Coordinators) == min(len(running), leader.layer.coordinator.leader.getTargetVoterCount())
+	return len(known.Coordinators) == min(len(running), leader.layer.coordinator.leader.getTargetRaftVoterCount())
 }
 
 func (c *cluster) filterNodes(matches func(*testNode) bool) []*testNode {
@@ -413,8 +413,8 @@ func (c *cluster) waitUntilPlaced() {
 	c.t.Helper()
 	c.waitUntil("every partition has settled voters", func() bool {
 		return !slices.ContainsFunc(c.latestMap.Partitions, func(partition *clustermap.Partition) bool {
-			return len(partition.Voters) == 0 || len(partition.Next) > 0 || slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool {
-				return !c.latestMap.IsMember(seat.Incarnation)
+			return len(partition.Voters) == 0 || len(partition.Next) > 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool {
+				return !c.latestMap.IsMember(replica.Incarnation)
 			})
 		})
 	})

@@ -27,7 +27,7 @@ type HealthReport struct {
 	RoundTrips []RoundTrip
 	// SyncDelay is how long a mutation takes to become durable, or 0 if there was none.
 	SyncDelay time.Duration
-	// SilentPeers owe an answer, perhaps for less long than a complaint takes (M8).
+	// SilentPeers owe an answer, perhaps too briefly to be reported as unreachable (M8).
 	SilentPeers []clustermap.Incarnation
 }
 
@@ -52,7 +52,7 @@ func (r *RoundTrip) Code(c *wire.Codec) {
 
 // SetHealth replaces the report that renewals carry. The Layer retains it.
 func (l *Layer) SetHealth(report HealthReport) {
-	report.SilentPeers = report.SilentPeers[:min(len(report.SilentPeers), maxComplaints)]
+	report.SilentPeers = report.SilentPeers[:min(len(report.SilentPeers), maxUnreachablePeers)]
 	l.member.health = report
 }
 

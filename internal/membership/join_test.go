@@ -175,7 +175,7 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
 	c.run(time.Second)
 	next := c.latestMap.Partitions[0].Next
-	reporters := c.filterNodes(func(node *testNode) bool { return clustermap.HasSeat(next, node.self) })
+	reporters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(next, node.self) })
 	for _, node := range reporters[1:] {
 		node.reportSyncs()
 	}

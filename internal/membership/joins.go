@@ -31,7 +31,7 @@ func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
 		return
 	}
 	// M7: if a cluster of one node could grow, its old disk could run beside it.
-	if d.layer.discovery.directory.excludesNode(request.Name) {
+	if d.layer.discovery.registry.excludesNode(request.Name) {
 		d.layer.host.Send(fromAddress, &joinReply{Token: request.Token})
 		return
 	}
@@ -62,7 +62,7 @@ func (d *leader) hasKeptRenewing(incarnation clustermap.Incarnation, since time.
 }
 
 // acceptJoin tells a member its incarnation. In a large cluster the member
-// fetches its first map from a random peer, to spare the leader.
+// fetches its first map from a random peer, to reduce the leader's load.
 func (d *leader) acceptJoin(address string, incarnation clustermap.Incarnation) {
 	config, current := &d.layer.config, d.getMap()
 	reply := &joinReply{Token: d.coordinator.state.Tokens[incarnation], Incarnation: incarnation, Epoch: current.Epoch}
@@ -93,7 +93,7 @@ func (d *leader) listJoiners() []placement.Joiner {
 		isEligible := !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > d.getLeaseDuration() {
 			delete(d.joiners, name)
-		} else if isEligible && now >= d.complaints.backoffs[name].endsAt && len(joiners) < capacity {
+		} else if isEligible && now >= d.reachability.backoffs[name].endsAt && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
 			joiners = append(joiners, placement.Joiner{
 				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,

@@ -29,7 +29,7 @@ type Host interface {
 	// InstallMap announces a newer map or a change of self, which is 0 while the
 	// node is not a member. When self changes, the former incarnation is over (M5).
 	InstallMap(current *clustermap.Map, self clustermap.Incarnation)
-	// SetLease replaces the lease of self. The zero instant surrenders it.
+	// SetLease replaces the lease of self. The zero instant relinquishes it.
 	SetLease(self clustermap.Incarnation, expiresAt clock.Instant)
 }
 
@@ -77,7 +77,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	l.discovery = newDiscovery(&config, stored.directory, l.now.Monotonic)
+	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
 	l.resetMember()
 	if stored.identity.ID != 0 {
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)
@@ -97,7 +97,7 @@ func (l *Layer) Tick() {
 	}
 	if l.isCoordinating() {
 		l.coordinator.tick()
-		l.adoptCommittedDirectory()
+		l.adoptCommittedRegistry()
 	}
 	l.tickDiscovery()
 	l.tickMember()

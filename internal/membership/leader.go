@@ -15,17 +15,17 @@ const maxDirectPushBytes = 4 << 20
 
 // leader is the state of one term of leadership.
 type leader struct {
-	layer       *Layer
-	coordinator *coordinator
-	planner     *placement.Planner
-	leases      *leaseTable
-	rounds      roundQueue
-	joiners     map[string]*joiner
-	complaints  complaintState
-	demotions   demotionTable
-	removals    []operatorRemoval
-	time        timeSource
-	settings    settingsPlan
+	layer        *Layer
+	coordinator  *coordinator
+	planner      *placement.Planner
+	leases       *leaseTable
+	rounds       roundQueue
+	joiners      map[string]*joiner
+	reachability reachabilityState
+	demotions    demotionTable
+	removals     []operatorRemoval
+	time         timeSource
+	settings     settingsPlan
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -43,7 +43,7 @@ func newLeader(c *coordinator) *leader {
 		planner:            placement.NewPlanner(l.config.Placement),
 		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
-		complaints:         complaintState{backoffs: map[string]backoff{}},
+		reachability:       reachabilityState{backoffs: map[string]backoff{}},
 		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
@@ -61,7 +61,7 @@ func (d *leader) getInfo() leaderInfo {
 
 func (d *leader) getMap() *clustermap.Map { return d.coordinator.state.Map }
 
-// announce tells every member the leader and the directory.
+// announce tells every member the leader and the registry.
 func (d *leader) announce() {
 	message := d.layer.newDiscoveryMessage(false)
 	for _, member := range d.getMap().Members {

@@ -53,12 +53,12 @@ type lease struct {
 	extension time.Duration
 	overload  overloadScores
 	// removalReason is set once the leader has stopped granting to the member.
-	removalReason Reason
-	surrendered   bool
-	complaints    []complaint
-	health        HealthReport
-	isDiskFailed  bool
-	time          timeSample
+	removalReason         Reason
+	relinquished          bool
+	unreachabilityReports []unreachabilityReport
+	health                HealthReport
+	isDiskFailed          bool
+	time                  timeSample
 }
 
 // newLeaseTable returns an empty table, or former if no other leader can have
@@ -127,7 +127,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, d.layer.now.Monotonic, d.rounds.started + 1}
 	entry := d.leases.members[request.Incarnation]
 	if entry != nil && request.Leaving {
-		entry.removalReason, entry.surrendered = ReasonLeft, true
+		entry.removalReason, entry.relinquished = ReasonLeft, true
 	}
 	if entry == nil || entry.removalReason != 0 {
 		d.sendLeaseReply(&grant, 0)
@@ -139,10 +139,10 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.decommissioning = entry.decommissioning || request.Decommissioning
 	entry.time.update(request, grant.receivedAt)
 	entry.health, entry.isDiskFailed, entry.awaitsFirstRenewal = request.Health, request.IsDiskFailed, false
-	d.recordComplaints(entry, request.Unreachable)
+	d.recordUnreachablePeers(entry, request.Unreachable)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
-			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.Number, report.Blocked)
+			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.ConfigNumber, report.Blocked)
 		}
 	}
 	if len(d.rounds.grants) < maxPendingRounds*len(current.Members) {
@@ -182,7 +182,7 @@ func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
 	}
 	d.layer.host.Send(grant.replyTo, &leaseReply{
 		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin, IsOverloaded: d.isOverloaded(),
-		Leader: d.getInfo(), Epoch: d.getMap().Epoch, DirectoryIndex: d.layer.discovery.directory.Index, Time: clusterTime,
+		Leader: d.getInfo(), Epoch: d.getMap().Epoch, RegistryIndex: d.layer.discovery.registry.Index, Time: clusterTime,
 	})
 }
 
@@ -198,7 +198,7 @@ func (d *leader) listDepartures() (removed, draining, decommissioning []clusterm
 	cutoff := d.getExpiryCutoff()
 	for _, member := range d.getMap().Members {
 		switch entry := d.leases.members[member.Incarnation]; {
-		case entry.surrendered || entry.removalReason != 0 && entry.renewedAt <= cutoff:
+		case entry.relinquished || entry.removalReason != 0 && entry.renewedAt <= cutoff:
 			removed = append(removed, member.Incarnation)
 		case entry.draining && entry.decommissioning && !member.Decommissioning && d.getMap().GetFormatVersion() >= 3:
 			draining, decommissioning = append(draining, member.Incarnation), append(decommissioning, member.Incarnation)

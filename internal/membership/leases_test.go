@@ -118,7 +118,7 @@ func TestDelayedGrantCountsFromRequest(t *testing.T) {
 	require.False(t, node.hasLease())
 }
 
-func TestDeposedLeaderGrantsNothing(t *testing.T) {
+func TestReplacedLeaderGrantsNothing(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.listPlainMembers()[0]
 	c.isolate(c.findLeader(), node)
@@ -236,7 +236,7 @@ func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	require.Equal(t, DefaultConfig().LeaseDuration*6/4, c.listRunning()[0].layer.member.leaseDuration)
 }
 
-func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
+func TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff(t *testing.T) {
 	c := startCluster(t, 7)
 	target, peers := c.listPlainMembers()[0], c.listPlainMembers()[1:3]
 	var absences []time.Duration
@@ -254,7 +254,7 @@ func TestNodeInMostComplaintsIsExpelledWithBackoff(t *testing.T) {
 	require.Greater(t, absences[1], 1800*time.Millisecond)
 }
 
-func TestFirstOfSeveralComplaintsDoesNotExpelItsSender(t *testing.T) {
+func TestFirstOfSeveralUnreachabilityReportsDoesNotExpelItsSender(t *testing.T) {
 	c := startCluster(t, 7)
 	target, newest := c.listPlainMembers()[0], c.addNode("zone7")
 	newest.start()
@@ -276,8 +276,8 @@ func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {
 	require.Len(t, c.latestMap.Members, 4)
 }
 
-// The first complaint of a node that receives nothing can name a single, healthy peer.
-func TestComplaintWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
+// The first unreachability report of a node that receives nothing can name a single, healthy peer.
+func TestUnreachabilityReportWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
 	c := startCluster(t, 5)
 	node, newest := c.listFollowers()[0], c.addNode("zone5")
 	newest.start()
@@ -295,7 +295,7 @@ func TestComplaintWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
 	require.ElementsMatch(t, expected, remaining)
 }
 
-func TestBriefComplaintExpelsNobody(t *testing.T) {
+func TestBriefUnreachabilityReportExpelsNobody(t *testing.T) {
 	c := startCluster(t, 5)
 	incarnations := c.listIncarnations()
 	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self, 999})
@@ -312,7 +312,7 @@ func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
 	c.run(3 * time.Second)
 	require.Equal(t, incarnations, c.listIncarnations())
 	require.Equal(t, clustermap.FailedDisk, c.latestMap.FindMember(node.self).Demotion)
-	require.Nil(t, c.findLeader().layer.discovery.directory.Coordinators.findByName(node.name))
+	require.Nil(t, c.findLeader().layer.discovery.registry.Coordinators.findByName(node.name))
 	node.layer.SetDiskFailed(false)
 	c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
 	c.waitUntilStable()
@@ -335,12 +335,12 @@ func TestLogErrorStopsCoordinatingUntilWriteSucceeds(t *testing.T) {
 	c.waitUntilStable()
 }
 
-func TestSparseComplaintInLargeClusterMustPersist(t *testing.T) {
-	c := startCluster(t, 2*promptComplaintDivisor)
+func TestSparseUnreachabilityReportInLargeClusterMustPersist(t *testing.T) {
+	c := startCluster(t, 2*promptUnreachabilityDivisor)
 	incarnations, members := c.listIncarnations(), c.listPlainMembers()
 	members[0].layer.SetUnreachable([]clustermap.Incarnation{members[1].self})
 	lease := DefaultConfig().LeaseDuration
-	c.run((sparseComplaintLeases - 1) * lease)
+	c.run((sparseUnreachabilityLeases - 1) * lease)
 	require.Equal(t, incarnations, c.listIncarnations())
 	c.run(4 * lease)
 	require.EqualValues(t, 1, members[2].layer.Stats().Expulsions)

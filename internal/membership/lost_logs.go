@@ -10,34 +10,34 @@ import (
 // too. As there is no leader yet, the operator's declaration goes to the node
 // that runs on the empty disk, which repeats it to the others and later to the leader.
 
-// hasEnoughLogs reports whether a read quorum of voters has a log, or else every
-// other voter's disk was declared lost (M6, step 6). If not, it notes the voters
+// hasEnoughLogs reports whether a read quorum of Raft voters has a log, or else every
+// other Raft voter's disk was declared lost (M6, step 6). If not, it notes the Raft voters
 // whose empty disks await a declaration.
-func (c *coordinator) hasEnoughLogs(voters coordinatorList) bool {
+func (c *coordinator) hasEnoughLogs(raftVoters coordinatorList) bool {
 	var logCount, lostCount int
 	var undeclared coordinatorList
-	for _, voter := range voters {
-		log, isDiskLost := c.recovery.reports[voter.ID], c.peers[voter.ID].isDiskLost
-		if voter.ID == c.identity.ID {
+	for _, raftVoter := range raftVoters {
+		log, isDiskLost := c.recovery.reports[raftVoter.ID], c.peers[raftVoter.ID].isDiskLost
+		if raftVoter.ID == c.identity.ID {
 			log, isDiskLost = &c.log, c.layer.member.isDiskLost
 		}
 		switch {
 		case log == nil:
 		// A first coordinator has no zone until it has stored the log (M7).
-		case log.getLastIndex() > 0 || voter.Zone == "":
+		case log.getLastIndex() > 0 || raftVoter.Zone == "":
 			logCount++
 		case isDiskLost:
 			lostCount++
 		default:
-			undeclared = append(undeclared, voter)
+			undeclared = append(undeclared, raftVoter)
 		}
 	}
-	if logCount >= clustermap.ReadQuorumSize(len(voters)) || logCount+lostCount == len(voters) {
+	if logCount >= clustermap.ReadQuorumSize(len(raftVoters)) || logCount+lostCount == len(raftVoters) {
 		return true
 	}
-	for _, voter := range undeclared {
-		if c.recovery.emptyVoters.findByID(voter.ID) == nil {
-			c.recovery.emptyVoters = append(c.recovery.emptyVoters, voter)
+	for _, raftVoter := range undeclared {
+		if c.recovery.emptyRaftVoters.findByID(raftVoter.ID) == nil {
+			c.recovery.emptyRaftVoters = append(c.recovery.emptyRaftVoters, raftVoter)
 		}
 	}
 	return false
@@ -46,7 +46,7 @@ func (c *coordinator) hasEnoughLogs(voters coordinatorList) bool {
 // awaitsDeclaration reports whether this node's own empty disk blocks its recovery.
 func (l *Layer) awaitsDeclaration() bool {
 	c := l.coordinator
-	return c != nil && c.recovery != nil && c.recovery.emptyVoters.findByID(c.identity.ID) != nil
+	return c != nil && c.recovery != nil && c.recovery.emptyRaftVoters.findByID(c.identity.ID) != nil
 }
 
 func (l *Layer) recordEmptyDisk(message *discoveryMessage) {
@@ -58,7 +58,7 @@ func (l *Layer) recordEmptyDisk(message *discoveryMessage) {
 }
 
 func (l *Layer) listEmptyCoordinators() (names []string) {
-	for _, name := range l.discovery.directory.Coordinators.listNames() {
+	for _, name := range l.discovery.registry.Coordinators.listNames() {
 		if until, found := l.discovery.emptyUntil[name]; found && l.now.Monotonic < until || name == l.config.Name && l.awaitsDeclaration() {
 			names = append(names, name)
 		}
@@ -69,7 +69,7 @@ func (l *Layer) listEmptyCoordinators() (names []string) {
 // sendDeclaration passes a declaration to the coordinator that it names, if there
 // is no leader to commit it.
 func (l *Layer) sendDeclaration(request *removalRequest) {
-	if named := l.discovery.directory.Coordinators.findByName(request.Name); named != nil && request.DiskLost && !l.hasLeader() {
+	if named := l.discovery.registry.Coordinators.findByName(request.Name); named != nil && request.DiskLost && !l.hasLeader() {
 		l.sendToCoordinator(named, request)
 	}
 }
@@ -98,10 +98,10 @@ func (l *Layer) repeatDeclaration() {
 	}
 }
 
-// LacksCoordinatorLog reports whether the directory counts on this node as a voter
+// LacksCoordinatorLog reports whether the registry counts on this node as a Raft voter
 // although it has not recovered its log. Another coordinator's disk must not
 // fail until it has, or has been replaced.
 func (l *Layer) LacksCoordinatorLog() bool {
-	listed := l.discovery.directory.Coordinators.findByName(l.config.Name)
-	return listed != nil && listed.IsVoter && (l.coordinator == nil || l.coordinator.recovery != nil)
+	listed := l.discovery.registry.Coordinators.findByName(l.config.Name)
+	return listed != nil && listed.IsRaftVoter && (l.coordinator == nil || l.coordinator.recovery != nil)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// maxComplaints limits the unreachable peers that one renewal lists.
-const maxComplaints = 64
+// maxUnreachablePeers limits the unreachable peers that one renewal lists.
+const maxUnreachablePeers = 64
 
 // member is the state of one join and of the incarnation that it yields.
 type member struct {
@@ -88,7 +88,7 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	m.joinError = nil
 	if reply.HolderAddress != "" {
 		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
-	} else if l.discovery.directory.excludesNode(l.config.Name) {
+	} else if l.discovery.registry.excludesNode(l.config.Name) {
 		m.joinError = fmt.Errorf("%w: the node at %s admits no other; restore a backup into a new cluster to grow", ErrOneNodeCluster, fromAddress)
 	}
 	if reply.Incarnation == 0 {
@@ -109,7 +109,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
-		Unreachable: l.listComplaints(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
+		Unreachable: l.listUnreachablePeers(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
 		Time: l.buildTimeReport(), IsBacklogged: m.hasStayedBacklogged,
 	}
 	m.hasStayedBacklogged = m.isBacklogged
@@ -119,7 +119,7 @@ func (l *Layer) sendLeaseRequest() {
 	if l.now.Monotonic-m.directContactAt < m.leaseDuration/renewalsPerLease*3/2 {
 		return
 	}
-	relays := slices.DeleteFunc(l.discovery.directory.Coordinators.listVoters(), func(entry Coordinator) bool {
+	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry Coordinator) bool {
 		return entry.Name == l.discovery.leader.Name || entry.Name == l.config.Name
 	})
 	if len(relays) == 0 || !m.relayAnswered && l.now.Monotonic < m.nextRelayAt {
@@ -151,7 +151,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	} else {
 		m.relayAnswered = true
 	}
-	if reply.DirectoryIndex > l.discovery.directory.Index {
+	if reply.RegistryIndex > l.discovery.registry.Index {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(true))
 	}
 	// The change is usually on its way already, so the fetch is a fallback.
@@ -187,7 +187,7 @@ func (l *Layer) updateSelf(current *clustermap.Map) clustermap.Incarnation {
 		return 0
 	}
 	m.reports = slices.DeleteFunc(m.reports, func(report syncReport) bool {
-		return current.Partitions[report.Partition].Number > report.Number
+		return current.Partitions[report.Partition].ConfigNumber > report.ConfigNumber
 	})
 	return m.incarnation
 }
@@ -204,11 +204,11 @@ func (l *Layer) expediteRenewal() {
 // Every renewal repeats the report until the partition's number changes.
 func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, blocked bool) {
 	current := l.maps.current
-	if l.maps.self == 0 || int(partition) >= len(current.Partitions) || current.Partitions[partition].Number != number {
+	if l.maps.self == 0 || int(partition) >= len(current.Partitions) || current.Partitions[partition].ConfigNumber != number {
 		return
 	}
 	m := &l.member
-	report := syncReport{Partition: partition, Number: number, Blocked: blocked}
+	report := syncReport{Partition: partition, ConfigNumber: number, Blocked: blocked}
 	index, found := slices.BinarySearchFunc(m.reports, partition, func(report syncReport, target clustermap.PartitionID) int {
 		return cmp.Compare(report.Partition, target)
 	})
@@ -226,13 +226,13 @@ func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, bloc
 // SetUnreachable replaces the list of peers that have answered nothing for a
 // lease period (M8).
 func (l *Layer) SetUnreachable(peers []clustermap.Incarnation) {
-	l.member.unreachable = slices.Clone(peers[:min(len(peers), maxComplaints)])
+	l.member.unreachable = slices.Clone(peers[:min(len(peers), maxUnreachablePeers)])
 }
 
-// listComplaints returns the members to report as unreachable. A member that
+// listUnreachablePeers returns the members to report as unreachable. A member that
 // misses the leader's grants as well as its peers' answers is itself the one
 // that cannot be reached, and must not get a healthy peer expelled (M8).
-func (l *Layer) listComplaints() []clustermap.Incarnation {
+func (l *Layer) listUnreachablePeers() []clustermap.Incarnation {
 	m := &l.member
 	if len(m.unreachable) > 0 && !l.now.Before(m.expiresAt) {
 		return []clustermap.Incarnation{m.incarnation}
@@ -240,7 +240,7 @@ func (l *Layer) listComplaints() []clustermap.Incarnation {
 	return m.unreachable
 }
 
-// Drain asks the leader to move this node's homes, voter seats and coordinator
+// Drain asks the leader to move this node's homes, replicas and coordinator
 // role to other nodes (M9).
 func (l *Layer) Drain() {
 	if !l.departure.draining {
@@ -252,7 +252,7 @@ func (l *Layer) Drain() {
 // Decommission tells the leader that the node will not return from its drain (M9).
 func (l *Layer) Decommission() { l.departure.decommissioning = true }
 
-// Leave surrenders the lease, so that the leader removes this member without
+// Leave relinquishes the lease, so that the leader removes this member without
 // waiting for its expiry (M9). The node does not join again.
 func (l *Layer) Leave() {
 	if l.departure.leaving {

@@ -91,7 +91,7 @@ func (h *addressHint) Code(c *wire.Codec) {
 type discoveryMessage struct {
 	Name         string
 	ExpectsReply bool
-	Directory    directory
+	Registry     registry
 	Hints        []addressHint
 	Leader       leaderInfo
 	// ResumeID tells the recipient that it is the coordinator with this ID, and
@@ -106,7 +106,7 @@ func (*discoveryMessage) Kind() wire.Kind { return discoveryKind }
 func (m *discoveryMessage) Code(c *wire.Codec) {
 	wire.String(c, &m.Name)
 	wire.Bool(c, &m.ExpectsReply)
-	m.Directory.Code(c)
+	m.Registry.Code(c)
 	wire.Slice(c, &m.Hints, wire.Struct)
 	m.Leader.Code(c)
 	wire.Uint(c, &m.ResumeID)
@@ -159,14 +159,14 @@ func (m *joinReply) Code(c *wire.Codec) {
 
 // syncReport is a member's outcome of one reconfiguration (R5, R8).
 type syncReport struct {
-	Partition clustermap.PartitionID
-	Number    uint64
-	Blocked   bool
+	Partition    clustermap.PartitionID
+	ConfigNumber uint64
+	Blocked      bool
 }
 
 func (r *syncReport) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Partition)
-	wire.Uint(c, &r.Number)
+	wire.Uint(c, &r.ConfigNumber)
 	wire.Bool(c, &r.Blocked)
 }
 
@@ -178,7 +178,7 @@ type leaseRequest struct {
 	// Origin is the member's address if a coordinator relayed the request.
 	Origin                    string
 	Draining, Decommissioning bool
-	// Leaving says that the member has surrendered its lease for good (M9).
+	// Leaving says that the member has relinquished its lease for good (M9).
 	Leaving      bool
 	Unreachable  []clustermap.Incarnation
 	Reports      []syncReport
@@ -211,10 +211,10 @@ type leaseReply struct {
 	SentAt      clock.Instant
 	Duration    time.Duration
 	// Origin is the address to which the recipient relays the reply, if any.
-	Origin         string
-	Leader         leaderInfo
-	Epoch          uint64
-	DirectoryIndex uint64
+	Origin        string
+	Leader        leaderInfo
+	Epoch         uint64
+	RegistryIndex uint64
 	// IsOverloaded says that many members answer late (D4).
 	IsOverloaded bool
 	Time         timeGrant
@@ -229,7 +229,7 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	wire.String(c, &m.Origin)
 	m.Leader.Code(c)
 	wire.Uint(c, &m.Epoch)
-	wire.Uint(c, &m.DirectoryIndex)
+	wire.Uint(c, &m.RegistryIndex)
 	wire.Bool(c, &m.IsOverloaded)
 	m.Time.Code(c)
 }

@@ -23,8 +23,8 @@ func (r *logRecord) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Kind)
 	switch {
 	case !c.Decoding():
-	case r.Kind == directoryRecord:
-		r.Body = new(directory)
+	case r.Kind == registryRecord:
+		r.Body = new(registry)
 	case r.Kind == identityRecord:
 		r.Body = new(identity)
 	case r.Kind == raftLogRecord || r.Kind == raftUpdateRecord:
@@ -39,7 +39,7 @@ func (r *logRecord) Code(c *wire.Codec) {
 type recordKind byte
 
 const (
-	directoryRecord  recordKind = iota + 1 // a directory
+	registryRecord   recordKind = iota + 1 // a registry
 	identityRecord                         // an identity
 	raftLogRecord                          // a complete raftLog
 	raftUpdateRecord                       // a raftLog with only the hard state and new entries
@@ -58,9 +58,9 @@ func (i *identity) Code(c *wire.Codec) {
 
 // storedState is the result of reading the Log.
 type storedState struct {
-	directory directory
-	identity  identity
-	raftLog   raftLog
+	registry registry
+	identity identity
+	raftLog  raftLog
 }
 
 func encodeRecord(version uint32, kind recordKind, body wire.Codable) []byte {
@@ -89,8 +89,8 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 		return err
 	}
 	switch body := record.Body.(type) {
-	case *directory:
-		s.directory = *body
+	case *registry:
+		s.registry = *body
 	case *identity:
 		s.identity = *body
 	case *raftLog:
@@ -103,7 +103,7 @@ func (s *storedState) loadRecord(encoded []byte, maxVersion uint32) error {
 }
 
 func (l *Layer) encodeAllRecords() [][]byte {
-	records := [][]byte{l.encodeRecord(directoryRecord, &l.discovery.directory)}
+	records := [][]byte{l.encodeRecord(registryRecord, &l.discovery.registry)}
 	if c := l.coordinator; c != nil {
 		records = append(records, l.encodeRecord(identityRecord, &c.identity), l.encodeRecord(raftLogRecord, &c.log))
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// minVoterCount is the floor of a cluster of several nodes: M6 needs
-	// another voter to vouch for a restarted one.
-	minVoterCount     = 2
-	defaultVoterCount = 3
-	largeVoterCount   = 5
+	// minRaftVoterCount is the floor of a cluster of several nodes: M6 needs
+	// another Raft voter to confirm the log of a restarted one.
+	minRaftVoterCount     = 2
+	defaultRaftVoterCount = 3
+	largeRaftVoterCount   = 5
 
 	learnerStartTimeout = 2 * logWriteTimeout
 )
@@ -71,7 +71,7 @@ func (d *leader) transferLeadership() bool {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
-		return entry.IsVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
+		return entry.IsRaftVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
 		return false
@@ -101,35 +101,35 @@ func (d *leader) proposeCoordinatorChange() {
 	}
 	change.MarkerIndex = set.Marked.Index
 	l.logger.Info("changing coordinators", "name", change.Coordinator.Name, "raft_id", change.Coordinator.ID,
-		"is_voter", change.Coordinator.IsVoter, "remove", change.Remove)
+		"is_voter", change.Coordinator.IsRaftVoter, "remove", change.Remove)
 	_ = c.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))
 }
 
 // planCoordinatorChange returns the most urgent step toward a full set of live
-// voters in different zones, or nil.
+// Raft voters in different zones, or nil.
 func (d *leader) planCoordinatorChange() *coordinatorChange {
 	set := &d.coordinator.state.Coordinators
-	voters := set.Current.listVoters()
-	// A dead voter goes first, because every restart needs the others' reports (M6).
-	if dead := findFunc(voters, d.isDead); dead != nil && len(voters) > minVoterCount {
+	raftVoters := set.Current.listRaftVoters()
+	// A dead Raft voter goes first, because every restart needs the others' reports (M6).
+	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount {
 		return &coordinatorChange{Coordinator: *dead, Remove: true}
 	}
-	if learner := findFunc(set.Current, func(entry Coordinator) bool { return !entry.IsVoter }); learner != nil {
+	if learner := findFunc(set.Current, func(entry Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
 		return d.planLearnerChange(*learner)
 	}
-	staying := slices.DeleteFunc(slices.Clone(voters), d.isResigning)
+	staying := slices.DeleteFunc(slices.Clone(raftVoters), d.isResigning)
 	zoneCounts := map[string]int{}
 	mostPerZone := 0
-	for _, voter := range staying {
+	for _, raftVoter := range staying {
 		// A first coordinator has no zone until planRelocation records it.
-		if voter.Zone != "" {
-			zoneCounts[voter.Zone]++
-			mostPerZone = max(mostPerZone, zoneCounts[voter.Zone])
+		if raftVoter.Zone != "" {
+			zoneCounts[raftVoter.Zone]++
+			mostPerZone = max(mostPerZone, zoneCounts[raftVoter.Zone])
 		}
 	}
-	target := d.getTargetVoterCount()
+	target := d.getTargetRaftVoterCount()
 	candidate := d.findCandidate(zoneCounts, false)
-	if candidate == nil && len(voters) < target {
+	if candidate == nil && len(raftVoters) < target {
 		candidate = d.findCandidate(zoneCounts, true)
 	}
 	if candidate != nil {
@@ -141,16 +141,16 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 			}}
 		}
 	}
-	surplus := findFunc(voters, func(entry Coordinator) bool {
-		isCrowded := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
-		// A demoted voter stays unless it has a successor: a slow third is better than none.
+	surplus := findFunc(raftVoters, func(entry Coordinator) bool {
+		isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
+		// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
 		isReplaced := d.isResigning(entry) && len(staying) >= target
-		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isCrowded)
+		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isInLargestZone)
 	})
-	if surplus != nil && len(voters) > minVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
+	if surplus != nil && len(raftVoters) > minRaftVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
-	return d.planRelocation(voters)
+	return d.planRelocation(raftVoters)
 }
 
 // planLearnerChange promotes a learner that has caught up, or removes one that has failed.
@@ -163,40 +163,40 @@ func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
 	if d.isSuspect(learner) || !d.coordinator.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
 		return nil
 	}
-	learner.IsVoter = true
+	learner.IsRaftVoter = true
 	return &coordinatorChange{Coordinator: learner}
 }
 
-// planRelocation records the address and zone of a voter that has restarted, or
-// that was only named at the creation of the cluster. A zone in the directory
-// therefore proves that the voter has had the log (M6).
-func (d *leader) planRelocation(voters coordinatorList) *coordinatorChange {
-	for _, voter := range voters {
-		member := d.getMap().FindMemberByName(voter.Name)
-		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != voter.Address || member.Zone != voter.Zone) &&
-			(voter.Zone != "" || d.coordinator.hasMatched(voter.ID, 1)) {
-			voter.Address, voter.Zone = member.Address, member.Zone
-			return &coordinatorChange{Coordinator: voter}
+// planRelocation records the address and zone of a Raft voter that has restarted, or
+// that was only named at the creation of the cluster. A zone in the registry
+// therefore proves that the Raft voter has had the log (M6).
+func (d *leader) planRelocation(raftVoters coordinatorList) *coordinatorChange {
+	for _, raftVoter := range raftVoters {
+		member := d.getMap().FindMemberByName(raftVoter.Name)
+		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != raftVoter.Address || member.Zone != raftVoter.Zone) &&
+			(raftVoter.Zone != "" || d.coordinator.hasMatched(raftVoter.ID, 1)) {
+			raftVoter.Address, raftVoter.Zone = member.Address, member.Zone
+			return &coordinatorChange{Coordinator: raftVoter}
 		}
 	}
 	return nil
 }
 
-func (d *leader) getTargetVoterCount() int {
+func (d *leader) getTargetRaftVoterCount() int {
 	members := d.getMap().Members
 	if len(members) < d.layer.config.LargeClusterSize {
-		return defaultVoterCount
+		return defaultRaftVoterCount
 	}
 	zones := map[string]bool{}
 	for _, member := range members {
-		if zones[member.Zone] = true; len(zones) == largeVoterCount {
-			return largeVoterCount
+		if zones[member.Zone] = true; len(zones) == largeRaftVoterCount {
+			return largeRaftVoterCount
 		}
 	}
-	return defaultVoterCount
+	return defaultRaftVoterCount
 }
 
-// findCandidate returns the oldest healthy member of a zone with the fewest voters, or nil.
+// findCandidate returns the oldest healthy member of a zone with the fewest Raft voters, or nil.
 func (d *leader) findCandidate(zoneCounts map[string]int, acceptsSlow bool) *clustermap.Member {
 	var best *clustermap.Member
 	members := d.getMap().Members

@@ -46,8 +46,8 @@ func TestRaceCommitDecidedOnOldNext(t *testing.T) {
 	}
 	decidedOn, leader := c.latestMap, c.findLeader().layer.coordinator
 	replaced, committed := *decidedOn.Partitions[0], *decidedOn.Partitions[0]
-	replaced.Number, replaced.Next = replaced.Number+1, replaced.Voters
-	committed.Number, committed.Voters = committed.Number+1, committed.Voters[:2]
+	replaced.ConfigNumber, replaced.Next = replaced.ConfigNumber+1, replaced.Voters
+	committed.ConfigNumber, committed.Voters = committed.ConfigNumber+1, committed.Voters[:2]
 	for _, partition := range []clustermap.Partition{replaced, committed} {
 		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
 		require.NoError(t, leader.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
@@ -92,13 +92,13 @@ func TestRaceNewLeaderInheritsUncommittedExpulsion(t *testing.T) {
 	require.False(t, node.hasLease())
 }
 
-// M6: the voter's vote for the first candidate is in flight when it loses its
+// M6: the Raft voter's vote for the first candidate is in flight when it loses its
 // disk. The second candidate then asks it for a vote in the same term.
 func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
-	voter, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
-	voterID, oldDisk, term := voter.layer.coordinator.identity.ID, voter.disk, voter.layer.coordinator.log.Term+1
+	raftVoter, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	raftVoterID, oldDisk, term := raftVoter.layer.coordinator.identity.ID, raftVoter.disk, raftVoter.layer.coordinator.log.Term+1
 
 	var delayedVote *packet
 	c.shouldDrop = func(sent *packet) bool {
@@ -108,25 +108,25 @@ func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 		}
 		return sent.from == second || sent.to == second
 	}
-	forceCampaign(c, first, voterID)
-	c.waitUntil("the voter votes", func() bool { return delayedVote != nil })
+	forceCampaign(c, first, raftVoterID)
+	c.waitUntil("the Raft voter votes", func() bool { return delayedVote != nil })
 
 	c.isolate(first)
-	voter.restartWithDisk(oldDisk)
+	raftVoter.restartWithDisk(oldDisk)
 	c.run(100 * time.Millisecond)
-	forceCampaign(c, second, voterID)
+	forceCampaign(c, second, raftVoterID)
 	require.Equal(t, term, second.layer.coordinator.log.Term)
 	c.run(time.Second)
-	require.Nil(t, c.findLeader(), "the voter took part without the first candidate's report")
+	require.Nil(t, c.findLeader(), "the Raft voter took part without the first candidate's report")
 
 	// Once the first candidate has reported, the old vote no longer counts, and
-	// the voter does not vote in that term again.
+	// the Raft voter does not vote in that term again.
 	c.shouldDrop = func(sent *packet) bool {
 		return c.isRaftMessage(sent, raftpb.MsgPreVote) || sent.from == second && sent.to == first
 	}
-	c.waitUntil("the voter has recovered", func() bool { return voter.layer.coordinator.node != nil })
-	require.Equal(t, term, voter.layer.coordinator.log.Term)
-	require.Equal(t, voterID, voter.layer.coordinator.log.Vote)
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator.node != nil })
+	require.Equal(t, term, raftVoter.layer.coordinator.log.Term)
+	require.Equal(t, raftVoterID, raftVoter.layer.coordinator.log.Vote)
 	c.heal()
 	c.waitUntilStable()
 }
@@ -135,19 +135,19 @@ func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
 func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
-	voter, candidate := c.findLeader(), c.listFollowers()[0]
-	voterID := voter.layer.coordinator.identity.ID
+	raftVoter, candidate := c.findLeader(), c.listFollowers()[0]
+	raftVoterID := raftVoter.layer.coordinator.identity.ID
 	var delayedVote *packet
 	c.shouldDrop = func(sent *packet) bool {
-		if sent.from == voter && c.isRaftMessage(sent, raftpb.MsgVoteResp) {
+		if sent.from == raftVoter && c.isRaftMessage(sent, raftpb.MsgVoteResp) {
 			delayedVote = sent
 		}
 		return c.isRaftMessage(sent, raftpb.MsgVoteResp, raftpb.MsgPreVote)
 	}
-	forceCampaign(c, candidate, voterID)
-	c.waitUntil("the voter votes", func() bool { return delayedVote != nil })
-	voter.restartWithDisk(nil)
-	c.waitUntil("the voter has recovered", func() bool { return voter.layer.coordinator != nil && voter.layer.coordinator.node != nil })
+	forceCampaign(c, candidate, raftVoterID)
+	c.waitUntil("the Raft voter votes", func() bool { return delayedVote != nil })
+	raftVoter.restartWithDisk(nil)
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator != nil && raftVoter.layer.coordinator.node != nil })
 	require.NotEqual(t, raft.StateCandidate, candidate.layer.coordinator.role.RaftState, "the candidate kept its tally")
 	c.deliver(delayedVote, c.now)
 	c.run(100 * time.Millisecond)
@@ -218,11 +218,11 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 
 // M6: a committed removal is not enough to drop the previous configuration.
 func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
-	voters := coordinatorList{{ID: 1, IsVoter: true}, {ID: 2, IsVoter: true}, {ID: 3, IsVoter: true}}
+	raftVoters := coordinatorList{{ID: 1, IsRaftVoter: true}, {ID: 2, IsRaftVoter: true}, {ID: 3, IsRaftVoter: true}}
 	config := DefaultConfig()
-	state := newFounderState(&config, clustermap.Settings{PartitionCount: 1}, nil)
-	state.Coordinators = coordinatorSet{Marked: directory{Index: 1, Term: 1, LastID: 3, Coordinators: voters}, Current: voters}
-	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: voters[2], Remove: true}).toConfChange(wire.Version))
+	state := newBootstrapState(&config, clustermap.Settings{PartitionCount: 1}, nil)
+	state.Coordinators = coordinatorSet{Marked: registry{Index: 1, Term: 1, LastID: 3, Coordinators: raftVoters}, Current: raftVoters}
+	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: raftVoters[2], Remove: true}).toConfChange(wire.Version))
 	require.NoError(t, err)
 	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: state.encodeSnapshot(), Entries: []*raftpb.Entry{
 		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
@@ -230,7 +230,7 @@ func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
 	}}
 	for log.Commit = 1; log.Commit <= 3; log.Commit++ {
 		configurations := listConfigurations(log)
-		require.Contains(t, configurations, voters[:2])
+		require.Contains(t, configurations, raftVoters[:2])
 		require.Equal(t, log.Commit < 3, slices.ContainsFunc(configurations, func(list coordinatorList) bool { return len(list) == 3 }))
 	}
 }
@@ -267,7 +267,7 @@ func TestRaceRoundBeganBeforeRequest(t *testing.T) {
 
 // M9: the leader removes a leaving member at once, so a grant that was already
 // on its way must not restore the lease.
-func TestRaceGrantArrivesAfterSurrender(t *testing.T) {
+func TestRaceGrantArrivesAfterLeaseIsRelinquished(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.listPlainMembers()[0]
 	var delayedGrant *packet

@@ -95,7 +95,7 @@ func (c *coordinator) tickRaft() {
 
 // pruneStarts keeps the start vector from growing with every replaced coordinator.
 func (c *coordinator) pruneStarts() {
-	known := &c.layer.discovery.directory
+	known := &c.layer.discovery.registry
 	if c.leader != nil && c.identity.Starts.countRetired(known) > c.layer.config.MaxRetiredStarts {
 		c.adoptStarts(c.identity.Starts.prune(known))
 	}
@@ -228,7 +228,7 @@ func (c *coordinator) stepAfterSync(step func()) {
 		if l.coordinator == c && c.node == node {
 			step()
 			c.processReady()
-			l.adoptCommittedDirectory()
+			l.adoptCommittedRegistry()
 		}
 	})
 }

@@ -17,9 +17,9 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
-	// emptyVoters await an operator's declaration, because too few others have a log.
-	emptyVoters coordinatorList
-	// refusesToRunAlone is set while this sole voter may not start (M7).
+	// emptyRaftVoters await an operator's declaration, because too few others have a log.
+	emptyRaftVoters coordinatorList
+	// refusesToRunAlone is set while this sole Raft voter may not start (M7).
 	refusesToRunAlone bool
 	// creationError keeps a coordinator that knows of two creations from starting (M7).
 	creationError error
@@ -61,11 +61,11 @@ func (c *coordinator) tickRecovery() {
 	if c.recovery == nil {
 		return
 	}
-	// Reports that predate the directory can never suffice, so they are requested again.
+	// Reports that predate the registry can never suffice, so they are requested again.
 	if _, hasMarker := c.selectLog(); !hasMarker {
 		clear(r.reports)
 	}
-	recipients := slices.Concat(append(configurations, l.discovery.directory.Coordinators)...)
+	recipients := slices.Concat(append(configurations, l.discovery.registry.Coordinators)...)
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		recipients = append(recipients, *c.findCoordinator(id))
 	}
@@ -78,9 +78,9 @@ func (c *coordinator) tickRecovery() {
 		}
 	}
 	// Their next reports may carry a declaration, or a log.
-	for _, voter := range r.emptyVoters {
-		if voter.ID != c.identity.ID {
-			c.sendTo(&voter, logRequestPayload, nil)
+	for _, raftVoter := range r.emptyRaftVoters {
+		if raftVoter.ID != c.identity.ID {
+			c.sendTo(&raftVoter, logRequestPayload, nil)
 		}
 	}
 }
@@ -94,12 +94,12 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 	}
 	configurations := listConfigurations(&selected)
 	r := c.recovery
-	r.refusesToRunAlone, r.emptyVoters = false, nil
+	r.refusesToRunAlone, r.emptyRaftVoters = false, nil
 	for _, configuration := range configurations {
-		if voters := configuration.listVoters(); len(voters) == 1 && voters[0].ID == c.identity.ID {
+		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
 		} else {
-			isComplete = isComplete && c.hasEnoughReports(voters) && c.hasEnoughLogs(voters)
+			isComplete = isComplete && c.hasEnoughReports(raftVoters) && c.hasEnoughLogs(raftVoters)
 		}
 	}
 	if isComplete && !r.refusesToRunAlone && r.creationError == nil {
@@ -109,12 +109,12 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 }
 
 // selectLog returns the highest log, with the highest commit index and term that
-// the reports prove (M6, step 5). The directory proves that its marker is
+// the reports prove (M6, step 5). The registry proves that its marker is
 // committed; hasMarker is false if the log lacks it, and so cannot be the highest.
 func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
 	logsByID := maps.Clone(c.recovery.reports)
 	logsByID[c.identity.ID] = &c.log
-	// The founder's log comes last and so loses ties: after a second creation, its
+	// The bootstrap node's log comes last and so loses ties: after a second creation, its
 	// first snapshot differs from the one that the others have adopted (M7).
 	var logs []*raftLog
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(logsByID))) {
@@ -129,7 +129,7 @@ func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
 		selected.raiseCommit(log.Commit, log.getTerm(log.Commit))
 		selected.Term = max(selected.Term, log.Term)
 	}
-	known := &c.layer.discovery.directory
+	known := &c.layer.discovery.registry
 	hasMarker = selected.raiseCommit(known.Index, known.Term)
 	return selected, hasMarker
 }
@@ -151,16 +151,16 @@ func listConfigurations(log *raftLog) []coordinatorList {
 	return configurations
 }
 
-// hasEnoughReports reports whether the other voters that have reported
-// intersect every majority of voters (M6, step 6).
-func (c *coordinator) hasEnoughReports(voters coordinatorList) bool {
+// hasEnoughReports reports whether the other Raft voters that have reported
+// intersect every majority of Raft voters (M6, step 6).
+func (c *coordinator) hasEnoughReports(raftVoters coordinatorList) bool {
 	reportCount := 0
-	for _, voter := range voters {
-		if c.recovery.reports[voter.ID] != nil {
+	for _, raftVoter := range raftVoters {
+		if c.recovery.reports[raftVoter.ID] != nil {
 			reportCount++
 		}
 	}
-	return reportCount >= clustermap.ReadQuorumSize(len(voters))
+	return reportCount >= clustermap.ReadQuorumSize(len(raftVoters))
 }
 
 // finishRecovery persists log and starts Raft (M6, step 7). The vote for itself

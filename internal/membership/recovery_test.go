@@ -28,7 +28,7 @@ func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
 	require.Equal(t, newest.Entries, selected.Entries)
 	require.Equal(t, longest.Commit, selected.Commit)
 
-	c.layer.discovery.directory = directory{Index: 3, Term: 3}
+	c.layer.discovery.registry = registry{Index: 3, Term: 3}
 	selected, hasMarker = c.selectLog()
 	require.False(t, hasMarker, "another entry has committed at index 3")
 	require.Equal(t, longest.Commit, selected.Commit)
@@ -36,8 +36,8 @@ func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
 
 // M6, step 8, and M1.
 func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
-	voters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
-	set := coordinatorSet{Marked: directory{Index: 1, LastID: 4, Coordinators: voters}, Current: voters}
+	raftVoters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	set := coordinatorSet{Marked: registry{Index: 1, LastID: 4, Coordinators: raftVoters}, Current: raftVoters}
 	applyRemoval := func(id, markerIndex uint64) bool {
 		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
 		require.NoError(t, err)
@@ -50,7 +50,7 @@ func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
 	require.True(t, applyRemoval(3, 4))
 }
 
-// M6: the directory lists the node's name, but an earlier process may have voted
+// M6: the registry lists the node's name, but an earlier process may have voted
 // under that Raft ID.
 func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
 	c := startCluster(t, 4)
@@ -58,25 +58,25 @@ func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
 	c.listFollowers()[0].crash()
 	c.waitUntilPlacedAndStable()
 	require.NotNil(t, node.layer.coordinator)
-	known := node.layer.discovery.directory
+	known := node.layer.discovery.registry
 	node.restartWithDisk(nil)
-	node.layer.Receive(c.findLeader().address, &discoveryMessage{Directory: known})
-	require.Equal(t, known.Index, node.layer.discovery.directory.Index)
+	node.layer.Receive(c.findLeader().address, &discoveryMessage{Registry: known})
+	require.Equal(t, known.Index, node.layer.discovery.registry.Index)
 	require.Nil(t, node.layer.coordinator)
 }
 
-// M6, step 5: the directory can advance after every voter has reported. If the
+// M6, step 5: the registry can advance after every Raft voter has reported. If the
 // others then need this coordinator for a majority, nobody can replace it.
-func TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain(t *testing.T) {
+func TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
 	node := c.listFollowers()[0]
 	node.restartWithDisk(node.disk)
 	restarted := node.layer.coordinator
 	restarted.log = raftLog{}
-	for _, voter := range node.layer.discovery.directory.Coordinators {
-		if voter.ID != restarted.identity.ID {
-			restarted.recovery.reports[voter.ID] = new(raftLog)
+	for _, raftVoter := range node.layer.discovery.registry.Coordinators {
+		if raftVoter.ID != restarted.identity.ID {
+			restarted.recovery.reports[raftVoter.ID] = new(raftLog)
 		}
 	}
 	c.waitUntil("the coordinator has recovered", func() bool { return restarted.node != nil })

@@ -109,17 +109,17 @@ func (d *leader) handleRemovalRequest(fromAddress string, request *removalReques
 	removal.lastHeardAt = now
 
 	member := d.getMap().FindMemberByName(request.Name)
-	hasSeat, hasReturned := inspectSeats(d.getMap(), request)
+	hasReplica, hasReturned := inspectReplicas(d.getMap(), request)
 	isCoordinator := d.coordinator.state.Coordinators.Marked.Coordinators.findByName(request.Name) != nil
 	isBlocking := request.DiskLost && !hasReturned && placement.BlocksRecovery(d.getMap(), request.Name)
 	removal.wasBlocking = removal.wasBlocking || isBlocking
 	switch {
-	case removal.wasBlocking && !hasSeat:
+	case removal.wasBlocking && !hasReplica:
 		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
 	case isBlocking:
 	case hasReturned || member != nil && d.hasKeptRenewing(member.Incarnation, removal.firstHeardAt):
 		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID, IsRunning: true})
-	case member == nil && !isCoordinator && (!request.DiskLost || !hasSeat):
+	case member == nil && !isCoordinator && (!request.DiskLost || !hasReplica):
 		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
 	}
 }
@@ -140,23 +140,23 @@ func (d *leader) listLostDisks() []string {
 		if !request.DiskLost || slices.Contains(names, request.Name) || isRunning && !placement.BlocksRecovery(d.getMap(), request.Name) {
 			continue
 		}
-		if hasSeat, hasReturned := inspectSeats(d.getMap(), request); hasSeat && !hasReturned {
+		if hasReplica, hasReturned := inspectReplicas(d.getMap(), request); hasReplica && !hasReturned {
 			names = append(names, request.Name)
 		}
 	}
 	return names
 }
 
-// inspectSeats reports whether the node of request is an expelled voter whose disk is
+// inspectReplicas reports whether the node of request is an expelled voter whose disk is
 // not marked as lost, and whether it became a voter after the request was made.
-func inspectSeats(current *clustermap.Map, request *removalRequest) (hasSeat, hasReturned bool) {
+func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasReplica, hasReturned bool) {
 	for _, partition := range current.Partitions {
-		for _, seat := range partition.Voters {
-			if seat.Name == request.Name && !seat.DiskLost {
-				hasSeat = hasSeat || !current.IsMember(seat.Incarnation)
-				hasReturned = hasReturned || seat.Incarnation > request.LastIncarnation
+		for _, replica := range partition.Voters {
+			if replica.Name == request.Name && !replica.DiskLost {
+				hasReplica = hasReplica || !current.IsMember(replica.Incarnation)
+				hasReturned = hasReturned || replica.Incarnation > request.LastIncarnation
 			}
 		}
 	}
-	return hasSeat, hasReturned
+	return hasReplica, hasReturned
 }

@@ -71,8 +71,8 @@ func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
 			former := c.findLeader()
 			former.crash()
 			c.waitUntil("a new coordinator has replaced the leader", func() bool {
-				voters := c.listRunning()[0].layer.discovery.directory.Coordinators.listVoters()
-				return len(voters) == defaultVoterCount && voters.findByName(former.name) == nil && len(c.latestMap.Members) == 4
+				raftVoters := c.listRunning()[0].layer.discovery.registry.Coordinators.listRaftVoters()
+				return len(raftVoters) == defaultRaftVoterCount && raftVoters.findByName(former.name) == nil && len(c.latestMap.Members) == 4
 			})
 			c.run(2 * time.Second)
 			c.requireNoChange(5 * time.Second)

@@ -24,8 +24,8 @@ func (s *start) Code(c *wire.Codec) {
 type startVector struct {
 	// Starts is sorted by ID, and never modified in place.
 	Starts []start
-	// Pruned is a directory reduced to IDs. Starts omits the IDs that it retires.
-	Pruned directory
+	// Pruned is a registry reduced to IDs. Starts omits the IDs that it retires.
+	Pruned registry
 }
 
 func (v *startVector) Code(c *wire.Codec) {
@@ -59,7 +59,7 @@ func (v *startVector) merge(other *startVector) startVector {
 }
 
 // countRetired returns how many elements belong to IDs that current retires.
-func (v *startVector) countRetired(current *directory) int {
+func (v *startVector) countRetired(current *registry) int {
 	count := 0
 	for _, element := range v.Starts {
 		if current.isRetired(element.ID) {
@@ -72,8 +72,8 @@ func (v *startVector) countRetired(current *directory) int {
 // prune returns the vector without the IDs that current retires. The result
 // differs from every earlier vector, so it still invalidates every vote and
 // acknowledgement that the dropped elements did.
-func (v *startVector) prune(current *directory) startVector {
-	pruned := directory{Index: current.Index, LastID: current.LastID}
+func (v *startVector) prune(current *registry) startVector {
+	pruned := registry{Index: current.Index, LastID: current.LastID}
 	for _, entry := range current.Coordinators {
 		pruned.Coordinators = append(pruned.Coordinators, Coordinator{ID: entry.ID})
 	}

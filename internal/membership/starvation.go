@@ -33,7 +33,7 @@ func (e *lease) getHeardAt() time.Duration { return max(e.renewedAt, e.starvedAt
 
 // isExplainedByStarvation reports whether an end of a silent link was recently starved.
 // Its control loop may run while the readers of its connections do not.
-func (d *leader) isExplainedByStarvation(sender *lease, report complaint) bool {
+func (d *leader) isExplainedByStarvation(sender *lease, report unreachabilityReport) bool {
 	cutoff := max(d.getTableTime()-d.layer.config.StarvationTimeout, 0)
 	return report.since > cutoff && max(sender.starvedAt, d.leases.members[report.target].starvedAt) > cutoff
 }

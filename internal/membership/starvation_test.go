@@ -15,7 +15,7 @@ func (n *testNode) starve(duration time.Duration) {
 	n.pause(duration)
 	watcher := &testNode{cluster: c, address: "watcher:1"}
 	for c.now < n.busyUntil && c.latestMap.IsMember(n.self) {
-		for _, entry := range n.layer.discovery.directory.Coordinators {
+		for _, entry := range n.layer.discovery.registry.Coordinators {
 			watcher.Send(entry.Address, &starvationNotice{Incarnation: n.self})
 		}
 		c.run(50 * time.Millisecond)

@@ -26,7 +26,7 @@ type Reason uint8
 const (
 	ReasonSilent      Reason = iota + 1 // it stopped renewing its lease (M3)
 	ReasonUnreachable                   // its peers could not reach it (M8)
-	ReasonLeft                          // it surrendered its lease (M9)
+	ReasonLeft                          // it relinquished its lease (M9)
 	ReasonExited                        // its exit watcher reported the end of its process (M13)
 )
 
@@ -62,7 +62,7 @@ type Status struct {
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
-	// RefusesToRunAlone is set if this node is the sole voter of its log, but has
+	// RefusesToRunAlone is set if this node is the sole Raft voter of its log, but has
 	// seeds or was created with other nodes. It can only join a cluster (M7).
 	RefusesToRunAlone bool
 	// EmptyCoordinators names the coordinators that run on empty disks, while too
@@ -100,7 +100,7 @@ func (l *Layer) Status() Status {
 		Self:         l.maps.self,
 		Term:         l.discovery.leader.Term,
 		IsLeader:     l.isLeader(),
-		Coordinators: slices.Clone(l.discovery.directory.Coordinators),
+		Coordinators: slices.Clone(l.discovery.registry.Coordinators),
 		JoinError:    l.member.joinError,
 		FatalError:   l.fatalError,
 		LogError:     l.log.err,
@@ -125,15 +125,15 @@ func (l *Layer) Status() Status {
 // CheckSafeToStop returns an error if stopping the named nodes without a drain
 // would leave no majority of the coordinators among the members of current.
 func (s *Status) CheckSafeToStop(current *clustermap.Map, names []string) error {
-	voters := coordinatorList(s.Coordinators).listVoters()
+	raftVoters := coordinatorList(s.Coordinators).listRaftVoters()
 	remainingCount := 0
-	for _, voter := range voters {
-		if current.FindMemberByName(voter.Name) != nil && !slices.Contains(names, voter.Name) {
+	for _, raftVoter := range raftVoters {
+		if current.FindMemberByName(raftVoter.Name) != nil && !slices.Contains(names, raftVoter.Name) {
 			remainingCount++
 		}
 	}
-	if majority := clustermap.WriteQuorumSize(len(voters)); remainingCount < majority {
-		return fmt.Errorf("stopping %v leaves %d of %d coordinators, but a quorum needs %d", names, remainingCount, len(voters), majority)
+	if majority := clustermap.WriteQuorumSize(len(raftVoters)); remainingCount < majority {
+		return fmt.Errorf("stopping %v leaves %d of %d coordinators, but a quorum needs %d", names, remainingCount, len(raftVoters), majority)
 	}
 	return nil
 }

@@ -127,16 +127,16 @@ func (d *leader) recoverTime() {
 // startTimeFromWallClocks starts cluster time when no member has an estimate (T6).
 func (d *leader) startTimeFromWallClocks() {
 	c, now := d.coordinator, d.layer.now
-	voters := c.state.Coordinators.Current.listVoters()
+	raftVoters := c.state.Coordinators.Current.listRaftVoters()
 	readings := []time.Duration{now.Wall}
-	for _, voter := range voters {
-		if known, found := c.peers[voter.ID]; found && known.heardAt >= d.time.pollStartedAt {
+	for _, raftVoter := range raftVoters {
+		if known, found := c.peers[raftVoter.ID]; found && known.heardAt >= d.time.pollStartedAt {
 			readings = append(readings, known.wallTime+now.Monotonic-known.heardAt)
 		}
 	}
 	median := findLowerMedian(readings)
 	hasTimedOut := now.Monotonic-d.time.pollStartedAt >= startTimeoutLeases*d.getLeaseDuration()
-	if 2*countAgreeing(readings, median) > len(voters) || hasTimedOut && 2*len(readings) > len(voters) {
+	if 2*countAgreeing(readings, median) > len(raftVoters) || hasTimedOut && 2*len(readings) > len(raftVoters) {
 		median = correctDelay(median, d.getLeaseDuration(), now.Wall)
 		// A wall clock may be at or before the Unix epoch, and 0 means no time.
 		d.setTime(max(median, c.state.CommittedTime, time.Millisecond), "wall clocks and committed time")

@@ -36,7 +36,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
-		forceFalse("ownership/owner.go", "w.processedBytes >= l.config.MaxBytesPerCommit"),
+		forceFalse("ownership/owner.go", "p.processedBytes >= l.config.MaxBytesPerCommit"),
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",

@@ -75,7 +75,7 @@ var coordinatorMutations = []mutation{
 		replaceText("membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
 	},
 	{
-		"M8 only the oldest complaint selects the member", "membership.TestFirstOfSeveralComplaintsDoesNotExpelItsSender",
-		replaceText("membership/complaints.go", "d.countComplaints(0)", "actionable"),
+		"M8 only the oldest unreachability report selects the member", "membership.TestFirstOfSeveralUnreachabilityReportsDoesNotExpelItsSender",
+		replaceText("membership/reachability.go", "d.countUnreachabilityReports(0)", "actionable"),
 	},
 }

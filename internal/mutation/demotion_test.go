@@ -8,7 +8,7 @@ var demotionMutations = []mutation{
 	},
 	{
 		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
-		forceFalse("placement/reconfigure.go", "l.hasReplacedSeat(id, partition.Next)"),
+		forceFalse("placement/reconfigure.go", "l.hasReplacedReplica(id, partition.Next)"),
 	},
 	{
 		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
@@ -55,8 +55,8 @@ var demotionMutations = []mutation{
 		forceFalse("membership/demotion.go", "!request.IsRejoin"),
 	},
 	{
-		"M8 complaints expel promptly in an overload", "membership.TestComplaintMustPersistInOverload",
-		forceTrue("membership/complaints.go", "!followsOverload"),
+		"M8 unreachability reports expel promptly in an overload", "membership.TestUnreachabilityReportMustPersistInOverload",
+		forceTrue("membership/reachability.go", "!followsOverload"),
 	},
 	{
 		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",

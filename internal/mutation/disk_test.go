@@ -20,7 +20,7 @@ var diskMutations = []mutation{
 	},
 	{
 		"R2 a load's number is not checked after its read", "replication.TestRaceNumberChangesDuringRead",
-		replaceText("replication/load.go", "v.handleLoad(from, message, copied)", "message.Number = v.clusterMap.Partitions[partition].Number; v.handleLoad(from, message, copied)"),
+		replaceText("replication/load.go", "v.handleLoad(from, message, copied)", "message.ConfigNumber = v.clusterMap.Partitions[partition].ConfigNumber; v.handleLoad(from, message, copied)"),
 	},
 	{
 		"R2 a page's number is not checked after a read", "replication.TestRaceNumberChangesDuringRead",

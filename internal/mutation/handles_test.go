@@ -4,7 +4,7 @@ package mutation
 var handleMutations = []mutation{
 	{
 		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
-		replaceText("ownership/token.go", "case token.GraceDeadline <= now,", "case !w.latest.record.Exists(), token.GraceDeadline <= now,"),
+		replaceText("ownership/token.go", "case token.GraceDeadline <= now,", "case !p.latest.record.Exists(), token.GraceDeadline <= now,"),
 	},
 	{
 		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
@@ -16,15 +16,15 @@ var handleMutations = []mutation{
 	},
 	{
 		"H2 an acquire returns before its token commits", "ownership.TestAcquireReturnsAfterItsTokenCommits",
-		replaceText("ownership/owner.go", "case w.isDirty:", "case w.isDirty && !j.isAcquire():"),
+		replaceText("ownership/owner.go", "case p.isDirty:", "case p.isDirty && !j.isAcquire():"),
 	},
 	{
 		"H2 a failed change leaves the previous token", "ownership.TestRaceChangeOfAcquireFails",
-		skipStatement("ownership/acquire.go", "l.endToken(w, TakenOver)"),
+		skipStatement("ownership/acquire.go", "l.endToken(p, TakenOver)"),
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
-		replaceText("ownership/execute.go", "Held: isAttached(w.latest.holder)", "Held: w.entry.isHeld()"),
+		replaceText("ownership/execute.go", "Held: isAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
 	},
 	{
 		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
@@ -40,11 +40,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
-		replaceText("ownership/owner.go", "case w.isDirty:", "case w.isDirty && j.err == nil:"),
+		replaceText("ownership/owner.go", "case p.isDirty:", "case p.isDirty && j.err == nil:"),
 	},
 	{
 		"H4 the owner refuses on uncommitted state", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("ownership/acquire.go", "newState(new(e.getCommitted()))", "&e.work.latest"),
+		replaceText("ownership/acquire.go", "newState(new(e.getCommitted()))", "&e.pipeline.latest"),
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
@@ -104,15 +104,15 @@ var handleMutations = []mutation{
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
-		skipStatement("ownership/owner.go", "l.holdWriteWithoutLease(w, j.task)"),
+		skipStatement("ownership/owner.go", "l.holdWriteWithoutLease(p, j.task)"),
 	},
 	{
 		"H9 the token of an abandoned acquire stays attached", "ownership.TestIdleExpiryStartsAfterCancelledAcquire",
-		forceFalse("ownership/owner.go", "w.mustDetach()"),
+		forceFalse("ownership/owner.go", "p.mustDetach()"),
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
-		replaceText("ownership/token.go", "case isAttached(w.latest.holder):", "case true:"),
+		replaceText("ownership/token.go", "case isAttached(p.latest.holder):", "case true:"),
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
@@ -124,7 +124,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
-		replaceText("ownership/token.go", "l.endToken(w, Released)", "l.endLocalHandle(w.entry.key, token, Released)"),
+		replaceText("ownership/token.go", "l.endToken(p, Released)", "l.endLocalHandle(p.entry.key, token, Released)"),
 	},
 	{
 		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
@@ -136,7 +136,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("ownership/events.go", "id EventID, data string) {", "id EventID, data string) { l.eventRouter.addEvents(Event{w.entry.key, id, data}); l.routeEvents()"),
+		replaceText("ownership/events.go", "id EventID, data string) {", "id EventID, data string) { l.eventRouter.addEvents(Event{p.entry.key, id, data}); l.routeEvents()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",

@@ -32,7 +32,7 @@ var membershipMutations = []mutation{
 		forceTrue("clustermap/delta.go", "member.Incarnation > next.LastIncarnation"),
 	},
 	{
-		"M2 a lease is granted without a round", "membership.TestDeposedLeaderGrantsNothing",
+		"M2 a lease is granted without a round", "membership.TestReplacedLeaderGrantsNothing",
 		replaceText("membership/leases.go", "d.rounds.grants = append(d.rounds.grants, grant)", "d.sendLeaseReply(&grant, d.getLeaseDuration())"),
 	},
 	{
@@ -60,14 +60,14 @@ var membershipMutations = []mutation{
 		replaceText("membership/leases.go", "1+d.layer.config.MaxClockDrift", "1"),
 	},
 	{
-		"M3 a member that is being expelled still gets leases", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		"M3 a member that is being expelled still gets leases", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
 		slices.Concat(
 			replaceText("membership/leases.go", "entry == nil || entry.removalReason != 0", "entry == nil"),
 			replaceText("membership/leases.go", "; entry != nil && entry.removalReason == 0", "; entry != nil"),
 		),
 	},
 	{
-		"M3 an expulsion does not wait for the lease", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		"M3 an expulsion does not wait for the lease", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
 		replaceText("membership/leases.go", "!= 0 && entry.renewedAt <= cutoff", "!= 0 && cutoff == cutoff"),
 	},
 	{
@@ -115,7 +115,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M6 a restarted coordinator trusts its disk", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
-		forceTrue("membership/recovery.go", "reportCount >= clustermap.ReadQuorumSize(len(voters))"),
+		forceTrue("membership/recovery.go", "reportCount >= clustermap.ReadQuorumSize(len(raftVoters))"),
 	},
 	{
 		"M6 recovery needs one report fewer", "membership.TestRaceCoordinatorVotesTwiceAfterLosingDisk",
@@ -171,14 +171,14 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M6 a change of coordinators does not wait for the marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
-		replaceText("membership/directory.go", "|| s.NeedsMarker {", "{"),
+		replaceText("membership/registry.go", "|| s.NeedsMarker {", "{"),
 	},
 	{
 		"M6 a change of coordinators applies to any marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
-		forceFalse("membership/directory.go", "change.MarkerIndex != s.Marked.Index"),
+		forceFalse("membership/registry.go", "change.MarkerIndex != s.Marked.Index"),
 	},
 	{
-		"M6 recovery keeps reports that precede its directory", "membership.TestRecoveryRequestsReportsThatPrecedeItsDirectoryAgain",
+		"M6 recovery keeps reports that precede its directory", "membership.TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain",
 		replaceText("membership/recovery.go", "c.selectLog(); !hasMarker", "c.selectLog(); false && !hasMarker"),
 	},
 	{
@@ -190,7 +190,7 @@ var membershipMutations = []mutation{
 		replaceText("membership/silence.go", "max(entry.extension, commonLateness)", "0 * commonLateness"),
 	},
 	{
-		"M7 the founder is the only first coordinator", "membership.TestFounderOnFirstDiskDoesNotForkCluster",
+		"M7 the bootstrap node is the only first coordinator", "membership.TestBootstrapNodeOnFirstDiskDoesNotForkCluster",
 		slices.Concat(
 			forceFalse("membership/creation.go", "name != config.Name"),
 			forceFalse("membership/creation.go", "len(d.Coordinators) == 1"),
@@ -199,24 +199,24 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 a cluster of one node grows", "membership.TestOneNodeClusterAdmitsNoOtherNode",
-		forceFalse("membership/joins.go", "d.layer.discovery.directory.excludesNode(request.Name)"),
+		forceFalse("membership/joins.go", "d.layer.discovery.registry.excludesNode(request.Name)"),
 	},
 	{
-		"M7 a sole voter with seeds runs alone", "membership.TestSoleVoterWithSeedsDoesNotRunAlone membership.TestSecondCreationJoinsExistingCluster",
+		"M7 a sole Raft voter with seeds runs alone", "membership.TestSoleRaftVoterWithSeedsDoesNotRunAlone membership.TestSecondCreationJoinsExistingCluster",
 		forceFalse("membership/creation.go", "c.layer.discovery.hasOtherSeed()"),
 	},
 	{
-		"M7 a sole voter of several initial nodes runs alone", "membership.TestSoleVoterOfSeveralNodesDoesNotRunAlone",
+		"M7 a sole Raft voter of several initial nodes runs alone", "membership.TestSoleRaftVoterOfSeveralNodesDoesNotRunAlone",
 		forceTrue("membership/creation.go", "mustDecodeState(log.Snapshot).Map.Settings.InitialNodeCount <= 1"),
 	},
 	{
-		"M7 the founder's log wins a tie", "membership.TestRaceSecondCreationPrecedesFirstElection",
+		"M7 the bootstrap node's log wins a tie", "membership.TestRaceSecondCreationPrecedesFirstElection",
 		replaceText("membership/recovery.go", "slices.Backward(", "slices.All("),
 	},
 	{
-		"M7 a second founder's start number counts", "membership.TestSecondFounderCausesNoElection",
+		"M7 a second bootstrap node's start number counts", "membership.TestSecondBootstrapNodeCausesNoElection",
 		slices.Concat(
-			replaceText("membership/coordinator.go", "!l.discovery.directory.permitsID(message.From, message.Name)", "l.discovery.directory.isRetired(message.From)"),
+			replaceText("membership/coordinator.go", "!l.discovery.registry.permitsID(message.From, message.Name)", "l.discovery.registry.isRetired(message.From)"),
 			forceTrue("membership/duplicates.go", "listed == nil"),
 		),
 	},
@@ -233,14 +233,14 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 an empty disk founds a cluster", "membership.TestEmptyDisksNeverFoundCluster",
-		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { storedEntries = encodeFounderRecords(newFounderState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}, nil)) }; stored, err := loadRecords("),
+		replaceText("membership/layer.go", "stored, err := loadRecords(", "if len(storedEntries) == 0 { storedEntries = encodeBootstrapRecords(newBootstrapState(&config, clustermap.Settings{ClusterID: config.ClusterID, PartitionCount: 1, FirstHomeTerm: 1}, nil)) }; stored, err := loadRecords("),
 	},
 	{
-		"M7 a second founder keeps the first founder's Raft ID", "membership.TestSecondCreationJoinsExistingCluster",
-		forceTrue("membership/directory.go", "entry == nil || entry.Name == name"),
+		"M7 a second bootstrap node keeps the first bootstrap node's Raft ID", "membership.TestSecondCreationJoinsExistingCluster",
+		forceTrue("membership/registry.go", "entry == nil || entry.Name == name"),
 	},
 	{
-		"M7 a founder starts although it knows of another", "membership.TestFounderThatKnowsOfAnotherCreationDoesNotStart",
+		"M7 a bootstrap node starts although it knows of another", "membership.TestBootstrapNodeThatKnowsOfAnotherCreationDoesNotStart",
 		forceTrue("membership/recovery.go", "r.creationError == nil"),
 	},
 	{
@@ -252,7 +252,7 @@ var membershipMutations = []mutation{
 		forceFalse("storage/identity.go", "stored != expected"),
 	},
 	{
-		"M8 complaints are ignored", "membership.TestNodeInMostComplaintsIsExpelledWithBackoff",
+		"M8 unreachability reports are ignored", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
 		skipStatement("membership/leader.go", "d.selectUnreachableMember()"),
 	},
 	{
@@ -264,7 +264,7 @@ var membershipMutations = []mutation{
 		skipStatement("membership/member.go", "l.host.SetLease(l.maps.self, clock.Instant{})"),
 	},
 	{
-		"M9 a leaving node accepts a late grant", "membership.TestRaceGrantArrivesAfterSurrender",
+		"M9 a leaving node accepts a late grant", "membership.TestRaceGrantArrivesAfterLeaseIsRelinquished",
 		replaceText("membership/member.go", "|| l.departure.leaving ||", "||"),
 	},
 	{

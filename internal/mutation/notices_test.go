@@ -12,11 +12,11 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N1 a notice precedes its commit", "ownership.TestRaceOutsideWriteRunsDuringCommit",
-		replaceText("ownership/notices.go", "w.outsideChanges.inSent", "w.outsideChanges.inLatest"),
+		replaceText("ownership/notices.go", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
 	},
 	{
 		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
-		replaceText("ownership/acquire.go", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.work.outsideChanges.inSent = false"),
+		replaceText("ownership/acquire.go", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
 	},
 	{
 		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",

@@ -33,7 +33,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 a handover does not wait for writes", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("ownership/owner.go", "case !w.isIdle():", "case !w.isIdle() && !w.isLeaving:"),
+		replaceText("ownership/owner.go", "case !p.isIdle():", "case !p.isIdle() && !p.isLeaving:"),
 	},
 	{
 		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
@@ -92,11 +92,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
-		replaceText("ownership/handover.go", "l.advanceWork(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advanceWork(e) }"),
+		replaceText("ownership/handover.go", "l.advancePipeline(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advancePipeline(e) }"),
 	},
 	{
 		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
-		replaceText("ownership/handover.go", "|| w.hasAcquirer() {", "{"),
+		replaceText("ownership/handover.go", "|| p.hasAcquirer() {", "{"),
 	},
 	{
 		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
@@ -112,11 +112,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O7 an earlier write confirms a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
-		replaceText("ownership/owner.go", "j.needsConfirmation = true\n\t\tw.committing", "w.committing"),
+		replaceText("ownership/owner.go", "j.needsConfirmation = true\n\t\tp.committing", "p.committing"),
 	},
 	{
 		"O7 an earlier confirmation answers a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
-		replaceText("ownership/owner.go", "range w.confirming {", "range append(w.confirming, w.unconfirmed...) {"),
+		replaceText("ownership/owner.go", "range p.confirming {", "range append(p.confirming, p.unconfirmed...) {"),
 	},
 	{
 		"O7 a reply to an earlier confirmation counts", "replication.TestConfirmationCountsOnlyItsOwnID",
@@ -245,7 +245,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
-		replaceText("ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!w.isDirty {"),
+		replaceText("ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
 	},
 	{
 		"O15 a fenced request is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
@@ -276,11 +276,11 @@ var ownershipMutations = []mutation{
 		skipStatement("ownership/origin.go", "o.forward.hasUnansweredAttempt = true"),
 	},
 	{
-		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
+		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
 		forceFalse("ownership/batch.go", "forwarded.CreatedAt <= m.Floor"),
 	},
 	{
-		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsReceiptIsGone",
-		forceFalse("ownership/batch.go", "forwarded.Number <= m.PurgedNumber"),
+		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
+		forceFalse("ownership/batch.go", "forwarded.ConfigNumber <= m.PurgedConfigNumber"),
 	},
 }

@@ -35,7 +35,7 @@ var proxyMutations = []mutation{
 		forceFalse("replication/patch.go", "write.route.proxy != 0"),
 	},
 	{
-		"R15 several nodes share the seats of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
+		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
 		skipStatement("placement/layout.go", "holder.successor = best"),
 	},
 	{
@@ -52,7 +52,7 @@ var proxyMutations = []mutation{
 	},
 	{
 		"B5 a proxy queues writes for a congested voter", "replication.TestProxySkipsCongestedVoter",
-		forceFalse("replication/proxy.go", "v.host.IsCongested(seat.Incarnation)"),
+		forceFalse("replication/proxy.go", "v.host.IsCongested(replica.Incarnation)"),
 	},
 	{
 		"B5 a proxy sends no probes", "core.TestProxiedWritesAreProbed",

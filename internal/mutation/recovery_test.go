@@ -4,15 +4,15 @@ package mutation
 var recoveryMutations = []mutation{
 	{
 		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
-		forceFalse("replication/recovery.go", "!seat.DiskLost"),
+		forceFalse("replication/recovery.go", "!replica.DiskLost"),
 	},
 	{
 		"R8 a node is ready while its partitions wait", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
-		replaceText("core/view.go", "return seat.Name == name", "return len(partition.Next) > 0 && seat.Name == name"),
+		replaceText("core/view.go", "return replica.Name == name", "return len(partition.Next) > 0 && replica.Name == name"),
 	},
 	{
 		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
-		forceTrue("membership/recovery.go", "c.hasEnoughLogs(voters)"),
+		forceTrue("membership/recovery.go", "c.hasEnoughLogs(raftVoters)"),
 	},
 	{
 		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",

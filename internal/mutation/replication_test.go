@@ -21,7 +21,7 @@ var replicationMutations = []mutation{
 		forceTrue("replication/acknowledgements.go", "position <= q.syncedPosition"),
 	},
 	{
-		"R1 a sole voter acknowledges from memory", "replication.TestSoleVoterSyncsDespiteMemoryDurability",
+		"R1 a sole voter acknowledges from memory", "replication.TestSoleRaftVoterSyncsDespiteMemoryDurability",
 		forceTrue("replication/voter.go", "len(configuration.Voters) > 1"),
 	},
 	{
@@ -66,7 +66,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R2 a voter accepts any number", "replication.TestRaceWriteDelayedPastPurge",
-		forceFalse("replication/voter.go", "number != configuration.Number"),
+		forceFalse("replication/voter.go", "number != configuration.ConfigNumber"),
 	},
 	{
 		"R2 a reply under another number counts", "replication.TestRaceAcknowledgementsUnderDifferentNumbers",
@@ -79,13 +79,13 @@ var replicationMutations = []mutation{
 	{
 		"R2 copy data of an earlier exchange is applied", "replication.TestRaceCopyDataDelayedPastCommitAndPurge",
 		slices.Concat(
-			forceFalse("replication/copy_scheduler.go", "task.configuration.Number != exchange.Number"),
+			forceFalse("replication/copy_scheduler.go", "task.configuration.ConfigNumber != exchange.ConfigNumber"),
 			forceFalse("replication/copy_scheduler.go", "task.exchangeID != exchange.ID"),
 		),
 	},
 	{
 		"R2 a sync report under another number counts", "placement.TestStaleAndBlockedReportsDoNotCommit",
-		replaceText("placement/planner.go", "if number != state.Number ||", "if number = state.Number;"),
+		replaceText("placement/planner.go", "if number != state.ConfigNumber ||", "if number = state.ConfigNumber;"),
 	},
 	{
 		"R2 a former owner keeps retransmitting", "ownership.TestReleaseCancelsQuorumRequests",
@@ -93,7 +93,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R3 one voter is a write quorum", "replication.TestDiskDurabilityNeedsTwoZones",
-		replaceText("replication/quorum.go", ">= clustermap.WriteQuorumSize(len(seats))", ">= 1"),
+		replaceText("replication/quorum.go", ">= clustermap.WriteQuorumSize(len(replicas))", ">= 1"),
 	},
 	{
 		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
@@ -105,15 +105,15 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R3 a write is acknowledged before it commits", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("ownership/owner.go", "w.uncommitted = append(w.uncommitted, j)", "l.finishJob(e, j)"),
+		replaceText("ownership/owner.go", "p.uncommitted = append(p.uncommitted, j)", "l.finishJob(e, j)"),
 	},
 	{
 		"R3 a read returns state that is still committing", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("ownership/owner.go", "w.committing = append(w.committing, j)", "l.finishJob(e, j)"),
+		replaceText("ownership/owner.go", "p.committing = append(p.committing, j)", "l.finishJob(e, j)"),
 	},
 	{
 		"R3 a local read sees an uncommitted write", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
-		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(w.latest.record, true)"),
+		replaceText("ownership/owner.go", "l.stats.Commits++", "l.stats.Commits++; e.readable.store(p.latest.record, true)"),
 	},
 	{
 		"R3 a write that was sent is reported as rejected", "ownership.TestCloseKeepsHandlesAndReturnsUnappliedRequests",
@@ -141,11 +141,11 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R4 a loaded copy is not written back", "ownership.TestLoadedCopyIsWrittenBack",
-		replaceText("ownership/owner.go", "w.markChanged()", "if found { l.setCommitted(w.entry, &copied) } else { w.markChanged() }"),
+		replaceText("ownership/owner.go", "p.markChanged()", "if found { l.setCommitted(p.entry, &copied) } else { p.markChanged() }"),
 	},
 	{
 		"R4 an absent key is not written back", "ownership.TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight",
-		replaceText("ownership/owner.go", "w.markChanged()", "if found { w.markChanged() } else { l.setCommitted(w.entry, &copied) }"),
+		replaceText("ownership/owner.go", "p.markChanged()", "if found { p.markChanged() } else { l.setCommitted(p.entry, &copied) }"),
 	},
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
@@ -169,7 +169,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R5 a commit keeps the number", "placement.TestRandomFaultsKeepRulesAndConverge",
-		replaceText("placement/reconfigure.go", "partition.Number = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
+		replaceText("placement/reconfigure.go", "partition.ConfigNumber = number + 1", "committed := partition; draft.Partitions[id] = &committed"),
 	},
 	{
 		"R5 a next with an expelled member is kept", "placement.TestRandomFaultsKeepRulesAndConverge",
@@ -205,7 +205,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R8 a recovery starts before every disk is back", "placement.TestRecoveryWaitsForEveryDisk",
-		forceFalse("placement/layout.go", "!seat.DiskLost"),
+		forceFalse("placement/layout.go", "!replica.DiskLost"),
 	},
 	{
 		"R8 a recovery reads only a read quorum", "replication.TestRaceRecoveryWhileOnlyGoodCopyIsSlow",
@@ -213,7 +213,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R8 a disk below the copied number is a source", "replication.TestRaceRecoveryWithDiskFromBeforePurge",
-		forceTrue("replication/copy_source.go", "syncMark >= configuration.CopiedNumber"),
+		forceTrue("replication/copy_source.go", "syncMark >= configuration.CopiedConfigNumber"),
 	},
 	{
 		"R8 the first voters write no sync mark", "replication.TestRaceFirstFullRestartBeforeAnyReconfiguration simulator.TestRacePowerLossBeforeAnyReconfiguration",
@@ -232,12 +232,12 @@ var replicationMutations = []mutation{
 		skipStatement("replication/discard.go", "v.store.SetSyncMark(uint32(partition), 0)"),
 	},
 	{
-		"R8 a restarted voter discards its former incarnation's data", "replication.TestDataIsKeptWhileNameHasSeat",
-		replaceText("replication/discard.go", "seat.Name == member.Name", "seat.Incarnation == v.self"),
+		"R8 a restarted voter discards its former incarnation's data", "replication.TestDataIsKeptWhileNameHasReplica",
+		replaceText("replication/discard.go", "replica.Name == member.Name", "replica.Incarnation == v.self"),
 	},
 	{
 		"R9 an abandoned reconfiguration purges", "replication.TestPurgeWaitsForCommitAndDeadline",
-		forceFalse("replication/purge.go", "configuration.CopiedNumber != task.number"),
+		forceFalse("replication/purge.go", "configuration.CopiedConfigNumber != task.number"),
 	},
 	{
 		"R9 a purge does not wait for every list", "replication.TestLostTombstoneListPostponesPurge",

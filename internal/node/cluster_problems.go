@@ -71,7 +71,7 @@ func (n *Node) describeLostLeader(view *ClusterView, coordinators []membership.C
 func (v *ClusterView) SplitCoordinators(coordinators []membership.Coordinator) (running, absent []string) {
 	for _, coordinator := range coordinators {
 		switch {
-		case !coordinator.IsVoter:
+		case !coordinator.IsRaftVoter:
 		case v.IsRunning(coordinator.Name):
 			running = append(running, coordinator.Name)
 		default:

@@ -21,10 +21,10 @@ type loopback struct {
 	// hasFrames lets deliver skip the mutex when the queue is empty.
 	hasFrames atomic.Bool
 
-	mutex      sync.Mutex
-	frames     []byte // each frame follows its length
-	spare      []byte
-	delivering bool
+	mutex          sync.Mutex
+	frames         []byte // each frame follows its length
+	reusableBuffer []byte
+	delivering     bool
 }
 
 // push copies frame to the queue, or drops it if the queue is full.
@@ -55,13 +55,13 @@ func (l *loopback) deliver(maxRounds int, receive func(frame []byte)) (hasMore b
 	l.delivering = true
 	for round := 0; round < maxRounds && len(l.frames) > 0; round++ {
 		batch := l.frames
-		l.frames, l.spare = l.spare[:0], nil
+		l.frames, l.reusableBuffer = l.reusableBuffer[:0], nil
 		l.hasFrames.Store(false)
 		l.mutex.Unlock()
 		visitFrames(batch, receive)
 		l.mutex.Lock()
 		if cap(batch) <= maxRetainedLoopbackBytes {
-			l.spare = batch
+			l.reusableBuffer = batch
 		}
 	}
 	l.delivering = false

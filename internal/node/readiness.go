@@ -56,7 +56,7 @@ func (n *Node) DescribeUnreadiness() string {
 		return "its data directory knows no other node, so it waits to find a running cluster; a cluster of one node takes no join addresses"
 	case current == nil || n.core.Self() == 0:
 		return n.describeFailedJoin()
-	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].Number == 0:
+	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:
 		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
 	case !n.reachesMajority(view):
 		return "it reaches neither a leader nor a majority of the members"

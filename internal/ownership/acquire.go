@@ -107,37 +107,37 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 
 // executeAcquire puts the token, the generation and the operations of an acquire
 // into one write, which after a load is also the write-back (H2, R4).
-func (l *Layer) executeAcquire(w *work, t *task) error {
+func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	request := t.request
-	w.acquirer = nil
-	if refused := w.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
+	p.acquirer = nil
+	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
 		return refused.makeError(request)
 	}
-	token := tokenState{Token: w.entry.sequence, Options: request.Options}
+	token := tokenState{Token: p.entry.sequence, Options: request.Options}
 	if request.resumed != nil {
-		token = *w.latest.getToken()
+		token = *p.latest.getToken()
 		token.GraceDeadline = 0
 	} else if request.Condition.ClientID != "" {
 		token.Retried = request.Condition
 	}
 
-	result, isChanged := l.applyOnce(w, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true})
+	result, isChanged := l.applyOnce(p, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true})
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}
-	if metadata := w.latest.getMetadata(); request.Generation > metadata.Generation {
+	if metadata := p.latest.getMetadata(); request.Generation > metadata.Generation {
 		metadata.Generation = request.Generation
-		w.markChanged()
+		p.markChanged()
 	}
 	if hasFailure(request.Results) {
 		t.inDoubt = request.Condition.Token != 0
-		l.endToken(w, TakenOver)
+		l.endToken(p, TakenOver)
 		return nil
 	}
 	t.inDoubt = isChanged || request.Condition.Token != 0
-	w.acquirer, w.isAttaching = t, true
-	l.setToken(w, token)
-	l.applyExpiry(w)
+	p.acquirer, p.isAttaching = t, true
+	l.setToken(p, token)
+	l.applyExpiry(p)
 	return nil
 }
 
@@ -159,7 +159,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		l.stats.ResumedHandles++
 		resumed.notifyOfChange()
 	}
-	if !isAttached(e.work.latest.holder) {
+	if !isAttached(e.pipeline.latest.holder) {
 		l.revokeHandle(e, Released)
 	}
 }

@@ -96,38 +96,38 @@ func (l *Layer) needsLocalSlot(t *task) bool {
 	if e == nil || isFenced(t.request, e) {
 		return false
 	}
-	w := e.work
-	return w == nil || w.isWaiting || !w.isDirty && !w.isLoading && len(w.queued) == 0
+	p := e.pipeline
+	return p == nil || p.isWaiting || !p.isDirty && !p.isLoading && len(p.queued) == 0
 }
 
 // admitCommit reports whether e may send its load or write now. If not, e waits.
 func (l *Layer) admitCommit(e *entry) bool {
-	w, commits := e.work, &l.admission.commits
+	p, commits := e.pipeline, &l.admission.commits
 	switch {
-	case w.slot.isHeld():
-	case w.loaded != nil:
-		commits.hold(&w.slot, l.now.Monotonic)
-	case hasLocalOperation(w.uncommitted):
+	case p.slot.isHeld():
+	case p.loaded != nil:
+		commits.hold(&p.slot, l.now.Monotonic)
+	case hasLocalOperation(p.uncommitted):
 		// They waited for the window before they ran.
-		l.admission.local.hold(&w.slot, l.now.Monotonic)
-	case w.isWaiting:
+		l.admission.local.hold(&p.slot, l.now.Monotonic)
+	case p.isWaiting:
 	case commits.admitsAtOnce():
-		commits.hold(&w.slot, l.now.Monotonic)
+		commits.hold(&p.slot, l.now.Monotonic)
 	default:
 		commits.waiting = append(commits.waiting, e)
 	}
-	w.isWaiting = !w.slot.isHeld()
-	return !w.isWaiting
+	p.isWaiting = !p.slot.isHeld()
+	return !p.isWaiting
 }
 
 // countConfirmation gives a slot to a confirmation, which never waits for one.
-func (l *Layer) countConfirmation(w *work) {
+func (l *Layer) countConfirmation(p *pipeline) {
 	switch {
-	case w.slot.isHeld():
-	case hasLocalOperation(w.confirming):
-		l.admission.local.hold(&w.slot, l.now.Monotonic)
+	case p.slot.isHeld():
+	case hasLocalOperation(p.confirming):
+		l.admission.local.hold(&p.slot, l.now.Monotonic)
 	default:
-		l.admission.commits.hold(&w.slot, l.now.Monotonic)
+		l.admission.commits.hold(&p.slot, l.now.Monotonic)
 	}
 }
 
@@ -150,23 +150,23 @@ func (l *Layer) admitWaitingWork() {
 	a.locates.startWaiting(func(t *task) bool { return !t.isDone() }, l.startLocate)
 }
 
-func isWaitingToCommit(e *entry) bool { return e.work != nil && e.work.isWaiting }
+func isWaitingToCommit(e *entry) bool { return e.pipeline != nil && e.pipeline.isWaiting }
 
 func (l *Layer) startWaitingCommit(e *entry) {
 	if !isWaitingToCommit(e) {
 		return
 	}
-	w := e.work
-	if w.isLoading && !slices.ContainsFunc(w.queued, func(j job) bool { return !j.isAbandoned() }) {
+	p := e.pipeline
+	if p.isLoading && !slices.ContainsFunc(p.queued, func(j job) bool { return !j.isAbandoned() }) {
 		l.giveUpRecord(e)
 		return
 	}
-	w.isWaiting = false
-	l.admission.commits.hold(&w.slot, l.now.Monotonic)
-	if w.isLoading {
+	p.isWaiting = false
+	l.admission.commits.hold(&p.slot, l.now.Monotonic)
+	if p.isLoading {
 		l.replicator.Load(e.key, e.sequence)
 	} else {
-		l.advanceWork(e)
+		l.advancePipeline(e)
 	}
 }
 

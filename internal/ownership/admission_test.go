@@ -316,7 +316,7 @@ func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
 func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	c := newTestCluster(t)
 	partition := *c.clusterMap.Partitions[0]
-	partition.Voters = []clustermap.Seat{{Incarnation: nodeA}, {Incarnation: nodeC}}
+	partition.Voters = []clustermap.Replica{{Incarnation: nodeA}, {Incarnation: nodeC}}
 	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
 	c.acquireKeys(1)
 	c.congested = nodeC

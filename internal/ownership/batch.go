@@ -58,31 +58,31 @@ func (m *recordMetadata) findBatch(origin clustermap.Incarnation) (completed *co
 
 // isBelowFloor reports whether the record may have run and forgotten forwarded.
 func (m *recordMetadata) isBelowFloor(forwarded *batch) bool {
-	return forwarded.CreatedAt <= m.Floor || forwarded.Number <= m.PurgedNumber
+	return forwarded.CreatedAt <= m.Floor || forwarded.ConfigNumber <= m.PurgedConfigNumber
 }
 
 // executeBatch runs or replays a forwarded batch, and reports whether it did.
-func (l *Layer) executeBatch(w *work, j *job) bool {
+func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	forwarded, origin := &j.relay.Batch, j.relay.Attempt.Origin
 	if forwarded.isRepeatable() {
-		j.outcomes = l.executeCalls(w, forwarded.Calls)
+		j.outcomes = l.executeCalls(p, forwarded.Calls)
 		return true
 	}
-	m := w.latest.getMetadata()
+	m := p.latest.getMetadata()
 	m.dropExpired(l.now.UnixMilli())
 	completed, otherBytes := m.findBatch(origin)
-	refusal := answer{Key: w.entry.key, Verdict: verdictBelowFloor, Floor: m.Floor}
+	refusal := answer{Key: p.entry.key, Verdict: verdictBelowFloor, Floor: m.Floor}
 	switch {
 	case completed != nil && completed.ID == forwarded.ID:
-		j.outcomes = l.replayCalls(w, forwarded.Calls, completed.Outcomes)
+		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
 		return true
 	case completed != nil && completed.ID > forwarded.ID, m.isBelowFloor(forwarded):
 	case otherBytes >= l.config.MaxCompletedBatchBytes:
 		refusal.Verdict = verdictOverloaded
 	default:
-		version := w.latest.version
-		j.outcomes = l.executeCalls(w, forwarded.Calls)
-		if forwarded.Calls[0].ReleasedToken != 0 && w.latest.version == version {
+		version := p.latest.version
+		j.outcomes = l.executeCalls(p, forwarded.Calls)
+		if forwarded.Calls[0].ReleasedToken != 0 && p.latest.version == version {
 			// A token never becomes valid again, so a repeat is refused too.
 			return true
 		}
@@ -91,7 +91,7 @@ func (l *Layer) executeBatch(w *work, j *job) bool {
 			completed = &m.Batches[len(m.Batches)-1]
 		}
 		completed.record(forwarded, j.outcomes, l.addMilliseconds(l.config.BatchWindow))
-		w.markChanged()
+		p.markChanged()
 		return true
 	}
 	l.sendAnswer(j.relay.Attempt, refusal)
@@ -99,10 +99,10 @@ func (l *Layer) executeBatch(w *work, j *job) bool {
 }
 
 // executeCalls runs calls until their outcomes fill an answer.
-func (l *Layer) executeCalls(w *work, calls []call) []string {
+func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
 	outcomes := make([]string, 0, len(calls))
 	for size := 0; len(outcomes) < len(calls) && size < l.config.MaxBatchBytes; {
-		encoded := l.executeCall(w, &calls[len(outcomes)])
+		encoded := l.executeCall(p, &calls[len(outcomes)])
 		outcomes, size = append(outcomes, encoded), size+len(encoded)
 	}
 	l.stats.ForwardedOperations += uint64(len(outcomes))
@@ -110,7 +110,7 @@ func (l *Layer) executeCalls(w *work, calls []call) []string {
 }
 
 // replayCalls returns the remembered outcomes, and runs the repeatable calls again.
-func (l *Layer) replayCalls(w *work, calls []call, remembered []string) []string {
+func (l *Layer) replayCalls(p *pipeline, calls []call, remembered []string) []string {
 	outcomes := make([]string, min(len(calls), len(remembered)))
 	size := 0
 	for index := range outcomes {
@@ -118,7 +118,7 @@ func (l *Layer) replayCalls(w *work, calls []call, remembered []string) []string
 		case remembered[index] != "":
 			outcomes[index] = remembered[index]
 		case size < l.config.MaxBatchBytes:
-			outcomes[index] = l.executeCall(w, &calls[index])
+			outcomes[index] = l.executeCall(p, &calls[index])
 			size += len(outcomes[index])
 		default:
 			outcomes[index] = l.encodeString(&outcome{Status: statusAnswerFull})

@@ -42,7 +42,7 @@ func TestRaceReadFollowsRequestThatQuorumAccepted(t *testing.T) {
 			former := c.nodes[nodeA]
 			former.hasLease = !operation.IsReadOnly()
 			early := c.submit(nodeA, makeRequest(operation))
-			pending := former.findEntry(testKey).work
+			pending := former.findEntry(testKey).pipeline
 			c.expel(nodeA)
 			c.execute(nodeB, record.Set("new", 0))
 			late := c.submit(nodeA, makeRequest(record.Get()))
@@ -73,7 +73,7 @@ func TestRaceFailedCompareAndSwapIsRetried(t *testing.T) {
 }
 
 // The relay comes from the former home, so its serial does not expose it, and the
-// origin's next batch has replaced its receipt.
+// origin's next batch has replaced its stored result.
 func TestRaceBatchIsDelayedPastItsSuccessor(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)

@@ -109,5 +109,5 @@ func (e *entry) countMove(reason purpose) uint32 {
 
 // isHeld reports whether e has a handle or is about to get one.
 func (e *entry) isHeld() bool {
-	return e.handle != nil || e.work != nil && e.work.hasAcquirer()
+	return e.handle != nil || e.pipeline != nil && e.pipeline.hasAcquirer()
 }

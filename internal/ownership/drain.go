@@ -20,7 +20,7 @@ type drain struct {
 // devices reconnect elsewhere, and then releases the records. Their tokens are only
 // detached (H9).
 func (l *Layer) Drain(period time.Duration) {
-	if l.begin() && l.drain == nil {
+	if l.beginCall() && l.drain == nil {
 		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
 		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
 		l.unverified.EndAll(Drained)
@@ -56,11 +56,11 @@ func (l *Layer) tickDrain() {
 			break
 		}
 		e := l.entrySet[index]
-		if !e.isServing() || e.work != nil && e.work.hasAcquirer() || remaining > 0 && !e.isHeld() {
+		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
 		l.revokeHandle(e, Drained)
-		if l.drain.isAbrupt && e.work == nil {
+		if l.drain.isAbrupt && e.pipeline == nil {
 			l.scheduleHint(e)
 			released = append(released, l.releaseEntry(e))
 			continue
@@ -70,11 +70,11 @@ func (l *Layer) tickDrain() {
 		if remaining > 0 {
 			continue
 		}
-		if e.work == nil {
+		if e.pipeline == nil {
 			released = append(released, l.releaseEntry(e))
-		} else if e.hasCommitted() && e.work.transfer == nil {
+		} else if e.hasCommitted() && e.pipeline.transfer == nil {
 			l.stopServing(e)
-			l.advanceWork(e)
+			l.advancePipeline(e)
 		}
 	}
 	l.sendDisowns(released...)

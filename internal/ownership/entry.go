@@ -10,7 +10,7 @@ import (
 
 // entry is a record that this node owns or is loading, under one sequence.
 // There is one for each connected device, so what only a busy record needs is
-// in work. It fills the allocator's size class of 160 bytes.
+// in pipeline. It fills the allocator's size class of 160 bytes.
 type entry struct {
 	// A local read needs only the first four fields, so they are adjacent.
 	layer *Layer
@@ -23,11 +23,11 @@ type entry struct {
 
 	setIndex
 	partition clustermap.PartitionID
-	// hasEvents spares a held record the decoding of its metadata (H11).
+	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
 	key       string
 	sequence  uint64
-	work      *work
+	pipeline  *pipeline
 	// version, deadline, holder and metadata are the rest of the committed copy.
 	// They are zero until a load has been written back.
 	version  versioned.Version
@@ -71,8 +71,8 @@ func (l *Layer) removeEntry(e *entry) {
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
-	if e.work != nil {
-		l.abortWork(e)
+	if e.pipeline != nil {
+		l.abortPipeline(e)
 	}
 }
 
@@ -110,7 +110,7 @@ func (e *entry) publishCommitted() { e.readable.setVisible(e.hasCommitted()) }
 func (e *entry) hasCommitted() bool { return e.version != versioned.Version{} }
 
 // isServing reports whether the record takes new operations.
-func (e *entry) isServing() bool { return e.work == nil || !e.work.isLeaving }
+func (e *entry) isServing() bool { return e.pipeline == nil || !e.pipeline.isLeaving }
 
 func (e *entry) hasHandle(token uint64) bool {
 	current := e.token.Load()

@@ -17,7 +17,7 @@ type entryTable struct {
 }
 
 // entrySlots is probed linearly. Its length is a power of two, and an empty slot
-// has no entry. The hashes spare a probe the cache misses of comparing keys.
+// has no entry. The hashes save a probe the cache misses of comparing keys.
 type entrySlots struct {
 	hashes  []atomic.Uint32
 	entries []atomic.Pointer[entry]

@@ -12,7 +12,7 @@ import (
 )
 
 func TestEntryFitsItsSizeClass(t *testing.T) {
-	require.LessOrEqual(t, unsafe.Sizeof(entry{}), uintptr(160), "put what only a busy record needs in work or contention")
+	require.LessOrEqual(t, unsafe.Sizeof(entry{}), uintptr(160), "put what only a busy record needs in pipeline or contention")
 }
 
 func TestEntryTableMatchesMapAndReadersFindOnlyTheirKey(t *testing.T) {

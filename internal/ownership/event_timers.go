@@ -56,9 +56,9 @@ func (s *state) getNextEventTime() int64 {
 
 // resetEventTimer leaves a distant event to the voters, since the record will have
 // left memory by then. That bounds the queue.
-func (l *Layer) resetEventTimer(w *work) {
-	timers, key, dueAt := &l.eventTimers, w.entry.key, w.latest.getNextEventTime()
-	if dueAt > l.addMilliseconds(l.config.IdleTimeout+l.config.EventRetryInterval) && !w.entry.hasEvents {
+func (l *Layer) resetEventTimer(p *pipeline) {
+	timers, key, dueAt := &l.eventTimers, p.entry.key, p.latest.getNextEventTime()
+	if dueAt > l.addMilliseconds(l.config.IdleTimeout+l.config.EventRetryInterval) && !p.entry.hasEvents {
 		delete(timers.dueAt, key)
 	} else if timers.dueAt[key] != dueAt {
 		timers.dueAt[key] = dueAt

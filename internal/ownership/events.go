@@ -90,60 +90,60 @@ func (e *pendingEvent) Code(c *wire.Codec) {
 }
 
 // reportHolderLoss stores an event in the write that ends the token, if its acquire asked for one.
-func (l *Layer) reportHolderLoss(w *work) {
-	if token := w.latest.getToken(); token.Options.ReportsLoss {
-		l.addEvent(w, EventID{HolderLost, token.Token}, token.Options.LossData)
+func (l *Layer) reportHolderLoss(p *pipeline) {
+	if token := p.latest.getToken(); token.Options.ReportsLoss {
+		l.addEvent(p, EventID{HolderLost, token.Token}, token.Options.LossData)
 	}
 }
 
 // reportExpiry does the same in the write that deletes the contents. A token reports
 // one expiry, so that a late acknowledgement cannot remove the event of another.
-func (l *Layer) reportExpiry(w *work) {
-	if token := w.latest.getToken(); token.Options.ReportsExpiry {
+func (l *Layer) reportExpiry(p *pipeline) {
+	if token := p.latest.getToken(); token.Options.ReportsExpiry {
 		token.Options.ReportsExpiry = false
-		l.addEvent(w, EventID{RecordExpired, token.Token}, "")
+		l.addEvent(p, EventID{RecordExpired, token.Token}, "")
 	}
 }
 
-func (l *Layer) addEvent(w *work, id EventID, data string) {
-	events := w.latest.getEvents()
+func (l *Layer) addEvent(p *pipeline, id EventID, data string) {
+	events := p.latest.getEvents()
 	events.List = events.List[max(0, len(events.List)+1-maxPendingEvents):]
 	events.List = append(events.List, pendingEvent{ID: id, Data: data, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
-	l.deliverAfterCommit(w)
+	l.deliverAfterCommit(p)
 }
 
-func (l *Layer) deliverAfterCommit(w *work) {
-	w.latest.getEvents().DueAt = l.addMilliseconds(l.config.EventRetryInterval)
-	l.updateHolder(w)
-	w.deliveryCounter = w.latest.version.Counter
+func (l *Layer) deliverAfterCommit(p *pipeline) {
+	p.latest.getEvents().DueAt = l.addMilliseconds(l.config.EventRetryInterval)
+	l.updateHolder(p)
+	p.deliveryCounter = p.latest.version.Counter
 }
 
 // repeatDueEvents delivers the events again, except those that are past their retention.
-func (l *Layer) repeatDueEvents(w *work) {
-	if events, now := w.latest.getEvents(), l.now.UnixMilli(); len(events.List) > 0 && events.DueAt <= now {
+func (l *Layer) repeatDueEvents(p *pipeline) {
+	if events, now := p.latest.getEvents(), l.now.UnixMilli(); len(events.List) > 0 && events.DueAt <= now {
 		events.List = slices.DeleteFunc(events.List, func(e pendingEvent) bool { return e.ExpiresAt <= now })
-		l.deliverAfterCommit(w)
+		l.deliverAfterCommit(p)
 	}
-	l.resetEventTimer(w)
+	l.resetEventTimer(p)
 }
 
 // acknowledgeEvent removes an event, if the record has it.
-func (l *Layer) acknowledgeEvent(w *work, id EventID) {
-	events := w.latest.getEvents()
+func (l *Layer) acknowledgeEvent(p *pipeline, id EventID) {
+	events := p.latest.getEvents()
 	if index := slices.IndexFunc(events.List, func(e pendingEvent) bool { return e.ID == id }); index >= 0 {
 		events.List = slices.Delete(events.List, index, index+1)
-		l.updateHolder(w)
+		l.updateHolder(p)
 	}
 }
 
 // deliverEvents runs after each commit of w. The next tick routes the events together.
-func (l *Layer) deliverEvents(w *work) {
-	if w.deliveryCounter == 0 || w.sent.Version.Counter < w.deliveryCounter {
+func (l *Layer) deliverEvents(p *pipeline) {
+	if p.deliveryCounter == 0 || p.sent.Version.Counter < p.deliveryCounter {
 		return
 	}
-	w.deliveryCounter = 0
-	committed := newState(w.sent)
+	p.deliveryCounter = 0
+	committed := newState(p.sent)
 	for _, event := range committed.getEvents().List {
-		l.eventRouter.addEvents(Event{Key: w.entry.key, ID: event.ID, Data: event.Data})
+		l.eventRouter.addEvents(Event{Key: p.entry.key, ID: event.ID, Data: event.Data})
 	}
 }

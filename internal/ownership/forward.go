@@ -18,10 +18,10 @@ func (f *forward) hasPendingTask() bool {
 // startForward moves tasks from the head of the queue into a new batch.
 func (l *Layer) startForward(o *origin) {
 	f := &forward{batch: batch{
-		ID:        l.lastID + 1,
-		CreatedAt: max(l.now.UnixMilli(), o.floor+1),
-		Number:    l.findPartition(o.key).Number,
-		Turn:      o.queue[0].request.Turn,
+		ID:           l.lastID + 1,
+		CreatedAt:    max(l.now.UnixMilli(), o.floor+1),
+		ConfigNumber: l.findPartition(o.key).ConfigNumber,
+		Turn:         o.queue[0].request.Turn,
 	}}
 	size, hasOrderedRead, hasOperations := 0, false, false
 	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
@@ -76,7 +76,7 @@ func (l *Layer) sendForward(o *origin) {
 
 // dissolveForward returns the tasks of a refused batch to the queue, unless an
 // earlier attempt may have run it. Such a batch is forwarded again, even to
-// this node, where its receipt decides.
+// this node, where its stored result decides.
 func (o *origin) dissolveForward() {
 	if f := o.forward; f != nil && (!f.hasUnansweredAttempt || f.batch.isRepeatable()) {
 		o.requeue(f.tasks)

@@ -129,7 +129,7 @@ func (l *Layer) endLocalHandle(key string, token uint64, reason LossReason) bool
 // so that a conditional acquire can continue the session (H9). It reports whether
 // the node had the handle.
 func (l *Layer) Detach(key string, token uint64) bool {
-	hadHandle := l.begin() && l.detachHandle(key, token)
+	hadHandle := l.beginCall() && l.detachHandle(key, token)
 	if hadHandle {
 		l.admitWaitingWork()
 	}

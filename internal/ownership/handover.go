@@ -15,10 +15,10 @@ func (l *Layer) handleTransfer(message *transfer) {
 		l.answerTransfer(message, transferReleased)
 	case e.contention != nil && e.contention.refusedSequence >= message.NewSequence:
 		l.answerTransfer(message, transferRefused)
-	case e.work == nil || e.work.transfer == nil:
-		w := l.startWork(e)
-		w.transfer, w.abandonAt = message, l.now.Monotonic+l.config.HandoverTimeout
-		l.advanceWork(e)
+	case e.pipeline == nil || e.pipeline.transfer == nil:
+		p := l.startPipeline(e)
+		p.transfer, p.abandonAt = message, l.now.Monotonic+l.config.HandoverTimeout
+		l.advancePipeline(e)
 	}
 }
 
@@ -36,30 +36,30 @@ func (l *Layer) answerTransfer(message *transfer, result transferResult) {
 // finished its own load and acquire. Otherwise contenders could take the record
 // from each other for ever without one of them using it (O5).
 func (l *Layer) decideTransfer(e *entry) {
-	w := e.work
-	if w.transfer == nil || w.isLeaving || !e.hasCommitted() || w.hasAcquirer() {
+	p := e.pipeline
+	if p.transfer == nil || p.isLeaving || !e.hasCommitted() || p.hasAcquirer() {
 		return
 	}
-	refused := l.checkTransfer(e, w.transfer)
+	refused := l.checkTransfer(e, p.transfer)
 	if refused.Cause == notRefused {
 		l.stopServing(e)
 		return
 	}
 	contended := l.startContention(e)
-	contended.refusedSequence, contended.refusal = w.transfer.NewSequence, refused
-	l.answerTransfer(w.transfer, transferRefused)
-	w.transfer, w.abandonAt = nil, 0
+	contended.refusedSequence, contended.refusal = p.transfer.NewSequence, refused
+	l.answerTransfer(p.transfer, transferRefused)
+	p.transfer, p.abandonAt = nil, 0
 }
 
-func (w *work) hasAcquirer() bool { return w.acquirer != nil && !w.acquirer.isDone() }
+func (p *pipeline) hasAcquirer() bool { return p.acquirer != nil && !p.acquirer.isDone() }
 
 // stopServing runs the jobs that the record has accepted, takes no more, and
 // ends its handle. The record leaves once its writes have committed.
 func (l *Layer) stopServing(e *entry) {
-	w := l.startWork(e)
-	w.isLeaving, w.turn = true, turnState{}
-	if w.abandonAt == 0 {
-		w.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
+	p := l.startPipeline(e)
+	p.isLeaving, p.turn = true, turnState{}
+	if p.abandonAt == 0 {
+		p.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
 	}
 	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
@@ -69,7 +69,7 @@ func (l *Layer) stopServing(e *entry) {
 // giveUpRecord hands the record over, or else releases it. If its writes have
 // not committed, the next owner must load it (O4).
 func (l *Layer) giveUpRecord(e *entry) {
-	message, committed, isIdle := e.work.transfer, e.getCommitted(), e.work.isIdle()
+	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
 	l.scheduleHint(e)
 	l.removeEntry(e)
 	switch {
@@ -93,9 +93,9 @@ func (l *Layer) giveUpRecord(e *entry) {
 // cancelOldTransfers keeps the records that were about to leave under an ended
 // home term, because the node has reported them to the new home (O8).
 func (l *Layer) cancelOldTransfers() {
-	l.workSet.visitAll(func(w *work) {
-		if e := w.entry; w.transfer != nil && !l.isCurrentTerm(e.key, w.transfer.NewSequence) {
-			w.transfer, w.isLeaving, w.abandonAt = nil, false, 0
+	l.pipelines.visitAll(func(p *pipeline) {
+		if e := p.entry; p.transfer != nil && !l.isCurrentTerm(e.key, p.transfer.NewSequence) {
+			p.transfer, p.isLeaving, p.abandonAt = nil, false, 0
 			e.publishCommitted()
 			l.runJob(e, job{})
 		}

@@ -70,7 +70,7 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 		delta.Members = append(delta.Members, clustermap.Member{Incarnation: id, JoinEpoch: 1})
 	}
 	delta.Partitions = []clustermap.PartitionChange{{Partition: clustermap.Partition{
-		Home: homeNode, HomeTerm: 1, HomeEpoch: 1, Number: 2, CopiedNumber: 1,
+		Home: homeNode, HomeTerm: 1, HomeEpoch: 1, ConfigNumber: 2, CopiedConfigNumber: 1,
 	}}}
 	c.changeMap(delta)
 	for id := homeNode; id <= nodeC; id++ {
@@ -181,7 +181,7 @@ func (c *testCluster) purge() {
 	require.LessOrEqual(c.t, c.stored[testKey].Deadline, c.now.UnixMilli())
 	delete(c.stored, testKey)
 	partition := *c.clusterMap.Partitions[0]
-	partition.Number, partition.CopiedNumber = partition.Number+2, partition.Number+1
+	partition.ConfigNumber, partition.CopiedConfigNumber = partition.ConfigNumber+2, partition.ConfigNumber+1
 	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
 }
 

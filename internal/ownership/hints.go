@@ -30,7 +30,7 @@ func (h *hints) enqueue(key string) { h.waiting = append(h.waiting, key) }
 // ExpireRecord hints at key, unless the node is busy with other hints. The voter
 // that calls it does so again in its next round.
 func (l *Layer) ExpireRecord(key string) {
-	if l.begin() && l.hints.admitsAtOnce() && l.origins[key] == nil {
+	if l.beginCall() && l.hints.admitsAtOnce() && l.origins[key] == nil {
 		l.startEmptyCall(&l.hints.window, key, 0, func() {})
 	}
 }
@@ -52,17 +52,17 @@ func (l *Layer) startEmptyCall(w *window, key string, token uint64, onFailure fu
 // scheduleHint runs as e leaves. While its stored token may be attached to a
 // member no voter hints at it, and the next owner may never write it.
 func (l *Layer) scheduleHint(e *entry) {
-	if w := e.work; isAttached(e.holder) || w != nil && w.sent != nil && isAttached(w.sent.Holder) {
+	if p := e.pipeline; isAttached(e.holder) || p != nil && p.sent != nil && isAttached(p.sent.Holder) {
 		l.hints.unreported[e.key] = e.sequence
 		l.hints.delayed = append(l.hints.delayed, delayedHint{e.key, e.sequence, l.now.Monotonic + l.config.HintDelay})
 	}
 }
 
-// reportCommit runs after each commit of w, and spares the previous owner its hint.
-func (l *Layer) reportCommit(w *work) {
-	if w.previousOwner != 0 {
-		l.host.Send(w.previousOwner, &commitReport{Key: w.entry.key, Sequence: w.entry.sequence})
-		w.previousOwner = 0
+// reportCommit runs after each commit of p, and saves the previous owner its hint.
+func (l *Layer) reportCommit(p *pipeline) {
+	if p.previousOwner != 0 {
+		l.host.Send(p.previousOwner, &commitReport{Key: p.entry.key, Sequence: p.entry.sequence})
+		p.previousOwner = 0
 	}
 }
 

@@ -92,8 +92,8 @@ type Layer struct {
 	// Owner.
 	entries         entryTable
 	entrySet        indexedSet[*entry]
-	workSet         indexedSet[*work]
-	freeWork        []*work
+	pipelines       indexedSet[*pipeline]
+	freePipelines   []*pipeline
 	ownedBytes      int64
 	lastRelaySerial map[clustermap.Incarnation]uint64
 	reports         []*pendingReport
@@ -123,15 +123,15 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	return l
 }
 
-// begin starts a call into the layer, and reports whether the layer is open.
-func (l *Layer) begin() bool {
+// beginCall starts a call into the layer, and reports whether the layer is open.
+func (l *Layer) beginCall() bool {
 	l.now = l.host.Now()
 	return !l.closed.Load()
 }
 
 // Receive handles a message from a current member.
 func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
-	if !l.begin() {
+	if !l.beginCall() {
 		return
 	}
 	switch message := message.(type) {
@@ -171,7 +171,7 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 
 // InstallMap replaces the cluster map with a newer one.
 func (l *Layer) InstallMap(next *clustermap.Map) {
-	if !l.begin() {
+	if !l.beginCall() {
 		return
 	}
 	previous := l.clusterMap
@@ -211,13 +211,13 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 
 // Tick fires timeouts and does a bounded amount of background work.
 func (l *Layer) Tick() {
-	if !l.begin() {
+	if !l.beginCall() {
 		return
 	}
 	l.expireSlots()
 	l.tickTasks()
 	l.tickOrigins()
-	l.tickWork()
+	l.tickPipelines()
 	l.home.retransmitTransfers()
 	l.sendDueReports()
 	l.home.auditDirectories()

@@ -92,7 +92,7 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 // EvictRecords releases those of keys that are owned, idle and without a handle,
 // for a caller that will not use them again (O11).
 func (l *Layer) EvictRecords(keys []string) {
-	if !l.begin() {
+	if !l.beginCall() {
 		return
 	}
 	var released []claim
@@ -104,8 +104,8 @@ func (l *Layer) EvictRecords(keys []string) {
 	l.sendDisowns(released...)
 }
 
-// canRelease reports whether e has neither a handle nor work.
-func (e *entry) canRelease() bool { return e.work == nil && e.handle == nil }
+// canRelease reports whether e has neither a handle nor a pipeline.
+func (e *entry) canRelease() bool { return e.pipeline == nil && e.handle == nil }
 
 // releaseEntry removes an idle entry, and returns the claim to disown.
 func (l *Layer) releaseEntry(e *entry) claim {

@@ -247,11 +247,11 @@ func (m *call) isRepeatable() bool {
 type batch struct {
 	// ID is the id of the batch's first lookup.
 	ID uint64
-	// CreatedAt, in Unix milliseconds, and the partition's configuration Number
+	// CreatedAt, in Unix milliseconds, and the partition's configuration ConfigNumber
 	// at that time are compared with the record's floors (O13).
-	CreatedAt int64
-	Number    uint64
-	Calls     []call
+	CreatedAt    int64
+	ConfigNumber uint64
+	Calls        []call
 	// MayMove lets the owner offer the record instead of running the batch.
 	MayMove     bool
 	ConfirmRead bool
@@ -261,7 +261,7 @@ type batch struct {
 func (m *batch) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Int(c, &m.CreatedAt)
-	wire.Uint(c, &m.Number)
+	wire.Uint(c, &m.ConfigNumber)
 	wire.Slice(c, &m.Calls, wire.Struct)
 	wire.Bool(c, &m.MayMove)
 	wire.Bool(c, &m.ConfirmRead)

@@ -12,11 +12,11 @@ import (
 type recordMetadata struct {
 	// Generation is the highest generation with which the record was acquired.
 	Generation uint64
-	// Floor is the newest creation time of a batch whose receipt was dropped.
+	// Floor is the newest creation time of a batch whose stored result was dropped.
 	Floor int64
-	// PurgedNumber is the newest configuration number under which an earlier
-	// tombstone of the key may have been purged, with its receipts.
-	PurgedNumber uint64
+	// PurgedConfigNumber is the newest configuration number under which an earlier
+	// tombstone of the key may have been purged, with its stored results.
+	PurgedConfigNumber uint64
 	// Requests is empty unless the copy comes from a data directory of format 2.
 	Requests []format2Request
 	// Batches has the newest batch of each origin.
@@ -28,7 +28,7 @@ type recordMetadata struct {
 func (m *recordMetadata) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Generation)
 	wire.Int(c, &m.Floor)
-	wire.Uint(c, &m.PurgedNumber)
+	wire.Uint(c, &m.PurgedConfigNumber)
 	wire.Slice(c, &m.Requests, wire.Struct)
 	wire.Slice(c, &m.Batches, wire.Struct)
 	// Format 2 ends here.

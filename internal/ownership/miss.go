@@ -23,23 +23,23 @@ func (c *missCache) addKey(key string) (isRepeated bool) {
 // answerMiss completes the reads that wait for a load that found nothing, and releases
 // the record. It reports whether it did. A key that is read again gets a tombstone
 // instead, so that later reads are local.
-func (l *Layer) answerMiss(w *work) bool {
-	if len(w.queued) == 0 || slices.ContainsFunc(w.queued, needsWriteBack) {
+func (l *Layer) answerMiss(p *pipeline) bool {
+	if len(p.queued) == 0 || slices.ContainsFunc(p.queued, needsWriteBack) {
 		return false
 	}
-	if !l.canExecute(w) || !l.host.HasLease(l.host.Now()) || w.transfer != nil || l.recentMisses.addKey(w.entry.key) {
+	if !l.canExecute(p) || !l.host.HasLease(l.host.Now()) || p.transfer != nil || l.recentMisses.addKey(p.entry.key) {
 		return false
 	}
-	for _, j := range w.queued {
+	for _, j := range p.queued {
 		request := j.task.request
 		record.Apply("", request.Operations, record.Context{Now: l.now.UnixMilli()}, request.Results)
 		l.stats.Operations++
 		l.stats.LocalOperations++
 		l.completeTask(j.task, nil)
 	}
-	w.queued = nil
-	w.slot.complete(l.now.Monotonic)
-	l.sendDisowns(l.releaseEntry(w.entry))
+	p.queued = nil
+	p.slot.complete(l.now.Monotonic)
+	l.sendDisowns(l.releaseEntry(p.entry))
 	l.admitWaitingWork()
 	return true
 }

@@ -9,10 +9,10 @@ type outsideChanges struct {
 
 func (c *outsideChanges) markSent() { c.inLatest, c.inSent = false, c.inLatest }
 
-// notifyHolder runs after each commit of w, once an acquire in it has its handle.
-func (w *work) notifyHolder() {
-	if w.outsideChanges.inSent && w.entry.handle != nil {
-		w.entry.handle.notifyOfChange()
+// notifyHolder runs after each commit of p, once an acquire in it has its handle.
+func (p *pipeline) notifyHolder() {
+	if p.outsideChanges.inSent && p.entry.handle != nil {
+		p.entry.handle.notifyOfChange()
 	}
 }
 

@@ -123,8 +123,8 @@ func (l *Layer) runLocalTasks(o *origin) (isAdmitted bool) {
 		o.queue[0], o.queue = nil, o.queue[1:]
 	}
 	l.batchedEntry = nil
-	if e != nil && e.work != nil {
-		l.advanceWork(e)
+	if e != nil && e.pipeline != nil {
+		l.advancePipeline(e)
 	}
 	return isAdmitted
 }
@@ -218,14 +218,14 @@ func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
 	}
 	l.setCommitted(e, &message.Copy)
 	if o.purpose == purposeAcquire {
-		o.slot.moveTo(&l.startWork(e).slot)
+		o.slot.moveTo(&l.startPipeline(e).slot)
 	}
 	if isAttached(e.holder) {
-		l.startWork(e).previousOwner = from
+		l.startPipeline(e).previousOwner = from
 	}
 	l.acceptRecord(o, e)
-	if e.work != nil {
-		l.advanceWork(e)
+	if e.pipeline != nil {
+		l.advancePipeline(e)
 	}
 }
 
@@ -257,8 +257,8 @@ func (l *Layer) handleGrant(o *origin, sequence uint64) {
 	}
 	l.stats.Loads++
 	e := l.addEntry(o.key, sequence)
-	l.startWork(e).isLoading = true
-	o.slot.moveTo(&e.work.slot)
+	l.startPipeline(e).isLoading = true
+	o.slot.moveTo(&e.pipeline.slot)
 	if l.admitCommit(e) {
 		l.replicator.Load(e.key, e.sequence)
 	}

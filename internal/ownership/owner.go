@@ -38,8 +38,8 @@ func (j *job) distrustsLease() bool {
 	return j.relay != nil && j.relay.Batch.ConfirmRead || j.task != nil && j.task.request.ConfirmRead
 }
 
-// work is the state of an entry while it has jobs, a write or a transfer.
-type work struct {
+// pipeline is the state of an entry while it has jobs, a write or a transfer.
+type pipeline struct {
 	setIndex
 	entry *entry
 	// latest is the state after every job that has run.
@@ -91,33 +91,33 @@ type work struct {
 	abandonAt time.Duration
 }
 
-// startWork returns the work of e, which it creates if e is idle.
-func (l *Layer) startWork(e *entry) *work {
-	if e.work != nil {
-		return e.work
+// startPipeline returns the pipeline of e, which it creates if e is idle.
+func (l *Layer) startPipeline(e *entry) *pipeline {
+	if e.pipeline != nil {
+		return e.pipeline
 	}
-	if last := len(l.freeWork) - 1; last >= 0 {
-		e.work, l.freeWork = l.freeWork[last], l.freeWork[:last]
+	if last := len(l.freePipelines) - 1; last >= 0 {
+		e.pipeline, l.freePipelines = l.freePipelines[last], l.freePipelines[:last]
 	} else {
-		e.work = new(work)
+		e.pipeline = new(pipeline)
 	}
-	e.work.entry = e
+	e.pipeline.entry = e
 	if e.hasCommitted() {
-		e.work.latest = newState(new(e.getCommitted()))
+		e.pipeline.latest = newState(new(e.getCommitted()))
 	}
-	l.workSet.add(e.work)
-	return e.work
+	l.pipelines.add(e.pipeline)
+	return e.pipeline
 }
 
-func (l *Layer) endWork(e *entry) {
-	const maxFreeWork, maxFreeJobs = 1024, 4
-	w := e.work
-	e.work = nil
-	l.workSet.remove(w)
-	w.slot.complete(l.now.Monotonic)
-	if len(l.freeWork) < maxFreeWork && max(cap(w.uncommitted), cap(w.committing)) <= maxFreeJobs {
-		*w = work{uncommitted: clearJobs(w.uncommitted), committing: clearJobs(w.committing)}
-		l.freeWork = append(l.freeWork, w)
+func (l *Layer) endPipeline(e *entry) {
+	const maxFreePipelines, maxFreeJobs = 1024, 4
+	p := e.pipeline
+	e.pipeline = nil
+	l.pipelines.remove(p)
+	p.slot.complete(l.now.Monotonic)
+	if len(l.freePipelines) < maxFreePipelines && max(cap(p.uncommitted), cap(p.committing)) <= maxFreeJobs {
+		*p = pipeline{uncommitted: clearJobs(p.uncommitted), committing: clearJobs(p.committing)}
+		l.freePipelines = append(l.freePipelines, p)
 	}
 }
 
@@ -126,110 +126,110 @@ func clearJobs(jobs []job) []job {
 	return jobs[:0]
 }
 
-func (w *work) isIdle() bool {
-	return !w.isLoading && !w.isDirty && w.sent == nil && len(w.queued)+len(w.unconfirmed)+len(w.confirming) == 0
+func (p *pipeline) isIdle() bool {
+	return !p.isLoading && !p.isDirty && p.sent == nil && len(p.queued)+len(p.unconfirmed)+len(p.confirming) == 0
 }
 
 // getBase returns the copy that a quorum most probably holds (R11).
-func (w *work) getBase() versioned.Copy {
-	if w.loaded != nil {
-		return *w.loaded
+func (p *pipeline) getBase() versioned.Copy {
+	if p.loaded != nil {
+		return *p.loaded
 	}
-	return w.entry.getCommitted()
+	return p.entry.getCommitted()
 }
 
 // runJob starts j on an entry that is serving.
 func (l *Layer) runJob(e *entry, j job) {
-	w := l.startWork(e)
+	p := l.startPipeline(e)
 	if j.isAcquire() {
-		w.acquirer = j.task
+		p.acquirer = j.task
 	}
-	l.holdWriteWithoutLease(w, j.task)
-	if !l.canExecute(w) || !l.passesTurn(w, &j) || w.turn.holder == 0 && (len(w.queued) > 0 || l.isCommitFull(w)) {
-		w.enqueue(j)
+	l.holdWriteWithoutLease(p, j.task)
+	if !l.canExecute(p) || !l.passesTurn(p, &j) || p.turn.holder == 0 && (len(p.queued) > 0 || l.isCommitFull(p)) {
+		p.enqueue(j)
 	} else {
 		l.executeJob(e, j)
 	}
-	l.advanceWork(e)
+	l.advancePipeline(e)
 }
 
 // enqueue keeps one batch for each origin, at the position of its first attempt.
-func (w *work) enqueue(j job) {
-	for index := 0; j.relay != nil && index < len(w.queued); index++ {
-		if earlier := w.queued[index].relay; earlier != nil && earlier.Attempt.Origin == j.relay.Attempt.Origin {
-			w.queued[index] = j
+func (p *pipeline) enqueue(j job) {
+	for index := 0; j.relay != nil && index < len(p.queued); index++ {
+		if earlier := p.queued[index].relay; earlier != nil && earlier.Attempt.Origin == j.relay.Attempt.Origin {
+			p.queued[index] = j
 			return
 		}
 	}
-	w.queued = append(w.queued, j)
+	p.queued = append(p.queued, j)
 }
 
-func (l *Layer) canExecute(w *work) bool {
-	return !w.isLoading && !w.awaitsConfirmation && l.now.IsSynchronized()
+func (l *Layer) canExecute(p *pipeline) bool {
+	return !p.isLoading && !p.awaitsConfirmation && l.now.IsSynchronized()
 }
 
 // isCommitFull reports whether further jobs must wait for the next write (B6).
-func (l *Layer) isCommitFull(w *work) bool {
-	return w.isDirty && w.processedBytes >= l.config.MaxBytesPerCommit
+func (l *Layer) isCommitFull(p *pipeline) bool {
+	return p.isDirty && p.processedBytes >= l.config.MaxBytesPerCommit
 }
 
 // runQueuedJobs runs jobs until one begins a turn or fills the commit.
 func (l *Layer) runQueuedJobs(e *entry) {
-	w := e.work
-	for len(w.queued) > 0 && l.canExecute(w) && w.turn.holder == 0 && !l.isCommitFull(w) {
-		j := w.queued[0]
-		w.queued[0], w.queued = job{}, w.queued[1:]
+	p := e.pipeline
+	for len(p.queued) > 0 && l.canExecute(p) && p.turn.holder == 0 && !l.isCommitFull(p) {
+		j := p.queued[0]
+		p.queued[0], p.queued = job{}, p.queued[1:]
 		l.executeJob(e, j)
 	}
 }
 
 // awaitCommit holds the result of j until the state that it saw has committed (R3).
 func (l *Layer) awaitCommit(e *entry, j job) {
-	switch w := e.work; {
-	case w.isDirty:
-		w.uncommitted = append(w.uncommitted, j)
-	case w.sent != nil:
+	switch p := e.pipeline; {
+	case p.isDirty:
+		p.uncommitted = append(p.uncommitted, j)
+	case p.sent != nil:
 		j.needsConfirmation = true
-		w.committing = append(w.committing, j)
+		p.committing = append(p.committing, j)
 	default:
 		j.needsConfirmation = true
 		l.finishJob(e, j)
 	}
 }
 
-// advanceWork starts whatever e can do next. It may remove e.
-func (l *Layer) advanceWork(e *entry) {
+// advancePipeline starts whatever e can do next. It may remove e.
+func (l *Layer) advancePipeline(e *entry) {
 	if e == l.batchedEntry {
 		return
 	}
-	w := e.work
+	p := e.pipeline
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
-	if w.mustDetach() && !w.isLeaving && len(w.queued) == 0 {
-		w.enqueue(job{})
+	if p.mustDetach() && !p.isLeaving && len(p.queued) == 0 {
+		p.enqueue(job{})
 		l.runQueuedJobs(e)
 	}
-	w.awaitsTime = !l.now.IsSynchronized()
-	if w.isDirty && w.sent == nil && !w.awaitsTime && l.admitCommit(e) {
-		w.sentBuffer = l.encodeState(w)
-		w.sent, w.isDirty, w.processedBytes = &w.sentBuffer, false, 0
-		w.committing, w.uncommitted = w.uncommitted, w.committing
-		w.outsideChanges.markSent()
+	p.awaitsTime = !l.now.IsSynchronized()
+	if p.isDirty && p.sent == nil && !p.awaitsTime && l.admitCommit(e) {
+		p.sentBuffer = l.encodeState(p)
+		p.sent, p.isDirty, p.processedBytes = &p.sentBuffer, false, 0
+		p.committing, p.uncommitted = p.uncommitted, p.committing
+		p.outsideChanges.markSent()
 		l.stats.Commits++
-		w.slot.setWeight(1 + l.replicator.Overwrite(e.key, w.getBase(), *w.sent)/slotBytes)
+		p.slot.setWeight(1 + l.replicator.Overwrite(e.key, p.getBase(), *p.sent)/slotBytes)
 	}
-	if len(w.unconfirmed) > 0 && len(w.confirming) == 0 {
-		w.confirming, w.unconfirmed, w.confirmID = w.unconfirmed, nil, l.allocateID()
+	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
+		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, l.allocateID()
 		l.stats.Confirmations++
-		l.countConfirmation(w)
-		l.replicator.Confirm(e.key, e.sequence, w.confirmID)
+		l.countConfirmation(p)
+		l.replicator.Confirm(e.key, e.sequence, p.confirmID)
 	}
 	switch {
-	case !w.isIdle():
-	case w.isLeaving:
+	case !p.isIdle():
+	case p.isLeaving:
 		l.giveUpRecord(e)
-	case w.turn.holder == 0:
-		l.endWork(e)
+	case p.turn.holder == 0:
+		l.endPipeline(e)
 	}
 }
 
@@ -239,90 +239,90 @@ func (l *Layer) finishJob(e *entry, j job) {
 		return
 	}
 	if j.needsConfirmation && (j.distrustsLease() || !l.host.HasLease(l.host.Now())) {
-		e.work.unconfirmed = append(e.work.unconfirmed, j)
+		e.pipeline.unconfirmed = append(e.pipeline.unconfirmed, j)
 		return
 	}
 	if j.relay != nil {
 		l.sendAnswer(j.relay.Attempt, answer{Key: e.key, Verdict: verdictExecuted, BatchID: j.relay.Batch.ID, Outcomes: j.outcomes})
 		return
 	}
-	if j.isAcquire() && j.task == e.work.acquirer {
+	if j.isAcquire() && j.task == e.pipeline.acquirer {
 		l.finishAcquire(e, j.task.request)
 	}
 	e.recordAnswer(j.task)
 	l.completeTask(j.task, j.err)
 }
 
-// abortWork fails the jobs of an entry that has been removed. The origin of a
+// abortPipeline fails the jobs of an entry that has been removed. The origin of a
 // forwarded batch retries it.
-func (l *Layer) abortWork(e *entry) {
-	w := e.work
-	if !w.isIdle() {
+func (l *Layer) abortPipeline(e *entry) {
+	p := e.pipeline
+	if !p.isIdle() {
 		l.replicator.Cancel(e.key)
 	}
-	for _, jobs := range [...][]job{w.confirming, w.unconfirmed, w.committing, w.uncommitted, w.queued} {
+	for _, jobs := range [...][]job{p.confirming, p.unconfirmed, p.committing, p.uncommitted, p.queued} {
 		for _, j := range jobs {
 			if j.task != nil {
 				l.failTask(j.task, "the node lost the record before the request could commit")
 			}
 		}
 	}
-	l.endWork(e)
+	l.endPipeline(e)
 }
 
-// findWork returns the work of key at the start of a call from the replicator.
-func (l *Layer) findWork(key string) *work {
-	if e := l.findEntry(key); l.begin() && e != nil {
-		return e.work
+// findPipeline returns the pipeline of key at the start of a call from the replicator.
+func (l *Layer) findPipeline(key string) *pipeline {
+	if e := l.findEntry(key); l.beginCall() && e != nil {
+		return e.pipeline
 	}
 	return nil
 }
 
 // OnLoaded chooses the value of a granted record, and writes it back (R4).
 func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
-	w := l.findWork(key)
-	if w == nil || !w.isLoading || w.entry.sequence != sequence {
+	p := l.findPipeline(key)
+	if p == nil || !p.isLoading || p.entry.sequence != sequence {
 		return
 	}
-	w.isLoading, w.loaded, w.latest = false, &copied, newState(&copied)
-	w.entry.requests = openRequestLog(copied.Log)
-	if !found && l.answerMiss(w) {
+	p.isLoading, p.loaded, p.latest = false, &copied, newState(&copied)
+	p.entry.requests = openRequestLog(copied.Log)
+	if !found && l.answerMiss(p) {
 		return
 	}
 	if !found {
 		// A tombstone and its completed batches may have been purged (O13).
-		w.latest = state{}
-		w.latest.getMetadata().PurgedNumber = l.clusterMap.Partitions[w.entry.partition].CopiedNumber
+		p.latest = state{}
+		p.latest.getMetadata().PurgedConfigNumber = l.clusterMap.Partitions[p.entry.partition].CopiedConfigNumber
 	}
-	w.markChanged()
-	if l.canExecute(w) {
-		l.executeJob(w.entry, job{})
+	p.markChanged()
+	if l.canExecute(p) {
+		l.executeJob(p.entry, job{})
 	} else {
-		w.enqueue(job{})
+		p.enqueue(job{})
 	}
-	l.advanceWork(w.entry)
+	l.advancePipeline(p.entry)
 }
 
 // OnCommitted publishes the write in flight, and returns its jobs' results.
 func (l *Layer) OnCommitted(key string, version versioned.Version) {
-	w := l.findWork(key)
-	if w == nil || w.sent == nil || w.sent.Version != version {
+	p := l.findPipeline(key)
+	if p == nil || p.sent == nil || p.sent.Version != version {
 		return
 	}
-	l.setCommitted(w.entry, w.sent)
+	l.setCommitted(p.entry, p.sent)
 	// The first replies after a pause may be older than an expulsion.
 	if l.isProbablyMember() {
 		l.membershipSeenAt = l.now.Monotonic
 	}
-	l.reportCommit(w)
-	l.deliverEvents(w)
-	for _, j := range w.committing {
-		l.finishJob(w.entry, j)
+	l.reportCommit(p)
+	l.deliverEvents(p)
+	for _, j := range p.committing {
+		l.finishJob(p.entry, j)
 	}
-	w.notifyHolder()
-	w.sent, w.loaded, w.committing = nil, nil, clearJobs(w.committing)
-	w.slot.complete(l.now.Monotonic)
-	l.advanceWork(w.entry)
+	p.notifyHolder()
+	p.sent, p.loaded, p.committing = nil, nil, clearJobs(p.committing)
+	p.slot.complete(l.now.Monotonic)
+	l.advancePipeline(p.entry)
 	l.admitWaitingWork()
 }
 
@@ -336,29 +336,29 @@ func (l *Layer) GetCommitted(key string) versioned.Copy {
 
 // OnConfirmed returns the results that waited for confirmation id.
 func (l *Layer) OnConfirmed(key string, id uint64) {
-	w := l.findWork(key)
-	if w == nil || w.confirmID != id {
+	p := l.findPipeline(key)
+	if p == nil || p.confirmID != id {
 		return
 	}
-	for _, j := range w.confirming {
+	for _, j := range p.confirming {
 		j.needsConfirmation = false
-		l.finishJob(w.entry, j)
+		l.finishJob(p.entry, j)
 	}
-	if w.awaitsConfirmation {
+	if p.awaitsConfirmation {
 		l.membershipSeenAt = l.now.Monotonic
 	}
-	w.confirming, w.awaitsConfirmation = nil, false
-	if w.sent == nil {
-		w.slot.complete(l.now.Monotonic)
+	p.confirming, p.awaitsConfirmation = nil, false
+	if p.sent == nil {
+		p.slot.complete(l.now.Monotonic)
 	}
-	l.advanceWork(w.entry)
+	l.advancePipeline(p.entry)
 	l.admitWaitingWork()
 }
 
 // OnSuperseded gives up a record that has a later owner.
 func (l *Layer) OnSuperseded(key string, sequence uint64) {
-	if w := l.findWork(key); w != nil && w.entry.sequence == sequence {
-		l.removeEntry(w.entry)
+	if p := l.findPipeline(key); p != nil && p.entry.sequence == sequence {
+		l.removeEntry(p.entry)
 	}
 }
 
@@ -386,28 +386,28 @@ func (l *Layer) runRelay(message *relay) {
 	}
 }
 
-func (l *Layer) tickWork() {
-	l.workSet.visitAll(func(w *work) {
+func (l *Layer) tickPipelines() {
+	l.pipelines.visitAll(func(p *pipeline) {
 		switch {
-		case w.abandonAt != 0 && l.now.Monotonic >= w.abandonAt:
-			l.giveUpRecord(w.entry)
-		case w.turn.holder != 0 && l.now.Monotonic >= w.turn.expiresAt:
-			w.turn = turnState{}
-			l.advanceWork(w.entry)
-		case w.awaitsTime:
-			w.dropAbandonedJobs()
-			l.advanceWork(w.entry)
-		case w.sent != nil || w.isLoading || len(w.confirming) > 0:
-			w.dropAbandonedJobs()
+		case p.abandonAt != 0 && l.now.Monotonic >= p.abandonAt:
+			l.giveUpRecord(p.entry)
+		case p.turn.holder != 0 && l.now.Monotonic >= p.turn.expiresAt:
+			p.turn = turnState{}
+			l.advancePipeline(p.entry)
+		case p.awaitsTime:
+			p.dropAbandonedJobs()
+			l.advancePipeline(p.entry)
+		case p.sent != nil || p.isLoading || len(p.confirming) > 0:
+			p.dropAbandonedJobs()
 		}
 	})
 }
 
 // dropAbandonedJobs bounds the jobs that pile up while no quorum answers. The
 // origin of a batch waits only for its newest attempt.
-func (w *work) dropAbandonedJobs() {
+func (p *pipeline) dropAbandonedJobs() {
 	const minJobCount = 64
-	for _, jobs := range [...]*[]job{&w.queued, &w.uncommitted, &w.committing, &w.unconfirmed} {
+	for _, jobs := range [...]*[]job{&p.queued, &p.uncommitted, &p.committing, &p.unconfirmed} {
 		if len(*jobs) < minJobCount {
 			continue
 		}

@@ -336,7 +336,7 @@ func TestRaceIncrementIsRetriedAfterDelete(t *testing.T) {
 	require.Greater(t, c.stored[testKey].Deadline, c.now.Add(30*time.Second).UnixMilli(), "the tombstone must outlive the window")
 }
 
-func TestRaceForwardIsRetriedAfterItsReceiptIsGone(t *testing.T) {
+func TestRaceForwardIsRetriedAfterItsResultsAreDropped(t *testing.T) {
 	for _, isPurged := range []bool{false, true} {
 		c := newTestCluster(t)
 		c.acquire(nodeA)

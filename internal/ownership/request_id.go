@@ -50,11 +50,11 @@ func (l *Layer) computeFingerprint(operations []record.Operation) (computed fing
 // results with those of the first run, and changes nothing.
 //
 // isWritten reports whether this run or the first has changed the latest state.
-func (l *Layer) applyOnce(w *work, requestID string, s step) (result status, isWritten bool) {
+func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status, isWritten bool) {
 	if requestID == "" {
-		return l.applyOperations(w, s)
+		return l.applyOperations(p, s)
 	}
-	e := w.entry
+	e := p.entry
 	e.requests.dropExpired(l.now.UnixMilli())
 	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations)}
 	if first, found := e.requests.findRequest(current.id); found {
@@ -63,11 +63,11 @@ func (l *Layer) applyOnce(w *work, requestID string, s step) (result status, isW
 		}
 		return s.copyResults(mustDecodeOutcome(first.outcome).Results)
 	}
-	if results, found := w.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
+	if results, found := p.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
 		return s.copyResults(results)
 	}
 	s.logBytes = len(e.requests.getLatest().Data)
-	if result, _ = l.applyOperations(w, s); result != statusApplied || record.HasFailedGuard(s.results) {
+	if result, _ = l.applyOperations(p, s); result != statusApplied || record.HasFailedGuard(s.results) {
 		return result, false // O15
 	}
 	// Any other failure is logged, or a delayed first attempt could still succeed.
@@ -76,7 +76,7 @@ func (l *Layer) applyOnce(w *work, requestID string, s step) (result status, isW
 	}
 	current.expiresAt, current.outcome = l.addMilliseconds(l.config.RetryWindow), l.encodeString(&outcome{Results: s.results})
 	e.requests.appendRequest(current)
-	w.markChanged()
+	p.markChanged()
 	return statusApplied, true
 }
 

@@ -92,7 +92,7 @@ func (l *Layer) suspendHandle(e *entry) {
 // that may have been applied fail (H8). It returns the others in order of
 // submission, with their remaining timeouts, for the next incarnation.
 func (l *Layer) Close() []*Request {
-	if !l.begin() {
+	if !l.beginCall() {
 		return nil
 	}
 	l.closed.Store(true)
@@ -125,7 +125,7 @@ func (l *Layer) Close() []*Request {
 func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
 	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
 		request, e := t.request, l.findEntry(t.request.Key)
-		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.work != nil && e.work.answeredSerial > t.serial)
+		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.pipeline != nil && e.pipeline.answeredSerial > t.serial)
 		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
 			request.Timeout = t.deadline - l.now.Monotonic
 			unapplied = append(unapplied, l.removeTask(t))
@@ -136,8 +136,8 @@ func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
 
 // recordAnswer notes that t, which has run on e or may have, is returning to its client.
 func (e *entry) recordAnswer(t *task) {
-	if e != nil && e.work != nil {
-		e.work.answeredSerial = max(e.work.answeredSerial, t.serial)
+	if e != nil && e.pipeline != nil {
+		e.pipeline.answeredSerial = max(e.pipeline.answeredSerial, t.serial)
 	}
 }
 
@@ -197,14 +197,14 @@ func (l *Layer) isProbablyMember() bool {
 // lease, as after a pause. If the node turns out to be expelled, the write has not
 // been sent, and can wait for the next incarnation instead of failing as unknown (H8).
 // Leases also lapse in overload, so writes do not wait while others keep committing.
-func (l *Layer) holdWriteWithoutLease(w *work, t *task) {
+func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
 	if l.host.HasLease(l.now) {
 		l.membershipSeenAt = l.now.Monotonic
 	}
-	if l.isProbablyMember() || t == nil || t.isDone() || w.isLoading || w.awaitsConfirmation || w.turn.holder != 0 {
+	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
 		return
 	}
 	if t.request.Action == Release || t.request.Action == Execute && !isReadOnly(t.request.Operations) {
-		w.awaitsConfirmation, w.unconfirmed = true, append(w.unconfirmed, job{})
+		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
 	}
 }

@@ -33,21 +33,21 @@ func (s *state) getToken() *tokenState { return &s.getMetadata().Token }
 func (s *state) getEvents() *pendingEvents { return &s.getMetadata().Events }
 
 // getNextVersion returns the version that the next change of w.latest will have.
-func (w *work) getNextVersion() versioned.Version {
-	if w.latest.version.Sequence != w.entry.sequence {
-		return versioned.Version{Sequence: w.entry.sequence, Counter: 1}
+func (p *pipeline) getNextVersion() versioned.Version {
+	if p.latest.version.Sequence != p.entry.sequence {
+		return versioned.Version{Sequence: p.entry.sequence, Counter: 1}
 	}
-	return versioned.Version{Sequence: w.entry.sequence, Counter: w.latest.version.Counter + 1}
+	return versioned.Version{Sequence: p.entry.sequence, Counter: p.latest.version.Counter + 1}
 }
 
 // markChanged gives w.latest a new version, which must commit.
-func (w *work) markChanged() {
-	w.latest.version, w.isDirty = w.getNextVersion(), true
+func (p *pipeline) markChanged() {
+	p.latest.version, p.isDirty = p.getNextVersion(), true
 }
 
 // encodeState returns the copy of the latest state that voters store.
-func (l *Layer) encodeState(w *work) versioned.Copy {
-	s, requests := &w.latest, w.entry.requests
+func (l *Layer) encodeState(p *pipeline) versioned.Copy {
+	s, requests := &p.latest, p.entry.requests
 	requests.dropExpired(l.now.UnixMilli())
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 36

@@ -17,33 +17,33 @@ type step struct {
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.
-func (l *Layer) applyOperations(w *work, s step) (result status, isChanged bool) {
+func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged bool) {
 	if s.isFenced {
 		return statusFenced, false
 	}
 	if l.hasPrematureExpiry(s.operations) {
 		return statusTimeAhead, false
 	}
-	context := l.makeContext(w)
+	context := l.makeContext(p)
 	if s.isAcquire {
 		context.Held, context.HasSession = true, true
 	}
 	const fixedCostBytes = 512
-	w.processedBytes += len(s.operations) * (fixedCostBytes + len(w.latest.record))
-	next, isChanged := record.Apply(w.latest.record, s.operations, context, s.results)
+	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
+	next, isChanged := record.Apply(p.latest.record, s.operations, context, s.results)
 	switch {
 	case s.logBytes > 0 && s.logBytes+record.MeasureResults(s.results) > l.config.MaxRequestLogBytes && !record.HasFailedGuard(s.results):
 		return statusRequestLogFull, false
 	case !isChanged || s.isAcquire && hasFailure(s.results):
 		return statusApplied, false
-	case len(next) > len(w.latest.record) && l.isMemoryFull():
+	case len(next) > len(p.latest.record) && l.isMemoryFull():
 		l.stats.Refusals++
 		return statusMemoryFull, false
 	}
 	if !s.usesHandle && !s.isAcquire {
-		w.outsideChanges.inLatest = true
+		p.outsideChanges.inLatest = true
 	}
-	l.setRecord(w, next)
+	l.setRecord(p, next)
 	return statusApplied, true
 }
 

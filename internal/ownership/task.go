@@ -54,14 +54,14 @@ func (l *Layer) addTask(request *Request) *task {
 
 // Cancel completes request now, unless it has completed already.
 func (l *Layer) Cancel(request *Request) {
-	if l.begin() && request.task != nil {
+	if l.beginCall() && request.task != nil {
 		l.failTask(request.task, "the request was cancelled")
 	}
 }
 
 // admit checks request against the limits.
 func (l *Layer) admit(request *Request) error {
-	if !l.begin() {
+	if !l.beginCall() {
 		return fmt.Errorf("%w: the node has left the cluster", ErrUnavailable)
 	}
 	if err := l.checkSizes(request); err != nil {

@@ -88,36 +88,36 @@ func isAttached(holder uint64) bool {
 }
 
 // hasHolder reports whether the latest token has a handle here, or gets one when it commits.
-func (w *work) hasHolder() bool { return w.entry.handle != nil || w.isAttaching && w.hasAcquirer() }
+func (p *pipeline) hasHolder() bool { return p.entry.handle != nil || p.isAttaching && p.hasAcquirer() }
 
 // mustDetach reports whether the token is attached although its handle is gone (H9).
-func (w *work) mustDetach() bool { return isAttached(w.latest.holder) && !w.hasHolder() }
+func (p *pipeline) mustDetach() bool { return isAttached(p.latest.holder) && !p.hasHolder() }
 
-func (l *Layer) setToken(w *work, token tokenState) {
-	*w.latest.getToken() = token
-	l.updateHolder(w)
+func (l *Layer) setToken(p *pipeline, token tokenState) {
+	*p.latest.getToken() = token
+	l.updateHolder(p)
 }
 
 // updateHolder follows each change of the token or the events, and tells the voters
 // when the record next needs a write (H12, H13).
-func (l *Layer) updateHolder(w *work) {
-	token, events := w.latest.getToken(), w.latest.getEvents()
+func (l *Layer) updateHolder(p *pipeline) {
+	token, events := p.latest.getToken(), p.latest.getEvents()
 	dueAt := int64(math.MaxInt64)
-	if w.entry.hasEvents = len(events.List) > 0; w.entry.hasEvents {
+	if p.entry.hasEvents = len(events.List) > 0; p.entry.hasEvents {
 		dueAt = events.DueAt
 	}
 	switch {
 	case token.isLive() && token.GraceDeadline == 0:
-		w.latest.holder = uint64(l.self)
+		p.latest.holder = uint64(l.self)
 	case token.isLive():
-		w.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
-	case w.entry.hasEvents:
-		w.latest.holder = versioned.EncodeHolderDeadline(dueAt)
+		p.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
+	case p.entry.hasEvents:
+		p.latest.holder = versioned.EncodeHolderDeadline(dueAt)
 	default:
-		w.latest.holder = 0
+		p.latest.holder = 0
 	}
-	w.markChanged()
-	l.resetEventTimer(w)
+	p.markChanged()
+	l.resetEventTimer(p)
 }
 
 // hasSession reports whether the token is live. It decodes the metadata only if it must.
@@ -126,54 +126,54 @@ func (s *state) hasSession() bool {
 }
 
 // endToken ends the token if it is live, and any handle that it has on this node (H10).
-func (l *Layer) endToken(w *work, reason LossReason) {
-	token := *w.latest.getToken()
+func (l *Layer) endToken(p *pipeline, reason LossReason) {
+	token := *p.latest.getToken()
 	if !token.isLive() {
 		return
 	}
-	l.endLocalHandle(w.entry.key, token.Token, reason)
+	l.endLocalHandle(p.entry.key, token.Token, reason)
 	if reason != Released {
-		l.reportHolderLoss(w)
+		l.reportHolderLoss(p)
 	}
-	w.latest.record = w.latest.record.TrimIdleTimeout()
-	l.setToken(w, tokenState{Token: token.Token, EndReason: reason, Options: TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
+	p.latest.record = p.latest.record.TrimIdleTimeout()
+	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
 }
 
 // applyExpiry makes what has expired a change like any other. It also starts or
 // cancels the idle expiry, as the token's state requires.
-func (l *Layer) applyExpiry(w *work) {
-	if w.latest.holder != 0 && !w.hasHolder() {
-		l.expireToken(w)
-		l.repeatDueEvents(w)
-	} else if w.entry.hasEvents {
-		l.repeatDueEvents(w)
+func (l *Layer) applyExpiry(p *pipeline) {
+	if p.latest.holder != 0 && !p.hasHolder() {
+		l.expireToken(p)
+		l.repeatDueEvents(p)
+	} else if p.entry.hasEvents {
+		l.repeatDueEvents(p)
 	}
-	previous := w.latest.record
-	next, isChanged := record.Expire(previous, l.makeContext(w))
+	previous := p.latest.record
+	next, isChanged := record.Expire(previous, l.makeContext(p))
 	if !isChanged {
 		return
 	}
-	l.setRecord(w, next)
+	l.setRecord(p, next)
 	if next.Revision() != previous.Revision() {
-		w.outsideChanges.inLatest = true
+		p.outsideChanges.inLatest = true
 	}
 	if previous.Exists() && !next.Exists() {
-		l.reportExpiry(w)
+		l.reportExpiry(p)
 	}
-	l.resetEventTimer(w)
+	l.resetEventTimer(p)
 }
 
 // expireToken detaches a token that has no handle (H9), and ends it when its
 // grace period or the idle timeout has passed (H10).
-func (l *Layer) expireToken(w *work) {
-	token, now := *w.latest.getToken(), l.now.UnixMilli()
-	idleExpiresAt := w.latest.record.IdleExpiresAt()
+func (l *Layer) expireToken(p *pipeline) {
+	token, now := *p.latest.getToken(), l.now.UnixMilli()
+	idleExpiresAt := p.latest.record.IdleExpiresAt()
 	switch {
-	case isAttached(w.latest.holder):
-		token.GraceDeadline = l.getGraceDeadline(&w.latest)
-		l.setToken(w, token)
+	case isAttached(p.latest.holder):
+		token.GraceDeadline = l.getGraceDeadline(&p.latest)
+		l.setToken(p, token)
 	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
-		l.endToken(w, Expired)
+		l.endToken(p, Expired)
 	}
 }
 
@@ -198,14 +198,14 @@ func (l *Layer) recordDeparture(member clustermap.Incarnation) {
 }
 
 // releaseToken ends token, and reports whether it was the record's live one (H10).
-func (l *Layer) releaseToken(w *work, token uint64, isAbandoned bool) bool {
-	if last := w.latest.getToken(); !last.isLive() || last.Token != token {
+func (l *Layer) releaseToken(p *pipeline, token uint64, isAbandoned bool) bool {
+	if last := p.latest.getToken(); !last.isLive() || last.Token != token {
 		return false
 	}
 	if isAbandoned {
-		l.reportHolderLoss(w)
+		l.reportHolderLoss(p)
 	}
-	l.endToken(w, Released)
-	l.applyExpiry(w)
+	l.endToken(p, Released)
+	l.applyExpiry(p)
 	return true
 }

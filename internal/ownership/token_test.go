@@ -46,11 +46,11 @@ func (c *testCluster) hint(id clustermap.Incarnation) {
 func (c *testCluster) loseWrite(id clustermap.Incarnation) versioned.Copy {
 	c.t.Helper()
 	node := c.nodes[id]
-	for e := node.findEntry(testKey); e == nil || e.work == nil || e.work.sent == nil; e = node.findEntry(testKey) {
+	for e := node.findEntry(testKey); e == nil || e.pipeline == nil || e.pipeline.sent == nil; e = node.findEntry(testKey) {
 		require.True(c.t, c.step(0), "node %d sent no write", id)
 	}
 	node.quorumCalls = nil
-	return *node.findEntry(testKey).work.sent
+	return *node.findEntry(testKey).pipeline.sent
 }
 
 func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {

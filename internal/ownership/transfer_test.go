@@ -59,7 +59,7 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 	c.execute(nodeA, record.Set("old", 0))
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("new", 0)))
-	c.stored[testKey] = *c.nodes[nodeA].findEntry(testKey).work.sent
+	c.stored[testKey] = *c.nodes[nodeA].findEntry(testKey).pipeline.sent
 	acquire := c.submit(nodeB, Request{Action: Acquire})
 	c.runFor(time.Second)
 	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)

@@ -25,21 +25,21 @@ func (l *Layer) getTurn(j *job) (Turn, clustermap.Incarnation) {
 }
 
 // passesTurn reports whether a new job may run now.
-func (l *Layer) passesTurn(w *work, j *job) bool {
-	if w.turn.holder == 0 {
+func (l *Layer) passesTurn(p *pipeline, j *job) bool {
+	if p.turn.holder == 0 {
 		return true
 	}
 	phase, node := l.getTurn(j)
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
-	return node == w.turn.holder && (phase == EndTurn || phase == BeginTurn && j.relay != nil)
+	return node == p.turn.holder && (phase == EndTurn || phase == BeginTurn && j.relay != nil)
 }
 
 // updateTurn begins or ends a turn, as a job that is about to run asks.
-func (l *Layer) updateTurn(w *work, j *job) {
+func (l *Layer) updateTurn(p *pipeline, j *job) {
 	switch phase, node := l.getTurn(j); {
-	case phase == BeginTurn && !w.isLeaving:
-		w.turn = turnState{holder: node, expiresAt: l.now.Monotonic + l.config.TurnTimeout}
+	case phase == BeginTurn && !p.isLeaving:
+		p.turn = turnState{holder: node, expiresAt: l.now.Monotonic + l.config.TurnTimeout}
 	case phase == EndTurn:
-		w.turn = turnState{}
+		p.turn = turnState{}
 	}
 }

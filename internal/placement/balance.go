@@ -61,13 +61,13 @@ func (l *layout) restoreFormer(g *group) bool {
 
 // spreadZones replaces the most loaded node that shares its zone with another (R10).
 func (l *layout) spreadZones(g *group) {
-	crowded := -1
+	conflictingSlot := -1
 	for slot, holder := range g.slots {
-		if g.countZoneConflicts(slot, holder) > 0 && (crowded < 0 || holder.load > g.slots[crowded].load) {
-			crowded = slot
+		if g.countZoneConflicts(slot, holder) > 0 && (conflictingSlot < 0 || holder.load > g.slots[conflictingSlot].load) {
+			conflictingSlot = slot
 		}
 	}
-	l.assignSlot(g, crowded, l.chooseNode(g, crowded))
+	l.assignSlot(g, conflictingSlot, l.chooseNode(g, conflictingSlot))
 }
 
 // levelLoads moves groups from the most to the least loaded nodes. Each move
@@ -108,12 +108,12 @@ func (l *layout) levelLoads(movable []*group) int {
 // loaded node that has one, or a nil group. groupsOf may list groups that a
 // node has since given away.
 func (l *layout) findLevelingMove(receiver *node, byLoad []*node, groupsOf map[*node][]*group) (*group, int) {
-	for _, donor := range slices.Backward(byLoad) {
-		if donor.load-receiver.load <= l.groupSize {
+	for _, source := range slices.Backward(byLoad) {
+		if source.load-receiver.load <= l.groupSize {
 			break
 		}
-		for _, g := range groupsOf[donor] {
-			slot := slices.Index(g.slots[:], donor)
+		for _, g := range groupsOf[source] {
+			slot := slices.Index(g.slots[:], source)
 			if slot >= 0 && !slices.Contains(g.slots[:], receiver) && g.computeZoneGain(slot, receiver) >= 0 {
 				return g, slot
 			}

@@ -15,7 +15,7 @@ func requireBalanced(t *testing.T, c *testCluster, stage string) {
 	measured := c.measureDistribution()
 	t.Logf("%s: %+v, %d full copies", stage, measured, c.fullCopyCount)
 	fairLoad := replicaCount * len(c.current.Partitions) / len(c.current.Members)
-	require.LessOrEqual(t, measured.maxSeats-measured.minSeats, max(1, fairLoad/minGroupsPerNode))
+	require.LessOrEqual(t, measured.maxReplicas-measured.minReplicas, max(1, fairLoad/minGroupsPerNode))
 	require.LessOrEqual(t, measured.maxHomes-measured.minHomes, 1)
 	require.LessOrEqual(t, measured.maxPeers, 4*minGroupsPerNode+2)
 	require.Equal(t, Health{IsPlaced: true, IsSettled: true}, Diagnose(c.current))
@@ -28,18 +28,18 @@ func TestBalanceThroughJoinAndLoss(t *testing.T) {
 			requireBalanced(t, c, "created")
 
 			c.apply(Input{Joiners: makeJoiners(size.nodeCount, 1, size.nodesPerZone)})
-			c.settle()
+			c.runUntilStable()
 			requireBalanced(t, c, "joined")
-			maxSeats := c.measureDistribution().maxSeats
-			require.LessOrEqual(t, c.fullCopyCount, maxSeats)
+			maxReplicas := c.measureDistribution().maxReplicas
+			require.LessOrEqual(t, c.fullCopyCount, maxReplicas)
 
 			c.fullCopyCount = 0
 			c.expel("n1")
 			c.run(c.config.ReplacementDelay + time.Second)
 			require.True(t, Diagnose(c.current).IsSettled)
-			c.settle()
+			c.runUntilStable()
 			requireBalanced(t, c, "lost")
-			require.LessOrEqual(t, c.fullCopyCount, maxSeats*5/4)
+			require.LessOrEqual(t, c.fullCopyCount, maxReplicas*5/4)
 		})
 	}
 }
@@ -53,7 +53,7 @@ func TestGrowthIsPacedAndBalanced(t *testing.T) {
 	require.Positive(t, Diagnose(c.current).ReconfiguringPartitions)
 	require.LessOrEqual(t, Diagnose(c.current).ReconfiguringPartitions, 4096/maxMovingFraction)
 	start := c.now
-	c.settle()
+	c.runUntilStable()
 	t.Logf("settled within %v, at epoch %d", c.now-start, c.current.Epoch)
 	requireBalanced(t, c, "grown")
 }
@@ -76,7 +76,7 @@ func TestRollingRestartCopiesNothing(t *testing.T) {
 			}
 			c.run(time.Second)
 		}
-		c.settle()
+		c.runUntilStable()
 		require.Zero(t, c.fullCopyCount)
 		requireBalanced(t, c, "rolled")
 	}
@@ -97,7 +97,7 @@ func TestDecommissionKeepsThreeCopies(t *testing.T) {
 			}
 			require.Equal(t, replicaCount, CountCopiesWithout(c.current, name))
 			c.expel(name)
-			c.settle()
+			c.runUntilStable()
 		}
 	}
 	decommissionVoter(t, newSettledCluster(t, 5, 1, 64), 1)
@@ -113,17 +113,17 @@ func TestRestartAcrossLeaderChangeCopiesNothing(t *testing.T) {
 	c.join("n5")
 	c.run(time.Second)
 	require.True(t, Diagnose(c.current).IsSettled)
-	c.settle()
+	c.runUntilStable()
 	require.Zero(t, c.fullCopyCount)
 }
 
-func TestLateReturnGetsFormerSeats(t *testing.T) {
+func TestLateReturnGetsFormerReplicas(t *testing.T) {
 	c := newSettledCluster(t, 24, 1, 1024)
 	c.expel("n5")
-	c.settle()
+	c.runUntilStable()
 	c.fullCopyCount = 0
 	c.join("n5")
-	c.settle()
+	c.runUntilStable()
 	require.Zero(t, c.fullCopyCount)
 	requireBalanced(t, c, "returned")
 }
@@ -137,7 +137,7 @@ func TestSlowFullRestartCopiesNothing(t *testing.T) {
 		c.run(10 * time.Second)
 		c.join(name)
 	}
-	c.settle()
+	c.runUntilStable()
 	require.Zero(t, c.fullCopyCount)
 	requireBalanced(t, c, "restarted")
 }
@@ -151,10 +151,10 @@ func TestZoneLossTakesFewEpochs(t *testing.T) {
 	require.True(t, Diagnose(c.current).IsSettled)
 	require.Contains(t, Diagnose(c.current).Warnings[0], "4096 partitions have two voters in one zone")
 
-	c.settle()
+	c.runUntilStable()
 	c.fullCopyCount = 0
 	c.apply(Input{Joiners: zone})
-	c.settle()
+	c.runUntilStable()
 	requireBalanced(t, c, "returned")
 	require.Less(t, c.fullCopyCount, 4096/20)
 }

@@ -56,7 +56,7 @@ func newSubsetCluster(t require.TestingT, nodeCount, nodesPerZone, partitionCoun
 	c := newEmptyCluster(t, nodeCount, partitionCount)
 	c.current.Settings.NodesPerVoter = nodesPerVoter
 	c.apply(Input{Joiners: makeJoiners(0, nodeCount, nodesPerZone)})
-	c.settle()
+	c.runUntilStable()
 	c.fullCopyCount = 0
 	return c
 }
@@ -77,10 +77,10 @@ func listNames(joiners []Joiner) []string {
 	return names
 }
 
-func listSeatNames(seats []clustermap.Seat) []string {
+func listReplicaNames(replicas []clustermap.Replica) []string {
 	var names []string
-	for _, seat := range seats {
-		names = append(names, seat.Name)
+	for _, replica := range replicas {
+		names = append(names, replica.Name)
 	}
 	slices.Sort(names)
 	return names
@@ -126,16 +126,18 @@ func (c *testCluster) apply(input Input) {
 
 func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 	before, after := c.current.Partitions[id], next.Partitions[id]
-	if after.Number == 0 {
+	if after.ConfigNumber == 0 {
 		return ""
 	}
-	isCommitted := after.CopiedNumber != before.CopiedNumber
+	isCommitted := after.CopiedConfigNumber != before.CopiedConfigNumber
 	isUnchanged := slices.Equal(before.Voters, after.Voters) && slices.Equal(before.Next, after.Next) &&
 		slices.Equal(before.RecoverySources, after.RecoverySources)
-	isUnsynced := func(seat clustermap.Seat) bool { return !c.synced[syncKey{id, before.Number, seat.Incarnation}] }
-	lacksSource := func(seat clustermap.Seat) bool {
-		member := next.FindMemberByName(seat.Name)
-		return !seat.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
+	isUnsynced := func(replica clustermap.Replica) bool {
+		return !c.synced[syncKey{id, before.ConfigNumber, replica.Incarnation}]
+	}
+	lacksSource := func(replica clustermap.Replica) bool {
+		member := next.FindMemberByName(replica.Name)
+		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
 	}
 	switch {
 	case !next.IsMember(after.Home) && (after.Home != 0 || len(next.Members) > 0):
@@ -144,21 +146,21 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		return "M4: the home changed within a term"
 	case after.HomeTerm < max(before.HomeTerm, next.Settings.FirstHomeTerm):
 		return "M4: the home term is too low"
-	case after.Number < before.Number || !isUnchanged && after.Number == before.Number:
+	case after.ConfigNumber < before.ConfigNumber || !isUnchanged && after.ConfigNumber == before.ConfigNumber:
 		return "R5: the configuration changed within a number"
 	case !isCommitted && !haveSameMembers(before.Voters, after.Voters):
 		return "R5: the voters changed without a commit"
-	case isCommitted && (after.CopiedNumber != before.Number || !slices.Equal(after.Voters, before.Next) || slices.ContainsFunc(before.Next, isUnsynced)):
+	case isCommitted && (after.CopiedConfigNumber != before.ConfigNumber || !slices.Equal(after.Voters, before.Next) || slices.ContainsFunc(before.Next, isUnsynced)):
 		return "R5: commit without every report"
 	case !areAllLive(next, after.Next):
 		return "R5: next has an expelled member"
-	case len(after.Next) > replicaCount || len(slices.Compact(listSeatNames(after.Next))) != len(after.Next):
-		return "R5: next has duplicate or surplus seats"
+	case len(after.Next) > replicaCount || len(slices.Compact(listReplicaNames(after.Next))) != len(after.Next):
+		return "R5: next has duplicate or surplus replicas"
 	case len(after.Next) == 1 && (len(after.Voters) > 1 || next.Settings.InitialNodeCount > 1):
 		return "R7: fewer than two voters"
-	case hasFailedSeat(next, after.Next):
+	case hasFailedReplica(next, after.Next):
 		return "D1: next has a failed disk"
-	case needsShrink(next, after) && !hasFailedSeat(next, after.Voters) && !haveSameMembers(after.Next, listWritableSeats(next, after.Voters)):
+	case needsShrink(next, after) && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, listWritableReplicas(next, after.Voters)):
 		return "R7: the survivors are not next"
 	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
 		return "R8: sources do not match the need for recovery"
@@ -173,16 +175,16 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 // reportSyncs sends the report of every member of next for which shouldReport is true.
 func (c *testCluster) reportSyncs(shouldReport func() bool) {
 	for id, partition := range c.current.Partitions {
-		for _, seat := range partition.Next {
+		for _, replica := range partition.Next {
 			if !shouldReport() {
 				continue
 			}
-			c.synced[syncKey{id, partition.Number, seat.Incarnation}] = true
-			if !c.hasData[diskKey{seat.Name, id}] {
-				c.hasData[diskKey{seat.Name, id}] = true
+			c.synced[syncKey{id, partition.ConfigNumber, replica.Incarnation}] = true
+			if !c.hasData[diskKey{replica.Name, id}] {
+				c.hasData[diskKey{replica.Name, id}] = true
 				c.fullCopyCount++
 			}
-			c.planner.RecordSync(c.current, seat.Incarnation, clustermap.PartitionID(id), partition.Number, false)
+			c.planner.RecordSync(c.current, replica.Incarnation, clustermap.PartitionID(id), partition.ConfigNumber, false)
 		}
 	}
 }
@@ -195,8 +197,8 @@ func (c *testCluster) run(duration time.Duration) {
 	}
 }
 
-// settle runs until the map stays unchanged for longer than every delay.
-func (c *testCluster) settle() {
+// runUntilStable runs until the map stays unchanged for longer than every delay.
+func (c *testCluster) runUntilStable() {
 	for range 100 {
 		epoch := c.current.Epoch
 		c.run(c.config.ReplacementDelay + c.config.RebalanceDelay)
@@ -208,27 +210,27 @@ func (c *testCluster) settle() {
 }
 
 // distribution holds the extremes of the per-member counts.
-type distribution struct{ minSeats, maxSeats, minHomes, maxHomes, maxPeers int }
+type distribution struct{ minReplicas, maxReplicas, minHomes, maxHomes, maxPeers int }
 
 func (c *testCluster) measureDistribution() distribution {
-	seatCounts, homeCounts := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation]int{}
+	heldCounts, homeCounts := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation]int{}
 	peers := map[clustermap.Incarnation][]clustermap.Incarnation{}
 	for _, partition := range c.current.Partitions {
 		homeCounts[partition.Home]++
-		for _, seat := range partition.Voters {
-			seatCounts[seat.Incarnation]++
+		for _, replica := range partition.Voters {
+			heldCounts[replica.Incarnation]++
 			for _, peer := range partition.Voters {
-				if peer != seat && !slices.Contains(peers[seat.Incarnation], peer.Incarnation) {
-					peers[seat.Incarnation] = append(peers[seat.Incarnation], peer.Incarnation)
+				if peer != replica && !slices.Contains(peers[replica.Incarnation], peer.Incarnation) {
+					peers[replica.Incarnation] = append(peers[replica.Incarnation], peer.Incarnation)
 				}
 			}
 		}
 	}
-	result := distribution{minSeats: len(c.current.Partitions), minHomes: len(c.current.Partitions)}
+	result := distribution{minReplicas: len(c.current.Partitions), minHomes: len(c.current.Partitions)}
 	for _, member := range c.current.Members {
-		seats, homes := seatCounts[member.Incarnation], homeCounts[member.Incarnation]
+		replicas, homes := heldCounts[member.Incarnation], homeCounts[member.Incarnation]
 		result = distribution{
-			min(result.minSeats, seats), max(result.maxSeats, seats), min(result.minHomes, homes), max(result.maxHomes, homes),
+			min(result.minReplicas, replicas), max(result.maxReplicas, replicas), min(result.minHomes, homes), max(result.maxHomes, homes),
 			max(result.maxPeers, len(peers[member.Incarnation])),
 		}
 	}

@@ -22,47 +22,47 @@ func (c *testCluster) isHome(name string) bool {
 }
 
 func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
-	for demotion, kept := range map[clustermap.Demotion]struct{ homes, seats bool }{
-		clustermap.Slow:       {seats: true},
+	for demotion, kept := range map[clustermap.Demotion]struct{ homes, replicas bool }{
+		clustermap.Slow:       {replicas: true},
 		persistentlySlow:      {},
 		clustermap.Flapping:   {},
-		clustermap.SlowDisk:   {homes: true, seats: true},
+		clustermap.SlowDisk:   {homes: true, replicas: true},
 		clustermap.FailedDisk: {homes: true},
-		clustermap.BrokenLink: {seats: true},
+		clustermap.BrokenLink: {replicas: true},
 	} {
 		c := newSettledCluster(t, 6, 2, 96)
 		c.setDemotion("n0", demotion)
 		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.String())
 		c.run(time.Second)
-		require.Equal(t, kept.seats, c.countSeatsByName()["n0"] > 0, demotion.String())
+		require.Equal(t, kept.replicas, c.countReplicasByName()["n0"] > 0, demotion.String())
 		require.True(t, Diagnose(c.current).IsSettled)
 		require.Equal(t, demotion, c.current.FindMemberByName("n0").Demotion)
 
 		c.setDemotion("n0", 0)
-		c.settle()
+		c.runUntilStable()
 		requireBalanced(t, c, "after the demotion")
 	}
 }
 
-func TestSlowMemberKeepsSeatsThatNoOtherCanTake(t *testing.T) {
+func TestSlowMemberKeepsReplicasThatNoOtherCanTake(t *testing.T) {
 	// In both clusters the last node is alone in its zone.
 	for name, c := range map[string]*testCluster{"n2": newSettledCluster(t, 3, 1, 8), "n4": newSettledCluster(t, 5, 2, 8)} {
 		c.setDemotion(name, persistentlySlow)
-		c.settle()
-		require.Equal(t, 8, c.countSeatsByName()[name])
+		c.runUntilStable()
+		require.Equal(t, 8, c.countReplicasByName()[name])
 		require.Zero(t, c.fullCopyCount)
 
 		c.setDemotion(name, clustermap.Slow|clustermap.FailedDisk)
 		require.Equal(t, 8, Diagnose(c.current).DegradedPartitions)
 		require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
-		c.settle()
-		require.Zero(t, c.countSeatsByName()[name])
+		c.runUntilStable()
+		require.Zero(t, c.countReplicasByName()[name])
 	}
 }
 
 func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
 	c := newSettledCluster(t, 4, 1, 1)
-	voters := listSeatNames(c.current.Partitions[0].Voters)
+	voters := listReplicaNames(c.current.Partitions[0].Voters)
 	c.expel(voters[0])
 	c.setDemotion(voters[1], clustermap.FailedDisk)
 	require.Len(t, c.current.Partitions[0].Next, minVoterCount)
@@ -73,18 +73,18 @@ func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
 	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
 	c.setDemotion(receiver, persistentlySlow)
 	require.Len(t, c.current.Partitions[0].Next, replicaCount)
-	require.NotContains(t, listSeatNames(c.current.Partitions[0].Next), receiver)
+	require.NotContains(t, listReplicaNames(c.current.Partitions[0].Next), receiver)
 }
 
 func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
 	c := newSubsetCluster(t, 24, 8, 256, 2)
 	name := c.listVoterNodes()[0]
-	seatCount := c.countSeatsByName()[name]
+	heldCount := c.countReplicasByName()[name]
 	for range 3 {
 		c.setDemotion(name, persistentlySlow)
-		c.settle()
+		c.runUntilStable()
 		c.setDemotion(name, 0)
-		c.settle()
+		c.runUntilStable()
 	}
-	require.Equal(t, seatCount, c.fullCopyCount)
+	require.Equal(t, heldCount, c.fullCopyCount)
 }

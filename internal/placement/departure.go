@@ -33,19 +33,19 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	return nil
 }
 
-// losesQuorum reports whether seats include a stopping node and have no live
+// losesQuorum reports whether replicas include a stopping node and have no live
 // majority without it. It matches names, because a restarted node is still
 // needed as a recovery source (R8).
-func losesQuorum(m *clustermap.Map, seats []clustermap.Seat, isStopping map[string]bool) bool {
+func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping map[string]bool) bool {
 	isAffected, remainingCount := false, 0
-	for _, seat := range seats {
-		if isStopping[seat.Name] {
+	for _, replica := range replicas {
+		if isStopping[replica.Name] {
 			isAffected = true
-		} else if isWritable(m, seat) {
+		} else if isWritable(m, replica) {
 			remainingCount++
 		}
 	}
-	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(seats))
+	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(replicas))
 }
 
 // HasDuties reports whether any partition depends on incarnation: as its home,
@@ -55,9 +55,9 @@ func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	if member == nil {
 		return false
 	}
-	isOwnDisk := func(seat clustermap.Seat) bool { return seat.Name == member.Name }
+	isOwnDisk := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
 	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
-		return partition.Home == incarnation || clustermap.HasSeat(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
+		return partition.Home == incarnation || clustermap.HasReplica(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
 	})
 }
 
@@ -81,7 +81,7 @@ func CountSuccessors(m *clustermap.Map, name string) (remainingCount int) {
 func CountCopiesWithout(m *clustermap.Map, name string) int {
 	copyCount := replicaCount
 	for _, partition := range m.Partitions {
-		others := slices.DeleteFunc(listWritableSeats(m, partition.Voters), func(voter clustermap.Seat) bool { return voter.Name == name })
+		others := slices.DeleteFunc(listWritableReplicas(m, partition.Voters), func(voter clustermap.Replica) bool { return voter.Name == name })
 		copyCount = min(copyCount, len(others))
 	}
 	return copyCount

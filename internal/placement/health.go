@@ -48,8 +48,8 @@ func Diagnose(m *clustermap.Map) Health {
 	hasDrainingVoter := false
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
-		hasDrainingVoter = hasDrainingVoter || hasSeatWhere(m, partition.Voters, isDraining)
-		liveCount := len(listWritableSeats(m, partition.Voters))
+		hasDrainingVoter = hasDrainingVoter || hasReplicaWhere(m, partition.Voters, isDraining)
+		liveCount := len(listWritableReplicas(m, partition.Voters))
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
@@ -79,21 +79,21 @@ func listWaiting(m *clustermap.Map) []Waiting {
 			}
 			byNode[name] = waiting
 		}
-		for _, seat := range partition.Voters {
-			if !seat.DiskLost && isBlockingSource(m, partition, seat.Name) {
-				addWaiting(seat.Name, DescribeEmptyDisk(seat.Name), true)
+		for _, replica := range partition.Voters {
+			if !replica.DiskLost && isBlockingSource(m, partition, replica.Name) {
+				addWaiting(replica.Name, DescribeEmptyDisk(replica.Name), true)
 			}
 		}
-		if len(partition.Next) > 0 || countLiveSeats(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
+		if len(partition.Next) > 0 || countLiveReplicas(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
 			continue
 		}
 		// If a disk that is not declared lost is absent, only such disks hold up recovery.
-		isAwaited := func(seat clustermap.Seat) bool { return !isPresent[seat.Name] && !seat.DiskLost }
+		isAwaited := func(replica clustermap.Replica) bool { return !isPresent[replica.Name] && !replica.DiskLost }
 		awaitsDisk := needsRecovery(m, partition) && slices.ContainsFunc(partition.Voters, isAwaited)
-		hasSource := slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool { return isPresent[seat.Name] })
-		for _, seat := range partition.Voters {
-			if !isPresent[seat.Name] && (!awaitsDisk || !seat.DiskLost) {
-				addWaiting(seat.Name, chooseAdvice(seat.Name, awaitsDisk, hasSource), awaitsDisk)
+		hasSource := slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return isPresent[replica.Name] })
+		for _, replica := range partition.Voters {
+			if !isPresent[replica.Name] && (!awaitsDisk || !replica.DiskLost) {
+				addWaiting(replica.Name, chooseAdvice(replica.Name, awaitsDisk, hasSource), awaitsDisk)
 			}
 		}
 	}
@@ -141,13 +141,13 @@ func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
 }
 
 func listWarnings(m *clustermap.Map) []string {
-	var singleCount, crowdedCount, recoveringCount int
+	var singleCount, sharedZoneCount, recoveringCount int
 	for _, partition := range m.Partitions {
 		if len(partition.Voters) == 1 {
 			singleCount++
 		}
 		if hasSharedZone(partition.Voters) {
-			crowdedCount++
+			sharedZoneCount++
 		}
 		if len(partition.RecoverySources) > 0 {
 			recoveringCount++
@@ -160,9 +160,9 @@ func listWarnings(m *clustermap.Map) []string {
 	if len(m.Members) == 2 {
 		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
 	}
-	if crowdedCount > 0 {
+	if sharedZoneCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(
-			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", crowdedCount))
+			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", sharedZoneCount))
 	}
 	if recoveringCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(
@@ -171,9 +171,9 @@ func listWarnings(m *clustermap.Map) []string {
 	return warnings
 }
 
-func hasSharedZone(seats []clustermap.Seat) bool {
-	for index, seat := range seats {
-		if slices.ContainsFunc(seats[:index], func(earlier clustermap.Seat) bool { return earlier.Zone == seat.Zone }) {
+func hasSharedZone(replicas []clustermap.Replica) bool {
+	for index, replica := range replicas {
+		if slices.ContainsFunc(replicas[:index], func(earlier clustermap.Replica) bool { return earlier.Zone == replica.Zone }) {
 			return true
 		}
 	}

@@ -27,25 +27,25 @@ type node struct {
 	demotion    clustermap.Demotion
 	// reservedUntil is when an unavailable node's slots go to other nodes.
 	reservedUntil time.Duration
-	// isNewcomer is set if the node had no seats when the layout first saw it.
-	isNewcomer bool
+	// isNew is set if the node had no replicas when the layout first saw it.
+	isNew bool
 	// load is the number of partitions assigned to the node.
 	load int
 	// lastPartition is the highest of those partitions, or 0.
 	lastPartition int
 	// isFormer is set if some assignment names the node as its former holder.
 	isFormer bool
-	// isSelected is set if the node should hold seats (R12).
+	// isSelected is set if the node should hold replicas (R12).
 	isSelected bool
 	// successor had no slots when it took the first of this node in the current pass.
 	successor *node
 }
 
-func (n *node) isAvailable() bool { return n.canHoldSeats() && !n.demotion.ExcludesSeats() }
+func (n *node) isAvailable() bool { return n.canHoldReplicas() && !n.demotion.ExcludesReplicas() }
 
-// canHoldSeats is also true of a persistently slow node, which keeps the slots
+// canHoldReplicas is also true of a persistently slow node, which keeps the slots
 // that no other node can take: a slow third copy is better than none (D1).
-func (n *node) canHoldSeats() bool {
+func (n *node) canHoldReplicas() bool {
 	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
 }
 
@@ -55,7 +55,7 @@ func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.
 
 // assignment names the nodes that should hold a partition.
 type assignment struct {
-	// slots holds nil for a vacancy.
+	// slots holds nil for an empty slot.
 	slots [replicaCount]*node
 	// former was replaced in slots[formerSlot] while it was unavailable. Its
 	// disk probably still has most of the data.
@@ -89,7 +89,7 @@ type layout struct {
 	config      Config
 	assignments []assignment
 	nodes       map[string]*node
-	// unknown stands for the nodes that gave up seats under an earlier leader.
+	// unknown stands for the nodes that gave up replicas under an earlier leader.
 	unknown *node
 
 	// hasSplitTriples is set while lost nodes' slots are on nodes of other triples.
@@ -116,20 +116,20 @@ func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout 
 		retireAt:    never,
 	}
 	for id, partition := range draft.Partitions {
-		if partition.Number == 0 {
+		if partition.ConfigNumber == 0 {
 			continue
 		}
 		slots := &l.assignments[id].slots
-		seats := partition.Voters
-		if len(partition.Next) >= len(seats) {
-			seats = partition.Next
+		replicas := partition.Voters
+		if len(partition.Next) >= len(replicas) {
+			replicas = partition.Next
 		}
-		seats = slices.SortedFunc(slices.Values(seats), func(a, b clustermap.Seat) int { return cmp.Compare(a.Name, b.Name) })
+		replicas = slices.SortedFunc(slices.Values(replicas), func(a, b clustermap.Replica) int { return cmp.Compare(a.Name, b.Name) })
 		for slot := range slots {
 			slots[slot] = l.unknown
-			if slot < len(seats) {
-				slots[slot] = l.registerNode(seats[slot].Name, seats[slot].Zone)
-				slots[slot].isNewcomer, slots[slot].reservedUntil = false, l.unknown.reservedUntil
+			if slot < len(replicas) {
+				slots[slot] = l.registerNode(replicas[slot].Name, replicas[slot].Zone)
+				slots[slot].isNew, slots[slot].reservedUntil = false, l.unknown.reservedUntil
 			}
 		}
 	}
@@ -139,14 +139,14 @@ func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout 
 func (l *layout) registerNode(name, zone string) *node {
 	registered := l.nodes[name]
 	if registered == nil {
-		registered = &node{name: name, nameHash: xxh3.HashString(name), isNewcomer: true}
+		registered = &node{name: name, nameHash: xxh3.HashString(name), isNew: true}
 		l.nodes[name] = registered
 	}
 	registered.zone = zone
 	return registered
 }
 
-// update follows the members of draft and fills vacancies. It reports whether
+// update follows the members of draft and fills empty slots. It reports whether
 // the layout may have become unbalanced.
 func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	isChanged := l.updateNodes(draft, input.Now)
@@ -162,7 +162,7 @@ func (l *layout) update(draft *clustermap.Map, input Input) bool {
 		l.placeOnTriples()
 	}
 	for index := range l.groups {
-		isChanged = l.fillVacancies(&l.groups[index], input.Now) || isChanged
+		isChanged = l.fillEmptySlots(&l.groups[index], input.Now) || isChanged
 	}
 	return isChanged
 }
@@ -182,7 +182,7 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			isChanged = true
 		}
 		isChanged = isChanged || known.demotion != member.Demotion
-		if known.demotion = member.Demotion; known.demotion.ExcludesSeats() || member.Decommissioning {
+		if known.demotion = member.Demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
 		}
 	}
@@ -228,9 +228,9 @@ func (l *layout) computeFairLoad() int {
 	return replicaCount * len(l.assignments) / max(replicaCount, len(l.receivers))
 }
 
-// fillVacancies replaces the unavailable nodes of g. It honours a reservation
+// fillEmptySlots replaces the unavailable nodes of g. It honours a reservation
 // only if two other nodes can serve the partitions meanwhile (R7).
-func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
+func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 	if g.isFrozen {
 		return false
 	}
@@ -241,9 +241,9 @@ func (l *layout) fillVacancies(g *group, now time.Duration) (isChanged bool) {
 		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isSound) < 2:
 			replacement = l.chooseSuccessor(g, slot)
 		case holder == l.unknown:
-			replacement = l.chooseNewcomer(g, slot)
+			replacement = l.chooseNewNode(g, slot)
 		}
-		if replacement == nil || holder.canHoldSeats() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
+		if replacement == nil || holder.canHoldReplicas() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
 			continue
 		}
 		if holder != nil && holder != l.unknown {
@@ -305,12 +305,12 @@ func (l *layout) chooseNode(g *group, slot int) *node {
 	return best
 }
 
-// chooseNewcomer returns a node that may be the unknown holder of the slot
+// chooseNewNode returns a node that may be the unknown holder of the slot
 // coming back, or nil.
-func (l *layout) chooseNewcomer(g *group, slot int) *node {
+func (l *layout) chooseNewNode(g *group, slot int) *node {
 	fairLoad := l.computeFairLoad()
 	for _, candidate := range l.receivers {
-		if candidate.isNewcomer && candidate.load < fairLoad &&
+		if candidate.isNew && candidate.load < fairLoad &&
 			!slices.Contains(g.slots[:], candidate) && g.countZoneConflicts(slot, candidate) == 0 {
 			return candidate
 		}
@@ -372,10 +372,10 @@ func (l *layout) findNextExpiry(now time.Duration) time.Duration {
 // although it was declared lost is a source like any other.
 func (l *layout) listRecoverySources(partition *clustermap.Partition) []*node {
 	var sources []*node
-	for _, seat := range partition.Voters {
-		if known := l.nodes[seat.Name]; known != nil && known.incarnation != 0 {
+	for _, replica := range partition.Voters {
+		if known := l.nodes[replica.Name]; known != nil && known.incarnation != 0 {
 			sources = append(sources, known)
-		} else if !seat.DiskLost {
+		} else if !replica.DiskLost {
 			return nil
 		}
 	}

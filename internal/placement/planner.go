@@ -29,17 +29,17 @@ const (
 
 // Config holds the planner's delays and limits.
 type Config struct {
-	// ReplacementDelay is how long the seats of a removed node stay reserved
+	// ReplacementDelay is how long the replicas of a removed node stay reserved
 	// for its return (R7).
 	ReplacementDelay time.Duration
-	// DrainDelay is how long the seats of a draining node stay reserved while
+	// DrainDelay is how long the replicas of a draining node stay reserved while
 	// it is still a member.
 	DrainDelay time.Duration
-	// MinVoterNodeCount is the fewest nodes that are selected to hold seats, if
+	// MinVoterNodeCount is the fewest nodes that are selected to hold replicas, if
 	// that many exist (R12).
 	MinVoterNodeCount int
 	// RetirementDelay is how long a node that is no longer selected keeps its
-	// seats, so that a temporary drop in the member count moves no data.
+	// replicas, so that a temporary drop in the member count moves no data.
 	RetirementDelay time.Duration
 	// RebalanceDelay is the time from a membership change to the first
 	// rebalancing step, and RebalanceInterval the time between steps.
@@ -87,7 +87,7 @@ type Input struct {
 	Demotions map[clustermap.Incarnation]clustermap.Demotion
 	// LostDisks names the nodes whose disks an operator declared lost (R8).
 	LostDisks []string
-	// Coordinators names the nodes that are the last choice for seats (R12).
+	// Coordinators names the nodes that are the last choice for replicas (R12).
 	Coordinators []string
 }
 
@@ -120,7 +120,7 @@ func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnatio
 		return
 	}
 	state := current.Partitions[partition]
-	if number != state.Number || !clustermap.HasSeat(state.Next, from) {
+	if number != state.ConfigNumber || !clustermap.HasReplica(state.Next, from) {
 		return
 	}
 	p.reports.add(partition, number, from, blocked)
@@ -255,7 +255,7 @@ func (p *Planner) scheduleRepair(now time.Duration) {
 
 // isPlaced reports whether the first placement has begun. One delta begins it
 // for all partitions.
-func isPlaced(m *clustermap.Map) bool { return m.Partitions[0].Number > 0 }
+func isPlaced(m *clustermap.Map) bool { return m.Partitions[0].ConfigNumber > 0 }
 
 // countServingMembers returns the number of members that are not draining.
 func countServingMembers(m *clustermap.Map) int {

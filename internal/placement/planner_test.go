@@ -11,10 +11,10 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-func (c *testCluster) requireSeats(voters, next []string) {
+func (c *testCluster) requireReplicas(voters, next []string) {
 	partition := c.current.Partitions[0]
-	require.Equal(c.t, voters, listSeatNames(partition.Voters))
-	require.Equal(c.t, next, listSeatNames(partition.Next))
+	require.Equal(c.t, voters, listReplicaNames(partition.Voters))
+	require.Equal(c.t, next, listReplicaNames(partition.Next))
 }
 
 var threeNodes = []string{"n0", "n1", "n2"}
@@ -23,17 +23,17 @@ func TestPlacementWaitsForInitialNodes(t *testing.T) {
 	c := newEmptyCluster(t, 3, 4)
 	c.join("n0", "n1", "n1")
 	c.join("n0")
-	c.settle()
+	c.runUntilStable()
 	require.Len(t, c.current.Members, 2)
 	require.Equal(t, []string{"2 of the initial 3 nodes have joined; start the others"}, Diagnose(c.current).Warnings)
 	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
 	c.join("n2")
-	c.requireSeats(nil, threeNodes)
+	c.requireReplicas(nil, threeNodes)
 	c.expel("n1", "n2")
-	c.requireSeats(nil, nil)
+	c.requireReplicas(nil, nil)
 	c.join("n1")
-	c.settle()
-	c.requireSeats([]string{"n0", "n1"}, nil)
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1"}, nil)
 }
 
 func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
@@ -47,8 +47,8 @@ func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
 	c.join("n1")
 	c.run(time.Second)
 	c.expel("n1")
-	c.settle()
-	c.requireSeats([]string{"n0", "n1"}, nil)
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1"}, nil)
 	require.Equal(t, 4, Diagnose(c.current).UnavailablePartitions)
 	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "add another")
 }
@@ -56,13 +56,13 @@ func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
 func TestTwoFailuresInSuccession(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 1)
 	c.expel("n2")
-	c.requireSeats(threeNodes, []string{"n0", "n1"})
+	c.requireReplicas(threeNodes, []string{"n0", "n1"})
 	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
 	c.run(time.Second)
 	c.join("n3")
-	c.requireSeats([]string{"n0", "n1"}, nil)
+	c.requireReplicas([]string{"n0", "n1"}, nil)
 	c.expel("n1")
-	c.requireSeats([]string{"n0", "n1"}, []string{"n0", "n3"})
+	c.requireReplicas([]string{"n0", "n1"}, []string{"n0", "n3"})
 	require.Error(t, CheckSafeToStop(c.current, []string{"n3"}))
 }
 
@@ -71,8 +71,8 @@ func TestRecoveryWaitsForEveryDisk(t *testing.T) {
 	c.expel("n2")
 	c.expel("n1")
 	c.join("n1", "n3")
-	c.settle()
-	c.requireSeats(threeNodes, nil)
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
 	waiting := Diagnose(c.current).Waiting
 	require.Len(t, waiting, 1)
 	require.Equal(t, "n2", waiting[0].Node)
@@ -85,17 +85,17 @@ func TestRecoveryWaitsForEveryDisk(t *testing.T) {
 	c.apply(Input{LostDisks: []string{"n2"}})
 	require.ElementsMatch(t, c.findIncarnations("n0", "n1"), c.current.Partitions[0].RecoverySources)
 	c.expel("n1")
-	c.requireSeats(threeNodes, nil)
+	c.requireReplicas(threeNodes, nil)
 	c.join("n1")
-	c.settle()
-	c.requireSeats([]string{"n0", "n1", "n3"}, nil)
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1", "n3"}, nil)
 }
 
 func TestPartitionWaitsIfEveryDiskIsLost(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 1)
 	c.apply(Input{Removed: c.findIncarnations(threeNodes...), LostDisks: threeNodes, Joiners: makeJoiners(3, 3, 1)})
-	c.settle()
-	c.requireSeats(threeNodes, nil)
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
 	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "restore a backup")
 }
 
@@ -104,17 +104,17 @@ func TestStaleAndBlockedReportsDoNotCommit(t *testing.T) {
 	c.expel(threeNodes...)
 	c.join(threeNodes...)
 	partition := c.current.Partitions[0]
-	for _, seat := range partition.Next {
-		c.planner.RecordSync(c.current, seat.Incarnation, 0, partition.Number-1, false)
-		c.planner.RecordSync(c.current, seat.Incarnation, 0, partition.Number, true)
-		c.planner.RecordSync(c.current, seat.Incarnation, 1, partition.Number, false)
-		c.planner.RecordSync(c.current, seat.Incarnation+100, 0, partition.Number, false)
-		c.planner.RecordSync(c.current, partition.Next[0].Incarnation, 0, partition.Number, false)
+	for _, replica := range partition.Next {
+		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber-1, false)
+		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber, true)
+		c.planner.RecordSync(c.current, replica.Incarnation, 1, partition.ConfigNumber, false)
+		c.planner.RecordSync(c.current, replica.Incarnation+100, 0, partition.ConfigNumber, false)
+		c.planner.RecordSync(c.current, partition.Next[0].Incarnation, 0, partition.ConfigNumber, false)
 	}
 	for range 10 {
 		c.apply(Input{})
 	}
-	require.Equal(t, partition.CopiedNumber, c.current.Partitions[0].CopiedNumber)
+	require.Equal(t, partition.CopiedConfigNumber, c.current.Partitions[0].CopiedConfigNumber)
 	require.ElementsMatch(t, partition.RecoverySources, c.current.Partitions[0].BlockingSources)
 }
 
@@ -123,7 +123,7 @@ func TestStatusNamesBlockingSourcesUntilTheyAreDeclaredOrRestart(t *testing.T) {
 	c.expel(threeNodes...)
 	c.join(threeNodes...)
 	for _, source := range c.findIncarnations("n0", "n1") {
-		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].Number, true)
+		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].ConfigNumber, true)
 	}
 	c.apply(Input{})
 	c.apply(Input{})
@@ -142,15 +142,15 @@ func TestAdviceEscapesNodeName(t *testing.T) {
 	require.Contains(t, DescribeEmptyDisk("rack 1;$a"), `roamkv remove rack\ 1\;\$a --disk-lost`)
 }
 
-func TestDrainWithNowhereToGoKeepsSeats(t *testing.T) {
+func TestDrainWithNowhereToGoKeepsReplicas(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 8)
 	c.drain(threeNodes...)
-	c.settle()
-	c.requireSeats(threeNodes, nil)
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
 	require.False(t, Diagnose(c.current).IsSettled)
 	c.join("n3", "n4")
 	c.run(time.Second)
-	c.requireSeats([]string{"n3", "n4"}, nil)
+	c.requireReplicas([]string{"n3", "n4"}, nil)
 	require.False(t, HasDuties(c.current, 1))
 }
 
@@ -165,7 +165,7 @@ func TestRepairVisitsEveryPartitionInSmallBatches(t *testing.T) {
 	}
 	for id, partition := range c.current.Partitions {
 		require.Equal(t, before.Partitions[id].Voters, partition.Voters)
-		require.Equal(t, before.Partitions[id].Number+1, partition.CopiedNumber)
+		require.Equal(t, before.Partitions[id].ConfigNumber+1, partition.CopiedConfigNumber)
 	}
 }
 
@@ -246,8 +246,8 @@ func TestRandomFaultsKeepRulesAndConverge(t *testing.T) {
 			}
 			for _, partition := range final.Partitions {
 				voterZones := map[string]bool{}
-				for _, seat := range partition.Voters {
-					voterZones[seat.Zone] = true
+				for _, replica := range partition.Voters {
+					voterZones[replica.Zone] = true
 				}
 				require.Len(t, voterZones, min(replicaCount, len(zones)))
 			}

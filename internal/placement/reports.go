@@ -36,13 +36,13 @@ func (r syncReports) isComplete(id clustermap.PartitionID, partition *clustermap
 		return false
 	}
 	report := r[id]
-	return report.number == partition.Number && len(report.synced) == len(partition.Next)
+	return report.number == partition.ConfigNumber && len(report.synced) == len(partition.Next)
 }
 
 // listBlockingSources returns those that partition lists, and those that have
 // reported so under its number.
 func (r syncReports) listBlockingSources(id clustermap.PartitionID, partition *clustermap.Partition) []clustermap.Incarnation {
-	if len(partition.RecoverySources) == 0 || r[id].number != partition.Number {
+	if len(partition.RecoverySources) == 0 || r[id].number != partition.ConfigNumber {
 		return partition.BlockingSources
 	}
 	sources := slices.Concat(partition.BlockingSources, r[id].blocked)

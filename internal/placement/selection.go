@@ -8,17 +8,17 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// Seats go to a selection of the nodes, one in Settings.NodesPerVoter (R12). A
+// Replicas go to a selection of the nodes, one in Settings.NodesPerVoter (R12). A
 // voter then receives more writes for each wake-up and each fsync. The selection
 // is a function of the layout and the members, so a new leader arrives at the
 // same one. See journal/voter-subset.md.
 
-// preference orders the candidates for seats, best first.
+// preference orders the candidates for replicas, best first.
 type preference int
 
 const (
-	holdsSeats preference = iota
-	hasReservedSeats
+	holdsReplicas preference = iota
+	hasReservedReplicas
 	hasFormerData
 	hasNoData
 	// isCoordinator is last, so that leases do not queue behind a voter's load.
@@ -33,7 +33,7 @@ type candidateNode struct {
 }
 
 // selectNodes sets l.receivers, l.tripleCount and each node's isSelected. A node
-// whose seats are reserved keeps its position, so a restart selects no other node.
+// whose replicas are reserved keeps its position, so a restart selects no other node.
 func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool) {
 	candidates := l.listCandidates(input)
 	count := l.computeSelectionSize(draft.Settings, len(candidates))
@@ -76,7 +76,7 @@ func (l *layout) computeSelectionSize(settings clustermap.Settings, candidateCou
 	return max(replicaCount, l.config.MinVoterNodeCount, tripleCount*replicaCount)
 }
 
-// listCandidates returns the nodes that are available or have reserved seats, in any order.
+// listCandidates returns the nodes that are available or have reserved replicas, in any order.
 func (l *layout) listCandidates(input Input) []candidateNode {
 	candidates := make([]candidateNode, 0, len(l.nodes))
 	for _, known := range l.nodes {
@@ -85,9 +85,9 @@ func (l *layout) listCandidates(input Input) []candidateNode {
 		case !known.isAvailable() && (known.load == 0 || input.Now >= known.reservedUntil):
 			continue
 		case !known.isAvailable():
-			entry.preference = hasReservedSeats
+			entry.preference = hasReservedReplicas
 		case known.load > 0:
-			entry.preference = holdsSeats
+			entry.preference = holdsReplicas
 		case known.isFormer:
 			entry.preference = hasFormerData
 		case slices.Contains(input.Coordinators, known.name):
@@ -104,16 +104,16 @@ func (l *layout) listCandidates(input Input) []candidateNode {
 func (l *layout) applyReservations(candidates []candidateNode, now time.Duration) []candidateNode {
 	holderCount := 0
 	for _, candidate := range candidates {
-		if candidate.preference == holdsSeats {
+		if candidate.preference == holdsReplicas {
 			holderCount++
 		}
 	}
 	return slices.DeleteFunc(candidates, func(candidate candidateNode) bool {
 		if holderCount < minVoterCount {
 			// Too few nodes could serve until the reserved ones return (R7).
-			return candidate.preference == hasReservedSeats
+			return candidate.preference == hasReservedReplicas
 		}
-		// A node without seats would displace an unknown one that is about to return.
+		// A node without replicas would displace an unknown one that is about to return.
 		return candidate.load == 0 && l.unknown.load > 0 && now < l.unknown.reservedUntil
 	})
 }

@@ -12,18 +12,18 @@ import (
 
 const testNodesPerVoter = 4
 
-func (c *testCluster) countSeatsByName() map[string]int {
+func (c *testCluster) countReplicasByName() map[string]int {
 	counts := map[string]int{}
 	for _, partition := range c.current.Partitions {
-		for _, seat := range partition.Voters {
-			counts[seat.Name]++
+		for _, replica := range partition.Voters {
+			counts[replica.Name]++
 		}
 	}
 	return counts
 }
 
 func (c *testCluster) listVoterNodes() []string {
-	return slices.Sorted(maps.Keys(c.countSeatsByName()))
+	return slices.Sorted(maps.Keys(c.countReplicasByName()))
 }
 
 func (c *testCluster) getJoiner(name string) Joiner {
@@ -32,11 +32,11 @@ func (c *testCluster) getJoiner(name string) Joiner {
 
 func (c *testCluster) passRetirementDelay() {
 	c.now += c.config.RetirementDelay
-	c.settle()
+	c.runUntilStable()
 }
 
 func (c *testCluster) requireSelection(expectedCount int) {
-	counts := slices.Sorted(maps.Values(c.countSeatsByName()))
+	counts := slices.Sorted(maps.Values(c.countReplicasByName()))
 	require.Len(c.t, counts, expectedCount)
 	fairLoad := replicaCount * len(c.current.Partitions) / expectedCount
 	require.LessOrEqual(c.t, counts[expectedCount-1]-counts[0], max(1, fairLoad/minGroupsPerNode))
@@ -67,7 +67,7 @@ func TestSelectionAvoidsCoordinators(t *testing.T) {
 	c := newEmptyCluster(t, 24, 64)
 	c.current.Settings.NodesPerVoter = testNodesPerVoter
 	c.apply(Input{Joiners: makeJoiners(0, 24, 8), Coordinators: coordinators})
-	c.settle()
+	c.runUntilStable()
 	c.requireSelection(6)
 	for _, name := range coordinators {
 		require.NotContains(t, c.listVoterNodes(), name)
@@ -104,7 +104,7 @@ func TestSelectionSurvivesRollingRestart(t *testing.T) {
 
 func TestSelectionSurvivesSlowFullRestart(t *testing.T) {
 	forEachShape(t, func(t *testing.T, c *testCluster, nodesPerZone int) {
-		joiners, expected := makeJoiners(0, len(c.current.Members), nodesPerZone), c.countSeatsByName()
+		joiners, expected := makeJoiners(0, len(c.current.Members), nodesPerZone), c.countReplicasByName()
 		c.changeLeader()
 		c.expel(listNames(joiners)...)
 		for index := range joiners {
@@ -112,7 +112,7 @@ func TestSelectionSurvivesSlowFullRestart(t *testing.T) {
 			c.apply(Input{Joiners: joiners[index : index+1]})
 		}
 		c.passRetirementDelay()
-		require.Equal(t, expected, c.countSeatsByName())
+		require.Equal(t, expected, c.countReplicasByName())
 		require.Zero(t, c.fullCopyCount)
 	})
 }
@@ -120,7 +120,7 @@ func TestSelectionSurvivesSlowFullRestart(t *testing.T) {
 func TestLostVoterIsReplacedByOneCopy(t *testing.T) {
 	forEachShape(t, func(t *testing.T, c *testCluster, _ int) {
 		before := c.listVoterNodes()
-		lost, seatCount := c.getJoiner(before[0]), c.countSeatsByName()[before[0]]
+		lost, heldCount := c.getJoiner(before[0]), c.countReplicasByName()[before[0]]
 		c.expel(lost.Name)
 		c.run(c.config.ReplacementDelay + time.Second)
 		c.requireSelection(len(before))
@@ -129,7 +129,7 @@ func TestLostVoterIsReplacedByOneCopy(t *testing.T) {
 		c.apply(Input{Joiners: []Joiner{lost}})
 		c.passRetirementDelay()
 		require.Equal(t, after, c.listVoterNodes())
-		require.Equal(t, seatCount, c.fullCopyCount)
+		require.Equal(t, heldCount, c.fullCopyCount)
 	})
 }
 
@@ -142,7 +142,7 @@ func TestDrainOfEveryVoterSelectsOthers(t *testing.T) {
 		require.False(t, HasDuties(c.current, incarnation))
 	}
 	c.expel(drained...)
-	c.settle()
+	c.runUntilStable()
 	c.requireSelection(6)
 }
 
@@ -155,9 +155,9 @@ func TestSelectionFollowsZoneLossAndReturn(t *testing.T) {
 		c.run(c.config.ReplacementDelay + time.Second)
 		require.True(t, Diagnose(c.current).IsSettled)
 
-		c.settle()
+		c.runUntilStable()
 		c.apply(Input{Joiners: zone})
-		c.settle()
+		c.runUntilStable()
 		require.Empty(t, Diagnose(c.current).Warnings)
 		require.Subset(t, c.listVoterNodes(), before)
 		c.passRetirementDelay()
@@ -168,14 +168,14 @@ func TestSelectionFollowsZoneLossAndReturn(t *testing.T) {
 func TestSelectionGrowsAtOnceAndShrinksAfterDelay(t *testing.T) {
 	c := newSubsetCluster(t, 24, 1, 1024, testNodesPerVoter)
 	c.apply(Input{Joiners: makeJoiners(24, 24, 1)})
-	c.settle()
+	c.runUntilStable()
 	c.requireSelection(12)
 
 	voters := c.listVoterNodes()
 	others := slices.DeleteFunc(listNames(makeJoiners(0, 48, 1)), func(name string) bool { return slices.Contains(voters, name) })
 	c.fullCopyCount = 0
 	c.expel(others[:20]...)
-	c.settle()
+	c.runUntilStable()
 	require.Zero(t, c.fullCopyCount)
 	c.passRetirementDelay()
 	c.requireSelection(9)

@@ -148,11 +148,11 @@ func (l *layout) levelTriples(movable []*group, now time.Duration) (moveCount in
 	l.hasSplitTriples = false
 	plans := l.planTriples(movable)
 	for {
-		donor, receiver := slices.MaxFunc(plans, comparePlanLoads), slices.MinFunc(plans, comparePlanLoads)
-		if donor.load-receiver.load <= l.groupSize {
+		source, receiver := slices.MaxFunc(plans, comparePlanLoads), slices.MinFunc(plans, comparePlanLoads)
+		if source.load-receiver.load <= l.groupSize {
 			break
 		}
-		receiver.addGroup(donor.removeLastGroup())
+		receiver.addGroup(source.removeLastGroup())
 	}
 	for _, plan := range plans {
 		for _, g := range plan.groups {

@@ -12,8 +12,8 @@ import (
 const (
 	fleetNodeCount      = 96
 	fleetPartitionCount = 1024
-	fleetSeatCount      = replicaCount * fleetPartitionCount
-	seatsPerVoter       = fleetSeatCount / (fleetNodeCount / 2)
+	fleetReplicaCount   = replicaCount * fleetPartitionCount
+	replicasPerVoter    = fleetReplicaCount / (fleetNodeCount / 2)
 )
 
 // makeStripedJoiners assigns the zones in turn.
@@ -31,7 +31,7 @@ func forEachZoneCount(t *testing.T, run func(t *testing.T, c *testCluster, zoneC
 			c := newEmptyCluster(t, fleetNodeCount, fleetPartitionCount)
 			c.current.Settings.NodesPerVoter = 2
 			c.apply(Input{Joiners: makeStripedJoiners(0, fleetNodeCount, zoneCount)})
-			requireTriples(t, c, fleetNodeCount/2, fleetSeatCount)
+			requireTriples(t, c, fleetNodeCount/2, fleetReplicaCount)
 			run(t, c, zoneCount)
 		})
 	}
@@ -40,7 +40,7 @@ func forEachZoneCount(t *testing.T, run func(t *testing.T, c *testCluster, zoneC
 // requireTriples settles c, checks the copies made since the last call, and resets their count.
 func requireTriples(t *testing.T, c *testCluster, voterCount, maxCopyCount int) {
 	t.Helper()
-	c.settle()
+	c.runUntilStable()
 	c.passRetirementDelay()
 	t.Logf("%d voters after %d full copies", voterCount, c.fullCopyCount)
 	c.requireSelection(voterCount)
@@ -53,26 +53,26 @@ func TestTriplesSurviveGrowthAndShrinking(t *testing.T) {
 	forEachZoneCount(t, func(t *testing.T, c *testCluster, zoneCount int) {
 		joiners := makeStripedJoiners(fleetNodeCount, fleetNodeCount, zoneCount)
 		c.apply(Input{Joiners: joiners[:1]})
-		requireTriples(t, c, 51, 4*seatsPerVoter)
+		requireTriples(t, c, 51, 4*replicasPerVoter)
 		c.apply(Input{Joiners: joiners[1:6]})
 		c.changeLeader()
 		requireTriples(t, c, 51, 0)
 		c.apply(Input{Joiners: joiners[6:]})
-		requireTriples(t, c, 96, fleetSeatCount/2)
+		requireTriples(t, c, 96, fleetReplicaCount/2)
 
 		voters := c.listVoterNodes()
 		others := slices.DeleteFunc(listNames(makeJoiners(0, 2*fleetNodeCount, 1)), func(name string) bool { return slices.Contains(voters, name) })
 		c.expel(others[:24]...)
-		requireTriples(t, c, 84, fleetSeatCount/4)
+		requireTriples(t, c, 84, fleetReplicaCount/4)
 	})
 }
 
 func TestGrowthIntoNewZonesDoesNotWaitForSurplusVoters(t *testing.T) {
 	c := newSubsetCluster(t, 6, 2, fleetPartitionCount, 2)
 	c.apply(Input{Joiners: makeJoiners(6, fleetNodeCount-6, 2)})
-	c.settle()
+	c.runUntilStable()
 	c.requireSelection(48)
-	requireTriples(t, c, 48, fleetSeatCount)
+	requireTriples(t, c, 48, fleetReplicaCount)
 }
 
 func TestTriplesSurviveSimultaneousReplacements(t *testing.T) {
@@ -83,10 +83,10 @@ func TestTriplesSurviveSimultaneousReplacements(t *testing.T) {
 				c.now -= tickInterval
 				c.expel(g.slots[0].name)
 			}
-			maxCopyCount := 4 * seatsPerVoter
+			maxCopyCount := 4 * replicasPerVoter
 			if c.run(time.Second); changesLeader {
 				c.changeLeader()
-				maxCopyCount += 2 * seatsPerVoter // A new leader does not know the lost nodes' zones.
+				maxCopyCount += 2 * replicasPerVoter // A new leader does not know the lost nodes' zones.
 			}
 			requireTriples(t, c, 48, maxCopyCount)
 		})
@@ -97,11 +97,11 @@ func TestTriplesSurviveDemotion(t *testing.T) {
 	forEachZoneCount(t, func(t *testing.T, c *testCluster, _ int) {
 		for _, name := range c.listVoterNodes()[:8] {
 			c.setDemotion(name, persistentlySlow)
-			c.settle()
+			c.runUntilStable()
 			require.NotContains(t, c.listVoterNodes(), name)
 			require.Equal(t, replicaCount-1, c.measureDistribution().maxPeers)
 			c.setDemotion(name, 0)
-			requireTriples(t, c, 48, seatsPerVoter)
+			requireTriples(t, c, 48, replicasPerVoter)
 		}
 	})
 }
@@ -131,10 +131,10 @@ func TestTriplesReturnAfterZoneLoss(t *testing.T) {
 	forEachZoneCount(t, func(t *testing.T, c *testCluster, zoneCount int) {
 		joiners := listZone(0, zoneCount)
 		c.expel(listNames(joiners)...)
-		c.settle()
+		c.runUntilStable()
 		require.True(t, Diagnose(c.current).IsSettled)
 		c.apply(Input{Joiners: joiners})
-		requireTriples(t, c, 48, 2*fleetSeatCount/zoneCount)
+		requireTriples(t, c, 48, 2*fleetReplicaCount/zoneCount)
 	})
 }
 
@@ -143,7 +143,7 @@ func TestOverlappingLayoutConvergesToTriples(t *testing.T) {
 		// Nodes that are all selected form no triples.
 		c := newEmptyCluster(t, fleetNodeCount/2, fleetPartitionCount)
 		c.apply(Input{Joiners: makeStripedJoiners(0, fleetNodeCount/2, zoneCount)})
-		c.settle()
+		c.runUntilStable()
 		require.Greater(t, c.measureDistribution().maxPeers, minGroupsPerNode)
 
 		c.current.Settings.NodesPerVoter, c.fullCopyCount = 2, 0
@@ -152,7 +152,7 @@ func TestOverlappingLayoutConvergesToTriples(t *testing.T) {
 		c.run(c.config.RebalanceDelay + 4*tickInterval)
 		require.Positive(t, c.fullCopyCount)
 		c.changeLeader()
-		requireTriples(t, c, 48, fleetSeatCount*2/3)
+		requireTriples(t, c, 48, fleetReplicaCount*2/3)
 	}
 }
 

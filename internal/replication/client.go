@@ -117,7 +117,7 @@ func (c *Client) InstallMap(clusterMap *clustermap.Map) {
 	maps.DeleteFunc(c.proxyBatches, func(proxy clustermap.Incarnation, _ *proxyBatch) bool { return !clusterMap.IsMember(proxy) })
 	now := c.sender.Now().Monotonic
 	for _, outstanding := range c.queue {
-		if outstanding.number != clusterMap.Partitions[outstanding.partition].Number {
+		if outstanding.number != clusterMap.Partitions[outstanding.partition].ConfigNumber {
 			c.beginAttempt(outstanding, now)
 		}
 	}
@@ -180,7 +180,7 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 	if write == nil || write.kind != writeKind || write.copied.Version != acknowledgement.Version {
 		return
 	}
-	if !c.countReply(write, from, acknowledgement.Number) {
+	if !c.countReply(write, from, acknowledgement.ConfigNumber) {
 		return
 	}
 	// A write survives the loss of a zone only if two zones have it.
@@ -199,7 +199,7 @@ func (c *Client) handleConfirmReply(from clustermap.Incarnation, reply *ConfirmR
 	if confirmation == nil || confirmation.id != reply.ID || confirmation.sequence != reply.Sequence {
 		return
 	}
-	if c.countReply(confirmation, from, reply.Number) && confirmation.replied.hasWriteQuorum(c.getConfiguration(confirmation), false) {
+	if c.countReply(confirmation, from, reply.ConfigNumber) && confirmation.replied.hasWriteQuorum(c.getConfiguration(confirmation), false) {
 		c.completeRequest(confirmation)
 		c.stats.Confirmations++
 		c.listener.OnConfirmed(reply.Key, reply.ID)
@@ -276,7 +276,7 @@ func (c *Client) removeRequest(finished *request) {
 // beginAttempt sends a request under the current number, and discards the
 // replies that it collected under another (R2).
 func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
-	outstanding.number = c.getConfiguration(outstanding).Number
+	outstanding.number = c.getConfiguration(outstanding).ConfigNumber
 	outstanding.replied = tally{}
 	outstanding.timeout, outstanding.retransmissions = c.config.RetransmitTimeout, nil
 	switch outstanding.kind {
@@ -323,17 +323,17 @@ func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *re
 	if !isServing(configuration) {
 		return targets
 	}
-	appendSeats := func(seats []clustermap.Seat, replied seatSet) {
-		for index := range seats {
-			target := seats[index].Incarnation
+	appendReplicas := func(replicas []clustermap.Replica, replied replicaSet) {
+		for index := range replicas {
+			target := replicas[index].Incarnation
 			if !replied.contains(index) && !slices.Contains(targets, target) && c.clusterMap.IsMember(target) {
 				targets = append(targets, target)
 			}
 		}
 	}
-	appendSeats(configuration.Voters, outstanding.replied.voters)
+	appendReplicas(configuration.Voters, outstanding.replied.voters)
 	if outstanding.kind != loadKind {
-		appendSeats(configuration.Next, outstanding.replied.next)
+		appendReplicas(configuration.Next, outstanding.replied.next)
 	}
 	return targets
 }
@@ -348,7 +348,7 @@ func (c *Client) makeMessage(outstanding *request, target clustermap.Incarnation
 	case confirmKind:
 		return &ConfirmRequest{Claim: outstanding.makeClaim(), ID: outstanding.id}
 	default:
-		exchange := Exchange{Partition: outstanding.partition, Number: outstanding.number, ID: outstanding.id}
+		exchange := Exchange{Partition: outstanding.partition, ConfigNumber: outstanding.number, ID: outstanding.id}
 		options := outstanding.scan.options
 		return &ScanRequest{Exchange: exchange, AfterKey: outstanding.key, Prefix: options.Prefix, WithValues: options.WithValues}
 	}

@@ -82,7 +82,7 @@ func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 	}
 }
 
-func TestSoleVoterSyncsDespiteMemoryDurability(t *testing.T) {
+func TestSoleRaftVoterSyncsDespiteMemoryDurability(t *testing.T) {
 	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "ao")
 	c.reconfigure("a")
 	owner := c.getNode("o")
@@ -228,7 +228,7 @@ func TestClientWriteDoesNotAllocate(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner, copied := c.getNode("o"), makeCopy(1, 1, "value")
 	owner.client.sender = discardingSender{owner}
-	reply := &WriteReply{Acknowledgements: []Acknowledgement{{Number: c.getMap().Partitions[0].Number, KeyVersion: KeyVersion{"key", copied.Version}}}}
+	reply := &WriteReply{Acknowledgements: []Acknowledgement{{ConfigNumber: c.getMap().Partitions[0].ConfigNumber, KeyVersion: KeyVersion{"key", copied.Version}}}}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		owner.client.Write("key", copied)
 		owner.client.Receive(1, reply)

@@ -145,12 +145,12 @@ func (c *testCluster) restart(names string) {
 	}
 }
 
-func (c *testCluster) makeSeats(names string) (seats []clustermap.Seat) {
+func (c *testCluster) makeReplicas(names string) (replicas []clustermap.Replica) {
 	for _, name := range strings.Split(names, "") {
 		member := c.getNode(name).member
-		seats = append(seats, clustermap.Seat{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone})
+		replicas = append(replicas, clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone})
 	}
-	return seats
+	return replicas
 }
 
 // changePartitions raises the number of every partition. No node installs the map yet.
@@ -159,7 +159,7 @@ func (c *testCluster) changePartitions(change func(*clustermap.Partition)) {
 	for index, current := range c.getMap().Partitions {
 		changed := *current
 		change(&changed)
-		changed.Number++
+		changed.ConfigNumber++
 		delta.Partitions = append(delta.Partitions, clustermap.PartitionChange{ID: clustermap.PartitionID(index), Partition: changed})
 	}
 	c.applyDelta(delta)
@@ -167,23 +167,23 @@ func (c *testCluster) changePartitions(change func(*clustermap.Partition)) {
 
 // setNext begins a reconfiguration, or abandons one if names is empty.
 func (c *testCluster) setNext(names string) {
-	c.changePartitions(func(p *clustermap.Partition) { p.Next, p.RecoverySources = c.makeSeats(names), nil })
+	c.changePartitions(func(p *clustermap.Partition) { p.Next, p.RecoverySources = c.makeReplicas(names), nil })
 }
 
 // beginRecovery begins a reconfiguration that reads the disks of all voters (R8).
 func (c *testCluster) beginRecovery(names string) {
 	c.changePartitions(func(p *clustermap.Partition) {
-		p.Next, p.RecoverySources = c.makeSeats(names), nil
-		for _, seat := range p.Voters {
-			p.RecoverySources = append(p.RecoverySources, c.getNode(seat.Name).member.Incarnation)
+		p.Next, p.RecoverySources = c.makeReplicas(names), nil
+		for _, replica := range p.Voters {
+			p.RecoverySources = append(p.RecoverySources, c.getNode(replica.Name).member.Incarnation)
 		}
 	})
 }
 
 func (c *testCluster) canCommit() bool {
 	for index, configuration := range c.getMap().Partitions {
-		for _, seat := range configuration.Next {
-			if c.nodes[seat.Incarnation-1].reports[clustermap.PartitionID(index)] != (syncReport{number: configuration.Number}) {
+		for _, replica := range configuration.Next {
+			if c.nodes[replica.Incarnation-1].reports[clustermap.PartitionID(index)] != (syncReport{number: configuration.ConfigNumber}) {
 				return false
 			}
 		}
@@ -194,7 +194,7 @@ func (c *testCluster) canCommit() bool {
 func (c *testCluster) commit() {
 	require.True(c.t, c.canCommit(), "every member of Next has reported")
 	c.changePartitions(func(p *clustermap.Partition) {
-		p.Voters, p.Next, p.RecoverySources, p.CopiedNumber = p.Next, nil, nil, p.Number
+		p.Voters, p.Next, p.RecoverySources, p.CopiedConfigNumber = p.Next, nil, nil, p.ConfigNumber
 	})
 }
 

@@ -67,7 +67,7 @@ type Config struct {
 	// PurgeTimeout is how long a Voter waits for the other members' lists.
 	PurgeTimeout time.Duration
 	// DiscardDelay is how long a node keeps the data of a partition in which
-	// its name has no seat, so that a prompt return copies little.
+	// its configuration omits the node's name, so that a prompt return copies little.
 	DiscardDelay time.Duration
 	// ExpiryInterval is the time between two searches for expired copies.
 	ExpiryInterval time.Duration

@@ -124,7 +124,7 @@ func (v *Voter) beginComparison(task *copyTask) {
 	message := &CompareRequest{
 		Exchange:  v.beginExchange(task),
 		FirstHash: task.firstHash,
-		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.Number),
+		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
 	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsSoundVoter(peer) })

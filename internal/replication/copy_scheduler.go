@@ -27,7 +27,7 @@ type unsyncedMark struct {
 func (v *Voter) resetCopy(partition clustermap.PartitionID) {
 	state := &v.partitions[partition]
 	state.copy = nil
-	if clustermap.HasSeat(v.clusterMap.Partitions[partition].Next, v.self) {
+	if clustermap.HasReplica(v.clusterMap.Partitions[partition].Next, v.self) {
 		state.copy = v.newCopyTask(partition)
 		v.copies.waiting = append(v.copies.waiting, state.copy)
 	}
@@ -53,8 +53,8 @@ func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.parti
 
 func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
 	liveCount := 0
-	for _, seat := range configuration.Voters {
-		if v.clusterMap.IsMember(seat.Incarnation) {
+	for _, replica := range configuration.Voters {
+		if v.clusterMap.IsMember(replica.Incarnation) {
 			liveCount++
 		}
 	}
@@ -99,7 +99,7 @@ func (v *Voter) beginExchange(task *copyTask) Exchange {
 	v.copies.lastExchangeID++
 	task.exchangeID = v.copies.lastExchangeID
 	task.deadline = v.host.Now().Monotonic + task.timeout
-	return Exchange{Partition: task.partition, Number: task.configuration.Number, ID: task.exchangeID}
+	return Exchange{Partition: task.partition, ConfigNumber: task.configuration.ConfigNumber, ID: task.exchangeID}
 }
 
 // findCopyTask returns the task that awaits exchange, or nil. Copy data under
@@ -109,7 +109,7 @@ func (v *Voter) findCopyTask(exchange Exchange) *copyTask {
 		return nil
 	}
 	task := v.partitions[exchange.Partition].copy
-	if task == nil || task.configuration.Number != exchange.Number || task.exchangeID == 0 || task.exchangeID != exchange.ID {
+	if task == nil || task.configuration.ConfigNumber != exchange.ConfigNumber || task.exchangeID == 0 || task.exchangeID != exchange.ID {
 		return nil
 	}
 	return task
@@ -124,7 +124,7 @@ func (v *Voter) endCopy(task *copyTask) {
 // so the mark never reaches the disk before the data and removals (R5).
 func (v *Voter) writeSyncMark(task *copyTask) {
 	v.assertIsCurrent(task)
-	number := task.configuration.Number
+	number := task.configuration.ConfigNumber
 	v.endCopy(task)
 	v.copies.budget.spend(v.listTombstones(task.partition, number))
 	v.store.SetSyncMark(uint32(task.partition), number)
@@ -136,7 +136,7 @@ func (v *Voter) reportSyncedCopies() {
 	for len(v.copies.unsynced) > 0 && v.copies.unsynced[0].position <= v.syncedPosition {
 		mark := v.copies.unsynced[0]
 		v.copies.unsynced = v.copies.unsynced[1:]
-		if mark.number == v.clusterMap.Partitions[mark.partition].Number {
+		if mark.number == v.clusterMap.Partitions[mark.partition].ConfigNumber {
 			v.host.ReportSync(mark.partition, mark.number, false)
 		}
 	}

@@ -16,8 +16,8 @@ func listSources(configuration *clustermap.Partition) []clustermap.Incarnation {
 		return configuration.RecoverySources
 	}
 	sources := make([]clustermap.Incarnation, len(configuration.Voters))
-	for index, seat := range configuration.Voters {
-		sources[index] = seat.Incarnation
+	for index, replica := range configuration.Voters {
+		sources[index] = replica.Incarnation
 	}
 	return sources
 }
@@ -26,13 +26,13 @@ func listSources(configuration *clustermap.Partition) []clustermap.Incarnation {
 // voter always does. A disk that missed the last reconfiguration may hold keys
 // whose tombstones have been purged (R8).
 func isQualified(configuration *clustermap.Partition, syncMark uint64) bool {
-	return !isRecovering(configuration) || (syncMark > 0 && syncMark >= configuration.CopiedNumber)
+	return !isRecovering(configuration) || (syncMark > 0 && syncMark >= configuration.CopiedConfigNumber)
 }
 
 // checkSource reports whether this node is a source under the request's number.
 // Having installed that number, it accepts no more writes under older ones (R5).
 func (v *Voter) checkSource(from clustermap.Incarnation, exchange Exchange) bool {
-	configuration := v.checkNumber(from, exchange.Partition, exchange.Number)
+	configuration := v.checkConfigNumber(from, exchange.Partition, exchange.ConfigNumber)
 	return configuration != nil && slices.Contains(listSources(configuration), v.self)
 }
 
@@ -49,7 +49,7 @@ func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareReque
 		Differs:  make([]bool, bucketCount),
 	}
 	entries, _ := v.listIndex(message.Partition, message.FirstHash)
-	for bucket, digest := range computeDigests(entries, bucketCount, message.Number) {
+	for bucket, digest := range computeDigests(entries, bucketCount, message.ConfigNumber) {
 		reply.Differs[bucket] = digest != message.Digests[bucket]
 	}
 	entries = slices.DeleteFunc(entries, func(entry indexEntry) bool { return !reply.Differs[entry.getBucket(bucketCount)] })

@@ -119,7 +119,7 @@ func TestRecoveryIsBlockedWithoutQualifiedDisk(t *testing.T) {
 	c.beginRecovery("ab")
 	c.installEverywhere()
 	c.runUntilIdle(allPackets)
-	require.Equal(t, syncReport{number: c.getMap().Partitions[0].Number, blocked: true}, c.getNode("a").reports[0])
+	require.Equal(t, syncReport{number: c.getMap().Partitions[0].ConfigNumber, blocked: true}, c.getNode("a").reports[0])
 	require.True(t, c.getNode("b").reports[0].blocked)
 	c.requireHeld("a", "key", makeCopy(1, 1, "value"))
 }

@@ -31,14 +31,14 @@ func (v *Voter) scheduleDiscard(partition clustermap.PartitionID, now time.Durat
 // compares names, because R8 reads the disks of earlier incarnations.
 //
 // The answer is safe on a stale map. A map that lists this incarnation shows
-// every seat that its predecessors still hold, and this incarnation becomes a
+// every replica that its predecessors still hold, and this incarnation becomes a
 // voter only by installing a newer map and copying under it.
 func (v *Voter) mustKeepData(configuration *clustermap.Partition) bool {
 	member := v.clusterMap.FindMember(v.self)
 	if member == nil || len(configuration.Voters) == 0 {
 		return true
 	}
-	hasName := func(seat clustermap.Seat) bool { return seat.Name == member.Name }
+	hasName := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
 	return slices.ContainsFunc(configuration.Voters, hasName) || slices.ContainsFunc(configuration.Next, hasName)
 }
 

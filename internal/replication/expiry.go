@@ -100,7 +100,7 @@ func hasLostMembers(previous, current *clustermap.Map) bool {
 // getHintDelay returns the milliseconds for which a copy must be due before this
 // node hints at it. That is 0 for the partition's first live voter.
 func (v *Voter) getHintDelay(configuration *clustermap.Partition, now int64) int64 {
-	index := slices.IndexFunc(configuration.Voters, func(seat clustermap.Seat) bool { return v.clusterMap.IsMember(seat.Incarnation) })
+	index := slices.IndexFunc(configuration.Voters, func(replica clustermap.Replica) bool { return v.clusterMap.IsMember(replica.Incarnation) })
 	if index >= 0 && configuration.Voters[index].Incarnation == v.self {
 		return 0
 	}

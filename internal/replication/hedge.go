@@ -37,7 +37,7 @@ func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Durat
 			spare, spareDelay = index, delay
 		}
 	}
-	const allVoters = seatSet(0b111)
+	const allVoters = replicaSet(0b111)
 	if !(allVoters &^ (1 << spare)).isMajority(voters, true) {
 		return 0
 	}
@@ -99,9 +99,9 @@ func (c *Client) scheduleHedge(outstanding *request) {
 // hedge asks the spare, because one voter has answered and the other is late.
 // If both are late the cause is usually overload, which a hedge would worsen.
 func (c *Client) hedge(outstanding *request, now time.Duration) {
-	for index, seat := range c.getConfiguration(outstanding).Voters {
-		if !outstanding.replied.voters.contains(index) && seat.Incarnation != outstanding.spare {
-			c.markSlow(seat.Incarnation, now)
+	for index, replica := range c.getConfiguration(outstanding).Voters {
+		if !outstanding.replied.voters.contains(index) && replica.Incarnation != outstanding.spare {
+			c.markSlow(replica.Incarnation, now)
 		}
 	}
 	c.stats.Hedges++

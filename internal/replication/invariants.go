@@ -41,14 +41,14 @@ func (v *Voter) assertWasWritten(syncedPosition uint64) {
 
 // assertIsCurrent keeps an abandoned copy from writing a sync mark (R5).
 func (v *Voter) assertIsCurrent(task *copyTask) {
-	if number := v.clusterMap.Partitions[task.partition].Number; number != task.configuration.Number {
-		panic(fmt.Sprintf("replication: the copy of partition %d has number %d, expected %d", task.partition, task.configuration.Number, number))
+	if number := v.clusterMap.Partitions[task.partition].ConfigNumber; number != task.configuration.ConfigNumber {
+		panic(fmt.Sprintf("replication: the copy of partition %d has number %d, expected %d", task.partition, task.configuration.ConfigNumber, number))
 	}
 }
 
 // assertIsNoReplica keeps a replica from discarding the data that it serves (R5).
 func (v *Voter) assertIsNoReplica(partition clustermap.PartitionID) {
 	if configuration := v.clusterMap.Partitions[partition]; v.servesWrites(configuration) {
-		panic(fmt.Sprintf("replication: a replica of partition %d under number %d discards it", partition, configuration.Number))
+		panic(fmt.Sprintf("replication: a replica of partition %d under number %d discards it", partition, configuration.ConfigNumber))
 	}
 }

@@ -63,7 +63,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 	if load == nil || load.kind != loadKind || load.sequence != reply.Sequence {
 		return
 	}
-	if isFromEarlierAttempt := reply.OmitsValue && from != load.witness; isFromEarlierAttempt || !c.countReply(load, from, reply.Number) {
+	if isFromEarlierAttempt := reply.OmitsValue && from != load.witness; isFromEarlierAttempt || !c.countReply(load, from, reply.ConfigNumber) {
 		return
 	}
 	if order := reply.Copy.Version.Compare(load.copied.Version); reply.Found && (!load.found || order > 0 || order == 0 && load.lacksValue) {
@@ -90,7 +90,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 // replaced that copy. So the checks and the reply are always one step.
 func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, readCopy *versioned.Copy) {
 	partition := v.clusterMap.HashKey(message.Key)
-	configuration := v.checkNumber(from, partition, message.Number)
+	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
 	if configuration == nil || !v.servesReads(configuration) {
 		return
 	}

@@ -40,7 +40,7 @@ func TestPurgeNeedsExactVersionInEveryList(t *testing.T) {
 	c.runUntilIdle(func(p packet) bool {
 		return p.from.member.Name == "c" && p.kind == KindCompareRequest || p.to.member.Name == "c"
 	})
-	require.Equal(t, c.getMap().Partitions[0].Number, c.getNode("c").reports[0].number)
+	require.Equal(t, c.getMap().Partitions[0].ConfigNumber, c.getNode("c").reports[0].number)
 
 	// Node c has fixed its list, and a and b have not.
 	delayed := c.takePackets()
@@ -90,7 +90,7 @@ func TestDiscardRemovesMarkFirstAfterDelay(t *testing.T) {
 	c.requireHeld("a", "device:0", makeCopy(1, 1, kilobyteValue))
 }
 
-func TestDataIsKeptWhileNameHasSeat(t *testing.T) {
+func TestDataIsKeptWhileNameHasReplica(t *testing.T) {
 	config := DefaultConfig()
 	config.DiscardDelay = time.Second
 	c := newCluster(t, config)

@@ -119,21 +119,21 @@ func (k *KeyVersion) Code(c *wire.Codec) {
 
 // Exchange pairs a request about a whole partition with its reply.
 type Exchange struct {
-	Partition clustermap.PartitionID
-	Number    uint64
-	ID        uint64
+	Partition    clustermap.PartitionID
+	ConfigNumber uint64
+	ID           uint64
 }
 
 // Code implements wire.Codable.
 func (e *Exchange) Code(c *wire.Codec) {
 	wire.Uint(c, &e.Partition)
-	wire.Uint(c, &e.Number)
+	wire.Uint(c, &e.ConfigNumber)
 	wire.Uint(c, &e.ID)
 }
 
 // WriteRequest asks a replica to store a copy (R1).
 type WriteRequest struct {
-	Number uint64
+	ConfigNumber uint64
 	// IsSpare is set if the sender expects a quorum without the receiver, and so
 	// needs no acknowledgement.
 	IsSpare bool
@@ -147,19 +147,19 @@ func (*WriteRequest) Kind() wire.Kind { return KindWriteRequest }
 
 // Code implements wire.Codable.
 func (m *WriteRequest) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Number)
+	wire.Uint(c, &m.ConfigNumber)
 	wire.Bool(c, &m.IsSpare)
 	m.Entry.Code(c)
 	m.Patch.Code(c)
 }
 
 func (m *WriteRequest) makeAcknowledgement() Acknowledgement {
-	return Acknowledgement{Number: m.Number, KeyVersion: KeyVersion{Key: m.Key, Version: m.Copy.Version}}
+	return Acknowledgement{ConfigNumber: m.ConfigNumber, KeyVersion: KeyVersion{Key: m.Key, Version: m.Copy.Version}}
 }
 
-// Acknowledgement states that a replica accepted a write under Number (R1).
+// Acknowledgement states that a replica accepted a write under ConfigNumber (R1).
 type Acknowledgement struct {
-	Number uint64
+	ConfigNumber uint64
 	KeyVersion
 	// Partner, if not 0, is a second voter that has stated the same to the sender (R13).
 	Partner clustermap.Incarnation
@@ -167,7 +167,7 @@ type Acknowledgement struct {
 
 // Code implements wire.Codable.
 func (a *Acknowledgement) Code(c *wire.Codec) {
-	wire.Uint(c, &a.Number)
+	wire.Uint(c, &a.ConfigNumber)
 	a.KeyVersion.Code(c)
 	wire.Uint(c, &a.Partner)
 }
@@ -190,14 +190,14 @@ func (m *WriteReply) Code(c *wire.Codec) {
 
 // Claim states that the sender owns Key under Sequence.
 type Claim struct {
-	Number   uint64
-	Key      string
-	Sequence uint64
+	ConfigNumber uint64
+	Key          string
+	Sequence     uint64
 }
 
 // Code implements wire.Codable.
 func (m *Claim) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Number)
+	wire.Uint(c, &m.ConfigNumber)
 	wire.String(c, &m.Key)
 	wire.Uint(c, &m.Sequence)
 }

@@ -81,11 +81,11 @@ func (m *FetchReply) Code(c *wire.Codec) {
 }
 
 // TombstoneList names tombstones that the sender held when it wrote the sync
-// mark CopiedNumber (R9).
+// mark CopiedConfigNumber (R9).
 type TombstoneList struct {
-	Partition    clustermap.PartitionID
-	CopiedNumber uint64
-	Tombstones   []KeyVersion
+	Partition          clustermap.PartitionID
+	CopiedConfigNumber uint64
+	Tombstones         []KeyVersion
 }
 
 // Kind implements wire.Message.
@@ -94,6 +94,6 @@ func (*TombstoneList) Kind() wire.Kind { return KindTombstoneList }
 // Code implements wire.Codable.
 func (m *TombstoneList) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Partition)
-	wire.Uint(c, &m.CopiedNumber)
+	wire.Uint(c, &m.CopiedConfigNumber)
 	wire.Slice(c, &m.Tombstones, wire.Struct)
 }

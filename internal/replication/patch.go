@@ -48,7 +48,7 @@ func drawAllowedCost(version versioned.Version, meanChainCost int) int {
 }
 
 func (r *request) makeWriteRequest() WriteRequest {
-	return WriteRequest{Number: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch}
+	return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch}
 }
 
 // handleBaseMissing sends the whole value, unless a later write has replaced it.
@@ -56,7 +56,7 @@ func (r *request) makeWriteRequest() WriteRequest {
 // otherwise refuse the following patches too.
 func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMissing) {
 	c.stats.RefusedPatches++
-	whole := WriteRequest{Number: refusal.Number, IsSpare: true, Entry: Entry{Key: refusal.Key}}
+	whole := WriteRequest{ConfigNumber: refusal.ConfigNumber, IsSpare: true, Entry: Entry{Key: refusal.Key}}
 	write := c.writesAndLoads[refusal.Key]
 	if write == nil {
 		whole.Copy = c.listener.GetCommitted(refusal.Key)
@@ -85,7 +85,7 @@ func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.Par
 		v.store.Put(uint32(partition), message.Key, message.Copy)
 	} else if !v.store.PutPatch(uint32(partition), message.Key, message.Copy, message.Patch) {
 		refused := KeyVersion{Key: message.Key, Version: message.Copy.Version}
-		v.host.Send(from, wire.DataLane, &BaseMissing{Number: message.Number, KeyVersion: refused})
+		v.host.Send(from, wire.DataLane, &BaseMissing{ConfigNumber: message.ConfigNumber, KeyVersion: refused})
 		return false
 	}
 	v.trackExpiry(partition, message.Copy.Header)
@@ -94,7 +94,7 @@ func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.Par
 
 // BaseMissing refuses a write whose patch the replica cannot store (R11).
 type BaseMissing struct {
-	Number uint64
+	ConfigNumber uint64
 	KeyVersion
 }
 
@@ -103,6 +103,6 @@ func (*BaseMissing) Kind() wire.Kind { return KindBaseMissing }
 
 // Code implements wire.Codable.
 func (m *BaseMissing) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Number)
+	wire.Uint(c, &m.ConfigNumber)
 	m.KeyVersion.Code(c)
 }

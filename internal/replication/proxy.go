@@ -26,7 +26,7 @@ type proxyRoute struct{ proxy, partner clustermap.Incarnation }
 func (c *Client) chooseRoute(write *request) proxyRoute {
 	voters := c.getConfiguration(write).Voters
 	if len(c.clusterMap.Members) < c.config.MinProxyMemberCount || len(c.queue) < c.config.MinProxyRequestCount ||
-		write.spare == 0 || clustermap.HasSeat(voters, c.self) {
+		write.spare == 0 || clustermap.HasReplica(voters, c.self) {
 		return proxyRoute{}
 	}
 	var route proxyRoute
@@ -71,7 +71,7 @@ func (c *Client) computeProxyTimeout() time.Duration {
 // probes (R14). Until then the cause may be overload, which a hedge would worsen.
 func (c *Client) hedgeProxiedWrite(write *request, now time.Duration) {
 	voters := c.getConfiguration(write).Voters
-	var drained seatSet
+	var drained replicaSet
 	for index := range voters {
 		if c.sender.HasDrained(voters[index].Incarnation, write.sentAt) {
 			drained |= 1 << index
@@ -98,7 +98,7 @@ func (c *Client) avoidLateRoute(write *request) {
 	if slowVoter == 0 {
 		return
 	}
-	if write.replied.voters&findSeat(c.getConfiguration(write).Voters, slowVoter) != 0 {
+	if write.replied.voters&findReplica(c.getConfiguration(write).Voters, slowVoter) != 0 {
 		slowVoter = write.lateRoute.proxy
 	}
 	c.markSlow(slowVoter, c.sender.Now().Monotonic)
@@ -113,16 +113,16 @@ func (v *Voter) handleProxyRequest(owner clustermap.Incarnation, message *ProxyR
 	}
 	v.proxiedPosition = max(v.proxiedPosition, position)
 	v.proxiedWrite = ProxiedWrite{ProxyContext{Owner: owner, Position: position}, message.WriteRequest}
-	for _, seat := range v.clusterMap.Partitions[v.clusterMap.HashKey(message.Key)].Voters {
-		v.proxiedWrite.IsSpare = seat.Incarnation != message.Partner
+	for _, replica := range v.clusterMap.Partitions[v.clusterMap.HashKey(message.Key)].Voters {
+		v.proxiedWrite.IsSpare = replica.Incarnation != message.Partner
 		switch {
-		case seat.Incarnation == v.self:
-		case v.host.IsCongested(seat.Incarnation):
+		case replica.Incarnation == v.self:
+		case v.host.IsCongested(replica.Incarnation):
 			v.stats.SkippedCopies++
 		case v.proxiedWrite.IsSpare:
-			v.host.Send(seat.Incarnation, wire.BackgroundLane, &v.proxiedWrite)
+			v.host.Send(replica.Incarnation, wire.BackgroundLane, &v.proxiedWrite)
 		default:
-			v.host.Send(seat.Incarnation, wire.DataLane, &v.proxiedWrite)
+			v.host.Send(replica.Incarnation, wire.DataLane, &v.proxiedWrite)
 		}
 	}
 	v.proxiedWrite = ProxiedWrite{} // Its value refers to a network buffer.

@@ -80,7 +80,7 @@ func TestProxyDoesNotAwaitSyncOfLaterWrite(t *testing.T) {
 func TestProxiedWriteNeedsTwoZones(t *testing.T) {
 	c, owner := newProxyingCluster(t)
 	c.changePartitions(func(p *clustermap.Partition) {
-		p.Voters = c.makeSeats("abc")
+		p.Voters = c.makeReplicas("abc")
 		p.Voters[1].Zone = p.Voters[0].Zone
 	})
 	c.installEverywhere()

@@ -22,7 +22,7 @@ type purgeTask struct {
 	// tombstones is this node's list, less what other members did not list.
 	tombstones []KeyVersion
 	// listed holds the voters whose lists have been applied to tombstones.
-	listed          seatSet
+	listed          replicaSet
 	committed, sent bool
 	deadline        time.Duration
 }
@@ -58,11 +58,11 @@ func (v *Voter) resolvePurge(partition clustermap.PartitionID, now time.Duration
 	task, configuration := v.partitions[partition].purge, v.clusterMap.Partitions[partition]
 	switch {
 	case task == nil:
-	case configuration.CopiedNumber != task.number || len(configuration.Next) > 0:
+	case configuration.CopiedConfigNumber != task.number || len(configuration.Next) > 0:
 		v.partitions[partition].purge = nil
 	case !task.committed:
 		task.committed, task.deadline = true, now+v.config.PurgeTimeout
-		task.listed = findSeat(configuration.Voters, v.self)
+		task.listed = findReplica(configuration.Voters, v.self)
 		v.purges = append(v.purges, task)
 	}
 }
@@ -72,10 +72,10 @@ func (v *Voter) handleTombstoneList(from clustermap.Incarnation, message *Tombst
 		return
 	}
 	task := v.partitions[message.Partition].purge
-	if task == nil || !task.committed || task.number != message.CopiedNumber {
+	if task == nil || !task.committed || task.number != message.CopiedConfigNumber {
 		return
 	}
-	task.listed |= findSeat(v.clusterMap.Partitions[message.Partition].Voters, from)
+	task.listed |= findReplica(v.clusterMap.Partitions[message.Partition].Voters, from)
 	task.tombstones = slices.DeleteFunc(task.tombstones, func(own KeyVersion) bool {
 		index, found := slices.BinarySearchFunc(message.Tombstones, own, compareKeys)
 		return !found || message.Tombstones[index].Version != own.Version
@@ -99,10 +99,10 @@ func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget
 	voters := v.clusterMap.Partitions[task.partition].Voters
 	if !task.sent {
 		task.sent = true
-		message := &TombstoneList{Partition: task.partition, CopiedNumber: task.number, Tombstones: task.tombstones}
-		for _, seat := range voters {
-			if seat.Incarnation != v.self && v.clusterMap.IsMember(seat.Incarnation) {
-				v.host.Send(seat.Incarnation, wire.BulkLane, message)
+		message := &TombstoneList{Partition: task.partition, CopiedConfigNumber: task.number, Tombstones: task.tombstones}
+		for _, replica := range voters {
+			if replica.Incarnation != v.self && v.clusterMap.IsMember(replica.Incarnation) {
+				v.host.Send(replica.Incarnation, wire.BulkLane, message)
 				budget.spend(len(task.tombstones))
 			}
 		}

@@ -6,50 +6,50 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-// seatSet is a set of indexes into a slice of seats.
-type seatSet uint64
+// replicaSet is a set of indexes into a slice of replicas.
+type replicaSet uint64
 
-// findSeat returns the set that holds only the seat of incarnation, if any.
-func findSeat(seats []clustermap.Seat, incarnation clustermap.Incarnation) seatSet {
-	for index := range seats {
-		if seats[index].Incarnation == incarnation {
+// findReplica returns the set that holds only the replica of incarnation, if any.
+func findReplica(replicas []clustermap.Replica, incarnation clustermap.Incarnation) replicaSet {
+	for index := range replicas {
+		if replicas[index].Incarnation == incarnation {
 			return 1 << index
 		}
 	}
 	return 0
 }
 
-func (s seatSet) contains(index int) bool { return s&(1<<index) != 0 }
+func (s replicaSet) contains(index int) bool { return s&(1<<index) != 0 }
 
-func (s seatSet) count() int { return bits.OnesCount64(uint64(s)) }
+func (s replicaSet) count() int { return bits.OnesCount64(uint64(s)) }
 
-// spansZones reports whether the seats in s lie in more than one zone.
-func (s seatSet) spansZones(seats []clustermap.Seat) bool {
+// spansZones reports whether the replicas in s lie in more than one zone.
+func (s replicaSet) spansZones(replicas []clustermap.Replica) bool {
 	first := bits.TrailingZeros64(uint64(s))
-	for index := first + 1; index < len(seats); index++ {
-		if s.contains(index) && seats[index].Zone != seats[first].Zone {
+	for index := first + 1; index < len(replicas); index++ {
+		if s.contains(index) && replicas[index].Zone != replicas[first].Zone {
 			return true
 		}
 	}
 	return false
 }
 
-// isMajority reports whether s is a majority of seats. With needsTwoZones it
-// must also span two zones, unless all of seats lie in one.
-func (s seatSet) isMajority(seats []clustermap.Seat, needsTwoZones bool) bool {
-	const allSeats = ^seatSet(0)
-	return s.count() >= clustermap.WriteQuorumSize(len(seats)) &&
-		(!needsTwoZones || s.spansZones(seats) || !allSeats.spansZones(seats))
+// isMajority reports whether s is a majority of replicas. With needsTwoZones it
+// must also span two zones, unless all of replicas lie in one.
+func (s replicaSet) isMajority(replicas []clustermap.Replica, needsTwoZones bool) bool {
+	const allReplicas = ^replicaSet(0)
+	return s.count() >= clustermap.WriteQuorumSize(len(replicas)) &&
+		(!needsTwoZones || s.spansZones(replicas) || !allReplicas.spansZones(replicas))
 }
 
-// tally records the seats that replied under one configuration number (R2).
+// tally records the replicas that replied under one configuration number (R2).
 type tally struct {
-	voters, next seatSet
+	voters, next replicaSet
 }
 
 func (t *tally) add(configuration *clustermap.Partition, from clustermap.Incarnation) {
-	t.voters |= findSeat(configuration.Voters, from)
-	t.next |= findSeat(configuration.Next, from)
+	t.voters |= findReplica(configuration.Voters, from)
+	t.next |= findReplica(configuration.Next, from)
 }
 
 func (t *tally) hasReadQuorum(configuration *clustermap.Partition) bool {

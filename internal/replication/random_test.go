@@ -186,7 +186,7 @@ func (s *schedule) beginRandomReconfiguration() {
 	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	next := strings.Join(names[:2+s.random.IntN(2)], "")
 	voters := s.getMap().Partitions[0].Voters
-	live := slices.DeleteFunc(slices.Clone(voters), func(seat clustermap.Seat) bool { return !s.getMap().IsMember(seat.Incarnation) })
+	live := slices.DeleteFunc(slices.Clone(voters), func(replica clustermap.Replica) bool { return !s.getMap().IsMember(replica.Incarnation) })
 	if len(live) >= clustermap.ReadQuorumSize(len(voters)) {
 		s.setNext(next)
 	} else {
@@ -205,8 +205,8 @@ func (s *schedule) injectFault(faultyNode *testNode) {
 		node := s.getNode(name)
 		disk := node.store.Clone()
 		keepsRunning := s.random.IntN(3) == 0
-		if configuration := s.getMap().Partitions[0]; configuration.CopiedNumber > s.badDiskNumber && s.random.IntN(2) == 0 {
-			s.badDiskNumber, disk = configuration.Number, replicationtest.NewStore()
+		if configuration := s.getMap().Partitions[0]; configuration.CopiedConfigNumber > s.badDiskNumber && s.random.IntN(2) == 0 {
+			s.badDiskNumber, disk = configuration.ConfigNumber, replicationtest.NewStore()
 			if old := s.oldDisks[name]; old != nil && s.random.IntN(3) > 0 {
 				disk = old.Clone()
 			}
@@ -319,7 +319,7 @@ func FuzzReceive(f *testing.F) {
 		}
 	}
 	for _, partition := range []clustermap.PartitionID{0, 99} {
-		exchange := Exchange{Partition: partition, Number: 3, ID: 1}
+		exchange := Exchange{Partition: partition, ConfigNumber: 3, ID: 1}
 		for _, message := range []wire.Message{
 			&ScanRequest{Exchange: exchange}, &CompareRequest{Exchange: exchange, Digests: []uint64{1}}, &CompareReply{Exchange: exchange},
 			&FetchRequest{Exchange: exchange, Keys: []string{"key"}}, &FetchReply{Exchange: exchange}, &TombstoneList{Partition: partition},

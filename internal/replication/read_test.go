@@ -13,13 +13,13 @@ import (
 // requestMakers return the requests that make a voter read "key".
 var requestMakers = map[string]func(number uint64) wire.Message{
 	"load": func(number uint64) wire.Message {
-		return &LoadRequest{Claim: Claim{Number: number, Key: "key", Sequence: 2}}
+		return &LoadRequest{Claim: Claim{ConfigNumber: number, Key: "key", Sequence: 2}}
 	},
 	"fetch": func(number uint64) wire.Message {
-		return &FetchRequest{Exchange: Exchange{Number: number, ID: 1}, Keys: []string{"key"}}
+		return &FetchRequest{Exchange: Exchange{ConfigNumber: number, ID: 1}, Keys: []string{"key"}}
 	},
 	"scan": func(number uint64) wire.Message {
-		return &ScanRequest{Exchange: Exchange{Number: number, ID: 1}, WithValues: true}
+		return &ScanRequest{Exchange: Exchange{ConfigNumber: number, ID: 1}, WithValues: true}
 	},
 }
 
@@ -31,7 +31,7 @@ func newClusterWithKey(t *testing.T, config Config) (c *testCluster, voterNode *
 
 // sendRequest delivers a request of node p to node a, and leaves its read queued.
 func (c *testCluster) sendRequest(makeRequest func(number uint64) wire.Message) {
-	c.getNode("a").voter.Receive(c.getNode("p").member.Incarnation, makeRequest(c.getMap().Partitions[0].Number))
+	c.getNode("a").voter.Receive(c.getNode("p").member.Incarnation, makeRequest(c.getMap().Partitions[0].ConfigNumber))
 }
 
 func (c *testCluster) takeKinds() (kinds []wire.Kind) {
@@ -119,12 +119,12 @@ func TestReadsAreBoundedAndAlternateBetweenLoadsAndPages(t *testing.T) {
 	c, voterNode := newClusterWithKey(t, config)
 	for id := range uint64(5) {
 		c.sendRequest(func(number uint64) wire.Message {
-			return &ScanRequest{Exchange: Exchange{Number: number, ID: id}, WithValues: true}
+			return &ScanRequest{Exchange: Exchange{ConfigNumber: number, ID: id}, WithValues: true}
 		})
 	}
 	for sequence := range uint64(5) {
 		c.sendRequest(func(number uint64) wire.Message {
-			return &LoadRequest{Claim: Claim{Number: number, Key: "key", Sequence: 2 + sequence}}
+			return &LoadRequest{Claim: Claim{ConfigNumber: number, Key: "key", Sequence: 2 + sequence}}
 		})
 	}
 	require.EqualValues(t, 5, voterNode.voter.Stats().DroppedReads)

@@ -21,7 +21,9 @@ func (v *Voter) hasEnoughSources(task *copyTask, qualified []sourceReply) bool {
 		}
 	}
 	voters := task.configuration.Voters
-	isAwaited := func(seat clustermap.Seat) bool { return !seat.DiskLost && !slices.Contains(names, seat.Name) }
+	isAwaited := func(replica clustermap.Replica) bool {
+		return !replica.DiskLost && !slices.Contains(names, replica.Name)
+	}
 	return len(names) >= clustermap.ReadQuorumSize(len(voters)) || len(names) > 0 && !slices.ContainsFunc(voters, isAwaited)
 }
 
@@ -31,6 +33,6 @@ func (v *Voter) hasEnoughSources(task *copyTask, qualified []sourceReply) bool {
 func (v *Voter) blockRecovery(task *copyTask) {
 	v.endCopy(task)
 	if !task.isSource && slices.Contains(task.configuration.RecoverySources, v.self) {
-		v.host.ReportSync(task.partition, task.configuration.Number, true)
+		v.host.ReportSync(task.partition, task.configuration.ConfigNumber, true)
 	}
 }

@@ -30,7 +30,7 @@ func startRecoveryFromLaggingDisk(t *testing.T) (*testCluster, *replicationtest.
 func (c *testCluster) requireBlockedRecovery() {
 	c.installEverywhere()
 	c.runUntilIdle(allPackets)
-	number := c.getMap().Partitions[0].Number
+	number := c.getMap().Partitions[0].ConfigNumber
 	require.Equal(c.t, syncReport{number: number, blocked: true}, c.getNode("a").reports[0])
 	require.Equal(c.t, syncReport{number: number, blocked: true}, c.getNode("b").reports[0])
 	require.Empty(c.t, c.getNode("c").reports)

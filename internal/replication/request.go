@@ -52,7 +52,7 @@ type request struct {
 }
 
 func (r *request) makeClaim() Claim {
-	return Claim{Number: r.number, Key: r.key, Sequence: r.sequence}
+	return Claim{ConfigNumber: r.number, Key: r.key, Sequence: r.sequence}
 }
 
 // requestQueue is a heap.Interface ordered by retransmitAt.

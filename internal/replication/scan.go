@@ -69,7 +69,7 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 
 func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) {
 	outstanding := c.scans[reply.ID]
-	if outstanding == nil || !c.countReply(outstanding, from, reply.Number) {
+	if outstanding == nil || !c.countReply(outstanding, from, reply.ConfigNumber) {
 		return
 	}
 	outstanding.scan.replies = append(outstanding.scan.replies, reply)
@@ -121,7 +121,7 @@ func mergeScanReplies(replies []*ScanReply) ScanPage {
 const minScanKeys = 2
 
 func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
-	configuration := v.checkNumber(from, message.Partition, message.Number)
+	configuration := v.checkConfigNumber(from, message.Partition, message.ConfigNumber)
 	if configuration == nil || !v.servesWrites(configuration) {
 		return
 	}
@@ -138,7 +138,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		keys:         keys[:min(len(keys), maxKeys)],
 		minKeyCount:  minScanKeys,
 		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
-		checkRequest: func() bool { return v.checkNumber(from, message.Partition, message.Number) != nil },
+		checkRequest: func() bool { return v.checkConfigNumber(from, message.Partition, message.ConfigNumber) != nil },
 		sendReply: func(entries []Entry) {
 			v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys)})
 		},

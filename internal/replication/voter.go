@@ -24,7 +24,7 @@ type VoterStats struct {
 	FetchedCopies, FetchedBytes uint64
 	CopyTimeouts                uint64
 	PurgedTombstones            uint64
-	// DiscardedCopies counts the copies removed from partitions without a seat.
+	// DiscardedCopies counts the copies removed from partitions whose configuration omits this node.
 	DiscardedCopies uint64
 	ExpiryHints     uint64
 	// PendingAcknowledgements is the number of writes that await a sync.
@@ -44,7 +44,7 @@ type partitionState struct {
 	expiryCheckAt int64
 }
 
-// Voter is the replica of all partitions in which a node has a seat.
+// Voter serves all of one node's replicas.
 type Voter struct {
 	config     Config
 	self       clustermap.Incarnation
@@ -111,7 +111,7 @@ func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
 func (v *Voter) applyConfigurations(previous *clustermap.Map) {
 	now := v.host.Now().Monotonic
 	for index, configuration := range v.clusterMap.Partitions {
-		if previous != nil && (previous.Partitions[index] == configuration || previous.Partitions[index].Number == configuration.Number) {
+		if previous != nil && (previous.Partitions[index] == configuration || previous.Partitions[index].ConfigNumber == configuration.ConfigNumber) {
 			continue
 		}
 		partition := clustermap.PartitionID(index)
@@ -211,12 +211,12 @@ func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) 
 // store must be durable before the write is acknowledged.
 func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) (position uint64, isAccepted bool) {
 	partition, version := v.clusterMap.HashKey(message.Key), message.Copy.Version
-	configuration := v.checkNumber(from, partition, message.Number)
+	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
 	if configuration == nil || !v.servesWrites(configuration) {
 		return 0, false
 	}
 	held, found := v.store.GetHeader(uint32(partition), message.Key)
-	if !v.checkSequence(from, Claim{Number: message.Number, Key: message.Key, Sequence: version.Sequence}, held) {
+	if !v.checkSequence(from, Claim{ConfigNumber: message.ConfigNumber, Key: message.Key, Sequence: version.Sequence}, held) {
 		return 0, false
 	}
 	if held.Version.Compare(version) > 0 {
@@ -243,7 +243,7 @@ func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) 
 // handleConfirm applies the checks of a write, and stores nothing (O7).
 func (v *Voter) handleConfirm(from clustermap.Incarnation, message *ConfirmRequest) {
 	partition := v.clusterMap.HashKey(message.Key)
-	configuration := v.checkNumber(from, partition, message.Number)
+	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
 	if configuration == nil || !v.servesWrites(configuration) {
 		return
 	}
@@ -252,14 +252,14 @@ func (v *Voter) handleConfirm(from clustermap.Incarnation, message *ConfirmReque
 	}
 }
 
-// checkNumber returns the partition's configuration if number is the current
+// checkConfigNumber returns the partition's configuration if number is the current
 // one. Otherwise it refuses the request and returns nil (R2).
-func (v *Voter) checkNumber(from clustermap.Incarnation, partition clustermap.PartitionID, number uint64) *clustermap.Partition {
+func (v *Voter) checkConfigNumber(from clustermap.Incarnation, partition clustermap.PartitionID, number uint64) *clustermap.Partition {
 	if int(partition) >= len(v.partitions) {
 		return nil
 	}
 	configuration := v.clusterMap.Partitions[partition]
-	if number != configuration.Number {
+	if number != configuration.ConfigNumber {
 		v.host.Send(from, wire.DataLane, &StaleNumber{})
 		return nil
 	}
@@ -276,10 +276,10 @@ func (v *Voter) checkSequence(from clustermap.Incarnation, claim Claim, held ver
 }
 
 func (v *Voter) servesReads(configuration *clustermap.Partition) bool {
-	return isServing(configuration) && clustermap.HasSeat(configuration.Voters, v.self)
+	return isServing(configuration) && clustermap.HasReplica(configuration.Voters, v.self)
 }
 
 func (v *Voter) servesWrites(configuration *clustermap.Partition) bool {
 	return isServing(configuration) &&
-		(clustermap.HasSeat(configuration.Voters, v.self) || clustermap.HasSeat(configuration.Next, v.self))
+		(clustermap.HasReplica(configuration.Voters, v.self) || clustermap.HasReplica(configuration.Next, v.self))
 }

@@ -55,7 +55,7 @@ func newBudget(config *Config, connectionCount *atomic.Int64) *budget {
 	}
 }
 
-func (b *budget) allowsSpareBuffers() bool { return b.usedBytes.Load() < b.maxBytes/4 }
+func (b *budget) allowsIdleBuffers() bool { return b.usedBytes.Load() < b.maxBytes/4 }
 
 func (b *budget) isContended() bool { return b.usedBytes.Load() >= b.maxBytes/2 }
 

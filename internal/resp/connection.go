@@ -214,7 +214,7 @@ func (c *connection) flushOutput() {
 	if hasOutput {
 		_, err = c.stream.Write(c.output.buffer)
 	}
-	c.output.resetBuffer(c.getMaxSpareBytes())
+	c.output.resetBuffer(c.getMaxIdleBufferBytes())
 	c.updateUsage()
 	if hasOutput && err == nil {
 		err = c.socket.waitForBacklog()

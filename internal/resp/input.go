@@ -59,15 +59,15 @@ func (c *connection) readInput(buffer []byte, isUnfinished bool) (int, error) {
 // retainInput returns a buffer with free space that starts with input[consumed:].
 // The parser bounds that remainder, and so the buffer.
 func (c *connection) retainInput(input []byte, consumed int) []byte {
-	remainder, capacity, maxSpareBytes := input[consumed:], cap(input), c.getMaxSpareBytes()
+	remainder, capacity, maxIdleBufferBytes := input[consumed:], cap(input), c.getMaxIdleBufferBytes()
 	switch {
-	case len(remainder) == capacity, len(input) == capacity && capacity < maxSpareBytes:
+	case len(remainder) == capacity, len(input) == capacity && capacity < maxIdleBufferBytes:
 		capacity *= 2
 		c.waitForRoom(capacity)
 	case consumed == 0:
 		return input
-	case capacity > max(maxSpareBytes, 2*len(remainder)) && (len(remainder) == 0 || maxSpareBytes < maxRetainedBytes):
-		capacity = max(maxSpareBytes, 2*len(remainder))
+	case capacity > max(maxIdleBufferBytes, 2*len(remainder)) && (len(remainder) == 0 || maxIdleBufferBytes < maxRetainedBytes):
+		capacity = max(maxIdleBufferBytes, 2*len(remainder))
 		// These refer to the old buffer.
 		c.parser, c.localInvocation, c.localResults = parser{}, invocation{}, [1]record.Result{}
 	default:
@@ -76,9 +76,9 @@ func (c *connection) retainInput(input []byte, consumed int) []byte {
 	return append(make([]byte, 0, capacity), remainder...)
 }
 
-// getMaxSpareBytes returns the capacity that an empty buffer may keep.
-func (c *connection) getMaxSpareBytes() int {
-	if c.usage.allowsSpareBuffers() && c.role != access.RoleNone {
+// getMaxIdleBufferBytes returns the capacity that an empty buffer may keep.
+func (c *connection) getMaxIdleBufferBytes() int {
+	if c.usage.allowsIdleBuffers() && c.role != access.RoleNone {
 		return maxRetainedBytes
 	}
 	return initialBufferBytes

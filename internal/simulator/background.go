@@ -64,8 +64,8 @@ func (w *workload) awaitExpiries() {
 		newest := w.invariants.newest
 		for _, k := range w.keys {
 			id := newest.HashKey(k.name)
-			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(seat clustermap.Seat) bool {
-				held, isStored := w.findNode(seat.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
+			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(replica clustermap.Replica) bool {
+				held, isStored := w.findNode(replica.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
 				holder := w.invariants.incarnations[clustermap.Incarnation(held.Holder)]
 				hasHandle := holder != nil && !holder.isDead && holder.findToken(k.name) != 0
 				if !isStored {

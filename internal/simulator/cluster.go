@@ -63,19 +63,19 @@ func (c *cluster) configure(chosen settings) {
 	for range chosen.nodeCount {
 		c.addNode()
 	}
-	founder := c.nodes[0]
+	bootstrapNode := c.nodes[0]
 	var coordinatorNames []string
 	for _, n := range c.nodes[:membership.CountFirstCoordinators(chosen.initialNodeCount)] {
 		coordinatorNames = append(coordinatorNames, n.name)
 	}
-	err := membership.CreateCluster(c.buildConfig(founder).Membership, clustermap.Settings{
+	err := membership.CreateCluster(c.buildConfig(bootstrapNode).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
 		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm, NodesPerVoter: chosen.nodesPerVoter,
-	}, coordinatorNames, founder.disk)
+	}, coordinatorNames, bootstrapNode.disk)
 	if err != nil {
 		c.fail("create the cluster: %v", err)
 	}
-	c.firstDisk = founder.disk.clone(0)
+	c.firstDisk = bootstrapNode.disk.clone(0)
 }
 
 func (c *cluster) addNode() *node {

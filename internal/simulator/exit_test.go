@@ -50,10 +50,10 @@ func TestDeviceResumesSoonAfterExit(t *testing.T) {
 			runOnHealthyCluster(t, chosen, func(s *script) {
 				key := s.findKey()
 				others := s.listOthers(s.getHome(key))
-				victim := map[string]*node{"owner": others[1], "owner and home": s.getHome(key), "owner and leader": s.findLeader()}[role]
-				s.acquireAndIncrement(victim, key)
-				s.stopNode(victim, false)
-				acquire := s.begin(others[0], &operation{key: key, action: actionAcquire})
+				failedNode := map[string]*node{"owner": others[1], "owner and home": s.getHome(key), "owner and leader": s.findLeader()}[role]
+				s.acquireAndIncrement(failedNode, key)
+				s.stopNode(failedNode, false)
+				acquire := s.startOperation(others[0], &operation{key: key, action: actionAcquire})
 				s.runFor(60 * time.Millisecond)
 				require.True(t, acquire.isDone)
 				require.NoError(t, acquire.operation.err)

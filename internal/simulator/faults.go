@@ -115,8 +115,8 @@ func (j *injector) crashZone(target *node) {
 }
 
 func (j *injector) hasWholePartition(zone string) bool {
-	isInside := func(seats []clustermap.Seat) bool {
-		return len(seats) > 0 && !slices.ContainsFunc(seats, func(seat clustermap.Seat) bool { return seat.Zone != zone })
+	isInside := func(replicas []clustermap.Replica) bool {
+		return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Zone != zone })
 	}
 	return slices.ContainsFunc(j.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
 		return isInside(partition.Voters) || isInside(partition.Next)

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *script) acquireHandle(n *node, key string) *ownership.Handle {
-	acquire := s.begin(n, &operation{key: key, action: actionAcquire})
+	acquire := s.startOperation(n, &operation{key: key, action: actionAcquire})
 	require.NoError(s.t, s.awaitResult(acquire))
 	return acquire.request.Handle
 }

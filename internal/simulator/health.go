@@ -33,7 +33,7 @@ func (c *cluster) checkHealth() error {
 		return fmt.Errorf("the map has %d members, expected %d", len(newest.Members), memberCount)
 	}
 	for id, partition := range newest.Partitions {
-		isExpelled := func(seat clustermap.Seat) bool { return !newest.IsMember(seat.Incarnation) }
+		isExpelled := func(replica clustermap.Replica) bool { return !newest.IsMember(replica.Incarnation) }
 		if len(partition.Voters) < min(fullCopyCount, memberCount) || slices.ContainsFunc(partition.Voters, isExpelled) {
 			return fmt.Errorf("a partition is degraded: %d is %+v", id, *partition)
 		}
@@ -46,7 +46,7 @@ func (c *cluster) checkCoordinators(memberCount int) error {
 	if leader == nil {
 		return errors.New("there is no Raft leader")
 	}
-	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry membership.Coordinator) bool { return !entry.IsVoter })
+	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry membership.Coordinator) bool { return !entry.IsRaftVoter })
 	if len(voters) < min(fullCopyCount, memberCount) {
 		return fmt.Errorf("there are too few coordinators: %+v", voters)
 	}

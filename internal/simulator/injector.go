@@ -146,12 +146,12 @@ func (j *injector) inject(kind fault, target *node) {
 	if target == nil || target.process == nil || j.activeCount >= j.maxActiveCount {
 		return
 	}
-	j.tracef("fault: %s, aimed at %s", kind.name, target.name)
+	j.tracef("fault: %s, target %s", kind.name, target.name)
 	j.counters["fault: "+kind.name]++
 	kind.inject(j, target)
 }
 
-// injectAtNextFrame aims a fault at the sender or receiver of the next frame of
+// injectAtNextFrame injects a fault at the sender or receiver of the next frame of
 // a random kind. That hits short phases, such as a handover or a copy.
 func (j *injector) injectAtNextFrame(kind fault) {
 	trigger := j.drawKind()
@@ -181,7 +181,7 @@ func (j *injector) drawKind() wire.Kind {
 func (j *injector) drawTarget() *node {
 	if newest := j.invariants.newest; newest != nil {
 		partition := drawOne(j.random, newest.Partitions...)
-		switch seats := slices.Concat(partition.Voters, partition.Next); j.random.IntN(6) {
+		switch replicas := slices.Concat(partition.Voters, partition.Next); j.random.IntN(6) {
 		case 0:
 			return j.findLeader()
 		case 1:
@@ -191,8 +191,8 @@ func (j *injector) drawTarget() *node {
 				return last.process.node
 			}
 		case 3:
-			if len(seats) > 0 {
-				return j.findNode(drawOne(j.random, seats...).Incarnation)
+			if len(replicas) > 0 {
+				return j.findNode(drawOne(j.random, replicas...).Incarnation)
 			}
 		}
 	}

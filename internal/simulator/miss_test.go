@@ -22,7 +22,7 @@ func TestRaceMissesFollowWriteOnOneVoter(t *testing.T) {
 		key := s.findKey()
 		voters, others := s.listKeyVoters(key)
 		writes := s.holdMessages("replication.WriteRequest")
-		s.begin(others[0], &operation{key: key, action: actionIncrement})
+		s.startOperation(others[0], &operation{key: key, action: actionIncrement})
 		s.await("the write", func() bool { return len(*writes) > 0 })
 		s.network.intercept = nil
 		s.network.deliver((*writes)[0])
@@ -48,12 +48,12 @@ func TestRaceMissArrivesAfterExpulsion(t *testing.T) {
 		_, others := s.listKeyVoters(key)
 		reader := others[0]
 		replies := s.holdMessages("replication.LoadReply")
-		s.begin(reader, &operation{key: key})
+		s.startOperation(reader, &operation{key: key})
 		s.await("a read quorum", func() bool { return len(*replies) > 1 })
 		s.network.intercept = nil
 		endCut := s.cutBothWays([]*node{reader}, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == reader }))
 		s.acquireAndIncrement(others[1], key)
-		read := s.begin(reader, &operation{key: key})
+		read := s.startOperation(reader, &operation{key: key})
 
 		endCut()
 		s.releaseMessages(replies)

@@ -58,7 +58,7 @@ func (j *injector) isNeeded(n *node) bool {
 		return true
 	}
 	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
-		return len(partition.Voters) == 0 || slices.ContainsFunc(partition.Voters, func(seat clustermap.Seat) bool { return seat.Name == n.name })
+		return len(partition.Voters) == 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return replica.Name == n.name })
 	})
 }
 
@@ -81,16 +81,16 @@ func (j *injector) join(*node) {
 	}
 }
 
-// restoreFirstDisk restarts the founder on its disk from the creation of the
+// restoreFirstDisk restarts the bootstrap node on its disk from the creation of the
 // cluster. It then reaches only new nodes, which its seeds name (M7).
 func (j *injector) restoreFirstDisk(*node) {
-	founder, formerNodes := j.nodes[0], slices.Clone(j.nodes[1:])
-	if founder.process == nil || !j.takeBadDisk() {
+	bootstrapNode, formerNodes := j.nodes[0], slices.Clone(j.nodes[1:])
+	if bootstrapNode.process == nil || !j.takeBadDisk() {
 		return
 	}
-	j.stopNode(founder, true)
-	j.replaceDisk(founder, "old", j.firstDisk.clone(0))
-	side := []*node{founder}
+	j.stopNode(bootstrapNode, true)
+	j.replaceDisk(bootstrapNode, "old", j.firstDisk.clone(0))
+	side := []*node{bootstrapNode}
 	for j.canGrow() && len(side) < j.settings.initialNodeCount {
 		side = append(side, j.addNode())
 	}

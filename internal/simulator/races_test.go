@@ -17,24 +17,24 @@ func TestRaceGrantDelayedPastRestart(t *testing.T) {
 	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
 		key := s.findKey()
 		others := s.listOthers(s.getHome(key))
-		requester, rival := others[0], others[1]
+		requester, competitor := others[0], others[1]
 		grants := s.holdMessages("ownership.answer")
-		s.begin(requester, &operation{key: key, action: actionAcquire})
+		s.startOperation(requester, &operation{key: key, action: actionAcquire})
 		s.await("the grant", func() bool { return len(*grants) > 0 })
 		s.network.intercept = nil
 		s.stopNode(requester, true)
 		s.startNode(requester)
 		s.awaitHealth()
-		rivalToken := s.acquireAndIncrement(rival, key)
+		competitorToken := s.acquireAndIncrement(competitor, key)
 
 		lookups := s.holdMessages("ownership.lookup")
-		acquire := s.begin(requester, &operation{key: key, action: actionAcquire})
+		acquire := s.startOperation(requester, &operation{key: key, action: actionAcquire})
 		s.network.deliver((*grants)[0])
 		require.Empty(t, requester.process.core.ListOwned())
 
 		s.releaseMessages(lookups)
 		require.NoError(t, s.awaitResult(acquire))
-		require.Greater(t, acquire.operation.result.token, rivalToken)
+		require.Greater(t, acquire.operation.result.token, competitorToken)
 	})
 }
 
@@ -53,7 +53,7 @@ func TestRaceDrainMovesHome(t *testing.T) {
 		// The old home serves until the nodes have installed the map.
 		s.runFor(2 * tickInterval)
 		require.Zero(t, s.invariants.expulsionCount)
-		acquire := s.begin(others[1], &operation{key: key, action: actionAcquire})
+		acquire := s.startOperation(others[1], &operation{key: key, action: actionAcquire})
 		s.runFor(s.settings.leaseDuration)
 		require.False(t, acquire.isDone, "the acquire must wait for the owner's report")
 		require.Greater(t, s.getPartition(key).HomeTerm, term)
@@ -97,10 +97,10 @@ func TestRaceExpelledOwnerAnswersFromMemory(t *testing.T) {
 		require.NotEmpty(t, former.process.core.ListOwned())
 
 		attempts := []*attempt{
-			s.begin(former, &operation{key: key}),
-			s.begin(former, &operation{key: key, token: token}),
-			s.begin(former, &operation{key: key, action: actionCompareAndSwap, expected: snapshot{value: 2}}),
-			s.begin(former, &operation{key: key, action: actionIncrement, token: token}),
+			s.startOperation(former, &operation{key: key}),
+			s.startOperation(former, &operation{key: key, token: token}),
+			s.startOperation(former, &operation{key: key, action: actionCompareAndSwap, expected: snapshot{value: 2}}),
+			s.startOperation(former, &operation{key: key, action: actionIncrement, token: token}),
 		}
 		s.runFor(s.settings.leaseDuration)
 		for _, pending := range attempts {
@@ -115,7 +115,7 @@ func TestRaceExpelledOwnerAnswersFromMemory(t *testing.T) {
 			}
 		}
 		s.awaitHealth()
-		require.ErrorIs(t, s.awaitResult(s.begin(former, &operation{key: key, token: token})), ownership.ErrFenced)
+		require.ErrorIs(t, s.awaitResult(s.startOperation(former, &operation{key: key, token: token})), ownership.ErrFenced)
 		require.Equal(t, attempts[2].operation.getValue(), s.readValue(former, key))
 	})
 }
@@ -186,7 +186,7 @@ func TestRaceMessageOvertakesMap(t *testing.T) {
 		s.await("a new home", func() bool { return s.getHome(key) != home })
 		s.runFor(2 * tickInterval) // the leader's data layers install the map at their next tick
 		require.Less(t, s.getHome(key).process.core.Map().Epoch, leader.process.core.Map().Epoch)
-		acquire := s.begin(leader, &operation{key: key, action: actionAcquire})
+		acquire := s.startOperation(leader, &operation{key: key, action: actionAcquire})
 		s.runFor(2 * tickInterval)
 
 		s.releaseMessages(updates)

@@ -87,13 +87,13 @@ func (v *invariants) checkReplicas(key string) {
 	partition, committed := v.newest.Partitions[id], v.commits[key]
 	var outdated []clustermap.Incarnation
 	hasOldValue := false
-	for _, seat := range partition.Voters {
-		p := v.incarnations[seat.Incarnation]
-		if p == nil || p.isDead || !v.newest.IsMember(seat.Incarnation) {
+	for _, replica := range partition.Voters {
+		p := v.incarnations[replica.Incarnation]
+		if p == nil || p.isDead || !v.newest.IsMember(replica.Incarnation) {
 			continue
 		}
 		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(committed.Version) < 0 {
-			outdated = append(outdated, seat.Incarnation)
+			outdated = append(outdated, replica.Incarnation)
 			hasOldValue = hasOldValue || found && !held.Tombstone
 		}
 	}
@@ -112,16 +112,16 @@ func (v *invariants) checkSyncMarks(previous *clustermap.Map) {
 		return
 	}
 	for id, partition := range v.newest.Partitions {
-		if partition.CopiedNumber == previous.Partitions[id].CopiedNumber {
+		if partition.CopiedConfigNumber == previous.Partitions[id].CopiedConfigNumber {
 			continue
 		}
-		for _, seat := range partition.Voters {
-			p := v.incarnations[seat.Incarnation]
+		for _, replica := range partition.Voters {
+			p := v.incarnations[replica.Incarnation]
 			if p == nil || p.isDead {
 				continue
 			}
-			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedNumber {
-				v.cluster.fail("R5: %s votes in partition %d with the durable sync mark %d, expected at least %d", seat.Name, id, mark, partition.CopiedNumber)
+			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedConfigNumber {
+				v.cluster.fail("R5: %s votes in partition %d with the durable sync mark %d, expected at least %d", replica.Name, id, mark, partition.CopiedConfigNumber)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func TestRequestWaitsForFormation(t *testing.T) {
 	runScript(t, newQuietSettings(3), func(s *script) {
 		s.startNode(s.nodes[2])
-		write := s.begin(s.nodes[2], &operation{key: "key", action: actionIncrement})
+		write := s.startOperation(s.nodes[2], &operation{key: "key", action: actionIncrement})
 		s.runFor(time.Second)
 		require.False(t, write.isDone)
 		s.startNodes()
@@ -30,7 +30,7 @@ func TestPartialPartitionExpelsOneSide(t *testing.T) {
 		home := s.getHome(key)
 		requester := s.listOthers(home)[0]
 		s.cutBothWays([]*node{home}, []*node{requester})
-		s.begin(requester, &operation{key: key, action: actionAcquire})
+		s.startOperation(requester, &operation{key: key, action: actionAcquire})
 		s.await("an expulsion", func() bool { return s.invariants.expulsionCount > 0 })
 		expelled := s.findLeader().process.core.Status().Expulsions
 		require.Len(t, expelled, 1)
@@ -56,7 +56,7 @@ func TestSlowFirstConnectionExpelsNobody(t *testing.T) {
 			return sent.getKind() >= wire.FirstCoreKind && sent.source == joiner
 		}
 		s.startNode(joiner)
-		acquire := s.begin(joiner, &operation{key: key, action: actionAcquire})
+		acquire := s.startOperation(joiner, &operation{key: key, action: actionAcquire})
 		s.runFor(3 * s.settings.config.PeerTimeout)
 		s.network.intercept = nil
 		require.NoError(t, s.awaitResult(acquire))
@@ -88,7 +88,7 @@ func TestRollingRestartKeepsRecordsAvailable(t *testing.T) {
 			n.process.core.Drain(100 * time.Millisecond)
 			require.False(t, n.process.core.IsReady())
 			s.await("the drain", n.process.core.HasLeft)
-			require.ErrorIs(t, s.awaitResult(s.begin(n, &operation{key: "key", token: token})), ownership.ErrFenced)
+			require.ErrorIs(t, s.awaitResult(s.startOperation(n, &operation{key: "key", token: token})), ownership.ErrFenced)
 			s.stopNode(n, true)
 
 			stoppedAt := s.now
@@ -136,8 +136,8 @@ func TestOwnerIsUndisturbedByLossOfHomeOrVoter(t *testing.T) {
 		token := s.acquireAndIncrement(owner, key)
 		for _, isHome := range []bool{true, false} {
 			faultyNode := s.getHome(key)
-			for _, seat := range s.getPartition(key).Voters {
-				if voter := s.findNode(seat.Incarnation); faultyNode == owner || !isHome && voter != owner {
+			for _, replica := range s.getPartition(key).Voters {
+				if voter := s.findNode(replica.Incarnation); faultyNode == owner || !isHome && voter != owner {
 					faultyNode = voter
 				}
 			}
@@ -218,12 +218,12 @@ func TestNodeJoinsWhileSecondMemberDrains(t *testing.T) {
 // Records without a handle fill the node, and are read between any two sweeps.
 func TestBusyRecordsDoNotStarveAcquires(t *testing.T) {
 	chosen := newQuietSettings(3)
-	chosen.config.Ownership.MaxMemoryBytes = scarceMemoryBytes
+	chosen.config.Ownership.MaxMemoryBytes = lowMemoryBytes
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		n := s.nodes[0]
 		const busyCount = 16
 		for index := range busyCount {
-			s.begin(n, &operation{key: fmt.Sprint("busy", index)})
+			s.startOperation(n, &operation{key: fmt.Sprint("busy", index)})
 		}
 		for range 1000 {
 			for index := range busyCount {

@@ -83,8 +83,8 @@ func (s *script) listOthers(excluded ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
 }
 
-// begin submits o without waiting for it.
-func (s *script) begin(n *node, o *operation) *attempt {
+// startOperation submits o without waiting for it.
+func (s *script) startOperation(n *node, o *operation) *attempt {
 	s.history.recordCall(o)
 	return s.history.submit(n.process, o, 10*time.Second, func() {})
 }

@@ -58,8 +58,8 @@ func (j *injector) hideDeleteFromVoter(*node) {
 	k, lease := j.clients.drawKey(), j.settings.leaseDuration
 	listNext := func() (next []*node) {
 		if newest := j.invariants.newest; newest != nil {
-			for _, seat := range newest.Partitions[newest.HashKey(k.name)].Next {
-				next = append(next, j.findNode(seat.Incarnation))
+			for _, replica := range newest.Partitions[newest.HashKey(k.name)].Next {
+				next = append(next, j.findNode(replica.Incarnation))
 			}
 		}
 		return next
@@ -113,7 +113,7 @@ func (j *injector) moveCoordinatorAcrossSplit(target *node) {
 func (j *injector) listCoordinators(p *process) []*node {
 	known := p.core.Status().Coordinators
 	return slices.DeleteFunc(slices.Clone(j.nodes), func(n *node) bool {
-		return !slices.ContainsFunc(known, func(entry membership.Coordinator) bool { return entry.IsVoter && entry.Name == n.name })
+		return !slices.ContainsFunc(known, func(entry membership.Coordinator) bool { return entry.IsRaftVoter && entry.Name == n.name })
 	})
 }
 

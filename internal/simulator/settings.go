@@ -10,8 +10,8 @@ import (
 // maxSmallNodeCount is the largest cluster of a random schedule.
 const maxSmallNodeCount = 8
 
-// scarceMemoryBytes lets a node own about five records.
-const scarceMemoryBytes = 3000
+// lowMemoryBytes lets a node own about five records.
+const lowMemoryBytes = 3000
 
 // settings is the shape of one run.
 type settings struct {
@@ -171,7 +171,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
-		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = scarceMemoryBytes, 400
+		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, 400
 	}
 	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
 	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)

@@ -39,7 +39,7 @@ func (s *script) runTakeovers(nodes []*node, duration time.Duration) (longest ti
 	for deadline := s.now + duration; s.now < deadline; s.runFor(interval) {
 		if n := drawOne(s.random, nodes...); n.process.paused.depth == 0 {
 			key := fmt.Sprint("moving", len(nodes), "-", int(s.now/interval)%keyCount)
-			startTimes[s.begin(n, &operation{key: key, action: actionAcquire})] = s.now
+			startTimes[s.startOperation(n, &operation{key: key, action: actionAcquire})] = s.now
 		}
 		for pending, startedAt := range startTimes {
 			if longest = max(longest, s.now-startedAt); pending.isDone {
@@ -58,9 +58,9 @@ func (s *script) hasHomes(n *node) bool {
 	return slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return s.findNode(partition.Home) == n })
 }
 
-func (s *script) hasSeats(n *node) bool {
+func (s *script) hasReplicas(n *node) bool {
 	return slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
-		return clustermap.HasSeat(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
+		return clustermap.HasReplica(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
 	})
 }
 
@@ -82,14 +82,14 @@ func TestSlowMemberLosesDutiesAndKeepsHandles(t *testing.T) {
 					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
 					require.False(t, s.isCoordinator(slow))
 					require.Equal(t, name == "disk", s.hasHomes(slow))
-					require.True(t, s.hasSeats(slow), "nothing is copied yet")
+					require.True(t, s.hasReplicas(slow), "nothing is copied yet")
 					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
-					require.False(t, s.hasSeats(slow))
+					require.False(t, s.hasReplicas(slow))
 					s.execute(slow.process, &operation{key: "own", action: actionIncrement, token: token})
 
 					end()
 					s.runTakeovers(others, 10*time.Second)
-					require.True(t, s.hasHomes(slow) && s.hasSeats(slow))
+					require.True(t, s.hasHomes(slow) && s.hasReplicas(slow))
 					require.Zero(t, s.invariants.expulsionCount)
 					require.EqualValues(t, 1, s.counters["demotions"])
 				})
@@ -135,12 +135,12 @@ func TestMemberWithFullDiskKeepsLeaseAndHandles(t *testing.T) {
 				}
 				setFull(true)
 				s.runTakeovers(s.nodes, 5*time.Second)
-				require.False(t, s.hasSeats(full) || s.isCoordinator(full))
+				require.False(t, s.hasReplicas(full) || s.isCoordinator(full))
 				require.True(t, full.process.core.IsReady())
 				s.execute(full.process, &operation{key: "own", action: actionIncrement, token: token})
 
 				setFull(false)
-				s.await("the seats to return", func() bool { return s.hasSeats(full) })
+				s.await("the replicas to return", func() bool { return s.hasReplicas(full) })
 				s.awaitHealth()
 				require.Zero(t, s.invariants.expulsionCount)
 			})
@@ -152,18 +152,18 @@ func TestBrokenLinkStallsOtherNodesOnlyOnce(t *testing.T) {
 	for _, nodeCount := range []int{7, 26} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			runOnBalancedCluster(t, nodeCount, func(s *script) {
-				ends, bystander := s.nodes[4:6], s.nodes[6]
+				ends, unaffectedNode := s.nodes[4:6], s.nodes[6]
 				s.cutBothWays(ends[:1], ends[1:])
 				const roundCount, keysPerRound = 60, 10
 				cutAt := s.now
 				for round := range roundCount {
 					for index := range keysPerRound {
-						s.begin(ends[index%2], &operation{key: fmt.Sprint(round, "-", index), action: actionAcquire})
+						s.startOperation(ends[index%2], &operation{key: fmt.Sprint(round, "-", index), action: actionAcquire})
 						s.runFor(50 * time.Millisecond)
 					}
 					for index := range keysPerRound {
 						deadline := max(cutAt+3*time.Second, s.now+500*time.Millisecond)
-						require.NoError(t, s.awaitResult(s.begin(bystander, &operation{key: fmt.Sprint(round, "-", index), action: actionAcquire})))
+						require.NoError(t, s.awaitResult(s.startOperation(unaffectedNode, &operation{key: fmt.Sprint(round, "-", index), action: actionAcquire})))
 						require.Less(t, s.now-cutAt, deadline-cutAt, "simulated time")
 					}
 				}
@@ -178,7 +178,7 @@ func TestFlappingNodeRegainsDutiesOnlyAfterBackoff(t *testing.T) {
 		for round := range 6 {
 			s.schedule(700*time.Millisecond, flapping.process.beginStall(&flapping.process.paused))
 			s.runTakeovers(s.nodes[:5], 3600*time.Millisecond)
-			require.Equal(t, round == 0, s.hasHomes(flapping) || s.hasSeats(flapping), "round %d", round)
+			require.Equal(t, round == 0, s.hasHomes(flapping) || s.hasReplicas(flapping), "round %d", round)
 		}
 		s.runFor(2 * s.settings.config.Membership.DemotionBackoff)
 		require.Equal(t, clustermap.Flapping, s.getDemotion(flapping), "the back-off has grown")

@@ -90,7 +90,7 @@ func TestRaceSuspendedOwnerWakesWithoutGrant(t *testing.T) {
 		s.runFor(20 * time.Second)
 		resume()
 
-		lock := s.begin(owner, &operation{key: key, action: actionLock, timeToLive: 15 * time.Second, token: token, hasID: true})
+		lock := s.startOperation(owner, &operation{key: key, action: actionLock, timeToLive: 15 * time.Second, token: token, hasID: true})
 		require.ErrorIs(t, s.awaitResult(lock), ownership.ErrUnavailable)
 
 		// T5: the others need no leader.
@@ -108,8 +108,8 @@ func TestRaceNodeHasMapButNoGrant(t *testing.T) {
 		grants := s.holdMessages("membership.leaseReply")
 		s.startNode(joiner)
 		s.await("the join", func() bool { return joiner.process.core.Self() != 0 })
-		first := s.begin(joiner, &operation{key: "key", action: actionLock, timeToLive: time.Minute})
-		second := s.begin(joiner, &operation{key: "key", action: actionLock, timeToLive: time.Minute})
+		first := s.startOperation(joiner, &operation{key: "key", action: actionLock, timeToLive: time.Minute})
+		second := s.startOperation(joiner, &operation{key: "key", action: actionLock, timeToLive: time.Minute})
 		s.runFor(s.settings.leaseDuration / 2)
 		require.False(t, first.isDone)
 
@@ -134,7 +134,7 @@ func TestUnsynchronizedOwnerServesNoExpiredRecord(t *testing.T) {
 	})
 }
 
-// T2, O13: neither an expiry nor a dropped receipt is undone.
+// T2, O13: neither an expiry nor a dropped stored result is undone.
 func TestRaceTimeGoesBack(t *testing.T) {
 	chosen := newStaticSettings(5)
 	chosen.config.Ownership.BatchWindow = tickInterval
@@ -146,7 +146,7 @@ func TestRaceTimeGoesBack(t *testing.T) {
 		s.execute(owner.process, &operation{key: "expiring", action: actionSetExpiring, timeToLive: tickInterval})
 		token := s.acquireAndIncrement(owner, key)
 		s.holdMessages("ownership.answer")
-		forwarded := s.begin(origin, &operation{key: key, action: actionIncrement})
+		forwarded := s.startOperation(origin, &operation{key: key, action: actionIncrement})
 		s.runFor(s.settings.leaseDuration / 2)
 		s.network.intercept = nil
 		require.EqualValues(t, 2, s.execute(owner.process, &operation{key: key, action: actionIncrement, token: token}).observed.value)

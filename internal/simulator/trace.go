@@ -48,7 +48,7 @@ func (c *cluster) traceMap(current *clustermap.Map) {
 	}
 	for id, partition := range current.Partitions {
 		fmt.Fprintf(&text, " | p%d home=%d term=%d number=%d copied=%d voters=%s next=%s", id, partition.Home, partition.HomeTerm,
-			partition.Number, partition.CopiedNumber, formatSeats(partition.Voters), formatSeats(partition.Next))
+			partition.ConfigNumber, partition.CopiedConfigNumber, formatReplicas(partition.Voters), formatReplicas(partition.Next))
 		if len(partition.RecoverySources) > 0 {
 			fmt.Fprintf(&text, " sources=%v", partition.RecoverySources)
 		}
@@ -56,10 +56,10 @@ func (c *cluster) traceMap(current *clustermap.Map) {
 	c.tracef("map e%d%s", current.Epoch, text.String())
 }
 
-func formatSeats(seats []clustermap.Seat) string {
-	incarnations := make([]clustermap.Incarnation, len(seats))
-	for index, seat := range seats {
-		incarnations[index] = seat.Incarnation
+func formatReplicas(replicas []clustermap.Replica) string {
+	incarnations := make([]clustermap.Incarnation, len(replicas))
+	for index, replica := range replicas {
+		incarnations[index] = replica.Incarnation
 	}
 	return fmt.Sprint(incarnations)
 }

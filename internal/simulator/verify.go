@@ -14,7 +14,7 @@ func (w *workload) verifyEveryRecord() {
 		}
 		return nil
 	})
-	if w.isMemoryScarce() {
+	if w.isMemoryLow() {
 		w.releaseHandles()
 	}
 	visits := make([]*visit, len(w.keys))
@@ -37,9 +37,9 @@ func (w *workload) verifyEveryRecord() {
 	w.awaitResumes()
 }
 
-// isMemoryScarce reports whether a few handles can fill a node.
-func (w *workload) isMemoryScarce() bool {
-	return w.settings.config.Ownership.MaxMemoryBytes == scarceMemoryBytes
+// isMemoryLow reports whether a few handles can fill a node.
+func (w *workload) isMemoryLow() bool {
+	return w.settings.config.Ownership.MaxMemoryBytes == lowMemoryBytes
 }
 
 func (w *workload) releaseHandles() {
@@ -75,7 +75,7 @@ func (v *visit) runStep(o *operation) {
 		switch {
 		case o.err != nil:
 			v.counters["retries in the final phase"]++
-			if !v.isMemoryScarce() {
+			if !v.isMemoryLow() {
 				v.failureCount++
 			}
 			if v.failureCount >= maxVerificationFailures {
@@ -86,7 +86,7 @@ func (v *visit) runStep(o *operation) {
 			v.runStep(&operation{action: actionAcquire})
 		case o.action == actionAcquire:
 			v.runStep(&operation{action: actionIncrement, token: o.result.token})
-		case o.action == actionIncrement && v.isMemoryScarce():
+		case o.action == actionIncrement && v.isMemoryLow():
 			v.runStep(&operation{action: actionRelease, token: o.token})
 		default:
 			if v.processes = v.processes[1:]; len(v.processes) > 0 {

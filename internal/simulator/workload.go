@@ -57,7 +57,7 @@ func newWorkload(c *cluster) *workload {
 			requestIDRate: drawOne(c.random, 0, 0, 0.5, 1),
 			handleRate:    drawOne(c.random, 0.3, 0.8),
 		}
-		if !w.isMemoryScarce() {
+		if !w.isMemoryLow() {
 			k.holderWidth = drawOne(c.random, 0, 250)
 		}
 		for chosen := range k.weights {

@@ -42,8 +42,8 @@ func (l *benchmarkLog) writeNext(b *testing.B, index int, isPatch bool) {
 	}
 	if len(l.replicas.pending.data) > 1<<20 {
 		syncLog(b, l.replicas)
-		if l.replicas.needsSpare() {
-			require.NoError(b, l.replicas.prepareSpare())
+		if l.replicas.needsPreallocation() {
+			require.NoError(b, l.replicas.preallocateSegment())
 		}
 	}
 }

@@ -102,7 +102,7 @@ func newLogWithChain(t *testing.T) (*crashFileSystem, *Log) {
 	l := mustOpen(t, fileSystem).Replicas()
 	l.Put(patchedKey.partition, patchedKey.key, makeCounterCopy(1, 3000))
 	syncLog(t, l)
-	require.NoError(t, l.prepareSpare())
+	require.NoError(t, l.preallocateSegment())
 	require.True(t, putAsPatch(l, patchedKey, makeCounterCopy(1, 3000), makeCounterCopy(2, 3000)))
 	syncLog(t, l)
 	require.EqualValues(t, 2, l.active.number)

@@ -74,17 +74,17 @@ func (l *Log) swapBuffers() {
 	l.active.end += int64(len(l.writing.data))
 	l.active.size = max(l.active.size, l.active.end)
 	l.beginBatch()
-	if l.needsSpare() || l.needsCompaction() {
+	if l.needsPreallocation() || l.needsCompaction() {
 		l.maintenanceSignal.Raise()
 	}
 }
 
 // beginBatch fixes the location of an empty pending batch. If the active
-// segment is full and no spare is ready, the segment grows, so a commit never
+// segment is full and none is preallocated, the segment grows, so a commit never
 // waits for the maintenance goroutine.
 func (l *Log) beginBatch() {
-	if spare := l.findSegment(l.active.number + 1); spare != nil && l.active.end >= l.computeSegmentLimit() {
-		l.active = spare
+	if preallocated := l.findSegment(l.active.number + 1); preallocated != nil && l.active.end >= l.computeSegmentLimit() {
+		l.active = preallocated
 	}
 	l.pending.start = makeLocation(l.active.number, l.active.end)
 	l.pending.data = slices.Grow(l.pending.data[:0], batchHeaderBytes)[:batchHeaderBytes]

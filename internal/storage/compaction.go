@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxSealedRatio limits the sealed segments to twice the live data. The
-	// active, spare and retired files add about half the live data.
+	// active, preallocated and retired files add about half the live data.
 	maxSealedRatio = 2
 	// minCompactionStepBytes is how much compaction adds to one batch.
 	minCompactionStepBytes = 128 << 10

@@ -254,7 +254,7 @@ func TestCorruptionWhileOpenFailsTheLog(t *testing.T) {
 	syncLog(t, l)
 	file := l.active.file.(*inode)
 	file.data[len(file.data)-2] ^= 1
-	require.NoError(t, l.prepareSpare())
+	require.NoError(t, l.preallocateSegment())
 	require.ErrorIs(t, compactUnthrottled(l), ErrCorrupt)
 	_, _, err := l.Get(0, "key")
 	require.ErrorIs(t, err, ErrCorrupt)

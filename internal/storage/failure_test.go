@@ -67,7 +67,7 @@ func TestIOErrorsLoseNothingAndEndWithoutRestart(t *testing.T) {
 					require.NoError(t, c.syncLog())
 					c.log.recordMaintenanceResult(c.log.runMaintenance())
 					require.NoError(t, c.log.Err())
-					require.False(t, c.log.needsSpare() || c.log.needsCompaction() || c.log.IsBacklogged())
+					require.False(t, c.log.needsPreallocation() || c.log.needsCompaction() || c.log.IsBacklogged())
 					require.NoError(t, d.control.Replace())
 					require.NoError(t, d.control.Append([]byte("entry")))
 					c.controlStates = [][]string{{"entry"}}
@@ -123,7 +123,7 @@ func TestRestartAfterFailedSyncMakesWhatItFindsDurable(t *testing.T) {
 func TestCompactionFreesSpaceWhileNoSegmentCanBeCreated(t *testing.T) {
 	fileSystem := &restrictedFileSystem{FileSystem: newCrashFileSystem(nil)}
 	l := mustOpen(t, fileSystem).Replicas()
-	for !l.needsCompaction() || !l.needsSpare() {
+	for !l.needsCompaction() || !l.needsPreallocation() {
 		require.NoError(t, l.serveUrgentWork())
 		l.Put(0, "key", versioned.Copy{Value: strings.Repeat("v", 300)})
 		syncLog(t, l)
@@ -131,7 +131,7 @@ func TestCompactionFreesSpaceWhileNoSegmentCanBeCreated(t *testing.T) {
 	fileSystem.createError = syscall.EMFILE
 	l.recordMaintenanceResult(l.runMaintenance())
 	require.NoError(t, l.Err())
-	require.False(t, l.needsCompaction() || l.needsSpare())
+	require.False(t, l.needsCompaction() || l.needsPreallocation())
 }
 
 func TestShortageFailsLogOnlyBeforeActiveSegmentOverflows(t *testing.T) {

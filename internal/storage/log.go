@@ -21,7 +21,7 @@ type Log struct {
 	mutex       sync.Mutex
 
 	index logIndex
-	// segments are consecutive: the sealed ones, the active one, then spares.
+	// segments are consecutive: the sealed ones, the active one, then the preallocated ones.
 	segments []*segment
 	active   *segment
 	// pending collects entries while writing goes to the disk.
@@ -42,8 +42,8 @@ type Log struct {
 	manifestFile File
 	// isManifestInDoubt is set while the disk may hold another manifest.
 	isManifestInDoubt bool
-	// spareErr suspends the preparation of spares until the next retry or retired segment.
-	spareErr          error
+	// preallocationErr suspends preallocation until the next retry or retired segment.
+	preallocationErr  error
 	retired           []*segment
 	maintenanceSignal wakeup.Signal
 	stop, stopped     chan struct{}

@@ -9,7 +9,7 @@ const (
 	// The delay after a failure of maintenance doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = time.Second
-	// maxActiveBytes is how far the active segment may grow for lack of a spare.
+	// maxActiveBytes is how far the active segment may grow for lack of a preallocated one.
 	// The rest of maxFileBytes is for the writes that have been accepted by then.
 	maxActiveBytes = maxFileBytes / 2
 )
@@ -70,7 +70,7 @@ func (l *Log) runMaintenance() error {
 	}
 	var scanner batchScanner
 	for {
-		l.spareErr = nil
+		l.preallocationErr = nil
 		if err := l.serveUrgentWork(); err != nil {
 			return err
 		}
@@ -78,18 +78,18 @@ func (l *Log) runMaintenance() error {
 		needsCompaction, pace := l.needsCompaction(), newThrottle(l.countExcessBytes(), l.computeSegmentSize())
 		l.mutex.Unlock()
 		if !needsCompaction {
-			return l.spareErr
+			return l.preallocationErr
 		}
 		if err := l.compactOldest(&scanner, pace); err != nil {
 			return err
 		}
 		// Under load there may always be another segment to compact.
-		l.recordMaintenanceResult(l.spareErr)
+		l.recordMaintenanceResult(l.preallocationErr)
 	}
 }
 
 // serveUrgentWork handles what must not wait for the end of a compaction. A failure
-// to prepare a spare does not stop the compaction, which frees space and a file.
+// to preallocate a segment does not stop the compaction, which frees space and a file.
 func (l *Log) serveUrgentWork() error {
 	select {
 	case <-l.stop:
@@ -97,10 +97,10 @@ func (l *Log) serveUrgentWork() error {
 	default:
 	}
 	l.mutex.Lock()
-	needsSpare := l.needsSpare()
+	needsPreallocation := l.needsPreallocation()
 	l.mutex.Unlock()
-	if needsSpare && l.spareErr == nil {
-		l.spareErr = l.prepareSpare()
+	if needsPreallocation && l.preallocationErr == nil {
+		l.preallocationErr = l.preallocateSegment()
 	}
 	return l.repeatFailedRead()
 }

@@ -63,28 +63,28 @@ func (l *Log) computeSegmentLimit() int64 {
 	return max(limit, 1)
 }
 
-func (l *Log) needsSpare() bool {
+func (l *Log) needsPreallocation() bool {
 	return l.findSegment(l.active.number+1) == nil && l.active.end > l.computeSegmentLimit()/2
 }
 
-// prepareSpare appends an empty segment to the log.
-func (l *Log) prepareSpare() error {
+// preallocateSegment appends an empty segment to the log.
+func (l *Log) preallocateSegment() error {
 	l.mutex.Lock()
 	size, isBulkLoad := l.computeSegmentSize(), l.isBulkLoad()
 	l.mutex.Unlock()
 
 	number := l.manifest.last + 1
-	spare, err := l.recycleSegment(number, size)
-	if err == nil && spare == nil {
+	preallocated, err := l.recycleSegment(number, size)
+	if err == nil && preallocated == nil {
 		if isBulkLoad {
 			size = 0
 		}
-		spare, err = l.createSegment(number, size)
+		preallocated, err = l.createSegment(number, size)
 	}
 	if err != nil {
 		return err
 	}
-	if err := l.appendSegment(spare); err != nil {
+	if err := l.appendSegment(preallocated); err != nil {
 		return err
 	}
 	l.mutex.Lock()

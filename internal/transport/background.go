@@ -17,8 +17,8 @@ type backgroundLinks struct {
 	tick  atomic.Uint64
 	mutex sync.Mutex
 	links []*link
-	// spare belongs to the caller of TickBackground.
-	spare []*link
+	// reusableLinks belongs to the caller of TickBackground.
+	reusableLinks []*link
 }
 
 // add requires the mutex of l.
@@ -41,7 +41,7 @@ func (t *Transport) TickBackground() {
 	}
 	b.mutex.Lock()
 	links := b.links
-	b.links = b.spare[:0]
+	b.links = b.reusableLinks[:0]
 	b.mutex.Unlock()
 	for _, l := range links {
 		l.mutex.Lock()
@@ -53,5 +53,5 @@ func (t *Transport) TickBackground() {
 		}
 		l.flushAndUnlock()
 	}
-	b.spare = links
+	b.reusableLinks = links
 }

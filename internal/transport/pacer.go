@@ -81,7 +81,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 	p.frameCount += frameCount
 	if elapsed := now - p.windowStart; elapsed >= measurementWindow || p.isTrial && elapsed >= trialWindow {
 		rate := float64(p.frameCount) / elapsed.Seconds()
-		isPacing := p.decide(rate, now)
+		isPacing := p.decidePacing(rate, now)
 		p.isTrial = !p.isPacing.Swap(isPacing) && isPacing
 		p.isDense = rate >= minDenseRate && p.getAllowed() == PaceForLatency
 		p.windowStart, p.frameCount = now, 0
@@ -90,7 +90,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 	return p.isPacing.Load()
 }
 
-func (p *pacer) decide(rate float64, now time.Duration) (isPacing bool) {
+func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 	switch {
 	case p.getAllowed() == NoPacing:
 		return false

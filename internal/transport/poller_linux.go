@@ -28,17 +28,17 @@ const minYieldFrames = 12
 // that are ready together share their replies' system calls.
 //
 // It has its own epoll instance, because the runtime's wakes a thread for every
-// packet even if no goroutine waits for it. The runtime watches only the gate,
-// which the poller closes while it polls on a timer (see pacer).
+// packet even if no goroutine waits for it. The runtime watches only outerEpoll,
+// which the poller disables while it polls on a timer (see pacer).
 //
-//	runtime's epoll <- gate (epoll) <- sockets (epoll) <- connections
+//	runtime's epoll <- outerEpoll <- sockets (epoll) <- connections
 type poller struct {
-	transport *Transport
-	lane      wire.Lane
-	sockets   int
-	gate      *os.File
-	gateFD    int
-	alarm     *alarm
+	transport    *Transport
+	lane         wire.Lane
+	sockets      int
+	outerEpoll   *os.File
+	outerEpollFD int
+	timer        *preciseTimer
 
 	mutex       sync.Mutex
 	connections map[int32]*connection // nil once the poller has stopped
@@ -62,22 +62,22 @@ type pollState struct {
 }
 
 func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
-	alarm, err := newAlarm()
+	timer, err := newPreciseTimer()
 	if err != nil {
 		return nil, err
 	}
 	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err = errors.Join(socketsErr, gateErr, unix.SetNonblock(gate, true),
-		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	outerEpoll, outerEpollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err = errors.Join(socketsErr, outerEpollErr, unix.SetNonblock(outerEpoll, true),
+		unix.EpollCtl(outerEpoll, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN}))
 	if err != nil {
 		unix.Close(sockets)
-		unix.Close(gate)
-		alarm.file.Close()
+		unix.Close(outerEpoll)
+		timer.file.Close()
 		return nil, fmt.Errorf("create epoll instances: %w", err)
 	}
 	p := &poller{
-		transport: t, lane: lane, sockets: sockets, gate: os.NewFile(uintptr(gate), "epoll"), gateFD: gate, alarm: alarm,
+		transport: t, lane: lane, sockets: sockets, outerEpoll: os.NewFile(uintptr(outerEpoll), "epoll"), outerEpollFD: outerEpoll, timer: timer,
 		connections: map[int32]*connection{}, buffers: new(readBuffers),
 	}
 	t.startGoroutine(p.run)
@@ -103,8 +103,8 @@ func (p *poller) add(c *connection) error {
 func (p *poller) run() {
 	t := p.transport
 	defer p.stop()
-	defer context.AfterFunc(t.ctx, func() { _ = p.gate.SetReadDeadline(time.Unix(1, 0)) })()
-	gate, err := p.gate.SyscallConn()
+	defer context.AfterFunc(t.ctx, func() { _ = p.outerEpoll.SetReadDeadline(time.Unix(1, 0)) })()
+	outerEpoll, err := p.outerEpoll.SyscallConn()
 	pollRound := func(uintptr) (isPacing bool) {
 		frameCount := p.pollUntilEmpty()
 		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() {
@@ -117,28 +117,28 @@ func (p *poller) run() {
 	for err == nil {
 		// All waits are inside one Read, because each Read discards the readiness
 		// that the runtime has seen.
-		err = gate.Read(pollRound)
-		p.setGateOpen(false)
+		err = outerEpoll.Read(pollRound)
+		p.setWakeupsEnabled(false)
 		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
 			if t.pacer.isDense {
-				p.alarm.sleep(denseInterval)
+				p.timer.sleep(denseInterval)
 			} else {
 				time.Sleep(pacingInterval)
 			}
 			isPacing = pollRound(0)
 			t.Flush()
 		}
-		p.setGateOpen(true)
+		p.setWakeupsEnabled(true)
 	}
 }
 
-func (p *poller) setGateOpen(isOpen bool) {
+func (p *poller) setWakeupsEnabled(isOpen bool) {
 	var event unix.EpollEvent
 	if isOpen {
 		event.Events = unix.EPOLLIN
 	}
 	// Both descriptors belong to the poller, and a modification allocates nothing.
-	_ = unix.EpollCtl(p.gateFD, unix.EPOLL_CTL_MOD, p.sockets, &event)
+	_ = unix.EpollCtl(p.outerEpollFD, unix.EPOLL_CTL_MOD, p.sockets, &event)
 }
 
 // pollUntilEmpty reads until no socket is known to have input, and returns the
@@ -241,8 +241,8 @@ func (p *poller) stop() {
 		c.fail(net.ErrClosed)
 		p.remove(c)
 	}
-	p.gate.Close()
-	p.alarm.file.Close()
+	p.outerEpoll.Close()
+	p.timer.file.Close()
 	unix.Close(p.sockets)
 }
 

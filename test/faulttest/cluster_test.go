@@ -48,8 +48,8 @@ func getCrashInterval(durability roamkv.Durability) time.Duration {
 }
 
 type clusterOptions struct {
-	// nodeCount is 5 if zero. spareCount more nodes exist, but are not started.
-	nodeCount, spareCount int
+	// nodeCount is 5 if zero. unstartedCount more nodes exist, but are not started.
+	nodeCount, unstartedCount int
 	// partitionCount is 64 if zero.
 	partitionCount int
 	// zoneCount zones take the nodes in turn. If it is zero, each node has its own.
@@ -82,8 +82,8 @@ type cluster struct {
 	load    *load
 	// awaitsRestore is set while the nodes must not be ready for clients.
 	awaitsRestore bool
-	// waivedChecks describes the failures that requireUnlessStalled attributed to the machine.
-	waivedChecks []string
+	// skippedChecks describes the failures that requireUnlessStalled attributed to the machine.
+	skippedChecks []string
 
 	// nextCrashAt is the earliest time of the next kill. crashMutex guards it.
 	crashMutex  sync.Mutex
@@ -99,8 +99,8 @@ func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
 	c := createCluster(t, options)
 	c.repairAll()
 	c.runRound(script)
-	if len(c.waivedChecks) > 0 {
-		t.Skipf("the history is correct, but a stall of the machine prevented these checks: %q", c.waivedChecks)
+	if len(c.skippedChecks) > 0 {
+		t.Skipf("the history is correct, but a stall of the machine prevented these checks: %q", c.skippedChecks)
 	}
 }
 
@@ -138,7 +138,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	require.NoError(t, runBinary("credentials", "create", c.getCredentialsDirectory()))
 	c.network = newNetwork(c)
 	t.Cleanup(c.stopAll)
-	for index := range options.nodeCount + options.spareCount {
+	for index := range options.nodeCount + options.unstartedCount {
 		added := &node{cluster: c, name: fmt.Sprint("node-", index), isRetired: index >= options.nodeCount}
 		added.isEmbedded, added.scalesProcessors = index%3 == 1, index%3 == 2
 		added.zone = fmt.Sprint("zone-", index%cmp.Or(options.zoneCount, index+1))
@@ -151,12 +151,12 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	return c
 }
 
-// listFirstCoordinators starts with the founder.
+// listFirstCoordinators starts with the bootstrap node.
 func (c *cluster) listFirstCoordinators() []*node {
 	return c.nodes[:membership.CountFirstCoordinators(c.options.nodeCount)]
 }
 
-// runInit creates the cluster on the founder's empty disk.
+// runInit creates the cluster on the bootstrap node's empty disk.
 func (c *cluster) runInit(extraFlags ...string) {
 	var coordinatorNames []string
 	for _, n := range c.listFirstCoordinators() {

@@ -107,7 +107,7 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		requester := c.pickNode(dead[0], dead[1], owner)
 		locations := map[session]location{}
 		for range 32 {
-			opened := owner.openSession(newKey("aimed"))
+			opened := owner.openSession(newKey("targeted"))
 			locations[opened] = c.locateKey(opened.key)
 		}
 		dead[0].kill()

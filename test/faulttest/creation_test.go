@@ -15,7 +15,7 @@ import (
 // with the disk that it had before its first start. Clients run from the beginning.
 func TestFirstCoordinatorCrashesDuringCreation(t *testing.T) {
 	t.Parallel()
-	for index, name := range []string{"founder", "other"} {
+	for index, name := range []string{"bootstrap node", "other"} {
 		t.Run(name, func(t *testing.T) {
 			c := createCluster(t, clusterOptions{nodeCount: 4, durability: durabilities[index]})
 			crashed, late := c.listFirstCoordinators()[index], c.listFirstCoordinators()[2]

@@ -64,7 +64,7 @@ func (c *cluster) checkTombstones(keyCounts map[time.Time]int) {
 	// tombstoneLifetime covers the 10 minutes for which a deleted record keeps its
 	// generation, and the 10 until the next purge.
 	const tombstoneLifetime = 20 * time.Minute
-	// A node keeps a partition for 5 minutes after it has lost its seat, so under
+	// A node keeps a partition for 5 minutes after it has left its configuration, so under
 	// continual faults every node can have a copy.
 	copiesPerKey := len(c.nodes)
 	limit := 0.0

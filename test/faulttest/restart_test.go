@@ -128,17 +128,17 @@ func TestRestartAllNodesOnNewAddresses(t *testing.T) {
 	})
 }
 
-// The founder's first disk must not start a second cluster, even among as many
+// The bootstrap node's first disk must not start a second cluster, even among as many
 // new nodes as the cluster began with, which are all that its join addresses name.
-func TestFounderOnFirstDisk(t *testing.T) {
-	c := createCluster(t, clusterOptions{nodeCount: 3, spareCount: 2})
-	founder, others, spares := c.nodes[0], c.nodes[1:3], c.nodes[3:]
-	founder.saveDisk()
+func TestBootstrapNodeOnFirstDisk(t *testing.T) {
+	c := createCluster(t, clusterOptions{nodeCount: 3, unstartedCount: 2})
+	bootstrapNode, others, unstarted := c.nodes[0], c.nodes[1:3], c.nodes[3:]
+	bootstrapNode.saveDisk()
 	c.repairAll()
 	c.runRound(func(c *cluster) {
-		founder.kill()
-		founder.restoreDisk()
-		side := append([]*node{founder}, spares...)
+		bootstrapNode.kill()
+		bootstrapNode.restoreDisk()
+		side := append([]*node{bootstrapNode}, unstarted...)
 		c.network.isolateNodes(linkDropping, side...)
 		c.seeds = side
 		for _, n := range side {
@@ -192,7 +192,7 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 }
 
 func TestAddAndRemoveNodes(t *testing.T) {
-	runScenario(t, clusterOptions{nodeCount: 3, spareCount: 3}, func(c *cluster) {
+	runScenario(t, clusterOptions{nodeCount: 3, unstartedCount: 3}, func(c *cluster) {
 		for index, removed := range c.nodes[:3] {
 			c.nodes[3+index].isRetired = false
 			c.repairAll()

@@ -81,7 +81,7 @@ func (c *cluster) requireUnlessStalled(isTrue bool, description string, faulty .
 	for _, n := range excludeNodes(c.listRunning(), faulty...) {
 		if slices.ContainsFunc(c.network.listSilences(n), hasMachineStalled) {
 			c.logEvent("not checked, because the machine stalled %s: %s", n, description)
-			c.waivedChecks = append(c.waivedChecks, description)
+			c.skippedChecks = append(c.skippedChecks, description)
 			return
 		}
 	}

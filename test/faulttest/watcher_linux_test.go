@@ -73,7 +73,7 @@ func TestWatcherReportsCrashAfterItsOwnRestart(t *testing.T) {
 	})
 }
 
-func TestLateWatcherSparesRestartedNode(t *testing.T) {
+func TestLateWatcherDoesNotExpelRestartedNode(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
 		target := c.pickWatchedNode()
 		watcher := target.pauseWatcher()

@@ -176,7 +176,7 @@ type Event struct {
 	// BacklogDrainedSeconds and LatencyNormalSeconds count from the end of the event's duration.
 	BacklogDrainedSeconds Figure `json:"backlog_drained_s"`
 	LatencyNormalSeconds  Figure `json:"latency_normal_s"`
-	// Unowned is nil unless the event is aimed at nodes.
+	// Unowned is nil unless the event targets nodes.
 	Unowned *Unowned `json:"unowned,omitempty"`
 	Traffic
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// selectNode aims an event with a role at this node. Other workers need not know.
+// selectNode makes this node the target of an event with a role. Other workers need not know.
 func (w *worker) selectNode(event *workload.Event) {
 	if event.StopsProcess() {
 		w.until.Store(min(w.until.Load(), int64(event.GetEnd())))

@@ -80,10 +80,10 @@ type Event struct {
 	selection *selection
 }
 
-// IsFault reports whether the event is aimed at nodes.
+// IsFault reports whether the event targets nodes.
 func (e *Event) IsFault() bool { return len(e.Nodes) > 0 || e.Role != "" }
 
-// HasNode reports whether the event is aimed at node.
+// HasNode reports whether the event targets node.
 func (e *Event) HasNode(node int) bool { return slices.Contains(e.ListNodes(), node) }
 
 // StopsProcess reports whether the processes of the event's nodes end.

@@ -33,7 +33,7 @@ func (w *Workload) PrepareSelections() {
 	}
 }
 
-// ListNodes returns the nodes at which the event is aimed. An event with a Role
+// ListNodes returns the nodes that the event targets. An event with a Role
 // has none until SelectNode.
 func (e *Event) ListNodes() []int {
 	if e.selection == nil {
@@ -47,10 +47,10 @@ func (e *Event) ListNodes() []int {
 	}
 }
 
-// MayHitNode reports whether the event is aimed at node, or could be by its Role.
+// MayHitNode reports whether the event targets node, or could be by its Role.
 func (e *Event) MayHitNode(node int) bool { return e.Role != "" || e.HasNode(node) }
 
-// SelectNode aims an event with a Role at node. It may be called once,
+// SelectNode makes node the target of an event with a Role. It may be called once,
 // concurrently with the event's other methods.
 func (e *Event) SelectNode(node int) {
 	e.selection.nodes = []int{node}
@@ -71,7 +71,7 @@ func (e *Event) WaitForSelection(ctx context.Context) error {
 }
 
 // CheckSelection returns an error if the workload would be invalid with the event
-// of the given index aimed at node.
+// of the given index targeting node.
 func (w *Workload) CheckSelection(eventIndex, node int) error {
 	for otherIndex := range w.Events {
 		if other := &w.Events[otherIndex]; other.HasNode(node) && w.Events[eventIndex].hasStoppedNodes(other.At) {

@@ -36,7 +36,7 @@ func CheckPlan(plan *target.Plan) error {
 	return nil
 }
 
-// HasFaults reports whether any event is aimed at a node.
+// HasFaults reports whether any event targets a node.
 func HasFaults(load *workload.Workload) bool {
 	return slices.ContainsFunc(load.Events, func(event workload.Event) bool { return len(event.Nodes) > 0 })
 }

@@ -11,7 +11,7 @@ type Placement struct {
 	load *workload.Workload
 	// serverCounts has the number of servers of each node.
 	serverCounts []int
-	// isFaulty is set for the nodes at which an event is aimed.
+	// isFaulty is set for the nodes that an event targets.
 	isFaulty []bool
 }
 
@@ -30,8 +30,8 @@ func NewPlacement(load *workload.Workload) *Placement {
 // of that node. siblings are the nodes of the other copies of the same data.
 //
 // It prefers, in this order: a node with fewer than maxPerNode servers, no
-// sibling, a zone without siblings, few servers, a node at which an event is
-// aimed (or a fault would hit only a client), and a zone with few servers.
+// sibling, a zone without siblings, few servers, a node that an event
+// targets (or a fault would hit only a client), and a zone with few servers.
 func (p *Placement) AddServer(siblings []int, maxPerNode int) (node, localIndex int) {
 	perZone := p.load.NodesPerZone
 	zoneCounts := make([]int, p.load.Nodes/perZone+1)

@@ -55,7 +55,7 @@ func (o *observer) GetHealth() target.Health {
 		})
 		self := o.internal.Self()
 		o.health.IsVoter = slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
-			return clustermap.HasSeat(partition.Voters, self)
+			return clustermap.HasReplica(partition.Voters, self)
 		})
 	}
 	o.health.Incarnation, o.health.IsLeader = uint64(o.internal.Self()), o.internal.Status().IsLeader
@@ -64,8 +64,8 @@ func (o *observer) GetHealth() target.Health {
 }
 
 func countLiveVoters(current *clustermap.Map, partition *clustermap.Partition) (count int) {
-	for _, seat := range partition.Voters {
-		if current.IsMember(seat.Incarnation) {
+	for _, replica := range partition.Voters {
+		if current.IsMember(replica.Incarnation) {
 			count++
 		}
 	}

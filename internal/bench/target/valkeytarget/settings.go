@@ -36,7 +36,7 @@ type settings struct {
 func parseSettings(plan *target.Plan) (*settings, error) {
 	load := plan.Workload
 	maxServerCount := load.Nodes * maxServersPerNode
-	// Without faults, Valkey is spared the cost of being ready for one.
+	// Without faults, Valkey avoids the cost of being ready for one.
 	minShardCount, replicaCount, nodeTimeout := 1, 1, 15*time.Second
 	if peer.HasFaults(load) {
 		minShardCount, nodeTimeout = minFailoverShardCount, time.Second

@@ -17,8 +17,8 @@ type Coordinator struct {
 	// Incarnation is the member that was promoted. Only that process knows that
 	// ID has no history, and so may start without recovery (M6).
 	Incarnation clustermap.Incarnation
-	// IsVoter is false while it is a learner.
-	IsVoter bool
+	// IsRaftVoter is false while it is a learner.
+	IsRaftVoter bool
 }
 
 // Code implements wire.Codable.
@@ -28,7 +28,7 @@ func (o *Coordinator) Code(c *wire.Codec) {
 	wire.String(c, &o.Zone)
 	wire.String(c, &o.Address)
 	wire.Uint(c, &o.Incarnation)
-	wire.Bool(c, &o.IsVoter)
+	wire.Bool(c, &o.IsRaftVoter)
 }
 
 // coordinatorList is sorted by ID, and never modified in place.
@@ -42,8 +42,8 @@ func (list coordinatorList) findByName(name string) *Coordinator {
 	return findFunc(list, func(entry Coordinator) bool { return entry.Name == name })
 }
 
-func (list coordinatorList) listVoters() coordinatorList {
-	return slices.DeleteFunc(slices.Clone(list), func(entry Coordinator) bool { return !entry.IsVoter })
+func (list coordinatorList) listRaftVoters() coordinatorList {
+	return slices.DeleteFunc(slices.Clone(list), func(entry Coordinator) bool { return !entry.IsRaftVoter })
 }
 
 func (list coordinatorList) listNames() (names []string) {
@@ -60,9 +60,9 @@ func findFunc[T any](elements []T, matches func(T) bool) *T {
 	return nil
 }
 
-// directory lists the coordinators as of a committed marker (M6, step 8).
+// registry lists the coordinators as of a committed marker (M6, step 8).
 // Every node stores the newest one that it has seen.
-type directory struct {
+type registry struct {
 	// Index and Term identify the marker in the Raft log.
 	Index, Term uint64
 	// LastID is the highest Raft ID ever assigned.
@@ -70,7 +70,7 @@ type directory struct {
 	Coordinators coordinatorList
 }
 
-func (d *directory) Code(c *wire.Codec) {
+func (d *registry) Code(c *wire.Codec) {
 	wire.Uint(c, &d.Index)
 	wire.Uint(c, &d.Term)
 	wire.Uint(c, &d.LastID)
@@ -78,14 +78,14 @@ func (d *directory) Code(c *wire.Codec) {
 }
 
 // isRetired reports whether id was removed and no quorum depends on it any more.
-func (d *directory) isRetired(id uint64) bool {
+func (d *registry) isRetired(id uint64) bool {
 	return id <= d.LastID && d.Coordinators.findByID(id) == nil
 }
 
 // permitsID reports whether the named node may still serve as the coordinator id.
 // The ID belongs to another name only if the cluster was created a second time,
-// because every founder takes ID 1 (M7).
-func (d *directory) permitsID(id uint64, name string) bool {
+// because every bootstrap node takes ID 1 (M7).
+func (d *registry) permitsID(id uint64, name string) bool {
 	entry := d.Coordinators.findByID(id)
 	return !d.isRetired(id) && (entry == nil || entry.Name == name)
 }
@@ -109,7 +109,7 @@ func (o *coordinatorChange) toConfChange(version uint32) *raftpb.ConfChange {
 	changeType := raftpb.ConfChangeAddLearnerNode
 	if o.Remove {
 		changeType = raftpb.ConfChangeRemoveNode
-	} else if o.Coordinator.IsVoter {
+	} else if o.Coordinator.IsRaftVoter {
 		changeType = raftpb.ConfChangeAddNode
 	}
 	return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(o.Coordinator.ID), Context: wire.EncodeVersioned(version, o)}
@@ -117,7 +117,7 @@ func (o *coordinatorChange) toConfChange(version uint32) *raftpb.ConfChange {
 
 // coordinatorSet is the part of the replicated state that lists the coordinators.
 type coordinatorSet struct {
-	Marked directory
+	Marked registry
 	// Current differs from Marked by one change while NeedsMarker is set.
 	Current     coordinatorList
 	NeedsMarker bool
@@ -134,7 +134,7 @@ func (s *coordinatorSet) Code(c *wire.Codec) {
 func (s *coordinatorSet) applyEntry(entry *decodedEntry) bool {
 	if entry.Kind == markerCommand && s.NeedsMarker {
 		lastID := max(s.Marked.LastID, s.Current[len(s.Current)-1].ID)
-		s.Marked = directory{Index: entry.index, Term: entry.term, LastID: lastID, Coordinators: s.Current}
+		s.Marked = registry{Index: entry.index, Term: entry.term, LastID: lastID, Coordinators: s.Current}
 		s.NeedsMarker = false
 	}
 	change := &entry.coordinatorChange
@@ -156,7 +156,7 @@ func (s *coordinatorSet) applyEntry(entry *decodedEntry) bool {
 func (s *coordinatorSet) toConfState() *raftpb.ConfState {
 	confState := raftpb.EnsureConfState(nil)
 	for _, entry := range s.Current {
-		if entry.IsVoter {
+		if entry.IsRaftVoter {
 			confState.Voters = append(confState.Voters, entry.ID)
 		} else {
 			confState.Learners = append(confState.Learners, entry.ID)

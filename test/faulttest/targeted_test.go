@@ -32,7 +32,7 @@ type roles struct {
 // assignRoles writes a new record on a node other than its home, so that every
 // message of a move crosses the network.
 func (c *cluster) assignRoles() roles {
-	key := newKey("aimed")
+	key := newKey("targeted")
 	r := roles{leader: c.findLeader(), location: c.locateKey(key)}
 	r.owner = c.pickNode(r.home)
 	r.requester = c.pickNode(r.home, r.owner)
@@ -41,20 +41,20 @@ func (c *cluster) assignRoles() roles {
 	return r
 }
 
-// target selects the node of a fault, given the message that triggers it.
-type target struct {
+// faultTarget selects the node of a fault, given the message that triggers it.
+type faultTarget struct {
 	name       string
 	selectNode func(roles, message) *node
 }
 
 var (
-	ownerTarget     = target{"owner", func(r roles, _ message) *node { return r.owner }}
-	homeTarget      = target{"home", func(r roles, _ message) *node { return r.home }}
-	voterTarget     = target{"voter", func(r roles, _ message) *node { return r.voter }}
-	leaderTarget    = target{"leader", func(r roles, _ message) *node { return r.leader }}
-	requesterTarget = target{"requester", func(r roles, _ message) *node { return r.requester }}
-	senderTarget    = target{"sender", func(_ roles, m message) *node { return m.from }}
-	recipientTarget = target{"recipient", func(_ roles, m message) *node { return m.to }}
+	ownerTarget     = faultTarget{"owner", func(r roles, _ message) *node { return r.owner }}
+	homeTarget      = faultTarget{"home", func(r roles, _ message) *node { return r.home }}
+	voterTarget     = faultTarget{"voter", func(r roles, _ message) *node { return r.voter }}
+	leaderTarget    = faultTarget{"leader", func(r roles, _ message) *node { return r.leader }}
+	requesterTarget = faultTarget{"requester", func(r roles, _ message) *node { return r.requester }}
+	senderTarget    = faultTarget{"sender", func(_ roles, m message) *node { return m.from }}
+	recipientTarget = faultTarget{"recipient", func(_ roles, m message) *node { return m.to }}
 )
 
 // probeRecord uses the old handle, moves the record, and uses both handles. Any
@@ -78,8 +78,8 @@ func TestFaultDuringHandover(t *testing.T) {
 		for _, f := range faults {
 			t.Run(fmt.Sprint(durability, "/", f.name), func(t *testing.T) {
 				runScenario(t, clusterOptions{durability: durability}, func(c *cluster) {
-					for _, aimed := range []target{ownerTarget, homeTarget, requesterTarget, voterTarget, leaderTarget} {
-						c.interruptHandover(f, aimed)
+					for _, target := range []faultTarget{ownerTarget, homeTarget, requesterTarget, voterTarget, leaderTarget} {
+						c.interruptHandover(f, target)
 					}
 				})
 			})
@@ -87,11 +87,11 @@ func TestFaultDuringHandover(t *testing.T) {
 	}
 }
 
-func (c *cluster) interruptHandover(f fault, aimed target) {
+func (c *cluster) interruptHandover(f fault, target faultTarget) {
 	messageType := pickOne([]string{"ownership.transfer", "ownership.handover"})
-	c.logEvent("%s the %s at a %s", f.name, aimed.name, messageType)
+	c.logEvent("%s the %s at a %s", f.name, target.name, messageType)
 	r := c.assignRoles()
-	faultyNode, key := aimed.selectNode(r, message{}), r.session.key
+	faultyNode, key := target.selectNode(r, message{}), r.session.key
 	hasFired := c.network.armTrigger(
 		func(m message) bool { return bytes.Contains(m.frame, []byte(key)) && m.hasType(messageType) },
 		func(message) { f.inject(faultyNode) })
@@ -112,7 +112,7 @@ func (c *cluster) interruptHandover(f fault, aimed target) {
 // The first fault kills the home, and the second comes while the members report to its successor.
 func TestFaultDuringRebuild(t *testing.T) {
 	t.Parallel()
-	runInterruptions(t, "ownership.report", []target{ownerTarget, recipientTarget, voterTarget, leaderTarget}, func(r roles) {
+	runInterruptions(t, "ownership.report", []faultTarget{ownerTarget, recipientTarget, voterTarget, leaderTarget}, func(r roles) {
 		r.home.kill()
 	})
 }
@@ -120,7 +120,7 @@ func TestFaultDuringRebuild(t *testing.T) {
 // A voter returns with an empty disk, and the second fault comes while it copies.
 func TestFaultDuringCopy(t *testing.T) {
 	t.Parallel()
-	targets := []target{senderTarget, recipientTarget, ownerTarget, homeTarget, leaderTarget}
+	targets := []faultTarget{senderTarget, recipientTarget, ownerTarget, homeTarget, leaderTarget}
 	runInterruptions(t, "replication.FetchReply", targets, func(r roles) {
 		c := r.voter.cluster
 		r.voter.kill()
@@ -130,17 +130,17 @@ func TestFaultDuringCopy(t *testing.T) {
 	})
 }
 
-// runInterruptions aims each fault at each target, at the first message of messageType after begin.
-func runInterruptions(t *testing.T, messageType string, targets []target, begin func(roles)) {
+// runInterruptions injects each fault at each target, at the first message of messageType after begin.
+func runInterruptions(t *testing.T, messageType string, targets []faultTarget, begin func(roles)) {
 	for _, f := range faults {
-		for _, aimed := range targets {
-			t.Run(f.name+"/"+aimed.name, func(t *testing.T) {
+		for _, target := range targets {
+			t.Run(f.name+"/"+target.name, func(t *testing.T) {
 				runScenario(t, clusterOptions{}, func(c *cluster) {
 					r := c.assignRoles()
 					isBegun := make(chan struct{})
 					hasFired := c.network.armTrigger(
 						func(m message) bool { return isClosed(isBegun) && m.hasType(messageType) },
-						func(m message) { f.inject(aimed.selectNode(r, m)) })
+						func(m message) { f.inject(target.selectNode(r, m)) })
 					begin(r)
 					close(isBegun)
 					c.waitUntil("a node sends a "+messageType, hasFired)
@@ -154,8 +154,8 @@ func runInterruptions(t *testing.T, messageType string, targets []target, begin 
 
 func TestTwoFaultsInQuickSuccession(t *testing.T) {
 	t.Parallel()
-	secondVoter := target{"voter", func(r roles, _ message) *node { return pickOne(excludeNodes(r.voters, r.voter)) }}
-	pairs := [][2]target{
+	secondVoter := faultTarget{"voter", func(r roles, _ message) *node { return pickOne(excludeNodes(r.voters, r.voter)) }}
+	pairs := [][2]faultTarget{
 		{ownerTarget, homeTarget}, {ownerTarget, voterTarget}, {voterTarget, secondVoter},
 		{leaderTarget, ownerTarget}, {homeTarget, leaderTarget},
 	}
@@ -183,7 +183,7 @@ func TestKillWriteKillRestart(t *testing.T) {
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			runScenario(t, clusterOptions{nodeCount: nodeCount}, func(c *cluster) {
-				key := newKey("aimed")
+				key := newKey("targeted")
 				voters := c.locateKey(key).voters
 				a, b := voters[0], voters[1]
 				a.openSession(key)
@@ -205,7 +205,7 @@ func TestIsolatedOwnerIsVoter(t *testing.T) {
 	for _, durability := range durabilities {
 		t.Run(string(durability), func(t *testing.T) {
 			runScenario(t, clusterOptions{durability: durability}, func(c *cluster) {
-				key := newKey("aimed")
+				key := newKey("targeted")
 				owner := pickOne(c.locateKey(key).voters)
 				stale := owner.openSession(key)
 				c.network.isolateNodes(linkDropping, owner)
@@ -229,14 +229,14 @@ func TestPartitions(t *testing.T) {
 			c.network.setLinks(others[:1], side, linkDropping)
 		},
 	}
-	// Each has a new cluster, because an expulsion for complaints can commit after
+	// Each has a new cluster, because the expulsion of an unreachable node can commit after
 	// the links have healed, and would then be a second fault.
 	for name, cutLinks := range partitions {
-		for _, aimed := range []target{ownerTarget, leaderTarget} {
-			t.Run(name+"/"+aimed.name, func(t *testing.T) {
+		for _, target := range []faultTarget{ownerTarget, leaderTarget} {
+			t.Run(name+"/"+target.name, func(t *testing.T) {
 				runScenario(t, clusterOptions{durability: pickOne(durabilities)}, func(c *cluster) {
 					r := c.assignRoles()
-					faultyNode := aimed.selectNode(r, message{})
+					faultyNode := target.selectNode(r, message{})
 					cutLinks(c, []*node{faultyNode}, excludeNodes(c.nodes, faultyNode))
 					r.probeRecord()
 					time.Sleep(faultDuration)

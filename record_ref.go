@@ -8,9 +8,9 @@ import (
 	"github.com/roamkv/roamkv/internal/record"
 )
 
-// target is a record, addressed by key or through a handle. Every operation is
-// written once, as a method of target. Handle embeds them, and Node delegates.
-type target struct {
+// recordRef is a record, addressed by key or through a handle. Every operation is
+// written once, as a method of recordRef. Handle embeds them, and Node delegates.
+type recordRef struct {
 	node *Node
 	key  string
 	// handle is nil for an operation by key.
@@ -18,23 +18,23 @@ type target struct {
 }
 
 // read returns the record, from local memory if nothing requires a request.
-func (t target) read(ctx context.Context, option Option, turn ownership.Turn) (record.Record, error) {
+func (r recordRef) read(ctx context.Context, option Option, turn ownership.Turn) (record.Record, error) {
 	option.requestID = ""
 	if option == (Option{}) && turn == ownership.NoTurn && ctx.Err() == nil {
-		if encoded, ok := t.readLocal(); ok {
+		if encoded, ok := r.readLocal(); ok {
 			return encoded, nil
 		}
 	}
-	result, err := t.runStep(ctx, option, turn, record.Read())
+	result, err := r.runStep(ctx, option, turn, record.Read())
 	return result.Record(), err
 }
 
 // readLocal returns the record if this node may answer from its memory.
-func (t target) readLocal() (record.Record, bool) {
-	if t.handle != nil {
-		return t.handle.Read()
+func (r recordRef) readLocal() (record.Record, bool) {
+	if r.handle != nil {
+		return r.handle.Read()
 	}
-	return t.node.internal.ReadLocal(t.key)
+	return r.node.internal.ReadLocal(r.key)
 }
 
 // maxOperationsPerCall covers a lock check, a revision check and one change.
@@ -54,16 +54,16 @@ func (c *call) recycle() {
 	calls.Put(c)
 }
 
-func (t target) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
+func (r recordRef) applyChange(ctx context.Context, change Change, options []Option) (record.Result, error) {
 	if change.err != nil {
 		return record.Result{}, change.err
 	}
-	return t.runStep(ctx, mergeOptions(options), ownership.NoTurn, change.operation)
+	return r.runStep(ctx, mergeOptions(options), ownership.NoTurn, change.operation)
 }
 
 // runStep is executeStep, and returns the result of the last operation.
-func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn, operations ...record.Operation) (record.Result, error) {
-	c, err := t.executeStep(ctx, option, turn, operations)
+func (r recordRef) runStep(ctx context.Context, option Option, turn ownership.Turn, operations ...record.Operation) (record.Result, error) {
+	c, err := r.executeStep(ctx, option, turn, operations)
 	if err != nil {
 		return record.Result{}, err
 	}
@@ -73,20 +73,20 @@ func (t target) runStep(ctx context.Context, option Option, turn ownership.Turn,
 
 // executeStep applies operations as one atomic step. It returns the first
 // failure, or else the call, which the caller recycles.
-func (t target) executeStep(ctx context.Context, option Option, turn ownership.Turn, operations []record.Operation) (*call, error) {
+func (r recordRef) executeStep(ctx context.Context, option Option, turn ownership.Turn, operations []record.Operation) (*call, error) {
 	c := calls.Get().(*call)
 	request := &c.request
 	// A composite literal would take a copy of the request on each waiting caller's stack.
-	request.Key, request.Operations, request.Results = t.key, c.operations[:0], c.results[:0]
+	request.Key, request.Operations, request.Results = r.key, c.operations[:0], c.results[:0]
 	request.RequestID, request.ConfirmRead, request.Turn = option.requestID, option.confirmRead, turn
-	if t.handle != nil {
-		request.Token = t.handle.Token()
+	if r.handle != nil {
+		request.Token = r.handle.Token()
 	}
 	if option.lock != nil {
 		request.Operations = append(request.Operations, record.RequireLock(option.lock.Name, option.lock.Token))
 	}
 	request.Operations = append(request.Operations, operations...)
-	if err := t.node.internal.Execute(ctx, request); err != nil {
+	if err := r.node.internal.Execute(ctx, request); err != nil {
 		// c is not reused: an abandoned batch may still refer to its operations.
 		return nil, err
 	}
