@@ -9,7 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/credentials"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // CreateCredentials creates the identity of a new cluster in directory: a
@@ -138,12 +138,12 @@ func (o ClusterOptions) resolve() (clustermap.Settings, error) {
 }
 
 func (o ClusterOptions) computeFirstHomeTerm() (uint64, error) {
-	term := ownership.GetTerm(o.TokenFloor) + 1
+	term := versioned.GetTerm(o.TokenFloor) + 1
 	if o.AwaitedBackup == "" {
 		return term, nil
 	}
 	id, err := clustermap.ParseBackupID(o.AwaitedBackup)
-	if maxTerm := ownership.GetTerm(maxTokenFloor); err == nil && uint64(id.FloorTerm) > maxTerm {
+	if maxTerm := versioned.GetTerm(maxTokenFloor); err == nil && uint64(id.FloorTerm) > maxTerm {
 		err = fmt.Errorf("the backup's floor is term %d, and the limit is %d", id.FloorTerm, maxTerm)
 	}
 	return max(term, id.ComputeFirstHomeTerm(time.Now())), err

@@ -3,8 +3,8 @@ package roamkv
 import (
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -14,17 +14,17 @@ import (
 var (
 	// ErrUnavailable means that this call was certainly not applied, and may succeed
 	// if it is retried. It says nothing about earlier calls with its request id.
-	ErrUnavailable = ownership.ErrUnavailable
+	ErrUnavailable = clientapi.ErrUnavailable
 
 	// ErrOutcomeUnknown means that the operation may have been applied. The
 	// node resolves such doubts by itself until the timeout, so this is rare.
 	// Retry with the same [WithRequestID]. A read does not settle it, because the
 	// operation may still be applied afterwards.
-	ErrOutcomeUnknown = ownership.ErrOutcomeUnknown
+	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 
 	// ErrFenced means that the handle is no longer current. The operation was
 	// not applied, and the handle will never work again.
-	ErrFenced = ownership.ErrFenced
+	ErrFenced = clientapi.ErrFenced
 
 	// ErrAlreadyApplied means that an earlier AcquireAndApply with the same
 	// [WithAcquireRequestID] applied the changes, but that its generation or token
@@ -35,14 +35,14 @@ var (
 // These errors reject an operation, which then changes nothing.
 var (
 	// ErrStaleGeneration reports an Acquire below the record's generation.
-	ErrStaleGeneration = ownership.ErrStaleGeneration
+	ErrStaleGeneration = clientapi.ErrStaleGeneration
 
 	// ErrTooLarge reports a key, record, lock or request id above its limit.
-	ErrTooLarge = ownership.ErrTooLarge
+	ErrTooLarge = clientapi.ErrTooLarge
 
 	// ErrRequestIDReused reports a [WithRequestID] that another operation, or one
 	// with other arguments, has used on the same key. All Updates count as equal.
-	ErrRequestIDReused = ownership.ErrRequestIDReused
+	ErrRequestIDReused = clientapi.ErrRequestIDReused
 
 	// ErrWrongType reports a field or queue operation on a byte string, or the reverse.
 	ErrWrongType = record.ErrWrongType

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // maxEventHandlers bounds the handlers that one HandleEvents runs at once.
@@ -30,13 +30,13 @@ const (
 	// HolderLost means that a token has ended without a release or a successor: by
 	// its grace period or idle timeout, by [Handle.Abandon], or by a failed change of
 	// a later [Node.AcquireAndApply]. The token will never work again.
-	HolderLost = EventKind(ownership.HolderLost)
+	HolderLost = EventKind(clientapi.HolderLost)
 	// RecordExpired means that an expiry or an idle timeout has deleted the record.
-	RecordExpired = EventKind(ownership.RecordExpired)
+	RecordExpired = EventKind(clientapi.RecordExpired)
 )
 
 // String returns "lost" or "expired".
-func (k EventKind) String() string { return ownership.EventKind(k).String() }
+func (k EventKind) String() string { return clientapi.EventKind(k).String() }
 
 // HandleEvents subscribes to the events of the whole cluster. Each event goes to one
 // subscriber, on any node. It runs up to 256 handlers at once, and returns an error

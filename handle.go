@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -58,7 +59,7 @@ func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change
 
 func (n *Node) acquire(ctx context.Context, request *ownership.Request, key string, options []AcquireOption) (*Handle, error) {
 	handle := new(Handle)
-	request.Action, request.Key, request.HandleBuffer = ownership.Acquire, key, &handle.buffer
+	request.Action, request.Key, request.HandleBuffer = clientapi.Acquire, key, &handle.buffer
 	var requested callbacks
 	if err := applyAcquireOptions(request, &requested, options); err != nil {
 		return nil, err
@@ -98,23 +99,23 @@ type LossReason uint8
 // The reasons for the end of a handle.
 const (
 	// NotLost means that the handle has not ended.
-	NotLost = LossReason(ownership.NotLost)
+	NotLost = LossReason(clientapi.NotLost)
 	// LostByTakeover follows a later acquire of the key, on any node.
-	LostByTakeover = LossReason(ownership.TakenOver)
+	LostByTakeover = LossReason(clientapi.TakenOver)
 	// LostByRelease follows [Handle.Release], [Handle.Abandon] and [Handle.Detach].
-	LostByRelease = LossReason(ownership.Released)
+	LostByRelease = LossReason(clientapi.Released)
 	// LostByDrain follows [Node.Drain].
-	LostByDrain = LossReason(ownership.Drained)
+	LostByDrain = LossReason(clientapi.Drained)
 	// LostByClose follows [Node.Close].
-	LostByClose = LossReason(ownership.Closed)
+	LostByClose = LossReason(clientapi.Closed)
 	// LostByExpiry means that the node was out of the cluster for longer than
 	// the grace period or the record's idle timeout, or that the token ended
 	// meanwhile and its empty record was purged.
-	LostByExpiry = LossReason(ownership.Expired)
+	LostByExpiry = LossReason(clientapi.Expired)
 )
 
 // String returns "none", "takeover", "release", "drain", "close" or "expiry".
-func (r LossReason) String() string { return ownership.LossReason(r).String() }
+func (r LossReason) String() string { return clientapi.LossReason(r).String() }
 
 // Release ends the handle and its token, so that the record can move freely and
 // its idle expiry starts. It runs even if ctx has already ended, as in a deferred
@@ -141,7 +142,7 @@ func (h *Handle) endToken(ctx context.Context, isAbandoned bool) error {
 	if ctx.Err() != nil {
 		ctx = context.WithoutCancel(ctx)
 	}
-	request := ownership.Request{Action: ownership.Release, Key: h.key, Token: h.Token(), IsAbandoned: isAbandoned}
+	request := ownership.Request{Action: clientapi.Release, Key: h.key, Token: h.Token(), IsAbandoned: isAbandoned}
 	err := h.node.internal.Execute(ctx, &request)
 	if errors.Is(err, ErrFenced) {
 		return nil

@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
 // Get returns the record. If there is none, its Exists method returns false.
 // Get reads local memory and allocates nothing.
 func (r recordRef) Get(ctx context.Context, options ...Option) (Record, error) {
-	encoded, err := r.read(ctx, mergeOptions(options), ownership.NoTurn)
+	encoded, err := r.read(ctx, mergeOptions(options), clientapi.NoTurn)
 	return Record{encoded}, err
 }
 
@@ -27,7 +27,7 @@ func (r recordRef) Apply(ctx context.Context, changes []Change, options ...Optio
 		_, err := r.Get(ctx, options...) // fails if a write would be fenced
 		return nil, err
 	}
-	c, err := r.executeStep(ctx, mergeOptions(options), ownership.NoTurn, operations)
+	c, err := r.executeStep(ctx, mergeOptions(options), clientapi.NoTurn, operations)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -18,9 +19,9 @@ type recordRef struct {
 }
 
 // read returns the record, from local memory if nothing requires a request.
-func (r recordRef) read(ctx context.Context, option Option, turn ownership.Turn) (record.Record, error) {
+func (r recordRef) read(ctx context.Context, option Option, turn clientapi.Turn) (record.Record, error) {
 	option.requestID = ""
-	if option == (Option{}) && turn == ownership.NoTurn && ctx.Err() == nil {
+	if option == (Option{}) && turn == clientapi.NoTurn && ctx.Err() == nil {
 		if encoded, ok := r.readLocal(); ok {
 			return encoded, nil
 		}
@@ -58,11 +59,11 @@ func (r recordRef) applyChange(ctx context.Context, change Change, options []Opt
 	if change.err != nil {
 		return record.Result{}, change.err
 	}
-	return r.runStep(ctx, mergeOptions(options), ownership.NoTurn, change.operation)
+	return r.runStep(ctx, mergeOptions(options), clientapi.NoTurn, change.operation)
 }
 
 // runStep is executeStep, and returns the result of the last operation.
-func (r recordRef) runStep(ctx context.Context, option Option, turn ownership.Turn, operations ...record.Operation) (record.Result, error) {
+func (r recordRef) runStep(ctx context.Context, option Option, turn clientapi.Turn, operations ...record.Operation) (record.Result, error) {
 	c, err := r.executeStep(ctx, option, turn, operations)
 	if err != nil {
 		return record.Result{}, err
@@ -73,7 +74,7 @@ func (r recordRef) runStep(ctx context.Context, option Option, turn ownership.Tu
 
 // executeStep applies operations as one atomic step. It returns the first
 // failure, or else the call, which the caller recycles.
-func (r recordRef) executeStep(ctx context.Context, option Option, turn ownership.Turn, operations []record.Operation) (*call, error) {
+func (r recordRef) executeStep(ctx context.Context, option Option, turn clientapi.Turn, operations []record.Operation) (*call, error) {
 	c := calls.Get().(*call)
 	request := &c.request
 	// A composite literal would take a copy of the request on each waiting caller's stack.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
@@ -68,7 +68,7 @@ func (n *Node) Status() Status {
 	}
 	status.Settings = ClusterSettings(current.Settings.GetParameters())
 	for _, member := range current.Members {
-		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator membership.Coordinator) bool {
+		isCoordinator := slices.ContainsFunc(internal.Coordinators, func(coordinator clustermap.Coordinator) bool {
 			return coordinator.IsRaftVoter && coordinator.Name == member.Name
 		})
 		status.Members = append(status.Members, Member{member.Name, member.Zone, member.Address, isCoordinator, member.Draining, member.Demotion != 0})

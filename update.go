@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -42,7 +43,7 @@ func (r recordRef) UpdateWithResult(ctx context.Context, modify func(*Draft) (re
 
 	u := update{recordRef: r, modify: modify, option: mergeOptions(options)}
 	// The loop ends with ctx, because every attempt checks it.
-	for readTurn := ownership.NoTurn; ; readTurn = ownership.BeginTurn {
+	for readTurn := clientapi.NoTurn; ; readTurn = clientapi.BeginTurn {
 		if isConflict, err := u.runAttempt(ctx, readTurn); !isConflict {
 			return u.result, err
 		}
@@ -55,16 +56,16 @@ type update struct {
 	modify func(*Draft) (string, error)
 	option Option
 	// commitTurn is EndTurn while the update holds a turn.
-	commitTurn ownership.Turn
+	commitTurn clientapi.Turn
 	result     string
 }
 
 // runAttempt reads, modifies and commits once. The first attempt is
 // optimistic, and the later ones hold a turn from the read to the commit.
-func (u *update) runAttempt(ctx context.Context, readTurn ownership.Turn) (isConflict bool, err error) {
+func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isConflict bool, err error) {
 	current, err := u.read(ctx, u.option, readTurn)
-	if readTurn == ownership.BeginTurn && (err == nil || errors.Is(err, ErrLockNotHeld)) {
-		u.commitTurn = ownership.EndTurn
+	if readTurn == clientapi.BeginTurn && (err == nil || errors.Is(err, ErrLockNotHeld)) {
+		u.commitTurn = clientapi.EndTurn
 		defer u.abandonTurn()
 	}
 	if errors.Is(err, ErrFenced) || errors.Is(err, ErrLockNotHeld) {
@@ -98,7 +99,7 @@ func (u *update) runAttempt(ctx context.Context, readTurn ownership.Turn) (isCon
 // commitDraft returns the encoded output of the draft that the request id has committed.
 func (u *update) commitDraft(ctx context.Context, guard record.Operation, draft *Draft, output string) (committedOutput string, err error) {
 	turn := u.commitTurn
-	u.commitTurn = ownership.NoTurn
+	u.commitTurn = clientapi.NoTurn
 	result, err := u.runStep(ctx, u.option, turn, guard, draft.pending.BuildCommit(draft.encoded, output))
 	return result.Value, err
 }
@@ -136,9 +137,9 @@ func (u *update) replayOutput(current record.Record, encoded string) error {
 
 // abandonTurn lets competitors continue before the turn's timeout.
 func (u *update) abandonTurn() {
-	if u.commitTurn != ownership.EndTurn {
+	if u.commitTurn != clientapi.EndTurn {
 		return
 	}
-	u.node.internal.Submit(&ownership.Request{Key: u.key, Turn: ownership.EndTurn, Done: func(*ownership.Request) {}})
+	u.node.internal.Submit(&ownership.Request{Key: u.key, Turn: clientapi.EndTurn, Done: func(*ownership.Request) {}})
 	u.node.internal.Flush()
 }

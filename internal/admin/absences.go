@@ -4,16 +4,16 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
 // listAbsences adds to the recorded absences the nodes that the cluster still counts
 // on, and the silent members. The result is sorted by name.
-func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []membership.Coordinator) []Absence {
+func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []clustermap.Coordinator) []Absence {
 	byName := map[string]Absence{}
 	addNode := func(name, zone, address string) {
-		byName[name] = Absence{Departure: Departure{Name: name, Reason: membership.ReasonSilent.String()}, Zone: zone, Address: address}
+		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String()}, Zone: zone, Address: address}
 	}
 	for _, partition := range view.Map.Partitions {
 		for _, voter := range partition.Voters {
@@ -30,7 +30,7 @@ func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []mem
 	}
 	for _, member := range view.Map.Members {
 		if delete(byName, member.Name); view.IsSilent(member.Incarnation) {
-			departure := Departure{member.Name, membership.ReasonSilent.String(), view.SilentSince[member.Incarnation]}
+			departure := Departure{member.Name, clustermap.ReasonSilent.String(), view.SilentSince[member.Incarnation]}
 			byName[member.Name] = Absence{Departure: departure, Zone: member.Zone, Address: member.Address}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/roamkv/roamkv/internal/placement"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 // DrainResult describes a node that has left.
@@ -39,7 +39,7 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 	}
 	result := DrainResult{Node: s.node.Name()}
 	if last := s.node.Map(); last != nil {
-		result.Copies = placement.CountCopiesWithout(last, result.Node)
+		result.Copies = node.CountCopiesWithout(last, result.Node)
 	}
 	if result.Copies < faultTolerantNodeCount && !isForced {
 		return nil, newError(CodeOutcomeUnknown, "node %q has left, but some partitions have %d copies because another node is down; stop no other until 'roamkv status --check' succeeds",
@@ -54,13 +54,13 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
 	case expectedName != "" && expectedName != name:
 		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
-	case current != nil && !placement.CanHandOver(current, name):
+	case current != nil && !node.CanHandOver(current, name):
 		return newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
 	case isForced:
 		return nil
 	case current == nil || !s.node.HasLease():
 		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas; retry, or pass --force", name)
-	case placement.CountSuccessors(current, name) < faultTolerantNodeCount:
+	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
 	}
 	return nil

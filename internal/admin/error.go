@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // Code classifies an Error.
@@ -60,11 +60,11 @@ func classifyError(err error) Code {
 	switch {
 	case errors.Is(err, roamkv.ErrUnavailable):
 		return CodeUnavailable
-	case errors.Is(err, roamkv.ErrOutcomeUnknown), errors.Is(err, membership.ErrRemovalTimeout), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, roamkv.ErrOutcomeUnknown), errors.Is(err, clientapi.ErrRemovalTimeout), errors.Is(err, context.DeadlineExceeded):
 		return CodeOutcomeUnknown
 	case errors.Is(err, roamkv.ErrTooLarge), errors.Is(err, roamkv.ErrInvalidExpiry):
 		return CodeInvalid
-	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, membership.ErrNodeRunning):
+	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, clientapi.ErrNodeRunning):
 		return CodeRefused
 	}
 	return CodeInternal

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/node"
 )
 
@@ -112,14 +111,14 @@ func (l *historyLog) observeNode(source *node.Node) {
 }
 
 // recordDepartures returns the members that current lacks, and that did not leave by a drain.
-func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []membership.Expulsion, now time.Time) (failed []clustermap.Member) {
+func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []clustermap.Expulsion, now time.Time) (failed []clustermap.Member) {
 	for _, member := range l.previous.Members {
 		if current.IsMember(member.Incarnation) {
 			continue
 		}
 		reason := findReason(member, expulsions)
 		departure := Departure{member.Name, reason.String(), cmp.Or(l.silentSince[member.Incarnation], now)}
-		if l.departures = append(l.departures, departure); reason != membership.ReasonLeft {
+		if l.departures = append(l.departures, departure); reason != clustermap.ReasonLeft {
 			failed, l.absences = append(failed, member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
 		}
 	}
@@ -128,16 +127,16 @@ func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []memb
 	return failed
 }
 
-func findReason(member clustermap.Member, expulsions []membership.Expulsion) membership.Reason {
+func findReason(member clustermap.Member, expulsions []clustermap.Expulsion) clustermap.Reason {
 	for _, expulsion := range expulsions {
 		if expulsion.Incarnation == member.Incarnation {
 			return expulsion.Reason
 		}
 	}
 	if member.Draining {
-		return membership.ReasonLeft
+		return clustermap.ReasonLeft
 	}
-	return membership.ReasonSilent
+	return clustermap.ReasonSilent
 }
 
 func keepLast[T any](elements []T, count int) []T {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 // A KeyPage ends at either of these, so that a rare prefix delays no reply.
@@ -45,7 +45,7 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 			result.Cursor = strconv.Itoa(partition) + "." + url.QueryEscape(afterKey)
 			break
 		}
-		page, err := s.node.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, replication.ScanOptions{Prefix: query.Get("prefix")})
+		page, err := s.node.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, node.ScanOptions{Prefix: query.Get("prefix")})
 		if err != nil {
 			return nil, err
 		}

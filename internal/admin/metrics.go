@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/roamkv/roamkv/internal/asynclog"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/resp"
 )
 
@@ -123,12 +123,12 @@ func (m metricSink) addOwnership(stats node.Stats) {
 	m.addLatency("acquire", &owner.AcquireLatency)
 }
 
-func (m metricSink) addLatency(action string, histogram *ownership.LatencyHistogram) {
+func (m metricSink) addLatency(action string, histogram *clientapi.LatencyHistogram) {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for index, bucketCount := range histogram.Counts {
-		if count += bucketCount; index < ownership.LatencyBoundCount {
-			buckets[ownership.GetLatencyBound(index).Seconds()] = count
+		if count += bucketCount; index < clientapi.LatencyBoundCount {
+			buckets[clientapi.GetLatencyBound(index).Seconds()] = count
 		}
 	}
 	description := prometheus.NewDesc("roamkv_request_duration_seconds",

@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // removalTimeout exceeds that of the membership layer, whose error is more specific.
@@ -37,7 +35,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	}
 	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
 	if view := s.node.GetClusterView(); view.Map != nil && s.node.HasLease() {
-		err = errors.Join(placement.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
+		err = errors.Join(node.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -45,7 +43,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	return Safety{Nodes: names, IsSafe: true}, nil
 }
 
-func checkCoordinatorQuorum(view *node.ClusterView, coordinators []membership.Coordinator, stopping []string) error {
+func checkCoordinatorQuorum(view *node.ClusterView, coordinators []clustermap.Coordinator, stopping []string) error {
 	live, absent := view.SplitCoordinators(coordinators)
 	totalCount := len(live) + len(absent)
 	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })
@@ -96,8 +94,8 @@ func (s *Server) isKnownNode(name string) bool {
 	}
 	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
 	return current.FindMemberByName(name) != nil ||
-		slices.ContainsFunc(status.Coordinators, func(c membership.Coordinator) bool { return c.Name == name }) ||
-		slices.ContainsFunc(status.Expulsions, func(e membership.Expulsion) bool { return e.Name == name }) ||
+		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
+		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||
 		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
 			return slices.ContainsFunc(partition.Voters, hasName) || slices.ContainsFunc(partition.Next, hasName)
 		}) ||

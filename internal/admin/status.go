@@ -7,9 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/placement"
 )
 
 // State summarizes a cluster.
@@ -54,7 +52,7 @@ type Status struct {
 	// Nodes lists the members, by zone and name.
 	Nodes []Member `json:"nodes"`
 	// Health has the counts of partitions, the nodes they wait for, and Problems as text.
-	Health placement.Health `json:"health"`
+	Health node.Health `json:"health"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
 	// Problems lists the critical ones first.
@@ -153,7 +151,7 @@ func (s *Status) addProblems(problems ...node.Problem) {
 }
 
 // chooseState is for a node with a lease.
-func chooseState(view *node.ClusterView, coordinators []membership.Coordinator) State {
+func chooseState(view *node.ClusterView, coordinators []clustermap.Coordinator) State {
 	current := view.Map
 	running, absent := view.SplitCoordinators(coordinators)
 	lacksCoordinators := len(absent) > 0 || len(running) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
@@ -171,7 +169,7 @@ func chooseState(view *node.ClusterView, coordinators []membership.Coordinator) 
 	}
 }
 
-func (s *Status) describeMap(current *clustermap.Map, coordinators []membership.Coordinator) {
+func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.Coordinator) {
 	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
 	s.Settings, s.FormatVersion = describeSettings(current), current.GetFormatVersion()
 	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
@@ -181,7 +179,7 @@ func (s *Status) describeMap(current *clustermap.Map, coordinators []membership.
 	s.Nodes = listMembers(current, coordinators)
 }
 
-func listMembers(current *clustermap.Map, coordinators []membership.Coordinator) []Member {
+func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator) []Member {
 	homes, replicas := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation]int{}
 	for _, partition := range current.Partitions {
 		homes[partition.Home]++
@@ -196,7 +194,7 @@ func listMembers(current *clustermap.Map, coordinators []membership.Coordinator)
 			Zone:          member.Zone,
 			Address:       member.Address,
 			Incarnation:   uint64(member.Incarnation),
-			IsCoordinator: slices.ContainsFunc(coordinators, func(c membership.Coordinator) bool { return c.IsRaftVoter && c.Name == member.Name }),
+			IsCoordinator: slices.ContainsFunc(coordinators, func(c clustermap.Coordinator) bool { return c.IsRaftVoter && c.Name == member.Name }),
 			IsDraining:    member.Draining,
 			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],

@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/ownership"},
 	{"internal/replication"},
 	{"internal/membership"},
-	{"internal/placement", "internal/record"},
+	{"internal/placement", "internal/record", "internal/clientapi"},
 	{"internal/clustermap", "internal/transport", "internal/storage"},
 	{"internal/versioned", "internal/credentials", "internal/access", "internal/history", "internal/asynclog", "internal/connlimit"},
 	{"internal/wire", "internal/clock", "internal/freeport", "internal/keytable", "internal/wakeup", "internal/nonblocking", "internal/textfile", "internal/pemfile", "internal/terminal"},
@@ -46,7 +46,7 @@ var layers = [][]string{
 // purePackages do no I/O, so that the simulator runs them deterministically.
 var purePackages = []string{
 	"internal/core", "internal/ownership", "internal/replication", "internal/membership", "internal/placement",
-	"internal/record", "internal/clustermap", "internal/versioned", "internal/wire", "internal/clock", "internal/keytable",
+	"internal/clientapi", "internal/record", "internal/clustermap", "internal/versioned", "internal/wire", "internal/clock", "internal/keytable",
 }
 
 // libraryModules are all that an application links by importing the root package.
@@ -117,6 +117,17 @@ func TestImportsPointDown(t *testing.T) {
 			if isWithin(imported, modulePath) {
 				importedRow, importedEntry := findLayer(t, trimModulePath(imported))
 				assert.True(t, importedRow > row || importedEntry == entry, "%s imports %s, which is not below it", file.name, imported)
+			}
+		}
+	}
+}
+
+func TestFrontEndsImportNoProtocolPackage(t *testing.T) {
+	frontEnds := []string{"internal/resp", "internal/admin", "internal/bulk", "internal/backup", "internal/importer"}
+	for _, file := range parseSourceFiles(t) {
+		if slices.Contains(frontEnds, file.directory) {
+			for _, imported := range file.imports {
+				assert.NotRegexp(t, `/internal/(core|ownership|replication|membership|placement)$`, imported, file.name)
 			}
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/record"
-	"github.com/roamkv/roamkv/internal/replication"
 	"github.com/roamkv/roamkv/internal/testcluster"
 )
 
@@ -153,7 +152,7 @@ func requireNoService(t *testing.T, served *roamkv.Node) {
 		"delete":  func(ctx context.Context) error { _, err := served.Delete(ctx, "device:2"); return err },
 		"acquire": func(ctx context.Context) error { _, err := served.Acquire(ctx, "device:3"); return err },
 		"scan": func(ctx context.Context) error {
-			_, err := node.From(served).Scan(ctx, 0, "", replication.ScanOptions{WithValues: true})
+			_, err := node.From(served).Scan(ctx, 0, "", node.ScanOptions{WithValues: true})
 			return err
 		},
 	} {

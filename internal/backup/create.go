@@ -12,7 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/bulk"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 const (
@@ -78,7 +78,7 @@ func writeFile(ctx context.Context, source Connection, path string, progress Pro
 // computeTokenFloor returns the first token of the term that is termMargin above highestTerm.
 func computeTokenFloor(highestTerm uint64) uint64 {
 	const sampleToken = 1 << 62
-	tokensPerTerm := sampleToken / ownership.GetTerm(sampleToken)
+	tokensPerTerm := sampleToken / versioned.GetTerm(sampleToken)
 	return (highestTerm + termMargin) * tokensPerTerm
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/bulk"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // encodeFile returns a file of two batches, and the offset at which each block starts.
@@ -78,8 +78,8 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 
 func TestTokenFloorIsTheFirstTokenAfterTheMargin(t *testing.T) {
 	floor := computeTokenFloor(3)
-	require.EqualValues(t, 3+termMargin, ownership.GetTerm(floor))
-	require.EqualValues(t, 3+termMargin-1, ownership.GetTerm(floor-1))
+	require.EqualValues(t, 3+termMargin, versioned.GetTerm(floor))
+	require.EqualValues(t, 3+termMargin-1, versioned.GetTerm(floor-1))
 }
 
 // FuzzReadFile passes the input as a file, and as a batch with a valid checksum.

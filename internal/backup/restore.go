@@ -9,7 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bulk"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // File is an open backup that has been verified.
@@ -52,7 +52,7 @@ func (f *File) Restore(ctx context.Context, target Connection, progress Progress
 // FormatID returns the id that a cluster must be created with to accept the backup.
 func (s Summary) FormatID() string {
 	return clustermap.BackupID{
-		FloorTerm:  uint32(ownership.GetTerm(s.TokenFloor)),
+		FloorTerm:  uint32(versioned.GetTerm(s.TokenFloor)),
 		UnixMinute: uint32(s.StartedAt.Unix() / 60),
 		Digest:     crc32.ChecksumIEEE(fmt.Appendln(nil, s.ClusterID, s.StartedAt.UnixNano(), s.FinishedAt.UnixNano())),
 	}.String()

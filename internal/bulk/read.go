@@ -6,9 +6,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
-	"github.com/roamkv/roamkv/internal/replication"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // Cursor is a position in a range of partitions.
@@ -38,7 +37,7 @@ type Page struct {
 func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, error) {
 	builder := pageBuilder{page: Page{Next: cursor}}
 	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
-		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), replication.ScanOptions{WithValues: true})
+		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{WithValues: true})
 		if err != nil {
 			return Page{}, err
 		}
@@ -65,13 +64,13 @@ type pageBuilder struct {
 	batch Batch
 }
 
-func (b *pageBuilder) addEntry(scanned replication.Entry, now int64) error {
+func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
 	entry := Entry{Key: scanned.Key, Record: record.Record(scanned.Copy.Value)}
 	if err := entry.Record.Validate(); err != nil || entry.isExpired(now) {
 		return err
 	}
 	b.page.RecordCount++
-	b.page.HighestTerm = max(b.page.HighestTerm, ownership.GetTerm(scanned.Copy.Version.Sequence))
+	b.page.HighestTerm = max(b.page.HighestTerm, versioned.GetTerm(scanned.Copy.Version.Sequence))
 	if b.batch.Add(entry); b.batch.IsFull() {
 		b.finishBatch()
 	}

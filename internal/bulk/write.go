@@ -4,8 +4,8 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -29,8 +29,8 @@ type Outcome struct {
 // node's memory.
 func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 	var pending sync.WaitGroup
-	onDone := func(*ownership.Request) { pending.Done() }
-	requests := make([]*ownership.Request, len(batch.Entries))
+	onDone := func(*node.Request) { pending.Done() }
+	requests := make([]*node.Request, len(batch.Entries))
 	keys := make([]string, 0, len(batch.Entries))
 	now, isSynchronized := target.GetClusterTime()
 	for index, entry := range batch.Entries {
@@ -39,7 +39,7 @@ func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
 			continue
 		}
 		operations := buildOperations(entry.Record, isRestore)
-		requests[index] = &ownership.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
+		requests[index] = &node.Request{Key: entry.Key, Operations: operations, Unordered: true, IsRestore: isRestore, Done: onDone}
 		keys = append(keys, entry.Key)
 		pending.Add(1)
 		target.Submit(requests[index])
@@ -70,7 +70,7 @@ func buildOperations(source record.Record, isRestore bool) []record.Operation {
 	return []record.Operation{record.Restore(source).With(record.IfAbsent)}
 }
 
-func (o *Outcome) addRequest(index int, request *ownership.Request) {
+func (o *Outcome) addRequest(index int, request *node.Request) {
 	isApplied, err := false, request.Err
 	if err == nil {
 		result := &request.Results[len(request.Results)-1]
@@ -81,7 +81,7 @@ func (o *Outcome) addRequest(index int, request *ownership.Request) {
 		o.WrittenCount++
 	case err == nil, errors.Is(err, record.ErrRevisionMismatch):
 		o.ExistingCount++
-	case errors.Is(err, record.ErrTooLarge), errors.Is(err, ownership.ErrTooLarge):
+	case errors.Is(err, record.ErrTooLarge), errors.Is(err, clientapi.ErrTooLarge):
 		o.TooLarge = append(o.TooLarge, index)
 	default:
 		o.Failed, o.Failure = append(o.Failed, index), err.Error()

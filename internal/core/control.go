@@ -159,7 +159,7 @@ func (c *Core) Stop(cause error) {
 }
 
 // ListExpulsions returns the recent removals of members that followed epoch.
-func (c *Core) ListExpulsions(epoch uint64) []membership.Expulsion {
+func (c *Core) ListExpulsions(epoch uint64) []clustermap.Expulsion {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	return c.control.layer.ListExpulsions(epoch)

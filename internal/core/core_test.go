@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
@@ -125,7 +126,7 @@ func TestRequestsWaitForMembership(t *testing.T) {
 
 	n.runUntil(t, isDone.Load)
 	for _, request := range []*ownership.Request{cancelled, expired} {
-		require.ErrorIs(t, request.Err, ownership.ErrUnavailable)
+		require.ErrorIs(t, request.Err, clientapi.ErrUnavailable)
 	}
 	require.EqualValues(t, 1, first.Results[0].Number)
 	require.EqualValues(t, 2, second.Results[0].Number)
@@ -136,13 +137,13 @@ func TestTokenOutsideMembership(t *testing.T) {
 	plain, retried := newIncrement(), newIncrement()
 	plain.Token, retried.Token, retried.RequestID = 7, 7, "id"
 	require.True(t, n.submit(plain).Load())
-	require.ErrorIs(t, plain.Err, ownership.ErrFenced)
+	require.ErrorIs(t, plain.Err, clientapi.ErrFenced)
 	require.False(t, n.submit(retried).Load(), "only the owner knows whether the first attempt ran")
 }
 
 func TestCloseEndsRequestsAndHandles(t *testing.T) {
 	n := newTestNode(t)
-	acquire := &ownership.Request{Action: ownership.Acquire, Key: "key"}
+	acquire := &ownership.Request{Action: clientapi.Acquire, Key: "key"}
 	n.runUntil(t, n.submit(acquire).Load)
 	n.runUntil(t, n.IsReady)
 	_, isRead := n.ReadFenced("key", acquire.Handle.Token())
@@ -152,8 +153,8 @@ func TestCloseEndsRequestsAndHandles(t *testing.T) {
 
 	n.Close()
 	n.submit(late)
-	require.ErrorIs(t, pending.Err, ownership.ErrOutcomeUnknown)
-	require.ErrorIs(t, late.Err, ownership.ErrUnavailable)
+	require.ErrorIs(t, pending.Err, clientapi.ErrOutcomeUnknown)
+	require.ErrorIs(t, late.Err, clientapi.ErrUnavailable)
 	<-acquire.Handle.Lost()
 	_, isRead = n.ReadLocal("key")
 	require.False(t, isRead)

@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -19,7 +19,7 @@ func (c *Core) Drain(period time.Duration) {
 	if c.owner.layer != nil {
 		c.owner.layer.Drain(period)
 	} else {
-		c.owner.unverified.EndAll(ownership.Drained)
+		c.owner.unverified.EndAll(clientapi.Drained)
 	}
 }
 

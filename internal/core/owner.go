@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
@@ -95,9 +96,9 @@ func (c *Core) installInOwner(next *view) {
 		owner.view, owner.layer, owner.client = nil, nil, nil
 	}
 	if c.isClosed.Load() {
-		owner.unverified.EndAll(ownership.Closed)
+		owner.unverified.EndAll(clientapi.Closed)
 	} else if c.isDraining.Load() {
-		owner.unverified.EndAll(ownership.Drained)
+		owner.unverified.EndAll(clientapi.Drained)
 	}
 	if next.self != 0 {
 		c.startOwner(next)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
@@ -11,11 +12,11 @@ import (
 )
 
 var (
-	errClosed    = fmt.Errorf("%w: the node is closed", ownership.ErrUnavailable)
-	errDrained   = fmt.Errorf("%w: the node has left the cluster", ownership.ErrUnavailable)
-	errNotMember = fmt.Errorf("%w: the node is not a member of the cluster", ownership.ErrUnavailable)
+	errClosed    = fmt.Errorf("%w: the node is closed", clientapi.ErrUnavailable)
+	errDrained   = fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
+	errNotMember = fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
 
-	errReleaseIncomplete = fmt.Errorf("%w: the handle has ended, but the node is not a member and could not end its token", ownership.ErrOutcomeUnknown)
+	errReleaseIncomplete = fmt.Errorf("%w: the handle has ended, but the node is not a member and could not end its token", clientapi.ErrOutcomeUnknown)
 )
 
 // Submit starts request. While the node is not a member, the request waits up
@@ -35,7 +36,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 	case owner.layer != nil && request.IsRestore:
 		failRequest(request, errRestoreEnded)
 	case owner.isFenced(request):
-		failRequest(request, ownership.ErrFenced)
+		failRequest(request, clientapi.ErrFenced)
 	case c.isClosed.Load():
 		failRequest(request, errClosed)
 	case c.isDraining.Load():
@@ -48,7 +49,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 // isFenced decides for a node that has no current handles. A request with an id
 // may have run before its handle ended, which only the record's owner can tell (O13).
 func (p *ownerPlane) isFenced(request *ownership.Request) bool {
-	return request.Action == ownership.Execute && request.Token != 0 && request.RequestID == "" &&
+	return request.Action == clientapi.Execute && request.Token != 0 && request.RequestID == "" &&
 		!p.unverified.Contains(request.Key, request.Token)
 }
 
@@ -58,7 +59,7 @@ func (c *Core) addWaitingRequest(request *ownership.Request) {
 
 // failWaitingRequest fails a request that can wait no longer. A release still ends its handle (H10).
 func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
-	if request.Action == ownership.Release && p.unverified.End(request.Key, request.Token, ownership.Released) {
+	if request.Action == clientapi.Release && p.unverified.End(request.Key, request.Token, clientapi.Released) {
 		failRequest(request, errReleaseIncomplete)
 		return
 	}
@@ -73,7 +74,7 @@ func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 	if owner.layer != nil {
 		return owner.layer.Detach(key, token)
 	}
-	return owner.unverified.End(key, token, ownership.Released)
+	return owner.unverified.End(key, token, clientapi.Released)
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -137,5 +138,5 @@ func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options r
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return
 	}
-	c.owner.client.Scan(partition, afterKey, options, min(timeout, ownership.MaxDuration), done)
+	c.owner.client.Scan(partition, afterKey, options, min(timeout, clientapi.MaxDuration), done)
 }

@@ -3,15 +3,15 @@ package core
 import (
 	"fmt"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // This file keeps clients out of a cluster until its backup is restored, and the
 // restore out of it afterwards (M10).
 
 var (
-	errAwaitsRestore = fmt.Errorf("%w: the cluster serves clients once 'roamkv restore' has finished", ownership.ErrUnavailable)
-	errRestoreEnded  = fmt.Errorf("%w: the restore has ended", ownership.ErrUnavailable)
+	errAwaitsRestore = fmt.Errorf("%w: the cluster serves clients once 'roamkv restore' has finished", clientapi.ErrUnavailable)
+	errRestoreEnded  = fmt.Errorf("%w: the restore has ended", clientapi.ErrUnavailable)
 )
 
 // awaitsRestore reports whether the node is a member of a cluster that is not yet restored.

@@ -54,7 +54,7 @@ func (o *command) decode(encoded []byte, maxVersion uint32) error {
 type mapChange struct {
 	Delta clustermap.Delta
 	// Reasons has one element for each of Delta.Removed.
-	Reasons []Reason
+	Reasons []clustermap.Reason
 	// Tokens has one element for each of Delta.Members: the join token of a new
 	// member, or 0.
 	Tokens []uint64

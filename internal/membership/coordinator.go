@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -174,7 +175,7 @@ func (c *coordinator) send(id uint64, kind payloadKind, payload []byte) {
 	}
 }
 
-func (c *coordinator) sendTo(recipient *Coordinator, kind payloadKind, payload []byte) {
+func (c *coordinator) sendTo(recipient *clustermap.Coordinator, kind payloadKind, payload []byte) {
 	if address := c.resolveAddress(recipient); address != "" {
 		c.sendToAddress(recipient.ID, address, kind, payload)
 	}
@@ -189,10 +190,10 @@ func (c *coordinator) sendToAddress(id uint64, address string, kind payloadKind,
 }
 
 // findCoordinator returns at least the ID, name and address of a coordinator, or nil.
-func (c *coordinator) findCoordinator(id uint64) *Coordinator {
+func (c *coordinator) findCoordinator(id uint64) *clustermap.Coordinator {
 	listed := cmp.Or(c.layer.discovery.registry.Coordinators.findByID(id), c.state.Coordinators.Current.findByID(id))
 	if known, found := c.peers[id]; found && listed == nil {
-		return &Coordinator{ID: id, Name: known.name, Address: known.address}
+		return &clustermap.Coordinator{ID: id, Name: known.name, Address: known.address}
 	}
 	return listed
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -158,7 +159,7 @@ func TestRollingRestartKeepsEveryOtherLease(t *testing.T) {
 			require.False(t, node.hasLease())
 			require.Less(t, waitWithLeases("the node has left", node.layer.HasLeft), 250*time.Millisecond)
 			require.Nil(t, node.layer.coordinator)
-			require.Equal(t, ReasonLeft, getLastExpulsion(t, node).Reason)
+			require.Equal(t, clustermap.ReasonLeft, getLastExpulsion(t, node).Reason)
 			c.run(time.Second)
 			require.Zero(t, node.self)
 			node.restartWithDisk(node.disk)
@@ -198,12 +199,12 @@ func TestRemoveNode(t *testing.T) {
 	c := startCluster(t, 5)
 	caller, target := c.listPlainMembers()[0], c.listFollowers()[0]
 	require.ErrorContains(t, removeNode(c, caller, "", false), "name has 0 bytes")
-	require.ErrorIs(t, removeNode(c, caller, target.name, true), ErrNodeRunning)
+	require.ErrorIs(t, removeNode(c, caller, target.name, true), clientapi.ErrNodeRunning)
 	target.crash()
 	require.NoError(t, removeNode(c, caller, target.name, false))
 	require.Nil(t, c.latestMap.FindMemberByName(target.name))
 	c.isolate(caller)
-	require.ErrorIs(t, removeNode(c, caller, target.name, false), ErrRemovalTimeout)
+	require.ErrorIs(t, removeNode(c, caller, target.name, false), clientapi.ErrRemovalTimeout)
 }
 
 func TestLostDiskUnblocksPartition(t *testing.T) {

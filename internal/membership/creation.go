@@ -64,7 +64,7 @@ func newBootstrapState(config *Config, settings clustermap.Settings, coordinator
 	raftVoters := coordinatorList{{ID: bootstrapID, Name: config.Name, Zone: config.Zone, Address: config.Address, IsRaftVoter: true}}
 	for _, name := range coordinatorNames {
 		if name != config.Name {
-			raftVoters = append(raftVoters, Coordinator{ID: bootstrapID + uint64(len(raftVoters)), Name: name, IsRaftVoter: true})
+			raftVoters = append(raftVoters, clustermap.Coordinator{ID: bootstrapID + uint64(len(raftVoters)), Name: name, IsRaftVoter: true})
 		}
 	}
 	first := registry{Index: firstMarkerIndex, Term: firstMarkerIndex, LastID: raftVoters[len(raftVoters)-1].ID, Coordinators: raftVoters}

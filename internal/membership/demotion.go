@@ -168,9 +168,9 @@ func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 	for _, incarnation := range change.Delta.Removed {
 		switch member, entry := previous.FindMember(incarnation), d.leases.members[incarnation]; {
 		case entry == nil:
-		case entry.removalReason == ReasonLeft:
+		case entry.removalReason == clustermap.ReasonLeft:
 			delete(d.demotions.records, member.Name)
-		case entry.removalReason == ReasonExited:
+		case entry.removalReason == clustermap.ReasonExited:
 			record := d.getDemotionRecord(member)
 			record.confirmedAt, record.missedAdmission = d.getTableTime(), false
 		default:
@@ -187,7 +187,7 @@ func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 // recordExpulsion prepares the demotion of a member's next incarnation, unless
 // this is its first expulsion and a passing silence explains it (D5).
 func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
-	isCutOff := entry.removalReason == ReasonUnreachable || entry.awaitsFirstRenewal
+	isCutOff := entry.removalReason == clustermap.ReasonUnreachable || entry.awaitsFirstRenewal
 	if isCutOff {
 		d.delayRejoin(member.Name)
 	}

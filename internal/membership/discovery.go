@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -95,7 +96,7 @@ func (l *Layer) findObservedAddress(name string) (observedAddress, bool) {
 
 // resolveAddress returns the most recent address of a coordinator. It is empty
 // for one that was named at the cluster's creation and has not been heard from.
-func (l *Layer) resolveAddress(entry *Coordinator) string {
+func (l *Layer) resolveAddress(entry *clustermap.Coordinator) string {
 	if entry.Name == l.config.Name {
 		return l.config.Address
 	}
@@ -105,7 +106,7 @@ func (l *Layer) resolveAddress(entry *Coordinator) string {
 	return entry.Address
 }
 
-func (l *Layer) sendToCoordinator(recipient *Coordinator, message wire.Message) {
+func (l *Layer) sendToCoordinator(recipient *clustermap.Coordinator, message wire.Message) {
 	if address := l.resolveAddress(recipient); address != "" {
 		l.host.Send(address, message)
 	}
@@ -142,7 +143,7 @@ func (l *Layer) tickDiscovery() {
 }
 
 // askForLeader sends to coordinators and to the seeds of the current attempt.
-func (l *Layer) askForLeader(coordinators []Coordinator) {
+func (l *Layer) askForLeader(coordinators []clustermap.Coordinator) {
 	d := &l.discovery
 	var targets []string
 	for offset := range min(seedsPerAttempt, len(d.seeds)) {

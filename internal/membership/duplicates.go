@@ -1,6 +1,10 @@
 package membership
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
+)
 
 // A copy of a coordinator's disk, or an empty node with its name, can claim its Raft
 // ID while it runs. M6 keeps that safe, but the two processes would exceed each
@@ -41,7 +45,7 @@ func (c *coordinator) admitSender(id uint64, address string) bool {
 
 // resolveAddress prefers the address from which a coordinator was recently admitted
 // to any that discovery has observed for its name.
-func (c *coordinator) resolveAddress(recipient *Coordinator) string {
+func (c *coordinator) resolveAddress(recipient *clustermap.Coordinator) string {
 	if known := c.peers[recipient.ID]; known.wasHeardWithin(c.layer.now.Monotonic, addressLifetimeLeases*c.layer.config.LeaseDuration) {
 		return known.address
 	}

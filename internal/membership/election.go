@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
 const (
@@ -105,7 +107,7 @@ func (c *coordinator) transferIfDiskLags() {
 	if now < c.lagCheck.deadline {
 		return
 	}
-	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
+	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
 		return entry.IsRaftVoter && entry.ID != c.identity.ID && c.hasMatched(entry.ID, c.log.getLastIndex())
 	})
 	if successor != nil {

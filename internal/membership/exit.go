@@ -159,7 +159,7 @@ func (c *coordinator) proposeExits() {
 func (d *leader) selectExitedMembers() {
 	for _, incarnation := range d.coordinator.exits.incarnations {
 		if entry := d.leases.members[incarnation]; entry != nil && !entry.relinquished {
-			entry.removalReason, entry.relinquished = ReasonExited, true
+			entry.removalReason, entry.relinquished = clustermap.ReasonExited, true
 		}
 	}
 }

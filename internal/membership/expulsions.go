@@ -13,20 +13,9 @@ const (
 	maxStatusExpulsions     = 64
 )
 
-// Expulsion records the removal of a member.
-type Expulsion struct {
-	clustermap.Member
-	// Reason is 0 if the node skipped the removal by installing a full map.
-	Reason Reason
-	// Epoch is this node's first without the member.
-	Epoch uint64
-	// Time is when this node learned of the removal.
-	Time time.Time
-}
-
 // ListExpulsions returns the recent removals that followed epoch, oldest first.
-func (l *Layer) ListExpulsions(epoch uint64) []Expulsion {
-	if first := slices.IndexFunc(l.expulsions, func(e Expulsion) bool { return e.Epoch > epoch }); first >= 0 {
+func (l *Layer) ListExpulsions(epoch uint64) []clustermap.Expulsion {
+	if first := slices.IndexFunc(l.expulsions, func(e clustermap.Expulsion) bool { return e.Epoch > epoch }); first >= 0 {
 		return slices.Clone(l.expulsions[first:])
 	}
 	return nil
@@ -42,11 +31,11 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if next.IsMember(member.Incarnation) {
 			continue
 		}
-		removal := Expulsion{Member: member, Epoch: next.Epoch, Time: time.Unix(0, int64(l.now.Wall))}
+		removal := clustermap.Expulsion{Member: member, Epoch: next.Epoch, Time: time.Unix(0, int64(l.now.Wall))}
 		if index := slices.Index(change.Delta.Removed, member.Incarnation); index >= 0 {
 			removal.Reason = change.Reasons[index]
 		}
-		if removal.Reason != 0 && removal.Reason != ReasonLeft {
+		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
 		l.expulsions = append(l.expulsions, removal)

@@ -56,7 +56,7 @@ type Layer struct {
 	// exitPlanInputs belong to the last result of TakeExitPlan.
 	exitPlanInputs exitPlanInputs
 
-	expulsions []Expulsion
+	expulsions []clustermap.Expulsion
 	stats      Stats
 }
 

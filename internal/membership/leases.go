@@ -53,7 +53,7 @@ type lease struct {
 	extension time.Duration
 	overload  overloadScores
 	// removalReason is set once the leader has stopped granting to the member.
-	removalReason         Reason
+	removalReason         clustermap.Reason
 	relinquished          bool
 	unreachabilityReports []unreachabilityReport
 	health                HealthReport
@@ -127,7 +127,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	grant := pendingGrant{request.Incarnation, request.SentAt, fromAddress, request.Origin, d.layer.now.Monotonic, d.rounds.started + 1}
 	entry := d.leases.members[request.Incarnation]
 	if entry != nil && request.Leaving {
-		entry.removalReason, entry.relinquished = ReasonLeft, true
+		entry.removalReason, entry.relinquished = clustermap.ReasonLeft, true
 	}
 	if entry == nil || entry.removalReason != 0 {
 		d.sendLeaseReply(&grant, 0)

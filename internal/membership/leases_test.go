@@ -11,7 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
-func getLastExpulsion(t *testing.T, node *testNode) Expulsion {
+func getLastExpulsion(t *testing.T, node *testNode) clustermap.Expulsion {
 	expulsions := node.layer.Status().Expulsions
 	require.NotEmpty(t, expulsions)
 	return expulsions[len(expulsions)-1]
@@ -42,7 +42,7 @@ func TestExpulsionDelay(t *testing.T) {
 			survivors := c.listIncarnations()
 			require.Less(t, c.waitUntilExpelled(incarnation), test.limit)
 			require.Len(t, c.latestMap.Members, len(survivors))
-			require.Equal(t, ReasonSilent, getLastExpulsion(t, c.listRunning()[0]).Reason)
+			require.Equal(t, clustermap.ReasonSilent, getLastExpulsion(t, c.listRunning()[0]).Reason)
 			c.waitUntilStable()
 			require.Equal(t, survivors, c.listIncarnations())
 		})
@@ -246,7 +246,7 @@ func TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff(t *testing.T) {
 			peer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
 		}
 		c.waitUntilExpelled(incarnation)
-		require.Equal(t, ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
+		require.Equal(t, clustermap.ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
 		absences = append(absences, c.waitUntilStable())
 	}
 	require.EqualValues(t, 2, peers[0].layer.Stats().Expulsions)

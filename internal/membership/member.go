@@ -119,7 +119,7 @@ func (l *Layer) sendLeaseRequest() {
 	if l.now.Monotonic-m.directContactAt < m.leaseDuration/renewalsPerLease*3/2 {
 		return
 	}
-	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry Coordinator) bool {
+	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry clustermap.Coordinator) bool {
 		return entry.Name == l.discovery.leader.Name || entry.Name == l.config.Name
 	})
 	if len(relays) == 0 || !m.relayAnswered && l.now.Monotonic < m.nextRelayAt {

@@ -33,21 +33,21 @@ func (d *leader) getCoordinatorSilence(id uint64) time.Duration {
 
 // isDead waits a little longer than an expulsion, which is more urgent and
 // should not queue behind the removal of the coordinator.
-func (d *leader) isDead(entry Coordinator) bool {
+func (d *leader) isDead(entry clustermap.Coordinator) bool {
 	return d.getCoordinatorSilence(entry.ID) > d.getLeaseDuration()*5/4
 }
 
-func (d *leader) isSuspect(entry Coordinator) bool {
+func (d *leader) isSuspect(entry clustermap.Coordinator) bool {
 	return d.getCoordinatorSilence(entry.ID) > d.layer.config.ElectionTimeout/2
 }
 
 // isResigning reports whether a coordinator should be replaced (M9, D1).
-func (d *leader) isResigning(entry Coordinator) bool {
+func (d *leader) isResigning(entry clustermap.Coordinator) bool {
 	record := d.demotions.records[entry.Name]
 	return record != nil && record.reasons.DelaysQuorums() || d.isDraining(entry)
 }
 
-func (d *leader) isDraining(entry Coordinator) bool {
+func (d *leader) isDraining(entry clustermap.Coordinator) bool {
 	if entry.ID == d.coordinator.identity.ID {
 		return d.layer.departure.draining
 	}
@@ -67,10 +67,10 @@ func (c *coordinator) hasMatched(id, index uint64) bool {
 // whether it has just begun to.
 func (d *leader) transferLeadership() bool {
 	l, c := d.layer, d.coordinator
-	if !d.isResigning(Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
+	if !d.isResigning(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
 		return false
 	}
-	successor := findFunc(c.state.Coordinators.Current, func(entry Coordinator) bool {
+	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
 		return entry.IsRaftVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
@@ -114,7 +114,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount {
 		return &coordinatorChange{Coordinator: *dead, Remove: true}
 	}
-	if learner := findFunc(set.Current, func(entry Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
+	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
 		return d.planLearnerChange(*learner)
 	}
 	staying := slices.DeleteFunc(slices.Clone(raftVoters), d.isResigning)
@@ -136,12 +136,12 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		improvesSpread := len(staying) == target && zoneCounts[candidate.Zone]+1 < mostPerZone
 		if len(staying) < target || improvesSpread {
 			d.layer.observeAddress(candidate.Name, candidate.Address, d.layer.now.Monotonic)
-			return &coordinatorChange{Coordinator: Coordinator{
+			return &coordinatorChange{Coordinator: clustermap.Coordinator{
 				ID: set.Marked.LastID + 1, Name: candidate.Name, Zone: candidate.Zone, Address: candidate.Address, Incarnation: candidate.Incarnation,
 			}}
 		}
 	}
-	surplus := findFunc(raftVoters, func(entry Coordinator) bool {
+	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
 		isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
 		// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
 		isReplaced := d.isResigning(entry) && len(staying) >= target
@@ -154,7 +154,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 }
 
 // planLearnerChange promotes a learner that has caught up, or removes one that has failed.
-func (d *leader) planLearnerChange(learner Coordinator) *coordinatorChange {
+func (d *leader) planLearnerChange(learner clustermap.Coordinator) *coordinatorChange {
 	// Before it first answers, a learner needs several syncs and round trips.
 	isStarting := d.isRenewing(learner.Incarnation) && d.getCoordinatorSilence(learner.ID) < learnerStartTimeout
 	if d.isDead(learner) && !isStarting || d.isDraining(learner) {

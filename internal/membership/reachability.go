@@ -107,7 +107,7 @@ func (d *leader) selectUnreachableMember() {
 		}
 	}
 	d.layer.logger.Warn("member is cut off from its peers", "name", selected.Name, "report_count", counts[selected.Incarnation])
-	d.leases.members[selected.Incarnation].removalReason = ReasonUnreachable
+	d.leases.members[selected.Incarnation].removalReason = clustermap.ReasonUnreachable
 	state.nextCheckAt = now + 2*d.getLeaseDuration()
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
 	raftVoters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	set := coordinatorSet{Marked: registry{Index: 1, LastID: 4, Coordinators: raftVoters}, Current: raftVoters}
 	applyRemoval := func(id, markerIndex uint64) bool {
-		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
+		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: clustermap.Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
 		require.NoError(t, err)
 		return set.applyEntry(mustDecodeEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}))
 	}

@@ -9,41 +9,19 @@ import (
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
-// Coordinator is a participant of the Raft group.
-type Coordinator struct {
-	// ID is its Raft ID. A node that is promoted again gets a new one.
-	ID                  uint64
-	Name, Zone, Address string
-	// Incarnation is the member that was promoted. Only that process knows that
-	// ID has no history, and so may start without recovery (M6).
-	Incarnation clustermap.Incarnation
-	// IsRaftVoter is false while it is a learner.
-	IsRaftVoter bool
-}
-
-// Code implements wire.Codable.
-func (o *Coordinator) Code(c *wire.Codec) {
-	wire.Uint(c, &o.ID)
-	wire.String(c, &o.Name)
-	wire.String(c, &o.Zone)
-	wire.String(c, &o.Address)
-	wire.Uint(c, &o.Incarnation)
-	wire.Bool(c, &o.IsRaftVoter)
-}
-
 // coordinatorList is sorted by ID, and never modified in place.
-type coordinatorList []Coordinator
+type coordinatorList []clustermap.Coordinator
 
-func (list coordinatorList) findByID(id uint64) *Coordinator {
-	return findFunc(list, func(entry Coordinator) bool { return entry.ID == id })
+func (list coordinatorList) findByID(id uint64) *clustermap.Coordinator {
+	return findFunc(list, func(entry clustermap.Coordinator) bool { return entry.ID == id })
 }
 
-func (list coordinatorList) findByName(name string) *Coordinator {
-	return findFunc(list, func(entry Coordinator) bool { return entry.Name == name })
+func (list coordinatorList) findByName(name string) *clustermap.Coordinator {
+	return findFunc(list, func(entry clustermap.Coordinator) bool { return entry.Name == name })
 }
 
 func (list coordinatorList) listRaftVoters() coordinatorList {
-	return slices.DeleteFunc(slices.Clone(list), func(entry Coordinator) bool { return !entry.IsRaftVoter })
+	return slices.DeleteFunc(slices.Clone(list), func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter })
 }
 
 func (list coordinatorList) listNames() (names []string) {
@@ -74,7 +52,7 @@ func (d *registry) Code(c *wire.Codec) {
 	wire.Uint(c, &d.Index)
 	wire.Uint(c, &d.Term)
 	wire.Uint(c, &d.LastID)
-	wire.Slice(c, (*[]Coordinator)(&d.Coordinators), wire.Struct)
+	wire.Slice(c, (*[]clustermap.Coordinator)(&d.Coordinators), wire.Struct)
 }
 
 // isRetired reports whether id was removed and no quorum depends on it any more.
@@ -94,7 +72,7 @@ func (d *registry) permitsID(id uint64, name string) bool {
 type coordinatorChange struct {
 	// MarkerIndex is the marker on which the change was decided (M1).
 	MarkerIndex uint64
-	Coordinator Coordinator
+	Coordinator clustermap.Coordinator
 	Remove      bool
 }
 
@@ -125,7 +103,7 @@ type coordinatorSet struct {
 
 func (s *coordinatorSet) Code(c *wire.Codec) {
 	s.Marked.Code(c)
-	wire.Slice(c, (*[]Coordinator)(&s.Current), wire.Struct)
+	wire.Slice(c, (*[]clustermap.Coordinator)(&s.Current), wire.Struct)
 	wire.Bool(c, &s.NeedsMarker)
 }
 
@@ -144,7 +122,7 @@ func (s *coordinatorSet) applyEntry(entry *decodedEntry) bool {
 	s.Current, s.NeedsMarker = slices.Clone(s.Current), true
 	switch existing := s.Current.findByID(change.Coordinator.ID); {
 	case change.Remove:
-		s.Current = slices.DeleteFunc(s.Current, func(entry Coordinator) bool { return entry.ID == change.Coordinator.ID })
+		s.Current = slices.DeleteFunc(s.Current, func(entry clustermap.Coordinator) bool { return entry.ID == change.Coordinator.ID })
 	case existing != nil:
 		*existing = change.Coordinator
 	default:

@@ -1,19 +1,13 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/placement"
-)
-
-// Errors of RemoveNode.
-var (
-	ErrNodeRunning    = errors.New("node is still running")
-	ErrRemovalTimeout = errors.New("removal timed out")
 )
 
 // maxPendingRemovals limits the removals in progress, at the caller and at the leader.
@@ -57,7 +51,7 @@ func (l *Layer) tickRemovals() {
 		removal := &l.removals[index]
 		if l.now.Monotonic >= removal.deadline {
 			l.finishRemoval(index, fmt.Errorf("%w: node %q after %v; a majority of the coordinators must be running",
-				ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
+				clientapi.ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
 		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
 			l.sendDeclaration(&removal.request)
@@ -75,7 +69,7 @@ func (l *Layer) handleRemovalReply(reply *removalReply) {
 	}
 	var err error
 	if reply.IsRunning {
-		err = fmt.Errorf("%w: drain and stop %q before removing it", ErrNodeRunning, l.removals[index].request.Name)
+		err = fmt.Errorf("%w: drain and stop %q before removing it", clientapi.ErrNodeRunning, l.removals[index].request.Name)
 	}
 	l.finishRemoval(index, err)
 }

@@ -102,7 +102,7 @@ func (d *leader) selectSilentMembers() {
 	}
 	for _, entry := range silent {
 		if getRemainingTime(entry) <= min(entry.extension, d.getLeaseDuration()/2) {
-			entry.removalReason = ReasonSilent
+			entry.removalReason = clustermap.ReasonSilent
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -75,7 +76,7 @@ func (v *startVector) countRetired(current *registry) int {
 func (v *startVector) prune(current *registry) startVector {
 	pruned := registry{Index: current.Index, LastID: current.LastID}
 	for _, entry := range current.Coordinators {
-		pruned.Coordinators = append(pruned.Coordinators, Coordinator{ID: entry.ID})
+		pruned.Coordinators = append(pruned.Coordinators, clustermap.Coordinator{ID: entry.ID})
 	}
 	return v.merge(&startVector{Pruned: pruned})
 }

@@ -19,33 +19,6 @@ var ErrCreatedTwice = errors.New("the cluster was created twice")
 // ErrOneNodeCluster reports a join of a cluster that was created with one node (M7).
 var ErrOneNodeCluster = errors.New("the cluster was created with one node")
 
-// Reason says why a member was removed from the map.
-type Reason uint8
-
-// The reasons for removal.
-const (
-	ReasonSilent      Reason = iota + 1 // it stopped renewing its lease (M3)
-	ReasonUnreachable                   // its peers could not reach it (M8)
-	ReasonLeft                          // it relinquished its lease (M9)
-	ReasonExited                        // its exit watcher reported the end of its process (M13)
-)
-
-// String returns the reason as one lowercase word.
-func (r Reason) String() string {
-	switch r {
-	case ReasonSilent:
-		return "silent"
-	case ReasonUnreachable:
-		return "unreachable"
-	case ReasonLeft:
-		return "left"
-	case ReasonExited:
-		return "exited"
-	default:
-		return "unknown"
-	}
-}
-
 // Status is a snapshot of what a node knows about the cluster's membership.
 type Status struct {
 	// Self is 0 while the node is not a member.
@@ -56,7 +29,7 @@ type Status struct {
 	// Term is the Raft term of the latest known leader.
 	Term         uint64
 	IsLeader     bool
-	Coordinators []Coordinator
+	Coordinators []clustermap.Coordinator
 	// RaftID is 0 unless this node is a coordinator that takes part in Raft.
 	RaftID uint64
 	// AwaitedCoordinators names the coordinators whose logs this restarted
@@ -77,7 +50,7 @@ type Status struct {
 	// LogError is set while writes to the Log fail or hang.
 	LogError error
 	// Expulsions lists recent removals, oldest first.
-	Expulsions []Expulsion
+	Expulsions []clustermap.Expulsion
 }
 
 // Stats holds counters since New, and the current size of the Raft log.

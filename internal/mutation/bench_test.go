@@ -74,7 +74,7 @@ func insertBeforeExecution(statement string) []Patch {
 }
 
 func refuseRequests(condition, errorName string) []Patch {
-	return insertBeforeExecution("if " + condition + " { return ownership." + errorName + " }")
+	return insertBeforeExecution("if " + condition + " { return clientapi." + errorName + " }")
 }
 
 type benchResult struct {

@@ -20,7 +20,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H2 a failed change leaves the previous token", "ownership.TestRaceChangeOfAcquireFails",
-		skipStatement("ownership/acquire.go", "l.endToken(p, TakenOver)"),
+		skipStatement("ownership/acquire.go", "l.endToken(p, clientapi.TakenOver)"),
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
@@ -28,11 +28,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
-		replaceText("ownership/acquire.go", "checkAcquire(message.Condition,", "checkAcquire(Condition{},"),
+		replaceText("ownership/acquire.go", "checkAcquire(message.Condition,", "checkAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
-		replaceText("ownership/acquire.go", "checkAcquire(request.Condition,", "checkAcquire(Condition{},"),
+		replaceText("ownership/acquire.go", "checkAcquire(request.Condition,", "checkAcquire(clientapi.Condition{},"),
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
@@ -64,7 +64,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 a resume has no condition", "ownership.TestHandleThatWasTakenOverDoesNotResume simulator.TestExpulsionEndsOnlyReplacedHandles",
-		replaceText("ownership/resume.go", "Condition: Condition{Token: h.token}, ", ""),
+		replaceText("ownership/resume.go", "Condition: clientapi.Condition{Token: h.token}, ", ""),
 	},
 	{
 		"H6 a handle has two resumes in flight", "ownership.TestRaceSweepAndFirstUseCoincide",
@@ -72,7 +72,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
-		replaceText("ownership/resume.go", "h.isResuming = false", "if h.isResuming = false; request.Err != nil { l.unverified.End(h.key, h.token, Expired) }"),
+		replaceText("ownership/resume.go", "h.isResuming = false", "if h.isResuming = false; request.Err != nil { l.unverified.End(h.key, h.token, clientapi.Expired) }"),
 	},
 	{
 		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
@@ -84,11 +84,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 a node that is expelled while draining keeps its handles", "simulator.TestRaceNodeIsExpelledWhileDraining",
-		skipStatement("core/owner.go", "owner.unverified.EndAll(ownership.Drained)"),
+		skipStatement("core/owner.go", "owner.unverified.EndAll(clientapi.Drained)"),
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
-		replaceText("ownership/resume.go", "t.request.Action != Execute {", `t.request.Action != Execute || t.request.RequestID != "" {`),
+		replaceText("ownership/resume.go", "t.request.Action != clientapi.Execute {", `t.request.Action != clientapi.Execute || t.request.RequestID != "" {`),
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
@@ -124,7 +124,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
-		replaceText("ownership/token.go", "l.endToken(p, Released)", "l.endLocalHandle(p.entry.key, token, Released)"),
+		replaceText("ownership/token.go", "l.endToken(p, clientapi.Released)", "l.endLocalHandle(p.entry.key, token, clientapi.Released)"),
 	},
 	{
 		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
@@ -136,11 +136,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("ownership/events.go", "id EventID, data string) {", "id EventID, data string) { l.eventRouter.addEvents(Event{p.entry.key, id, data}); l.routeEvents()"),
+		replaceText("ownership/events.go", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addEvents(clientapi.Event{p.entry.key, id, data}); l.routeEvents()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
-		forceTrue("ownership/token.go", "reason != Released"),
+		forceTrue("ownership/token.go", "reason != clientapi.Released"),
 	},
 	{
 		"H11 a held record does not repeat its events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",

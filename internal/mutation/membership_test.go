@@ -222,7 +222,7 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M7 a join evicts the holder of its name", "membership.TestJoinNeverEvictsLiveHolder",
-		replaceText("membership/joins.go", "waiting.lastHeardAt =", "if holder != nil { d.leases.members[holder.Incarnation].removalReason = ReasonSilent }; waiting.lastHeardAt ="),
+		replaceText("membership/joins.go", "waiting.lastHeardAt =", "if holder != nil { d.leases.members[holder.Incarnation].removalReason = clustermap.ReasonSilent }; waiting.lastHeardAt ="),
 	},
 	{
 		"M7 a second process gets the holder's incarnation", "membership.TestJoinNeverEvictsLiveHolder",

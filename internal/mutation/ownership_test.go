@@ -11,8 +11,8 @@ var ownershipMutations = []mutation{
 	{
 		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
 		slices.Concat(
-			replaceText("ownership/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
-			forceTrue("ownership/node_state.go", "GetTerm(sequence) == n.findPartition(key).HomeTerm"),
+			replaceText("versioned/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
+			forceTrue("ownership/node_state.go", "versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
 		),
 	},
 	{
@@ -100,7 +100,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("ownership/task.go", "case Acquire:\n\t\treturn false", "case Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+		replaceText("ownership/task.go", "case clientapi.Acquire:\n\t\treturn false", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
 	},
 	{
 		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -16,14 +17,14 @@ var ErrAlreadyApplied = errors.New("changes were already applied")
 // FindAppliedChanges returns cause, the error of failed. If that refuses an acquire whose
 // request id has applied its changes, it returns their results and ErrAlreadyApplied.
 func (n *Node) FindAppliedChanges(ctx context.Context, failed *ownership.Request, cause error) ([]record.Result, error) {
-	isRefused := errors.Is(cause, ownership.ErrFenced) || errors.Is(cause, ownership.ErrStaleGeneration)
-	if !isRefused || failed.Action != ownership.Acquire || failed.RequestID == "" {
+	isRefused := errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration)
+	if !isRefused || failed.Action != clientapi.Acquire || failed.RequestID == "" {
 		return nil, cause
 	}
 	query := ownership.Request{Key: failed.Key, RequestID: failed.RequestID, Operations: slices.Clone(failed.Operations)}
-	query.Token = ownership.InvalidToken
+	query.Token = clientapi.InvalidToken
 	switch err := n.Execute(ctx, &query); {
-	case errors.Is(err, ownership.ErrFenced), err == nil && query.Results[len(query.Results)-1].Err() != nil:
+	case errors.Is(err, clientapi.ErrFenced), err == nil && query.Results[len(query.Results)-1].Err() != nil:
 		return nil, cause
 	case err != nil:
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -39,7 +38,7 @@ func (n *Node) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), n.listTimeProblems())
 }
 
-func (n *Node) describeLostLeader(view *ClusterView, coordinators []membership.Coordinator) Problem {
+func (n *Node) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {
 	running, absent := view.SplitCoordinators(coordinators)
 	others := slices.DeleteFunc(view.ListSilentNames(), func(name string) bool { return slices.Contains(absent, name) })
 	problem := Problem{
@@ -68,7 +67,7 @@ func (n *Node) describeLostLeader(view *ClusterView, coordinators []membership.C
 }
 
 // SplitCoordinators names the voting coordinators that are running, and the others.
-func (v *ClusterView) SplitCoordinators(coordinators []membership.Coordinator) (running, absent []string) {
+func (v *ClusterView) SplitCoordinators(coordinators []clustermap.Coordinator) (running, absent []string) {
 	for _, coordinator := range coordinators {
 		switch {
 		case !coordinator.IsRaftVoter:

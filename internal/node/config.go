@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/core"
-	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 const defaultDrainPeriod = 5 * time.Second
@@ -40,7 +40,7 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
 	membership.Logger = c.Logger
 
-	const maxDuration = ownership.MaxDuration
+	const maxDuration = clientapi.MaxDuration
 	ownership := &config.Ownership
 	ownership.RequestTimeout = min(cmp.Or(c.Timeout, ownership.RequestTimeout), maxDuration)
 	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -21,7 +21,7 @@ var ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over 
 // Drain hands over the node's duties and records, and waits until it has left
 // the cluster (M9).
 func (n *Node) Drain(ctx context.Context) error {
-	period := min(cmp.Or(n.config.DrainPeriod, defaultDrainPeriod), ownership.MaxDuration)
+	period := min(cmp.Or(n.config.DrainPeriod, defaultDrainPeriod), clientapi.MaxDuration)
 	ctx, cancel := withDefaultTimeout(ctx, period+drainMargin)
 	defer cancel()
 	n.core.Drain(period)

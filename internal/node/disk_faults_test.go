@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
@@ -148,7 +149,7 @@ func (c *faultyCluster) isFaultyNodeVoter() bool {
 }
 
 func (c *faultyCluster) acquireOnFaultyNode(key string) {
-	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &ownership.Request{Action: ownership.Acquire, Key: key, Timeout: testcluster.Timeout}))
+	require.NoError(c.t, c.faultyNode.Execute(c.t.Context(), &ownership.Request{Action: clientapi.Acquire, Key: key, Timeout: testcluster.Timeout}))
 }
 
 func (c *faultyCluster) hasDiskError() bool { return c.faultyNode.Status().DiskError != nil }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
@@ -32,14 +33,14 @@ type eventQueue struct {
 	acknowledgementRate *rate.Limiter
 
 	mutex       sync.Mutex
-	events      map[ownership.Event]struct{}
+	events      map[clientapi.Event]struct{}
 	waiterCount int
 	takenAt     time.Time
 }
 
 func newEventQueue() *eventQueue {
 	return &eventQueue{
-		isNotEmpty: wakeup.NewSignal(), events: map[ownership.Event]struct{}{},
+		isNotEmpty: wakeup.NewSignal(), events: map[clientapi.Event]struct{}{},
 		acknowledgements: semaphore.NewWeighted(maxQueuedEvents), acknowledgementRate: rate.NewLimiter(acknowledgementsPerSecond, maxEventsPerBatch),
 	}
 }
@@ -50,7 +51,7 @@ func (q *eventQueue) HasSubscriber() bool {
 	return q.waiterCount > 0 || time.Since(q.takenAt) < subscriberTimeout
 }
 
-func (q *eventQueue) AddEvents(events []ownership.Event) {
+func (q *eventQueue) AddEvents(events []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, event := range events[:min(len(events), maxQueuedEvents-len(q.events))] {
@@ -75,7 +76,7 @@ func (q *eventQueue) removeWaiter(ctx context.Context) {
 	}
 }
 
-func (q *eventQueue) takeBatch() (batch []ownership.Event) {
+func (q *eventQueue) takeBatch() (batch []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for event := range q.events {
@@ -90,7 +91,7 @@ func (q *eventQueue) takeBatch() (batch []ownership.Event) {
 }
 
 // ReceiveEvents subscribes until there are events, and takes some in no order.
-func (n *Node) ReceiveEvents(ctx context.Context) ([]ownership.Event, error) {
+func (n *Node) ReceiveEvents(ctx context.Context) ([]clientapi.Event, error) {
 	n.events.addWaiter()
 	defer n.events.removeWaiter(ctx)
 	for ctx.Err() == nil {
@@ -108,16 +109,16 @@ func (n *Node) ReceiveEvents(ctx context.Context) ([]ownership.Event, error) {
 }
 
 // StartAcknowledgement does not wait for its commit. If that fails, the event is repeated.
-func (n *Node) StartAcknowledgement(key string, id ownership.EventID) error {
+func (n *Node) StartAcknowledgement(key string, id clientapi.EventID) error {
 	current := n.core.Map()
 	if current == nil {
 		return errNotJoined
 	}
 	if limit := current.Settings.GetParameters().MaxKeyBytes; len(key) > limit {
-		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ownership.ErrTooLarge, len(key), limit)
+		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", clientapi.ErrTooLarge, len(key), limit)
 	}
 	if !n.events.acknowledgements.TryAcquire(1) {
-		return fmt.Errorf("%w: %d acknowledgements are in progress", ownership.ErrUnavailable, maxQueuedEvents)
+		return fmt.Errorf("%w: %d acknowledgements are in progress", clientapi.ErrUnavailable, maxQueuedEvents)
 	}
 	request := &ownership.Request{Key: key, Acknowledged: id, Unordered: true}
 	request.Done = func(*ownership.Request) { n.events.acknowledgements.Release(1) }

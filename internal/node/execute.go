@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wakeup"
@@ -58,7 +59,7 @@ func (c *completion) finishStep() {
 // If ctx ends first, the error also matches ctx.Err().
 func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	// A release that fails still ends its handle, so it is always submitted.
-	if err := ctx.Err(); err != nil && request.Action != ownership.Release {
+	if err := ctx.Err(); err != nil && request.Action != clientapi.Release {
 		return WrapUnavailable(err)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -101,7 +102,7 @@ func (n *Node) paceFailure(ctx context.Context) {
 
 // reportFailure paces a retryable err, and adds the error of ctx to it.
 func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
-	if !errors.Is(err, ownership.ErrUnavailable) && !errors.Is(err, ownership.ErrOutcomeUnknown) {
+	if !errors.Is(err, clientapi.ErrUnavailable) && !errors.Is(err, clientapi.ErrOutcomeUnknown) {
 		return err
 	}
 	if !isPaced {
@@ -126,4 +127,4 @@ func (e *contextError) Unwrap() []error { return e[:] }
 
 // WrapUnavailable returns the error of an operation that cause kept from
 // starting.
-func WrapUnavailable(cause error) error { return &contextError{ownership.ErrUnavailable, cause} }
+func WrapUnavailable(cause error) error { return &contextError{clientapi.ErrUnavailable, cause} }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -34,8 +35,8 @@ type Load struct {
 	HotKeys        []HotKey      `json:"hot_keys,omitempty"`
 }
 
-// LatencyCounts has the buckets of an ownership.LatencyHistogram.
-type LatencyCounts [ownership.LatencyBoundCount + 1]uint64
+// LatencyCounts has the buckets of an clientapi.LatencyHistogram.
+type LatencyCounts [clientapi.LatencyBoundCount + 1]uint64
 
 // HotKey is an ownership.HotKey whose key survives JSON.
 type HotKey struct {
@@ -63,7 +64,7 @@ func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
 		rank += quantile * float64(count)
 	}
 	for index, count := range c {
-		upperBound := ownership.GetLatencyBound(min(index, ownership.LatencyBoundCount-1)).Seconds()
+		upperBound := clientapi.GetLatencyBound(min(index, clientapi.LatencyBoundCount-1)).Seconds()
 		if count > 0 && rank <= float64(count) {
 			return lowerBound + (upperBound-lowerBound)*rank/float64(count)
 		}

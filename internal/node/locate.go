@@ -3,11 +3,12 @@ package node
 import (
 	"context"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
-// Location is an ownership.Location with nodes by name. roamkv.Location
+// Location is an clientapi.Location with nodes by name. roamkv.Location
 // documents the fields.
 type Location struct {
 	Partition int
@@ -21,7 +22,7 @@ type Location struct {
 
 // Locate asks the home of key for its owner, and that for its handle. It neither moves nor creates the record.
 func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
-	request := ownership.Request{Action: ownership.Locate, Key: key}
+	request := ownership.Request{Action: clientapi.Locate, Key: key}
 	if err := n.Execute(ctx, &request); err != nil {
 		return Location{}, err
 	}
@@ -30,7 +31,7 @@ func (n *Node) Locate(ctx context.Context, key string) (Location, error) {
 
 // ResolveLocation names the nodes in the result of a Locate request. A node
 // that has since been expelled has the name "".
-func (n *Node) ResolveLocation(location ownership.Location) Location {
+func (n *Node) ResolveLocation(location clientapi.Location) Location {
 	current := n.core.Map()
 	findName := func(incarnation clustermap.Incarnation) string {
 		if member := current.FindMember(incarnation); member != nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
 // broadcast wakes any number of goroutines. Its zero value is ready for use.
@@ -42,7 +42,7 @@ func (n *Node) GetEpoch() uint64 {
 
 // WaitForDepartures returns the members that were removed after epoch, oldest first.
 // It returns none if ctx ends or the node closes first.
-func (n *Node) WaitForDepartures(ctx context.Context, epoch uint64) []membership.Expulsion {
+func (n *Node) WaitForDepartures(ctx context.Context, epoch uint64) []clustermap.Expulsion {
 	for {
 		mapChanged := n.mapChanges.subscribe()
 		if removals := n.core.ListExpulsions(epoch); len(removals) > 0 {

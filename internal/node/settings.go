@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/membership"
-	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // UpdateParameters changes the parameters that are set in changes, and returns once
@@ -39,7 +39,7 @@ func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Paramete
 	case validationErr != nil:
 		return NewOptionError(validationErr)
 	case err != nil && firstEpoch != 0:
-		return fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", ownership.ErrOutcomeUnknown)
+		return fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", clientapi.ErrOutcomeUnknown)
 	}
 	return err
 }

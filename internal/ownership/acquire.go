@@ -3,6 +3,7 @@ package ownership
 import (
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -12,31 +13,13 @@ import (
 const MaxClientIDBytes = 128
 
 // ErrZeroToken is the answer to a client whose condition names the token 0.
-var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", ErrFenced)
-
-// Condition makes an acquire continue a session instead of replacing it (H3).
-type Condition struct {
-	// Token, if not 0, must be the record's last token and must not have ended.
-	Token uint64
-	// ClientID, if not empty, lets an acquire with the same Token and ClientID and a
-	// higher Attempt replace this one's handle (H5).
-	ClientID string
-	Attempt  uint64
-}
-
-// Code implements wire.Codable.
-func (m *Condition) Code(c *wire.Codec) {
-	if wire.Uint(c, &m.Token); m.Token != 0 {
-		wire.String(c, &m.ClientID)
-		wire.Uint(c, &m.Attempt)
-	}
-}
+var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", clientapi.ErrFenced)
 
 // refusal says why an owner keeps its record. The zero refusal refuses nothing.
 type refusal struct {
 	Cause refusalCause
 	// Reason belongs to refusedForToken.
-	Reason LossReason
+	Reason clientapi.LossReason
 }
 
 type refusalCause uint8
@@ -60,25 +43,25 @@ func (r refusal) makeError(request *Request) error {
 	if r.Cause == refusedForToken {
 		return &fencedError{token: request.Condition.Token, reason: r.Reason}
 	}
-	return fmt.Errorf("%w: the record was acquired with a generation above %d", ErrStaleGeneration, request.Generation)
+	return fmt.Errorf("%w: the record was acquired with a generation above %d", clientapi.ErrStaleGeneration, request.Generation)
 }
 
 // fencedError is ErrFenced with the reason for which the token has ended.
 type fencedError struct {
 	token  uint64
-	reason LossReason
+	reason clientapi.LossReason
 }
 
 func (e *fencedError) Error() string {
-	return fmt.Sprintf("%v: token %d is no longer valid (%v)", ErrFenced, e.token, e.reason)
+	return fmt.Sprintf("%v: token %d is no longer valid (%v)", clientapi.ErrFenced, e.token, e.reason)
 }
 
-func (e *fencedError) Unwrap() error { return ErrFenced }
+func (e *fencedError) Unwrap() error { return clientapi.ErrFenced }
 
 // checkAcquire evaluates the condition and the generation of an acquire on s.
-func (s *state) checkAcquire(condition Condition, generation uint64) refusal {
+func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) refusal {
 	if condition.Token != 0 {
-		if reason := s.getToken().checkCondition(condition); reason != NotLost {
+		if reason := s.getToken().checkCondition(condition); reason != clientapi.NotLost {
 			return refusal{Cause: refusedForToken, Reason: reason}
 		}
 	}
@@ -131,7 +114,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	}
 	if hasFailure(request.Results) {
 		t.inDoubt = request.Condition.Token != 0
-		l.endToken(p, TakenOver)
+		l.endToken(p, clientapi.TakenOver)
 		return nil
 	}
 	t.inDoubt = isChanged || request.Condition.Token != 0
@@ -146,7 +129,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 	switch resumed := request.resumed; {
 	case resumed == nil:
 		if replaced := l.unverified.byKey[e.key]; replaced != nil {
-			l.unverified.End(e.key, replaced.token, TakenOver)
+			l.unverified.End(e.key, replaced.token, clientapi.TakenOver)
 		}
 		if request.Handle = request.HandleBuffer; request.Handle == nil {
 			request.Handle = new(Handle)
@@ -160,6 +143,6 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		resumed.notifyOfChange()
 	}
 	if !isAttached(e.pipeline.latest.holder) {
-		l.revokeHandle(e, Released)
+		l.revokeHandle(e, clientapi.Released)
 	}
 }

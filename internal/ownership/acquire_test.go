@@ -5,11 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
 func makeAcquire(generation uint64, operations ...record.Operation) Request {
-	return Request{Action: Acquire, Generation: generation, Operations: operations}
+	return Request{Action: clientapi.Acquire, Generation: generation, Operations: operations}
 }
 
 func TestAcquireCommitsGenerationAndOperationsOnce(t *testing.T) {
@@ -26,7 +27,7 @@ func TestAcquireCommitsGenerationAndOperationsOnce(t *testing.T) {
 			require.EqualValues(t, 1, c.nodes[nodeB].stats.Commits)
 
 			c.expel(nodeB)
-			require.ErrorIs(t, c.call(nodeC, makeAcquire(1, record.Increment(100))).Err, ErrStaleGeneration)
+			require.ErrorIs(t, c.call(nodeC, makeAcquire(1, record.Increment(100))).Err, clientapi.ErrStaleGeneration)
 			require.Equal(t, "2", c.execute(nodeC, record.Get()).Value)
 		})
 	}
@@ -50,7 +51,7 @@ func TestAcquireWithUncommittedOperationsHasUnknownOutcome(t *testing.T) {
 	require.False(t, pending.isDone)
 
 	c.nodes[nodeB].Cancel(&pending.Request)
-	require.ErrorIs(t, pending.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, pending.Err, clientapi.ErrOutcomeUnknown)
 	c.nodes[nodeB].isQuorumBlocked = false
 	require.Equal(t, "1", c.execute(nodeC, record.Get()).Value)
 }
@@ -61,7 +62,7 @@ func TestAcquireCancelledBeforeItsHandoverAppliesNothing(t *testing.T) {
 	pending := c.submit(nodeB, makeAcquire(1, record.Increment(100)))
 	delayed := c.intercept(kindHandover)
 	c.nodes[nodeB].Cancel(&pending.Request)
-	require.ErrorIs(t, pending.Err, ErrUnavailable)
+	require.ErrorIs(t, pending.Err, clientapi.ErrUnavailable)
 	c.deliver(delayed)
 	require.Equal(t, "1", c.execute(nodeC, record.Get()).Value)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -21,7 +22,7 @@ const (
 )
 
 // errOverloaded is the class of a request that ended while it waited for a slot.
-var errOverloaded = fmt.Errorf("%w: the node is overloaded", ErrUnavailable)
+var errOverloaded = fmt.Errorf("%w: the node is overloaded", clientapi.ErrUnavailable)
 
 // admission has a window for each class of work, so that none starves another.
 type admission struct {
@@ -89,7 +90,7 @@ func (l *Layer) findFirstPeer(o *origin, q *originQueue) (peer clustermap.Incarn
 // needsLocalSlot reports whether t would run here and may cause a commit of its
 // own. Releases and the ends of turns finish work that others wait for.
 func (l *Layer) needsLocalSlot(t *task) bool {
-	if t.request.Action != Execute || t.request.Turn == EndTurn {
+	if t.request.Action != clientapi.Execute || t.request.Turn == clientapi.EndTurn {
 		return false
 	}
 	e := l.findServingEntry(t.request.Key)
@@ -133,7 +134,7 @@ func (l *Layer) countConfirmation(p *pipeline) {
 
 func hasLocalOperation(jobs []job) bool {
 	return slices.ContainsFunc(jobs, func(j job) bool {
-		return j.task != nil && !j.task.isDone() && j.task.request.Action == Execute
+		return j.task != nil && !j.task.isDone() && j.task.request.Action == clientapi.Execute
 	})
 }
 
@@ -184,7 +185,7 @@ func (l *Layer) startWaitingOrigin(o *origin, q *originQueue) {
 // unknown outcomes. t still waits for its deadline, because its caller would only
 // retry sooner.
 func (l *Layer) wouldTimeOut(t *task, w *window) bool {
-	return t.request.Action != Release &&
+	return t.request.Action != clientapi.Release &&
 		t.deadline-l.now.Monotonic < min(latencyMargin*w.medianLatency, (t.deadline-t.submittedAt)/2)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -38,19 +39,21 @@ func TestRaceExpulsionFollowsSkippedWrite(t *testing.T) {
 	c.runFor(time.Second)
 
 	require.Equal(t, "second", c.execute(nodeC, record.Get()).Value)
-	require.ErrorIs(t, skipped.Err, ErrUnavailable)
+	require.ErrorIs(t, skipped.Err, clientapi.ErrUnavailable)
 }
 
 func TestAcquireNearItsDeadlineIsNotSent(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
-	c.raiseMedianLatency(func(index int) { c.submit(nodeA, Request{Action: Acquire, Key: "earlier" + strconv.Itoa(index)}) })
+	c.raiseMedianLatency(func(index int) {
+		c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "earlier" + strconv.Itoa(index)})
+	})
 	acquires := c.submitAcquires(2, Request{Timeout: slowLatency * 5 / 4})
 	c.tick(slowLatency)
 	c.runUntilIdle()
 	c.tick(slowLatency)
 
 	c.requireSuccess(acquires[0])
-	require.ErrorIs(t, acquires[1].Err, ErrUnavailable)
+	require.ErrorIs(t, acquires[1].Err, clientapi.ErrUnavailable)
 	require.Zero(t, acquires[1].AttemptCount)
 }
 
@@ -65,6 +68,6 @@ func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
 	c.nodes[nodeB].Cancel(&cancelled.Request)
 	c.runUntilIdle()
 
-	require.ErrorIs(t, cancelled.Err, ErrUnavailable)
+	require.ErrorIs(t, cancelled.Err, clientapi.ErrUnavailable)
 	require.EqualValues(t, 1, c.requireSuccess(waiting).Results[0].Number)
 }

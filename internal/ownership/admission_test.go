@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -16,7 +17,7 @@ import (
 // submitAcquires submits one acquire for each of the keys "0" to count-1.
 func (c *testCluster) submitAcquires(count int, request Request) (acquires []*testRequest) {
 	for index := range count {
-		request.Action, request.Key = Acquire, strconv.Itoa(index)
+		request.Action, request.Key = clientapi.Acquire, strconv.Itoa(index)
 		acquires = append(acquires, c.submit(nodeA, request))
 	}
 	return acquires
@@ -25,7 +26,7 @@ func (c *testCluster) submitAcquires(count int, request Request) (acquires []*te
 // acquireKeys makes nodeB the owner of the keys "0" to count-1.
 func (c *testCluster) acquireKeys(count int) {
 	for index := range count {
-		c.requireSuccess(c.call(nodeB, Request{Action: Acquire, Key: strconv.Itoa(index)}))
+		c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}))
 	}
 }
 
@@ -69,7 +70,7 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
 	require.False(t, short.isDone, "an early refusal would only be retried sooner")
 	c.tick(20 * time.Millisecond)
-	require.ErrorIs(t, short.Err, ErrUnavailable)
+	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
 }
 
 func TestWaitingKeysOfOnePeerStartTogether(t *testing.T) {
@@ -107,7 +108,7 @@ func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	c.submitIncrement("0", 0)
 	c.submitIncrement("1", 0)
 
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 
 	require.Equal(t, 1, acquire.AttemptCount)
 }
@@ -130,9 +131,9 @@ func TestLargeRecordRunsFewOperationsForEachCommit(t *testing.T) {
 
 func TestLookupWaitsForCongestedHome(t *testing.T) {
 	c := newTestCluster(t)
-	sent := c.submit(nodeA, Request{Action: Acquire, Key: "sent"})
+	sent := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "sent"})
 	c.congested = homeNode
-	waiting := c.submit(nodeA, Request{Action: Acquire, Key: "waiting"})
+	waiting := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "waiting"})
 	for range 3 {
 		c.tick(time.Second)
 	}
@@ -178,7 +179,7 @@ func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
 	}
 
 	for _, acquire := range acquires {
-		require.ErrorIs(t, acquire.Err, ErrUnavailable)
+		require.ErrorIs(t, acquire.Err, clientapi.ErrUnavailable)
 	}
 }
 
@@ -200,7 +201,7 @@ func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
 	handle := c.acquire(nodeA)
 	c.acquireKeys(10)
 	c.submitAcquires(10, Request{})
-	unrelated := c.submit(nodeA, Request{Action: Acquire, Key: "unrelated"})
+	unrelated := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "unrelated"})
 
 	for range 5 {
 		c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
@@ -285,16 +286,16 @@ func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
 func TestNewestGenerationIsServedFirst(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
-	c.submit(nodeA, Request{Action: Acquire, Generation: 1})
+	c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: 1})
 	slowTransfer := c.intercept(kindTransfer)
-	older := c.submit(nodeB, Request{Action: Acquire, Generation: 2})
-	newer := c.submit(nodeC, Request{Action: Acquire, Generation: 3})
+	older := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 2})
+	newer := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 3})
 	c.runUntilIdle()
 
 	c.deliver(slowTransfer)
 	c.runUntilIdle()
 
-	require.ErrorIs(t, older.Err, ErrStaleGeneration)
+	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
 }
 
@@ -326,6 +327,6 @@ func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	c.congested = 0
 	c.runFor(10 * time.Millisecond)
 
-	require.ErrorIs(t, short.Err, ErrUnavailable)
+	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
 	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
 }

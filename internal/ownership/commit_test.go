@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -25,7 +26,7 @@ func TestReleaseCancelsQuorumRequests(t *testing.T) {
 	c.acquire(nodeA)
 	c.nodes[nodeA].isQuorumBlocked = true
 	c.submit(nodeA, makeRequest(record.Increment(1)))
-	c.submit(nodeB, Request{Action: Acquire})
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
 
 	c.runFor(2 * DefaultConfig().HandoverTimeout)
 

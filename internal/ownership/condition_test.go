@@ -6,18 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 func makeAttempt(h *Handle, clientID string, number uint64) Request {
-	return Request{Action: Acquire, Condition: Condition{Token: h.Token(), ClientID: clientID, Attempt: number}}
+	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token(), ClientID: clientID, Attempt: number}}
 }
 
 func TestAcquireReturnsAfterItsTokenCommits(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	c.nodes[nodeB].isQuorumBlocked = true
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	require.False(t, acquire.isDone)
 
@@ -30,26 +32,26 @@ func TestConditionalAcquireLeavesLaterHolderUndisturbed(t *testing.T) {
 	c := newTestCluster(t)
 	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
 
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, ErrFenced)
-	require.ErrorIs(t, c.call(nodeC, Request{Action: Acquire, Condition: Condition{Token: current.Token() + 100}}).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
+	require.ErrorIs(t, c.call(nodeC, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: current.Token() + 100}}).Err, clientapi.ErrFenced)
 	require.False(t, isLost(current))
 
 	require.Greater(t, c.requireSuccess(c.call(nodeC, makeConditionalAcquire(current))).Handle.Token(), current.Token())
-	require.Equal(t, TakenOver, current.LossReason())
+	require.Equal(t, clientapi.TakenOver, current.LossReason())
 }
 
 func TestRefusedConditionRaisesNoGeneration(t *testing.T) {
 	c := newTestCluster(t)
-	require.ErrorIs(t, c.call(nodeA, Request{Action: Acquire, Generation: 9, Condition: Condition{Token: 1}}).Err, ErrFenced)
-	c.requireSuccess(c.call(nodeB, Request{Action: Acquire, Generation: 1}))
+	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 9, Condition: clientapi.Condition{Token: 1}}).Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}))
 }
 
 func TestRaceLoadSeesUncommittedTokenAndIsAbandoned(t *testing.T) {
-	for _, action := range []Action{Acquire, Release} {
+	for _, action := range []clientapi.Action{clientapi.Acquire, clientapi.Release} {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
-		committed, request := c.stored[testKey], Request{Action: Acquire}
-		if action == Release {
+		committed, request := c.stored[testKey], Request{Action: clientapi.Acquire}
+		if action == clientapi.Release {
 			request = makeRelease(handle)
 		}
 		c.submit(nodeA, request)
@@ -80,7 +82,7 @@ func TestRaceReleaseCommitsBetweenTransferAndHandover(t *testing.T) {
 	c.runUntilIdle()
 
 	c.requireSuccess(release)
-	require.ErrorIs(t, acquire.Err, ErrFenced)
+	require.ErrorIs(t, acquire.Err, clientapi.ErrFenced)
 }
 
 func TestRaceConditionalAcquireFollowsRelease(t *testing.T) {
@@ -98,7 +100,7 @@ func TestRaceConditionalAcquireFollowsRelease(t *testing.T) {
 			first := c.submit(nodeA, makeRelease(h))
 			c.loseWrite(nodeA)
 			returned := c.rejoin(nodeA)
-			require.ErrorIs(c.t, first.Err, ErrOutcomeUnknown)
+			require.ErrorIs(c.t, first.Err, clientapi.ErrOutcomeUnknown)
 			return c.call(returned, makeRelease(h))
 		},
 	} {
@@ -107,8 +109,8 @@ func TestRaceConditionalAcquireFollowsRelease(t *testing.T) {
 			handle := c.acquire(nodeA)
 			c.requireSuccess(release(c, handle))
 
-			require.Equal(t, Released, handle.LossReason())
-			require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, ErrFenced)
+			require.Equal(t, clientapi.Released, handle.LossReason())
+			require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
 		})
 	}
 }
@@ -118,13 +120,13 @@ func TestRaceConditionalAcquireLosesItsReply(t *testing.T) {
 	handle := c.acquire(nodeA)
 	orphan := c.requireSuccess(c.call(nodeB, makeAttempt(handle, "client", 1))).Handle
 
-	require.ErrorIs(t, c.call(nodeC, makeAttempt(handle, "other", 2)).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeC, makeAttempt(handle, "other", 2)).Err, clientapi.ErrFenced)
 	retried := c.requireSuccess(c.call(nodeC, makeAttempt(handle, "client", 2))).Handle
 	require.Greater(t, retried.Token(), orphan.Token())
 	require.True(t, isLost(orphan))
 
 	c.requireSuccess(c.call(nodeC, makeRelease(retried)))
-	require.ErrorIs(t, c.call(nodeB, makeAttempt(handle, "client", 3)).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeB, makeAttempt(handle, "client", 3)).Err, clientapi.ErrFenced)
 }
 
 func TestRaceFirstAttemptArrivesAfterRetry(t *testing.T) {
@@ -137,7 +139,7 @@ func TestRaceFirstAttemptArrivesAfterRetry(t *testing.T) {
 	c.deliver(delayed)
 	c.runUntilIdle()
 
-	require.ErrorIs(t, first.Err, ErrFenced)
+	require.ErrorIs(t, first.Err, clientapi.ErrFenced)
 	require.False(t, isLost(retried))
 }
 
@@ -147,19 +149,19 @@ func TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown(t *testing.T) {
 	c.loseWrite(nodeB)
 	c.runFor(DefaultConfig().RequestTimeout)
 
-	require.ErrorIs(t, acquire.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, acquire.Err, clientapi.ErrOutcomeUnknown)
 }
 
 func TestRaceChangeOfAcquireFails(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Hour)
 	c.expel(nodeA)
-	failed := c.call(nodeB, Request{Action: Acquire, Operations: []record.Operation{record.SetField("wrong", "type")}})
+	failed := c.call(nodeB, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.SetField("wrong", "type")}})
 	require.Nil(t, failed.Handle)
 
-	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, ErrFenced)
-	require.Equal(t, TakenOver, handle.LossReason())
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(handle)).Err, ErrFenced)
+	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.TakenOver, handle.LossReason())
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
 }
 
 func TestRaceOwnerWithoutLeaseSeesNewerToken(t *testing.T) {
@@ -167,10 +169,10 @@ func TestRaceOwnerWithoutLeaseSeesNewerToken(t *testing.T) {
 	handle := c.acquire(homeNode)
 	c.nodes[homeNode].hasLease = false
 
-	acquire := c.submit(homeNode, Request{Action: Acquire, Condition: Condition{Token: makeSequence(2, 1)}})
+	acquire := c.submit(homeNode, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: versioned.MakeSequence(2, 1)}})
 	c.runFor(DefaultConfig().RequestTimeout)
 
-	require.ErrorIs(t, acquire.Err, ErrUnavailable)
+	require.ErrorIs(t, acquire.Err, clientapi.ErrUnavailable)
 	require.False(t, isLost(handle))
 }
 
@@ -180,7 +182,7 @@ func TestRaceConditionalAcquireFollowsDrain(t *testing.T) {
 	c.nodes[nodeA].Drain(0)
 	c.runFor(time.Second)
 
-	require.Equal(t, Drained, handle.LossReason())
+	require.Equal(t, clientapi.Drained, handle.LossReason())
 	c.requireSuccess(c.call(nodeB, makeConditionalAcquire(handle)))
 }
 
@@ -190,6 +192,6 @@ func TestRaceOldTokenMeetsRestoredRecord(t *testing.T) {
 	c.changeMap(c.makeHomeChange(homeNode))
 	c.execute(nodeA, record.Restore(record.Record(original.stored[testKey].Value)))
 
-	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
 	require.NotZero(t, c.stored[testKey].Deadline)
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -157,13 +158,9 @@ func DefaultConfig() Config {
 	}
 }
 
-// MaxDuration stands for any longer timeout or period, so that adding a few to
-// a clock reading cannot overflow.
-const MaxDuration = 10 * 365 * 24 * time.Hour
-
 // GetTimeout returns the time after which request fails.
 func (c *Config) GetTimeout(request *Request) time.Duration {
-	return min(cmp.Or(request.Timeout, c.RequestTimeout), MaxDuration)
+	return min(cmp.Or(request.Timeout, c.RequestTimeout), clientapi.MaxDuration)
 }
 
 // getMaxRequestBytes bounds the operations of one request. A compare-and-swap

@@ -1,6 +1,10 @@
 package ownership
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/clientapi"
+)
 
 // minDrainTime is a delay that no device notices.
 const minDrainTime = 100 * time.Millisecond
@@ -23,7 +27,7 @@ func (l *Layer) Drain(period time.Duration) {
 	if l.beginCall() && l.drain == nil {
 		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
 		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
-		l.unverified.EndAll(Drained)
+		l.unverified.EndAll(clientapi.Drained)
 	}
 }
 
@@ -59,7 +63,7 @@ func (l *Layer) tickDrain() {
 		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
-		l.revokeHandle(e, Drained)
+		l.revokeHandle(e, clientapi.Drained)
 		if l.drain.isAbrupt && e.pipeline == nil {
 			l.scheduleHint(e)
 			released = append(released, l.releaseEntry(e))

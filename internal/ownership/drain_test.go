@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -22,11 +23,11 @@ func TestAbruptDrainDropsRecordsWithoutCommits(t *testing.T) {
 	c.tick(time.Millisecond)
 
 	require.True(t, c.nodes[nodeB].IsDrained())
-	require.Equal(t, Drained, handle.LossReason())
+	require.Equal(t, clientapi.Drained, handle.LossReason())
 	require.Empty(t, c.nodes[nodeB].quorumCalls)
 	require.Len(t, c.packets, 1)
 	c.runUntilIdle()
-	c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Condition: Condition{Token: handle.Token()}}))
+	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: handle.Token()}}))
 }
 
 // While the node is a member, no voter hints at its tokens.

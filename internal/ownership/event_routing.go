@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -21,11 +22,11 @@ const (
 // its lock, so it must not block.
 type EventSink interface {
 	HasSubscriber() bool
-	AddEvents(events []Event)
+	AddEvents(events []clientapi.Event)
 }
 
 type eventRouter struct {
-	unrouted []Event
+	unrouted []clientapi.Event
 	// subscribers are the members that last announced a subscriber, in rotation.
 	subscribers []clustermap.Incarnation
 	// requesters are the members that wait for this node to announce one.
@@ -37,7 +38,7 @@ type eventRouter struct {
 	staleCount int
 }
 
-func (r *eventRouter) addEvents(events ...Event) {
+func (r *eventRouter) addEvents(events ...clientapi.Event) {
 	r.unrouted = append(r.unrouted, events[:min(len(events), maxUnroutedEvents-len(r.unrouted))]...)
 }
 
@@ -131,7 +132,7 @@ func (*subscription) Kind() wire.Kind      { return kindSubscription }
 func (m *subscription) Code(c *wire.Codec) { wire.Bool(c, &m.IsActive) }
 
 // eventBatch goes from a node without a subscriber to one that has announced one.
-type eventBatch struct{ Events []Event }
+type eventBatch struct{ Events []clientapi.Event }
 
 func (*eventBatch) Kind() wire.Kind      { return kindEventBatch }
 func (m *eventBatch) Code(c *wire.Codec) { wire.Slice(c, &m.Events, wire.Struct) }

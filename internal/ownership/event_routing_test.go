@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -19,13 +20,13 @@ func (c *eventCluster) moveSubscriber(id clustermap.Incarnation) {
 }
 
 // abandonKey commits an event at nodeA.
-func (c *eventCluster) abandonKey(key string) Event {
-	token := c.call(nodeA, Request{Action: Acquire, Key: key, Options: TokenOptions{ReportsLoss: true, LossData: "will"}}).Handle.Token()
-	c.requireSuccess(c.call(nodeB, Request{Action: Release, Key: key, Token: token, IsAbandoned: true}))
-	return Event{key, EventID{HolderLost, token}, "will"}
+func (c *eventCluster) abandonKey(key string) clientapi.Event {
+	token := c.call(nodeA, Request{Action: clientapi.Acquire, Key: key, Options: clientapi.TokenOptions{ReportsLoss: true, LossData: "will"}}).Handle.Token()
+	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: true}))
+	return clientapi.Event{Key: key, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}, Data: "will"}
 }
 
-func (c *eventCluster) requirePromptEvents(expected ...Event) {
+func (c *eventCluster) requirePromptEvents(expected ...clientapi.Event) {
 	c.t.Helper()
 	c.runFor(50 * time.Millisecond)
 	require.Equal(c.t, expected, c.takeEvents())

@@ -3,6 +3,7 @@ package ownership
 import (
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -15,55 +16,6 @@ const (
 	maxPendingEvents = 16
 )
 
-// EventKind says what an event reports. Its values are stored.
-type EventKind uint8
-
-// The kinds of events.
-const (
-	// HolderLost says that a token has ended without a release or a successor.
-	HolderLost EventKind = iota + 1
-	// RecordExpired says that a record's expiry or idle timeout has deleted its contents.
-	RecordExpired
-)
-
-// String returns one word, which the Redis protocol uses too.
-func (k EventKind) String() string {
-	switch k {
-	case HolderLost:
-		return "lost"
-	case RecordExpired:
-		return "expired"
-	}
-	return "unknown"
-}
-
-// EventID names an event of one record. Token is that of the acquire that asked for it.
-type EventID struct {
-	Kind  EventKind
-	Token uint64
-}
-
-// Code implements wire.Codable.
-func (id *EventID) Code(c *wire.Codec) {
-	if wire.Uint(c, &id.Token); id.Token != 0 {
-		wire.Uint(c, &id.Kind)
-	}
-}
-
-// Event is what a subscriber receives.
-type Event struct {
-	Key  string
-	ID   EventID
-	Data string
-}
-
-// Code implements wire.Codable.
-func (e *Event) Code(c *wire.Codec) {
-	wire.String(c, &e.Key)
-	e.ID.Code(c)
-	wire.String(c, &e.Data)
-}
-
 // pendingEvents is the stored list of events that no client has acknowledged.
 type pendingEvents struct {
 	List []pendingEvent
@@ -72,7 +24,7 @@ type pendingEvents struct {
 }
 
 type pendingEvent struct {
-	ID        EventID
+	ID        clientapi.EventID
 	Data      string
 	ExpiresAt int64
 }
@@ -92,7 +44,7 @@ func (e *pendingEvent) Code(c *wire.Codec) {
 // reportHolderLoss stores an event in the write that ends the token, if its acquire asked for one.
 func (l *Layer) reportHolderLoss(p *pipeline) {
 	if token := p.latest.getToken(); token.Options.ReportsLoss {
-		l.addEvent(p, EventID{HolderLost, token.Token}, token.Options.LossData)
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: token.Token}, token.Options.LossData)
 	}
 }
 
@@ -101,11 +53,11 @@ func (l *Layer) reportHolderLoss(p *pipeline) {
 func (l *Layer) reportExpiry(p *pipeline) {
 	if token := p.latest.getToken(); token.Options.ReportsExpiry {
 		token.Options.ReportsExpiry = false
-		l.addEvent(p, EventID{RecordExpired, token.Token}, "")
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.Token}, "")
 	}
 }
 
-func (l *Layer) addEvent(p *pipeline, id EventID, data string) {
+func (l *Layer) addEvent(p *pipeline, id clientapi.EventID, data string) {
 	events := p.latest.getEvents()
 	events.List = events.List[max(0, len(events.List)+1-maxPendingEvents):]
 	events.List = append(events.List, pendingEvent{ID: id, Data: data, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
@@ -128,7 +80,7 @@ func (l *Layer) repeatDueEvents(p *pipeline) {
 }
 
 // acknowledgeEvent removes an event, if the record has it.
-func (l *Layer) acknowledgeEvent(p *pipeline, id EventID) {
+func (l *Layer) acknowledgeEvent(p *pipeline, id clientapi.EventID) {
 	events := p.latest.getEvents()
 	if index := slices.IndexFunc(events.List, func(e pendingEvent) bool { return e.ID == id }); index >= 0 {
 		events.List = slices.Delete(events.List, index, index+1)
@@ -144,6 +96,6 @@ func (l *Layer) deliverEvents(p *pipeline) {
 	p.deliveryCounter = 0
 	committed := newState(p.sent)
 	for _, event := range committed.getEvents().List {
-		l.eventRouter.addEvents(Event{Key: p.entry.key, ID: event.ID, Data: event.Data})
+		l.eventRouter.addEvents(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -19,10 +20,10 @@ type eventCluster struct {
 	sink testSink
 }
 
-type testSink struct{ events []Event }
+type testSink struct{ events []clientapi.Event }
 
-func (*testSink) HasSubscriber() bool        { return true }
-func (s *testSink) AddEvents(events []Event) { s.events = append(s.events, events...) }
+func (*testSink) HasSubscriber() bool                  { return true }
+func (s *testSink) AddEvents(events []clientapi.Event) { s.events = append(s.events, events...) }
 
 func newEventCluster(t *testing.T) *eventCluster {
 	c := new(eventCluster)
@@ -31,10 +32,12 @@ func newEventCluster(t *testing.T) *eventCluster {
 	return c
 }
 
-func (c *eventCluster) acquireWithEvent() { c.acquireWithOptions(TokenOptions{ReportsLoss: true}) }
+func (c *eventCluster) acquireWithEvent() {
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true})
+}
 
-func (c *eventCluster) acquireWithOptions(options TokenOptions, operations ...record.Operation) {
-	c.handle = c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Options: options, Operations: operations})).Handle
+func (c *eventCluster) acquireWithOptions(options clientapi.TokenOptions, operations ...record.Operation) {
+	c.handle = c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Options: options, Operations: operations})).Handle
 }
 
 func (c *eventCluster) detachForGracePeriod() {
@@ -43,7 +46,7 @@ func (c *eventCluster) detachForGracePeriod() {
 }
 
 // takeEvents returns what has been delivered since its last call.
-func (c *eventCluster) takeEvents() (events []Event) {
+func (c *eventCluster) takeEvents() (events []clientapi.Event) {
 	c.tick(0)
 	c.runUntilIdle()
 	events, c.sink.events = c.sink.events, nil
@@ -69,7 +72,7 @@ func TestEventIsRepeatedUntilAcknowledged(t *testing.T) {
 		c.runFor(eventRetryInterval)
 	}
 
-	c.requireSuccess(c.call(nodeC, Request{Acknowledged: EventID{HolderLost, token}}))
+	c.requireSuccess(c.call(nodeC, Request{Acknowledged: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}))
 	c.takeDelivered()
 	c.runFor(time.Minute)
 	c.hint(nodeB)
@@ -138,10 +141,10 @@ func TestPendingEventsAreBounded(t *testing.T) {
 
 func TestExpiryEventOutlastsRelease(t *testing.T) {
 	c := newEventCluster(t)
-	c.acquireWithOptions(TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1000))
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1000))
 	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
 	c.runFor(time.Second)
-	c.requirePromptEvents(Event{Key: testKey, ID: EventID{RecordExpired, c.handle.Token()}})
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}})
 
 	c.execute(nodeA, record.Set("unreported", 1))
 	c.runFor(time.Second)
@@ -151,27 +154,27 @@ func TestExpiryEventOutlastsRelease(t *testing.T) {
 
 func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	c := newEventCluster(t)
-	c.acquireWithOptions(TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1))
-	lost, expired := EventID{HolderLost, c.handle.Token()}, EventID{RecordExpired, c.handle.Token()}
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1))
+	lost, expired := clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}, clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}
 	c.nodes[nodeA].Detach(testKey, c.handle.Token())
-	c.requirePromptEvents(Event{Key: testKey, ID: lost}, Event{Key: testKey, ID: expired})
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
 
 	c.requireSuccess(c.call(nodeC, Request{Acknowledged: expired}))
 	c.runFor(eventRetryInterval)
-	c.requirePromptEvents(Event{Key: testKey, ID: lost})
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost})
 }
 
 func TestGracePeriodOfTokenCountsFromRecentDeparture(t *testing.T) {
 	const period = 3 * time.Second
 	for detachDelay, remaining := range map[time.Duration]time.Duration{2 * time.Second: time.Second, 2 * maxDetachDelay: period} {
 		c := newEventCluster(t)
-		c.acquireWithOptions(TokenOptions{ReportsLoss: true, GracePeriod: period})
+		c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: period})
 		c.expel(nodeA)
 		c.runFor(detachDelay)
 		c.hint(nodeB)
 
 		c.runFor(remaining - 70*time.Millisecond)
 		c.requirePromptEvents()
-		c.requirePromptEvents(Event{Key: testKey, ID: EventID{HolderLost, c.handle.Token()}})
+		c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}})
 	}
 }

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -40,17 +41,17 @@ func (l *Layer) setRecord(p *pipeline, next record.Record) {
 func (l *Layer) executeTask(p *pipeline, t *task) error {
 	request := t.request
 	switch {
-	case request.Action == Acquire:
+	case request.Action == clientapi.Acquire:
 		l.stats.Operations++
 		return l.executeAcquire(p, t)
 	case request.Acknowledged.Token != 0:
 		t.inDoubt = true
 		l.acknowledgeEvent(p, request.Acknowledged)
 		return nil
-	case request.Action == Release && l.releaseToken(p, request.Token, request.IsAbandoned):
+	case request.Action == clientapi.Release && l.releaseToken(p, request.Token, request.IsAbandoned):
 		t.inDoubt = true
 		return nil
-	case request.Action == Release:
+	case request.Action == clientapi.Release:
 		return newFencedError(request)
 	}
 	p.entry.useCount.Add(1)

@@ -1,6 +1,10 @@
 package ownership
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/clientapi"
+)
 
 // forward is a batch in flight, with the task of each call (O10).
 type forward struct {
@@ -31,7 +35,7 @@ func (l *Layer) startForward(o *origin) {
 		}
 		request := t.request
 		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged}
-		if request.Action == Release {
+		if request.Action == clientapi.Release {
 			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
 		}
 		isRepeatable := next.isRepeatable()
@@ -49,15 +53,15 @@ func (l *Layer) startForward(o *origin) {
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
 	}
-	f.batch.MayMove = hasOperations && f.batch.Turn == NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
+	f.batch.MayMove = hasOperations && f.batch.Turn == clientapi.NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
 	o.forward, o.isDenied = f, false
 	l.sendForward(o)
 }
 
 // canInclude reports whether request may follow the first call of the batch.
 func (f *forward) canInclude(request *Request) bool {
-	return request.Action == Execute && request.Token == 0 && request.Turn == NoTurn &&
-		f.batch.Turn == NoTurn && f.batch.Calls[0].ReleasedToken == 0
+	return request.Action == clientapi.Execute && request.Token == 0 && request.Turn == clientapi.NoTurn &&
+		f.batch.Turn == clientapi.NoTurn && f.batch.Calls[0].ReleasedToken == 0
 }
 
 func (l *Layer) sendForward(o *origin) {
@@ -108,7 +112,7 @@ func (l *Layer) handleExecuted(message *answer) {
 	}
 	f := o.forward
 	o.pausedUntil = 0
-	if f.batch.Turn == BeginTurn && f.hasPendingTask() {
+	if f.batch.Turn == clientapi.BeginTurn && f.hasPendingTask() {
 		// A later batch would wait at the owner, in front of the turn's end.
 		o.pausedUntil = l.now.Monotonic + l.config.TurnTimeout
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -109,19 +110,19 @@ func TestAcquireTakesContendedRecordAtOnce(t *testing.T) {
 	c := newTestCluster(t)
 	c.runTraffic(time.Second, nodeA, nodeB, nodeC)
 
-	require.Equal(t, 1, c.requireSuccess(c.call(homeNode, Request{Action: Acquire})).AttemptCount)
+	require.Equal(t, 1, c.requireSuccess(c.call(homeNode, Request{Action: clientapi.Acquire})).AttemptCount)
 }
 
 func TestTurnHoldsBackOtherWritesUntilItEndsOrExpires(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	begin := Request{Turn: BeginTurn, Operations: []record.Operation{record.Read()}}
+	begin := Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Read()}}
 	revision := c.requireSuccess(c.call(nodeB, begin)).Results[0].Record().Revision()
 	c.submit(nodeA, makeRequest(record.Increment(1)))
 	lastCompetitor := c.submit(nodeB, makeRequest(record.Increment(1)))
 	c.runUntilIdle()
 
-	end := c.call(nodeB, Request{Turn: EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
+	end := c.call(nodeB, Request{Turn: clientapi.EndTurn, Operations: []record.Operation{record.RequireRevision(revision), record.Set("10", 0)}})
 
 	require.True(t, c.requireSuccess(end).Results[1].Applied)
 	require.Equal(t, int64(12), c.requireSuccess(lastCompetitor).Results[0].Number)

@@ -3,31 +3,9 @@ package ownership
 import (
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
-
-// LossReason says why a handle has ended. Its values are stored.
-type LossReason uint8
-
-// The reasons.
-const (
-	NotLost LossReason = iota
-	TakenOver
-	Released
-	Drained
-	Closed
-	// Expired means that the grace period or the idle timeout passed before a resume.
-	Expired
-)
-
-// String returns one word, which the Redis protocol uses too.
-func (r LossReason) String() string {
-	names := [...]string{"none", "takeover", "release", "drain", "close", "expiry"}
-	if int(r) >= len(names) {
-		return "unknown"
-	}
-	return names[r]
-}
 
 // Handle is the right to use a record under one token. It is current while it
 // has an entry, unverified from the end of its incarnation until it resumes (H6),
@@ -66,7 +44,7 @@ func (h *Handle) Lost() <-chan struct{} {
 }
 
 // LossReason returns NotLost until the handle has ended.
-func (h *Handle) LossReason() LossReason { return LossReason(h.lossReason.Load()) }
+func (h *Handle) LossReason() clientapi.LossReason { return clientapi.LossReason(h.lossReason.Load()) }
 
 // Read returns the committed record if the handle is current and the node can
 // answer from memory. Otherwise the caller must submit the read.
@@ -78,7 +56,7 @@ func (h *Handle) Read() (record.Record, bool) {
 }
 
 // end tells the holder of a handle that is no longer current or unverified.
-func (h *Handle) end(reason LossReason) {
+func (h *Handle) end(reason clientapi.LossReason) {
 	h.lossReason.Store(uint32(reason))
 	if channel := h.lost.Swap(closedChannel); channel != nil {
 		close(*channel)
@@ -109,7 +87,7 @@ func (l *Layer) takeHandle(e *entry) *Handle {
 }
 
 // revokeHandle ends the handle of e, if it has one.
-func (l *Layer) revokeHandle(e *entry, reason LossReason) {
+func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
 	if h := l.takeHandle(e); h != nil {
 		h.end(reason)
 	}
@@ -117,7 +95,7 @@ func (l *Layer) revokeHandle(e *entry, reason LossReason) {
 
 // endLocalHandle ends the current or unverified handle that has token, and
 // reports whether there was one.
-func (l *Layer) endLocalHandle(key string, token uint64, reason LossReason) bool {
+func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
 	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
 		l.revokeHandle(e, reason)
 		return true
@@ -137,7 +115,7 @@ func (l *Layer) Detach(key string, token uint64) bool {
 }
 
 func (l *Layer) detachHandle(key string, token uint64) bool {
-	hadHandle := l.endLocalHandle(key, token, Released)
+	hadHandle := l.endLocalHandle(key, token, clientapi.Released)
 	if hadHandle {
 		l.hints.enqueue(key)
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 func TestAcquireFencesEarlierHandle(t *testing.T) {
@@ -15,9 +17,9 @@ func TestAcquireFencesEarlierHandle(t *testing.T) {
 	first := c.acquire(nodeA)
 	c.requireSuccess(c.call(nodeA, makeFencedRequest(first, record.Set("value", 0))))
 	second := c.acquire(nodeA)
-	require.ErrorIs(t, c.call(nodeA, makeFencedRequest(first, record.Delete())).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeA, makeFencedRequest(first, record.Delete())).Err, clientapi.ErrFenced)
 	third := c.acquire(nodeB)
-	require.ErrorIs(t, c.call(nodeA, makeFencedRequest(second, record.Delete())).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeA, makeFencedRequest(second, record.Delete())).Err, clientapi.ErrFenced)
 
 	require.Less(t, first.Token(), second.Token())
 	require.Less(t, second.Token(), third.Token())
@@ -36,7 +38,7 @@ func TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState(t *testing.T) {
 	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))
 	value, _ := handle.Read()
 	require.False(t, value.Exists())
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	require.False(t, write.isDone || read.isDone || acquire.isDone)
 
@@ -62,7 +64,7 @@ func TestLossOfHomeLeavesHandleUndisturbed(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxKeysPerMessage = 2 })
 	handle := c.acquire(nodeA)
 	for _, key := range strings.Fields("a b c d") {
-		c.call(nodeA, Request{Action: Acquire, Key: key})
+		c.call(nodeA, Request{Action: clientapi.Acquire, Key: key})
 	}
 	delta := c.makeHomeChange(nodeC)
 	delta.Removed = append(delta.Removed, homeNode)
@@ -70,19 +72,19 @@ func TestLossOfHomeLeavesHandleUndisturbed(t *testing.T) {
 
 	c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Increment(1))))
 	require.Equal(t, 5, c.nodes[nodeC].Stats().DirectoryEntries)
-	require.Greater(t, GetTerm(c.acquire(nodeB).Token()), GetTerm(handle.Token()))
+	require.Greater(t, versioned.GetTerm(c.acquire(nodeB).Token()), versioned.GetTerm(handle.Token()))
 }
 
 func TestOlderGenerationIsRefused(t *testing.T) {
 	c := newTestCluster(t)
-	handle := c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Generation: 2})).Handle
+	handle := c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 2})).Handle
 
-	require.ErrorIs(t, c.call(nodeB, Request{Action: Acquire, Generation: 1}).Err, ErrStaleGeneration)
+	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(handle))
 
 	c.expel(nodeA)
-	require.ErrorIs(t, c.call(nodeB, Request{Action: Acquire, Generation: 1}).Err, ErrStaleGeneration)
-	c.requireSuccess(c.call(nodeC, Request{Action: Acquire, Generation: 2}))
+	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)
+	c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Acquire, Generation: 2}))
 }
 
 func TestFencedRequestWithIDReturnsFirstResult(t *testing.T) {
@@ -94,7 +96,7 @@ func TestFencedRequestWithIDReturnsFirstResult(t *testing.T) {
 
 	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeC, request)).Results[0].Number)
 	request.RequestID = "second"
-	require.ErrorIs(t, c.call(nodeA, request).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 	require.Equal(t, "1", c.execute(nodeB, record.Get()).Value)
 }
 
@@ -106,7 +108,7 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 		c.runFor(2 * time.Second)
 		require.Equal(t, uint64(nodeA), c.stored[testKey].Holder)
 		if isReleased {
-			c.requireSuccess(c.call(nodeA, Request{Action: Release, Token: handle.Token()}))
+			c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Release, Token: handle.Token()}))
 		} else {
 			c.expel(nodeA)
 			c.nodes[nodeB].ExpireRecord(testKey)
@@ -131,5 +133,5 @@ func TestCloseKeepsHandlesAndReturnsUnappliedRequests(t *testing.T) {
 
 	_, isRead := handle.Read()
 	require.False(t, isRead || isLost(handle) || read.isDone)
-	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
 }

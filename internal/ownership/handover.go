@@ -1,5 +1,7 @@
 package ownership
 
+import "github.com/roamkv/roamkv/internal/clientapi"
+
 // This file is the owner's side of a transfer (O2, O4, O5).
 
 func (l *Layer) handleTransfer(message *transfer) {
@@ -63,7 +65,7 @@ func (l *Layer) stopServing(e *entry) {
 	}
 	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
-	l.revokeHandle(e, TakenOver)
+	l.revokeHandle(e, clientapi.TakenOver)
 }
 
 // giveUpRecord hands the record over, or else releases it. If its writes have

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
@@ -306,7 +307,7 @@ func (c *testCluster) requireSuccess(r *testRequest) *testRequest {
 
 func (c *testCluster) acquire(id clustermap.Incarnation) *Handle {
 	c.t.Helper()
-	return c.requireSuccess(c.call(id, Request{Action: Acquire})).Handle
+	return c.requireSuccess(c.call(id, Request{Action: clientapi.Acquire})).Handle
 }
 
 func (c *testCluster) execute(id clustermap.Incarnation, operation record.Operation) record.Result {
@@ -314,9 +315,9 @@ func (c *testCluster) execute(id clustermap.Incarnation, operation record.Operat
 	return c.requireSuccess(c.call(id, makeRequest(operation))).Results[0]
 }
 
-func (c *testCluster) locate() Location {
+func (c *testCluster) locate() clientapi.Location {
 	c.t.Helper()
-	return c.requireSuccess(c.call(nodeC, Request{Action: Locate})).Location
+	return c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Locate})).Location
 }
 
 func makeRequest(operations ...record.Operation) Request { return Request{Operations: operations} }

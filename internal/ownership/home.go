@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // home keeps the directories of the node's partitions. It reaches the node's
@@ -219,7 +220,7 @@ func (h *home) serveLookup(d *directory, request waitingLookup) {
 
 func (d *directory) allocateSequence() uint64 {
 	d.lastCounter++
-	return makeSequence(d.term, d.lastCounter)
+	return versioned.MakeSequence(d.term, d.lastCounter)
 }
 
 func (h *home) sendTransfer(pending *pendingTransfer) {

@@ -2,26 +2,12 @@ package ownership
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
-
-func TestLatencyBoundsAreInclusive(t *testing.T) {
-	for duration, expectedIndex := range map[time.Duration]int{
-		0: 0, GetLatencyBound(0): 0, GetLatencyBound(0) + 1: 1,
-		time.Millisecond: 4, time.Millisecond + 1: 5,
-		GetLatencyBound(LatencyBoundCount - 1): LatencyBoundCount - 1, time.Hour: LatencyBoundCount,
-	} {
-		var actual LatencyHistogram
-		actual.addDuration(duration)
-		expected := LatencyHistogram{SumSeconds: duration.Seconds()}
-		expected.Counts[expectedIndex] = 1
-		require.Equal(t, expected, actual, "duration %v", duration)
-	}
-}
 
 func TestRequestThatMovesRecordCountsOnce(t *testing.T) {
 	c := newTestCluster(t)
@@ -29,7 +15,7 @@ func TestRequestThatMovesRecordCountsOnce(t *testing.T) {
 	c.execute(nodeB, record.Increment(1))
 	c.acquire(nodeA)
 
-	countRequests := func(histogram LatencyHistogram) (total uint64) {
+	countRequests := func(histogram clientapi.LatencyHistogram) (total uint64) {
 		for _, count := range histogram.Counts {
 			total += count
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -19,7 +20,7 @@ func TestOversizeRequestIsRefused(t *testing.T) {
 		{RequestID: strings.Repeat("i", 129)},
 		makeRequest(record.Set(strings.Repeat("v", 3<<20), 0)),
 	} {
-		require.ErrorIs(t, c.call(nodeA, request).Err, ErrTooLarge)
+		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrTooLarge)
 	}
 }
 
@@ -28,7 +29,7 @@ func TestExistingSessionsComeFirst(t *testing.T) {
 	handle := c.acquire(nodeA)
 	var acquires []*testRequest
 	for index := range 5 {
-		acquires = append(acquires, c.submit(nodeA, Request{Action: Acquire, Key: strconv.Itoa(index)}))
+		acquires = append(acquires, c.submit(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}))
 	}
 	require.Len(t, c.packets, 2)
 
@@ -44,7 +45,7 @@ func TestRequestIDsAreBoundedAndForgotten(t *testing.T) {
 		return c.call(nodeA, Request{RequestID: id, Operations: []record.Operation{record.Increment(1)}})
 	}
 	c.requireSuccess(increment("first"))
-	require.ErrorIs(t, increment("second").Err, ErrUnavailable)
+	require.ErrorIs(t, increment("second").Err, clientapi.ErrUnavailable)
 	require.Equal(t, int64(1), c.requireSuccess(increment("first")).Results[0].Number)
 
 	c.runFor(DefaultConfig().RetryWindow)
@@ -55,7 +56,7 @@ func TestRequestIDsAreBoundedAndForgotten(t *testing.T) {
 func TestIdleRecordIsReleasedButHeldRecordIsNot(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("value", 0))
-	held := c.call(nodeA, Request{Action: Acquire, Key: "held"}).Handle
+	held := c.call(nodeA, Request{Action: clientapi.Acquire, Key: "held"}).Handle
 
 	c.runFor(2 * DefaultConfig().IdleTimeout)
 
@@ -76,21 +77,21 @@ func TestMemoryLimitEvictsUnusedRecordsThenRefusesAcquires(t *testing.T) {
 
 	var err error
 	for index := 0; index < 100 && err == nil; index++ {
-		err = c.call(nodeA, Request{Action: Acquire, Key: strconv.Itoa(index)}).Err
+		err = c.call(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}).Err
 		c.runFor(10 * time.Millisecond)
 	}
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, clientapi.ErrUnavailable)
 	require.Greater(t, c.nodes[nodeA].Stats().Handles, 10)
 }
 
 func TestDrainEndsHandlesEvenlyThenReleases(t *testing.T) {
 	c := newTestCluster(t)
 	for index := range 100 {
-		c.call(nodeA, Request{Action: Acquire, Key: strconv.Itoa(index)})
+		c.call(nodeA, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)})
 	}
 	c.nodes[nodeA].Drain(time.Second)
 
-	require.ErrorIs(t, c.call(nodeA, Request{Action: Acquire}).Err, ErrUnavailable)
+	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire}).Err, clientapi.ErrUnavailable)
 	c.runFor(500 * time.Millisecond)
 	require.Equal(t, 50, c.nodes[nodeA].Stats().Handles)
 	require.False(t, c.nodes[nodeA].IsDrained())
@@ -107,13 +108,13 @@ func TestHotKeysHaveTheRatesOfTheSampledInterval(t *testing.T) {
 		}
 	}
 	for _, key := range []string{"unused", "old", "formerly hot"} {
-		c.call(nodeA, Request{Action: Acquire, Key: key})
+		c.call(nodeA, Request{Action: clientapi.Acquire, Key: key})
 	}
 	c.runFor(20 * time.Second)
 	readKey("formerly hot", 10_000)
 
 	sample := c.nodes[nodeA].SampleUses()
-	c.call(nodeA, Request{Action: Acquire, Key: "new"})
+	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "new"})
 	readKey("old", 400)
 	readKey("new", 160)
 	c.runFor(2 * time.Second)

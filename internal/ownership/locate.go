@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -37,7 +38,7 @@ func (l *Layer) handleLocated(message *answer) {
 	if t == nil {
 		return
 	}
-	t.request.Location = Location{
+	t.request.Location = clientapi.Location{
 		Partition: l.clusterMap.HashKey(message.Key),
 		Home:      l.findPartition(message.Key).Home,
 		Owner:     message.Owner,

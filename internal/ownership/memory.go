@@ -3,6 +3,8 @@ package ownership
 import (
 	"fmt"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // This file keeps the owned records within Config.MaxMemoryBytes. As they grow,
@@ -23,7 +25,7 @@ func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
 func (l *Layer) isMemoryFull() bool { return l.isAbove(100) }
 
 func (l *Layer) newMemoryError() error {
-	return fmt.Errorf("%w: the records of the owner have reached its memory limit", ErrUnavailable)
+	return fmt.Errorf("%w: the records of the owner have reached its memory limit", clientapi.ErrUnavailable)
 }
 
 // estimateSize returns the heap bytes that e keeps alive.

@@ -3,6 +3,7 @@ package ownership
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
@@ -86,7 +87,7 @@ type lookup struct {
 	// Timeout is how long the origin will wait for this attempt.
 	Timeout    time.Duration
 	Generation uint64
-	Condition  Condition
+	Condition  clientapi.Condition
 	Batch      batch
 }
 
@@ -149,7 +150,7 @@ type transfer struct {
 	Purpose     purpose
 	NewSequence uint64
 	Generation  uint64
-	Condition   Condition
+	Condition   clientapi.Condition
 }
 
 func (*transfer) Kind() wire.Kind { return kindTransfer }
@@ -224,7 +225,7 @@ type call struct {
 	// ReleasedToken, if not 0, makes the call a release (H10), which is alone in its batch.
 	ReleasedToken uint64
 	IsAbandoned   bool
-	Acknowledged  EventID
+	Acknowledged  clientapi.EventID
 }
 
 func (m *call) Code(c *wire.Codec) {
@@ -255,7 +256,7 @@ type batch struct {
 	// MayMove lets the owner offer the record instead of running the batch.
 	MayMove     bool
 	ConfirmRead bool
-	Turn        Turn
+	Turn        clientapi.Turn
 }
 
 func (m *batch) Code(c *wire.Codec) {

@@ -3,6 +3,7 @@ package ownership
 import (
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -50,6 +51,6 @@ func needsWriteBack(j job) bool {
 		return true
 	}
 	request := j.task.request
-	isPlain := request.Action == Execute && request.Token == 0 && request.RequestID == "" && request.Turn == NoTurn
+	isPlain := request.Action == clientapi.Execute && request.Token == 0 && request.RequestID == "" && request.Turn == clientapi.NoTurn
 	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !isReadOnly(request.Operations)
 }

@@ -3,6 +3,7 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/clock"
 	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/versioned"
 )
 
 // nodeState is all that the home shares with the origin and the owner.
@@ -22,7 +23,7 @@ func (n *nodeState) findPartition(key string) *clustermap.Partition {
 
 // isCurrentTerm reports whether the present home of key issued sequence.
 func (n *nodeState) isCurrentTerm(key string, sequence uint64) bool {
-	return GetTerm(sequence) == n.findPartition(key).HomeTerm
+	return versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm
 }
 
 // sendAnswer ends the attempt of the message that the node is handling.

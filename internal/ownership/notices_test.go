@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -23,7 +24,7 @@ func newNoticeCluster(t *testing.T) *noticeCluster {
 }
 
 func (c *noticeCluster) makeAcquire() Request {
-	return Request{Action: Acquire, Operations: []record.Operation{record.Set("0", 0)}, OnChange: func(changed *Handle) {
+	return Request{Action: clientapi.Acquire, Operations: []record.Operation{record.Set("0", 0)}, OnChange: func(changed *Handle) {
 		current, _ := changed.Read()
 		c.values = append(c.values, current.Value())
 	}}
@@ -79,7 +80,7 @@ func TestRaceOutsideWriteRunsDuringExpulsion(t *testing.T) {
 func TestLocateNamesTokenOfCurrentHandle(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	located := c.submit(nodeC, Request{Action: Locate})
+	located := c.submit(nodeC, Request{Action: clientapi.Locate})
 	c.intercept(kindHolderAnswer)
 	c.runFor(time.Second)
 	require.Equal(t, handle.Token(), c.requireSuccess(located).Location.Token)

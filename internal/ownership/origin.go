@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -84,14 +85,14 @@ func (l *Layer) advanceOrigin(o *origin) {
 	case l.awaitResume(o), l.findPartition(o.key).Home == 0:
 		// Nothing is sent, so a request that times out was certainly not applied.
 		o.slot.release()
-	case o.queue[0].request.Action == Acquire:
+	case o.queue[0].request.Action == clientapi.Acquire:
 		if l.admitLookup(o, &l.admission.acquires) {
 			o.acquirer = o.queue[0]
 			request := o.acquirer.request
 			request.AttemptCount++
 			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
 		}
-	case o.queue[0].request.Turn != EndTurn && !l.admitLookup(o, &l.admission.forwards):
+	case o.queue[0].request.Turn != clientapi.EndTurn && !l.admitLookup(o, &l.admission.forwards):
 	case o.isOffered:
 		o.isOffered = false
 		l.sendLookup(o, &lookup{Purpose: purposeMove})

@@ -3,6 +3,7 @@ package ownership
 import (
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wire"
 )
@@ -43,11 +44,11 @@ func mustDecodeOutcome(encoded string) (decoded outcome) {
 func (l *Layer) decodeOutcome(encoded string, request *Request) error {
 	var decoded outcome
 	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
-		return fmt.Errorf("%w: decode the outcome: %w", ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
 	}
 	if decoded.Status == statusApplied && len(decoded.Results) != len(request.Operations) {
 		return fmt.Errorf("%w: the request has %d operations, but its outcome has %d results",
-			ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
+			clientapi.ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
 	}
 	copy(request.Results, decoded.Results)
 	return l.convertStatus(decoded.Status, request)
@@ -60,12 +61,12 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 	case statusFenced:
 		return newFencedError(request)
 	case statusRequestIDReused:
-		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", ErrRequestIDReused)
+		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", clientapi.ErrRequestIDReused)
 	case statusRequestLogFull:
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
-			ErrUnavailable, l.config.MaxRequestLogBytes)
+			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)
 	case statusAnswerFull:
-		return fmt.Errorf("%w: the results of the batch exceed %d bytes", ErrUnavailable, l.config.MaxBatchBytes)
+		return fmt.Errorf("%w: the results of the batch exceed %d bytes", clientapi.ErrUnavailable, l.config.MaxBatchBytes)
 	case statusTimeAhead:
 		return errTimeAhead
 	default:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/versioned"
 )
@@ -31,7 +32,7 @@ type job struct {
 func (j *job) isAbandoned() bool { return j.task != nil && j.task.isDone() }
 
 func (j *job) isAcquire() bool {
-	return j.task != nil && !j.task.isDone() && j.task.request.Action == Acquire
+	return j.task != nil && !j.task.isDone() && j.task.request.Action == clientapi.Acquire
 }
 
 func (j *job) distrustsLease() bool {

@@ -3,21 +3,19 @@ package ownership
 import (
 	"runtime"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
-
-// MaxPrefetchKeys is the number of keys that one Prefetch loads.
-const MaxPrefetchKeys = 32
 
 // Prefetch loads the local records of keys into the processor's cache, and has
 // no other effect. A read is a chain of dependent cache misses: the slot, the
 // entry, then its key and value. Following one link for every key at a time lets
 // the misses of different keys overlap.
 func (l *Layer) Prefetch(keys []string) {
-	var entryBuffer [MaxPrefetchKeys]*entry
-	entries := l.entries.guessEntries(entryBuffer[:0], keys[:min(len(keys), MaxPrefetchKeys)])
-	var storedKeys [MaxPrefetchKeys]string
-	var values [MaxPrefetchKeys]record.Record
+	var entryBuffer [clientapi.MaxPrefetchKeys]*entry
+	entries := l.entries.guessEntries(entryBuffer[:0], keys[:min(len(keys), clientapi.MaxPrefetchKeys)])
+	var storedKeys [clientapi.MaxPrefetchKeys]string
+	var values [clientapi.MaxPrefetchKeys]record.Record
 	for index, e := range entries {
 		storedKeys[index] = e.key
 		values[index], _ = e.readable.load()
@@ -45,7 +43,7 @@ func (t *entryTable) guessEntries(entries []*entry, keys []string) []*entry {
 	if s == nil {
 		return entries
 	}
-	var hashes [MaxPrefetchKeys]uint32
+	var hashes [clientapi.MaxPrefetchKeys]uint32
 	for index, key := range keys {
 		hashes[index] = hashEntryKey(key)
 	}

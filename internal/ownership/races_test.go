@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -36,7 +37,7 @@ func TestRaceRefusedTransferIsDuplicated(t *testing.T) {
 func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	c.submit(nodeB, Request{Action: Acquire})
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
 	duplicate := c.intercept(kindTransfer)
 	c.deliver(duplicate)
 	c.runUntilIdle()
@@ -52,10 +53,10 @@ func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 func TestRaceOwnerIsExpelledAfterHandover(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	first := c.submit(nodeB, Request{Action: Acquire})
+	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.intercept(kindTransferAnswer)
 	c.requireSuccess(first)
-	second := c.submit(nodeC, Request{Action: Acquire})
+	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 
 	c.expel(nodeA)
@@ -127,7 +128,7 @@ func TestRaceRefusedRelayIsDuplicated(t *testing.T) {
 
 func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: Acquire})
+	c.submit(nodeA, Request{Action: clientapi.Acquire})
 	duplicate := c.intercept(kindLookup)
 	c.deliver(duplicate)
 	handle := c.acquire(nodeB)
@@ -140,7 +141,7 @@ func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 
 func TestRaceRequesterMissesGrantAndRetries(t *testing.T) {
 	c := newTestCluster(t)
-	acquire := c.submit(nodeA, Request{Action: Acquire})
+	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	c.intercept(kindAnswer)
 
 	c.tick(DefaultConfig().MaxRetryInterval)
@@ -153,7 +154,7 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 	c := newTestCluster(t)
 	var acquires []*testRequest
 	for id := nodeA; id <= nodeC; id++ {
-		acquires = append(acquires, c.submit(id, Request{Action: Acquire}))
+		acquires = append(acquires, c.submit(id, Request{Action: clientapi.Acquire}))
 	}
 	// The next contender's transfer overtakes the grant.
 	c.deliver(c.intercept(kindAnswer))
@@ -168,12 +169,12 @@ func TestRaceEachGrantIsFollowedByTransfer(t *testing.T) {
 func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(homeNode)
-	c.submit(nodeA, Request{Action: Acquire})
+	c.submit(nodeA, Request{Action: clientapi.Acquire})
 	slowTransfer := c.intercept(kindTransfer)
-	early := c.submit(nodeB, Request{Action: Acquire})
+	early := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
-	late := c.submit(nodeC, Request{Action: Acquire})
+	late := c.submit(nodeC, Request{Action: clientapi.Acquire})
 	c.runUntilIdleExcept(kindTransfer)
 	c.tick(DefaultConfig().MaxRetryInterval / 2)
 	c.runUntilIdleExcept(kindTransfer)
@@ -187,7 +188,7 @@ func TestRaceQueueWaitExceedsRetryInterval(t *testing.T) {
 
 // abandonGrant leaves the directory naming nodeA, which never accepted the record.
 func (c *testCluster) abandonGrant() {
-	acquire := c.submit(nodeA, Request{Action: Acquire})
+	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	c.intercept(kindAnswer)
 	c.nodes[nodeA].Cancel(&acquire.Request)
 	c.tick(DefaultConfig().MaxRetryInterval)
@@ -211,7 +212,7 @@ func TestRaceDirectoryNamesNodeThatNeverAccepted(t *testing.T) {
 func TestRaceAuditCrossesGrant(t *testing.T) {
 	c := newTestCluster(t)
 	c.tick(DefaultConfig().AuditInterval - time.Millisecond)
-	acquire := c.submit(nodeA, Request{Action: Acquire})
+	acquire := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	grant := c.intercept(kindAnswer)
 	c.tick(time.Millisecond)
 	c.runUntilIdle()
@@ -227,11 +228,11 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 	c.acquire(nodeA)
 	c.tick(DefaultConfig().AuditInterval)
 	staleAudit := c.intercept(kindAudit)
-	first := c.submit(nodeB, Request{Action: Acquire})
+	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	released := c.intercept(kindTransferAnswer)
 	// A no longer holds the record, so it disowns it.
 	c.deliver(staleAudit)
-	second := c.submit(nodeC, Request{Action: Acquire})
+	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
 
@@ -244,7 +245,7 @@ func TestRaceAuditReleaseCrossesTransfer(t *testing.T) {
 
 func TestRaceDuplicateGrantRestartsLoad(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: Acquire})
+	c.submit(nodeA, Request{Action: clientapi.Acquire})
 	duplicate := c.intercept(kindAnswer)
 	c.deliver(duplicate)
 	c.execute(nodeA, record.Increment(1))
@@ -267,9 +268,9 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("fenced", 0)))
 	// A cancelled acquire commits no token, so only a write-back supersedes that write.
-	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Action: Acquire}).Request)
+	c.nodes[nodeB].Cancel(&c.submit(nodeB, Request{Action: clientapi.Acquire}).Request)
 	c.runFor(DefaultConfig().HandoverTimeout + 2*time.Second)
-	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
 	for range 2 { // The first miss need not be written back (O17).
 		require.False(t, c.execute(nodeB, record.Get()).Found)
 	}
@@ -283,7 +284,7 @@ func TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight(t *testing.T) {
 
 func TestRaceHomeMovesWithoutExpulsion(t *testing.T) {
 	c := newTestCluster(t)
-	c.submit(nodeA, Request{Action: Acquire})
+	c.submit(nodeA, Request{Action: clientapi.Acquire})
 	oldGrant := c.intercept(kindAnswer)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.runUntilIdle()
@@ -313,7 +314,7 @@ func TestRaceLookupPrecedesOwnersReport(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.changeMap(c.makeHomeChange(nodeC))
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdleExcept(kindReport)
 	require.False(t, acquire.isDone)
 
@@ -351,7 +352,7 @@ func TestRaceForwardIsRetriedAfterItsResultsAreDropped(t *testing.T) {
 		c.expel(nodeA)
 		c.runUntilIdle()
 
-		require.ErrorIs(t, increment.Err, ErrOutcomeUnknown)
+		require.ErrorIs(t, increment.Err, clientapi.ErrOutcomeUnknown)
 		require.False(t, c.execute(nodeC, record.Get()).Found)
 	}
 }

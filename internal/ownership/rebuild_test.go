@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -27,11 +28,11 @@ func TestRaceReportOfEarlierTermArrivesLate(t *testing.T) {
 func TestRaceHomeChangesDuringLoad(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[nodeA].isQuorumBlocked = true
-	first := c.submit(nodeA, Request{Action: Acquire})
+	first := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 
 	c.changeMap(c.makeHomeChange(nodeC))
-	second := c.submit(nodeB, Request{Action: Acquire})
+	second := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	require.False(t, second.isDone)
 
@@ -46,7 +47,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 	t.Run("delayed", func(t *testing.T) {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
-		acquire := c.submit(nodeB, Request{Action: Acquire})
+		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 		oldTransfer := c.intercept(kindTransfer)
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))
@@ -61,7 +62,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c.acquire(nodeA)
 		c.nodes[nodeA].isQuorumBlocked = true
 		write := c.submit(nodeA, makeRequest(record.Increment(1)))
-		acquire := c.submit(nodeB, Request{Action: Acquire})
+		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 		c.runUntilIdle()
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
 	"github.com/roamkv/roamkv/internal/wire"
@@ -19,8 +20,8 @@ func makeRequestWithID(id string, operations ...record.Operation) Request {
 func TestRefusalIsNotStoredUnderRequestID(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeRequestWithID("id", record.AcceptAnyRevision(), record.Increment(1))
-	request.Token = InvalidToken
-	require.ErrorIs(t, c.call(nodeA, request).Err, ErrFenced)
+	request.Token = clientapi.InvalidToken
+	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
 	conflict := c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.RejectAnyRevision(), record.Increment(1))))
 	require.True(t, record.HasFailedGuard(conflict.Results))
 
@@ -36,7 +37,7 @@ func TestRequestIDOfOtherOperationsIsRejected(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireSuccess(c.call(nodeA, makeRequestWithID("id", record.Increment(1))))
 
-	require.ErrorIs(t, c.call(nodeB, makeRequestWithID("id", record.Increment(2))).Err, ErrRequestIDReused)
+	require.ErrorIs(t, c.call(nodeB, makeRequestWithID("id", record.Increment(2))).Err, clientapi.ErrRequestIDReused)
 
 	require.Equal(t, "1", c.execute(nodeA, record.Get()).Value)
 }

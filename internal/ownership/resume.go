@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // This file carries handles and requests from one incarnation to the next (H6 to H8).
@@ -44,7 +46,7 @@ func (u *UnverifiedHandles) find(key string, token uint64) *unverifiedHandle {
 func (u *UnverifiedHandles) isPending(h *unverifiedHandle) bool { return u.byKey[h.key] == h }
 
 // End ends the handle with token, and reports whether it was unverified.
-func (u *UnverifiedHandles) End(key string, token uint64, reason LossReason) bool {
+func (u *UnverifiedHandles) End(key string, token uint64, reason clientapi.LossReason) bool {
 	h := u.find(key, token)
 	if h != nil {
 		u.remove(h)
@@ -60,12 +62,12 @@ func (u *UnverifiedHandles) remove(h *unverifiedHandle) {
 }
 
 // EndAll ends every handle.
-func (u *UnverifiedHandles) EndAll(reason LossReason) { u.endUntil(math.MaxInt64, reason) }
+func (u *UnverifiedHandles) EndAll(reason clientapi.LossReason) { u.endUntil(math.MaxInt64, reason) }
 
 // Expire ends the handles that have been unverified for a whole grace period.
-func (u *UnverifiedHandles) Expire(now time.Duration) { u.endUntil(now, Expired) }
+func (u *UnverifiedHandles) Expire(now time.Duration) { u.endUntil(now, clientapi.Expired) }
 
-func (u *UnverifiedHandles) endUntil(deadline time.Duration, reason LossReason) {
+func (u *UnverifiedHandles) endUntil(deadline time.Duration, reason clientapi.LossReason) {
 	for len(u.queue) > 0 && (u.queue[0].deadline <= deadline || !u.isPending(u.queue[0])) {
 		h := u.queue[0]
 		u.queue[0], u.queue = nil, u.queue[1:]
@@ -143,7 +145,7 @@ func (e *entry) recordAnswer(t *task) {
 
 // findAwaitedHandle returns the unverified handle for which t must wait, or nil (H7).
 func (l *Layer) findAwaitedHandle(t *task) *unverifiedHandle {
-	if t.request.Action != Execute {
+	if t.request.Action != clientapi.Execute {
 		return nil
 	}
 	return l.unverified.find(t.request.Key, t.request.Token)
@@ -157,7 +159,7 @@ func (l *Layer) awaitResume(o *origin) bool {
 		return h != nil
 	}
 	h.isResuming = true
-	request := &Request{Action: Acquire, Key: h.key, Condition: Condition{Token: h.token}, resumed: h, isInternal: true}
+	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, resumed: h, isInternal: true}
 	request.Done = func(*Request) {
 		h.isResuming = false
 		if fenced, isFenced := errors.AsType[*fencedError](request.Err); isFenced {
@@ -204,7 +206,7 @@ func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
 	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
 		return
 	}
-	if t.request.Action == Release || t.request.Action == Execute && !isReadOnly(t.request.Operations) {
+	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !isReadOnly(t.request.Operations) {
 		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
 	}
 }

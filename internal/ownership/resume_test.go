@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -53,7 +54,7 @@ func TestHandleThatWasTakenOverDoesNotResume(t *testing.T) {
 	c.rejoin(nodeA)
 	c.runFor(time.Second)
 
-	require.Equal(t, TakenOver, handle.LossReason())
+	require.Equal(t, clientapi.TakenOver, handle.LossReason())
 	require.False(t, isLost(current))
 }
 
@@ -65,7 +66,7 @@ func TestUnverifiedHandleEndsAfterGracePeriod(t *testing.T) {
 	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod - 1)
 	require.False(t, isLost(handle))
 	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod)
-	require.Equal(t, Expired, handle.LossReason())
+	require.Equal(t, clientapi.Expired, handle.LossReason())
 }
 
 func TestResumeKeepsRetryFields(t *testing.T) {
@@ -86,7 +87,7 @@ func TestCallsWaitInOrderAndFailedResumeIsRetried(t *testing.T) {
 		c.tick(time.Second)
 		c.packets = nil
 	}
-	require.ErrorIs(t, expired.Err, ErrUnavailable)
+	require.ErrorIs(t, expired.Err, clientapi.ErrUnavailable)
 
 	first := c.submit(returned, makeFencedRequest(handle, record.Increment(1)))
 	second := c.submit(returned, makeRequest(record.Increment(1)))
@@ -103,7 +104,7 @@ func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
 		if index == handleCount/2 {
 			c.startSession(30 * time.Second)
 		} else {
-			c.call(nodeA, Request{Action: Acquire, Key: fmt.Sprint(index)})
+			c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)})
 		}
 	}
 	node := c.nodes[c.rejoin(nodeA)]
@@ -156,8 +157,8 @@ func TestRaceIdleExpiryPrecedesResume(t *testing.T) {
 	c.hint(nodeB)
 	c.runFor(time.Second)
 
-	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, ErrFenced)
-	require.Equal(t, Expired, handle.LossReason())
+	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.Expired, handle.LossReason())
 }
 
 func TestRaceSweepAndFirstUseCoincide(t *testing.T) {
@@ -203,7 +204,7 @@ func TestRaceWriteIsOnOneVoterAtExpulsion(t *testing.T) {
 
 		c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Append("2"))))
 
-		require.ErrorIs(t, first.Err, ErrOutcomeUnknown)
+		require.ErrorIs(t, first.Err, clientapi.ErrOutcomeUnknown)
 		require.Equal(t, expected, c.execute(nodeB, record.Get()).Value)
 	}
 }
@@ -232,7 +233,7 @@ func TestOvertakenReadIsNotRepeated(t *testing.T) {
 		c.submit(nodeA, makeRequest(later))
 
 		require.Empty(t, c.nodes[nodeA].Close())
-		require.ErrorIs(t, read.Err, ErrUnavailable)
+		require.ErrorIs(t, read.Err, clientapi.ErrUnavailable)
 	}
 }
 
@@ -258,7 +259,7 @@ func TestDrainEndsUnverifiedHandles(t *testing.T) {
 	node.Drain(time.Minute)
 	c.runUntilIdle()
 
-	require.Equal(t, Drained, handle.LossReason())
+	require.Equal(t, clientapi.Drained, handle.LossReason())
 	require.Zero(t, node.Stats().Handles)
 	require.NotZero(t, c.getStoredToken().GraceDeadline)
 }
@@ -266,7 +267,7 @@ func TestDrainEndsUnverifiedHandles(t *testing.T) {
 func TestEndOfTurnDoesNotOvertakeItsResume(t *testing.T) {
 	c := newTestCluster(t)
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
-	request.Turn = EndTurn
+	request.Turn = clientapi.EndTurn
 	returned := c.rejoin(nodeA)
 	c.tick(time.Millisecond)
 	commit := c.submit(returned, request)

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/versioned"
 )
 
@@ -46,7 +47,7 @@ type Stats struct {
 
 	// ExecuteLatency and AcquireLatency time the admitted requests from Submit to
 	// Done, failures included. Lock-free reads are not submitted.
-	ExecuteLatency, AcquireLatency LatencyHistogram
+	ExecuteLatency, AcquireLatency clientapi.LatencyHistogram
 }
 
 // Stats takes time in proportion to the number of owned records.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // task is a request in progress. Queues keep pointing to a task after it has
@@ -62,18 +64,18 @@ func (l *Layer) Cancel(request *Request) {
 // admit checks request against the limits.
 func (l *Layer) admit(request *Request) error {
 	if !l.beginCall() {
-		return fmt.Errorf("%w: the node has left the cluster", ErrUnavailable)
+		return fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
 	}
 	if err := l.checkSizes(request); err != nil {
 		return err
 	}
 	switch {
-	case request.Action == Release && request.Token == 0:
+	case request.Action == clientapi.Release && request.Token == 0:
 		return newFencedError(request)
-	case request.Action != Acquire:
+	case request.Action != clientapi.Acquire:
 		return nil
 	case l.drain != nil:
-		return fmt.Errorf("%w: the node is draining", ErrUnavailable)
+		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
 	case !l.hasRoomForRecord():
 		l.stats.Refusals++
 		return l.newMemoryError()
@@ -88,13 +90,13 @@ func (l *Layer) checkSizes(request *Request) error {
 		size, max int
 	}{
 		{"key", len(request.Key), parameters.MaxKeyBytes},
-		{"request id", len(request.RequestID), MaxRequestIDBytes},
+		{"request id", len(request.RequestID), clientapi.MaxRequestIDBytes},
 		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
 		{"event data", len(request.Options.LossData), MaxEventDataBytes},
 		{"request", estimateSize(request.Operations), getMaxRequestBytes(parameters.MaxRecordBytes)},
 	} {
 		if limit.size > limit.max {
-			return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", ErrTooLarge, limit.name, limit.size, limit.max)
+			return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", clientapi.ErrTooLarge, limit.name, limit.size, limit.max)
 		}
 	}
 	return nil
@@ -112,7 +114,7 @@ func (l *Layer) dispatch(t *task) {
 	}
 	o.dropCompletedTasks()
 	// An unverified handle has lost its turn, and its calls must stay behind its resume.
-	if t.request.Turn == EndTurn && l.findAwaitedHandle(t) == nil {
+	if t.request.Turn == clientapi.EndTurn && l.findAwaitedHandle(t) == nil {
 		o.queue = slices.Insert(o.queue, 0, t)
 		o.pausedUntil = 0
 	} else {
@@ -125,13 +127,13 @@ func (l *Layer) dispatch(t *task) {
 func (l *Layer) runWithoutLookup(t *task) bool {
 	request := t.request
 	switch request.Action {
-	case Acquire:
+	case clientapi.Acquire:
 		return false
-	case Locate:
+	case clientapi.Locate:
 		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
 		return true
-	case Release:
-		if l.unverified.End(request.Key, request.Token, Released) {
+	case clientapi.Release:
+		if l.unverified.End(request.Key, request.Token, clientapi.Released) {
 			t.hasEndedHandle = true
 		}
 	}
@@ -152,12 +154,12 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 
 // isFenced reports whether request needs a handle that e, which may be nil, lacks.
 func isFenced(request *Request, e *entry) bool {
-	needsHandle := request.Token != 0 && request.Action == Execute
+	needsHandle := request.Token != 0 && request.Action == clientapi.Execute
 	return needsHandle && (e == nil || !e.hasHandle(request.Token))
 }
 
 func newFencedError(request *Request) error {
-	return fmt.Errorf("%w: token %d is not current on this node", ErrFenced, request.Token)
+	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.Token)
 }
 
 // completeTask returns the request to its client.
@@ -190,13 +192,13 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.isDone() {
 		return
 	}
-	class := ErrUnavailable
+	class := clientapi.ErrUnavailable
 	// A release that fails must not leave its handle behind (H10).
-	if request := t.request; request.Action == Release && l.detachHandle(request.Key, request.Token) {
+	if request := t.request; request.Action == clientapi.Release && l.detachHandle(request.Key, request.Token) {
 		t.hasEndedHandle = true
 	}
 	if t.inDoubt || t.hasEndedHandle {
-		class = ErrOutcomeUnknown
+		class = clientapi.ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
 		l.findEntry(t.request.Key).recordAnswer(t)
 	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
-var errTimeAhead = fmt.Errorf("%w: absolute expiry times are refused while cluster time is far ahead of the wall clocks", ErrUnavailable)
+var errTimeAhead = fmt.Errorf("%w: absolute expiry times are refused while cluster time is far ahead of the wall clocks", clientapi.ErrUnavailable)
 
 // addMilliseconds returns the cluster time, in Unix milliseconds, that is duration
 // from now. Only jobs and writes may call it, because they wait for cluster time (T3).

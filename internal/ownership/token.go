@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
@@ -28,32 +29,10 @@ type tokenState struct {
 	// GraceDeadline is in Unix milliseconds. It is 0 unless the token is detached.
 	GraceDeadline int64
 	// EndReason is NotLost until the token has ended.
-	EndReason LossReason
+	EndReason clientapi.LossReason
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
-	Retried Condition
-	Options TokenOptions
-}
-
-// TokenOptions says what follows when a token's holder or record is gone.
-type TokenOptions struct {
-	// GracePeriod, if not 0, replaces Config.GracePeriod for the detached token (N6).
-	GracePeriod time.Duration
-	// ReportsLoss asks for an event with LossData if the token ends without a release (H11).
-	ReportsLoss bool
-	// ReportsExpiry asks for an event at the record's next expiry, and outlasts the token (N3).
-	ReportsExpiry bool
-	LossData      string
-}
-
-// Code implements wire.Codable. The zero value takes one byte.
-func (o *TokenOptions) Code(c *wire.Codec) {
-	hasOptions := *o != TokenOptions{}
-	if wire.Bool(c, &hasOptions); hasOptions {
-		wire.Int(c, &o.GracePeriod)
-		wire.Bool(c, &o.ReportsLoss)
-		wire.Bool(c, &o.ReportsExpiry)
-		wire.String(c, &o.LossData)
-	}
+	Retried clientapi.Condition
+	Options clientapi.TokenOptions
 }
 
 func (s *tokenState) Code(c *wire.Codec) {
@@ -65,21 +44,21 @@ func (s *tokenState) Code(c *wire.Codec) {
 }
 
 // isLive reports whether the token is attached or detached.
-func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == NotLost }
+func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == clientapi.NotLost }
 
 // checkCondition returns NotLost if condition holds, and otherwise why its token
 // is no longer valid (H3, H5).
-func (s *tokenState) checkCondition(condition Condition) LossReason {
+func (s *tokenState) checkCondition(condition clientapi.Condition) clientapi.LossReason {
 	isRetry := condition.ClientID != "" && condition.ClientID == s.Retried.ClientID &&
 		condition.Token == s.Retried.Token && condition.Attempt > s.Retried.Attempt
 	switch {
 	case condition.Token == s.Token || isRetry:
 		return s.EndReason
 	case condition.Token < s.Token:
-		return TakenOver
+		return clientapi.TakenOver
 	}
 	// The record has been purged or restored from a backup.
-	return Expired
+	return clientapi.Expired
 }
 
 func isAttached(holder uint64) bool {
@@ -126,17 +105,17 @@ func (s *state) hasSession() bool {
 }
 
 // endToken ends the token if it is live, and any handle that it has on this node (H10).
-func (l *Layer) endToken(p *pipeline, reason LossReason) {
+func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	token := *p.latest.getToken()
 	if !token.isLive() {
 		return
 	}
 	l.endLocalHandle(p.entry.key, token.Token, reason)
-	if reason != Released {
+	if reason != clientapi.Released {
 		l.reportHolderLoss(p)
 	}
 	p.latest.record = p.latest.record.TrimIdleTimeout()
-	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
+	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
 }
 
 // applyExpiry makes what has expired a change like any other. It also starts or
@@ -173,7 +152,7 @@ func (l *Layer) expireToken(p *pipeline) {
 		token.GraceDeadline = l.getGraceDeadline(&p.latest)
 		l.setToken(p, token)
 	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
-		l.endToken(p, Expired)
+		l.endToken(p, clientapi.Expired)
 	}
 }
 
@@ -183,7 +162,7 @@ const maxDetachDelay = 10 * time.Second
 
 // getGraceDeadline counts from the departure of the holder's node, if that is recent (N6).
 func (l *Layer) getGraceDeadline(s *state) int64 {
-	remaining := min(cmp.Or(s.getToken().Options.GracePeriod, l.config.GracePeriod), MaxDuration)
+	remaining := min(cmp.Or(s.getToken().Options.GracePeriod, l.config.GracePeriod), clientapi.MaxDuration)
 	if departedAt, isKnown := l.departedAt[clustermap.Incarnation(s.holder)]; isKnown && l.now.Monotonic-departedAt <= maxDetachDelay {
 		remaining -= l.now.Monotonic - departedAt
 	}
@@ -205,7 +184,7 @@ func (l *Layer) releaseToken(p *pipeline, token uint64, isAbandoned bool) bool {
 	if isAbandoned {
 		l.reportHolderLoss(p)
 	}
-	l.endToken(p, Released)
+	l.endToken(p, clientapi.Released)
 	l.applyExpiry(p)
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
@@ -21,13 +22,13 @@ var (
 func (c *testCluster) startSession(idleTimeout time.Duration) *Handle {
 	c.t.Helper()
 	operations := []record.Operation{record.Set("1", 0), record.SetIdleTimeout(idleTimeout.Milliseconds())}
-	return c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Generation: 5, Operations: operations})).Handle
+	return c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 5, Operations: operations})).Handle
 }
 
-func makeRelease(h *Handle) Request { return Request{Action: Release, Token: h.Token()} }
+func makeRelease(h *Handle) Request { return Request{Action: clientapi.Release, Token: h.Token()} }
 
 func makeConditionalAcquire(h *Handle) Request {
-	return Request{Action: Acquire, Condition: Condition{Token: h.Token()}}
+	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token()}}
 }
 
 func (c *testCluster) getStoredToken() tokenState {
@@ -57,7 +58,7 @@ func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {
 	for _, isWritten := range []bool{false, true} {
 		c := newTestCluster(t)
 		handle := c.startSession(time.Second)
-		acquire := c.submit(nodeB, Request{Action: Acquire})
+		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 		if c.nodes[nodeB].isQuorumBlocked = true; isWritten {
 			c.runUntilIdle()
 		}
@@ -65,7 +66,7 @@ func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {
 		c.nodes[nodeB].isQuorumBlocked = false
 		c.runUntilIdle()
 
-		require.Equal(t, TakenOver, handle.LossReason())
+		require.Equal(t, clientapi.TakenOver, handle.LossReason())
 		require.Equal(t, c.now.UnixMilli()+1000, c.stored[testKey].Deadline)
 	}
 }
@@ -73,7 +74,7 @@ func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {
 func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
 	c := newTestCluster(t)
 	c.startSession(time.Minute)
-	c.submit(nodeB, Request{Action: Acquire})
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.loseWrite(nodeB)
 	c.expel(nodeB)
 	require.Equal(t, uint64(nodeA), c.stored[testKey].Holder, "no voter hints, since the holder is a member")
@@ -87,7 +88,7 @@ func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
 func TestHintIsRepeatedUntilAnswered(t *testing.T) {
 	c := newTestCluster(t)
 	c.startSession(time.Minute)
-	c.submit(nodeB, Request{Action: Acquire})
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.loseWrite(nodeB)
 	c.expel(nodeB)
 	for range 30 {
@@ -114,21 +115,21 @@ func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
 	c := newTestCluster(t)
 	release := c.submit(nodeA, makeRelease(c.startSession(time.Hour)))
 	c.loseWrite(nodeA)
-	c.submit(nodeB, Request{Action: Acquire})
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 	c.expel(nodeB)
 
 	c.runFor(DefaultConfig().HandoverTimeout + hintDelay + time.Second)
-	require.ErrorIs(t, release.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
 	c.runFor(gracePeriod)
 	c.hint(nodeC)
 
-	require.Equal(t, Expired, c.getStoredToken().EndReason)
+	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
 	require.Zero(t, c.stored[testKey].Holder)
 }
 
 func TestRaceRefusedAcquireLoadsIdleRecord(t *testing.T) {
-	for _, refused := range []Request{{Action: Acquire, Generation: 1}, {Action: Acquire, Condition: Condition{Token: 1}}} {
+	for _, refused := range []Request{{Action: clientapi.Acquire, Generation: 1}, {Action: clientapi.Acquire, Condition: clientapi.Condition{Token: 1}}} {
 		c := newTestCluster(t)
 		c.requireSuccess(c.call(nodeA, makeRelease(c.startSession(time.Minute))))
 		deadline := c.stored[testKey].Deadline
@@ -145,18 +146,18 @@ func TestCancelledReleaseHasUnknownOutcome(t *testing.T) {
 	release := c.submit(nodeA, makeRelease(c.startSession(time.Second)))
 	c.nodes[nodeA].Cancel(&release.Request)
 
-	require.ErrorIs(t, release.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
 }
 
 func TestReleaseThatFailsInQueueEndsHandle(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.startSession(time.Minute)
-	c.call(nodeA, Request{Turn: BeginTurn, Operations: []record.Operation{record.Get()}})
+	c.call(nodeA, Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Get()}})
 	release := c.submit(nodeA, makeRelease(handle))
 	c.nodes[nodeA].Cancel(&release.Request)
 
-	require.ErrorIs(t, release.Err, ErrOutcomeUnknown)
-	require.Equal(t, Released, handle.LossReason())
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
+	require.Equal(t, clientapi.Released, handle.LossReason())
 	c.runFor(time.Second)
 	require.NotZero(t, c.stored[testKey].Deadline)
 }
@@ -165,7 +166,7 @@ func TestReleaseRunsAtAnyOwner(t *testing.T) {
 	c := newTestCluster(t)
 	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
 
-	require.ErrorIs(t, c.call(nodeA, makeRelease(replaced)).Err, ErrFenced)
+	require.ErrorIs(t, c.call(nodeA, makeRelease(replaced)).Err, clientapi.ErrFenced)
 	require.False(t, isLost(current))
 	require.Equal(t, uint64(1), c.nodes[nodeB].Stats().Commits, "a refused release costs no write")
 
@@ -173,8 +174,8 @@ func TestReleaseRunsAtAnyOwner(t *testing.T) {
 	c.intercept(kindAnswer)
 	c.runFor(time.Second)
 	c.requireSuccess(release)
-	require.Equal(t, Released, current.LossReason())
-	require.ErrorIs(t, c.call(nodeC, makeRelease(current)).Err, ErrFenced)
+	require.Equal(t, clientapi.Released, current.LossReason())
+	require.ErrorIs(t, c.call(nodeC, makeRelease(current)).Err, clientapi.ErrFenced)
 }
 
 func TestIdleTimeoutOfEmptyRecordEndsWithToken(t *testing.T) {
@@ -210,8 +211,8 @@ func TestGracePeriodStartsOnce(t *testing.T) {
 	c.execute(nodeC, record.Increment(1))
 	c.runFor(gracePeriod / 2)
 
-	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, ErrFenced)
-	require.Equal(t, Expired, c.getStoredToken().EndReason)
+	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
 }
 
 func TestDetachesArePacedAndComplete(t *testing.T) {
@@ -219,7 +220,7 @@ func TestDetachesArePacedAndComplete(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxHints = maxHints })
 	var handles []*Handle
 	for index := range handleCount {
-		handles = append(handles, c.call(nodeA, Request{Action: Acquire, Key: fmt.Sprint(index)}).Handle)
+		handles = append(handles, c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)}).Handle)
 	}
 	for _, handle := range handles {
 		c.nodes[nodeA].Detach(handle.Key(), handle.Token())

@@ -6,16 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
 func TestRaceOldTransferAnswerIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.abandonGrant()
-	first := c.submit(nodeB, Request{Action: Acquire})
+	first := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	released := c.intercept(kindTransferAnswer)
 	c.deliver(released)
-	second := c.submit(nodeC, Request{Action: Acquire})
+	second := c.submit(nodeC, Request{Action: clientapi.Acquire})
 	slowTransfer := c.intercept(kindTransfer)
 
 	c.deliver(released)
@@ -43,7 +44,7 @@ func TestReadThatBeganBeforeHandoverFindsNothing(t *testing.T) {
 func TestLostTransferIsRetransmitted(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.intercept(kindTransfer)
 
 	c.runFor(time.Second)
@@ -60,9 +61,9 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 	c.nodes[nodeA].isQuorumBlocked = true
 	write := c.submit(nodeA, makeRequest(record.Set("new", 0)))
 	c.stored[testKey] = *c.nodes[nodeA].findEntry(testKey).pipeline.sent
-	acquire := c.submit(nodeB, Request{Action: Acquire})
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runFor(time.Second)
-	require.ErrorIs(t, write.Err, ErrOutcomeUnknown)
+	require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
 	c.requireSuccess(acquire)
 	observed := c.execute(nodeB, record.Get()).Value
 	require.Equal(t, "new", observed, "the record must be loaded")
@@ -74,9 +75,9 @@ func TestRaceReleasedWriteHasReachedVoters(t *testing.T) {
 
 func TestRaceTransferOvertakesGrant(t *testing.T) {
 	c := newTestCluster(t)
-	first := c.submit(nodeA, Request{Action: Acquire})
+	first := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	grant := c.intercept(kindAnswer)
-	second := c.submit(nodeB, Request{Action: Acquire})
+	second := c.submit(nodeB, Request{Action: clientapi.Acquire})
 	c.runUntilIdle()
 
 	c.deliver(grant)
@@ -88,16 +89,16 @@ func TestRaceTransferOvertakesGrant(t *testing.T) {
 // The owner must judge the transfer by the generation that it is still committing.
 func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
 	c := newTestCluster(t)
-	c.requireSuccess(c.call(nodeA, Request{Action: Acquire, Generation: 1}))
+	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 1}))
 	c.nodes[nodeB].isQuorumBlocked = true
-	newer := c.submit(nodeB, Request{Action: Acquire, Generation: 3})
-	older := c.submit(nodeC, Request{Action: Acquire, Generation: 2})
+	newer := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 3})
+	older := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 2})
 	c.runUntilIdle()
 
 	c.nodes[nodeB].isQuorumBlocked = false
 	c.runUntilIdle()
 
-	require.ErrorIs(t, older.Err, ErrStaleGeneration)
+	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
 	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 }

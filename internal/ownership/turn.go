@@ -3,6 +3,7 @@ package ownership
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 )
 
@@ -14,14 +15,14 @@ type turnState struct {
 }
 
 // getTurn returns the phase of a turn that j is, and the node that asked for j.
-func (l *Layer) getTurn(j *job) (Turn, clustermap.Incarnation) {
+func (l *Layer) getTurn(j *job) (clientapi.Turn, clustermap.Incarnation) {
 	switch {
 	case j.relay != nil:
 		return j.relay.Batch.Turn, j.relay.Attempt.Origin
 	case j.task != nil && !j.task.isDone():
 		return j.task.request.Turn, l.self
 	}
-	return NoTurn, l.self
+	return clientapi.NoTurn, l.self
 }
 
 // passesTurn reports whether a new job may run now.
@@ -31,15 +32,15 @@ func (l *Layer) passesTurn(p *pipeline, j *job) bool {
 	}
 	phase, node := l.getTurn(j)
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
-	return node == p.turn.holder && (phase == EndTurn || phase == BeginTurn && j.relay != nil)
+	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.relay != nil)
 }
 
 // updateTurn begins or ends a turn, as a job that is about to run asks.
 func (l *Layer) updateTurn(p *pipeline, j *job) {
 	switch phase, node := l.getTurn(j); {
-	case phase == BeginTurn && !p.isLeaving:
+	case phase == clientapi.BeginTurn && !p.isLeaving:
 		p.turn = turnState{holder: node, expiresAt: l.now.Monotonic + l.config.TurnTimeout}
-	case phase == EndTurn:
+	case phase == clientapi.EndTurn:
 		p.turn = turnState{}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
@@ -126,7 +126,7 @@ func (c *connection) completeHandshake() error {
 
 // runBatch runs the complete commands in input.
 func (c *connection) runBatch(input []byte) (consumed int) {
-	var window [ownership.MaxPrefetchKeys][]string
+	var window [clientapi.MaxPrefetchKeys][]string
 	for !c.isClosing {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size
@@ -163,7 +163,7 @@ func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]
 func (c *connection) runWindow(commands [][]string) {
 	c.server.commands.Add(uint64(len(commands)))
 	if len(commands) > 1 {
-		var keys [ownership.MaxPrefetchKeys]string
+		var keys [clientapi.MaxPrefetchKeys]string
 		for index, arguments := range commands {
 			keys[index] = guessKey(arguments)
 		}

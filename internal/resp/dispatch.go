@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -112,14 +112,14 @@ func parseToken(argument string) (uint64, error) {
 		return 0, newError("ERR token '%s' is not an unsigned integer", truncateArgument(argument))
 	}
 	if token == 0 { // which the node would take for no token at all
-		return 0, fmt.Errorf("%w: token 0 is never current", ownership.ErrFenced)
+		return 0, fmt.Errorf("%w: token 0 is never current", clientapi.ErrFenced)
 	}
 	return token, nil
 }
 
 func parseRequestID(argument string) (string, error) {
-	if argument == "" || len(argument) > ownership.MaxRequestIDBytes {
-		return "", newError("ERR the request id has %d bytes, and must have 1 to %d", len(argument), ownership.MaxRequestIDBytes)
+	if argument == "" || len(argument) > clientapi.MaxRequestIDBytes {
+		return "", newError("ERR the request id has %d bytes, and must have 1 to %d", len(argument), clientapi.MaxRequestIDBytes)
 	}
 	return strings.Clone(argument), nil
 }

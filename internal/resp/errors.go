@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
 
@@ -45,11 +45,11 @@ var errorPrefixes = []struct {
 	class  error
 	prefix string
 }{
-	{ownership.ErrOutcomeUnknown, "UNKNOWN "},
-	{ownership.ErrUnavailable, "TRYAGAIN "},
+	{clientapi.ErrOutcomeUnknown, "UNKNOWN "},
+	{clientapi.ErrUnavailable, "TRYAGAIN "},
 	{node.ErrAlreadyApplied, "APPLIED "},
-	{ownership.ErrFenced, "FENCED "},
-	{ownership.ErrStaleGeneration, "FENCED "},
+	{clientapi.ErrFenced, "FENCED "},
+	{clientapi.ErrStaleGeneration, "FENCED "},
 	{record.ErrLockNotHeld, "FENCED "},
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // runWaitForEvents runs: ROAM.EVENTS timeout-ms
@@ -40,15 +40,15 @@ func (c *connection) runAcknowledge(arguments []string, _ requestOptions) error 
 	if err != nil {
 		return err
 	}
-	if err := c.server.node.StartAcknowledgement(strings.Clone(arguments[0]), ownership.EventID{Kind: kind, Token: token}); err != nil {
+	if err := c.server.node.StartAcknowledgement(strings.Clone(arguments[0]), clientapi.EventID{Kind: kind, Token: token}); err != nil {
 		return err
 	}
 	c.getWriter().writeOK()
 	return nil
 }
 
-func parseEventKind(argument string) (ownership.EventKind, error) {
-	for _, kind := range [...]ownership.EventKind{ownership.HolderLost, ownership.RecordExpired} {
+func parseEventKind(argument string) (clientapi.EventKind, error) {
+	for _, kind := range [...]clientapi.EventKind{clientapi.HolderLost, clientapi.RecordExpired} {
 		if strings.EqualFold(argument, kind.String()) {
 			return kind, nil
 		}

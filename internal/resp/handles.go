@@ -5,7 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 const acquireName = "roam.acquire"
@@ -62,7 +63,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	}
 	pending := c.newCall(respondToAcquire)
 	request := &pending.request
-	request.Action, request.Key = ownership.Acquire, strings.Clone(arguments[0])
+	request.Action, request.Key = clientapi.Acquire, strings.Clone(arguments[0])
 	request.Generation, request.Condition, request.Options = options.generation, options.condition, options.stored
 	pending.size = len(request.Key) + len(request.Options.LossData)
 	if options.reportsChanges {
@@ -78,8 +79,8 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 
 type acquireOptions struct {
 	generation               uint64
-	condition                ownership.Condition
-	stored                   ownership.TokenOptions
+	condition                clientapi.Condition
+	stored                   clientapi.TokenOptions
 	tracked                  acquisition
 	leaseID                  string
 	hasLease, reportsChanges bool
@@ -140,7 +141,7 @@ func parseAcquireOptions(arguments []string) (options acquireOptions, err error)
 
 func parseGracePeriod(argument string) (time.Duration, error) {
 	milliseconds, err := parsePositiveInteger("grace period", argument)
-	return time.Duration(min(milliseconds, uint64(ownership.MaxDuration.Milliseconds()))) * time.Millisecond, err
+	return time.Duration(min(milliseconds, uint64(clientapi.MaxDuration.Milliseconds()))) * time.Millisecond, err
 }
 
 func parsePositiveInteger(name, argument string) (uint64, error) {
@@ -153,8 +154,8 @@ func parsePositiveInteger(name, argument string) (uint64, error) {
 
 // bindOnLost returns the callback for the end of the handle. It runs under the
 // node's lock, and does not retain the connection.
-func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*ownership.Handle) {
-	return func(lost *ownership.Handle) {
+func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*node.Handle) {
+	return func(lost *node.Handle) {
 		if a.lease != nil {
 			a.lease.addNotice(lost)
 		}
@@ -247,7 +248,7 @@ func (c *connection) runRelease(arguments []string, _ requestOptions) error {
 		return errSyntax
 	}
 	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
-	pending.request.Action, pending.request.IsAbandoned, pending.size = ownership.Release, hasOption("ABANDON"), len(arguments[0])
+	pending.request.Action, pending.request.IsAbandoned, pending.size = clientapi.Release, hasOption("ABANDON"), len(arguments[0])
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{token: token})
 	return nil
 }
@@ -255,7 +256,7 @@ func (c *connection) runRelease(arguments []string, _ requestOptions) error {
 func (c *connection) runLocate(arguments []string, _ requestOptions) error {
 	c.waitForKey(arguments[0])
 	pending := c.newCall(respondToLocate)
-	pending.request.Action, pending.size = ownership.Locate, len(arguments[0])
+	pending.request.Action, pending.size = clientapi.Locate, len(arguments[0])
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
 	return nil
 }

@@ -7,7 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 // A client lease ties handles to a client instead of a connection, and carries their
@@ -51,10 +52,10 @@ type lease struct {
 
 	// mutex is taken under the node's lock.
 	mutex   sync.Mutex
-	handles map[*ownership.Handle]struct{}
+	handles map[*node.Handle]struct{}
 	// queue has each handle with an unsent notice once. isQueuedAsLost has the same handles.
-	queue          []*ownership.Handle
-	isQueuedAsLost map[*ownership.Handle]bool
+	queue          []*node.Handle
+	isQueuedAsLost map[*node.Handle]bool
 	// added is closed by the next addNotice. It is nil if nobody waits.
 	added chan struct{}
 	// sent is repeated until the client returns its cursor.
@@ -80,7 +81,7 @@ func (c *connection) runCreateLease(arguments []string, _ requestOptions) error 
 	}
 	created := &lease{
 		table: &s.leases, duration: time.Duration(milliseconds) * time.Millisecond,
-		handles: map[*ownership.Handle]struct{}{}, isQueuedAsLost: map[*ownership.Handle]bool{},
+		handles: map[*node.Handle]struct{}{}, isQueuedAsLost: map[*node.Handle]bool{},
 	}
 	created.ctx, created.cancel = context.WithCancel(s.ctx)
 	s.leases.byID.Store(id, created)
@@ -112,7 +113,7 @@ func (l *lease) waitForExpiry() {
 }
 
 // takeHandles empties a lease that has ended.
-func (l *lease) takeHandles() map[*ownership.Handle]struct{} {
+func (l *lease) takeHandles() map[*node.Handle]struct{} {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dequeueNotices(len(l.queue))
@@ -122,20 +123,20 @@ func (l *lease) takeHandles() map[*ownership.Handle]struct{} {
 }
 
 // addHandle returns false if the lease has ended.
-func (l *lease) addHandle(handle *ownership.Handle) bool {
+func (l *lease) addHandle(handle *node.Handle) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.ctx.Err() != nil {
 		return false
 	}
-	if handle.LossReason() == ownership.NotLost {
+	if handle.LossReason() == clientapi.NotLost {
 		l.handles[handle] = struct{}{}
 	}
 	return true
 }
 
 // addNotice runs under the node's lock, for a change or for the end of handle.
-func (l *lease) addNotice(handle *ownership.Handle) {
+func (l *lease) addNotice(handle *node.Handle) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.ctx.Err() != nil {
@@ -144,7 +145,7 @@ func (l *lease) addNotice(handle *ownership.Handle) {
 	if _, isQueued := l.isQueuedAsLost[handle]; !isQueued {
 		l.queue = append(l.queue, handle)
 	}
-	isLost := handle.LossReason() != ownership.NotLost
+	isLost := handle.LossReason() != clientapi.NotLost
 	if l.isQueuedAsLost[handle] = isLost; isLost {
 		delete(l.handles, handle)
 		// No notice is dropped, so a client that falls far behind loses its lease.

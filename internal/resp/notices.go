@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/wakeup"
 )
 
@@ -27,11 +27,11 @@ const (
 type notice struct {
 	key    string
 	token  uint64
-	reason ownership.LossReason
+	reason clientapi.LossReason
 }
 
 func (n notice) formatReason() string {
-	if n.reason == ownership.NotLost {
+	if n.reason == clientapi.NotLost {
 		return "change"
 	}
 	return n.reason.String()

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/node"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // call is a command in progress, whose reply later replies must wait for.
 type call struct {
-	request     ownership.Request
+	request     node.Request
 	isSubmitted bool
 	isDone      atomic.Bool
 	inbox       *inbox
@@ -42,7 +42,7 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any {
 	created := new(call)
-	created.request.Done = func(*ownership.Request) { created.markDone() }
+	created.request.Done = func(*node.Request) { created.markDone() }
 	return created
 }}
 
@@ -71,7 +71,7 @@ func (pending *call) returnToPool() {
 	clear(pending.invocations)
 	pending.following.resetBuffer(maxPooledBytes)
 	*pending = call{
-		request:     ownership.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
+		request:     node.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
 		invocations: pending.invocations[:0],
 		arguments:   pending.arguments,
 		following:   pending.following,

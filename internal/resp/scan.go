@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/node"
 	"github.com/roamkv/roamkv/internal/record"
-	"github.com/roamkv/roamkv/internal/replication"
 )
 
 const (
@@ -132,7 +132,7 @@ func (c *connection) runKeys(arguments []string, _ requestOptions) error {
 // it has enough keys. It returns the next cursor, which is 0 at the end.
 func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions) ([]string, uint64, error) {
 	if s.node.Self() == 0 {
-		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", ownership.ErrUnavailable)
+		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
 	}
 	partitionCount := uint64(len(s.node.Map().Partitions))
 	if cursor >= partitionCount {
@@ -156,11 +156,11 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions) ([]string, error) {
 	keys := make([][]string, count)
 	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
-	selection := replication.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
+	selection := node.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range keys {
 		group.Go(func() (err error) {
-			for page := (replication.ScanPage{}); !page.Done && err == nil; {
+			for page := (node.ScanPage{}); !page.Done && err == nil; {
 				page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection)
 				keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
 			}
@@ -171,7 +171,7 @@ func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionI
 	return slices.Concat(keys...), err
 }
 
-func (o *scanOptions) appendMatchingKeys(keys []string, entries []replication.Entry) []string {
+func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {
 	for _, entry := range entries {
 		hasType := o.typeName == "" || strings.EqualFold(o.typeName, record.Record(entry.Copy.Value).Type().String())
 		if hasType && matchGlob(o.pattern, entry.Key) {

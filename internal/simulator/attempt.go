@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 )
@@ -13,7 +14,7 @@ import (
 // maxRetainedHandles keeps a few stale handles in use on each process.
 const maxRetainedHandles = 6
 
-var errProcessDied = fmt.Errorf("%w: the process died", ownership.ErrOutcomeUnknown)
+var errProcessDied = fmt.Errorf("%w: the process died", clientapi.ErrOutcomeUnknown)
 
 // attempt is one submission of an operation to one process.
 type attempt struct {
@@ -41,7 +42,7 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	if o.action == actionAcquire {
 		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
 	}
-	if o.process = nil; o.returnIndex == 0 && o.turn == ownership.NoTurn {
+	if o.process = nil; o.returnIndex == 0 && o.turn == clientapi.NoTurn {
 		o.process = p
 	}
 	p.attempts = append(p.attempts, a)
@@ -51,7 +52,7 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 
 func readLocally(p *process, o *operation) (record.Record, bool) {
 	switch {
-	case o.action != actionRead || o.confirmRead || o.turn != ownership.NoTurn:
+	case o.action != actionRead || o.confirmRead || o.turn != clientapi.NoTurn:
 		return "", false
 	case o.token != 0:
 		return p.core.ReadFenced(o.key, o.token)
@@ -69,13 +70,13 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		a.history.cluster.fail("%v completed twice", a.operation)
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
-	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute &&
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute &&
 		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
-			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == ownership.NotLost
+			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == clientapi.NotLost
 		}) {
 		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)
 	}
-	if errors.Is(request.Err, ownership.ErrFenced) && request.Action == ownership.Execute && request.Token == 0 {
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute && request.Token == 0 {
 		a.history.cluster.fail("O15: %v was fenced, but has no token", a.operation)
 	}
 	if request.Err != nil {
@@ -100,7 +101,7 @@ func (a *attempt) finish(returned result, err error) {
 		o.result, o.err, o.outcome = returned, err, a.classify(err)
 		a.history.recordReturn(o)
 	}
-	if o.condition.Token != 0 && errors.Is(err, ownership.ErrFenced) {
+	if o.condition.Token != 0 && errors.Is(err, clientapi.ErrFenced) {
 		a.history.checkRefusal(o)
 	}
 	if c.trace != nil {
@@ -116,7 +117,7 @@ func (a *attempt) checkRepeat(returned result, err error) {
 		if returned.isApplied {
 			c.fail("O15: %v had a conflict, and its repeat with the same revision was applied", o)
 		}
-	} else if err == nil && returned != o.result || errors.Is(err, ownership.ErrFenced) {
+	} else if err == nil && returned != o.result || errors.Is(err, clientapi.ErrFenced) {
 		c.fail("O14: %v returned %+v, and its repeat returned %+v, %v", o, o.result, returned, err)
 	}
 }
@@ -127,12 +128,12 @@ func (a *attempt) classify(err error) outcome {
 	switch {
 	case err == nil:
 		return outcomeSucceeded
-	case errors.Is(err, ownership.ErrFenced), errors.Is(err, ownership.ErrStaleGeneration):
+	case errors.Is(err, clientapi.ErrFenced), errors.Is(err, clientapi.ErrStaleGeneration):
 		// This answer covers earlier attempts with the same request id too.
 		return outcomeNotApplied
-	case errors.Is(err, ownership.ErrUnavailable):
+	case errors.Is(err, clientapi.ErrUnavailable):
 		return o.outcome
-	case !errors.Is(err, ownership.ErrOutcomeUnknown):
+	case !errors.Is(err, clientapi.ErrOutcomeUnknown):
 		a.history.cluster.fail("%v failed with an error of no class: %v", o, err)
 	}
 	// The specification never requires that a token has ended, so an acquire or

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/core"
 	"github.com/roamkv/roamkv/internal/membership"
-	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 const (
@@ -40,7 +40,7 @@ type cluster struct {
 	nodes      []*node
 	network    network
 	invariants *invariants
-	onEvent    func(ownership.Event)
+	onEvent    func(clientapi.Event)
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -40,6 +41,6 @@ func TestPauseWithStoppedClocksGivesNoStaleRead(t *testing.T) {
 		paused.clock.setSkew(skew)
 		resumeProcess()
 		s.await("the read", func() bool { return isDone })
-		require.ErrorIs(t, request.Err, ownership.ErrFenced)
+		require.ErrorIs(t, request.Err, clientapi.ErrFenced)
 	})
 }

@@ -3,14 +3,15 @@ package simulator
 import (
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
 // This file drives and checks notices and events (H11, N1 to N6).
 
 // chooseTokenOptions cycles through the combinations.
-func (w *workload) chooseTokenOptions(generation uint64) ownership.TokenOptions {
-	options := ownership.TokenOptions{ReportsExpiry: generation%7 < 3}
+func (w *workload) chooseTokenOptions(generation uint64) clientapi.TokenOptions {
+	options := clientapi.TokenOptions{ReportsExpiry: generation%7 < 3}
 	if generation%3 != 0 {
 		options.ReportsLoss, options.LossData = true, formatInteger(int64(generation))
 	}
@@ -29,7 +30,7 @@ func (s eventSink) HasSubscriber() bool {
 	return len(processes) > 0 && processes[turn%len(processes)] == s.process
 }
 
-func (s eventSink) AddEvents(events []ownership.Event) {
+func (s eventSink) AddEvents(events []clientapi.Event) {
 	for _, event := range events {
 		s.cluster.onEvent(event)
 	}
@@ -37,10 +38,10 @@ func (s eventSink) AddEvents(events []ownership.Event) {
 
 // receiveEvent asserts that the event was asked for and is not early, and usually
 // acknowledges it. checkReportedTokens later asserts that a loss was final.
-func (w *workload) receiveEvent(event ownership.Event) {
+func (w *workload) receiveEvent(event clientapi.Event) {
 	h, held := w.history, keyToken{event.Key, event.ID.Token}
 	w.counters["events of kind "+event.ID.Kind.String()]++
-	if _, isRepeat := h.reportedAt[held]; !isRepeat && event.ID.Kind == ownership.HolderLost {
+	if _, isRepeat := h.reportedAt[held]; !isRepeat && event.ID.Kind == clientapi.HolderLost {
 		h.reportedAt[held] = h.lastIndex
 	}
 	for _, acquire := range h.operations[held.key] {
@@ -56,15 +57,15 @@ func (w *workload) receiveEvent(event ownership.Event) {
 	})
 }
 
-func (h *history) hasCause(acquire *operation, event ownership.Event) bool {
+func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 	operations, held := h.operations[event.Key], keyToken{event.Key, event.ID.Token}
-	if event.ID.Kind == ownership.RecordExpired {
+	if event.ID.Kind == clientapi.RecordExpired {
 		return acquire.options.ReportsExpiry && slices.ContainsFunc(operations, func(o *operation) bool {
 			return o.action == actionSetExpiring || o.action == actionSetIdleTimeout
 		})
 	}
 	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool { return o.isAbandoned && o.token == held.token })
-	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, ownership.Expired))
+	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired))
 }
 
 // receiveNotice looks at the committed record as soon as the core's mutex is free.
@@ -127,7 +128,7 @@ func (w *workload) checkMissingEvents() {
 			isAbandoned := slices.ContainsFunc(w.history.operations[k.name], func(o *operation) bool {
 				return o.isAbandoned && o.token == held.token && o.outcome == outcomeSucceeded
 			})
-			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveEnded(acquire, held, ownership.TakenOver) {
+			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveEnded(acquire, held, clientapi.TakenOver) {
 				w.fail("H11: no event names %v", acquire)
 			}
 		}

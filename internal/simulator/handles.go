@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -39,7 +40,7 @@ func (w *workload) runAcquire(p *process, k *key, o *operation) {
 			w.drawDetach(p, keyToken{o.key, o.result.token})
 		}
 		isFinal := o.condition.ClientID == "" || o.condition.Attempt == maxAttempts || o.err == nil && w.drawChance(0.7)
-		if next := w.drawProcess(); !isFinal && !errors.Is(o.err, ownership.ErrFenced) && next != nil {
+		if next := w.drawProcess(); !isFinal && !errors.Is(o.err, clientapi.ErrFenced) && next != nil {
 			w.counters["retries of conditional acquires"]++
 			w.runAcquire(next, k, &retry)
 		}
@@ -64,24 +65,24 @@ func (a *attempt) checkLoss(lost *ownership.Handle) {
 		return
 	}
 	p.cluster.counters["handles lost by "+reason.String()]++
-	if reason == ownership.Expired && p.cluster.invariants.removedKeys[held.key] &&
-		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, ownership.TakenOver)) {
+	if reason == clientapi.Expired && p.cluster.invariants.removedKeys[held.key] &&
+		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, clientapi.TakenOver)) {
 		return // A purged record no longer has the reason for which its token ended.
 	}
-	if !a.history.mayHaveEnded(a.operation, held, reason) && (reason != ownership.Drained || !p.core.IsDraining()) {
+	if !a.history.mayHaveEnded(a.operation, held, reason) && (reason != clientapi.Drained || !p.core.IsDraining()) {
 		p.cluster.fail("H6: a handle ended by %v without that cause: %v", reason, a.operation)
 	}
 }
 
 // mayHaveEnded reports whether the token of acquire can have ended for reason by now.
-func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason ownership.LossReason) bool {
+func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason clientapi.LossReason) bool {
 	operations := h.operations[held.key]
 	switch reason {
-	case ownership.TakenOver:
+	case clientapi.TakenOver:
 		return slices.ContainsFunc(operations, func(other *operation) bool { return other.mayReplace(acquire, held.token) })
-	case ownership.Released:
+	case clientapi.Released:
 		return h.detached[held] || h.hasRelease(held)
-	case ownership.Expired:
+	case clientapi.Expired:
 		c := h.cluster
 		timeout := c.settings.config.Ownership.GracePeriod
 		timeout = min(timeout, cmp.Or(acquire.options.GracePeriod, timeout))
@@ -115,7 +116,7 @@ func (h *history) checkRefusal(refused *operation) {
 	held := keyToken{refused.key, refused.condition.Token}
 	for _, acquire := range h.operations[held.key] {
 		if acquire.result.token == held.token && !h.hasRelease(held) &&
-			!h.mayHaveEnded(acquire, held, ownership.TakenOver) && !h.mayHaveEnded(acquire, held, ownership.Expired) {
+			!h.mayHaveEnded(acquire, held, clientapi.TakenOver) && !h.mayHaveEnded(acquire, held, clientapi.Expired) {
 			h.cluster.fail("H4: %v was fenced, but its token is valid", refused)
 		}
 	}
@@ -125,7 +126,7 @@ func (h *history) checkRefusal(refused *operation) {
 // has ended (H4, H10). Only the retry of an earlier attempt may still name it (H5).
 func (h *history) checkEndedTokens(operations []*operation) {
 	for _, ending := range operations {
-		isFenced := errors.Is(ending.err, ownership.ErrFenced)
+		isFenced := errors.Is(ending.err, clientapi.ErrFenced)
 		token := ending.condition.Token
 		if ending.action == actionRelease {
 			token, isFenced = ending.token, isFenced || ending.outcome == outcomeSucceeded
@@ -148,7 +149,7 @@ func (w *workload) awaitResumes() {
 				return fmt.Errorf("a handle has not resumed: %d are unverified on %s", count, p.node.name)
 			}
 			for _, handle := range p.handles {
-				if handle.LossReason() == ownership.NotLost && p.findToken(handle.Key()) != handle.Token() {
+				if handle.LossReason() == clientapi.NotLost && p.findToken(handle.Key()) != handle.Token() {
 					return fmt.Errorf("a handle has not resumed: %#x of %q on %s", handle.Token(), handle.Key(), p.node.name)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -30,12 +31,12 @@ func TestRaceNodeIsExpelledWhileDraining(t *testing.T) {
 		p := drained.process
 		p.runStep(func() { p.core.Drain(time.Hour) })
 		heal := s.isolateUntilExpelled(drained)
-		require.Equal(t, ownership.NotLost, handle.LossReason())
+		require.Equal(t, clientapi.NotLost, handle.LossReason())
 		heal()
 
-		s.await("the end of the handle", func() bool { return handle.LossReason() != ownership.NotLost })
-		require.Equal(t, ownership.Drained, handle.LossReason())
-		s.execute(successor.process, &operation{key: "first", action: actionAcquire, condition: ownership.Condition{Token: handle.Token()}})
+		s.await("the end of the handle", func() bool { return handle.LossReason() != clientapi.NotLost })
+		require.Equal(t, clientapi.Drained, handle.LossReason())
+		s.execute(successor.process, &operation{key: "first", action: actionAcquire, condition: clientapi.Condition{Token: handle.Token()}})
 	})
 }
 
@@ -56,8 +57,8 @@ func TestSessionsOfAbsentNodeExpire(t *testing.T) {
 		heal()
 		s.awaitHealth()
 		s.awaitResumes()
-		require.Equal(t, ownership.Expired, idle.LossReason())
-		require.Equal(t, ownership.Expired, empty.LossReason())
+		require.Equal(t, clientapi.Expired, idle.LossReason())
+		require.Equal(t, clientapi.Expired, empty.LossReason())
 		require.Zero(t, s.readValue(other, "idle"))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 )
 
 // fullCopyCount is the number of voters, and of coordinators, that a healthy
@@ -46,7 +45,7 @@ func (c *cluster) checkCoordinators(memberCount int) error {
 	if leader == nil {
 		return errors.New("there is no Raft leader")
 	}
-	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry membership.Coordinator) bool { return !entry.IsRaftVoter })
+	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter })
 	if len(voters) < min(fullCopyCount, memberCount) {
 		return fmt.Errorf("there are too few coordinators: %+v", voters)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // history records what clients send and get back.
@@ -113,7 +113,7 @@ func convertOperations(operations []*operation) (converted, unseen []porcupine.O
 // checkGenerations asserts that only a higher generation makes one stale.
 func (h *history) checkGenerations(operations []*operation) {
 	for _, o := range operations {
-		if errors.Is(o.err, ownership.ErrStaleGeneration) && !slices.ContainsFunc(operations, func(other *operation) bool {
+		if errors.Is(o.err, clientapi.ErrStaleGeneration) && !slices.ContainsFunc(operations, func(other *operation) bool {
 			return other.generation > o.generation && other.callIndex < o.returnIndex
 		}) {
 			h.cluster.fail("%v was refused, but no higher generation was in use", o)

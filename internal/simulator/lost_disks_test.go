@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 	"github.com/roamkv/roamkv/internal/placement"
 )
 
@@ -116,7 +116,7 @@ func TestEachEmptyDiskNeedsDeclaration(t *testing.T) {
 		s.await("every node to be ready", func() bool {
 			return !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.process.core.IsReady() })
 		})
-		require.ErrorIs(s.t, s.declareDiskLost(scenario.lagging, scenario.emptied[0]), membership.ErrNodeRunning)
+		require.ErrorIs(s.t, s.declareDiskLost(scenario.lagging, scenario.emptied[0]), clientapi.ErrNodeRunning)
 	})
 }
 

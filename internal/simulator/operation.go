@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/record"
 	"github.com/roamkv/roamkv/internal/versioned"
@@ -68,8 +69,8 @@ type operation struct {
 	// token is that of the handle, or 0 for an operation by key.
 	token       uint64
 	generation  uint64
-	condition   ownership.Condition
-	options     ownership.TokenOptions
+	condition   clientapi.Condition
+	options     clientapi.TokenOptions
 	isAbandoned bool
 	// notifiedVersion is the newest version that an acquire's holder has found after a notice.
 	notifiedVersion versioned.Version
@@ -80,7 +81,7 @@ type operation struct {
 	holderWidth int
 	hasID       bool
 	confirmRead bool
-	turn        ownership.Turn
+	turn        clientapi.Turn
 	isUnordered bool
 	// process is the one that ran the operation in order with its others, or nil.
 	process *process
@@ -142,14 +143,14 @@ func (o *operation) buildRequest() ownership.Request {
 	request := ownership.Request{Key: o.key, Token: o.token, Generation: o.generation, ConfirmRead: o.confirmRead, Turn: o.turn, Unordered: o.isUnordered}
 	switch o.action {
 	case actionAcquire:
-		request.Action, request.Condition, request.Options = ownership.Acquire, o.condition, o.options
+		request.Action, request.Condition, request.Options = clientapi.Acquire, o.condition, o.options
 		if o.setsValue {
 			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
 		}
 	case actionRelease:
-		request.Action, request.IsAbandoned = ownership.Release, o.isAbandoned
+		request.Action, request.IsAbandoned = clientapi.Release, o.isAbandoned
 	case actionLocate:
-		request.Action = ownership.Locate
+		request.Action = clientapi.Locate
 	default:
 		request.Operations = append([]record.Operation{record.Read()}, o.buildWrite()...)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/membership"
 )
 
 // This file has the faults in which an operator takes part.
@@ -65,7 +64,7 @@ func (j *injector) isNeeded(n *node) bool {
 // isCoordinator reports whether any process lists n as a coordinator.
 func (c *cluster) isCoordinator(n *node) bool {
 	return slices.ContainsFunc(c.listProcesses(), func(p *process) bool {
-		return slices.ContainsFunc(p.core.Status().Coordinators, func(entry membership.Coordinator) bool { return entry.Name == n.name })
+		return slices.ContainsFunc(p.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return entry.Name == n.name })
 	})
 }
 

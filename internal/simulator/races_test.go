@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // These races span layers. Those within one layer are tested in its package.
@@ -109,13 +109,13 @@ func TestRaceExpelledOwnerAnswersFromMemory(t *testing.T) {
 		heal()
 		for _, pending := range attempts {
 			if err := s.awaitResult(pending); pending.operation.token != 0 {
-				require.ErrorIs(t, err, ownership.ErrFenced)
+				require.ErrorIs(t, err, clientapi.ErrFenced)
 			} else {
 				require.EqualValues(t, 2, pending.operation.result.observed.value)
 			}
 		}
 		s.awaitHealth()
-		require.ErrorIs(t, s.awaitResult(s.startOperation(former, &operation{key: key, token: token})), ownership.ErrFenced)
+		require.ErrorIs(t, s.awaitResult(s.startOperation(former, &operation{key: key, token: token})), clientapi.ErrFenced)
 		require.Equal(t, attempts[2].operation.getValue(), s.readValue(former, key))
 	})
 }
@@ -206,7 +206,7 @@ func TestExpulsionEndsOnlyReplacedHandles(t *testing.T) {
 		s.awaitHealth()
 		s.awaitResumes()
 
-		require.Equal(t, ownership.TakenOver, replaced.LossReason())
+		require.Equal(t, clientapi.TakenOver, replaced.LossReason())
 		s.execute(former.process, &operation{key: "kept", action: actionIncrement, token: kept.Token()})
 	})
 }

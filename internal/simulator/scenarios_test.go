@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/ownership"
 	"github.com/roamkv/roamkv/internal/wire"
 )
 
@@ -88,7 +88,7 @@ func TestRollingRestartKeepsRecordsAvailable(t *testing.T) {
 			n.process.core.Drain(100 * time.Millisecond)
 			require.False(t, n.process.core.IsReady())
 			s.await("the drain", n.process.core.HasLeft)
-			require.ErrorIs(t, s.awaitResult(s.startOperation(n, &operation{key: "key", token: token})), ownership.ErrFenced)
+			require.ErrorIs(t, s.awaitResult(s.startOperation(n, &operation{key: "key", token: token})), clientapi.ErrFenced)
 			s.stopNode(n, true)
 
 			stoppedAt := s.now

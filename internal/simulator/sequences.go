@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/membership"
+	"github.com/roamkv/roamkv/internal/clustermap"
 	"github.com/roamkv/roamkv/internal/replication"
 )
 
@@ -113,7 +113,7 @@ func (j *injector) moveCoordinatorAcrossSplit(target *node) {
 func (j *injector) listCoordinators(p *process) []*node {
 	known := p.core.Status().Coordinators
 	return slices.DeleteFunc(slices.Clone(j.nodes), func(n *node) bool {
-		return !slices.ContainsFunc(known, func(entry membership.Coordinator) bool { return entry.IsRaftVoter && entry.Name == n.name })
+		return !slices.ContainsFunc(known, func(entry clustermap.Coordinator) bool { return entry.IsRaftVoter && entry.Name == n.name })
 	})
 }
 

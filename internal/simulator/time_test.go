@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // suspendNode returns the function that ends the suspend.
@@ -91,7 +91,7 @@ func TestRaceSuspendedOwnerWakesWithoutGrant(t *testing.T) {
 		resume()
 
 		lock := s.startOperation(owner, &operation{key: key, action: actionLock, timeToLive: 15 * time.Second, token: token, hasID: true})
-		require.ErrorIs(t, s.awaitResult(lock), ownership.ErrUnavailable)
+		require.ErrorIs(t, s.awaitResult(lock), clientapi.ErrUnavailable)
 
 		// T5: the others need no leader.
 		s.execute(successor.process, &operation{key: key, action: actionAcquire})
@@ -163,7 +163,7 @@ func TestRaceTimeGoesBack(t *testing.T) {
 			return now.IsSynchronized() && now.Cluster < before-time.Minute
 		})
 		require.False(t, forwarded.isDone)
-		require.ErrorIs(t, s.awaitResult(forwarded), ownership.ErrOutcomeUnknown)
+		require.ErrorIs(t, s.awaitResult(forwarded), clientapi.ErrOutcomeUnknown)
 		require.EqualValues(t, 3, s.readValue(origin, key))
 		require.Zero(t, s.readValue(origin, "expiring"))
 	})

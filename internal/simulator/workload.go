@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/clientapi"
 	"github.com/roamkv/roamkv/internal/ownership"
 )
 
@@ -171,7 +172,7 @@ func (w *workload) drawHandle(fallback *process, k *key) (*process, uint64) {
 func (w *workload) startUpdate(p *process, k *key, write *operation) {
 	read := &operation{key: k.name, token: write.token}
 	if w.drawChance(0.5) {
-		read.turn, write.turn = ownership.BeginTurn, ownership.EndTurn
+		read.turn, write.turn = clientapi.BeginTurn, clientapi.EndTurn
 	}
 	w.run(p, k, read, func() {
 		if read.outcome == outcomeSucceeded && !p.isDead && p.paused.depth == 0 {
@@ -231,7 +232,7 @@ func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then 
 		isFinal := o.err == nil && !w.drawChance(0.1)
 		if next := w.drawProcess(); o.hasID && !isFinal && next != nil && attemptNumber < maxAttempts {
 			w.counters["retries with a request id"]++
-			if errors.Is(o.err, ownership.ErrFenced) {
+			if errors.Is(o.err, clientapi.ErrFenced) {
 				o.token = 0 // The client resends the request by key (O15).
 			}
 			w.runAttempt(next, o, attemptNumber+1, then)

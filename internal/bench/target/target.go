@@ -12,19 +12,19 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/clientapi"
 )
 
 // The error classes of calls. Any other error aborts the benchmark.
 var (
 	// ErrUnavailable means that the call was certainly not applied.
-	ErrUnavailable = ownership.ErrUnavailable
+	ErrUnavailable = clientapi.ErrUnavailable
 	// ErrOutcomeUnknown means that the call may have been applied, at most once.
-	ErrOutcomeUnknown = ownership.ErrOutcomeUnknown
+	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 	// ErrFenced means that the call was not applied because of its token.
-	ErrFenced = ownership.ErrFenced
+	ErrFenced = clientapi.ErrFenced
 	// ErrStaleGeneration refuses an acquire below the record's generation.
-	ErrStaleGeneration = ownership.ErrStaleGeneration
+	ErrStaleGeneration = clientapi.ErrStaleGeneration
 	// ErrCorrupt means that a reply could not be decoded.
 	ErrCorrupt = errors.New("corrupt record")
 )

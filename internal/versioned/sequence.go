@@ -1,4 +1,4 @@
-package ownership
+package versioned
 
 // A sequence orders the ownerships of a record, and is the fencing token (O1).
 //
@@ -13,10 +13,10 @@ const (
 // GetTerm returns the home term in which sequence was issued.
 func GetTerm(sequence uint64) uint64 { return sequence >> counterBits }
 
-// makeSequence panics rather than let a token repeat or turn negative.
-func makeSequence(term, counter uint64) uint64 {
+// MakeSequence panics rather than let a token repeat or turn negative.
+func MakeSequence(term, counter uint64) uint64 {
 	if term >= 1<<termBits || counter >= 1<<counterBits {
-		panic("ownership: the partition has exhausted its sequences")
+		panic("versioned: the partition has exhausted its sequences")
 	}
 	return term<<counterBits | counter
 }

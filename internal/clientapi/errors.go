@@ -1,0 +1,27 @@
+package clientapi
+
+import "errors"
+
+// The error classes of a request. Test for them with errors.Is.
+var (
+	// ErrUnavailable means that the request was not applied and may be retried.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOutcomeUnknown means that the request may have been applied.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrFenced means that the token is not current. The request was not applied.
+	ErrFenced = errors.New("fenced")
+	// ErrStaleGeneration means that the record was acquired with a higher generation.
+	ErrStaleGeneration = errors.New("stale generation")
+	// ErrTooLarge means that the request or its result exceeds a size limit.
+	// The request was not applied.
+	ErrTooLarge = errors.New("too large")
+	// ErrRequestIDReused means that the request id belongs to other operations (O16).
+	// The request was not applied.
+	ErrRequestIDReused = errors.New("request id reused")
+)
+
+// The errors of a request to remove a node.
+var (
+	ErrNodeRunning    = errors.New("node is still running")
+	ErrRemovalTimeout = errors.New("removal timed out")
+)
