@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // BenchmarkHotKey has 32 callers write by key to a 1 KB record that another node holds.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // BenchmarkRequestIDs increments one 1 KB record 1,000 times a second, one commit each.

@@ -3,7 +3,7 @@ package roamkv
 import (
 	"sync/atomic"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // OnChange runs callback after the commit of each change that was not made through

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // Change is one write to a record, for [Handle.Apply], [Node.Apply], [Draft.Apply] and

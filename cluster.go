@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/versioned"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // CreateCredentials creates the identity of a new cluster in directory: a

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // DefaultListenAddress is the default of [Config.ListenAddress].

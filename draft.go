@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/roamkv/roamkv/internal/record"
-	"github.com/roamkv/roamkv/internal/wire"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // Draft is the record that an Update closure reads and changes. Reads see the

@@ -3,9 +3,9 @@ package roamkv
 import (
 	"fmt"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
-	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // The error classes say what became of an operation that did not succeed. Test

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 // maxEventHandlers bounds the handlers that one HandleEvents runs at once.

@@ -1,6 +1,6 @@
 package roamkv
 
-import "github.com/roamkv/roamkv/internal/exitwatcher"
+import "github.com/roamkv/roamkv/internal/runtime/exitwatcher"
 
 // EnableExitWatcher makes the cluster notice a crash of this process in milliseconds,
 // instead of when its lease expires. Call it as the first statement of main.

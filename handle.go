@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
-	"github.com/roamkv/roamkv/internal/ownership"
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // Handle is the exclusive claim of one session on a record. It keeps the

@@ -10,7 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // TestMain checks that Close ends every goroutine of every node.

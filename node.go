@@ -5,8 +5,8 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/roamkv/roamkv/internal/asynclog"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
 
 // Node is a member of a cluster, embedded in this process. It is safe for

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // Get returns the record. If there is none, its Exists method returns false.

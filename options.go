@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // Option modifies one operation on a record.

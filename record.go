@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // Record is an immutable snapshot of a record: either a byte string, or a map of

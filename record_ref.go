@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
-	"github.com/roamkv/roamkv/internal/ownership"
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // recordRef is a record, addressed by key or through a handle. Every operation is

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/roamkv/roamkv/internal/record"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // Entry is a record with its key.

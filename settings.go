@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // ClusterSettings apply to every node of a cluster. Choose them in

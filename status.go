@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // Status is one node's view of itself and its cluster.

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/roamkv/roamkv/internal/clientapi"
-	"github.com/roamkv/roamkv/internal/ownership"
-	"github.com/roamkv/roamkv/internal/record"
-	"github.com/roamkv/roamkv/internal/wire"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // Update changes the record atomically. It calls modify with a draft of the

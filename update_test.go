@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 var errAborted = errors.New("aborted by the closure")

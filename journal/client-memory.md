@@ -7,7 +7,7 @@ and the node was expelled. 10,000 pipelining connections overran the node's limi
 
 ## Design
 
-`internal/resp/budget.go` counts the bytes and the calls of all connections. Under contention a connection above an equal share is not read, so its commands
+`internal/frontend/resp/budget.go` counts the bytes and the calls of all connections. Under contention a connection above an equal share is not read, so its commands
 wait in its socket, where no timeout runs. Only a client that holds memory and makes no progress is disconnected.
 
 Not built:

@@ -62,7 +62,7 @@ Such an edit must leave the test as strict. A model that had written none of the
 |---|---|---|
 | The bad-disk cases of `TestRestartAllNodes` named `disk` | Right, since the lost write had two failed copies, but `-memory` no longer ran them | They run with `-memory`, and the node with the bad disk crashes first |
 | `TestCloseReturnsOnHungDisk` expected any error from its write | Right but weak: it accepted "not applied" for a write that was in the log | It requires `ErrOutcomeUnknown` |
-| The fixture of `internal/core` syncs | As strict, and it covers `OnSynced` too | Unchanged |
+| The fixture of `internal/protocol/core` syncs | As strict, and it covers `OnSynced` too | Unchanged |
 | The stall waiver needs a delayed probe | Stricter than before, but any delay since the step began counted, and the test passed | The delay must overlap the node's silence, and the test ends as skipped |
 | `TestRestartEachReplicaAsSoonAsReady` went from two passes to one | Coverage lost | The two passes are a test of their own |
 
@@ -96,7 +96,7 @@ Each change was applied to the nodes with `GOFLAGS=-overlay=FILE`. `TestCheckerR
 | Request ids are not found | `TestKillWriteKillRestart` | A repeat returned another result |
 | A new home ignores the reported owners | `TestFaultDuringRebuild/kill/voter` | A node's assertion failed |
 | The lease lasts 200 ms | `TestShortPauseExpelsNobody` | A node was expelled |
-| Silence counts during the leader's stall | `TestStalledLeaderExpelsNobody` | **Survived** two runs; only the test of that name in `internal/membership` covers the rule |
+| Silence counts during the leader's stall | `TestStalledLeaderExpelsNobody` | **Survived** two runs; only the test of that name in `internal/protocol/membership` covers the rule |
 | One copy acknowledges a write | `TestPartitions/split` | **Survived** one run |
 | The same | `TestIsolatedOwnerIsVoter`, added for it | 1 key not linearizable |
 

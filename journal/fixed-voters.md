@@ -34,7 +34,7 @@ The price is batching. An owner writes to voters all over the cluster, so at 240
 
 Fixed voters make every crash, restart and repair a reconfiguration, so its cost matters. Sending the whole partition would make the two survivors of a crash exchange all of their data. Listing every key and version costs about 20 bytes a key from each source. A Merkle tree would put work on every write. We compute one level of digests on demand from the in-memory index instead, and list only the buckets that differ.
 
-`go test ./internal/replication -run '^$' -bench CopyLostNode -benchtime 1x`, 75,000 records of 1 KB. The network and disks are simulated and instant, so the time shows only the throttle:
+`go test ./internal/protocol/replication -run '^$' -bench CopyLostNode -benchtime 1x`, 75,000 records of 1 KB. The network and disks are simulated and instant, so the time shows only the throttle:
 
 | Partitions | Survivors: traffic | Survivors: time | Empty node: traffic | Empty node: time |
 |---|---|---|---|---|

@@ -17,7 +17,7 @@ Only the last was built; the others are compared by reasoning.
 | **A mutex for each role: membership, owner, voter** | Work runs on the goroutine that has it, and leases are independent of data |
 
 No goroutine holds two of the three. A layer leaves what it has for another in an atomic or a mailbox. A local read takes none ([local-read.md](local-read.md)).
-The package comment of `internal/core` has the lock order.
+The package comment of `internal/protocol/core` has the lock order.
 
 ## What failed
 

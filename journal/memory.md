@@ -21,7 +21,7 @@ A read returns a string that shares the node's memory for as long as the caller 
 | Change | Commit | Live bytes per record |
 |---|---|---|
 | | 6a5732c | 1,860 |
-| The storage index and the directories as varint rows in one array (`internal/keytable`) | bdadfa6 | 1,707 |
+| The storage index and the directories as varint rows in one array (`internal/support/keytable`) | bdadfa6 | 1,707 |
 | The owner's own hash table in place of `xsync.Map` | 7656104 | 1,686 |
 | Other work, patches included | fa181bd | 1,669 |
 | The entry from 208 to 160 bytes | 8ba796a | 1,624 |

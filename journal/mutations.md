@@ -11,11 +11,11 @@ All tests passed, and so did the simulator's schedules. That says nothing about 
 | A switch in the product for each rule | Rejected: it ships a way to lose data, and clutters the protocol |
 | Mutating every operator automatically | Not tried: most mutants would concern limits and metrics, and each survivor needs a reader |
 | Patching by hand, once | Done first for membership, replication and storage. It cannot be repeated after a change |
-| A table of text patches, compiled with `-overlay` | Chosen: `internal/mutation`. The cost is that editing a patched line fails `TestPatchesApply` until the patch follows |
+| A table of text patches, compiled with `-overlay` | Chosen: `internal/testing/mutation`. The cost is that editing a patched line fails `TestPatchesApply` until the patch follows |
 
 ## Result
 
-Each mutation fails the tests that it names. The counts and the tables below cover the first 173, of which a few have since changed with their rules; `internal/mutation` has the current list. One of M3 once survived because a newer rule covered its test; it is now tested under a new leader, where that rule does not apply. No defect in the product turned up, by mutation or by reading the code of each rule.
+Each mutation fails the tests that it names. The counts and the tables below cover the first 173, of which a few have since changed with their rules; `internal/testing/mutation` has the current list. One of M3 once survived because a newer rule covered its test; it is now tested under a new leader, where that rule does not apply. No defect in the product turned up, by mutation or by reading the code of each rule.
 
 The simulator can reach 162 of them; the others are in the storage and transport packages, or need a cluster to be created twice. Seeds 1 to 1,500 caught 101, and the 320 seeds of the quick set caught 94. Of the 27 races below, 1,500 seeds caught 18. So a clean run of the simulator does not replace the scripts. Some survivors only cost time, or are covered by a second rule, but the schedules also miss real ones: most of M6, the confirmations of O7, and the purge (R6, R9).
 
@@ -54,7 +54,7 @@ is also voided by the start vector. "ConfirmRead trusts the lease" needs clocks 
 
 ## What went wrong
 
-- **Rules without a script.** 29 tests were added, 17 of them in `internal/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.
+- **Rules without a script.** 29 tests were added, 17 of them in `internal/protocol/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.
 - **`TestLoadReturnsHighestVersionOfReadQuorum` passed with a quorum of one**, and when the load took the first copy. The voter with the newest copy always answered first.
 - **`TestRaceAcknowledgementsUnderDifferentNumbers` passed when old replies were kept.** The missing majority of the next voters hid it.
 - **`TestRaceLoadFindsNothingWhileReleasedWriteIsInFlight` failed for the wrong reason**: its set-up relied on the rule. Read why a mutant fails, not only that it does.

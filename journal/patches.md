@@ -84,7 +84,7 @@ of the value, fixed fields included, so a record of 100 B is nearly always sent 
 
 ## Start-up, compaction and scans
 
-`go test ./internal/storage -run '^$' -bench FullLog -benchtime 1x` with `GOMAXPROCS=1`; busy, one run, files in the page cache. The log has
+`go test ./internal/runtime/storage -run '^$' -bench FullLog -benchtime 1x` with `GOMAXPROCS=1`; busy, one run, files in the page cache. The log has
 three copies of 1 KB for each record and is as large as it gets. A real compaction pauses (`overload.md`), so these are its shortest times.
 
 | Records of the node | Disk | Overwrites that are patches | Open, s | Compact every segment, s |

@@ -23,7 +23,7 @@ The layout lives only in the leader's memory and names nodes, not incarnations. 
 
 ## Results
 
-`go test -v ./internal/placement`, 4,096 partitions. The 240 and 1,000 nodes are in zones of 8.
+`go test -v ./internal/protocol/placement`, 4,096 partitions. The 240 and 1,000 nodes are in zones of 8.
 
 | Nodes | Replicas per node | Homes per node | Most peers | Replicas copied for a join | For a loss after it |
 |---|---|---|---|---|---|

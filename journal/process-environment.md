@@ -2,7 +2,7 @@
 
 | Fault | Before | Decision | Rejected |
 |---|---|---|---|
-| The log's pipe is full | The leader logged under its lock, stopped and was expelled | `internal/asynclog` queues records in front of the `slog.Handler` | A non-blocking writer: it does not cover an embedder's handler. `O_NONBLOCK` on standard error: other processes share the flag |
+| The log's pipe is full | The leader logged under its lock, stopped and was expelled | `internal/support/asynclog` queues records in front of the `slog.Handler` | A non-blocking writer: it does not cover an embedder's handler. `O_NONBLOCK` on standard error: other processes share the flag |
 | A panic | Exit code 2, which the systemd unit does not restart | `debug.SetTraceback("crash")` and no core dump | Another code for an invalid configuration: 2 is documented |
 | 1,100 idle clients at 1,024 descriptors | The replica log could not open a segment | Each port has a share of the limit | Reserve descriptors that are closed on demand: `accept` can take them first |
 | 256 idle HTTP connections, or 4,096 on the peer port | Probes and peers were locked out | Close the least recently active | Shorter timeouts: a client that reconnects still holds every slot |

@@ -51,7 +51,7 @@ Six nodes at 6,000 operations/s, with both thresholds at 0, side by side on the 
 Using only triples was rejected on paper. Four or five nodes would store everything on three, and a small zone would limit the number of triples. Without a standby node,
 each loss would dissolve a triple and copy three nodes' replicas. Those clusters keep the overlapping groups of `placement.md`; triples replace only the levelling step.
 
-`go test -v ./internal/placement -run Triples`: 96 nodes, 3,072 replicas, 64 for each voter. The cells count the replicas copied to a new disk.
+`go test -v ./internal/protocol/placement -run Triples`: 96 nodes, 3,072 replicas, 64 for each voter. The cells count the replicas copied to a new disk.
 
 | Zones | 3 | 4 | 12 | 96 |
 |---|---|---|---|---|

@@ -150,7 +150,7 @@ server to one core gave 22.9 µs against 26.5 in a single run, so thread migrati
 `redis-benchmark -t hset -r 100000` on three nodes had written 18,737 fields after 25 s, and with `-P 64` the mean latency was
 2.3 s, near the 5 s timeout. A hash is one immutable string, so each `HSET` is linear
 in its size, and it also encoded every field again into a buffer that grew from 2 KB. A search now skips fields without a call, one
-field costs one copy, and an oversized result is refused before any copy. `go test -bench LargeHash ./internal/record`, 1 MB, load
+field costs one copy, and an oversized result is refused before any copy. `go test -bench LargeHash ./internal/model/record`, 1 MB, load
 average 70:
 
 | Operation | Before, ms | After, ms |

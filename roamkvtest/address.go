@@ -3,7 +3,7 @@ package roamkvtest
 import (
 	"testing"
 
-	"github.com/roamkv/roamkv/internal/freeport"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 // PickAddress returns a free loopback address. No other call, in any process,

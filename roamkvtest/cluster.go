@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/membership"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 const (

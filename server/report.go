@@ -3,8 +3,8 @@ package server
 import (
 	"net/url"
 
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // buildReport describes the listeners for the status of the cluster.

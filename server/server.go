@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/asynclog"
-	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/resp"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
 
 const passwordFileName = "password"

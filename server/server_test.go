@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/server"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/cli"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/terminal"
+	"github.com/roamkv/roamkv/internal/command/terminal"
 )
 
 // These exit codes are those of roamkv.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/freeport"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 const shortKill = `{"at_s": 1, "action": "kill", "nodes": [3], "restart_after_s": 0.2}`

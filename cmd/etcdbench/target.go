@@ -10,7 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/peer"
-	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 // The offsets of a member's ports.

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/backup"
-	"github.com/roamkv/roamkv/internal/backup/backuptest"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/frontend/backup"
+	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // serveWithPasswords returns the flags that call served with each role.

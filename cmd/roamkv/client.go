@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/daemon"
+	"github.com/roamkv/roamkv/internal/command/daemon"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/daemon"
+	"github.com/roamkv/roamkv/internal/command/daemon"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 const leaseDurationUsage = "how long a node may be silent before it is expelled"

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 func TestConfigureChangesOnlyValidAndGivenSettings(t *testing.T) {

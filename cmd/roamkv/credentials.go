@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 func newCredentialsCommand() *cobra.Command {

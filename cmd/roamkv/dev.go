@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/devcluster"
+	"github.com/roamkv/roamkv/internal/command/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

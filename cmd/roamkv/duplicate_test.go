@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/devcluster"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/command/devcluster"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // startVariant runs the command of node on other ports and in directory. The flags

@@ -3,9 +3,9 @@ package main
 import (
 	"errors"
 
-	"github.com/roamkv/roamkv/internal/admin"
 	"github.com/roamkv/roamkv/internal/bench/cli"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // The exit codes, which docs/cli.md documents.

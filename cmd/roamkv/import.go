@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/backup"
-	"github.com/roamkv/roamkv/internal/importer"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/backup"
+	"github.com/roamkv/roamkv/internal/frontend/importer"
 )
 
 func newImportCommand() *cobra.Command {

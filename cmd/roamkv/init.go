@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/clustermap"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 func newInitCommand() *cobra.Command {

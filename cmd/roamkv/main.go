@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/terminal"
+	"github.com/roamkv/roamkv/internal/command/terminal"
 )
 
 // The groups of commands in the help text.

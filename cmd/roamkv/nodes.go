@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 func newSafeToStopCommand() *cobra.Command {

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/devcluster"
-	"github.com/roamkv/roamkv/internal/freeport"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/command/devcluster"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/support/freeport"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 const processTimeout = 2 * time.Minute

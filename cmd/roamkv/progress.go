@@ -7,7 +7,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 
-	"github.com/roamkv/roamkv/internal/terminal"
+	"github.com/roamkv/roamkv/internal/command/terminal"
 )
 
 // progressDisplay draws one bar for each phase of a transfer.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 // buildRecordQuery passes the named flags, if they are set, as parameters.

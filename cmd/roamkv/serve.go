@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/daemon"
+	"github.com/roamkv/roamkv/internal/command/daemon"
 )
 
 func newServeCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/roamkv/roamkv/internal/daemon"
+	"github.com/roamkv/roamkv/internal/command/daemon"
 )
 
 const settingsHelp = `Each setting is also an environment variable and a key of the TOML file: --data-dir is

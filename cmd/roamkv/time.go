@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 func newStepTimeCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/wire"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // version overrides the module version: go build -ldflags "-X main.version=v1.2.3".

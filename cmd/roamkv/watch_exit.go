@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/roamkv/roamkv/internal/exitwatcher"
+	"github.com/roamkv/roamkv/internal/runtime/exitwatcher"
 )
 
 func newWatchExitCommand() *cobra.Command {

@@ -22,8 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/node"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // configVariable holds the roamkv.Config of a test that runs as the host.

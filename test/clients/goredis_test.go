@@ -11,10 +11,10 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/access"
-	"github.com/roamkv/roamkv/internal/access/accesstest"
-	"github.com/roamkv/roamkv/internal/resp"
-	"github.com/roamkv/roamkv/internal/testcluster"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/access/accesstest"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 func startServer(t *testing.T, cluster *testcluster.Cluster, index int, policy access.Policy) *resp.Server {

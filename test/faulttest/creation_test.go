@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/backup"
+	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/mutation"
+	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
 var (

@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/ownership"
-	"github.com/roamkv/roamkv/internal/replication"
-	"github.com/roamkv/roamkv/internal/wire"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 // lengthBytes is the size of the prefix that delimits the transport's frames.

@@ -210,7 +210,7 @@ func TestPythonFrontEndFailsOver(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		defer cancel()
 		nodes := c.listRedisNodes()
-		script := exec.CommandContext(ctx, python, "../../internal/resp/testdata/clients/failover.py",
+		script := exec.CommandContext(ctx, python, "../../internal/frontend/resp/testdata/clients/failover.py",
 			nodes[0].getRedisClient().Options().Addr, nodes[1].getRedisClient().Options().Addr)
 		script.Stderr = t.Output()
 		input, err := script.StdinPipe()

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/mutation"
+	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
 // proxyingPatches make nodes proxy their writes (R13) in a cluster of any size, under any load.
 var proxyingPatches = []mutation.Patch{
-	{Path: "replication/proxy.go", Old: "c.config.MinProxyMemberCount", New: "0"},
-	{Path: "replication/proxy.go", Old: "c.config.MinProxyRequestCount", New: "0"},
+	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyMemberCount", New: "0"},
+	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyRequestCount", New: "0"},
 }
 
 // Each fault strikes while a partner's acknowledgement is on its way to a proxy.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/admin"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 // minVoterCount is the fewest nodes that store copies, whatever --nodes-per-voter is.

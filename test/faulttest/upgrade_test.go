@@ -6,17 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/mutation"
-	"github.com/roamkv/roamkv/internal/wire"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
 // nextReleasePatches make a release whose format adds a field to a stored value and
 // to a message, and that raises the cluster's format after a second.
 var nextReleasePatches = []mutation.Patch{
-	{Path: "wire/version.go", Old: "\tVersion = ", New: "\tVersion = 1 + "},
-	{Path: "membership/settings.go", Old: "d.layer.config.FormatRaiseDelay", New: "d.layer.config.FormatRaiseDelay/60"},
-	addField("clustermap/encoding.go", "wire.Uint(c, &m.MaxFormatVersion)"),
-	addField("replication/load.go", "wire.Bool(c, &m.OmitsValue)"),
+	{Path: "model/wire/version.go", Old: "\tVersion = ", New: "\tVersion = 1 + "},
+	{Path: "protocol/membership/settings.go", Old: "d.layer.config.FormatRaiseDelay", New: "d.layer.config.FormatRaiseDelay/60"},
+	addField("model/clustermap/encoding.go", "wire.Uint(c, &m.MaxFormatVersion)"),
+	addField("protocol/replication/load.go", "wire.Bool(c, &m.OmitsValue)"),
 }
 
 func addField(path, followingStatement string) mutation.Patch {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 
-	"github.com/roamkv/roamkv/internal/terminal"
+	"github.com/roamkv/roamkv/internal/command/terminal"
 )
 
 // benchProgress prints one line for each phase, and on a terminal a bar for the current one.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // isHit reports whether the event's nodes had the device, or its storm moved it.

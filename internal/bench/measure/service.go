@@ -3,7 +3,7 @@ package measure
 import (
 	"fmt"
 
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/bench/history"
 )
 
 const (

@@ -5,8 +5,8 @@ package measure
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // Totals is everything that a report is built from. Times count from the start

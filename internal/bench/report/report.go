@@ -8,8 +8,8 @@ import (
 	"os"
 	"strconv"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // Figure is a measurement that may be infinite, which JSON shows as null.

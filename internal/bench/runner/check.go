@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/measure"
 	"github.com/roamkv/roamkv/internal/bench/worker"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // shardEntryCount is the intended size of a shard, which is checked in memory.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/bench/history"
 )
 
 // maxEvidenceRecordCount limits the records whose calls one machine keeps.

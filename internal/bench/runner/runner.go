@@ -26,8 +26,8 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/freeport"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 type runner struct {

@@ -13,15 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
 	"github.com/roamkv/roamkv/internal/bench/target/valkeytarget"
 	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/freeport"
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 const workerArgument = "worker"

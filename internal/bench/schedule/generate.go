@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // Summary holds what the report and the checker need to know about a schedule.

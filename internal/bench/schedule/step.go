@@ -16,7 +16,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/bench/history"
 )
 
 // Action is the type of a step.

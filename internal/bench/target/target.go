@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 // The error classes of calls. Any other error aborts the benchmark.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/schedule"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // bulkTimeout is how long one operation of the load or the final read may take.

@@ -8,8 +8,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // makeCall makes one call and records it. token is 0 unless record is a handle.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/bench/history"
 )
 
 // Probes are calls that ordinary traffic makes too rarely for the checker to see

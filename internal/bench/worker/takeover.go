@@ -3,8 +3,8 @@ package worker
 import (
 	"context"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 // findCombiner returns the client if it should acquire, read and write for op in

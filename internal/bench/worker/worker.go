@@ -12,9 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/history"
 )
 
 type worker struct {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/roamkv/roamkv/internal/history"
+	"github.com/roamkv/roamkv/internal/bench/history"
 )
 
 // Zipf is the popularity of devices by rank, from 0. It integrates the density

@@ -14,8 +14,8 @@ import (
 	"syscall"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/admin"
-	"github.com/roamkv/roamkv/internal/daemon"
+	"github.com/roamkv/roamkv/internal/command/daemon"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 func main() {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // embeddedClient calls the node through the public API.

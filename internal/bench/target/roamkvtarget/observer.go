@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/clustermap"
-	"github.com/roamkv/roamkv/internal/node"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 const fullCopyCount = 3

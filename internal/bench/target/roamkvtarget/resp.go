@@ -12,7 +12,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
-	"github.com/roamkv/roamkv/internal/resp"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
 )
 
 // lane is a class of commands with connections of its own. Replies arrive in

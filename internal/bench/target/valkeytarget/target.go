@@ -11,7 +11,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/peer"
-	"github.com/roamkv/roamkv/internal/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 // Target implements target.Target.

@@ -11,8 +11,8 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/peer"
 	"github.com/roamkv/roamkv/internal/bench/workload"
-	"github.com/roamkv/roamkv/internal/credentials"
-	"github.com/roamkv/roamkv/internal/freeport"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 func TestSlotsMatchTheClusterSpecification(t *testing.T) {

@@ -1,0 +1,121 @@
+package daemon
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/roamkv/roamkv"
+)
+
+func writeTestFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func loadSettings(t *testing.T, path string, arguments ...string) (Settings, error) {
+	var settings Settings
+	flags := settings.DefineFlags()
+	require.NoError(t, flags.Parse(arguments))
+	require.NoError(t, ApplyEnvironment(flags))
+	err := ApplyFile(flags, path)
+	return settings, err
+}
+
+func TestFlagsOverrideEnvironmentWhichOverridesFile(t *testing.T) {
+	t.Setenv("ROAMKV_NAME", "environment")
+	t.Setenv("ROAMKV_ZONE", "environment")
+	t.Setenv("ROAMKV_JOIN", "a:1,b:2")
+	path := writeTestFile(t, `
+name = "file"
+zone = "file"
+join = ["c:3"]
+data_dir = "data"
+credentials_dir = "/etc/roamkv"
+timeout = "2s"
+max_memory_bytes = "1.5GiB"
+max_key_bytes = 512
+pprof = true
+log_level = "debug"
+`)
+	settings, err := loadSettings(t, path, "--name", "flag")
+	require.NoError(t, err)
+	require.Equal(t, roamkv.Config{
+		Name: "flag", Zone: "environment", Join: []string{"a:1", "b:2"},
+		DataDir: filepath.Join(filepath.Dir(path), "data"), CredentialsDir: "/etc/roamkv",
+		ListenAddress: roamkv.DefaultListenAddress, Timeout: 2 * time.Second, DrainPeriod: 5 * time.Second, IdleRelease: time.Minute,
+		MaxMemoryBytes: 3 << 29, MaxKeyBytes: 512, GracePeriod: 45 * time.Second,
+	}, settings.Node)
+	require.True(t, settings.Server.EnablePprof)
+	require.Equal(t, slog.LevelDebug, settings.LogLevel)
+}
+
+func TestFilesFromWindowsAreRead(t *testing.T) {
+	encodeUTF16 := func(text string) string {
+		encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		return encoded
+	}
+	for _, encode := range []func(string) string{func(text string) string { return "\ufeff" + text }, encodeUTF16} {
+		settings, err := loadSettings(t, writeTestFile(t, encode("zone = \"zürich\"\r\njoin = [\r\n\"a:1\",\r\n]\r\n")))
+		require.NoError(t, err)
+		require.Equal(t, "zürich", settings.Node.Zone)
+		require.Equal(t, []string{"a:1"}, settings.Node.Join)
+	}
+}
+
+func TestMistakesInFileAreNamed(t *testing.T) {
+	for content, expected := range map[string]string{
+		`datadir = "x"`:               `key "datadir": unknown setting`,
+		`data-dir = "x"`:              "must be spelled data_dir",
+		"[node]\nname = \"x\"":        "the file has no tables",
+		"timeout = 5":                 `key "timeout": the value 5 has the wrong type`,
+		`timeout = "5"`:               "missing unit",
+		`max_memory_bytes = "1,5GiB"`: "expected a positive size",
+		"max_memory_bytes = -1":       "expected a positive size",
+		"join = [1]":                  "must be a quoted string",
+		"\nname = edge":               "file:2:8:",
+		"zone = \"z\xfcrich\"":        "UTF-8",
+	} {
+		_, err := loadSettings(t, writeTestFile(t, content))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestResolveNamesSettings(t *testing.T) {
+	credentialsDir := t.TempDir()
+	require.NoError(t, roamkv.CreateCredentials(credentialsDir))
+	for argument, expected := range map[string]string{
+		"--data-dir=":                                    "data-dir is required",
+		"--credentials-dir=" + t.TempDir():               "credentials-dir: read credentials",
+		"--join=host":                                    `join has "host"`,
+		"--max-record-bytes=1GiB":                        "max-record-bytes is 1073741824",
+		"--listen-address=0.0.0.0:7400":                  "advertise-address: peers cannot dial",
+		"--client-address=0.0.0.0:7401":                  "requires a password and a TLS certificate",
+		"--http-address=0.0.0.0:7402":                    "requires a password and a TLS certificate",
+		"--password-file=" + writeTestFile(t, "\n"):      "one or two lines",
+		"--password-file=" + writeTestFile(t, "a\nb\nc"): "one or two lines",
+		"--drain-timeout=1s":                             "must exceed drain-period",
+		"--log-format=xml":                               "must be text or json",
+	} {
+		settings, err := loadSettings(t, os.DevNull, "--data-dir=data", "--credentials-dir="+credentialsDir, argument)
+		require.NoError(t, err)
+		require.ErrorContains(t, settings.Resolve(), expected)
+	}
+}
+
+func TestEverySettingIsDocumented(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/configuration.md")
+	require.NoError(t, err)
+	new(Settings).DefineFlags().VisitAll(func(flag *pflag.Flag) {
+		require.True(t, strings.Contains(string(document), "| `"+formatKey(flag.Name)+"` |"), flag.Name)
+	})
+}

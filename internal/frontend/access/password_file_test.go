@@ -1,0 +1,43 @@
+package access_test
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+)
+
+func TestPasswordsOverlapDuringRotation(t *testing.T) {
+	const oldPassword, newPassword, readOnlyPassword = "the old password", "the new password", "the read-only password"
+	synctest.Test(t, func(t *testing.T) {
+		path := writePasswordFile(t, oldPassword)
+		file, err := access.LoadPasswordFile(path, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		policy := access.Policy{PasswordFile: file, ReadOnlyPassword: readOnlyPassword}
+		for _, step := range []struct {
+			content         string
+			expectedOldRole access.Role
+			isValid         bool
+		}{
+			{oldPassword + "\n" + newPassword, access.RoleReadWrite, true},
+			{"", access.RoleReadWrite, false},
+			{"short", access.RoleReadWrite, false},
+			{newPassword + "\n" + readOnlyPassword, access.RoleNone, true},
+		} {
+			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
+			time.Sleep(time.Second) // of the simulated clock
+			for password, expected := range map[string]access.Role{
+				oldPassword: step.expectedOldRole, newPassword: access.RoleReadWrite, readOnlyPassword: access.RoleReadOnly, "": access.RoleNone, "short": access.RoleNone,
+			} {
+				require.Equal(t, expected, policy.Authenticate(password), "password %q, file %q", password, step.content)
+			}
+			_, _, err := policy.InspectFiles()
+			require.Equal(t, step.isValid, err == nil, "file %q: %v", step.content, err)
+		}
+	})
+}

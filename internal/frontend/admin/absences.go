@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// listAbsences adds to the recorded absences the nodes that the cluster still counts
+// on, and the silent members. The result is sorted by name.
+func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []clustermap.Coordinator) []Absence {
+	byName := map[string]Absence{}
+	addNode := func(name, zone, address string) {
+		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String()}, Zone: zone, Address: address}
+	}
+	for _, partition := range view.Map.Partitions {
+		for _, voter := range partition.Voters {
+			if !voter.DiskLost && !view.Map.IsMember(voter.Incarnation) {
+				addNode(voter.Name, voter.Zone, "")
+			}
+		}
+	}
+	for _, coordinator := range coordinators {
+		addNode(coordinator.Name, coordinator.Zone, coordinator.Address)
+	}
+	for _, absence := range recorded {
+		byName[absence.Name] = absence
+	}
+	for _, member := range view.Map.Members {
+		if delete(byName, member.Name); view.IsSilent(member.Incarnation) {
+			departure := Departure{member.Name, clustermap.ReasonSilent.String(), view.SilentSince[member.Incarnation]}
+			byName[member.Name] = Absence{Departure: departure, Zone: member.Zone, Address: member.Address}
+		}
+	}
+	absences := slices.AppendSeq([]Absence{}, maps.Values(byName))
+	slices.SortFunc(absences, func(a, b Absence) int { return node.CompareNames(a.Name, b.Name) })
+	return absences
+}
+
+func (s *Status) isAbsent(name string) bool {
+	return slices.ContainsFunc(s.Absent, func(absence Absence) bool { return absence.Name == name })
+}
+
+func describeAbsences(absences []Absence) node.Problem {
+	problem := node.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is gone for good"}
+	for _, absence := range absences {
+		problem.Nodes = append(problem.Nodes, absence.Name)
+	}
+	problem.Cause = "not running: " + node.FormatNames(problem.Nodes)
+	return problem
+}

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Terms describes the home terms of a cluster, which order its fencing tokens (O1).
+type Terms struct {
+	ClusterID      string                 `json:"cluster_id"`
+	PartitionCount clustermap.PartitionID `json:"partitions"`
+	HighestTerm    uint64                 `json:"highest_term"`
+	ClusterTime    time.Time              `json:"cluster_time"`
+}
+
+// GetTerms returns the home terms in the node's cluster map.
+func (c *Client) GetTerms(ctx context.Context) (Terms, error) {
+	return callEndpoint[Terms](ctx, c, http.MethodGet, "/v1/bulk/terms", nil, "")
+}
+
+// ReadPage calls [bulk.ReadPage] on the node, unless it is not in the given cluster.
+func (c *Client) ReadPage(ctx context.Context, clusterID string, cursor bulk.Cursor) (bulk.Page, error) {
+	encoded, err := json.Marshal(cursor)
+	if err != nil {
+		return bulk.Page{}, err
+	}
+	query := url.Values{"cluster_id": {clusterID}, "cursor": {string(encoded)}}
+	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
+}
+
+// WriteBatch calls [bulk.WriteBatch] on the node, if its cluster awaits the backup
+// with backupID. For an import, backupID is empty and the cluster must await none.
+func (c *Client) WriteBatch(ctx context.Context, backupID string, batch *bulk.Batch) (bulk.Outcome, error) {
+	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", url.Values{"backup_id": {backupID}}, string(batch.Encode()))
+}
+
+// EndRestore lets clients into a cluster that has every record of the backup. It is safe to repeat.
+func (c *Client) EndRestore(ctx context.Context, backupID string) error {
+	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", url.Values{"backup_id": {backupID}}, "")
+	return err
+}
+
+func checkBackupID(backupID, awaitedID string) error {
+	const advice = "to restore this backup, create a new cluster with 'roamkv init --restore %s'"
+	switch {
+	case backupID == awaitedID:
+		return nil
+	case backupID == "":
+		return newError(CodeRefused, "this cluster accepts no other writes until backup %s is restored", awaitedID)
+	case awaitedID == "":
+		return newError(CodeRefused, "this cluster has finished its restore or never awaited one, so its clients may have deleted keys of the backup; "+advice, backupID)
+	}
+	return newError(CodeRefused, "this cluster awaits backup %s; "+advice, awaitedID, backupID)
+}
+
+// getReadyMap returns the map of a node that is a member of a serving cluster.
+func (s *Server) getReadyMap() (*clustermap.Map, error) {
+	if !s.node.IsReady() {
+		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
+	}
+	return s.node.Map(), nil
+}
+
+func (s *Server) getTerms(request *http.Request) (any, error) {
+	current, err := s.getReadyMap()
+	if err != nil {
+		return nil, err
+	}
+	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
+	for _, partition := range current.Partitions {
+		terms.HighestTerm = max(terms.HighestTerm, partition.HomeTerm)
+	}
+	terms.ClusterTime, err = s.node.WaitForClusterTime(request.Context())
+	return terms, err
+}
+
+func (s *Server) readPage(request *http.Request) (any, error) {
+	current, err := s.getReadyMap()
+	if err != nil {
+		return nil, err
+	}
+	query := request.URL.Query()
+	if expected := query.Get("cluster_id"); expected != current.Settings.ClusterID {
+		return nil, newError(CodeRefused, "cluster_id is %q, but this node is in cluster %q", expected, current.Settings.ClusterID)
+	}
+	var cursor bulk.Cursor
+	if json.Unmarshal([]byte(query.Get("cursor")), &cursor) != nil || int(cursor.EndPartition) > len(current.Partitions) {
+		return nil, newError(CodeInvalid, "the parameter cursor must be a JSON cursor whose end_partition is at most %d", len(current.Partitions))
+	}
+	return bulk.ReadPage(request.Context(), s.node, cursor)
+}
+
+func (s *Server) writeBatch(request *http.Request) (any, error) {
+	backupID := request.URL.Query().Get("backup_id")
+	encoded, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, newError(CodeInvalid, "read the batch, of at most %d bytes: %v", bulk.MaxBatchBytes, err)
+	}
+	batch, err := bulk.DecodeBatch(encoded)
+	if err != nil {
+		return nil, newError(CodeInvalid, "invalid batch: %v", err)
+	}
+	current, err := s.getReadyMap()
+	if err != nil {
+		return nil, err
+	}
+	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
+		return nil, err
+	}
+	if backupID != "" && s.node.GetTimeStatus().IsAhead {
+		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
+	}
+	return bulk.WriteBatch(s.node, batch, backupID != ""), nil
+}
+
+func (s *Server) endRestore(request *http.Request) (any, error) {
+	backupID := request.URL.Query().Get("backup_id")
+	current, err := s.getReadyMap()
+	if err != nil || current.Settings.AwaitedBackup == "" {
+		return struct{}{}, err
+	}
+	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.node.EndRestore(request.Context())
+}

@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+)
+
+const maxResponseBytes = 64 << 20
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	// Address is host:port, or a URL with the scheme http or https. Without a
+	// scheme, TLS is used unless the host is loopback and AuthorityFile is empty.
+	Address  string
+	Password string
+	// AuthorityFile holds the PEM certificates to trust instead of the system's.
+	AuthorityFile string
+}
+
+// Client calls one node's HTTP interface. Its errors are of type *Error.
+type Client struct {
+	base     url.URL
+	password string
+	http     http.Client
+}
+
+// NewClient validates config. It does not connect.
+func NewClient(config ClientConfig) (*Client, error) {
+	address := config.Address
+	if !strings.Contains(address, "://") {
+		if isLoopbackHost(address) && config.AuthorityFile == "" {
+			address = "http://" + address
+		} else {
+			address = "https://" + address
+		}
+	}
+	base, err := url.Parse(address)
+	if err != nil || base.Hostname() == "" || base.User != nil || base.Scheme != "http" && base.Scheme != "https" {
+		return nil, errors.New("the address must be host:port, http://host:port or https://host:port")
+	}
+	if base.Scheme == "http" && config.Password != "" && !isLoopbackHost(base.Host) {
+		return nil, fmt.Errorf("address %q would send the password without TLS; use https", config.Address)
+	}
+	authorities, err := access.LoadAuthorities(config.AuthorityFile)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig := &tls.Config{RootCAs: authorities}
+	return &Client{base: *base, password: config.Password, http: http.Client{
+		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, nil
+}
+
+// GetStatus returns the node's view of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return callEndpoint[Status](ctx, c, http.MethodGet, "/v1/status", nil, "")
+}
+
+// GetOverview returns the status with a report from every node.
+func (c *Client) GetOverview(ctx context.Context) (Overview, error) {
+	return callEndpoint[Overview](ctx, c, http.MethodGet, "/v1/overview", nil, "")
+}
+
+// CheckSafeToStop checks the named nodes or, if there are none, the one that answers.
+func (c *Client) CheckSafeToStop(ctx context.Context, names []string) (Safety, error) {
+	return callEndpoint[Safety](ctx, c, http.MethodGet, "/v1/safe-to-stop", url.Values{"node": names}, "")
+}
+
+// ListHotKeys returns the node's busiest records.
+func (c *Client) ListHotKeys(ctx context.Context, limit int) ([]HotKey, error) {
+	return callEndpoint[[]HotKey](ctx, c, http.MethodGet, "/v1/hot-keys", url.Values{"limit": {strconv.Itoa(limit)}}, "")
+}
+
+// LocateRecord returns where a record is, without moving it.
+func (c *Client) LocateRecord(ctx context.Context, key string) (Location, error) {
+	return callEndpoint[Location](ctx, c, http.MethodGet, "/v1/locate", url.Values{"key": {key}}, "")
+}
+
+// GetRecord reads a record. The query has key, and optionally field.
+func (c *Client) GetRecord(ctx context.Context, query url.Values) (Record, error) {
+	return callEndpoint[Record](ctx, c, http.MethodGet, "/v1/record", query, "")
+}
+
+// SetRecord writes value. The query has key, and optionally field, ttl and request_id.
+func (c *Client) SetRecord(ctx context.Context, query url.Values, value string) (Record, error) {
+	return callEndpoint[Record](ctx, c, http.MethodPut, "/v1/record", query, value)
+}
+
+// DeleteRecord deletes a record. The query has key, and optionally field and request_id.
+func (c *Client) DeleteRecord(ctx context.Context, query url.Values) (Record, error) {
+	return callEndpoint[Record](ctx, c, http.MethodDelete, "/v1/record", query, "")
+}
+
+// RemoveNode removes a stopped node for good.
+func (c *Client) RemoveNode(ctx context.Context, name string, isDiskLost bool) (Action, error) {
+	query := url.Values{"node": {name}, "disk_lost": {strconv.FormatBool(isDiskLost)}}
+	return callEndpoint[Action](ctx, c, http.MethodPost, "/v1/remove", query, "")
+}
+
+func callEndpoint[T any](ctx context.Context, c *Client, method, path string, query url.Values, body string) (result T, err error) {
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	target := c.base.JoinPath(path)
+	target.RawQuery = query.Encode()
+	statusCode, content, err := c.sendRequest(ctx, method, target.String(), body)
+	if err != nil {
+		if wrapper, found := errors.AsType[*url.Error](err); found {
+			err = wrapper.Err // without the URL, which repeats the key
+		}
+		if isConnected.Load() && method != http.MethodGet {
+			return result, newError(CodeOutcomeUnknown, "no reply from %s, so the request may have been applied: %v", &c.base, err)
+		}
+		return result, newError(CodeUnavailable, "cannot reach a node's HTTP port at %s: %v", &c.base, err)
+	}
+	if statusCode == http.StatusOK && json.Unmarshal(content, &result) == nil {
+		return result, nil
+	}
+	if failure := new(Error); json.Unmarshal(content, failure) == nil && failure.Code != "" {
+		return result, failure
+	}
+	return result, newError(CodeInternal, "unexpected reply from %s: HTTP %d: %.200q", &c.base, statusCode, content)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, target, body string) (statusCode int, content []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	if c.password != "" {
+		request.SetBasicAuth("", c.password)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	content, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	return response.StatusCode, content, err
+}

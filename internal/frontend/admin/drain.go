@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// DrainResult describes a node that has left.
+type DrainResult struct {
+	Node string `json:"node"`
+	// Copies is the fewest that any partition had then.
+	Copies int `json:"copies"`
+}
+
+// DrainNode drains the node that answers, unless expectedName is set and is not its
+// name. Without isForced, it succeeds only if every partition then has three copies.
+func (c *Client) DrainNode(ctx context.Context, expectedName string, isForced bool) (DrainResult, error) {
+	query := url.Values{"node": {expectedName}, "force": {strconv.FormatBool(isForced)}}
+	return callEndpoint[DrainResult](ctx, c, http.MethodPost, "/v1/drain", query, "")
+}
+
+func (s *Server) drainNode(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	isForced, err := parseParameter(query, "force", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkDrain(query.Get("node"), isForced); err != nil {
+		return nil, err
+	}
+	s.config.Logger.Info("an operator requested a drain", "force", isForced, "remote_address", request.RemoteAddr)
+	s.node.Decommission()
+	if err := s.config.Drain(request.Context()); err != nil {
+		return nil, newError(CodeOutcomeUnknown, "%v", err)
+	}
+	result := DrainResult{Node: s.node.Name()}
+	if last := s.node.Map(); last != nil {
+		result.Copies = node.CountCopiesWithout(last, result.Node)
+	}
+	if result.Copies < faultTolerantNodeCount && !isForced {
+		return nil, newError(CodeOutcomeUnknown, "node %q has left, but some partitions have %d copies because another node is down; stop no other until 'roamkv status --check' succeeds",
+			result.Node, result.Copies)
+	}
+	return result, nil
+}
+
+func (s *Server) checkDrain(expectedName string, isForced bool) error {
+	switch name, current := s.node.Name(), s.node.Map(); {
+	case s.config.Drain == nil:
+		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
+	case expectedName != "" && expectedName != name:
+		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
+	case current != nil && !node.CanHandOver(current, name):
+		return newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
+	case isForced:
+		return nil
+	case current == nil || !s.node.HasLease():
+		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas; retry, or pass --force", name)
+	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
+		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// Code classifies an Error.
+type Code string
+
+// The codes. Only after CodeOutcomeUnknown and CodeInternal may a failed request have had an effect.
+const (
+	CodeInvalid        Code = "invalid"
+	CodeUnauthorized   Code = "unauthorized"
+	CodeForbidden      Code = "forbidden"
+	CodeNotFound       Code = "not_found"
+	CodeRefused        Code = "refused"
+	CodeUnavailable    Code = "unavailable"
+	CodeOutcomeUnknown Code = "outcome_unknown"
+	CodeInternal       Code = "internal"
+)
+
+var statusCodes = map[Code]int{
+	CodeInvalid:        http.StatusBadRequest,
+	CodeUnauthorized:   http.StatusUnauthorized,
+	CodeForbidden:      http.StatusForbidden,
+	CodeNotFound:       http.StatusNotFound,
+	CodeRefused:        http.StatusConflict,
+	CodeUnavailable:    http.StatusServiceUnavailable,
+	CodeOutcomeUnknown: http.StatusGatewayTimeout,
+	CodeInternal:       http.StatusInternalServerError,
+}
+
+// Error is the body of a failed request.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code Code, format string, arguments ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, arguments...)}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	code := classifyError(err)
+	writeJSON(writer, statusCodes[code], Error{code, err.Error()})
+}
+
+func classifyError(err error) Code {
+	if classified, found := errors.AsType[*Error](err); found {
+		return classified.Code
+	}
+	switch {
+	case errors.Is(err, roamkv.ErrUnavailable):
+		return CodeUnavailable
+	case errors.Is(err, roamkv.ErrOutcomeUnknown), errors.Is(err, clientapi.ErrRemovalTimeout), errors.Is(err, context.DeadlineExceeded):
+		return CodeOutcomeUnknown
+	case errors.Is(err, roamkv.ErrTooLarge), errors.Is(err, roamkv.ErrInvalidExpiry):
+		return CodeInvalid
+	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, clientapi.ErrNodeRunning):
+		return CodeRefused
+	}
+	return CodeInternal
+}

@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+)
+
+// guardAgainstBrowsers keeps web pages of other sites from using the interface
+// through an operator's browser.
+func (s *Server) guardAgainstBrowsers(next http.Handler) http.Handler {
+	crossOrigin := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("X-Frame-Options", "DENY")
+
+		// DNS rebinding gives a page the same origin as this server, but under the
+		// page's host name, for which the browser has no password.
+		if !s.config.Access.RequiresPassword() && !isLoopbackHost(request.Host) {
+			writeError(writer, newError(CodeForbidden, "without a password, the Host header must be localhost or a loopback address, not %q", request.Host))
+			return
+		}
+		if err := crossOrigin.Check(request); err != nil {
+			writeError(writer, newError(CodeForbidden, "%v", err))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// isLoopbackHost reports, without using DNS, whether host[:port] names this machine.
+func isLoopbackHost(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+// requireRole accepts the password as a bearer token, or by basic authentication
+// with any user name.
+func (s *Server) requireRole(required access.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, password, isBasic := request.BasicAuth()
+		if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
+			password = token
+		}
+		switch role := s.config.Access.Authenticate(password); {
+		case role >= required:
+			next.ServeHTTP(writer, request)
+		case role == access.RoleNone:
+			writer.Header().Set("WWW-Authenticate", `Basic realm="roamkv", charset="UTF-8"`)
+			writeError(writer, newError(CodeUnauthorized, "the password is missing or wrong"))
+		default:
+			writeError(writer, newError(CodeForbidden, "the read-only password does not permit %s %s", request.Method, request.URL.Path))
+		}
+	})
+}

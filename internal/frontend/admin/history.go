@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	// historyTopic is answered with a history. removalTopic names a node that an operator has removed.
+	historyTopic node.Topic = "history"
+	removalTopic node.Topic = "removal"
+
+	historyPollInterval = 250 * time.Millisecond
+	maxDepartureCount   = 64
+	maxAbsenceCount     = 1000
+	maxAbsenceAge       = 7 * 24 * time.Hour
+)
+
+// Departure is the failure or the orderly exit of a member.
+type Departure struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+	// Time is when the member fell silent or, if a leader saw that first, was expelled.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// Absence is a node that has failed, and has neither returned nor been removed.
+type Absence struct {
+	Departure
+	Zone    string `json:"zone"`
+	Address string `json:"address,omitempty"`
+	// Contact is the result of the attempt to reach it for an Overview.
+	Contact string `json:"contact,omitempty"`
+}
+
+// history has what one node has seen since it started, oldest first.
+type history struct {
+	Departures []Departure `json:"departures"`
+	Absences   []Absence   `json:"absences"`
+	Recoveries []Recovery  `json:"recoveries"`
+}
+
+// historyLog derives a history from successive views. It is safe for concurrent use.
+type historyLog struct {
+	mutex sync.Mutex
+	// self is the node's latest incarnation.
+	self       clustermap.Incarnation
+	previous   *clustermap.Map
+	departures []Departure
+	absences   []Absence
+	recoveries recoveryLog
+	// silentSince dates the departures that a leader commits only after an outage.
+	silentSince map[clustermap.Incarnation]time.Time
+}
+
+// watchHistory runs until the server stops. Polling keeps it off the node's paths.
+func (s *Server) watchHistory() {
+	ticker := time.NewTicker(historyPollInterval)
+	defer ticker.Stop()
+	for {
+		s.history.observeNode(s.node)
+		select {
+		case <-ticker.C:
+		case <-s.stopped:
+			return
+		}
+	}
+}
+
+func (l *historyLog) getHistory(source *node.Node) history {
+	l.observeNode(source)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return time.Since(absence.Time) > maxAbsenceAge })
+	return history{append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...)}
+}
+
+func (l *historyLog) forgetAbsence(name string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return absence.Name == name })
+}
+
+func (l *historyLog) observeNode(source *node.Node) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	view, now := source.GetClusterView(), time.Now()
+	if view.Map == nil {
+		return
+	}
+	change := mapChange{previous: l.previous, view: view, time: now, isMember: source.Self() != 0}
+	if l.previous != nil && l.previous != view.Map {
+		change.failed = l.recordDepartures(view.Map, source.Status().Expulsions, now)
+		change.isSelfExpelled = l.previous.IsMember(l.self) && !view.Map.IsMember(l.self)
+	}
+	l.recoveries.observeChange(change)
+
+	l.previous, l.self = view.Map, cmp.Or(source.Self(), l.self)
+	if !change.isMember {
+		return // the map that shows its own expulsion may be yet to come
+	}
+	if l.silentSince = maps.Clone(view.SilentSince); !view.LeaseLostAt.IsZero() {
+		l.silentSince[l.self] = view.LeaseLostAt
+	}
+}
+
+// recordDepartures returns the members that current lacks, and that did not leave by a drain.
+func (l *historyLog) recordDepartures(current *clustermap.Map, expulsions []clustermap.Expulsion, now time.Time) (failed []clustermap.Member) {
+	for _, member := range l.previous.Members {
+		if current.IsMember(member.Incarnation) {
+			continue
+		}
+		reason := findReason(member, expulsions)
+		departure := Departure{member.Name, reason.String(), cmp.Or(l.silentSince[member.Incarnation], now)}
+		if l.departures = append(l.departures, departure); reason != clustermap.ReasonLeft {
+			failed, l.absences = append(failed, member), append(l.absences, Absence{Departure: departure, Zone: member.Zone, Address: member.Address})
+		}
+	}
+	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return current.FindMemberByName(absence.Name) != nil })
+	l.departures, l.absences = keepLast(l.departures, maxDepartureCount), keepLast(l.absences, maxAbsenceCount)
+	return failed
+}
+
+func findReason(member clustermap.Member, expulsions []clustermap.Expulsion) clustermap.Reason {
+	for _, expulsion := range expulsions {
+		if expulsion.Incarnation == member.Incarnation {
+			return expulsion.Reason
+		}
+	}
+	if member.Draining {
+		return clustermap.ReasonLeft
+	}
+	return clustermap.ReasonSilent
+}
+
+func keepLast[T any](elements []T, count int) []T {
+	return slices.Delete(elements, 0, max(0, len(elements)-count))
+}

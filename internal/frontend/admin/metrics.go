@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/asynclog"
+)
+
+const maxConcurrentScrapes = 4
+
+func (s *Server) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+}
+
+// collector reads the layers' statistics at each scrape, so that the data path
+// pays nothing for metrics.
+type collector struct{ server *Server }
+
+// NewCollector returns the metrics of source, without a listener.
+func NewCollector(config Config, source *node.Node) prometheus.Collector {
+	return collector{&Server{config: config, node: source}}
+}
+
+// Describe implements prometheus.Collector. It declares an unchecked collector.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	sink, stats := metricSink(metrics), c.server.node.ReadStats()
+	sink.addCluster(c.server.buildStatus(stats), stats)
+	if !stats.IsMissing {
+		sink.addOwnership(stats)
+		sink.addReplication(stats)
+		sink.addTransport(stats)
+	}
+	if getStats := c.server.config.GetClientStats; getStats != nil {
+		sink.addClients(getStats())
+	}
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (m metricSink) addMetric(name, help string, valueType prometheus.ValueType, value float64, labels prometheus.Labels) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("roamkv_"+name, help, nil, labels), valueType, value)
+}
+
+func (m metricSink) addCounter(name string, value uint64, help string) {
+	m.addMetric(name+"_total", help, prometheus.CounterValue, float64(value), nil)
+}
+
+func (m metricSink) addGauge(name string, value int, help string) {
+	m.addMetric(name, help, prometheus.GaugeValue, float64(value), nil)
+}
+
+func (m metricSink) addFlag(name string, isSet bool, help string) {
+	value := 0
+	if isSet {
+		value = 1
+	}
+	m.addGauge(name, value, help)
+}
+
+func (m metricSink) addCluster(status Status, stats node.Stats) {
+	m.addMetric("build_info", "Always 1; the label has the release.", prometheus.GaugeValue, 1, prometheus.Labels{"version": status.Self.Version})
+	m.addFlag("ready", status.Self.IsReady, "Whether the node can serve.")
+	m.addCounter("log_dropped_records", asynclog.GetDroppedCount(), "Log records that the process lost, because their destination was blocked or failed.")
+	m.addFlag("lease_valid", stats.HasLease, "Whether the node has a lease.")
+	m.addFlag("leader", status.Leader == status.Self.Name, "Whether the node leads the coordinators.")
+	m.addFlag("cluster_healthy", status.State == StateHealthy, "Whether the cluster's state is healthy.")
+	m.addClocks(status.Clocks)
+	m.addGauge("members", len(status.Nodes), "Members of the cluster.")
+	demoted := slices.DeleteFunc(slices.Clone(status.Nodes), func(member Member) bool { return len(member.Demotion) == 0 })
+	m.addGauge("members_demoted", len(demoted), "Members that are exempt from duties because they are slow, flap or have a bad disk.")
+	m.addFlag("demoted", slices.ContainsFunc(demoted, func(member Member) bool { return member.Name == status.Self.Name }), "Whether this node is demoted.")
+	m.addGauge("map_epoch", int(status.Epoch), "Epoch of the node's cluster map.")
+	m.addGauge("partitions", status.Partitions, "Partitions of the cluster.")
+	m.addGauge("partitions_unavailable", status.Health.UnavailablePartitions, "Partitions without a write quorum.")
+	m.addGauge("partitions_degraded", status.Health.DegradedPartitions, "Partitions that lack a copy.")
+	m.addGauge("partitions_reconfiguring", status.Health.ReconfiguringPartitions, "Partitions that are changing their voters.")
+	if stats.IsMissing {
+		return
+	}
+	m.addGauge("unreachable_peers", stats.UnreachablePeers, "Members that do not answer this node.")
+	m.addCounter("joins", stats.Membership.Joins, "Incarnations of this process; more than one means that it was expelled.")
+	m.addCounter("expulsions", stats.Membership.Expulsions, "Expulsions of any member that this node saw.")
+	m.addCounter("leader_changes", stats.Membership.LeaderChanges, "Changes of leader that this node saw.")
+}
+
+func (m metricSink) addOwnership(stats node.Stats) {
+	owner := stats.Ownership
+	m.addGauge("owned_records", owner.OwnedRecords, "Records in the node's memory.")
+	m.addGauge("owned_bytes", int(owner.OwnedBytes), "Size of the records in the node's memory.")
+	m.addGauge("handles", owner.Handles, "Records that a handle holds.")
+	m.addGauge("unverified_handles", owner.UnverifiedHandles, "Handles that wait to resume after an expulsion.")
+	m.addCounter("resumed_handles", owner.ResumedHandles, "Handles that resumed after an expulsion.")
+	m.addGauge("directory_entries", owner.DirectoryEntries, "Keys that the node tracks as their home.")
+	m.addGauge("rebuilding_directories", owner.RebuildingPartitions, "Partitions whose directory awaits reports.")
+	m.addGauge("pending_requests", owner.PendingRequests+stats.WaitingRequests, "Requests in progress.")
+	m.addCounter("operations", owner.Operations, "Operations on records that the node owned.")
+	m.addCounter("forwarded_operations", owner.ForwardedOperations, "Operations run for other nodes.")
+	m.addCounter("commits", owner.Commits, "Committed writes of records.")
+	m.addCounter("read_confirmations", owner.Confirmations, "Quorum rounds that stood in for the lease.")
+	m.addCounter("lookups", owner.Lookups, "Requests sent to a home.")
+	m.addCounter("lookup_retries", owner.LookupRetries, "Lookups that were repeated.")
+	m.addCounter("moves_in", owner.MovesIn, "Records received from their previous owner.")
+	m.addCounter("moves_out", owner.MovesOut, "Records handed to their next owner.")
+	m.addCounter("loads", owner.Loads, "Records loaded from their replicas.")
+	m.addCounter("releases", owner.Releases, "Records released from memory.")
+	m.addCounter("refusals", owner.Refusals, "Requests refused at a limit.")
+	m.addCounter("timeouts", owner.Timeouts, "Requests that timed out.")
+	m.addCounter("unknown_outcomes", owner.UnknownOutcomes, "Writes that ended with an unknown outcome.")
+	m.addLatency("execute", &owner.ExecuteLatency)
+	m.addLatency("acquire", &owner.AcquireLatency)
+}
+
+func (m metricSink) addLatency(action string, histogram *clientapi.LatencyHistogram) {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for index, bucketCount := range histogram.Counts {
+		if count += bucketCount; index < clientapi.LatencyBoundCount {
+			buckets[clientapi.GetLatencyBound(index).Seconds()] = count
+		}
+	}
+	description := prometheus.NewDesc("roamkv_request_duration_seconds",
+		"Latency of the node's requests, failures included. Reads from local memory are not timed.", nil, prometheus.Labels{"action": action})
+	m <- prometheus.MustNewConstHistogram(description, count, histogram.SumSeconds, buckets)
+}
+
+func (m metricSink) addReplication(stats node.Stats) {
+	voter, disk := stats.Voter, stats.Storage
+	m.addCounter("replication_retransmissions", stats.Client.Retransmissions, "Requests sent to replicas again.")
+	m.addCounter("replication_proxied_writes", stats.Client.ProxiedWrites, "Writes sent to their replicas through one of them.")
+	m.addCounter("replica_writes", voter.AcceptedWrites, "Writes accepted as a replica.")
+	m.addCounter("replica_dropped_writes", voter.DroppedWrites, "Writes ignored because the disk was backlogged.")
+	m.addCounter("replica_merged_reads", voter.MergedReads, "Retransmitted requests whose disk read was still pending.")
+	m.addCounter("replica_dropped_reads", voter.DroppedReads, "Requests ignored because too many disk reads were pending.")
+	m.addCounter("replica_fetched_bytes", voter.FetchedBytes, "Bytes copied from other replicas.")
+	m.addCounter("replica_purged_tombstones", voter.PurgedTombstones, "Tombstones purged.")
+	m.addGauge("replica_copying_partitions", voter.CopyingPartitions, "Partitions that the node has yet to copy.")
+	m.addGauge("storage_keys", disk.Keys, "Copies on the node's disk, tombstones included.")
+	m.addGauge("storage_live_bytes", int(disk.LiveBytes), "Size of the current copies.")
+	m.addGauge("storage_disk_bytes", int(disk.DiskBytes), "Size of the replica log.")
+	m.addGauge("storage_unsynced_bytes", int(disk.UnsyncedBytes), "Bytes that await a sync.")
+	m.addCounter("storage_syncs", disk.Syncs, "Syncs of the replica log.")
+	m.addCounter("storage_written_bytes", disk.WrittenBytes, "Bytes written to the replica log.")
+	m.addCounter("storage_compacted_bytes", disk.CompactedBytes, "Bytes rewritten by compaction.")
+}
+
+func (m metricSink) addTransport(stats node.Stats) {
+	peers := stats.Transport
+	m.addGauge("certificate_expiry_timestamp_seconds", int(peers.CertificateExpiresAt.Unix()), "Expiry of the node certificate.")
+	m.addGauge("peer_connections", peers.Connections, "Open connections to other nodes.")
+	m.addGauge("peer_queued_bytes", peers.QueuedBytes, "Bytes that wait to be sent to other nodes.")
+	m.addCounter("peer_silent_connections", peers.SilentConnections, "Connections that were closed because they ignored probes.")
+	m.addCounter("peer_sent_frames", peers.FramesSent, "Frames sent.")
+	m.addCounter("peer_received_frames", peers.FramesReceived, "Frames received.")
+	m.addCounter("peer_dropped_frames", peers.FramesDropped, "Frames dropped at a full queue or after a failed dial.")
+	m.addCounter("peer_malformed_frames", peers.MalformedFrames, "Malformed frames, each of which closed a connection.")
+	m.addCounter("peer_sent_bytes", peers.BytesSent, "Bytes sent to other nodes.")
+	m.addCounter("peer_received_bytes", peers.BytesReceived, "Bytes received from other nodes.")
+	m.addCounter("peer_handshakes", peers.Handshakes, "Completed handshakes.")
+	m.addCounter("peer_handshake_failures", peers.HandshakeFailures, "Failed handshakes.")
+}
+
+func (m metricSink) addClients(stats resp.Stats) {
+	m.addGauge("client_connections", stats.OpenConnections, "Open Redis connections.")
+	m.addCounter("client_accepted_connections", stats.AcceptedConnections, "Redis connections accepted.")
+	m.addCounter("client_refused_connections", stats.RefusedConnections, "Redis connections refused at the limit.")
+	m.addCounter("client_commands", stats.Commands, "Redis commands received.")
+	m.addCounter("client_protocol_errors", stats.ProtocolErrors, "Malformed or oversized Redis requests.")
+	m.addCounter("client_authentication_failures", stats.AuthenticationFailures, "Wrong passwords on the Redis port.")
+	m.addCounter("client_slow_disconnections", stats.SlowClients, "Redis clients disconnected for not reading their replies or not finishing a command.")
+	m.addGauge("client_memory_bytes", int(stats.MemoryBytes), "Input, commands in progress and unread replies of Redis clients.")
+}

@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// removalTimeout exceeds that of the membership layer, whose error is more specific.
+const removalTimeout = time.Minute
+
+// Safety says whether nodes can stop together without stalling the cluster.
+type Safety struct {
+	Nodes  []string `json:"nodes"`
+	IsSafe bool     `json:"safe"`
+	Reason string   `json:"reason,omitempty"`
+}
+
+// Action is the result of a removal.
+type Action struct {
+	Node string `json:"node"`
+}
+
+func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
+	names := request.URL.Query()["node"]
+	if len(names) == 0 {
+		names = []string{s.node.Name()}
+	}
+	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
+	if view := s.node.GetClusterView(); view.Map != nil && s.node.HasLease() {
+		err = errors.Join(node.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
+	}
+	if err != nil {
+		return Safety{Nodes: names, Reason: err.Error()}, nil
+	}
+	return Safety{Nodes: names, IsSafe: true}, nil
+}
+
+func checkCoordinatorQuorum(view *node.ClusterView, coordinators []clustermap.Coordinator, stopping []string) error {
+	live, absent := view.SplitCoordinators(coordinators)
+	totalCount := len(live) + len(absent)
+	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })
+	if len(remaining) < clustermap.WriteQuorumSize(totalCount) {
+		return fmt.Errorf("stopping %q would leave %d of %d coordinators, which is not a majority", stopping, len(remaining), totalCount)
+	}
+	return nil
+}
+
+func (s *Server) removeNode(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	name := query.Get("node")
+	if name == "" {
+		return nil, newError(CodeInvalid, "the parameter node is required")
+	}
+	isDiskLost, err := parseParameter(query, "disk_lost", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	if !s.isKnownNode(name) {
+		return nil, newError(CodeNotFound, "the cluster has no member, coordinator, replica or recent departure named %q", name)
+	}
+	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
+	ctx, cancel := context.WithTimeout(request.Context(), removalTimeout)
+	defer cancel()
+	if err := s.node.RemoveNode(ctx, name, isDiskLost); err != nil {
+		return nil, err
+	}
+	s.forgetNode(name)
+	if current := s.node.Map(); current != nil {
+		queryMembers[Action](s.node, removalTopic, name, listMembers(current, nil)...)
+	}
+	return Action{name}, nil
+}
+
+// forgetNode ends the absence of a removed node, which the map does not record.
+func (s *Server) forgetNode(name string) any {
+	s.history.observeNode(s.node)
+	s.history.forgetAbsence(name)
+	return Action{name}
+}
+
+// isKnownNode keeps a mistyped name from looking like a successful removal.
+func (s *Server) isKnownNode(name string) bool {
+	current, status := s.node.Map(), s.node.Status()
+	if current == nil {
+		return true // RemoveNode reports the missing map
+	}
+	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
+	return current.FindMemberByName(name) != nil ||
+		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
+		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||
+		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {
+			return slices.ContainsFunc(partition.Voters, hasName) || slices.ContainsFunc(partition.Next, hasName)
+		}) ||
+		new(s.buildOverview().Status).isAbsent(name)
+}

@@ -1,0 +1,211 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	// queryTimeout limits the wait for a member's reply, beyond its measurement.
+	queryTimeout = 2 * time.Second
+	// absentQueryTimeout is the same for a node that is presumed to be down.
+	absentQueryTimeout = 250 * time.Millisecond
+)
+
+// Overview is the Status, completed by asking every node. The status page and
+// 'roamkv status' show it. It takes a little over node.LoadInterval.
+type Overview struct {
+	Status Status `json:"status"`
+	Activity
+}
+
+// Activity is the part of an Overview that a Status lacks.
+type Activity struct {
+	Time    time.Time `json:"time"`
+	Totals  Totals    `json:"totals"`
+	HotKeys []HotKey  `json:"hot_keys"`
+	// Recoveries lists the recent ones, oldest first.
+	Recoveries []Recovery `json:"recoveries"`
+}
+
+// Totals sums the reports of the members that answered.
+type Totals struct {
+	ReportingNodes int `json:"reporting_nodes"`
+	// Records is estimated from the copies on disk, so it includes recent deletions.
+	Records int `json:"records"`
+	node.Usage
+	node.Rates
+	Latency        Latency `json:"latency,omitzero"`
+	AcquireLatency Latency `json:"acquire_latency,omitzero"`
+}
+
+// Latency is zero if there were no requests. Reads from local memory are not timed.
+type Latency struct {
+	P50Seconds float64 `json:"p50_s"`
+	P99Seconds float64 `json:"p99_s"`
+}
+
+func computeLatency(counts node.LatencyCounts) Latency {
+	return Latency{counts.ComputeQuantile(0.5), counts.ComputeQuantile(0.99)}
+}
+
+// MemberReport is a node.Report, without the parts that an Overview merges.
+type MemberReport struct {
+	node.Report
+	Latency Latency `json:"latency,omitzero"`
+	// EpochLag counts the changes of the map that the member has missed for a whole measurement.
+	EpochLag uint64 `json:"epoch_lag"`
+}
+
+// getOverview lets concurrent requests share one round of queries.
+func (s *Server) getOverview(*http.Request) (any, error) {
+	overview, err, _ := s.overviews.Do("", func() (any, error) { return s.buildOverview(), nil })
+	return overview, err
+}
+
+func (s *Server) buildOverview() Overview {
+	before := s.describeCluster(s.history.getHistory(s.node))
+	reports := s.collectReports(before)
+	past := s.fetchLongestHistory(before.Nodes, reports)
+	overview := Overview{s.describeCluster(past), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
+	status := &overview.Status
+	status.Self.Usage = reports[s.node.Name()].Usage
+	for index := range status.Absent {
+		status.Absent[index].Contact = s.describeContact(status.Absent[index], reports)
+	}
+	status.addProblems(slices.Concat(listNodeProblems(before, status, reports), listRotationProblems(reports))...)
+	overview.addReports(reports, before.Epoch)
+	return overview
+}
+
+// collectReports returns the reports by node name. This node's is always present.
+func (s *Server) collectReports(status Status) map[string]*node.Report {
+	names := map[string]string{}
+	for _, absence := range status.Absent {
+		names[absence.Address] = absence.Name
+	}
+	for _, member := range status.Nodes {
+		names[member.Address] = member.Name
+	}
+	delete(names, "")
+	delete(names, s.node.Address())
+
+	own, startedAt := make(chan *node.Report), time.Now()
+	go func() { own <- s.node.BuildReport() }()
+	ctx, cancel := context.WithTimeout(context.Background(), node.LoadInterval+queryTimeout)
+	defer cancel()
+	query := node.Query{Topic: node.ReportTopic, Addresses: slices.Collect(maps.Keys(names)), IsAwaited: func(address string) bool {
+		return time.Since(startedAt) < node.LoadInterval+absentQueryTimeout || s.node.GetClusterView().IsRunning(names[address])
+	}}
+	query.UsesControlLane = func(address string) bool { return status.isAbsent(names[address]) }
+	reports := map[string]*node.Report{}
+	for address, report := range node.SendQuery[node.Report](ctx, s.node, query) {
+		if report.Name == names[address] {
+			reports[report.Name] = report
+		}
+	}
+	reports[s.node.Name()] = <-own
+	return reports
+}
+
+// fetchLongestHistory asks the oldest member, so that every node shows the same
+// outages, even one that was down during them.
+func (s *Server) fetchLongestHistory(members []Member, reports map[string]*node.Report) history {
+	members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool {
+		report := findMemberReport(member, reports)
+		return report == nil || !report.HasHTTP
+	})
+	if len(members) > 0 {
+		oldest := slices.MinFunc(members, func(a, b Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+		if past := queryMembers[history](s.node, historyTopic, "", oldest)[oldest.Address]; past != nil {
+			return *past
+		}
+	}
+	return s.history.getHistory(s.node)
+}
+
+// queryMembers returns the replies of members other than source, by address.
+func queryMembers[T any](source *node.Node, topic node.Topic, argument string, members ...Member) map[string]*T {
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	query := node.Query{Topic: topic, Argument: argument}
+	for _, member := range members {
+		if member.Name != source.Name() {
+			query.Addresses = append(query.Addresses, member.Address)
+		}
+	}
+	return node.SendQuery[T](ctx, source, query)
+}
+
+// findMemberReport returns nil unless this incarnation of the node has answered.
+func findMemberReport(member Member, reports map[string]*node.Report) *node.Report {
+	if report := reports[member.Name]; report != nil && uint64(report.Incarnation) == member.Incarnation {
+		return report
+	}
+	return nil
+}
+
+func (s *Server) describeContact(absence Absence, reports map[string]*node.Report) string {
+	if absence.Address == "" {
+		return "address unknown"
+	}
+	switch err := s.node.GetDialError(absence.Address); {
+	case reports[absence.Name] != nil:
+		return "runs, but has not rejoined"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "connection refused"
+	case err != nil:
+		return err.Error()
+	default:
+		return "no answer"
+	}
+}
+
+func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64) {
+	totals, load := &o.Totals, node.Load{}
+	var copyCount, replicaCount int
+	for index := range o.Status.Nodes {
+		member := &o.Status.Nodes[index]
+		report := findMemberReport(*member, reports)
+		if report == nil {
+			continue
+		}
+		totals.ReportingNodes++
+		totals.Add(report.Usage)
+		load.Add(&report.Load)
+		if member.Replicas > 0 {
+			copyCount, replicaCount = copyCount+report.ReplicaRecords, replicaCount+member.Replicas
+		}
+		o.HotKeys = append(o.HotKeys, convertHotKeys(member.Name, report.HotKeys)...)
+		member.Report = &MemberReport{*report, computeLatency(report.ExecuteLatency), firstEpoch - min(firstEpoch, report.Epoch)}
+		member.Report.Load, member.Report.Problems = node.Load{Rates: report.Rates}, nil
+	}
+	totals.Records = int(math.Round(float64(copyCount) * float64(o.Status.Partitions) / float64(max(1, replicaCount))))
+	totals.Rates, totals.Latency, totals.AcquireLatency = load.Rates, computeLatency(load.ExecuteLatency), computeLatency(load.AcquireLatency)
+	o.HotKeys = mergeHotKeys(o.HotKeys)
+}
+
+// mergeHotKeys adds up the rates of a key that has moved, and omits idle keys.
+func mergeHotKeys(hotKeys []HotKey) []HotKey {
+	compareRates := func(a, b HotKey) int { return cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond) }
+	slices.SortStableFunc(hotKeys, compareRates)
+	merged, indexes := []HotKey{}, map[Text]int{}
+	for _, hotKey := range hotKeys {
+		if index, found := indexes[hotKey.Key]; found {
+			merged[index].OperationsPerSecond += hotKey.OperationsPerSecond
+		} else if hotKey.OperationsPerSecond > 0 {
+			indexes[hotKey.Key], merged = len(merged), append(merged, hotKey)
+		}
+	}
+	slices.SortStableFunc(merged, compareRates)
+	return merged[:min(len(merged), DefaultHotKeyCount)]
+}

@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	expiryWarningPeriod = 30 * 24 * time.Hour
+	// maxFailureRatio is the share of a node's requests that may fail in a healthy cluster.
+	maxFailureRatio = 0.01
+)
+
+// listNodeProblems returns what the reports show, and who sent none. The reports
+// were requested from the members of before.
+func listNodeProblems(before Status, status *Status, reports map[string]*node.Report) []node.Problem {
+	var problems, failing node.ProblemSet
+	for _, member := range status.Nodes {
+		wasAsked := slices.ContainsFunc(before.Nodes, func(asked Member) bool { return asked.Incarnation == member.Incarnation })
+		if wasAsked && reports[member.Name] == nil && !status.isAbsent(member.Name) {
+			problems.Add(member.Name, node.Problem{
+				IsCritical: true, Cause: "no answer to " + status.Self.Name,
+				Repair: "run 'roamkv status' at that node, and check its load and the network",
+			})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[name]
+		problems.Add(name, report.Problems...)
+		problems.Add(name, listConfigurationProblems(report, len(status.Nodes))...)
+		if report.FailuresPerSecond > maxFailureRatio*report.OperationsPerSecond {
+			failing.Add(name, node.Problem{IsCritical: true, Cause: "requests time out or are refused"})
+		}
+	}
+	listed := problems.List()
+	for _, problem := range failing.List() {
+		if !node.HasCritical(listed) && !node.HasCritical(status.Problems) {
+			problem.Repair = "look for a hot key with 'roamkv hot-keys', check the CPU and the disks, or add nodes"
+		}
+		listed = append(listed, problem)
+	}
+	return listed
+}
+
+func listConfigurationProblems(report *node.Report, memberCount int) (problems []node.Problem) {
+	checkExpiry := func(subject string, expiresAt time.Time, repair string) {
+		if !expiresAt.IsZero() && time.Until(expiresAt) < expiryWarningPeriod {
+			cause := fmt.Sprintf("%s is valid only until %s", subject, expiresAt.UTC().Format(time.RFC3339))
+			problems = append(problems, node.Problem{IsCritical: time.Until(expiresAt) < 0, Cause: cause, Repair: repair})
+		}
+	}
+	checkExpiry("the node certificate", report.Certificate.ExpiresAt, "run 'roamkv credentials renew', and copy node.crt and node.key")
+	checkExpiry("the certificate for clients", report.ClientCertificateExpiresAt, "replace tls_cert_file and tls_key_file")
+	if report.ReloadError != "" {
+		problems = append(problems, node.Problem{Cause: report.ReloadError, Repair: "correct the file before the next restart; its previous contents stay in use"})
+	}
+	if report.IsZoneUnset && memberCount > 1 {
+		problems = append(problems, node.Problem{
+			Cause:  "no zone is set, so all copies of a record can be in one rack or availability zone",
+			Repair: "restart with --zone, which may be the host name if the hosts fail independently",
+		})
+	}
+	return problems
+}
+
+// listRotationProblems names the nodes that have missed a step of a rotation which others have made.
+func listRotationProblems(reports map[string]*node.Report) []node.Problem {
+	var authorities []string
+	var maxPasswordCount int
+	names := slices.Sorted(maps.Keys(reports))
+	for _, name := range names {
+		if trusted := reports[name].Certificate.TrustedAuthorities; len(trusted) > len(authorities) {
+			authorities = trusted
+		}
+		maxPasswordCount = max(maxPasswordCount, reports[name].PasswordCount)
+	}
+	newest := authorities[len(authorities)-1]
+	var isNewestInUse, isOldRemoved bool
+	for _, report := range reports {
+		isNewestInUse = isNewestInUse || report.Certificate.Authority == newest
+		isOldRemoved = isOldRemoved || slices.Equal(report.Certificate.TrustedAuthorities, []string{newest})
+	}
+	var problems node.ProblemSet
+	for _, name := range names {
+		switch certificate := reports[name].Certificate; {
+		case !slices.Contains(certificate.TrustedAuthorities, newest):
+			problems.Add(name, node.Problem{
+				IsCritical: isNewestInUse, Cause: "ca.crt lacks the new authority " + newest,
+				Repair: "copy ca.crt, or it refuses new connections from nodes with a renewed certificate",
+			})
+		case certificate.Authority != newest && isNewestInUse:
+			problems.Add(name, node.Problem{
+				IsCritical: isOldRemoved, Cause: "the node certificate is still from the old authority " + certificate.Authority,
+				Repair: "copy the renewed node.crt and node.key before 'roamkv credentials remove-old-ca'",
+			})
+		case len(certificate.TrustedAuthorities) > 1 && isOldRemoved:
+			problems.Add(name, node.Problem{Cause: "ca.crt still has an old authority", Repair: "copy the ca.crt of 'roamkv credentials remove-old-ca'"})
+		}
+		if count := reports[name].PasswordCount; 0 < count && count < maxPasswordCount {
+			problems.Add(name, node.Problem{
+				Cause: fmt.Sprintf("the number of passwords is %d, but %d on other nodes", count, maxPasswordCount), Repair: "give every node the same password files",
+			})
+		}
+	}
+	return problems.List()
+}

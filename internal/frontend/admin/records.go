@@ -1,0 +1,218 @@
+package admin
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	// MaxValueBytes limits the body of a request. The node's record limit applies too.
+	MaxValueBytes = 4 << 20
+	// DefaultHotKeyCount is the default length of the list of hot keys.
+	DefaultHotKeyCount = node.ReportedHotKeyCount
+	maxHotKeyCount     = 1000
+)
+
+// Text is a byte string. In JSON it is a string if it is valid UTF-8, and
+// otherwise {"base64": "..."}, so that no byte is lost.
+type Text string
+
+type binaryText struct {
+	Base64 []byte `json:"base64"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (t Text) MarshalJSON() ([]byte, error) {
+	if utf8.ValidString(string(t)) {
+		return json.Marshal(string(t))
+	}
+	return json.Marshal(binaryText{[]byte(t)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *Text) UnmarshalJSON(encoded []byte) error {
+	if json.Unmarshal(encoded, (*string)(t)) == nil {
+		return nil
+	}
+	var binary binaryText
+	err := json.Unmarshal(encoded, &binary)
+	*t = Text(binary.Base64)
+	return err
+}
+
+// Record is a byte string or a hash: it has either Value, or Fields and Queue.
+type Record struct {
+	Key       Text      `json:"key"`
+	Value     *Text     `json:"value,omitempty"`
+	Fields    []Field   `json:"fields,omitempty"`
+	Queue     *Queue    `json:"queue,omitempty"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// Queue summarizes the queue of a hash.
+type Queue struct {
+	Length       int    `json:"length"`
+	LastSequence uint64 `json:"last_sequence"`
+}
+
+// Field is one field of a hash.
+type Field struct {
+	Name  Text `json:"name"`
+	Value Text `json:"value"`
+}
+
+// Location is a [roamkv.Location]. The sequence and the token are JSON strings because they can exceed 2^53.
+type Location struct {
+	Partition int      `json:"partition"`
+	Home      string   `json:"home"`
+	Owner     string   `json:"owner"`
+	Sequence  uint64   `json:"sequence,string"`
+	Replicas  []string `json:"replicas"`
+	Holder    string   `json:"holder"`
+	Token     uint64   `json:"token,string"`
+}
+
+// HotKey is a record and its traffic over one node.LoadInterval.
+type HotKey struct {
+	Key                 Text    `json:"key"`
+	Node                string  `json:"node"`
+	OperationsPerSecond float64 `json:"operations_per_s"`
+	IsContended         bool    `json:"contended"`
+}
+
+// parseParameter returns the parsed parameter, or fallback if it is absent.
+func parseParameter[T any](query url.Values, name string, fallback T, parse func(string) (T, error)) (T, error) {
+	if !query.Has(name) {
+		return fallback, nil
+	}
+	value, err := parse(query.Get(name))
+	if err != nil {
+		return fallback, newError(CodeInvalid, "the parameter %s has the invalid value %q", name, query.Get(name))
+	}
+	return value, nil
+}
+
+// parseKeyQuery is strict, since a dropped parameter would address another record or field.
+func parseKeyQuery(request *http.Request) (key string, query url.Values, err error) {
+	if query, err = url.ParseQuery(request.URL.RawQuery); err != nil {
+		return "", nil, newError(CodeInvalid, "invalid query: %v", err)
+	}
+	if len(query["key"]) != 1 {
+		return "", nil, newError(CodeInvalid, "the parameter key is required, once")
+	}
+	return query.Get("key"), query, nil
+}
+
+func (s *Server) locateRecord(request *http.Request) (any, error) {
+	key, _, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	location, err := s.public.Locate(request.Context(), key)
+	return Location(location), err
+}
+
+func (s *Server) getRecord(request *http.Request) (any, error) {
+	key, query, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.public.Get(request.Context(), key)
+	if err != nil {
+		return nil, err
+	}
+	if !stored.Exists() {
+		return nil, newError(CodeNotFound, "key %q has no record", key)
+	}
+	result := Record{Key: Text(key), ExpiresAt: stored.ExpiresAt()}
+	switch {
+	case query.Has("field"):
+		value, found := stored.Field(query.Get("field"))
+		if !found {
+			return nil, newError(CodeNotFound, "key %q has no field %q", key, query.Get("field"))
+		}
+		result.Value = new(Text(value))
+	case stored.FieldCount() == 0 && stored.LastSequence() == 0:
+		result.Value = new(Text(stored.Value()))
+	default:
+		if stored.LastSequence() != 0 {
+			result.Queue = &Queue{stored.QueueLength(), stored.LastSequence()}
+		}
+		for name, value := range stored.Fields() {
+			result.Fields = append(result.Fields, Field{Text(name), Text(value)})
+		}
+	}
+	return result, nil
+}
+
+func (s *Server) setRecord(request *http.Request) (any, error) {
+	key, query, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	ttl, err := parseParameter(query, "ttl", 0, time.ParseDuration)
+	if err != nil {
+		return nil, err
+	}
+	value, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, newError(CodeInvalid, "read the value, of at most %d bytes: %v", MaxValueBytes, err)
+	}
+	ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id"))
+	switch {
+	case query.Has("field") && query.Has("ttl"):
+		err = newError(CodeInvalid, "ttl applies to a whole record, and cannot be combined with field")
+	case query.Has("field"):
+		err = s.public.SetField(ctx, key, query.Get("field"), string(value), requestID)
+	case query.Has("ttl"):
+		err = s.public.SetWithTTL(ctx, key, string(value), ttl, requestID)
+	default:
+		err = s.public.Set(ctx, key, string(value), requestID)
+	}
+	return Record{Key: Text(key)}, err
+}
+
+func (s *Server) deleteRecord(request *http.Request) (any, error) {
+	key, query, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	var existed bool
+	if ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id")); query.Has("field") {
+		existed, err = s.public.DeleteField(ctx, key, query.Get("field"), requestID)
+	} else {
+		existed, err = s.public.Delete(ctx, key, requestID)
+	}
+	if err == nil && !existed {
+		err = newError(CodeNotFound, "key %q has no such record or field", key)
+	}
+	return Record{Key: Text(key)}, err
+}
+
+func (s *Server) listHotKeys(request *http.Request) (any, error) {
+	limit, err := parseParameter(request.URL.Query(), "limit", DefaultHotKeyCount, strconv.Atoi)
+	if err != nil {
+		return nil, err
+	}
+	if limit < 1 || limit > maxHotKeyCount {
+		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
+	}
+	load, err := s.node.MeasureLoad(limit)
+	return convertHotKeys(s.node.Name(), load.HotKeys), err
+}
+
+func convertHotKeys(owner string, measured []node.HotKey) []HotKey {
+	hotKeys := []HotKey{}
+	for _, hotKey := range measured {
+		hotKeys = append(hotKeys, HotKey{Text(hotKey.Key), owner, hotKey.OperationsPerSecond, hotKey.IsContended})
+	}
+	return hotKeys
+}

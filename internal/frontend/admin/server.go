@@ -1,0 +1,200 @@
+// Package admin is a node's HTTP interface for operators and monitoring, and its
+// client. docs/cli.md lists the endpoints.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/connlimit"
+)
+
+const (
+	maxHeaderBytes  = 64 << 10
+	readTimeout     = 30 * time.Second
+	writeTimeout    = time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Config configures a Server.
+type Config struct {
+	// Address is the TCP address. Without a host it binds to 127.0.0.1.
+	Address string
+	// Access holds the passwords and the TLS certificate.
+	Access access.Policy
+	// EnablePprof serves /debug/pprof/ to clients with the read-write role.
+	EnablePprof bool
+	// Version is the release that the status and the metrics report.
+	Version string
+	// Drain drains the node for an operator, and returns when the node has left.
+	// If nil, drains are refused.
+	Drain func(context.Context) error
+	// GetClientStats, if not nil, adds the Redis protocol's metrics.
+	GetClientStats func() resp.Stats
+	// Logger is slog.Default() if nil.
+	Logger *slog.Logger
+}
+
+// Server serves one node's HTTP interface.
+type Server struct {
+	config   Config
+	public   *roamkv.Node
+	node     *node.Node
+	listener net.Listener
+	http     *http.Server
+	limiter  *connectionLimiter
+	stopped  chan struct{}
+
+	history    historyLog
+	overviews  singleflight.Group
+	goroutines sync.WaitGroup
+}
+
+// Listen starts to serve the HTTP interface of public.
+func Listen(config Config, public *roamkv.Node) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	listener, err := config.Access.Listen(config.Address, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, public: public, node: node.From(public), listener: listener, stopped: make(chan struct{})}
+	s.limiter = newConnectionLimiter()
+	s.http = &http.Server{
+		Handler:        s.newHandler(),
+		ConnContext:    addSocketToContext,
+		ConnState:      s.limiter.handleState,
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	s.node.HandleQueries(historyTopic, func(string) any { return s.history.getHistory(s.node) })
+	s.node.HandleQueries(removalTopic, s.forgetNode)
+	s.goroutines.Go(s.watchHistory)
+	go func() {
+		defer close(s.stopped)
+		if err := s.http.Serve(connlimit.NewRetryingListener(listener, config.Logger)); !errors.Is(err, http.ErrServerClosed) {
+			config.Logger.Error("the HTTP server stopped", "error", err)
+		}
+	}()
+	return s, nil
+}
+
+func (s *Server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, role access.Role, handler http.Handler) {
+		mux.Handle(pattern, s.requireRole(role, s.limiter.protectRequests(handler)))
+	}
+	handle("GET /healthz", access.RoleNone, http.HandlerFunc(s.serveHealth))
+	handle("GET /readyz", access.RoleNone, http.HandlerFunc(s.serveReadiness))
+	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
+	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
+	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
+	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
+	handle("GET /v1/status", access.RoleReadOnly, endpoint(s.getStatus))
+	handle("GET /v1/safe-to-stop", access.RoleReadOnly, endpoint(s.checkSafeToStop))
+	handle("GET /v1/hot-keys", access.RoleReadOnly, endpoint(s.listHotKeys))
+	handle("GET /v1/locate", access.RoleReadOnly, endpoint(s.locateRecord))
+	handle("GET /v1/record", access.RoleReadOnly, endpoint(s.getRecord))
+	handle("PUT /v1/record", access.RoleReadWrite, endpoint(s.setRecord))
+	handle("DELETE /v1/record", access.RoleReadWrite, endpoint(s.deleteRecord))
+	handle("GET /v1/keys", access.RoleReadOnly, endpoint(s.listKeys))
+	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
+	handle("GET /v1/bulk/records", access.RoleReadOnly, endpoint(s.readPage))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))
+	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, endpoint(s.endRestore))
+	handle("POST /v1/settings", access.RoleReadWrite, endpoint(s.updateSettings))
+	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
+	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
+	handle("POST /v1/step-time", access.RoleReadWrite, endpoint(s.stepTime))
+	if s.config.EnablePprof {
+		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))
+		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
+		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
+	}
+	return s.guardAgainstBrowsers(http.MaxBytesHandler(mux, max(MaxValueBytes, bulk.MaxBatchBytes)))
+}
+
+// Address returns the address on which the server listens.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// Close lets the replies in progress finish, briefly, and stops the server.
+func (s *Server) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	err := s.http.Shutdown(ctx)
+	if err != nil {
+		err = s.http.Close()
+	}
+	<-s.stopped
+	s.goroutines.Wait()
+	return err
+}
+
+// serveHealth is the liveness probe. It ignores the rest of the cluster, because
+// restarting this node would not repair that.
+// serveHealth fails only if the node cannot stay a member. One with a full or failed
+// disk still serves its handles, which a restart would end.
+func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	status := s.node.Status()
+	writeProbe(writer, status.FatalError == nil && status.DataPathError == nil, "the node has stopped, or its data path is stuck")
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	writeProbe(writer, s.node.IsReadyForClients(), "not ready")
+}
+
+// writeProbe gives no details, because probes need no password.
+func writeProbe(writer http.ResponseWriter, isPassing bool, failure string) {
+	if !isPassing {
+		http.Error(writer, failure, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+// endpoint is a handler whose result or error is sent as JSON.
+type endpoint func(*http.Request) (any, error)
+
+func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	result, err := e(request)
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	writeJSON(writer, http.StatusOK, result)
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // an error means that the client is gone
+}
+
+// withoutDeadlines is for actions that have a timeout of their own.
+func withoutDeadlines(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		controller := http.NewResponseController(writer)
+		if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
+			writeError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

@@ -1,0 +1,208 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// State summarizes a cluster.
+type State string
+
+// The states.
+const (
+	// StateHealthy means that no copy or coordinator is missing or moving, that no problem
+	// is critical, and that no clock's offset exceeds maxHealthyClockOffset.
+	StateHealthy State = "healthy"
+	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
+	StateAwaitingRestore State = "awaiting_restore"
+	// StateDegraded means that every partition is available, but the cluster is not healthy.
+	StateDegraded State = "degraded"
+	// StateUnavailable means that some partitions have no write quorum, or the coordinators no majority.
+	StateUnavailable State = "unavailable"
+	// StateUnknown means that the answering node is not a member, or has just resumed from a long pause.
+	StateUnknown State = "unknown"
+)
+
+// IsSettled reports whether the cluster waits for none of its nodes.
+func (s State) IsSettled() bool { return s == StateHealthy || s == StateAwaitingRestore }
+
+// faultTolerantNodeCount is the fewest members, and the fewest coordinators,
+// that survive a failure.
+const faultTolerantNodeCount = 3
+
+// Status is one node's view of itself and its cluster.
+type Status struct {
+	State      State             `json:"state"`
+	ClusterID  string            `json:"cluster_id"`
+	Epoch      uint64            `json:"epoch"`
+	Partitions int               `json:"partitions"`
+	Durability roamkv.Durability `json:"durability"`
+	Settings   Settings          `json:"settings"`
+	// FormatVersion rises once every member runs a release that supports a newer one.
+	FormatVersion uint32 `json:"format_version"`
+	// NodesPerVoter is the number of members for each one that stores copies.
+	NodesPerVoter int    `json:"nodes_per_voter"`
+	Leader        string `json:"leader"`
+	Self          Self   `json:"self"`
+	// Nodes lists the members, by zone and name.
+	Nodes []Member `json:"nodes"`
+	// Health has the counts of partitions, the nodes they wait for, and Problems as text.
+	Health node.Health `json:"health"`
+	// Clocks is absent while the node has no cluster time.
+	Clocks Clocks `json:"clocks,omitzero"`
+	// Problems lists the critical ones first.
+	Problems []node.Problem `json:"problems"`
+	Absent   []Absence      `json:"absent"`
+	// Departures lists the recent ones, oldest first.
+	Departures []Departure `json:"departures"`
+}
+
+// Self describes the node that answers.
+type Self struct {
+	Name              string `json:"name"`
+	Version           string `json:"version"`
+	IsReady           bool   `json:"ready"`
+	IsReadyForRestore bool   `json:"ready_for_restore,omitempty"`
+	node.Usage
+}
+
+// Member describes one member of the cluster.
+type Member struct {
+	Name          string `json:"name"`
+	Zone          string `json:"zone"`
+	Address       string `json:"address"`
+	Incarnation   uint64 `json:"incarnation"`
+	IsCoordinator bool   `json:"coordinator"`
+	IsDraining    bool   `json:"draining"`
+	// Demotion lists, with commas, the reasons for which other members have its duties.
+	Demotion string `json:"demotion,omitempty"`
+	// Homes and Replicas count the partitions of which it is the home and a voter.
+	Homes    int `json:"homes"`
+	Replicas int `json:"replicas"`
+	// ClockOffsetSeconds is its wall clock minus cluster time. Only the 32 largest
+	// offsets of at least 0.1 s are present.
+	ClockOffsetSeconds float64 `json:"clock_offset_s,omitempty"`
+	// Report is present only in an Overview, and only if the member has answered.
+	Report *MemberReport `json:"report,omitempty"`
+}
+
+func (s *Server) getStatus(*http.Request) (any, error) { return s.buildStatus(s.node.ReadStats()), nil }
+
+// buildStatus asks no other node.
+func (s *Server) buildStatus(stats node.Stats) Status {
+	status := s.describeCluster(s.history.getHistory(s.node))
+	status.Self.Usage = stats.GetUsage()
+	var own node.ProblemSet
+	own.Add(s.node.Name(), append(s.node.ListOwnProblems(), stats.ListProblems()...)...)
+	status.addProblems(own.List()...)
+	return status
+}
+
+// describeCluster leaves out what only each node knows about itself.
+func (s *Server) describeCluster(past history) Status {
+	local, view := s.node.Status(), s.node.GetClusterView()
+	status := Status{
+		State: StateUnknown, Leader: local.Leader, Health: view.Health,
+		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.node.IsReadyForClients(), IsReadyForRestore: s.node.IsReadyForRestore()},
+		Nodes: []Member{}, Problems: []node.Problem{}, Absent: []Absence{}, Departures: past.Departures,
+	}
+	if view.Map != nil {
+		status.describeMap(view.Map, local.Coordinators)
+		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
+	}
+	status.describeClocks(s.node)
+	switch {
+	case view.Map != nil && s.node.HasJustLostLease(view):
+		if status.State = chooseState(view, local.Coordinators); status.State.IsSettled() {
+			status.State = StateDegraded
+		}
+		status.addProblems(node.Problem{Cause: s.node.Name() + " has just lost its lease, as in an election or an overload, so its view may be outdated"})
+	case view.Map != nil && s.node.HasLease():
+		status.State = chooseState(view, local.Coordinators)
+	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
+		status.State = StateUnavailable
+	}
+	if status.State.IsSettled() && status.hasLargeClockOffset() {
+		status.State = StateDegraded
+	}
+	status.addProblems(s.node.ListClusterProblems(view)...)
+	if len(status.Absent) > 0 && view.LeaseLostAt.IsZero() {
+		status.addProblems(describeAbsences(status.Absent))
+	}
+	return status
+}
+
+func (s *Status) addProblems(problems ...node.Problem) {
+	for _, problem := range problems {
+		index := slices.IndexFunc(s.Problems, func(known node.Problem) bool { return problem.IsCritical && !known.IsCritical })
+		if index < 0 {
+			index = len(s.Problems)
+		}
+		s.Problems = slices.Insert(s.Problems, index, problem)
+	}
+	if s.Health.Warnings = node.FormatProblems(s.Problems); s.State.IsSettled() && node.HasCritical(problems) {
+		s.State = StateDegraded
+	}
+}
+
+// chooseState is for a node with a lease.
+func chooseState(view *node.ClusterView, coordinators []clustermap.Coordinator) State {
+	current := view.Map
+	running, absent := view.SplitCoordinators(coordinators)
+	lacksCoordinators := len(absent) > 0 || len(running) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
+	// The map of a cluster that has lost one of three nodes settles on two copies.
+	lacksNodes := len(current.Members) < faultTolerantNodeCount && len(current.Members) != int(current.Settings.InitialNodeCount)
+	switch {
+	case view.Health.UnavailablePartitions > 0:
+		return StateUnavailable
+	case !view.Health.IsSettled || lacksCoordinators || lacksNodes || len(view.SilentSince) > 0:
+		return StateDegraded
+	case current.Settings.AwaitedBackup != "":
+		return StateAwaitingRestore
+	default:
+		return StateHealthy
+	}
+}
+
+func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.Coordinator) {
+	s.ClusterID, s.Epoch, s.Partitions = current.Settings.ClusterID, current.Epoch, len(current.Partitions)
+	s.Settings, s.FormatVersion = describeSettings(current), current.GetFormatVersion()
+	s.Durability, s.NodesPerVoter = roamkv.DiskDurability, max(1, int(current.Settings.NodesPerVoter))
+	if current.Settings.MemoryDurability {
+		s.Durability = roamkv.MemoryDurability
+	}
+	s.Nodes = listMembers(current, coordinators)
+}
+
+func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator) []Member {
+	homes, replicas := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation]int{}
+	for _, partition := range current.Partitions {
+		homes[partition.Home]++
+		for _, voter := range partition.Voters {
+			replicas[voter.Incarnation]++
+		}
+	}
+	members := make([]Member, len(current.Members))
+	for index, member := range current.Members {
+		members[index] = Member{
+			Name:          member.Name,
+			Zone:          member.Zone,
+			Address:       member.Address,
+			Incarnation:   uint64(member.Incarnation),
+			IsCoordinator: slices.ContainsFunc(coordinators, func(c clustermap.Coordinator) bool { return c.IsRaftVoter && c.Name == member.Name }),
+			IsDraining:    member.Draining,
+			Demotion:      member.Demotion.String(),
+			Homes:         homes[member.Incarnation],
+			Replicas:      replicas[member.Incarnation],
+		}
+	}
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(node.CompareNames(a.Zone, b.Zone), node.CompareNames(a.Name, b.Name))
+	})
+	return members
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// timeStepTimeout covers the expulsion of a member that does not answer (T8).
+const timeStepTimeout = 10 * time.Second
+
+// maxHealthyClockOffset is the largest offset of a healthy cluster. No request depends
+// on one clock, but a full restart takes cluster time from the wall clocks (T6).
+const maxHealthyClockOffset = 10 * time.Second
+
+// Clocks compares wall clocks with cluster time. An offset is positive if the wall
+// clock is ahead.
+type Clocks struct {
+	ClusterTime time.Time `json:"cluster_time"`
+	// OffsetSeconds is the offset of the node that answers.
+	OffsetSeconds       float64 `json:"offset_s"`
+	MedianOffsetSeconds float64 `json:"median_offset_s"`
+	// WrongCount is the number of members whose offset exceeds 1 s.
+	WrongCount int `json:"wrong"`
+}
+
+// TimeStep is a step of cluster time. It is 0 if none is needed.
+type TimeStep struct {
+	Seconds   float64 `json:"step_s"`
+	IsApplied bool    `json:"applied"`
+}
+
+func (s *Status) describeClocks(source *node.Node) {
+	status := source.GetTimeStatus()
+	if status.ClusterTime.IsZero() {
+		return
+	}
+	s.Clocks = Clocks{status.ClusterTime.UTC(), status.Offset.Seconds(), status.MedianOffset.Seconds(), status.WrongClockCount}
+	for index := range s.Nodes {
+		member := &s.Nodes[index]
+		member.ClockOffsetSeconds = status.MemberOffsets[clustermap.Incarnation(member.Incarnation)].Seconds()
+	}
+}
+
+func (s *Status) hasLargeClockOffset() bool {
+	return slices.ContainsFunc(s.Nodes, func(member Member) bool { return math.Abs(member.ClockOffsetSeconds) > maxHealthyClockOffset.Seconds() })
+}
+
+func (m metricSink) addClocks(clocks Clocks) {
+	m.addFlag("clock_synchronized", !clocks.ClusterTime.IsZero(), "Whether the node has cluster time.")
+	m.addMetric("clock_offset_seconds", "The node's wall clock minus cluster time.", prometheus.GaugeValue, clocks.OffsetSeconds, nil)
+	m.addMetric("clock_median_offset_seconds", "The median of the members' wall clocks minus cluster time.", prometheus.GaugeValue, clocks.MedianOffsetSeconds, nil)
+}
+
+func (s *Server) stepTime(request *http.Request) (any, error) {
+	shouldApply, err := parseParameter(request.URL.Query(), "apply", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	step, err := s.node.PlanTimeStep()
+	if errors.Is(err, node.ErrClocksDisagree) {
+		return nil, newError(CodeRefused, "%v; correct the clocks first", err)
+	}
+	if err != nil || step == 0 || !shouldApply {
+		return TimeStep{Seconds: step.Seconds()}, err
+	}
+	s.config.Logger.Warn("an operator requested a step of cluster time", "step", step, "remote_address", request.RemoteAddr)
+	ctx, cancel := context.WithTimeout(request.Context(), timeStepTimeout)
+	defer cancel()
+	if err := s.node.StepClusterTime(ctx, step); err != nil {
+		return nil, newError(CodeOutcomeUnknown, "step cluster time by %v: %v", step, err)
+	}
+	return TimeStep{step.Seconds(), true}, nil
+}
+
+// StepTime returns the step from cluster time to the median of the wall clocks, and
+// applies it if shouldApply is set.
+func (c *Client) StepTime(ctx context.Context, shouldApply bool) (TimeStep, error) {
+	return callEndpoint[TimeStep](ctx, c, http.MethodPost, "/v1/step-time", url.Values{"apply": {strconv.FormatBool(shouldApply)}}, "")
+}

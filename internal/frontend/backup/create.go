@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+const (
+	// termMargin is how often a partition may change its home after a backup
+	// before its tokens reach the backup's token floor.
+	termMargin = 1 << 16
+)
+
+// Create writes the cluster's records to a file with mode 0600. The file
+// appears at path only once it is complete and synced. If path exists by then, it
+// stays as it is, and the error matches [fs.ErrExist].
+func Create(ctx context.Context, source Connection, path string, progress Progress) (Summary, error) {
+	return writeFile(ctx, source, path, progress, func(file *renameio.PendingFile) error { return publishNewFile(file, path) })
+}
+
+// CreateOrReplace is Create, except that it replaces a file at path.
+func CreateOrReplace(ctx context.Context, source Connection, path string, progress Progress) (Summary, error) {
+	return writeFile(ctx, source, path, progress, (*renameio.PendingFile).CloseAtomicallyReplace)
+}
+
+// publishNewFile gives file the name path, unless that exists.
+func publishNewFile(file *renameio.PendingFile, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// On a file system without hard links, an empty file reserves the name.
+	reserved, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reserved.Close(), file.CloseAtomicallyReplace())
+}
+
+func writeFile(ctx context.Context, source Connection, path string, progress Progress, publish func(*renameio.PendingFile) error) (Summary, error) {
+	terms, err := source.checkNode(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return Summary{}, err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes the temporary name
+	writer, err := newFileWriter(file)
+	if err != nil {
+		return Summary{}, err
+	}
+	e := exporter{source: source, terms: terms, progress: progress, writer: writer}
+	summary, err := e.exportCluster(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	if err := publish(file); err != nil {
+		return Summary{}, err
+	}
+	return summary, syncDirectory(directory)
+}
+
+// computeTokenFloor returns the first token of the term that is termMargin above highestTerm.
+func computeTokenFloor(highestTerm uint64) uint64 {
+	const sampleToken = 1 << 62
+	tokensPerTerm := sampleToken / versioned.GetTerm(sampleToken)
+	return (highestTerm + termMargin) * tokensPerTerm
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+// exporter writes concurrently read pages to one file.
+type exporter struct {
+	source   Connection
+	terms    admin.Terms
+	progress Progress
+
+	mutex              sync.Mutex
+	writer             *fileWriter
+	recordCount        int64
+	donePartitionCount int64
+	highestTerm        uint64
+}
+
+func (e *exporter) exportCluster(ctx context.Context) (Summary, error) {
+	clock, err := e.source.ReadClock(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	startedAt := clock.Now()
+	if err := e.source.visitPages(ctx, e.terms, e.writePage); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{
+		ClusterID:   e.terms.ClusterID,
+		StartedAt:   startedAt,
+		FinishedAt:  clock.Now(),
+		RecordCount: e.recordCount,
+		TokenFloor:  computeTokenFloor(max(e.terms.HighestTerm, e.highestTerm)),
+	}
+	return summary, e.writer.writeSummary(summary)
+}
+
+func (e *exporter) writePage(start bulk.Cursor, page bulk.Page) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, batch := range page.Batches {
+		if err := e.writer.writeBlock(kindBatch, batch); err != nil {
+			return err
+		}
+	}
+	e.recordCount += int64(page.RecordCount)
+	e.highestTerm = max(e.highestTerm, page.HighestTerm)
+	e.donePartitionCount += int64(page.Next.Partition - start.Partition)
+	e.progress("Reading partitions", e.donePartitionCount, int64(e.terms.PartitionCount))
+	return nil
+}

@@ -1,0 +1,27 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+)
+
+// RestoreKeys writes the selected records to a cluster that serves clients. Like an
+// import, it overwrites no contents. It omits locks, which may have been released since.
+func (f *File) RestoreKeys(ctx context.Context, target Connection, isSelected func(key string) bool, progress Progress) (Report, error) {
+	return Load(ctx, target, "", func(ctx context.Context, send func(*bulk.Batch) error) error {
+		_, err := f.visitBatches("Restoring", progress, func(batch *bulk.Batch) error {
+			selected := new(bulk.Batch)
+			for _, entry := range batch.Entries {
+				if entry.Record.Exists() && isSelected(entry.Key) {
+					selected.Add(bulk.Entry{Key: entry.Key, Record: entry.Record.WithoutLocks()})
+				}
+			}
+			if len(selected.Entries) == 0 {
+				return context.Cause(ctx)
+			}
+			return send(selected)
+		})
+		return err
+	})
+}

@@ -1,0 +1,82 @@
+// Package bulk is a node's side of backups, restores and imports: it reads and
+// writes whole records in large batches. Every call is safe to repeat.
+package bulk
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+const (
+	// MaxBatchBytes bounds the encoding of a batch. It has room for a batch that
+	// is almost full, plus the largest record.
+	MaxBatchBytes = 6 << 20
+
+	// A batch is full at either of these.
+	fullBatchBytes   = 1 << 20
+	fullBatchEntries = 1024
+)
+
+// Entry is a whole record, with its expiry and locks.
+type Entry struct {
+	Key    string
+	Record record.Record
+}
+
+// Code implements wire.Codable.
+func (e *Entry) Code(c *wire.Codec) {
+	wire.String(c, &e.Key)
+	wire.String(c, &e.Record)
+}
+
+// isExpired reports whether neither contents nor locks remain at now, in Unix milliseconds.
+func (e *Entry) isExpired(now int64) bool {
+	expiresAt := e.Record.ExpiresAt()
+	hasContents := e.Record.Exists() && (expiresAt == 0 || expiresAt > now)
+	return !hasContents && e.Record.RetainUntil() <= now
+}
+
+// Batch is a list of entries. Its encoding is part of the backup format.
+type Batch struct {
+	Entries   []Entry
+	byteCount int
+}
+
+// Add appends an entry.
+func (b *Batch) Add(entry Entry) {
+	b.Entries = append(b.Entries, entry)
+	b.byteCount += len(entry.Key) + len(entry.Record)
+}
+
+// IsFull reports whether the caller of Add should start another batch.
+func (b *Batch) IsFull() bool {
+	return len(b.Entries) >= fullBatchEntries || b.byteCount >= fullBatchBytes
+}
+
+// Code implements wire.Codable.
+func (b *Batch) Code(c *wire.Codec) { wire.Slice(c, &b.Entries, wire.Struct) }
+
+// Encode returns the encoding of the batch.
+func (b *Batch) Encode() []byte {
+	const lengthBytesPerEntry = 8
+	return wire.Append(make([]byte, 0, b.byteCount+lengthBytesPerEntry*len(b.Entries)), b)
+}
+
+// DecodeBatch decodes a batch and validates its records.
+func DecodeBatch(encoded []byte) (*Batch, error) {
+	batch := new(Batch)
+	if err := wire.Decode(encoded, batch); err != nil {
+		return nil, err
+	}
+	if len(batch.Entries) > fullBatchEntries {
+		return nil, fmt.Errorf("the batch has %d entries, and the limit is %d", len(batch.Entries), fullBatchEntries)
+	}
+	for index, entry := range batch.Entries {
+		if err := entry.Record.Validate(); err != nil {
+			return nil, fmt.Errorf("entry %d of the batch: %w", index, err)
+		}
+	}
+	return batch, nil
+}

@@ -1,0 +1,84 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// Cursor is a position in a range of partitions.
+type Cursor struct {
+	Partition clustermap.PartitionID `json:"partition"`
+	// AfterKey is empty at the start of Partition.
+	AfterKey []byte `json:"after_key"`
+	// EndPartition is the first partition beyond the range.
+	EndPartition clustermap.PartitionID `json:"end_partition"`
+}
+
+// IsDone reports whether the whole range has been read.
+func (c Cursor) IsDone() bool { return c.Partition >= c.EndPartition }
+
+// Page is the result of ReadPage.
+type Page struct {
+	// Batches holds encoded batches, none of them empty.
+	Batches     [][]byte `json:"batches"`
+	RecordCount int      `json:"records"`
+	// HighestTerm is the highest home term under which the records were written.
+	HighestTerm uint64 `json:"highest_term"`
+	Next        Cursor `json:"next"`
+}
+
+// ReadPage reads the records that follow cursor from their voters, until it has
+// filled a batch or the range ends. It moves no record.
+func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, error) {
+	builder := pageBuilder{page: Page{Next: cursor}}
+	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
+		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{WithValues: true})
+		if err != nil {
+			return Page{}, err
+		}
+		now, err := source.WaitForClusterTime(ctx)
+		if err != nil {
+			return Page{}, err
+		}
+		// A record without contents is not among the Entries, but may hold locks.
+		for _, entry := range slices.Concat(scanned.Entries, scanned.Retained) {
+			if err := builder.addEntry(entry, now.UnixMilli()); err != nil {
+				return Page{}, err
+			}
+		}
+		if next.AfterKey = []byte(scanned.NextKey); scanned.Done {
+			next.Partition, next.AfterKey = next.Partition+1, nil
+		}
+	}
+	builder.finishBatch()
+	return builder.page, nil
+}
+
+type pageBuilder struct {
+	page  Page
+	batch Batch
+}
+
+func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
+	entry := Entry{Key: scanned.Key, Record: record.Record(scanned.Copy.Value)}
+	if err := entry.Record.Validate(); err != nil || entry.isExpired(now) {
+		return err
+	}
+	b.page.RecordCount++
+	b.page.HighestTerm = max(b.page.HighestTerm, versioned.GetTerm(scanned.Copy.Version.Sequence))
+	if b.batch.Add(entry); b.batch.IsFull() {
+		b.finishBatch()
+	}
+	return nil
+}
+
+func (b *pageBuilder) finishBatch() {
+	if len(b.batch.Entries) > 0 {
+		b.page.Batches, b.batch = append(b.page.Batches, b.batch.Encode()), Batch{}
+	}
+}

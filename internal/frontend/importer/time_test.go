@@ -1,0 +1,21 @@
+package importer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// The importing machine's clock is two hours behind the cluster's.
+func TestImportCountsTimeToLiveInClusterTime(t *testing.T) {
+	t.Parallel()
+	server, target := startValkey(t), testcluster.Start(t, testcluster.Options{Nodes: 1})
+	target.RestartAllWithClockOffsets(2 * time.Hour)
+	runCommands(t, server, []any{"SET", "session", "value", "EX", 1800})
+	_, err := runImport(t, newConfig(server), "*", target.Node(0))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(150*time.Minute), getRecord(t, target.Node(0), "session").ExpiresAt(), testcluster.Timeout)
+}

@@ -1,0 +1,133 @@
+package resp
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+const (
+	// smallBytes is the size of a buffer or reply that never waits for the budget.
+	smallBytes = 16 << 10
+	// contendedCallCount calls keep the node busy. More would only wait in its
+	// queues, where their timeout runs, and not in their sockets.
+	contendedCallCount = 8192
+	// stallChecksPerTimeout is how often per stall timeout a waiting connection
+	// looks at the budget again.
+	stallChecksPerTimeout = 40
+	// exhaustedTimeoutDivisor shortens the stall timeout of an exhausted budget.
+	exhaustedTimeoutDivisor = 10
+)
+
+// budget bounds the memory of all connections together: their input, their calls
+// in progress and their unread replies. It gives back-pressure, and no refusals:
+//
+//	Used    Effect
+//	1/4     A connection frees its buffers as soon as they are empty.
+//	1/2     A connection above an equal share waits until it is below it.
+//	all     Large commands and replies wait, in order of arrival.
+//
+// The number of calls has equal shares too, from contendedCallCount on.
+// Only a client that stalls while it holds memory is disconnected. See
+// journal/client-memory.md.
+type budget struct {
+	maxBytes     int64
+	stallTimeout time.Duration
+	// connectionCount is the server's count of open connections.
+	connectionCount      *atomic.Int64
+	usedBytes, callCount atomic.Int64
+
+	// queue has an element while the first waiter waits for released. The others
+	// wait to send to it.
+	queue    chan struct{}
+	released wakeup.Signal
+	// exemption has an element while one connection may exceed the budget. Without
+	// it, half-received commands could hold everything and wait for each other.
+	exemption chan struct{}
+}
+
+func newBudget(config *Config, connectionCount *atomic.Int64) *budget {
+	return &budget{
+		maxBytes: int64(config.MaxMemoryBytes), stallTimeout: config.StallTimeout, connectionCount: connectionCount,
+		queue: make(chan struct{}, 1), released: wakeup.NewSignal(), exemption: make(chan struct{}, 1),
+	}
+}
+
+func (b *budget) allowsIdleBuffers() bool { return b.usedBytes.Load() < b.maxBytes/4 }
+
+func (b *budget) isContended() bool { return b.usedBytes.Load() >= b.maxBytes/2 }
+
+func (b *budget) isExhausted() bool { return b.usedBytes.Load() >= b.maxBytes }
+
+// getNextStallCheck returns the deadline of a read or write that holds memory.
+func (b *budget) getNextStallCheck() time.Time {
+	return time.Now().Add(b.stallTimeout / stallChecksPerTimeout)
+}
+
+// usage is one connection's part of the budget. It is safe for concurrent use.
+type usage struct {
+	*budget
+	heldBytes atomic.Int64
+	isExempt  atomic.Bool
+}
+
+// addBytes records that the connection holds delta bytes more. It never blocks.
+func (u *usage) addBytes(delta int) {
+	if delta != 0 {
+		u.heldBytes.Add(int64(delta))
+		if used := u.usedBytes.Add(int64(delta)); used < u.maxBytes && used-int64(delta) >= u.maxBytes {
+			u.released.Raise()
+		}
+	}
+	if u.isExempt.Load() && (u.heldBytes.Load() <= smallBytes || !u.isExhausted()) && u.isExempt.Swap(false) {
+		<-u.exemption
+	}
+}
+
+// isAboveShare reports whether a connection that holds some of the used amount
+// must let others go first. The shares add up to half of the threshold.
+func (b *budget) isAboveShare(held, used, threshold int64) bool {
+	return used >= threshold && held*b.connectionCount.Load() > threshold/2
+}
+
+func (u *usage) exceedsShare() bool {
+	return u.isAboveShare(u.heldBytes.Load(), u.usedBytes.Load(), u.maxBytes/2)
+}
+
+func (u *usage) exceedsCallShare(callCount int) bool {
+	return u.isAboveShare(int64(callCount), u.callCount.Load(), contendedCallCount)
+}
+
+// hasRoom reports whether the connection may allocate size bytes now.
+func (u *usage) hasRoom(size int) bool {
+	return size <= smallBytes || u.isExempt.Load() || !u.isExhausted() && len(u.queue) == 0
+}
+
+// waitForRoom waits until the connection may make a large allocation, or ctx ends.
+func (u *usage) waitForRoom(ctx context.Context) {
+	select {
+	case u.queue <- struct{}{}:
+		defer func() { <-u.queue }()
+	case <-ctx.Done():
+		return
+	}
+	for u.isExhausted() && !u.isExempt.Load() && ctx.Err() == nil {
+		select {
+		case u.exemption <- struct{}{}:
+			u.isExempt.Store(true)
+		case <-u.released:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// hasStalled reports whether a client that has made no progress since progressAt
+// has held memory that others need for too long.
+func (u *usage) hasStalled(progressAt time.Time) bool {
+	if u.isExhausted() {
+		return time.Since(progressAt) >= u.stallTimeout/exhaustedTimeoutDivisor
+	}
+	return u.exceedsShare() && time.Since(progressAt) >= u.stallTimeout
+}

@@ -1,0 +1,67 @@
+package resp
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+const clientsDirectory = "testdata/clients"
+
+// runProgram runs a client in clientsDirectory and returns its output.
+func runProgram(t *testing.T, input, program string, arguments ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+	defer cancel()
+	client := exec.CommandContext(ctx, program, arguments...)
+	client.Dir, client.Stdin = clientsDirectory, strings.NewReader(input)
+	output, err := client.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestRedisCLI(t *testing.T) {
+	program := findProgram(t, "redis-cli")
+	_, port, err := net.SplitHostPort(startSingleNode(t, Config{}).Address())
+	require.NoError(t, err)
+	runCLI := func(input string, arguments ...string) string {
+		return runProgram(t, input, program, append([]string{"-p", port}, arguments...)...)
+	}
+	token := strings.TrimSpace(runCLI("", "ROAM.ACQUIRE", "device"))
+	require.Equal(t, "1\n", runCLI("", "ROAM.FENCED", token, "HINCRBY", "device", "count", "1"))
+	require.Equal(t, "OK\nQUEUED\n2\n", runCLI("MULTI\nHINCRBY device count 1\nEXEC\n"))
+	require.Equal(t, "count 2\n", runCLI("", "-3", "HGETALL", "device"))
+	require.Equal(t, "device\n", runCLI("", "--scan"))
+	require.Contains(t, runCLI(strings.Repeat("INCR piped\r\n", 100), "--pipe"), "errors: 0, replies: 100")
+}
+
+// TestScriptedClients runs one session with each client library at its default
+// settings. Each script takes the addresses of two nodes.
+func TestScriptedClients(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	runScript := func(t *testing.T, interpreter, script string) {
+		require.Contains(t, runProgram(t, "", interpreter, script, servers[0].Address(), servers[1].Address()), "passed")
+	}
+	for library, script := range map[string]string{"redis": "node_redis.js", "ioredis": "ioredis.js"} {
+		t.Run(script, func(t *testing.T) {
+			_, err := os.Stat(clientsDirectory + "/node_modules/" + library)
+			skipIfMissing(t, library+" (npm ci in "+clientsDirectory+")", err)
+			runScript(t, findProgram(t, "node"), script)
+		})
+	}
+	t.Run("redis_py.py", func(t *testing.T) {
+		python := findProgram(t, "python3")
+		if exec.Command(python, "-c", "import redis").Run() != nil {
+			python = "/usr/bin/python3" // the one that a distribution's python3-redis is for
+			skipIfMissing(t, "redis-py", exec.Command(python, "-c", "import redis").Run())
+		}
+		runScript(t, python, "redis_py.py")
+	})
+}

@@ -1,0 +1,267 @@
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+const (
+	// The input buffer starts small and doubles whenever a read fills it. After a
+	// large command, buffers return to at most maxRetainedBytes. The budget does
+	// not count the initial size.
+	initialBufferBytes = 4 << 10
+	maxRetainedBytes   = 256 << 10
+	// outputFlushBytes of replies are sent without waiting for the end of a batch.
+	outputFlushBytes = 128 << 10
+
+	// Until it has authenticated, a client has little time and little memory.
+	authenticationTimeout   = 10 * time.Second
+	maxUnauthenticatedBytes = 16 << 10
+	// lingerTimeout is how long a closing connection discards input, so that
+	// the kernel does not answer it with a reset that destroys the last reply.
+	lingerTimeout = 2 * time.Second
+)
+
+// connection is one client.
+type connection struct {
+	server *Server
+	id     uint64
+	socket *socket
+	usage  *usage
+	// stream is socket, or TLS over it.
+	stream net.Conn
+	// ctx ends when no more input will be read.
+	ctx    context.Context
+	cancel context.CancelFunc
+	inbox  *inbox
+	parser parser
+
+	// mutex guards the fields below. The node never takes it, so it may be held
+	// during calls of the node.
+	mutex sync.Mutex
+	// drained is signalled when calls leave the pipeline.
+	drained  sync.Cond
+	pipeline pipeline
+	// output holds the replies that precede every call in the pipeline.
+	output         replyWriter
+	needsNodeFlush bool
+	isClosing      bool
+	isBroken       bool
+	// inputBytes is the memory of the input buffer and of the parser, and
+	// chargedBytes what updateUsage has charged in all.
+	inputBytes, chargedBytes int
+	// recentResultBytes is a decaying maximum of the results of submitted reads, or
+	// 0 before the first.
+	recentResultBytes int
+
+	role                              access.Role
+	name, libraryName, libraryVersion string
+	transaction                       transaction
+	// autoReleased holds the handles that end with the connection.
+	autoReleased map[*acquisition]struct{}
+
+	// The scratch space of a local read, which would otherwise be allocated.
+	localInvocation invocation
+	localResults    [1]record.Result
+}
+
+func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *connection {
+	c := &connection{
+		server: server, id: server.acceptedConnections.Add(1), socket: socket, stream: socket, usage: socket.usage,
+		inbox: &inbox{wake: wakeup.NewSignal()},
+	}
+	if tlsConfig != nil {
+		c.stream = tls.Server(socket, tlsConfig)
+	}
+	c.drained.L = &c.mutex
+	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	c.setRole(server.config.Access.Authenticate(""))
+	return c
+}
+
+// serveClient runs the connection until it has closed.
+func (c *connection) serveClient() {
+	defer c.server.openConnections.Add(-1)
+	defer context.AfterFunc(c.server.ctx, c.abortCalls)()
+	stopResponder := make(chan struct{})
+	var responder sync.WaitGroup
+	responder.Go(func() { c.runResponder(stopResponder) })
+
+	if c.completeHandshake() == nil {
+		c.readCommands()
+	}
+	c.cancel()
+
+	c.mutex.Lock()
+	c.waitUntilIdle()
+	c.releaseHandles()
+	c.flushOutput()
+	c.mutex.Unlock()
+	close(stopResponder)
+	responder.Wait()
+	c.usage.addBytes(-c.chargedBytes)
+	c.parser, c.localInvocation, c.transaction, c.output = parser{}, invocation{}, transaction{}, replyWriter{}
+	c.closeStream()
+}
+
+func (c *connection) completeHandshake() error {
+	secure, isSecure := c.stream.(*tls.Conn)
+	if !isSecure {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, authenticationTimeout)
+	defer cancel()
+	return secure.HandshakeContext(ctx)
+}
+
+// runBatch runs the complete commands in input.
+func (c *connection) runBatch(input []byte) (consumed int) {
+	var window [clientapi.MaxPrefetchKeys][]string
+	for !c.isClosing {
+		commands, size, err := c.parseWindow(window[:0], input[consumed:])
+		consumed += size
+		c.runWindow(commands)
+		if err != nil && !c.isClosing {
+			c.server.protocolErrors.Add(1)
+			c.getWriter().writeError(err)
+			c.isClosing = true
+		}
+		if size == 0 {
+			break
+		}
+	}
+	c.flushOutput()
+	return consumed
+}
+
+// parseWindow parses commands up to the capacity of window. Before
+// authentication it parses one, which may raise the limit for the next.
+func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]string, consumed int, err error) {
+	c.parser.releaseArguments()
+	for len(window) < cap(window) && (len(window) == 0 || c.role != access.RoleNone) {
+		arguments, size, err := c.parser.parseCommand(input[consumed:], c.getRequestLimit())
+		if size == 0 {
+			return window, consumed, err
+		}
+		if consumed += size; len(arguments) > 0 {
+			window = append(window, arguments)
+		}
+	}
+	return window, consumed, nil
+}
+
+func (c *connection) runWindow(commands [][]string) {
+	c.server.commands.Add(uint64(len(commands)))
+	if len(commands) > 1 {
+		var keys [clientapi.MaxPrefetchKeys]string
+		for index, arguments := range commands {
+			keys[index] = guessKey(arguments)
+		}
+		c.server.node.Prefetch(keys[:len(commands)])
+	}
+	for _, arguments := range commands {
+		if c.waitForRoom(c.recentResultBytes + c.transaction.size); c.isClosing || c.ctx.Err() != nil {
+			return
+		}
+		c.dispatchCommand(arguments)
+		c.applyBackpressure()
+	}
+}
+
+// guessKey returns the argument that is most likely a key.
+func guessKey(arguments []string) string {
+	if len(arguments) > 3 && len(arguments[0]) == len(fencedPrefix.name) {
+		return arguments[3]
+	}
+	return arguments[min(1, len(arguments)-1)]
+}
+
+func (c *connection) getRequestLimit() int {
+	if c.role == access.RoleNone {
+		return min(maxUnauthenticatedBytes, c.server.config.MaxRequestBytes)
+	}
+	return c.server.config.MaxRequestBytes
+}
+
+// setRole also starts or stops the timeout of authentication.
+func (c *connection) setRole(role access.Role) {
+	c.role = role
+	var deadline time.Time
+	if role == access.RoleNone {
+		deadline = time.Now().Add(authenticationTimeout)
+	}
+	_ = c.socket.SetReadDeadline(deadline) // fails only if closed, which Read reports
+}
+
+// flushOutput starts the submitted requests and sends the replies that are ready.
+func (c *connection) flushOutput() {
+	if c.needsNodeFlush {
+		c.needsNodeFlush = false
+		c.server.node.Flush()
+	}
+	var err error
+	hasOutput := len(c.output.buffer) > 0 && !c.isBroken
+	if hasOutput {
+		_, err = c.stream.Write(c.output.buffer)
+	}
+	c.output.resetBuffer(c.getMaxIdleBufferBytes())
+	c.updateUsage()
+	if hasOutput && err == nil {
+		err = c.socket.waitForBacklog()
+	}
+	if err != nil {
+		c.handleSocketError(err)
+	}
+}
+
+func (c *connection) handleSocketError(err error) {
+	if errors.Is(err, errSlowClient) && !c.isBroken {
+		c.server.slowClients.Add(1)
+		c.server.slowClientWarnings.Do(func() {
+			c.server.config.Logger.Warn("disconnecting a Redis client that does not read its replies or finish its command",
+				"client", c.socket.RemoteAddr(), "max_output_bytes", c.server.config.MaxOutputBytes,
+				"max_client_memory_bytes", c.server.config.MaxMemoryBytes)
+		})
+	}
+	c.isClosing, c.isBroken = true, true
+	c.cancel()
+	_ = c.socket.Close()
+}
+
+// abortCalls makes both goroutines finish promptly.
+func (c *connection) abortCalls() {
+	_ = c.socket.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosing = true
+	for pending := c.pipeline.head; pending != nil; pending = pending.next {
+		if pending.isSubmitted {
+			c.server.node.Cancel(&pending.request)
+		}
+	}
+}
+
+// closeStream closes the connection after the client has received every reply.
+// Errors only mean that the client has gone.
+func (c *connection) closeStream() {
+	defer c.socket.Close()
+	if c.socket.waitUntilSent() != nil {
+		return
+	}
+	if secure, isSecure := c.stream.(*tls.Conn); isSecure {
+		_ = secure.CloseWrite()
+	}
+	_ = c.socket.Conn.(interface{ CloseWrite() error }).CloseWrite()
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.socket.Conn)
+}

@@ -1,0 +1,192 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// The prefixes, which modify the command that follows them and their argument.
+var (
+	fencedPrefix    = &command{name: "roam.fenced", arity: -3}
+	oncePrefix      = &command{name: "roam.once", arity: -3, flags: isWrite}
+	confirmedPrefix = &command{name: "roam.confirmed", arity: -2}
+)
+
+// requestOptions are the arguments of the prefixes.
+type requestOptions struct {
+	token       uint64
+	requestID   string
+	confirmRead bool
+}
+
+// dispatchCommand runs one command, whose arguments alias the input buffer.
+func (c *connection) dispatchCommand(arguments []string) {
+	found, arguments, options, err := c.resolveCommand(arguments)
+	switch {
+	case err != nil:
+	case c.transaction.isOpen && !found.hasFlag(allowedInMulti):
+		err = c.queueInTransaction(found, arguments, options)
+	case found.parse != nil:
+		err = c.runRecordCommand(found, arguments, options)
+	case found.answer != nil:
+		found.answer(c.server, c.getWriter(), arguments)
+	default:
+		err = found.run(c, arguments, options)
+	}
+	if err != nil {
+		c.transaction.handleError(found)
+		c.getWriter().writeError(err)
+	}
+}
+
+// resolveCommand removes the prefixes and the name from arguments, and checks
+// that the client may run the command.
+func (c *connection) resolveCommand(arguments []string) (*command, []string, requestOptions, error) {
+	var options requestOptions
+	for {
+		found := findCommand(arguments[0])
+		err := c.checkCommand(found, arguments, options)
+		switch {
+		case err != nil:
+		case found == fencedPrefix:
+			options.token, err = parseToken(arguments[1])
+		case found == oncePrefix:
+			options.requestID, err = parseRequestID(arguments[1])
+		case found == confirmedPrefix:
+			options.confirmRead, arguments = true, arguments[1:]
+			continue
+		default:
+			return found, arguments[1:], options, nil
+		}
+		if err != nil {
+			return found, nil, options, err
+		}
+		arguments = arguments[2:]
+	}
+}
+
+func (c *connection) checkCommand(found *command, arguments []string, options requestOptions) error {
+	switch {
+	case found == nil:
+		return c.rejectUnknownCommand(arguments)
+	case !found.acceptsCount(len(arguments)):
+		return newArityError(found.name)
+	case c.role == access.RoleNone && !found.hasFlag(allowedWithoutAuth):
+		return errNoAuth
+	case c.role == access.RoleReadOnly && found.hasFlag(isWrite):
+		return newError("NOPERM the read-only password has no permissions to run the '%s' command", found.name)
+	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "",
+		found == confirmedPrefix && options.confirmRead:
+		return newError("ERR '%s' cannot be nested", found.name)
+	case options != requestOptions{} && (found.run != nil || found.answer != nil) && !found.hasFlag(acceptsOptions):
+		return newError("ERR '%s' cannot follow ROAM.FENCED, ROAM.ONCE or ROAM.CONFIRMED", found.name)
+	}
+	return nil
+}
+
+func (c *connection) rejectUnknownCommand(arguments []string) error {
+	// A web page can make a browser post commands to a port without a password.
+	if strings.EqualFold(arguments[0], "POST") || strings.EqualFold(arguments[0], "Host:") {
+		c.isClosing = true
+		return protocolError("this port does not serve HTTP")
+	}
+	var quoted string
+	for _, argument := range arguments[1:] {
+		if len(quoted) >= maxQuotedBytes {
+			break
+		}
+		quoted += "'" + argument[:min(len(argument), maxQuotedBytes-len(quoted))] + "' "
+	}
+	return newError("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]), quoted)
+}
+
+func parseToken(argument string) (uint64, error) {
+	token, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil {
+		return 0, newError("ERR token '%s' is not an unsigned integer", truncateArgument(argument))
+	}
+	if token == 0 { // which the node would take for no token at all
+		return 0, fmt.Errorf("%w: token 0 is never current", clientapi.ErrFenced)
+	}
+	return token, nil
+}
+
+func parseRequestID(argument string) (string, error) {
+	if argument == "" || len(argument) > clientapi.MaxRequestIDBytes {
+		return "", newError("ERR the request id has %d bytes, and must have 1 to %d", len(argument), clientapi.MaxRequestIDBytes)
+	}
+	return strings.Clone(argument), nil
+}
+
+func (c *connection) runRecordCommand(found *command, arguments []string, options requestOptions) error {
+	key := arguments[0]
+	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
+		if current, isLocal := c.readLocal(key, options.token); isLocal {
+			c.waitForRoom(len(current))
+			return c.answerLocally(found, arguments, current)
+		}
+	}
+	pending := c.newCall(respondToCommand)
+	parsed := parseInvocation(found, key, pending.arguments.copyArguments(arguments[1:]))
+	if parsed.err != nil {
+		return parsed.err
+	}
+	pending.invocations = append(pending.invocations, parsed)
+	pending.request.Operations = append(pending.request.Operations, parsed.operation)
+	pending.size = measureArguments(arguments)
+	c.submitOperations(pending, strings.Clone(key), options)
+	return nil
+}
+
+func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
+	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
+	pending.request.ConfirmRead = options.confirmRead
+	c.submitCall(pending)
+}
+
+func (c *connection) readLocal(key string, token uint64) (record.Record, bool) {
+	if token != 0 {
+		return c.server.node.ReadFenced(key, token)
+	}
+	return c.server.node.ReadLocal(key)
+}
+
+// answerLocally runs a read on a record in local memory, without allocating.
+func (c *connection) answerLocally(found *command, arguments []string, current record.Record) error {
+	local := &c.localInvocation
+	if *local = parseInvocation(found, arguments[0], arguments[1:]); local.err != nil {
+		return local.err
+	}
+	var context record.Context
+	if kind := local.operation.Kind; kind == record.KindGetExpiry || kind == record.KindGetLock {
+		now, err := c.server.node.WaitForClusterTime(c.server.ctx)
+		if err != nil {
+			return err
+		}
+		context.Now = now.UnixMilli()
+	}
+	record.Apply(current, []record.Operation{local.operation}, context, c.localResults[:])
+	local.writeResult(c.getWriter(), &c.localResults[0])
+	return nil
+}
+
+func parseInvocation(found *command, key string, arguments []string) invocation {
+	if err := found.checkFurtherKeys(key, arguments); err != nil {
+		return invocation{command: found, err: err}
+	}
+	operation, err := found.parse(arguments)
+	if errors.Is(err, errExpiryOutOfRange) {
+		err = newExpiryError(found.name)
+	}
+	return invocation{command: found, arguments: arguments, operation: operation, err: err}
+}
+
+func respondToCommand(c *connection, done *call) {
+	done.invocations[0].writeResult(&c.output, &done.request.Results[0])
+}

@@ -1,0 +1,57 @@
+package resp
+
+import (
+	"context"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// runWaitForEvents runs: ROAM.EVENTS timeout-ms
+func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) error {
+	timeout, err := parseWaitTimeout(arguments[0])
+	if err != nil {
+		return err
+	}
+	c.runInBackground(func() (func(*replyWriter), error) {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		defer cancel()
+		events, err := c.server.node.ReceiveEvents(ctx)
+		if ctx.Err() != nil {
+			err = nil
+		}
+		return func(w *replyWriter) {
+			w.writeArrayHeader(len(events))
+			for _, event := range events {
+				w.writeBulkArray(event.Key, formatToken(event.ID.Token), event.ID.Kind.String(), event.Data)
+			}
+		}, err
+	})
+	return nil
+}
+
+// runAcknowledge runs: ROAM.ACK key token kind
+func (c *connection) runAcknowledge(arguments []string, _ requestOptions) error {
+	token, err := parsePositiveInteger("token", arguments[1])
+	if err != nil {
+		return err
+	}
+	kind, err := parseEventKind(arguments[2])
+	if err != nil {
+		return err
+	}
+	if err := c.server.node.StartAcknowledgement(strings.Clone(arguments[0]), clientapi.EventID{Kind: kind, Token: token}); err != nil {
+		return err
+	}
+	c.getWriter().writeOK()
+	return nil
+}
+
+func parseEventKind(argument string) (clientapi.EventKind, error) {
+	for _, kind := range [...]clientapi.EventKind{clientapi.HolderLost, clientapi.RecordExpired} {
+		if strings.EqualFold(argument, kind.String()) {
+			return kind, nil
+		}
+	}
+	return 0, newError("ERR event kind '%s' is neither 'lost' nor 'expired'", truncateArgument(argument))
+}

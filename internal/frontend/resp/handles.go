@@ -1,0 +1,279 @@
+package resp
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const acquireName = "roam.acquire"
+
+var handleCommands = []*command{
+	fencedPrefix,
+	oncePrefix,
+	{name: acquireName, arity: -2, flags: isWrite | hasKey, run: (*connection).runAcquire},
+	{name: "roam.release", arity: -3, flags: isWrite | hasKey, run: (*connection).runRelease},
+	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
+	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
+	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
+	{name: "roam.events", arity: 2, flags: isWrite, run: (*connection).runWaitForEvents},
+	{name: "roam.lease", arity: 2, flags: isWrite, run: (*connection).runCreateLease},
+	{name: "roam.notices", arity: 4, flags: isWrite, run: (*connection).runRenewLease},
+	{name: "roam.nodes", arity: 1, run: (*connection).runListNodes},
+	{name: "roam.ack", arity: 4, flags: isWrite | hasKey, run: (*connection).runAcknowledge},
+}
+
+// acquisition tracks a handle whose end the client must hear of, or must cause.
+type acquisition struct {
+	notice
+	isAutoReleased, isPushed bool
+	queueName                string
+	lease                    *lease
+	// The connection's mutex guards these two. A handle can end before the reply
+	// that carries its token has been written.
+	isReplied, isLost bool
+}
+
+// runAcquire runs: ROAM.ACQUIRE key [GENERATION n] [IFTOKEN token [ATTEMPT client-id n]]
+// [LEASE id [CHANGES] | [AUTORELEASE] [PUSH] [QUEUE name]] [GRACE ms] [ONLOSS data] [ONEXPIRY]
+func (c *connection) runAcquire(arguments []string, _ requestOptions) error {
+	pending, err := c.newAcquireCall(arguments)
+	if err == nil {
+		c.submitCall(pending)
+	}
+	return err
+}
+
+func (c *connection) newAcquireCall(arguments []string) (*call, error) {
+	options, err := parseAcquireOptions(arguments[1:])
+	if err != nil {
+		return nil, err
+	}
+	tracked := options.tracked
+	if tracked.isPushed && !c.output.isRESP3 {
+		return nil, replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")
+	}
+	if options.hasLease {
+		if tracked.lease, err = c.server.leases.findLease(options.leaseID); err != nil {
+			return nil, err
+		}
+	}
+	pending := c.newCall(respondToAcquire)
+	request := &pending.request
+	request.Action, request.Key = clientapi.Acquire, strings.Clone(arguments[0])
+	request.Generation, request.Condition, request.Options = options.generation, options.condition, options.stored
+	pending.size = len(request.Key) + len(request.Options.LossData)
+	if options.reportsChanges {
+		request.OnChange = tracked.lease.addNotice
+	}
+	if tracked != (acquisition{}) {
+		pending.acquisition = new(tracked)
+		pending.acquisition.key = request.Key
+		request.OnLost = pending.acquisition.bindOnLost(c.inbox, &c.server.notices)
+	}
+	return pending, nil
+}
+
+type acquireOptions struct {
+	generation               uint64
+	condition                clientapi.Condition
+	stored                   clientapi.TokenOptions
+	tracked                  acquisition
+	leaseID                  string
+	hasLease, reportsChanges bool
+}
+
+func (o *acquireOptions) checkCombination() error {
+	switch {
+	case o.condition.ClientID != "" && o.condition.Token == 0:
+		return replyError("ERR the ATTEMPT option requires IFTOKEN")
+	case o.reportsChanges && !o.hasLease:
+		return replyError("ERR the CHANGES option requires LEASE")
+	case o.hasLease && o.tracked != (acquisition{}):
+		return replyError("ERR the LEASE option replaces AUTORELEASE, PUSH and QUEUE")
+	}
+	return nil
+}
+
+func parseAcquireOptions(arguments []string) (options acquireOptions, err error) {
+	for rest := arguments; len(rest) > 0 && err == nil; rest = rest[1:] {
+		switch option := strings.ToUpper(rest[0]); {
+		case option == "GENERATION" && len(rest) > 1:
+			rest = rest[1:]
+			// The node would take 0 for no generation, and skip the check.
+			options.generation, err = parsePositiveInteger("generation", rest[0])
+		case option == "IFTOKEN" && len(rest) > 1:
+			rest = rest[1:]
+			options.condition.Token, err = parseToken(rest[0])
+		case option == "ATTEMPT" && len(rest) > 2 && rest[1] != "":
+			options.condition.ClientID, rest = strings.Clone(rest[1]), rest[2:]
+			options.condition.Attempt, err = parsePositiveInteger("attempt number", rest[0])
+		case option == "QUEUE" && len(rest) > 1:
+			rest = rest[1:]
+			options.tracked.queueName, err = parseQueueName(rest[0])
+		case option == "AUTORELEASE":
+			options.tracked.isAutoReleased = true
+		case option == "LEASE" && len(rest) > 1:
+			options.hasLease, options.leaseID, rest = true, rest[1], rest[1:]
+		case option == "CHANGES":
+			options.reportsChanges = true
+		case option == "GRACE" && len(rest) > 1:
+			rest = rest[1:]
+			options.stored.GracePeriod, err = parseGracePeriod(rest[0])
+		case option == "ONLOSS" && len(rest) > 1:
+			options.stored.ReportsLoss, options.stored.LossData, rest = true, strings.Clone(rest[1]), rest[1:]
+		case option == "ONEXPIRY":
+			options.stored.ReportsExpiry = true
+		case option == "PUSH":
+			options.tracked.isPushed = true
+		default:
+			err = errSyntax
+		}
+	}
+	if err != nil {
+		return options, err
+	}
+	return options, options.checkCombination()
+}
+
+func parseGracePeriod(argument string) (time.Duration, error) {
+	milliseconds, err := parsePositiveInteger("grace period", argument)
+	return time.Duration(min(milliseconds, uint64(clientapi.MaxDuration.Milliseconds()))) * time.Millisecond, err
+}
+
+func parsePositiveInteger(name, argument string) (uint64, error) {
+	value, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil || value == 0 {
+		return 0, newError("ERR %s '%s' is not a positive integer", name, truncateArgument(argument))
+	}
+	return value, nil
+}
+
+// bindOnLost returns the callback for the end of the handle. It runs under the
+// node's lock, and does not retain the connection.
+func (a *acquisition) bindOnLost(inbox *inbox, queues *noticeQueues) func(*node.Handle) {
+	return func(lost *node.Handle) {
+		if a.lease != nil {
+			a.lease.addNotice(lost)
+		}
+		if a.queueName != "" {
+			queues.addNotice(a.queueName, notice{key: lost.Key(), token: lost.Token(), reason: lost.LossReason()})
+		}
+		if a.isPushed || a.isAutoReleased {
+			inbox.addLost(a)
+		}
+	}
+}
+
+func respondToAcquire(c *connection, done *call) {
+	c.output.writeBulk(formatToken(done.request.Handle.Token()))
+	c.trackHandle(done)
+}
+
+// trackHandle follows the reply that carries the token.
+func (c *connection) trackHandle(done *call) {
+	tracked := done.acquisition
+	if tracked == nil {
+		return
+	}
+	tracked.isReplied = true
+	switch {
+	case tracked.lease != nil && !tracked.lease.addHandle(done.request.Handle):
+		c.detachHandle(tracked.key, tracked.token)
+	case tracked.isLost:
+		c.pushNotice(tracked)
+	case tracked.isAutoReleased && c.autoReleased == nil:
+		c.autoReleased = map[*acquisition]struct{}{tracked: {}}
+	case tracked.isAutoReleased:
+		c.autoReleased[tracked] = struct{}{}
+	}
+}
+
+func formatToken(token uint64) string { return strconv.FormatUint(token, 10) }
+
+func (c *connection) handleLostHandles() {
+	for _, tracked := range c.inbox.takeLost() {
+		tracked.isLost = true
+		if tracked.isReplied {
+			delete(c.autoReleased, tracked)
+			c.pushNotice(tracked)
+		}
+	}
+}
+
+// releaseHandles ends the handles that end with the connection. Their tokens are
+// only detached, so that the client can reconnect and continue with IFTOKEN (H9).
+func (c *connection) releaseHandles() {
+	c.inbox.stopNotices()
+	for tracked := range c.autoReleased {
+		c.detachHandle(tracked.key, tracked.token)
+	}
+}
+
+func (c *connection) detachHandle(key string, token uint64) (hadHandle bool) {
+	c.needsNodeFlush = true
+	return c.server.node.Detach(key, token)
+}
+
+func (c *connection) runDetach(key string, token uint64) error {
+	c.waitForKey(key)
+	if !c.detachHandle(strings.Clone(key), token) {
+		return newError("FENCED token %d is not current on this node", token)
+	}
+	c.getWriter().writeOK()
+	return nil
+}
+
+// waitForKey precedes a command that the node does not order after the requests for its key.
+func (c *connection) waitForKey(key string) {
+	if c.pipeline.hasKey(key) {
+		c.waitUntilIdle()
+	}
+}
+
+// runRelease runs: ROAM.RELEASE key token [ABANDON | DETACH]
+func (c *connection) runRelease(arguments []string, _ requestOptions) error {
+	token, err := parseToken(arguments[1])
+	if err != nil {
+		return err
+	}
+	hasOption := func(name string) bool { return len(arguments) == 3 && strings.EqualFold(arguments[2], name) }
+	if hasOption("DETACH") {
+		return c.runDetach(arguments[0], token)
+	}
+	if len(arguments) > 2 && !hasOption("ABANDON") {
+		return errSyntax
+	}
+	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
+	pending.request.Action, pending.request.IsAbandoned, pending.size = clientapi.Release, hasOption("ABANDON"), len(arguments[0])
+	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{token: token})
+	return nil
+}
+
+func (c *connection) runLocate(arguments []string, _ requestOptions) error {
+	c.waitForKey(arguments[0])
+	pending := c.newCall(respondToLocate)
+	pending.request.Action, pending.size = clientapi.Locate, len(arguments[0])
+	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{})
+	return nil
+}
+
+func respondToLocate(c *connection, done *call) {
+	w, location := &c.output, c.server.node.ResolveLocation(done.request.Location)
+	w.writeMapHeader(7)
+	w.writeIntegerPair("partition", int64(location.Partition))
+	w.writeBulk("home")
+	w.writeOptionalBulk(location.Home, location.Home != "")
+	w.writeBulk("owner")
+	w.writeOptionalBulk(location.Owner, location.Owner != "")
+	w.writeIntegerPair("sequence", int64(location.Sequence))
+	w.writeBulk("replicas")
+	w.writeBulkArray(location.Replicas...)
+	w.writeBulk("holder")
+	w.writeOptionalBulk(location.Holder, location.Holder != "")
+	w.writeBulk("token")
+	w.writeOptionalBulk(formatToken(location.Token), location.Token != 0)
+}

@@ -1,0 +1,91 @@
+package resp
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// readCommands runs commands until the input ends or the connection must close.
+func (c *connection) readCommands() {
+	input := make([]byte, 0, initialBufferBytes)
+	for isUnfinished := false; ; {
+		size, err := c.readInput(input[len(input):cap(input)], isUnfinished)
+		input = input[:len(input)+size]
+
+		c.mutex.Lock()
+		if errors.Is(err, errSlowClient) {
+			c.handleSocketError(err)
+		}
+		consumed := c.runBatch(input)
+		if err != nil || c.isClosing {
+			c.mutex.Unlock()
+			return
+		}
+		input = c.retainInput(input, consumed)
+		c.inputBytes = cap(input) - initialBufferBytes + c.parser.measureBuffers()
+		isUnfinished = (len(input) > 0 || c.transaction.isOpen) && c.inputBytes+c.transaction.size > smallBytes/2 && c.role != access.RoleNone
+		c.updateUsage()
+		c.mutex.Unlock()
+	}
+}
+
+// readInput reads once. isUnfinished means that part of a large command or
+// transaction holds memory, so that the client must not stall.
+func (c *connection) readInput(buffer []byte, isUnfinished bool) (int, error) {
+	// Little input then follows the end of a large command, and its buffer can be freed.
+	if c.usage.isContended() {
+		buffer = buffer[:min(len(buffer), smallBytes/2)]
+	}
+	if !isUnfinished {
+		return c.stream.Read(buffer)
+	}
+	// SetReadDeadline fails only if the socket is closed, which Read reports.
+	defer c.socket.SetReadDeadline(time.Time{}) //nolint:errcheck // see above
+	for startedAt := time.Now(); !c.usage.hasStalled(startedAt); {
+		_ = c.socket.SetReadDeadline(c.usage.getNextStallCheck())
+		if size, err := c.stream.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return size, err
+		} else if size > 0 {
+			return size, nil
+		}
+	}
+	return 0, errSlowClient
+}
+
+// retainInput returns a buffer with free space that starts with input[consumed:].
+// The parser bounds that remainder, and so the buffer.
+func (c *connection) retainInput(input []byte, consumed int) []byte {
+	remainder, capacity, maxIdleBufferBytes := input[consumed:], cap(input), c.getMaxIdleBufferBytes()
+	switch {
+	case len(remainder) == capacity, len(input) == capacity && capacity < maxIdleBufferBytes:
+		capacity *= 2
+		c.waitForRoom(capacity)
+	case consumed == 0:
+		return input
+	case capacity > max(maxIdleBufferBytes, 2*len(remainder)) && (len(remainder) == 0 || maxIdleBufferBytes < maxRetainedBytes):
+		capacity = max(maxIdleBufferBytes, 2*len(remainder))
+		// These refer to the old buffer.
+		c.parser, c.localInvocation, c.localResults = parser{}, invocation{}, [1]record.Result{}
+	default:
+		return append(input[:0], remainder...)
+	}
+	return append(make([]byte, 0, capacity), remainder...)
+}
+
+// getMaxIdleBufferBytes returns the capacity that an empty buffer may keep.
+func (c *connection) getMaxIdleBufferBytes() int {
+	if c.usage.allowsIdleBuffers() && c.role != access.RoleNone {
+		return maxRetainedBytes
+	}
+	return initialBufferBytes
+}
+
+// measureBuffers returns the memory of the parser, beyond that for small commands.
+func (p *parser) measureBuffers() int {
+	const elementBytes = 16
+	return max(elementBytes*(cap(p.spans)+cap(p.arguments))-initialBufferBytes, 0)
+}

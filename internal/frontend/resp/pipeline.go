@@ -1,0 +1,218 @@
+package resp
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	// A connection reads no further commands while this many are in progress, or
+	// while they and the replies queued behind them have this size.
+	maxPipelineCalls = 1024
+	maxPipelineBytes = 16 << 20
+	// maxPooledBytes bounds each buffer that a pooled call keeps.
+	maxPooledBytes = 16 << 10
+)
+
+// call is a command in progress, whose reply later replies must wait for.
+type call struct {
+	request     node.Request
+	isSubmitted bool
+	isDone      atomic.Bool
+	inbox       *inbox
+	usage       *usage
+	// respond writes the reply of a call that has not failed.
+	respond func(*connection, *call)
+	// invocations are the commands whose results the request returns.
+	invocations []invocation
+	arguments   argumentBuffer
+	// acquisition is set for a ROAM.ACQUIRE whose handle must be tracked.
+	acquisition *acquisition
+
+	next *call
+	// following holds the replies between this call and the next.
+	following replyWriter
+	// size is what the call adds to pipeline.size.
+	size int
+	// resultBytes is the size of the results of a call that is done.
+	resultBytes int
+}
+
+var callPool = sync.Pool{New: func() any {
+	created := new(call)
+	created.request.Done = func(*node.Request) { created.markDone() }
+	return created
+}}
+
+// markDone runs under the node's lock. The call may be reused once it is done.
+func (pending *call) markDone() {
+	if pending.acquisition != nil && pending.request.Handle != nil {
+		pending.acquisition.token = pending.request.Handle.Token()
+	}
+	if pending.isSubmitted {
+		pending.chargeResults()
+	}
+	wake := pending.inbox.wake
+	pending.isDone.Store(true)
+	wake.Raise()
+}
+
+// returnToPool pools the call with its small buffers. The node may still refer to
+// the operations of a request that failed, so such a call is dropped.
+func (pending *call) returnToPool() {
+	request := &pending.request
+	if request.Err != nil || len(pending.invocations) > 1 || measureArguments(pending.arguments.arguments) > maxPooledBytes {
+		return
+	}
+	clear(request.Operations)
+	clear(request.Results)
+	clear(pending.invocations)
+	pending.following.resetBuffer(maxPooledBytes)
+	*pending = call{
+		request:     node.Request{Done: request.Done, Operations: request.Operations[:0], Results: request.Results[:0]},
+		invocations: pending.invocations[:0],
+		arguments:   pending.arguments,
+		following:   pending.following,
+	}
+	callPool.Put(pending)
+}
+
+// pipeline is the queue of a connection's calls.
+type pipeline struct {
+	head, tail *call
+	count      int
+	// size is the bytes of the calls and of their following replies, except for
+	// the tail's, which still grow.
+	size int
+	// keyCounts has the number of submitted calls for each key.
+	keyCounts map[string]int
+}
+
+func (p *pipeline) pushCall(pending *call) {
+	if p.tail == nil {
+		p.head = pending
+	} else {
+		p.tail.next = pending
+		p.tail.size += len(p.tail.following.buffer)
+		p.size += len(p.tail.following.buffer)
+	}
+	p.tail = pending
+	p.count++
+	p.size += pending.size
+	if pending.isSubmitted {
+		if p.keyCounts == nil {
+			p.keyCounts = make(map[string]int)
+		}
+		p.keyCounts[pending.request.Key]++
+	}
+}
+
+// popDone removes the first call if it is done, and otherwise returns nil.
+func (p *pipeline) popDone() *call {
+	first := p.head
+	if first == nil || !first.isDone.Load() {
+		return nil
+	}
+	if p.head = first.next; p.head == nil {
+		p.tail = nil
+	}
+	p.count--
+	p.size -= first.size
+	if key := first.request.Key; first.isSubmitted {
+		if p.keyCounts[key]--; p.keyCounts[key] == 0 {
+			delete(p.keyCounts, key)
+		}
+	}
+	return first
+}
+
+func (p *pipeline) hasKey(key string) bool { return p.count > 0 && p.keyCounts[key] > 0 }
+
+func (p *pipeline) isFull() bool {
+	return p.count >= maxPipelineCalls || p.measureCalls() > maxPipelineBytes
+}
+
+// measureCalls returns the bytes of the calls and of the replies between them.
+func (p *pipeline) measureCalls() int {
+	if p.count == 0 {
+		return 0
+	}
+	return p.count*callOverheadBytes + p.size + len(p.tail.following.buffer)
+}
+
+// getWriter returns the destination of the reply to the current command.
+func (c *connection) getWriter() *replyWriter {
+	if tail := c.pipeline.tail; tail != nil {
+		return &tail.following
+	}
+	return &c.output
+}
+
+func (c *connection) newCall(respond func(*connection, *call)) *call {
+	pending := callPool.Get().(*call)
+	pending.inbox, pending.usage, pending.respond, pending.following.isRESP3 = c.inbox, c.usage, respond, c.output.isRESP3
+	return pending
+}
+
+// submitCall queues the call and starts its request.
+func (c *connection) submitCall(pending *call) {
+	pending.isSubmitted, c.needsNodeFlush = true, true
+	c.usage.callCount.Add(1)
+	pending.size += c.estimateResultBytes(pending)
+	c.pipeline.pushCall(pending)
+	c.server.node.Submit(&pending.request)
+}
+
+// runInBackground queues the reply of a slow function, which returns how to
+// write that reply.
+func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
+	var writeReply func(*replyWriter)
+	pending := c.newCall(func(c *connection, _ *call) { writeReply(&c.output) })
+	c.pipeline.pushCall(pending)
+	go func() {
+		writeReply, pending.request.Err = run()
+		pending.markDone()
+	}()
+}
+
+// waitUntilIdle waits until every earlier command has its reply.
+func (c *connection) waitUntilIdle() {
+	for c.pipeline.count > 0 {
+		c.flushOutput()
+		c.drained.Wait()
+	}
+}
+
+// runResponder writes replies and notices as they become ready.
+func (c *connection) runResponder(stop <-chan struct{}) {
+	for {
+		select {
+		case <-stop:
+			return
+		case <-c.inbox.wake:
+		}
+		c.mutex.Lock()
+		c.writeCompletedCalls()
+		c.handleLostHandles()
+		c.flushOutput()
+		c.drained.Signal()
+		c.mutex.Unlock()
+	}
+}
+
+func (c *connection) writeCompletedCalls() {
+	for done := c.pipeline.popDone(); done != nil; done = c.pipeline.popDone() {
+		if done.request.Err != nil {
+			_, err := c.server.node.FindAppliedChanges(c.server.ctx, &done.request, done.request.Err)
+			c.output.writeError(err)
+		} else {
+			done.respond(c, done)
+		}
+		c.output.buffer = append(c.output.buffer, done.following.buffer...)
+		c.releaseResults(done)
+		done.returnToPool()
+		c.flushLargeOutput()
+	}
+}

@@ -1,0 +1,182 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+const (
+	defaultScanCount = 10
+	maxPatternBytes  = 1 << 10
+	// One SCAN reads at most maxScanPartitions, maxScanConcurrency at a time.
+	maxScanPartitions  = 256
+	maxScanConcurrency = 16
+)
+
+var scanCommands = []*command{
+	{name: "scan", arity: -2, run: (*connection).runScan},
+	{name: "keys", arity: 2, run: (*connection).runKeys},
+	{name: "dbsize", arity: 1, run: (*connection).runCount},
+}
+
+// scanOptions are the options of SCAN and HSCAN.
+type scanOptions struct {
+	pattern     string
+	count       int64
+	typeName    string
+	omitsValues bool
+}
+
+func parseCursor(argument string) (uint64, error) {
+	cursor, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil {
+		return 0, errInvalidCursor
+	}
+	return cursor, nil
+}
+
+func parseScanOptions(arguments []string, isHashScan bool) (options scanOptions, err error) {
+	options = scanOptions{pattern: "*", count: defaultScanCount}
+	for rest := arguments; len(rest) > 0 && err == nil; rest = rest[1:] {
+		switch option := strings.ToUpper(rest[0]); {
+		case option == "NOVALUES" && isHashScan:
+			options.omitsValues = true
+		case option == "MATCH" && len(rest) > 1:
+			rest = rest[1:]
+			if options.pattern = rest[0]; len(rest[0]) > maxPatternBytes {
+				err = newError("ERR the pattern has %d bytes, and the limit is %d", len(rest[0]), maxPatternBytes)
+			}
+		case option == "COUNT" && len(rest) > 1:
+			rest = rest[1:]
+			if options.count, err = parseInteger(rest[0]); err == nil && options.count < 1 {
+				err = errSyntax
+			}
+		case option == "TYPE" && len(rest) > 1 && !isHashScan:
+			options.typeName, rest = rest[1], rest[1:]
+		default:
+			err = errSyntax
+		}
+	}
+	return options, err
+}
+
+func writeScanPage(w *replyWriter, cursor uint64, elements []string) {
+	w.writeArrayHeader(2)
+	w.writeBulk(strconv.FormatUint(cursor, 10))
+	w.writeBulkArray(elements...)
+}
+
+// runClusterWide runs a command that reads every key after the connection's
+// earlier commands and before its later ones.
+func (c *connection) runClusterWide(run func(context.Context) (func(*replyWriter), error)) {
+	c.waitUntilIdle()
+	c.runInBackground(func() (func(*replyWriter), error) { return run(c.server.ctx) })
+	c.waitUntilIdle()
+}
+
+func (c *connection) runCount([]string, requestOptions) error {
+	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
+		count, err := c.server.node.Count(ctx)
+		return func(w *replyWriter) { w.writeInteger(int64(count)) }, err
+	})
+	return nil
+}
+
+// runScan runs: SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]
+//
+// The cursor is the next partition, so it needs no state and is valid on any node.
+func (c *connection) runScan(arguments []string, _ requestOptions) error {
+	cursor, err := parseCursor(arguments[0])
+	if err != nil {
+		return err
+	}
+	options, err := parseScanOptions(arguments[1:], false)
+	if err != nil {
+		return err
+	}
+	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
+		keys, next, err := c.server.scanKeys(ctx, cursor, maxScanPartitions, &options)
+		return func(w *replyWriter) { writeScanPage(w, next, keys) }, err
+	})
+	return nil
+}
+
+func (c *connection) runKeys(arguments []string, _ requestOptions) error {
+	options, err := parseScanOptions([]string{"MATCH", arguments[0]}, false)
+	if err != nil {
+		return err
+	}
+	options.count = math.MaxInt64
+	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
+		keys, next, err := c.server.scanKeys(ctx, 0, math.MaxUint32, &options)
+		if next != 0 {
+			err = newError("ERR the matching keys exceed %d bytes: use SCAN", c.server.config.MaxOutputBytes)
+		}
+		return func(w *replyWriter) { w.writeBulkArray(keys...) }, err
+	})
+	return nil
+}
+
+// scanKeys reads whole partitions from cursor on, in batches that double, until
+// it has enough keys. It returns the next cursor, which is 0 at the end.
+func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions) ([]string, uint64, error) {
+	if s.node.Self() == 0 {
+		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
+	}
+	partitionCount := uint64(len(s.node.Map().Partitions))
+	if cursor >= partitionCount {
+		return nil, 0, errInvalidCursor
+	}
+	var keys []string
+	end, keyBytes := min(cursor+maxPartitions, partitionCount), 0
+	for batchSize := uint64(1); cursor < end && int64(len(keys)) < options.count && keyBytes <= s.config.MaxOutputBytes; {
+		batchSize = min(batchSize, end-cursor)
+		batch, err := s.scanPartitions(ctx, clustermap.PartitionID(cursor), int(batchSize), options)
+		if err != nil {
+			return nil, 0, err
+		}
+		keys, keyBytes = append(keys, batch...), keyBytes+measureArguments(batch)
+		cursor, batchSize = cursor+batchSize, min(2*batchSize, maxScanConcurrency)
+	}
+	return keys, cursor % partitionCount, nil
+}
+
+// scanPartitions returns the matching keys of consecutive partitions.
+func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions) ([]string, error) {
+	keys := make([][]string, count)
+	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
+	selection := node.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range keys {
+		group.Go(func() (err error) {
+			for page := (node.ScanPage{}); !page.Done && err == nil; {
+				page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection)
+				keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(keys...), err
+}
+
+func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry) []string {
+	for _, entry := range entries {
+		hasType := o.typeName == "" || strings.EqualFold(o.typeName, record.Record(entry.Copy.Value).Type().String())
+		if hasType && matchGlob(o.pattern, entry.Key) {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,170 @@
+// Package resp serves the Redis protocol, RESP2 and RESP3, in front of a node.
+// docs/redis.md lists the commands and the limits.
+//
+// A connection has two goroutines and none per command. The reader parses
+// everything that one read returned, answers local reads at once, submits the
+// rest to the node, and flushes the node and the socket once. The responder
+// writes the replies of submitted commands as they complete, in order.
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/support/connlimit"
+)
+
+// warningInterval is the least time between two warnings of one kind about clients.
+const warningInterval = 10 * time.Second
+
+// Server serves the Redis protocol.
+type Server struct {
+	config    Config
+	node      *node.Node
+	listeners []net.Listener
+	startedAt time.Time
+	notices   noticeQueues
+	leases    leaseTable
+	budget    *budget
+
+	refusalWarnings, slowClientWarnings rate.Sometimes
+
+	// ctx ends when the server closes.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeErr   error
+
+	openConnections                         atomic.Int64
+	acceptedConnections, refusedConnections atomic.Uint64
+	commands, protocolErrors                atomic.Uint64
+	authenticationFailures, slowClients     atomic.Uint64
+}
+
+// Stats is a snapshot of a server's counters. All but OpenConnections and
+// MemoryBytes count from the start.
+type Stats struct {
+	OpenConnections        int
+	AcceptedConnections    uint64
+	RefusedConnections     uint64
+	Commands               uint64
+	ProtocolErrors         uint64
+	AuthenticationFailures uint64
+	// SlowClients were disconnected because they stalled while they held memory.
+	SlowClients uint64
+	// MemoryBytes is the used part of Config.MaxMemoryBytes.
+	MemoryBytes int64
+}
+
+// Listen starts a server for the node. Close the server before the node.
+func Listen(config Config, served *node.Node) (*Server, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.applyDefaults()
+	s := &Server{config: config, node: served, startedAt: time.Now()}
+	s.budget = newBudget(&config, &s.openConnections)
+	s.refusalWarnings.Interval, s.slowClientWarnings.Interval = warningInterval, warningInterval
+	if s.getMaxConnections() < config.MaxConnections {
+		s.logConnectionLimit("the descriptor limit lowers the limit on Redis connections")
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if config.Address != "" {
+		listener, tlsConfig, err := config.Access.ListenTCP(config.Address, config.Logger)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		served.PublishClientAddress(listener.Addr().String())
+		s.startListener(listener, tlsConfig)
+	}
+	if config.UnixSocket != "" {
+		listener, err := config.Access.ListenUnix(config.UnixSocket)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.startListener(listener, nil)
+	}
+	return s, nil
+}
+
+// Address returns the TCP address, or the Unix socket if there is none.
+func (s *Server) Address() string { return s.listeners[0].Addr().String() }
+
+// Stats returns the server's counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		OpenConnections:        int(s.openConnections.Load()),
+		AcceptedConnections:    s.acceptedConnections.Load(),
+		RefusedConnections:     s.refusedConnections.Load(),
+		Commands:               s.commands.Load(),
+		ProtocolErrors:         s.protocolErrors.Load(),
+		AuthenticationFailures: s.authenticationFailures.Load(),
+		SlowClients:            s.slowClients.Load(),
+		MemoryBytes:            s.budget.usedBytes.Load(),
+	}
+}
+
+// Close stops listening, cancels the commands in progress, closes every
+// connection and waits for their goroutines.
+func (s *Server) Close() error {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		for _, listener := range s.listeners {
+			s.closeErr = errors.Join(s.closeErr, listener.Close())
+		}
+		s.goroutines.Wait()
+	})
+	return s.closeErr
+}
+
+func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
+	listener = connlimit.NewRetryingListener(listener, s.config.Logger)
+	s.listeners = append(s.listeners, listener)
+	s.goroutines.Go(func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			s.admitConnection(accepted, tlsConfig)
+		}
+	})
+}
+
+// getMaxConnections fits MaxConnections to the descriptor limit.
+func (s *Server) getMaxConnections() int {
+	return min(s.config.MaxConnections, connlimit.GetMaxClients())
+}
+
+func (s *Server) admitConnection(accepted net.Conn, tlsConfig *tls.Config) {
+	socket, err := newSocket(accepted, s.config.MaxOutputBytes, s.budget)
+	if s.openConnections.Add(1) <= int64(s.getMaxConnections()) && err == nil {
+		s.goroutines.Go(newConnection(s, socket, tlsConfig).serveClient)
+		return
+	}
+	s.openConnections.Add(-1)
+	s.refusedConnections.Add(1)
+	s.refusalWarnings.Do(func() { s.logConnectionLimit("refusing Redis clients at the connection limit") })
+	// A TLS client gets no message, because an overloaded server should not pay
+	// for its handshake.
+	if tlsConfig == nil {
+		var refusal replyWriter
+		refusal.writeError(errTooManyClients)
+		_, _ = accepted.Write(refusal.buffer)
+	}
+	_ = accepted.Close()
+}
+
+func (s *Server) logConnectionLimit(message string) {
+	s.config.Logger.Warn(message, "limit", s.getMaxConnections(), "max_connections", s.config.MaxConnections,
+		"descriptor_limit", connlimit.GetDescriptorLimit())
+}

@@ -1,0 +1,191 @@
+package resp
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/roamkv/roamkv/internal/support/nonblocking"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+const (
+	// backlogChunkBytes is the unit in which a backlog is allocated and freed.
+	backlogChunkBytes = 64 << 10
+	// maxKernelBacklogBytes limits the unsent replies in the kernel, which the budget
+	// does not see. The default is several megabytes for each connection.
+	maxKernelBacklogBytes = 128 << 10
+)
+
+var errSlowClient = errors.New("the client holds memory and makes no progress")
+
+// socket is a connection whose Write queues what the peer is not ready to
+// read, in a backlog. Replies therefore go out on the goroutine that produced
+// them, and a client may send a whole pipeline before it reads anything. It lies
+// below TLS, which cannot resume a partial write.
+type socket struct {
+	net.Conn
+	raw   syscall.RawConn
+	usage *usage
+	// progress is raised after each attempt to send the backlog.
+	progress wakeup.Signal
+
+	// reading belongs to the one goroutine that reads. receiveCallback is
+	// reading.receiveInput, bound once so that a read allocates no closure.
+	reading         readAttempt
+	receiveCallback func(descriptor uintptr) bool
+
+	mutex sync.Mutex
+	// unsent is the argument and the result of sendUnsent, which is bound to
+	// sendCallback once so that a write allocates no closure.
+	unsent       []byte
+	sendCallback func(descriptor uintptr) bool
+	backlog      [][]byte
+	// backlogBytes includes the chunk that drainBacklog is writing. That
+	// goroutine runs exactly while backlogBytes is positive and err is nil.
+	backlogBytes    int
+	maxBacklogBytes int
+	err             error
+}
+
+func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket, error) {
+	raw, err := accepted.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	_ = raw.Control(func(descriptor uintptr) { // a Unix socket lacks the option, and has a small buffer
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxKernelBacklogBytes)
+	})
+	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
+	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
+	return s, nil
+}
+
+// readAttempt is the argument and the results of one read system call.
+type readAttempt struct {
+	buffer []byte
+	size   int
+	err    error
+}
+
+func (r *readAttempt) receiveInput(descriptor uintptr) (isDone bool) {
+	r.size, r.err = nonblocking.Read(descriptor, r.buffer)
+	return !errors.Is(r.err, syscall.EAGAIN)
+}
+
+// Read is that of net.Conn, without the cost of a blocking system call.
+func (s *socket) Read(buffer []byte) (int, error) {
+	s.reading = readAttempt{buffer: buffer}
+	switch err := s.raw.Read(s.receiveCallback); {
+	case err != nil:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return 0, cmp.Or(s.err, err) // drainBacklog may have closed the socket
+	case s.reading.err != nil:
+		return 0, s.reading.err
+	case s.reading.size == 0 && len(buffer) > 0:
+		return 0, io.EOF
+	}
+	return s.reading.size, nil
+}
+
+// Write sends what the kernel accepts now and queues the rest.
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unsent = data
+	isDraining := s.backlogBytes > 0
+	if !isDraining && s.err == nil {
+		s.err = s.raw.Write(s.sendCallback)
+	}
+	if len(s.unsent) > 0 && s.err == nil {
+		s.appendBacklog(s.unsent)
+		if !isDraining {
+			go s.drainBacklog()
+		}
+	}
+	s.unsent = nil
+	if s.err != nil {
+		return 0, s.err
+	}
+	return len(data), nil
+}
+
+// sendUnsent makes one write that does not block. It ignores errors, because
+// drainBacklog then repeats the write and reports those that last.
+func (s *socket) sendUnsent(descriptor uintptr) bool {
+	size, _ := nonblocking.Write(descriptor, s.unsent)
+	s.unsent = s.unsent[max(size, 0):]
+	return true
+}
+
+func (s *socket) appendBacklog(data []byte) {
+	s.backlogBytes += len(data)
+	s.usage.addBytes(len(data))
+	for len(data) > 0 {
+		if len(s.backlog) == 0 || len(s.backlog[len(s.backlog)-1]) == backlogChunkBytes {
+			s.backlog = append(s.backlog, nil)
+		}
+		last := &s.backlog[len(s.backlog)-1]
+		size := min(len(data), backlogChunkBytes-len(*last))
+		*last, data = append(*last, data[:size]...), data[size:]
+	}
+}
+
+// drainBacklog sends the backlog, and closes the socket of a client that stalls.
+func (s *socket) drainBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var chunk []byte
+	for progressAt := time.Now(); s.backlogBytes > 0 && s.err == nil; s.progress.Raise() {
+		if len(chunk) == 0 {
+			chunk, s.backlog[0] = s.backlog[0], nil
+			s.backlog = s.backlog[1:]
+		}
+		s.mutex.Unlock()
+		_ = s.SetWriteDeadline(s.usage.getNextStallCheck()) // fails only if closed, which Write reports
+		size, err := s.Conn.Write(chunk)
+		s.mutex.Lock()
+		chunk, s.backlogBytes = chunk[size:], s.backlogBytes-size
+		s.usage.addBytes(-size)
+		switch {
+		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
+			s.err = err
+		case size > 0:
+			progressAt = time.Now()
+		case s.usage.hasStalled(progressAt), s.backlogBytes > s.maxBacklogBytes && time.Since(progressAt) >= s.usage.stallTimeout:
+			s.err = errSlowClient
+			_ = s.Close()
+		}
+	}
+	_ = s.SetWriteDeadline(time.Time{})
+	s.usage.addBytes(-s.backlogBytes)
+	s.backlog, s.backlogBytes = nil, 0
+}
+
+// waitForBacklog waits until the backlog is within its limit and the budget.
+func (s *socket) waitForBacklog() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.err == nil && (s.backlogBytes > s.maxBacklogBytes || s.backlogBytes > 0 && s.usage.exceedsShare()) {
+		s.mutex.Unlock()
+		<-s.progress
+		s.mutex.Lock()
+	}
+	return s.err
+}
+
+// waitUntilSent waits until the backlog is empty.
+func (s *socket) waitUntilSent() error {
+	s.mutex.Lock()
+	s.maxBacklogBytes = 0
+	s.mutex.Unlock()
+	return s.waitForBacklog()
+}

@@ -1,0 +1,249 @@
+package resp
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+const maxTransactionCommands = 1024
+
+var (
+	multiCommand = &command{name: "multi", arity: 1, flags: allowedInMulti, run: (*connection).runMulti}
+	watchCommand = &command{name: "watch", arity: -2, flags: hasKey | allowedInMulti, run: (*connection).runWatch}
+	execCommand  = &command{name: "exec", arity: 1, flags: allowedInMulti | acceptsOptions, run: (*connection).runExec}
+
+	transactionCommands = []*command{
+		multiCommand, watchCommand, execCommand,
+		{name: "discard", arity: 1, flags: allowedInMulti, run: (*connection).runDiscard},
+		{name: "unwatch", arity: 1, run: (*connection).runUnwatch},
+	}
+
+	// queuedUnwatch is UNWATCH inside a transaction, where it has no effect.
+	queuedUnwatch = &command{name: "unwatch", answer: func(_ *Server, w *replyWriter, _ []string) { w.writeOK() }}
+)
+
+// transaction is the state of WATCH and MULTI, which share one key. EXEC runs
+// the queued commands as one atomic step, guarded by the watched revision.
+type transaction struct {
+	key    string
+	hasKey bool
+
+	isWatching bool
+	revision   versioned.Version
+	// isWatchBroken is set if a WATCH failed. EXEC then reports a conflict, so
+	// that a pipelined transaction never runs without its guard.
+	isWatchBroken bool
+
+	isOpen bool
+	// isAborted is set if a command could not be queued.
+	isAborted   bool
+	options     requestOptions
+	invocations []invocation
+	size        int
+}
+
+// handleError records that a command, which is nil if unknown, was refused.
+func (t *transaction) handleError(refused *command) {
+	switch {
+	case t.isOpen && refused == execCommand:
+		*t = transaction{}
+	case t.isOpen:
+		t.isAborted, t.invocations = true, nil
+	case refused == watchCommand:
+		t.isWatchBroken = true
+	}
+}
+
+func (t *transaction) setKey(key string) error {
+	if !t.hasKey {
+		t.key, t.hasKey = strings.Clone(key), true
+	}
+	if t.key != key {
+		return errAcrossKeys
+	}
+	return nil
+}
+
+// mergeOptions applies the prefixes of one command to the whole transaction.
+func (t *transaction) mergeOptions(added requestOptions) error {
+	t.options.token, t.options.requestID = cmp.Or(t.options.token, added.token), cmp.Or(t.options.requestID, added.requestID)
+	t.options.confirmRead = t.options.confirmRead || added.confirmRead
+	if (added.token != 0 && added.token != t.options.token) || (added.requestID != "" && added.requestID != t.options.requestID) {
+		return replyError("ERR a transaction can have only one token and one request id")
+	}
+	return nil
+}
+
+func (c *connection) runMulti([]string, requestOptions) error {
+	if c.transaction.isOpen {
+		return newTransactionError("multi")
+	}
+	c.transaction.isOpen = true
+	c.getWriter().writeOK()
+	return nil
+}
+
+func newTransactionError(name string) error {
+	return newError("ERR Command '%s' not allowed inside a transaction", name)
+}
+
+func (c *connection) runDiscard([]string, requestOptions) error {
+	if !c.transaction.isOpen {
+		return replyError("ERR DISCARD without MULTI")
+	}
+	return c.runUnwatch(nil, requestOptions{})
+}
+
+func (c *connection) runUnwatch([]string, requestOptions) error {
+	c.transaction = transaction{}
+	c.getWriter().writeOK()
+	return nil
+}
+
+func (c *connection) runWatch(keys []string, _ requestOptions) error {
+	t := &c.transaction
+	if t.isOpen {
+		return newTransactionError("watch")
+	}
+	for _, key := range keys {
+		if err := t.setKey(key); err != nil {
+			return err
+		}
+	}
+	if t.isWatching {
+		c.getWriter().writeOK()
+		return nil
+	}
+	pending := c.newCall(func(c *connection, done *call) {
+		t.isWatching, t.revision = true, done.request.Results[0].Revision()
+		c.output.writeOK()
+	})
+	pending.request.Operations = append(pending.request.Operations, record.GetRevision())
+	c.submitOperations(pending, t.key, requestOptions{})
+	c.waitUntilIdle()
+	t.isWatchBroken = t.isWatchBroken || !t.isWatching
+	return nil
+}
+
+func (c *connection) queueInTransaction(found *command, arguments []string, options requestOptions) error {
+	t := &c.transaction
+	if found.name == queuedUnwatch.name {
+		found = queuedUnwatch
+	}
+	t.size += measureArguments(arguments)
+	switch {
+	case found.run != nil && found.name != acquireName:
+		return newTransactionError(found.name)
+	case len(t.invocations) == maxTransactionCommands || t.size > c.server.config.MaxRequestBytes:
+		return newError("ERR the transaction exceeds the limit of %d commands or %d bytes",
+			maxTransactionCommands, c.server.config.MaxRequestBytes)
+	}
+	queued, err := t.parseCommand(found, arguments)
+	if err = cmp.Or(err, t.mergeOptions(options)); err != nil {
+		return err
+	}
+	if !t.isAborted {
+		t.invocations = append(t.invocations, queued)
+	}
+	c.getWriter().writeStatus("QUEUED")
+	return nil
+}
+
+// parseCommand returns an error only for a second key or a misplaced acquire. As
+// in Redis, invalid arguments fail that one command, in the reply of EXEC.
+func (t *transaction) parseCommand(found *command, arguments []string) (invocation, error) {
+	if found.name == acquireName {
+		return t.parseAcquire(found, arguments)
+	}
+	if found.parse == nil {
+		return invocation{command: found, arguments: cloneArguments(arguments)}, nil
+	}
+	parsed := parseInvocation(found, arguments[0], cloneArguments(arguments[1:]))
+	if errors.Is(parsed.err, errAcrossKeys) {
+		return parsed, parsed.err
+	}
+	return parsed, t.setKey(arguments[0])
+}
+
+func (c *connection) runExec(_ []string, options requestOptions) error {
+	t := c.transaction
+	if !t.isOpen {
+		return replyError("ERR EXEC without MULTI")
+	}
+	c.transaction = transaction{}
+	if t.isAborted {
+		return replyError("EXECABORT Transaction discarded because of previous errors.")
+	}
+	if err := t.mergeOptions(options); err != nil {
+		return err
+	}
+	switch {
+	case t.isWatchBroken && (!t.hasKey || t.options.requestID == ""):
+		c.getWriter().writeNull('*')
+	case t.hasAcquire():
+		return c.submitAcquireTransaction(&t)
+	case t.hasKey:
+		c.submitTransaction(&t)
+	default:
+		(&call{invocations: t.invocations}).writeResults(c.server, c.getWriter(), nil)
+	}
+	return nil
+}
+
+func (c *connection) submitTransaction(t *transaction) {
+	pending := c.newCall(respondToTransaction)
+	pending.invocations, pending.size = t.invocations, t.size
+	// The first operation is always the guard, so that a repeat under ROAM.ONCE
+	// has the same shape with or without its WATCH.
+	guard := record.AcceptAnyRevision()
+	if t.isWatchBroken {
+		// Only the owner can tell that an earlier EXEC with the id was not applied.
+		guard = record.RejectAnyRevision()
+	} else if t.isWatching {
+		guard = record.RequireRevision(t.revision)
+	}
+	pending.request.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
+	c.submitOperations(pending, t.key, t.options)
+}
+
+func (t *transaction) appendOperations(operations []record.Operation) []record.Operation {
+	for index := range t.invocations {
+		if queued := &t.invocations[index]; queued.command.parse != nil && queued.err == nil {
+			operations = append(operations, queued.operation)
+		}
+	}
+	return operations
+}
+
+func respondToTransaction(c *connection, done *call) {
+	if results := done.request.Results; results[0].Failure == record.FailureRevisionMismatch {
+		c.output.writeNull('*')
+	} else {
+		done.writeResults(c.server, &c.output, results[1:])
+	}
+}
+
+// writeResults writes the reply of EXEC. results has one element for each
+// invocation that became an operation.
+func (pending *call) writeResults(s *Server, w *replyWriter, results []record.Result) {
+	w.writeArrayHeader(len(pending.invocations))
+	pending.writeElements(s, w, results)
+}
+
+func (pending *call) writeElements(s *Server, w *replyWriter, results []record.Result) {
+	for index := range pending.invocations {
+		switch queued := &pending.invocations[index]; {
+		case queued.err != nil:
+			w.writeError(queued.err)
+		case queued.command.answer != nil:
+			queued.command.answer(s, w, queued.arguments)
+		default:
+			queued.writeResult(w, &results[0])
+			results = results[1:]
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package clustermap
+
+import "github.com/roamkv/roamkv/internal/model/wire"
+
+// Code implements wire.Codable.
+func (s *Settings) Code(c *wire.Codec) {
+	wire.String(c, &s.ClusterID)
+	wire.Uint(c, &s.PartitionCount)
+	wire.Uint(c, &s.InitialNodeCount)
+	if c.Version() < 3 {
+		s.decodeFormat2Options(c)
+		return
+	}
+	wire.Bool(c, &s.MemoryDurability)
+	wire.Uint(c, &s.NodesPerVoter)
+	wire.String(c, &s.AwaitedBackup)
+	wire.Uint(c, &s.FirstHomeTerm)
+	wire.Uint(c, &s.FormatVersion)
+	s.Configured.Code(c)
+	s.Inherited.Code(c)
+	wire.Uint(c, &s.ConfiguredEpoch)
+	wire.Int(c, &s.FormerLeaseDuration)
+}
+
+// decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,
+// NodesPerVoter in bits 1 to 32, and in bit 33 whether AwaitedBackup follows.
+func (s *Settings) decodeFormat2Options(c *wire.Codec) {
+	var options uint64
+	wire.Uint(c, &options)
+	s.MemoryDurability, s.NodesPerVoter = options&1 == 1, uint32(options>>1)
+	if options&(1<<33) != 0 {
+		wire.String(c, &s.AwaitedBackup)
+	}
+	wire.Uint(c, &s.FirstHomeTerm)
+}
+
+// Code implements wire.Codable.
+func (m *Member) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Incarnation)
+	wire.String(c, &m.Name)
+	wire.String(c, &m.Zone)
+	wire.String(c, &m.Address)
+	wire.Uint(c, &m.JoinEpoch)
+	wire.Bool(c, &m.Draining)
+	if c.Version() >= 3 {
+		wire.Uint(c, &m.MaxFormatVersion)
+		wire.Uint(c, &m.Demotion)
+		wire.Bool(c, &m.Decommissioning)
+	}
+}
+
+// Code implements wire.Codable.
+func (s *Replica) Code(c *wire.Codec) {
+	wire.Uint(c, &s.Incarnation)
+	wire.String(c, &s.Name)
+	wire.String(c, &s.Zone)
+	wire.Bool(c, &s.DiskLost)
+}
+
+// Code implements wire.Codable.
+func (p *Partition) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Home)
+	wire.Uint(c, &p.HomeTerm)
+	wire.Uint(c, &p.HomeEpoch)
+	wire.Uint(c, &p.ConfigNumber)
+	wire.Slice(c, &p.Voters, wire.Struct)
+	wire.Slice(c, &p.Next, wire.Struct)
+	wire.Slice(c, &p.RecoverySources, wire.Uint)
+	wire.Uint(c, &p.CopiedConfigNumber)
+	if c.Version() >= 3 {
+		wire.Slice(c, &p.BlockingSources, wire.Uint)
+	}
+}
+
+// Code implements wire.Codable.
+func (m *Map) Code(c *wire.Codec) {
+	m.Settings.Code(c)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.LastIncarnation)
+	wire.Slice(c, &m.Members, wire.Struct)
+	decoded := newInterner()
+	wire.Slice(c, &m.Partitions, func(c *wire.Codec, partition **Partition) {
+		if !c.Decoding() {
+			(*partition).Code(c)
+			return
+		}
+		var fields Partition
+		fields.Code(c)
+		*partition = decoded.internPartition(&fields)
+	})
+	if len(m.Partitions) == 0 || len(m.Partitions) != int(m.Settings.PartitionCount) {
+		c.Fail("map has %d partitions, expected %d", len(m.Partitions), m.Settings.PartitionCount)
+	}
+}
+
+// Code implements wire.Codable.
+func (p *PartitionChange) Code(c *wire.Codec) {
+	wire.Uint(c, &p.ID)
+	p.Partition.Code(c)
+}
+
+// Code implements wire.Codable.
+func (d *Delta) Code(c *wire.Codec) {
+	wire.Uint(c, &d.BaseEpoch)
+	wire.Slice(c, &d.Removed, wire.Uint)
+	wire.Slice(c, &d.Members, wire.Struct)
+	wire.Slice(c, &d.Partitions, wire.Struct)
+	if c.Version() >= 3 {
+		wire.Optional(c, &d.Settings)
+	}
+}

@@ -1,0 +1,183 @@
+// Package clustermap defines the cluster map, which lists the members and each
+// partition's home and voters, and the deltas that change it.
+package clustermap
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Incarnation identifies one membership of a node, from a join to its
+// expulsion. It is never reused, and 0 means none.
+type Incarnation uint64
+
+// PartitionID is the index of a partition in the map.
+type PartitionID uint32
+
+// Settings are chosen when the cluster is created. AwaitedBackup and the fields from
+// FormatVersion on change later.
+type Settings struct {
+	ClusterID      string
+	PartitionCount uint32
+	// InitialNodeCount members must join before any partition is placed.
+	InitialNodeCount uint32
+	// MemoryDurability lets voters acknowledge a write before they sync it.
+	MemoryDurability bool
+	// FirstHomeTerm is at least 1. A cluster that restores a backup starts
+	// above the backup's terms, so that fencing tokens keep rising.
+	FirstHomeTerm uint64
+	// AwaitedBackup is the id of the backup that the cluster restores before it
+	// serves clients. It is empty from the end of that restore on (M10).
+	AwaitedBackup string
+	// NodesPerVoter is the number of members for each one that holds replicas (R12).
+	// 0 means 1.
+	NodesPerVoter uint32
+
+	// FormatVersion is read with Map.GetFormatVersion (M12).
+	FormatVersion uint32
+	// Configured has what an operator has chosen, most recently at ConfiguredEpoch.
+	// Inherited, which comes from the nodes' configurations, fills in the rest (M11).
+	Configured, Inherited Parameters
+	ConfiguredEpoch       uint64
+	// FormerLeaseDuration is not 0 while leases of a longer, earlier duration may be valid.
+	FormerLeaseDuration time.Duration
+}
+
+// Member is one incarnation of a node.
+type Member struct {
+	Incarnation Incarnation
+	Name        string
+	Zone        string
+	Address     string
+	// JoinEpoch is the epoch of the first map that lists this incarnation.
+	JoinEpoch uint64
+	// MaxFormatVersion is the newest format that its release supports (M12).
+	MaxFormatVersion uint32
+	Draining         bool
+	// Decommissioning is set on a draining member that will not return, so that its
+	// replicas are replaced rather than reserved (M9).
+	Decommissioning bool
+	Demotion        Demotion
+}
+
+// Replica is one voter of a partition's configuration. It keeps the node's name
+// and zone because the disk outlives the incarnation (R8).
+type Replica struct {
+	Incarnation Incarnation
+	Name        string
+	Zone        string
+	// DiskLost is set once an operator declares that the disk will not return.
+	DiskLost bool
+}
+
+// Partition is the placement of the keys that hash to one PartitionID.
+type Partition struct {
+	// Home is 0 while no member can be the home.
+	Home Incarnation
+	// HomeTerm rises with every change of Home (M4). It is 0 before placement.
+	HomeTerm uint64
+	// HomeEpoch is the epoch that began HomeTerm.
+	HomeEpoch uint64
+
+	// ConfigNumber identifies the configuration, and rises with every change of the
+	// fields below. It is 0 before placement.
+	ConfigNumber uint64
+	// Voters is empty until the first reconfiguration commits.
+	Voters []Replica
+	// Next is empty unless a reconfiguration is in progress (R5).
+	Next []Replica
+	// RecoverySources is set, with Next, if no read quorum of Voters is alive.
+	// It lists the current incarnations of the voters' nodes (R8).
+	RecoverySources []Incarnation
+	// BlockingSources lists those of RecoverySources whose disks are empty or old,
+	// once they have found that the other disks do not suffice (R8).
+	BlockingSources []Incarnation
+	// CopiedConfigNumber is the number under which Voters copied their data.
+	CopiedConfigNumber uint64
+}
+
+// Map is an immutable snapshot. Successive maps share the *Partition values
+// that did not change, so comparing pointers finds the candidates that did.
+type Map struct {
+	Settings Settings
+	Epoch    uint64
+	// LastIncarnation is the highest incarnation ever assigned.
+	LastIncarnation Incarnation
+	// Members is sorted by incarnation.
+	Members    []Member
+	Partitions []*Partition
+}
+
+// New returns the map of epoch 0, with no members and no placement.
+func New(settings Settings) *Map {
+	unplaced := []*Partition{{}}
+	return &Map{Settings: settings, Partitions: slices.Repeat(unplaced, int(settings.PartitionCount))}
+}
+
+// GetFormatVersion returns the format in which the cluster encodes what it stores
+// and forwards. Every member supports it, and it never falls. m may be nil.
+func (m *Map) GetFormatVersion() uint32 {
+	if m == nil {
+		return wire.MinVersion
+	}
+	return max(m.Settings.FormatVersion, wire.MinVersion)
+}
+
+// HashKey returns the partition of key.
+func (m *Map) HashKey(key string) PartitionID {
+	return PartitionID(xxh3.HashString(key) % uint64(len(m.Partitions)))
+}
+
+// FindMember returns the member with the given incarnation, or nil.
+func (m *Map) FindMember(incarnation Incarnation) *Member {
+	// slices.BinarySearchFunc would copy each Member that it visits.
+	index := sort.Search(len(m.Members), func(index int) bool { return m.Members[index].Incarnation >= incarnation })
+	if index == len(m.Members) || m.Members[index].Incarnation != incarnation {
+		return nil
+	}
+	return &m.Members[index]
+}
+
+// FindMemberByName returns the member with the given name, or nil.
+func (m *Map) FindMemberByName(name string) *Member {
+	for index := range m.Members {
+		if m.Members[index].Name == name {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// IsMember reports whether incarnation has joined and has not been expelled.
+func (m *Map) IsMember(incarnation Incarnation) bool {
+	return m.FindMember(incarnation) != nil
+}
+
+// HasReplica reports whether incarnation holds one of replicas.
+func HasReplica(replicas []Replica, incarnation Incarnation) bool {
+	return slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Incarnation == incarnation })
+}
+
+// WriteQuorumSize returns the size of a majority of voterCount replicas.
+func WriteQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// ReadQuorumSize returns the fewest of voterCount replicas that intersect every majority.
+func ReadQuorumSize(voterCount int) int { return voterCount - WriteQuorumSize(voterCount) + 1 }
+
+// membersPerSizeFactor is the largest member count whose size factor is 1.
+const membersPerSizeFactor = 125
+
+// GetSizeFactor returns one for every 125 members begun, and 1 for a nil map.
+// Messages that every member may send to one node at once are that much rarer,
+// so that their total rate does not grow with the cluster.
+func (m *Map) GetSizeFactor() int {
+	if m == nil {
+		return 1
+	}
+	return 1 + max(len(m.Members)-1, 0)/membersPerSizeFactor
+}

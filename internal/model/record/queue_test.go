@@ -1,0 +1,100 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+func TestQueueMatchesModel(t *testing.T) {
+	o, random := newOwner(t), rand.New(rand.NewPCG(1, 2))
+	entries, fields, lastSequence := map[uint64]string{}, map[string]string{}, uint64(0)
+	for range 20_000 {
+		value, name := strings.Repeat("x", random.IntN(200)), fmt.Sprint(random.IntN(2))
+		sequence := random.Uint64N(lastSequence + 3)
+		switch choice := random.IntN(100); {
+		case choice < 40:
+			lastSequence++
+			entries[lastSequence] = value
+			require.EqualValues(t, lastSequence, o.run(Enqueue(value)).Number)
+		case choice < 55:
+			previousCount := len(entries)
+			maps.DeleteFunc(entries, func(candidate uint64, _ string) bool { return candidate <= sequence })
+			require.EqualValues(t, previousCount-len(entries), o.run(TrimQueue(sequence)).Number)
+		case choice < 70:
+			expected, maxCount := map[uint64]string{}, random.IntN(5)
+			for next := sequence + 1; next <= lastSequence && len(expected) < maxCount; next++ {
+				if value, found := entries[next]; found {
+					expected[next] = value
+				}
+			}
+			require.Equal(t, expected, maps.Collect(o.run(ReadQueue(sequence, uint64(maxCount))).Queue().All()))
+		case choice < 80:
+			fields[name] = value
+			o.runStep(SetFields(name, "first", name, "second"), SetField(name, value))
+		case choice < 92:
+			delete(fields, name)
+			o.run(DeleteFields(name))
+		case choice < 97:
+			o.runStep(AcquireLock(name, "holder", 5), SetIdleTimeout(1000), Replace(o.record))
+		default:
+			o.run([]Operation{Delete(), SetExpiry(10), Set(value, 10)}[choice-97])
+			o.advanceTime(10)
+			entries, fields, lastSequence = map[uint64]string{}, map[string]string{}, 0
+		}
+		require.Equal(t, entries, maps.Collect(o.record.Queue().All()))
+		require.Equal(t, fields, maps.Collect(o.record.Fields()))
+		require.Equal(t, lastSequence > 0 || len(fields) > 0, o.record.Exists())
+	}
+}
+
+func TestQueueSharesTypeAndSizeLimitWithFields(t *testing.T) {
+	o, large := newOwner(t), strings.Repeat("x", 60)
+	o.context.MaxBytes = 100
+	o.run(Enqueue(large))
+	for _, operation := range []Operation{Enqueue(large), SetField("a", large), SetFields("a", large, "b", "")} {
+		require.ErrorIs(t, o.run(operation).Err(), ErrTooLarge)
+	}
+	require.Equal(t, 1, o.run(ReadQueue(0, math.MaxUint64)).Queue().Len())
+	require.Zero(t, o.run(ReadQueue(math.MaxUint64, math.MaxUint64)).Queue().Len())
+	for end := 1; end < len(o.record); end++ {
+		require.ErrorIs(t, o.record[:end].Validate(), ErrMalformed)
+	}
+
+	require.NoError(t, o.run(Set(large, 0)).Err())
+	require.Zero(t, o.record.Queue())
+	for _, operation := range []Operation{Enqueue(""), TrimQueue(1), ReadQueue(0, 1)} {
+		require.ErrorIs(t, o.run(operation).Err(), ErrWrongType)
+	}
+}
+
+func TestQueueChangesAreSmallPatches(t *testing.T) {
+	o, random := newOwner(t), rand.New(rand.NewPCG(1, 2))
+	newEnqueue := func() Operation {
+		return Enqueue(fmt.Sprintf(`{"topic":"devices/42/commands","id":%d}`, random.Uint64()))
+	}
+	o.runStep(SetField("state", strings.Repeat("s", 1000)), SetIdleTimeout(1000))
+	for range 1000 {
+		o.run(newEnqueue())
+	}
+	for _, step := range [][]Operation{{newEnqueue()}, {TrimQueue(100)}, {TrimQueue(200), newEnqueue(), IncrementField("count", 1)}} {
+		base := string(o.record)
+		o.runStep(step...)
+		next := string(o.record)
+		baseOffset, nextOffset := AlignQueues(base, next)
+		edits, _ := versioned.DiffAligned(base, next, baseOffset, nextOffset, math.MaxInt)
+		unaligned, _ := versioned.Diff(base, next, math.MaxInt)
+		t.Logf("record of %d bytes: edits of %d bytes, and %d without alignment", len(next), len(edits), len(unaligned))
+		require.Less(t, len(edits), 200)
+		patched, err := versioned.ApplyEdits(base, []versioned.Edits{edits}, versioned.ComputeChecksum(next))
+		require.NoError(t, err)
+		require.Equal(t, next, patched)
+	}
+}

@@ -1,0 +1,85 @@
+// Package versioned defines the versioned copy of a record that owners write,
+// voters replicate and disks store.
+package versioned
+
+import (
+	"cmp"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Version names one state of a record for ever (R1).
+type Version struct {
+	// Sequence is the ownership sequence of the writer.
+	Sequence uint64
+	// Counter rises with each write under that sequence.
+	Counter uint64
+}
+
+// Compare returns -1, 0 or +1 as v is lower than, equal to or higher than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Sequence, other.Sequence), cmp.Compare(v.Counter, other.Counter))
+}
+
+// Code implements wire.Codable.
+func (v *Version) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Sequence)
+	wire.Uint(c, &v.Counter)
+}
+
+// Header is the part of a copy that a voter keeps in memory.
+type Header struct {
+	Version Version
+	// Deadline is a Unix time in milliseconds, or 0 for none. A live record
+	// expires then. A tombstone must not be purged before then.
+	Deadline int64
+	// Holder is not 0 while an owner must still write the record, even if no client
+	// uses it (H12). It is the incarnation whose departure makes that write due, or
+	// the result of EncodeHolderDeadline.
+	Holder uint64
+	// Tombstone is set if the record does not exist.
+	Tombstone bool
+}
+
+// holderDeadlineBit is above every incarnation and every Unix time in milliseconds.
+const holderDeadlineBit = 1 << 62
+
+// EncodeHolderDeadline returns the Holder of a record whose next write is due at
+// deadline, a Unix time in milliseconds.
+func EncodeHolderDeadline(deadline int64) uint64 { return holderDeadlineBit | uint64(deadline) }
+
+// DecodeHolder returns the incarnation or the deadline in a Holder, and 0 for the other.
+func DecodeHolder(holder uint64) (incarnation uint64, deadline int64) {
+	if holder&holderDeadlineBit == 0 {
+		return holder, 0
+	}
+	return 0, int64(holder &^ holderDeadlineBit)
+}
+
+// Code implements wire.Codable.
+func (h *Header) Code(c *wire.Codec) {
+	h.Version.Code(c)
+	wire.Int(c, &h.Deadline)
+	wire.Uint(c, &h.Holder)
+	wire.Bool(c, &h.Tombstone)
+}
+
+// Copy is one version of a record. Replication and storage do not interpret
+// Value, Metadata or Log, and a tombstone may have all three.
+type Copy struct {
+	Header
+	// Value is the encoded record.
+	Value string
+	// Metadata is the ownership layer's state, such as the token and the generation.
+	Metadata string
+	// Log holds the ownership layer's request ids.
+	Log Log
+}
+
+// Code implements wire.Codable.
+func (copied *Copy) Code(c *wire.Codec) {
+	copied.Header.Code(c)
+	wire.Payload(c, &copied.Value)
+	wire.String(c, &copied.Metadata)
+	copied.Log.Code(c)
+}

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// Config holds the settings of every layer. Start from DefaultConfig.
+type Config struct {
+	Membership  membership.Config
+	Replication replication.Config
+	Ownership   ownership.Config
+	// Logger receives changes of incarnation and of unreachable peers. Nil
+	// discards them.
+	Logger *slog.Logger
+	// ExitWatcher is nil if the node has none.
+	ExitWatcher ExitWatcher
+
+	// MaxDeferredBytes limits the frames that wait for a newer map (M1).
+	MaxDeferredBytes int
+	// DeferTimeout is how long such a frame waits before it is dropped.
+	DeferTimeout time.Duration
+
+	// PingInterval is the time between checks of the peers that owe an answer.
+	// It and the two timeouts below apply once for every 125 members.
+	PingInterval time.Duration
+	// PeerTimeout is how long a peer may ignore pings before the node reports
+	// it as unreachable (M8).
+	PeerTimeout time.Duration
+	// FirstContactTimeout replaces PeerTimeout for a peer that has never sent
+	// a frame, because its connection may be queued behind other handshakes.
+	FirstContactTimeout time.Duration
+}
+
+// DefaultConfig returns the production settings. The caller adds the node's
+// identity to Membership.
+func DefaultConfig() Config {
+	return Config{
+		Membership:          membership.DefaultConfig(),
+		Replication:         replication.DefaultConfig(),
+		Ownership:           ownership.DefaultConfig(),
+		MaxDeferredBytes:    32 << 20,
+		DeferTimeout:        time.Second,
+		PingInterval:        250 * time.Millisecond,
+		PeerTimeout:         1500 * time.Millisecond,
+		FirstContactTimeout: 10 * time.Second,
+	}
+}
+
+// validate checks the settings of this package and fills in what the layers share.
+func (c *Config) validate() error {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	c.Ownership.Logger, c.Replication.AlignValues = c.Logger, record.AlignQueues
+	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
+		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
+			c.MaxDeferredBytes, c.DeferTimeout)
+	}
+	if c.PingInterval <= 0 || c.PeerTimeout < c.PingInterval || c.FirstContactTimeout < c.PeerTimeout {
+		return fmt.Errorf("PingInterval is %v, PeerTimeout %v and FirstContactTimeout %v, expected positive values in ascending order",
+			c.PingInterval, c.PeerTimeout, c.FirstContactTimeout)
+	}
+	return nil
+}

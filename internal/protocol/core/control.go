@@ -1,0 +1,193 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+)
+
+// maxSyncReports is far above the reports of one tick, which are at most a few
+// per partition.
+const maxSyncReports = 1 << 20
+
+// controlPlane is the membership layer and the input that other layers leave
+// for its next tick.
+type controlPlane struct {
+	mutex         sync.Mutex
+	layer         *membership.Layer
+	isDrainCalled bool
+	isLeaveCalled bool
+
+	syncReports mailbox[syncReport]
+	mapRequest  atomic.Pointer[mapRequest]
+	unreachable atomic.Pointer[[]clustermap.Incarnation]
+	diskFailed  atomic.Pointer[bool]
+	health      atomic.Pointer[membership.HealthReport]
+}
+
+type syncReport struct {
+	self      clustermap.Incarnation
+	partition clustermap.PartitionID
+	number    uint64
+	isBlocked bool
+}
+
+// mapRequest names a peer that has a newer map.
+type mapRequest struct {
+	address string
+	epoch   uint64
+}
+
+// lease lets one incarnation read locally until expiresAt (M2).
+type lease struct {
+	self      clustermap.Incarnation
+	expiresAt clock.Instant
+}
+
+// hasLease is lock-free.
+func (c *Core) hasLease(self clustermap.Incarnation, now clock.Instant) bool {
+	current := c.lease.Load()
+	return current.self == self && now.Before(current.expiresAt) && !c.isRevoked(self)
+}
+
+// TickMembership drives leases, Raft and placement. Call it about every 10 ms,
+// on another goroutine than TickData.
+func (c *Core) TickMembership() {
+	control := &c.control
+	control.mutex.Lock()
+	defer control.mutex.Unlock()
+	if c.isClosed.Load() {
+		return
+	}
+	if isFailed := control.diskFailed.Swap(nil); isFailed != nil {
+		control.layer.SetDiskFailed(*isFailed)
+	}
+	if unreachable := control.unreachable.Swap(nil); unreachable != nil {
+		control.layer.SetUnreachable(*unreachable)
+	}
+	if health := control.health.Swap(nil); health != nil {
+		control.layer.SetHealth(*health)
+	}
+	if request := control.mapRequest.Swap(nil); request != nil {
+		control.layer.FetchMap(request.address, request.epoch)
+	}
+	for _, report := range control.syncReports.takeAll() {
+		// Membership reports in the name of its current incarnation.
+		if report.self == c.announced.Load().self {
+			control.layer.ReportSync(report.partition, report.number, report.isBlocked)
+		}
+	}
+	control.layer.SetBacklogged(c.IsBacklogged())
+	c.advanceDrain()
+	c.updateExitWatcher()
+	control.layer.Tick()
+	c.publishTimeReference()
+	c.monitor.isClusterOverloaded.Store(control.layer.IsClusterOverloaded())
+	c.hasLeft.Store(control.layer.HasLeft())
+	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
+}
+
+// GetMembershipIdleTime returns for how long after the last TickMembership the
+// next one has nothing to do, unless the data layers are active.
+func (c *Core) GetMembershipIdleTime() time.Duration {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.GetIdleTime()
+}
+
+func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.Receive(fromAddress, message)
+	c.updateExitWatcher()
+	c.publishTimeReference()
+}
+
+// FinishLogWrite takes the result of the write that the membership.LogWriter started.
+func (c *Core) FinishLogWrite(err error) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	if !c.isClosed.Load() {
+		c.control.layer.FinishLogWrite(err)
+	}
+}
+
+// requestMap makes the next membership tick fetch epoch from address, unless
+// the leader's own delta arrives first, as it usually does.
+func (c *Core) requestMap(address string, epoch uint64) {
+	if pending := c.control.mapRequest.Load(); pending == nil || pending.epoch < epoch {
+		c.control.mapRequest.Store(&mapRequest{address, epoch})
+	}
+}
+
+// SetDiskFailed tells the node whether its disk is hung, full or failed. While
+// it is, the node is demoted (D2). It never blocks.
+func (c *Core) SetDiskFailed(isFailed bool) { c.control.diskFailed.Store(&isFailed) }
+
+// RemoveNode removes a node for good, and if isDiskLost is set declares that
+// its disk will not return (R8). done must not block or call the Core.
+func (c *Core) RemoveNode(name string, isDiskLost bool, done func(error)) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	if c.isClosed.Load() {
+		done(errClosed)
+		return
+	}
+	c.control.layer.RemoveNode(name, isDiskLost, done)
+}
+
+// RequestSettings asks the leader to change the cluster's settings. The caller
+// repeats it until the map shows the change.
+func (c *Core) RequestSettings(request membership.SettingsRequest) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	if !c.isClosed.Load() {
+		c.control.layer.RequestSettings(request)
+	}
+}
+
+// Stop ends the node's membership for good, and reports cause in the status.
+func (c *Core) Stop(cause error) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.Stop(cause)
+}
+
+// ListExpulsions returns the recent removals of members that followed epoch.
+func (c *Core) ListExpulsions(epoch uint64) []clustermap.Expulsion {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.ListExpulsions(epoch)
+}
+
+// Status returns the state of the membership layer.
+func (c *Core) Status() membership.Status {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.Status()
+}
+
+// membershipHost implements membership.Host under the control mutex.
+type membershipHost struct {
+	clock.Clock
+	core   *Core
+	writer frameWriter
+}
+
+// Send leaves the header's incarnations empty: membership is exempt from M1.
+func (h *membershipHost) Send(address string, message wire.Message) {
+	h.writer.write(h.core.host, address, wire.ControlLane, wire.Header{Version: h.core.Map().GetFormatVersion()}, message)
+}
+
+func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {
+	h.core.announced.Store(&announcement{clusterMap, self})
+}
+
+func (h *membershipHost) SetLease(self clustermap.Incarnation, expiresAt clock.Instant) {
+	h.core.lease.Store(&lease{self, expiresAt})
+}

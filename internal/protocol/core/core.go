@@ -1,0 +1,135 @@
+// Package core composes membership, replication and ownership into one node
+// without I/O, goroutines or a clock of its own. The real node and the
+// simulator both run it. A Core is safe for concurrent use.
+//
+// # Locks
+//
+// Three mutexes guard the state machines: one for membership, one for
+// ownership together with the replication client, and one for the voter. No
+// goroutine holds two of them at once. A layer that has something for a layer
+// under another mutex publishes it in an atomic or a mailbox, and the other
+// layer's next tick collects it. So a lease never waits for data traffic.
+//
+// The order is: install mutex, then one of the three, then the leaf mutexes of
+// the epoch gate, the mailboxes and the Host.
+package core
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// Host is the environment of a Core. It must be safe for concurrent use.
+type Host interface {
+	clock.Clock
+	// Send copies frame and queues it for address, which may be the node's
+	// own. It must not block or call the Core.
+	Send(address string, lane wire.Lane, frame []byte)
+}
+
+// Core is the protocol state of one node process.
+type Core struct {
+	config Config
+	host   *clusterTimeHost
+	store  replication.Store
+
+	control controlPlane
+	owner   ownerPlane
+	voter   voterPlane
+
+	// announced is membership's newest map, and installed the newest that the
+	// data layers have. Neither is nil.
+	announced    atomic.Pointer[announcement]
+	installed    atomic.Pointer[view]
+	installMutex sync.Mutex
+
+	lease    atomic.Pointer[lease]
+	gate     epochGate
+	monitor  peerMonitor
+	counters counters
+
+	lacksCoordinatorLog atomic.Bool
+
+	isDraining atomic.Bool
+	// isDrained is set while the node has neither duties nor records (M9).
+	isDrained atomic.Bool
+	hasLeft   atomic.Bool
+	isClosed  atomic.Bool
+}
+
+// New starts a node on its replica store and its membership log, which held
+// storedEntries when it was opened.
+func New(config Config, host Host, store replication.Store, writer membership.LogWriter, storedEntries [][]byte) (*Core, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	c := &Core{config: config, host: newClusterTimeHost(host), store: store}
+	c.gate.maxBytes = config.MaxDeferredBytes
+	c.voter.expiryHints.limit = maxExpiryHints
+	c.control.syncReports.limit = maxSyncReports
+	c.lease.Store(&lease{})
+	initial := &announcement{}
+	c.announced.Store(initial)
+	c.installed.Store(&view{announcement: initial})
+
+	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, writer, storedEntries)
+	if err != nil {
+		return nil, fmt.Errorf("start membership: %w", err)
+	}
+	c.control.layer = layer
+	return c, nil
+}
+
+// TickData drives ownership and replication, and installs new maps in them.
+// Call it about every 10 ms.
+func (c *Core) TickData() {
+	c.installAnnouncedMap()
+	now := c.host.Now().Monotonic
+	syncDelay := c.tickVoter(now)
+	commitLatency := c.tickOwner(now)
+	c.gate.dropExpired(now-c.config.DeferTimeout, &c.counters)
+	c.checkPeers(now, commitLatency)
+	c.sampleHealth(syncDelay)
+}
+
+// Map returns the newest map that the node knows, or nil before the first.
+func (c *Core) Map() *clustermap.Map { return c.announced.Load().clusterMap }
+
+// Self returns the node's incarnation, or 0 while it is not a member.
+func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
+
+// IsReady reports whether the node is a member with a valid lease and cluster time,
+// is not draining, and every partition has a home and voters. After a restart it also
+// waits until the node's former copies are on two other disks, or again on its
+// own, and likewise its Raft log, so that an operator who replaces disks in turn
+// loses nothing.
+func (c *Core) IsReady() bool { return c.HasLease() && c.IsReadyExceptForLease() }
+
+// IsReadyExceptForLease is for a node that serves without a leader, by confirming its reads.
+func (c *Core) IsReadyExceptForLease() bool {
+	installed := c.installed.Load()
+	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.isDraining.Load() && c.Now().IsSynchronized()
+}
+
+// HasLease reports whether the incarnation that Self returns may read locally.
+func (c *Core) HasLease() bool { return c.hasLease(c.Self(), c.host.Now()) }
+
+// Close fails all requests, tells all handles and ignores further input.
+func (c *Core) Close() {
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	if c.isClosed.Swap(true) {
+		return
+	}
+	last := &view{announcement: &announcement{clusterMap: c.Map()}}
+	c.installInVoter(last)
+	c.installInOwner(last)
+	c.installed.Store(last)
+}

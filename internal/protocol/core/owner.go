@@ -1,0 +1,146 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// ownerPlane is the ownership layer and the owner's side of replication.
+type ownerPlane struct {
+	mutex sync.Mutex
+	endpoint
+	// layer and client are nil while the node is not a member.
+	layer  *ownership.Layer
+	client *replication.Client
+	// published is layer, for lock-free reads, or nil until the cluster is restored.
+	published atomic.Pointer[ownership.Layer]
+	// isBacklogged and isOverloaded are the layer's answers at the last tick.
+	isBacklogged, isOverloaded atomic.Bool
+	// sender is the source of the message being handled, or 0. What the layers
+	// send to it meanwhile counts as a reply, which needs no answer.
+	sender clustermap.Incarnation
+	// waiting and unverified outlast an incarnation (H6, H7).
+	waiting    waitingRequests
+	unverified ownership.UnverifiedHandles
+}
+
+func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.admit(header) {
+		return false
+	}
+	p.sender = clustermap.Incarnation(header.From)
+	if header.Kind >= wire.FirstOwnershipKind {
+		p.layer.Receive(p.sender, message)
+	} else {
+		p.client.Receive(p.sender, message)
+	}
+	p.sender = 0
+	return true
+}
+
+// tickOwner returns the mean latency of the commits in flight, or 0.
+func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.layer != nil {
+		for _, key := range c.voter.expiryHints.takeFirst(owner.layer.CountFreeHintSlots()) {
+			owner.layer.ExpireRecord(key)
+		}
+		owner.client.Tick()
+		owner.layer.Tick()
+		commitLatency = owner.client.GetMeanLatency()
+	}
+	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
+	owner.isBacklogged.Store(owner.layer != nil && owner.layer.IsBacklogged())
+	owner.unverified.Expire(now)
+	c.expireWaitingRequests(now)
+	if c.isDraining.Load() {
+		c.isDrained.Store(c.checkDrained())
+	}
+	return commitLatency
+}
+
+func (c *Core) installInOwner(next *view) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.layer != nil && next.self == owner.getSelf() {
+		awaitedRestore := owner.awaitsRestore()
+		owner.view = next
+		owner.client.InstallMap(next.clusterMap)
+		owner.layer.InstallMap(next.clusterMap)
+		if awaitedRestore && !owner.awaitsRestore() {
+			owner.published.Store(owner.layer)
+			c.resubmitWaitingRequests()
+		}
+		return
+	}
+	if owner.layer != nil {
+		// M5: no record of an incarnation outlives it.
+		owner.published.Store(nil)
+		for _, request := range owner.layer.Close() {
+			c.addWaitingRequest(request)
+		}
+		owner.client.Close()
+		owner.view, owner.layer, owner.client = nil, nil, nil
+	}
+	if c.isClosed.Load() {
+		owner.unverified.EndAll(clientapi.Closed)
+	} else if c.isDraining.Load() {
+		owner.unverified.EndAll(clientapi.Drained)
+	}
+	if next.self != 0 {
+		c.startOwner(next)
+	}
+	c.resubmitWaitingRequests()
+}
+
+func (c *Core) startOwner(first *view) {
+	owner := &c.owner
+	owner.view = first
+	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c, &owner.endpoint}})
+	host := &ownershipHost{c.host, flowControl{c, &owner.endpoint}, first.self}
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.unverified)
+	owner.client.SetListener(owner.layer)
+	if c.isDraining.Load() {
+		owner.layer.Drain(0)
+	}
+	if !owner.awaitsRestore() {
+		owner.published.Store(owner.layer)
+	}
+}
+
+// clientHost implements replication.ClientHost under the owner mutex.
+type clientHost struct {
+	clock.Clock
+	flowControl
+}
+
+func (h *clientHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	h.send(to, lane, message)
+}
+
+// ownershipHost implements ownership.Host for one incarnation, so that the
+// lease of a later one never validates its records.
+type ownershipHost struct {
+	clock.Clock
+	flowControl
+	self clustermap.Incarnation
+}
+
+func (h *ownershipHost) Send(to clustermap.Incarnation, message wire.Message) {
+	h.send(to, ownership.ChooseLane(h.core.owner.view.clusterMap, h.self, to, message), message)
+}
+
+func (h *ownershipHost) HasLease(now clock.Instant) bool { return h.core.hasLease(h.self, now) }

@@ -1,0 +1,126 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// DecodeFrame returns the header and the message of frame, which it does not
+// retain. An error wraps wire.ErrMalformed.
+func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
+	return decodeFrame(frame, math.MaxUint32, 0)
+}
+
+// decodeFrame does not copy the value of a write whose epoch is at most
+// installedEpoch. Such a write is delivered at once, and the voter passes the
+// value straight to its store and its peers. Writes would otherwise make most of
+// the garbage.
+func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.Header, wire.Message, error) {
+	header, body, err := wire.SplitFrame(frame)
+	if err != nil {
+		return header, nil, fmt.Errorf("frame header: %w", err)
+	}
+	if err := wire.CheckVersion(header.Version, maxVersion); err != nil {
+		return header, nil, err
+	}
+	message := newMessage(header.Kind)
+	if message == nil {
+		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
+	}
+	decode := wire.Header.Decode
+	if replication.IsWriteKind(header.Kind) && 0 < header.Epoch && installedEpoch >= header.Epoch {
+		decode = wire.Header.DecodeAliased
+	}
+	if err := decode(header, body, message); err != nil {
+		return header, nil, fmt.Errorf("message of kind %d: %w", header.Kind, err)
+	}
+	return header, message, nil
+}
+
+func newMessage(kind wire.Kind) wire.Message {
+	switch {
+	case kind >= wire.FirstOwnershipKind:
+		return ownership.NewMessage(kind)
+	case kind >= wire.FirstReplicationKind:
+		return replication.NewMessage(kind)
+	case kind == pingKind:
+		return new(ping)
+	case kind < wire.FirstCoreKind:
+		return membership.NewMessage(kind)
+	default:
+		return nil
+	}
+}
+
+// getLane returns the lane that carries the data messages of kind.
+func getLane(kind wire.Kind) wire.Lane {
+	switch kind {
+	case replication.KindScanRequest, replication.KindScanReply, replication.KindCompareRequest, replication.KindCompareReply,
+		replication.KindFetchRequest, replication.KindFetchReply, replication.KindTombstoneList:
+		return wire.BulkLane
+	default:
+		return wire.DataLane
+	}
+}
+
+// Receive handles one frame and does not retain it. It fails only if the frame
+// is malformed.
+func (c *Core) Receive(fromAddress string, frame []byte) error {
+	installedEpoch := c.installed.Load().getEpoch()
+	header, message, err := decodeFrame(frame, c.config.Membership.MaxFormatVersion, installedEpoch)
+	switch {
+	case errors.Is(err, wire.ErrNewerFormat):
+		c.Stop(err) // M12
+	case err != nil:
+		c.counters.malformedFrames.Add(1)
+		return err
+	case c.isClosed.Load():
+	case header.Kind < wire.FirstCoreKind:
+		c.receiveMembership(fromAddress, message)
+	case header.Kind == pingKind:
+		c.receivePing(fromAddress, header, message.(*ping))
+	case header.Epoch <= installedEpoch:
+		c.deliver(header, message)
+	default:
+		c.receiveFromNewerEpoch(fromAddress, header, message, len(frame))
+	}
+	return nil
+}
+
+// receiveFromNewerEpoch installs the sender's map before its message (M1).
+func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, message wire.Message, frameBytes int) {
+	c.installAnnouncedMap()
+	frame := deferredFrame{header, message, frameBytes + deferredFrameOverhead, c.host.Now().Monotonic}
+	if !c.gate.deferFrame(frame, &c.counters) {
+		// An installation may still be delivering the frames that precede this one.
+		c.installAnnouncedMap()
+		c.deliver(header, message)
+		return
+	}
+	if sender := c.installed.Load().peers[clustermap.Incarnation(header.From)]; sender != nil {
+		sender.recordFrame(getLane(header.Kind))
+	}
+	c.requestMap(fromAddress, header.Epoch)
+}
+
+// deliver passes a message to its data layer, whose map is at least as new as
+// the sender's.
+func (c *Core) deliver(header wire.Header, message wire.Message) {
+	storeIfChanged(&c.monitor.sampler.hasTraffic, true)
+	var isAdmitted bool
+	if replication.IsVoterKind(header.Kind) {
+		isAdmitted = c.voter.receive(header, message)
+	} else {
+		isAdmitted = c.owner.receive(header, message)
+	}
+	if !isAdmitted {
+		c.counters.rejectedFrames.Add(1)
+	}
+}

@@ -1,0 +1,142 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+var (
+	errClosed    = fmt.Errorf("%w: the node is closed", clientapi.ErrUnavailable)
+	errDrained   = fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
+	errNotMember = fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
+
+	errReleaseIncomplete = fmt.Errorf("%w: the handle has ended, but the node is not a member and could not end its token", clientapi.ErrOutcomeUnknown)
+)
+
+// Submit starts request. While the node is not a member, the request waits up
+// to its timeout, and its Timeout field is then reduced by the wait.
+func (c *Core) Submit(request *ownership.Request) {
+	request.ConfirmRead = request.ConfirmRead || c.config.Ownership.ConfirmReads
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	c.submitLocked(request)
+}
+
+func (c *Core) submitLocked(request *ownership.Request) {
+	owner := &c.owner
+	switch {
+	case owner.layer != nil && request.IsRestore == owner.awaitsRestore():
+		owner.layer.Submit(request)
+	case owner.layer != nil && request.IsRestore:
+		failRequest(request, errRestoreEnded)
+	case owner.isFenced(request):
+		failRequest(request, clientapi.ErrFenced)
+	case c.isClosed.Load():
+		failRequest(request, errClosed)
+	case c.isDraining.Load():
+		failRequest(request, errDrained)
+	default:
+		c.addWaitingRequest(request)
+	}
+}
+
+// isFenced decides for a node that has no current handles. A request with an id
+// may have run before its handle ended, which only the record's owner can tell (O13).
+func (p *ownerPlane) isFenced(request *ownership.Request) bool {
+	return request.Action == clientapi.Execute && request.Token != 0 && request.RequestID == "" &&
+		!p.unverified.Contains(request.Key, request.Token)
+}
+
+func (c *Core) addWaitingRequest(request *ownership.Request) {
+	c.owner.waiting.add(request, c.host.Now().Monotonic+c.config.Ownership.GetTimeout(request))
+}
+
+// failWaitingRequest fails a request that can wait no longer. A release still ends its handle (H10).
+func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
+	if request.Action == clientapi.Release && p.unverified.End(request.Key, request.Token, clientapi.Released) {
+		failRequest(request, errReleaseIncomplete)
+		return
+	}
+	failRequest(request, p.getWaitError())
+}
+
+// Detach ends a handle at once, and leaves its token valid for the grace period (H9).
+func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.layer != nil {
+		return owner.layer.Detach(key, token)
+	}
+	return owner.unverified.End(key, token, clientapi.Released)
+}
+
+// Cancel completes request now, unless it has completed already.
+func (c *Core) Cancel(request *ownership.Request) {
+	owner := &c.owner
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if owner.waiting.remove(request) {
+		owner.failWaitingRequest(request)
+	} else if owner.layer != nil {
+		owner.layer.Cancel(request)
+	}
+}
+
+func (c *Core) expireWaitingRequests(now time.Duration) {
+	for request := c.owner.waiting.takeExpired(now); request != nil; request = c.owner.waiting.takeExpired(now) {
+		c.owner.failWaitingRequest(request)
+	}
+}
+
+func (c *Core) resubmitWaitingRequests() {
+	now := c.host.Now().Monotonic
+	c.expireWaitingRequests(now)
+	for _, waiting := range c.owner.waiting.takeAll() {
+		waiting.request.Timeout = waiting.deadline - now
+		c.submitLocked(waiting.request)
+	}
+}
+
+func failRequest(request *ownership.Request, err error) {
+	request.Err = err
+	request.Done(request)
+}
+
+// IsBacklogged reports whether requests waited for a slot at the last tick. It takes no lock.
+func (c *Core) IsBacklogged() bool { return c.owner.isBacklogged.Load() }
+
+// ReadLocal returns the record of key without a lock or an allocation. It
+// returns false if the node cannot answer alone; use Submit then.
+func (c *Core) ReadLocal(key string) (record.Record, bool) {
+	if layer := c.owner.published.Load(); layer != nil {
+		return layer.ReadLocal(key)
+	}
+	return "", false
+}
+
+// ReadFenced is ReadLocal through the handle that has token.
+func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
+	if layer := c.owner.published.Load(); layer != nil {
+		return layer.ReadFenced(key, token)
+	}
+	return "", false
+}
+
+// Scan reads the page of a partition's keys that follows afterKey, and moves no
+// record. done must not block or call the Core.
+func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options replication.ScanOptions, timeout time.Duration, done func(replication.ScanPage, error)) {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.client == nil || c.owner.awaitsRestore() {
+		done(replication.ScanPage{}, c.owner.getWaitError())
+		return
+	}
+	c.owner.client.Scan(partition, afterKey, options, min(timeout, clientapi.MaxDuration), done)
+}

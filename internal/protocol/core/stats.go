@@ -1,0 +1,99 @@
+package core
+
+import (
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// counters are updated only off the common path.
+type counters struct {
+	malformedFrames, rejectedFrames, deferredFrames, abandonedFrames atomic.Uint64
+}
+
+// Stats is a snapshot of every layer. Ownership, Client and Voter start from
+// zero with each incarnation.
+type Stats struct {
+	Membership membership.Stats
+	Ownership  ownership.Stats
+	Client     replication.ClientStats
+	Voter      replication.VoterStats
+
+	HasLease bool
+	// WaitingRequests wait for the node to become a member.
+	WaitingRequests  int
+	UnreachablePeers int
+
+	MalformedFrames uint64
+	// RejectedFrames came from an expelled sender or were for another incarnation.
+	RejectedFrames uint64
+	// DeferredFrames waited for a newer map. AbandonedFrames needed one, and
+	// exceeded DeferTimeout or MaxDeferredBytes.
+	DeferredFrames, AbandonedFrames uint64
+}
+
+// Stats takes each layer's mutex in turn.
+func (c *Core) Stats() Stats {
+	stats := Stats{
+		HasLease:        c.HasLease(),
+		MalformedFrames: c.counters.malformedFrames.Load(),
+		RejectedFrames:  c.counters.rejectedFrames.Load(),
+		DeferredFrames:  c.counters.deferredFrames.Load(),
+		AbandonedFrames: c.counters.abandonedFrames.Load(),
+	}
+	c.control.mutex.Lock()
+	stats.Membership = c.control.layer.Stats()
+	c.control.mutex.Unlock()
+
+	c.owner.mutex.Lock()
+	stats.WaitingRequests = c.owner.waiting.len()
+	if c.owner.layer != nil {
+		stats.Ownership, stats.Client = c.owner.layer.Stats(), c.owner.client.Stats()
+	}
+	stats.Ownership.UnverifiedHandles = c.owner.unverified.Len()
+	stats.Ownership.Handles += stats.Ownership.UnverifiedHandles
+	c.owner.mutex.Unlock()
+
+	c.voter.mutex.Lock()
+	if c.voter.layer != nil {
+		stats.Voter = c.voter.layer.Stats()
+	}
+	c.voter.mutex.Unlock()
+
+	c.monitor.mutex.Lock()
+	stats.UnreachablePeers = len(c.monitor.unreachable)
+	c.monitor.mutex.Unlock()
+	return stats
+}
+
+// SampleUses begins the interval that FindHotKeys ends.
+func (c *Core) SampleUses() ownership.UseSample {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.layer == nil {
+		return ownership.UseSample{}
+	}
+	return c.owner.layer.SampleUses()
+}
+
+// FindHotKeys returns up to limit of the node's records with the most traffic since sample.
+func (c *Core) FindHotKeys(sample ownership.UseSample, limit int) []ownership.HotKey {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.layer == nil {
+		return nil
+	}
+	return c.owner.layer.FindHotKeys(sample, limit)
+}
+
+// ListOwned returns the records that the node owns, for checks of invariants.
+func (c *Core) ListOwned() []ownership.OwnedRecord {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.layer == nil {
+		return nil
+	}
+	return c.owner.layer.ListOwned()
+}

@@ -1,0 +1,51 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+)
+
+// clusterTimeHost adds cluster time to the readings of a Host.
+type clusterTimeHost struct {
+	Host
+	// reference is membership's latest time reference. It is never nil.
+	reference atomic.Pointer[clock.Instant]
+}
+
+func newClusterTimeHost(host Host) *clusterTimeHost {
+	h := &clusterTimeHost{Host: host}
+	h.reference.Store(new(clock.Instant))
+	return h
+}
+
+// Now takes no lock.
+func (h *clusterTimeHost) Now() clock.Instant {
+	return h.Host.Now().WithClusterTime(*h.reference.Load())
+}
+
+// publishTimeReference runs under the control mutex, after membership has run.
+func (c *Core) publishTimeReference() {
+	if reference := c.control.layer.GetTimeReference(); reference != *c.host.reference.Load() {
+		c.host.reference.Store(new(reference))
+	}
+}
+
+// Now reads the node's clocks and cluster time, without a lock or an allocation.
+func (c *Core) Now() clock.Instant { return c.host.Now() }
+
+// GetTimeStatus compares the members' wall clocks with cluster time.
+func (c *Core) GetTimeStatus() membership.TimeStatus {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	return c.control.layer.GetTimeStatus()
+}
+
+// RequestTimeStep is membership.Layer.RequestTimeStep.
+func (c *Core) RequestTimeStep(offset time.Duration) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.RequestTimeStep(offset)
+}

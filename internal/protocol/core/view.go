@@ -1,0 +1,125 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// announcement is a map as membership hands it over.
+type announcement struct {
+	// clusterMap is nil before the first map.
+	clusterMap *clustermap.Map
+	// self is 0 while the node is not a member.
+	self clustermap.Incarnation
+}
+
+func (a *announcement) getEpoch() uint64 {
+	if a.clusterMap == nil {
+		return 0
+	}
+	return a.clusterMap.Epoch
+}
+
+// getDemotion requires that the node is a member.
+func (a *announcement) getDemotion() clustermap.Demotion {
+	return a.clusterMap.FindMember(a.self).Demotion
+}
+
+// hasFormerReplica reports whether an earlier incarnation of this member is still a
+// voter. Until it has been replaced, a write may be on only one other disk,
+// because this one may be old or empty.
+func (a *announcement) hasFormerReplica() bool {
+	name := a.clusterMap.FindMember(a.self).Name
+	return slices.ContainsFunc(a.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
+		return slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool {
+			return replica.Name == name && replica.Incarnation != a.self
+		})
+	})
+}
+
+// view is an announcement with the indexes that the data path needs. It is
+// immutable.
+type view struct {
+	*announcement
+	// peers has every member, the node itself included. It is empty while the
+	// node is not a member.
+	peers map[clustermap.Incarnation]*peer
+	// observedPeers are those whose round trips the node measures (D2).
+	observedPeers []clustermap.Incarnation
+	// isPlaced is set if the node is a member and every partition has a home
+	// and voters.
+	isPlaced bool
+	// isRestored is set from the first placed map in which this node's earlier
+	// process has no replica.
+	isRestored bool
+}
+
+// newView indexes announced. Peers keep their state from previous.
+func newView(announced *announcement, previous *view) *view {
+	next := &view{announcement: announced, isRestored: previous.isRestored}
+	if announced.self == 0 {
+		return next
+	}
+	next.isPlaced = !slices.ContainsFunc(announced.clusterMap.Partitions, func(partition *clustermap.Partition) bool {
+		return partition.Home == 0 || len(partition.Voters) == 0
+	})
+	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerReplica()
+
+	members := announced.clusterMap.Members
+	next.observedPeers = listObservedPeers(members, announced.self)
+	var inherited map[clustermap.Incarnation]*peer
+	if previous.self == announced.self {
+		if slices.Equal(previous.clusterMap.Members, members) {
+			next.peers = previous.peers
+			return next
+		}
+		inherited = previous.peers
+	}
+	next.peers = make(map[clustermap.Incarnation]*peer, len(members))
+	for _, member := range members {
+		entry := inherited[member.Incarnation]
+		if entry == nil || entry.address != member.Address {
+			entry = &peer{address: member.Address}
+		}
+		next.peers[member.Incarnation] = entry
+	}
+	return next
+}
+
+// HasUninstalledMap reports whether the next TickData has a map to install.
+func (c *Core) HasUninstalledMap() bool { return c.installed.Load().announcement != c.announced.Load() }
+
+// InstallMap installs that map without waiting for the next TickData.
+func (c *Core) InstallMap() { c.installAnnouncedMap() }
+
+// installAnnouncedMap brings the data layers up to membership's newest map and
+// delivers the frames that waited for it. Installing late is safe, because it
+// cannot be told from a delayed message, and it keeps the cost of an
+// installation off the goroutines that renew leases.
+func (c *Core) installAnnouncedMap() {
+	if !c.HasUninstalledMap() {
+		return
+	}
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	previous, announced := c.installed.Load(), c.announced.Load()
+	if previous.announcement == announced || c.isClosed.Load() {
+		return
+	}
+	if previous.self != announced.self {
+		c.config.Logger.Info("incarnation changed", "previous", previous.self, "current", announced.self, "epoch", announced.getEpoch())
+	}
+	startedAt, next := c.host.Now().Monotonic, newView(announced, previous)
+	c.installInVoter(next)
+	c.installInOwner(next)
+	// Later frames wait for the mutex until next is published, so they do not
+	// overtake these. A lookup that is overtaken counts as lost (O10).
+	for _, frame := range c.gate.advance(next.getEpoch()) {
+		c.deliver(frame.header, frame.message)
+	}
+	c.installed.Store(next)
+	if previous.clusterMap != nil && len(announced.clusterMap.Members) < len(previous.clusterMap.Members) {
+		c.config.Logger.Info("installed a map with fewer members", "epoch", next.getEpoch(), "duration", c.host.Now().Monotonic-startedAt)
+	}
+}

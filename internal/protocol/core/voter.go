@@ -1,0 +1,149 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// maxExpiryHints limits the hints that wait for the owner. The voter keeps the others.
+const maxExpiryHints = 256
+
+// voterPlane is the replica's side of replication.
+type voterPlane struct {
+	mutex sync.Mutex
+	endpoint
+	// layer is nil while the node is not a member.
+	layer *replication.Voter
+	// syncedPosition outlives an incarnation, as the store does.
+	syncedPosition uint64
+	syncTimer      syncTimer
+	// awaitsSync and hasQueuedRead are the layer's answers as of the last unlock.
+	awaitsSync, hasQueuedRead atomic.Bool
+	// isTicking tells retransmitted requests from replies, which nobody answers.
+	isTicking   bool
+	expiryHints mailbox[string]
+}
+
+func (p *voterPlane) unlock() {
+	storeIfChanged(&p.awaitsSync, p.layer != nil && p.layer.AwaitsSync())
+	storeIfChanged(&p.hasQueuedRead, p.layer != nil && p.layer.HasQueuedRead())
+	p.mutex.Unlock()
+}
+
+func storeIfChanged(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
+}
+
+// HasQueuedRead reports whether TakeRead has a read to return. It takes no lock.
+func (c *Core) HasQueuedRead() bool { return c.voter.hasQueuedRead.Load() }
+
+// TakeRead returns the next read of the replica store, or nil. The caller performs
+// it without holding up the Core, and passes the result to OnRead.
+func (c *Core) TakeRead() *replication.Read {
+	if !c.HasQueuedRead() {
+		return nil
+	}
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	if voter.layer == nil {
+		return nil
+	}
+	return voter.layer.TakeRead()
+}
+
+// OnRead completes a read. See [replication.Voter.OnRead].
+func (c *Core) OnRead(read *replication.Read, copied versioned.Copy, found bool, err error) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	if voter.layer != nil {
+		voter.layer.OnRead(read, copied, found, err)
+	}
+}
+
+// AwaitsSync reports whether another node waits for the replica store's next
+// sync. It takes no lock.
+func (c *Core) AwaitsSync() bool { return c.voter.awaitsSync.Load() }
+
+// OnSynced tells the node that its replica store is durable up to position.
+func (c *Core) OnSynced(position uint64) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	voter.syncedPosition = max(voter.syncedPosition, position)
+	if voter.layer != nil {
+		voter.layer.OnSynced(voter.syncedPosition)
+	}
+}
+
+func (p *voterPlane) receive(header wire.Header, message wire.Message) bool {
+	p.mutex.Lock()
+	defer p.unlock()
+	if !p.admit(header) {
+		return false
+	}
+	p.layer.Receive(clustermap.Incarnation(header.From), message)
+	return true
+}
+
+func (c *Core) tickVoter(now time.Duration) (syncDelay time.Duration) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	if voter.layer != nil {
+		voter.layer.SetOverloaded(c.owner.isOverloaded.Load())
+		voter.isTicking = true
+		voter.layer.Tick()
+		voter.isTicking = false
+		syncDelay = c.measureSyncDelay(now)
+	}
+	return syncDelay
+}
+
+func (c *Core) installInVoter(next *view) {
+	voter := &c.voter
+	voter.mutex.Lock()
+	defer voter.unlock()
+	switch next.self {
+	case 0:
+		voter.view, voter.layer = nil, nil
+	case voter.getSelf():
+		voter.view = next
+		voter.layer.InstallMap(next.clusterMap)
+	default:
+		voter.view = next
+		voter.layer = replication.NewVoter(c.config.Replication, next.self, next.clusterMap, c.store, &voterHost{c.host, flowControl{c, &voter.endpoint}})
+		voter.layer.OnSynced(voter.syncedPosition)
+	}
+}
+
+// voterHost implements replication.VoterHost under the voter mutex.
+type voterHost struct {
+	clock.Clock
+	flowControl
+}
+
+func (h *voterHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
+	if message.Kind() == replication.KindProxiedWrite {
+		h.sendAndProbe(to, lane, message, true)
+		return
+	}
+	voter := &h.core.voter
+	voter.send(h.core.host, to, lane, message, voter.isTicking)
+}
+
+func (h *voterHost) ReportSync(partition clustermap.PartitionID, number uint64, isBlocked bool) {
+	h.core.control.syncReports.put(syncReport{h.core.voter.getSelf(), partition, number, isBlocked})
+}
+
+func (h *voterHost) ExpireRecord(key string) bool { return h.core.voter.expiryHints.put(key) }

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// startUnverifiedHandle returns a node whose owner has no incarnation, and its handle.
+func startUnverifiedHandle(t *testing.T) (*testNode, *ownership.Handle) {
+	n := newTestNode(t)
+	acquire := &ownership.Request{Action: clientapi.Acquire, Key: "key"}
+	n.runUntil(t, n.submit(acquire).Load)
+	n.installInOwner(&view{announcement: &announcement{clusterMap: n.Map()}})
+	return n, acquire.Handle
+}
+
+func TestHandleWaitsBetweenIncarnations(t *testing.T) {
+	n, handle := startUnverifiedHandle(t)
+	write := newIncrement()
+	write.Token, write.Timeout = handle.Token(), time.Second
+	require.False(t, n.submit(write).Load())
+
+	n.tickOwner(n.Now().Monotonic + time.Second)
+	require.ErrorIs(t, write.Err, clientapi.ErrUnavailable)
+	require.Equal(t, clientapi.NotLost, handle.LossReason())
+
+	n.tickOwner(n.Now().Monotonic + n.config.Ownership.GracePeriod)
+	require.Equal(t, clientapi.Expired, handle.LossReason())
+	require.True(t, n.submit(write).Load())
+	require.ErrorIs(t, write.Err, clientapi.ErrFenced)
+}
+
+func TestFailedReleaseBetweenIncarnationsEndsHandle(t *testing.T) {
+	n, handle := startUnverifiedHandle(t)
+	release := &ownership.Request{Action: clientapi.Release, Key: handle.Key(), Token: handle.Token()}
+	n.submit(release)
+	n.Cancel(release)
+
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
+	require.Equal(t, clientapi.Released, handle.LossReason())
+}
+
+func TestCloseEndsUnverifiedHandles(t *testing.T) {
+	n, handle := startUnverifiedHandle(t)
+	n.Close()
+	require.Equal(t, clientapi.Closed, handle.LossReason())
+}
+
+func TestDrainBetweenIncarnationsEndsHandles(t *testing.T) {
+	n, handle := startUnverifiedHandle(t)
+	n.Drain(time.Minute)
+	require.Equal(t, clientapi.Drained, handle.LossReason())
+}

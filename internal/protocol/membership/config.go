@@ -1,0 +1,168 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
+)
+
+// maxNameBytes limits the length of a node's name, zone and address.
+const maxNameBytes = 255
+
+// Config configures a Layer. Start from DefaultConfig.
+type Config struct {
+	// Name identifies the node across restarts. Zone is its failure domain, and
+	// Address is where its peers reach it.
+	Name, Zone, Address string
+	// ClusterID must match the ID in every cluster map (M7).
+	ClusterID string
+	// Seeds lists addresses of any nodes of the cluster.
+	Seeds []string
+	// Random must not repeat its sequence after a restart.
+	Random *rand.Rand
+	// Logger may be nil.
+	Logger    *slog.Logger
+	Placement placement.Config
+	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
+	// run several releases together.
+	MaxFormatVersion uint32
+	// FormatRaiseDelay is how long all members must support a newer format before the
+	// cluster adopts it, so that a node that is briefly absent is not locked out (M12).
+	FormatRaiseDelay time.Duration
+	// Limits has the size limits of the node's own configuration, if any (M11).
+	Limits clustermap.Parameters
+
+	// LeaseDuration is the default lease of a cluster that CreateCluster creates.
+	// Retransmission intervals are fractions of it, whatever the cluster's lease.
+	LeaseDuration time.Duration
+	// LeaseScalingSize is the member count above which leases grow in proportion,
+	// up to three times LeaseDuration, to limit the leader's load. Only the value given
+	// to CreateCluster counts.
+	LeaseScalingSize int
+	// MaxClockDrift is the largest relative difference between two clock rates.
+	MaxClockDrift float64
+	// RoundInterval is the time between the leader's ReadIndex rounds, which
+	// also serve as Raft heartbeats.
+	RoundInterval time.Duration
+	// ElectionTimeout is how long a coordinator waits for a silent leader. It
+	// campaigns up to a third of this later.
+	ElectionTimeout time.Duration
+	// RejoinBackoff is how long a node that was expelled as unreachable stays
+	// out (M8). It doubles with each repetition, up to 16 times this value.
+	RejoinBackoff time.Duration
+	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
+	// SlowSync, however fast the others are (D2).
+	SlowRoundTrip, SlowSync time.Duration
+	// DemotionDelay is how long a symptom must last, and DemotionBackoff how long a
+	// first demotion outlasts it (D3).
+	DemotionDelay, DemotionBackoff time.Duration
+	// StarvationTimeout limits how long a member stays without a renewal while its
+	// watcher reports it as starved (M14). Takeovers of its records wait meanwhile.
+	StarvationTimeout time.Duration
+	// RemovalTimeout limits RemoveNode.
+	RemovalTimeout time.Duration
+	// EpochIntervalPerMember, times the member count, is the least time between
+	// two map changes. Expulsions are exempt.
+	EpochIntervalPerMember time.Duration
+
+	// LargeClusterSize is the member count from which a cluster with at least
+	// five zones has five coordinators instead of three.
+	LargeClusterSize int
+	// FanOut is the size of the groups in which one member forwards a map
+	// change to the others. Clusters of up to two groups do not forward.
+	FanOut int
+	// MaxMembers limits the member count. Further nodes wait to join.
+	MaxMembers int
+	// MaxLogEntries and MaxLogBytes are the Raft log sizes that trigger compaction.
+	MaxLogEntries, MaxLogBytes int
+	// MaxHistoryChanges and MaxHistoryBytes limit the map changes that a node
+	// keeps for its peers. A peer that is further behind gets the full map.
+	MaxHistoryChanges, MaxHistoryBytes int
+	// MaxRetiredStarts is how many removed coordinators the start vector may
+	// list before the leader prunes it, which costs an election.
+	MaxRetiredStarts int
+}
+
+// DefaultConfig returns the default timeouts and limits. The caller sets the
+// node's identity, Seeds and Random.
+func DefaultConfig() Config {
+	return Config{
+		Placement:              placement.DefaultConfig(),
+		MaxFormatVersion:       wire.Version,
+		FormatRaiseDelay:       time.Minute,
+		LeaseDuration:          clustermap.DefaultParameters.LeaseDuration,
+		LeaseScalingSize:       192,
+		MaxClockDrift:          0.05,
+		RoundInterval:          25 * time.Millisecond,
+		ElectionTimeout:        300 * time.Millisecond,
+		RejoinBackoff:          time.Second,
+		SlowRoundTrip:          20 * time.Millisecond,
+		SlowSync:               150 * time.Millisecond,
+		DemotionDelay:          800 * time.Millisecond,
+		DemotionBackoff:        4 * time.Second,
+		StarvationTimeout:      10 * time.Second,
+		RemovalTimeout:         10 * time.Second,
+		EpochIntervalPerMember: 200 * time.Microsecond,
+		LargeClusterSize:       50,
+		FanOut:                 32,
+		MaxMembers:             10_000,
+		MaxLogEntries:          1024,
+		MaxLogBytes:            2 << 20,
+		MaxHistoryChanges:      128,
+		MaxHistoryBytes:        512 << 10,
+		MaxRetiredStarts:       16,
+	}
+}
+
+// renewalsPerLease is how many times a member renews within one lease duration.
+const renewalsPerLease = 5
+
+// retryInterval returns the base interval of retransmissions.
+func (c *Config) retryInterval() time.Duration { return c.LeaseDuration / renewalsPerLease }
+
+func (c *Config) validate() error {
+	err := errors.Join(
+		validateName("Name", c.Name),
+		validateName("Zone", c.Zone),
+		validateName("Address", c.Address),
+		validatePositive("LeaseDuration", c.LeaseDuration),
+		validatePositive("LeaseScalingSize", c.LeaseScalingSize),
+		validatePositive("RoundInterval", c.RoundInterval),
+		validatePositive("RejoinBackoff", c.RejoinBackoff),
+		validatePositive("DemotionBackoff", c.DemotionBackoff),
+		validatePositive("RemovalTimeout", c.RemovalTimeout),
+		validatePositive("FanOut", c.FanOut),
+		validatePositive("MaxMembers", c.MaxMembers),
+		validatePositive("MaxLogEntries", c.MaxLogEntries),
+		validatePositive("MaxLogBytes", c.MaxLogBytes),
+	)
+	switch {
+	case err != nil:
+		return err
+	case c.MaxClockDrift < 0:
+		return fmt.Errorf("MaxClockDrift is %v, expected at least 0", c.MaxClockDrift)
+	case c.ElectionTimeout < 3*c.RoundInterval:
+		return fmt.Errorf("ElectionTimeout is %v, expected at least 3 times RoundInterval %v", c.ElectionTimeout, c.RoundInterval)
+	}
+	return nil
+}
+
+func validateName(parameter, value string) error {
+	if value == "" || len(value) > maxNameBytes {
+		return fmt.Errorf("%s has %d bytes, expected 1 to %d", parameter, len(value), maxNameBytes)
+	}
+	return nil
+}
+
+func validatePositive[T int | uint32 | uint64 | time.Duration](parameter string, value T) error {
+	if value <= 0 {
+		return fmt.Errorf("%s is %v, expected a positive value", parameter, value)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	// bootstrapID is the Raft ID of the node that creates a cluster.
+	bootstrapID = 1
+	// firstMarkerIndex is the index and the term of a cluster's first registry.
+	firstMarkerIndex = 1
+)
+
+// CreateCluster writes the state of a new cluster to log, which must be empty
+// (M7). coordinatorNames lists its first coordinators, this node included. The
+// others start with empty disks, and all recover as in M6.
+func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames []string, log Log) error {
+	err := errors.Join(
+		config.validate(),
+		validatePositive("PartitionCount", settings.PartitionCount),
+		validatePositive("FirstHomeTerm", settings.FirstHomeTerm),
+		ValidateFirstCoordinators(coordinatorNames, config.Name, int(settings.InitialNodeCount)),
+	)
+	if err != nil {
+		return fmt.Errorf("create cluster: %w", err)
+	}
+	if settings.ClusterID != config.ClusterID {
+		return fmt.Errorf("create cluster: settings have ClusterID %q, but the node has %q", settings.ClusterID, config.ClusterID)
+	}
+	return log.Replace(encodeBootstrapRecords(newBootstrapState(&config, settings, coordinatorNames))...)
+}
+
+// CountFirstCoordinators returns how many of a new cluster's nodes are named at its creation.
+func CountFirstCoordinators(initialNodeCount int) int {
+	return min(max(initialNodeCount, 1), defaultRaftVoterCount)
+}
+
+// ValidateFirstCoordinators checks the coordinatorNames of CreateCluster. A
+// cluster of one node may omit them.
+func ValidateFirstCoordinators(names []string, bootstrapNodeName string, initialNodeCount int) error {
+	expectedCount := CountFirstCoordinators(initialNodeCount)
+	if expectedCount == 1 && len(names) == 0 {
+		return nil
+	}
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(names))))
+	if len(names) != expectedCount || distinctCount != expectedCount || !slices.Contains(names, bootstrapNodeName) {
+		return fmt.Errorf("the first coordinators are %q, expected the names of %d of the %d initial nodes, including this node's name %q",
+			names, expectedCount, initialNodeCount, bootstrapNodeName)
+	}
+	var problems []error
+	for _, name := range names {
+		problems = append(problems, validateName("the name of a first coordinator", name))
+	}
+	return errors.Join(problems...)
+}
+
+// newBootstrapState leaves the other coordinators' zones and addresses empty. The
+// first leader records them.
+func newBootstrapState(config *Config, settings clustermap.Settings, coordinatorNames []string) *replicatedState {
+	raftVoters := coordinatorList{{ID: bootstrapID, Name: config.Name, Zone: config.Zone, Address: config.Address, IsRaftVoter: true}}
+	for _, name := range coordinatorNames {
+		if name != config.Name {
+			raftVoters = append(raftVoters, clustermap.Coordinator{ID: bootstrapID + uint64(len(raftVoters)), Name: name, IsRaftVoter: true})
+		}
+	}
+	first := registry{Index: firstMarkerIndex, Term: firstMarkerIndex, LastID: raftVoters[len(raftVoters)-1].ID, Coordinators: raftVoters}
+	settings.FormatVersion, settings.Inherited = config.MaxFormatVersion, config.Limits
+	settings.Inherited.LeaseDuration = config.LeaseDuration
+	return &replicatedState{
+		Map:              clustermap.New(settings),
+		Coordinators:     coordinatorSet{Marked: first, Current: raftVoters},
+		LeaseScalingSize: config.LeaseScalingSize,
+	}
+}
+
+func encodeBootstrapRecords(state *replicatedState) [][]byte {
+	first, version := &state.Coordinators.Marked, state.Map.GetFormatVersion()
+	image := raftLog{Term: first.Term, Commit: first.Index}
+	image.restoreSnapshot(first.Index, first.Term, state.encodeSnapshot())
+	return [][]byte{
+		encodeRecord(version, registryRecord, first),
+		encodeRecord(version, identityRecord, &identity{ID: bootstrapID}),
+		encodeRecord(version, raftLogRecord, &image),
+	}
+}
+
+// checkCreation detects that shown is the first registry of another creation. Of
+// two first registries neither is newer, so only the operator can choose (M7).
+func (c *coordinator) checkCreation(shown *registry) {
+	own := &c.layer.discovery.registry
+	if c.recovery == nil || own.Index != firstMarkerIndex || shown.Index != firstMarkerIndex {
+		return
+	}
+	if ownNames, shownNames := own.Coordinators.listNames(), shown.Coordinators.listNames(); !slices.Equal(ownNames, shownNames) {
+		c.recovery.creationError = fmt.Errorf("%w, with the coordinators %q and %q; stop the nodes that never served, empty their data directories, and create it once",
+			ErrCreatedTwice, ownNames, shownNames)
+	}
+}
+
+// mayRunAlone reports whether a sole Raft voter may trust log, which no quorum can
+// confirm. Only a cluster of one node has a sole Raft voter, and it admits no other node,
+// so no newer log can exist elsewhere. Seeds mean that the node was meant for
+// another cluster, which it then waits to find (M7).
+func (c *coordinator) mayRunAlone(log *raftLog) bool {
+	return mustDecodeState(log.Snapshot).Map.Settings.InitialNodeCount <= 1 && !c.layer.discovery.hasOtherSeed()
+}
+
+// excludesNode reports whether the registry is that of another node's one-node cluster.
+func (d *registry) excludesNode(name string) bool {
+	return len(d.Coordinators) == 1 && d.Coordinators[0].Name != name
+}

@@ -1,0 +1,244 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	// minDemotingMemberCount is the smallest cluster in which a member can be compared with others.
+	minDemotingMemberCount = 3
+	// demotionDivisor limits the demoted members to this fraction of all (D4).
+	demotionDivisor = 8
+	endsPerLink     = 2
+	// The limits of a back-off, in multiples of DemotionBackoff. That of a slow
+	// member is higher, because it may seem sound only for lack of duties.
+	maxFlappingBackoffFactor = 4
+	maxSlowBackoffFactor     = 16
+	// demotionMemoryFactor is how long the leader remembers a back-off after its
+	// end, in the same unit.
+	demotionMemoryFactor = 16
+	// persistenceFactor is how long a member must be slow before its replicas move, in the same unit.
+	persistenceFactor = 8
+	// crashLoopRestartCount restarts without a drain, each within the leader's memory, are a crash loop (D5).
+	crashLoopRestartCount = 3
+
+	slowReasons = clustermap.Slow | clustermap.SlowDisk
+	// limitedReasons share one limit (D4).
+	limitedReasons = slowReasons | clustermap.Persistent | clustermap.Flapping
+)
+
+// demotionRecord is the recent history of one node. It outlives incarnations.
+type demotionRecord struct {
+	// reasons is what the map should show.
+	reasons clustermap.Demotion
+	// evidence rises with the time for which a symptom shows, and otherwise falls.
+	evidence map[clustermap.Demotion]time.Duration
+	// slowTime is how long this demotion has been confirmed for slowness, outside overloads.
+	slowTime time.Duration
+	// The demotion ends at confirmedAt plus backoff.
+	confirmedAt, backoff time.Duration
+	wasExpelled          bool
+	// missedAdmission is set if the last incarnation never renewed.
+	missedAdmission bool
+	// restartCount counts the processes that followed a crash. The last joined with restartToken.
+	restartCount int
+	restartToken uint64
+}
+
+// demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
+type demotionTable struct {
+	usualSyncDelay              time.Duration
+	records                     map[string]*demotionRecord
+	reviewedAt, overloadedUntil time.Duration
+}
+
+func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
+	record := d.demotions.records[member.Name]
+	if record == nil {
+		// An earlier leader's demotion begins its back-off anew.
+		record = &demotionRecord{reasons: member.Demotion, evidence: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
+		if member.Demotion != 0 {
+			record.backoff = d.layer.config.DemotionBackoff
+		}
+		d.demotions.records[member.Name] = record
+	}
+	return record
+}
+
+// reviewDemotions runs once per renewal interval.
+func (d *leader) reviewDemotions() {
+	table, now, interval := &d.demotions, d.getTableTime(), d.getLeaseDuration()/renewalsPerLease
+	if now < table.reviewedAt+interval {
+		return
+	}
+	table.reviewedAt = now
+	found := d.findSymptoms()
+	for _, member := range d.getMap().Members {
+		if shown := found[member.Incarnation]; shown|member.Demotion != 0 || table.records[member.Name] != nil {
+			d.reviewMember(d.getDemotionRecord(&member), shown, interval)
+		}
+	}
+	maps.DeleteFunc(table.records, func(_ string, record *demotionRecord) bool {
+		return len(record.evidence) == 0 && now > record.confirmedAt+record.backoff+demotionMemoryFactor*d.layer.config.DemotionBackoff
+	})
+}
+
+// reviewMember demotes for the symptoms that have lasted DemotionDelay, and ends a
+// demotion that none has confirmed for the length of its back-off (D3).
+func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion, interval time.Duration) {
+	delay := d.layer.config.DemotionDelay
+	backoff := record.backoff
+	if d.isOverloaded() && record.reasons.Has(slowReasons) {
+		// The member would be slow again at once, and each move of a home adds to the load.
+		backoff = maxSlowBackoffFactor * d.layer.config.DemotionBackoff
+	}
+	if d.getTableTime() >= record.confirmedAt+backoff {
+		record.reasons, record.slowTime = 0, 0
+	}
+	// A partition may be waiting for any disk that works, so this reason has no back-off.
+	record.reasons &^= clustermap.FailedDisk &^ shown
+	for _, reason := range []clustermap.Demotion{clustermap.Slow, clustermap.SlowDisk, clustermap.FailedDisk, clustermap.BrokenLink} {
+		switch evidence := record.evidence[reason]; {
+		case !shown.Has(reason) && evidence <= interval:
+			delete(record.evidence, reason)
+		case !shown.Has(reason):
+			record.evidence[reason] -= interval
+		case evidence < delay:
+			record.evidence[reason] += interval
+		case record.reasons.Has(reason) || d.reserveDemotion(record, reason, len(d.getMap().Members)):
+			d.demote(record, reason)
+		}
+	}
+	if (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
+		if record.slowTime += interval; record.slowTime >= persistenceFactor*d.layer.config.DemotionBackoff {
+			record.reasons |= clustermap.Persistent
+		}
+	}
+}
+
+// demote begins or confirms a demotion. Each new one doubles the back-off.
+func (d *leader) demote(record *demotionRecord, reason clustermap.Demotion) {
+	base, maxFactor := d.layer.config.DemotionBackoff, time.Duration(maxFlappingBackoffFactor)
+	if reason.Has(slowReasons) {
+		maxFactor = maxSlowBackoffFactor
+	}
+	if record.reasons == 0 || reason == clustermap.Flapping {
+		record.backoff = max(base, record.backoff, min(2*record.backoff, maxFactor*base))
+	}
+	record.reasons, record.confirmedAt = record.reasons|reason, d.getTableTime()
+}
+
+func getDemotionLimit(memberCount int) int { return max(1, memberCount/demotionDivisor) }
+
+// reserveDemotion reports whether the limit allows one more member to be demoted
+// for reason (D4). To that end it cuts short a back-off that has outlasted the first.
+func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
+	members := d.getMap().Members
+	counted, limit := limitedReasons, getDemotionLimit(memberCount)
+	switch {
+	case reason == clustermap.FailedDisk:
+		return true
+	case memberCount < minDemotingMemberCount:
+		return false
+	case reason == clustermap.BrokenLink:
+		counted, limit = reason, endsPerLink*limit
+	}
+	var recovered *demotionRecord
+	for index := range members {
+		if record := d.demotions.records[members[index].Name]; record != nil && record != candidate && record.reasons.Has(counted) {
+			limit--
+			if d.getTableTime() > record.confirmedAt+d.layer.config.DemotionBackoff {
+				recovered = record
+			}
+		}
+	}
+	if limit == 0 && recovered != nil {
+		recovered.reasons &^= counted
+		limit++
+	}
+	return limit > 0
+}
+
+// followDemotions acts on a committed change, while the lease table still has its expelled members.
+func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
+	for _, incarnation := range change.Delta.Removed {
+		switch member, entry := previous.FindMember(incarnation), d.leases.members[incarnation]; {
+		case entry == nil:
+		case entry.removalReason == clustermap.ReasonLeft:
+			delete(d.demotions.records, member.Name)
+		case entry.removalReason == clustermap.ReasonExited:
+			record := d.getDemotionRecord(member)
+			record.confirmedAt, record.missedAdmission = d.getTableTime(), false
+		default:
+			d.recordExpulsion(member, entry)
+		}
+	}
+	for _, member := range change.Delta.Members {
+		if before := cmp.Or(previous.FindMember(member.Incarnation), new(clustermap.Member)); before.Demotion != member.Demotion {
+			d.layer.logger.Warn("demotion changed", "name", member.Name, "reasons", member.Demotion.String())
+		}
+	}
+}
+
+// recordExpulsion prepares the demotion of a member's next incarnation, unless
+// this is its first expulsion and a passing silence explains it (D5).
+func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
+	isCutOff := entry.removalReason == clustermap.ReasonUnreachable || entry.awaitsFirstRenewal
+	if isCutOff {
+		d.delayRejoin(member.Name)
+	}
+	if entry.isInMassSilence || d.isOverloaded() {
+		return // The expulsion says nothing about this member.
+	}
+	record := d.getDemotionRecord(member)
+	if isCutOff || record.wasExpelled {
+		d.demote(record, clustermap.Flapping)
+	}
+	clear(record.evidence)
+	record.wasExpelled, record.confirmedAt, record.missedAdmission = true, d.getTableTime(), entry.awaitsFirstRenewal
+}
+
+// recordRestart ends the history of a node's process, and demotes a crash loop (D5).
+func (d *leader) recordRestart(record *demotionRecord, joinToken uint64) {
+	previous := *record
+	*record = demotionRecord{evidence: map[clustermap.Demotion]time.Duration{}, restartCount: previous.restartCount + 1, restartToken: joinToken}
+	if record.restartCount >= crashLoopRestartCount {
+		record.backoff = previous.backoff
+		d.demote(record, clustermap.Flapping)
+	}
+}
+
+// getJoinerDemotion returns the demotion with which a node joins. A process that
+// missed its admission cannot be told from a new one, and so keeps its history.
+func (d *leader) getJoinerDemotion(request *joinRequest) clustermap.Demotion {
+	record := d.demotions.records[request.Name]
+	if record == nil {
+		return 0
+	}
+	if !request.IsRejoin && !record.missedAdmission && request.Token != record.restartToken {
+		d.recordRestart(record, request.Token)
+	}
+	if record.reasons.Has(limitedReasons) && !d.reserveDemotion(record, clustermap.Flapping, len(d.getMap().Members)+1) {
+		record.reasons &^= limitedReasons
+	}
+	record.confirmedAt = d.getTableTime()
+	return record.reasons
+}
+
+// listDemotionChanges returns the demotions that the map does not yet show.
+func (d *leader) listDemotionChanges() map[clustermap.Incarnation]clustermap.Demotion {
+	if len(d.demotions.records) == 0 {
+		return nil
+	}
+	changes := map[clustermap.Incarnation]clustermap.Demotion{}
+	for _, member := range d.getMap().Members {
+		if record := d.demotions.records[member.Name]; record != nil && record.reasons != member.Demotion {
+			changes[member.Incarnation] = record.reasons
+		}
+	}
+	return changes
+}

@@ -1,0 +1,172 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// reportRoundTrips makes each of observers report 1 ms for every node, but 1 s for the slow ones.
+func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
+	var report HealthReport
+	for _, node := range c.nodes {
+		delay := time.Millisecond
+		if slices.Contains(slow, node) {
+			delay = time.Second
+		}
+		report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, delay})
+	}
+	for _, observer := range observers {
+		observer.layer.SetHealth(report)
+	}
+}
+
+func (c *cluster) listDemoted() []*testNode {
+	return c.filterNodes(func(node *testNode) bool {
+		member := c.latestMap.FindMemberByName(node.name)
+		return member != nil && member.Demotion != 0
+	})
+}
+
+func TestDemotionNeedsTwoObserversAndLastingSymptom(t *testing.T) {
+	c := startCluster(t, 5)
+	slow := c.nodes[4]
+	c.reportRoundTrips(c.nodes)
+	c.reportRoundTrips(c.nodes[:1], slow)
+	c.run(3 * time.Second)
+	require.Empty(t, c.listDemoted())
+
+	for range 5 {
+		c.reportRoundTrips(c.nodes, slow)
+		c.run(500 * time.Millisecond)
+		c.reportRoundTrips(c.nodes)
+		c.run(time.Second)
+		require.Empty(t, c.listDemoted())
+	}
+	c.reportRoundTrips(c.nodes[:2], slow)
+	c.run(1500 * time.Millisecond)
+	require.Equal(t, []*testNode{slow}, c.listDemoted())
+}
+
+func TestDemotionBackoffDoubles(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, expected := range []time.Duration{4 * time.Second, 8 * time.Second, 16 * time.Second} {
+		c.reportRoundTrips(c.nodes, c.nodes[4])
+		c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
+		c.reportRoundTrips(c.nodes)
+		require.InDelta(t, expected, c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 }), float64(time.Second))
+	}
+}
+
+func TestDemotionsAreLimited(t *testing.T) {
+	c := startCluster(t, 2*demotionDivisor)
+	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:4]...)
+	c.run(3 * time.Second)
+	require.Len(t, c.listDemoted(), 2)
+}
+
+func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
+	c := startCluster(t, 3)
+	slow := c.findLeader()
+	c.reportRoundTrips(c.nodes, slow)
+	c.run(5 * time.Second)
+	require.NotEqual(t, slow.name, c.findLeader().name)
+	require.True(t, c.isStable())
+
+	// It is also promoted again, for lack of a better third.
+	c.shouldDrop = func(sent *packet) bool { return sent.from == slow && sent.kind == coordinatorKind }
+	c.waitUntil("it is removed", func() bool { return slow.layer.coordinator == nil })
+	c.heal()
+	c.waitUntilStable()
+}
+
+func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
+	c := startCluster(t, 5)
+	node, leader := c.listPlainMembers()[0], c.findLeader()
+	node.restartWithDisk(node.disk)
+	c.shouldDrop = func(sent *packet) bool { return sent.from == leader && sent.to == node }
+	lastIncarnation := c.latestMap.LastIncarnation
+	c.run(25 * time.Second)
+	require.LessOrEqual(t, int(c.latestMap.LastIncarnation-lastIncarnation), 5)
+	c.heal()
+	c.waitUntilStable()
+	require.Equal(t, clustermap.Flapping, c.latestMap.FindMemberByName(node.name).Demotion)
+}
+
+func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
+	c := startCluster(t, 8)
+	for _, outlierDelay := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
+		require.Empty(t, c.listDemoted())
+		report := HealthReport{RoundTrips: []RoundTrip{{c.nodes[7].self, outlierDelay}}}
+		for _, node := range c.nodes[:7] {
+			report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, 40 * time.Millisecond})
+		}
+		for _, node := range c.nodes {
+			node.layer.SetHealth(report)
+		}
+		c.nodes[3].layer.SetHealth(HealthReport{SilentPeers: []clustermap.Incarnation{c.nodes[4].self}})
+		c.run(3 * time.Second)
+	}
+	c.run(time.Minute)
+	require.Equal(t, c.nodes[7:], c.listDemoted())
+	require.Equal(t, clustermap.Slow, c.latestMap.FindMember(c.nodes[7].self).Demotion, "an overload causes no copying")
+}
+
+func TestUnreachabilityReportMustPersistInOverload(t *testing.T) {
+	c := startCluster(t, 5)
+	c.reportRoundTrips(c.nodes, c.nodes...)
+	incarnations, lease := c.listIncarnations(), DefaultConfig().LeaseDuration
+	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self})
+	c.run((sparseUnreachabilityLeases - 1) * lease)
+	require.Equal(t, incarnations, c.listIncarnations())
+	c.run(4 * lease)
+	require.EqualValues(t, 1, c.nodes[0].layer.Stats().Expulsions)
+}
+
+func TestOnlySyncingMemberIsComparedWithEarlierSyncs(t *testing.T) {
+	c := startCluster(t, 4)
+	for _, node := range c.nodes {
+		node.layer.SetHealth(HealthReport{SyncDelay: 200 * time.Millisecond})
+	}
+	c.run(time.Second)
+	c.reportRoundTrips(c.nodes[:3])
+	c.run(3 * time.Second)
+	require.Empty(t, c.listDemoted())
+	c.nodes[3].layer.SetHealth(HealthReport{SyncDelay: time.Second})
+	c.run(3 * time.Second)
+	require.Equal(t, c.nodes[3:], c.listDemoted())
+}
+
+func TestCrashLoopRegainsDutiesOnlyAfterBackoff(t *testing.T) {
+	for name, crash := range map[string]func(*testNode){
+		"with a watcher":    func(node *testNode) { node.crashWithWatcher()() },
+		"without a watcher": (*testNode).crash,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5)
+			node := c.listPlainMembers()[0]
+			requireBackoffs := func(stop func(*testNode), expectedSeconds ...float64) {
+				t.Helper()
+				for _, expected := range expectedSeconds {
+					stop(node)
+					node.start()
+					c.waitUntil("the node joins", node.hasLease)
+					backoff := c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 })
+					require.InDelta(t, expected, backoff.Seconds(), 0.5)
+				}
+			}
+			requireBackoffs(crash, 0, 0, 4, 8, 16, 16)
+			c.run(2 * time.Minute)
+			requireBackoffs(crash, 0, 0, 4)
+			requireBackoffs(func(node *testNode) {
+				node.layer.Leave()
+				c.waitUntil("the node has left", node.layer.HasLeft)
+				node.crash()
+			}, 0, 0, 0, 0)
+		})
+	}
+}

@@ -1,0 +1,202 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+func TestClusterForms(t *testing.T) {
+	for nodeCount, coordinatorCount := range map[int]int{1: 1, 2: 2, 3: 3, 7: 3, 200: 5} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			c := startCluster(t, nodeCount)
+			c.waitUntilPlaced()
+			status := c.nodes[nodeCount-1].layer.Status()
+			require.Len(t, status.Coordinators, coordinatorCount)
+			require.Equal(t, c.findLeader().name, status.Leader)
+			require.EqualValues(t, nodeCount, c.latestMap.LastIncarnation)
+		})
+	}
+}
+
+func TestEmptyDisksNeverFoundCluster(t *testing.T) {
+	c := newCluster(t, 1, 3, nil)
+	c.nodes[0].disk = nil
+	c.startAll()
+	c.run(5 * time.Second)
+	require.Nil(t, c.findLeader())
+	require.Nil(t, c.latestMap)
+	for _, node := range c.nodes {
+		require.Empty(t, node.layer.Status().Coordinators)
+	}
+}
+
+func TestAnyMemberServesAsSeed(t *testing.T) {
+	c := startCluster(t, 5)
+	joining := c.addNode("zone5")
+	joining.seeds = []string{"down:1", "down:2", "down:3", "down:4", c.listPlainMembers()[0].address}
+	joining.start()
+	c.waitUntilStable()
+	require.True(t, joining.hasLease())
+}
+
+func TestRestartedNodeRemembersCoordinators(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	previous := node.self
+	node.seeds = nil
+	node.restartWithDisk(node.disk)
+	c.waitUntilStable()
+	require.Greater(t, node.self, previous)
+}
+
+func TestRetransmittedJoinYieldsOneIncarnation(t *testing.T) {
+	c := startCluster(t, 5)
+	joining := c.addNode("zone5")
+	c.shouldDrop = func(sent *packet) bool { return sent.kind == joinReplyKind }
+	joining.start()
+	c.waitUntil("the join commits", func() bool { return c.listFollowers()[0].current.FindMemberByName(joining.name) != nil })
+	assigned := c.latestMap.LastIncarnation
+
+	leader := c.findLeader()
+	leader.layer.Drain()
+	c.waitUntil("another node leads", func() bool { return c.findLeader() != nil && c.findLeader() != leader })
+	c.heal()
+	c.waitUntil("the node has a lease", joining.hasLease)
+	require.Equal(t, assigned, joining.self)
+}
+
+func TestJoinNeverEvictsLiveHolder(t *testing.T) {
+	c := startCluster(t, 3)
+	holder := c.listFollowers()[0]
+	incarnations, term := c.listIncarnations(), holder.layer.Status().Term
+	duplicate := c.addNode(holder.zone)
+	duplicate.name = holder.name
+	duplicate.start()
+	c.waitUntil("the join fails", func() bool { return duplicate.layer.Status().JoinError != nil })
+	require.ErrorIs(t, duplicate.layer.Status().JoinError, ErrNameInUse)
+	require.ErrorContains(t, duplicate.layer.Status().JoinError, holder.address)
+	require.Equal(t, append(incarnations, 0), c.listIncarnations())
+	require.Equal(t, term, holder.layer.Status().Term)
+
+	holder.crash()
+	c.waitUntilStable()
+	require.NoError(t, duplicate.layer.Status().JoinError)
+}
+
+func TestAllNodesReturnOnNewAddresses(t *testing.T) {
+	for _, hasWipedCoordinator := range []bool{false, true} {
+		c := startCluster(t, 6)
+		c.waitUntilPlaced()
+		seed, coordinator, lastIncarnation := c.listPlainMembers()[0], c.listFollowers()[0], c.latestMap.LastIncarnation
+		c.crashAll()
+		seed.disk = nil
+		if hasWipedCoordinator {
+			coordinator.disk = nil
+		}
+		for _, node := range c.nodes {
+			node.address, node.seeds = node.name+":2", []string{seed.name + ":2"}
+		}
+		c.startAll()
+		c.waitUntilStable()
+		c.waitUntilPlaced()
+		require.Greater(t, c.latestMap.Members[0].Incarnation, lastIncarnation)
+	}
+}
+
+func TestJoinWaitsAtMaxMembers(t *testing.T) {
+	c := newCluster(t, 1, 4, func(config *Config) { config.MaxMembers = 4 })
+	c.startAll()
+	c.waitUntilStable()
+	extra := c.addNode("zone4")
+	extra.start()
+	c.run(2 * time.Second)
+	require.Zero(t, extra.self)
+}
+
+func TestLaggingMemberFetchesDeltasOrFullMap(t *testing.T) {
+	for _, historyLength := range []int{0, 100} {
+		c := newCluster(t, 1, 5, func(config *Config) { config.MaxHistoryChanges = historyLength })
+		c.startAll()
+		c.waitUntilStable()
+		lagging := c.listPlainMembers()[0]
+		c.shouldDrop = func(sent *packet) bool { return sent.to == lagging && sent.kind == mapUpdateKind }
+		joining := c.addNode("zone5")
+		joining.start()
+		c.waitUntil("the node joins", joining.hasLease)
+		fullMapCount := lagging.layer.Stats().FullMapsInstalled
+		c.heal()
+		c.waitUntilStable()
+		require.Equal(t, historyLength == 0, lagging.layer.Stats().FullMapsInstalled > fullMapCount)
+	}
+}
+
+func TestFetchMapFromPeerWithoutLeader(t *testing.T) {
+	c := startCluster(t, 5)
+	lagging, peer := c.listPlainMembers()[0], c.listPlainMembers()[1]
+	c.isolate(lagging)
+	c.addNode("zone5").start()
+	c.waitUntil("the peer is ahead", func() bool { return peer.current.Epoch > lagging.current.Epoch })
+	c.isolate(lagging, peer)
+	lagging.layer.FetchMap(peer.address, peer.current.Epoch)
+	c.waitUntil("the map arrives", func() bool { return lagging.current.Epoch == peer.current.Epoch })
+}
+
+func TestMembersForwardMapChanges(t *testing.T) {
+	c := newCluster(t, 1, 20, func(config *Config) { config.FanOut = 4 })
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	leader, directCount := c.findLeader(), 0
+	c.shouldDrop = func(sent *packet) bool {
+		if sent.from == leader && sent.kind == mapUpdateKind {
+			directCount++
+		}
+		return sent.kind == mapRequestKind
+	}
+	epoch := c.latestMap.Epoch
+	c.listPlainMembers()[0].layer.Drain()
+	c.waitUntil("every node has the change", func() bool {
+		return len(c.filterNodes(func(node *testNode) bool { return node.current.Epoch == epoch })) == 0
+	})
+	require.Equal(t, 5, directCount)
+}
+
+func TestSyncReportReachesNewLeader(t *testing.T) {
+	c := newCluster(t, 1, 5, nil)
+	for _, node := range c.nodes {
+		node.holdsReports = true
+	}
+	c.startAll()
+	c.waitUntilStable()
+	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
+	c.run(time.Second)
+	next := c.latestMap.Partitions[0].Next
+	reporters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(next, node.self) })
+	for _, node := range reporters[1:] {
+		node.reportSyncs()
+	}
+	c.run(time.Second)
+	require.Empty(t, c.latestMap.Partitions[0].Voters)
+
+	term := c.findLeader().layer.Status().Term
+	c.findLeader().layer.coordinator.node.TransferLeader(c.listFollowers()[0].layer.coordinator.identity.ID)
+	c.waitUntil("another node leads", func() bool { return reporters[0].layer.Status().Term > term })
+	reporters[0].reportSyncs()
+	c.waitUntil("the reconfiguration commits", func() bool { return len(reporters[0].current.Partitions[0].Voters) > 0 })
+	require.Nil(t, findFunc(reporters[0].layer.member.reports, func(report syncReport) bool { return report.Partition == 0 }))
+}
+
+// A coordinator's snapshot can be older than the map that its node has fetched.
+func TestOlderFullMapIsIgnored(t *testing.T) {
+	c := startCluster(t, 3)
+	node := c.listFollowers()[0]
+	older := node.current
+	c.addNode("zone3").start()
+	c.waitUntilStable()
+	node.layer.installFullMap(older)
+	require.Greater(t, node.current.Epoch, older.Epoch)
+}

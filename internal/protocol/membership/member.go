@@ -1,0 +1,281 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// maxUnreachablePeers limits the unreachable peers that one renewal lists.
+const maxUnreachablePeers = 64
+
+// member is the state of one join and of the incarnation that it yields.
+type member struct {
+	token     uint64
+	joinError error
+	// isDiskLost is set if an operator has declared so before this join (M6).
+	isDiskLost bool
+	// incarnation is 0 until the leader accepts the join.
+	incarnation   clustermap.Incarnation
+	nextRequestAt time.Duration
+
+	// leaseDuration paces renewals and timeouts. It is that of the latest grant, up to
+	// a limit, so that a long lease does not delay the news that renewals carry.
+	leaseDuration time.Duration
+	expiresAt     clock.Instant
+	lastRequestAt time.Duration
+	// directContactAt is when the leader last answered without a relay.
+	directContactAt time.Duration
+	// relayIndex selects the coordinator that relays renewals. It advances unless
+	// relayAnswered is set.
+	relayIndex    int
+	relayAnswered bool
+	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
+	nextRelayAt time.Duration
+
+	isBacklogged, hasStayedBacklogged bool
+
+	unreachable         []clustermap.Incarnation
+	health              HealthReport
+	isClusterOverloaded bool
+	// reports is sorted by partition.
+	reports []syncReport
+	time    timeEstimate
+}
+
+// departure is the progress of M9. It outlives incarnations.
+type departure struct {
+	draining, decommissioning, leaving bool
+	deadline                           time.Duration
+}
+
+// leaveTimeoutLeases is how many lease durations a node tries to leave. After
+// that, stopping is no worse than waiting.
+const leaveTimeoutLeases = 4
+
+// resetMember prepares a join as a new incarnation.
+func (l *Layer) resetMember() {
+	l.member = member{token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic}
+}
+
+func (l *Layer) tickMember() {
+	m := &l.member
+	l.detectClockJump()
+	if l.now.Monotonic < m.nextRequestAt || l.discovery.leader.Term == 0 {
+		return
+	}
+	m.nextRequestAt = l.now.Monotonic + m.leaseDuration/renewalsPerLease
+	if m.incarnation != 0 {
+		l.sendLeaseRequest()
+	} else if !l.departure.leaving {
+		l.host.Send(l.discovery.leader.Address, &joinRequest{
+			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
+			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits,
+		})
+	}
+}
+
+func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
+	m := &l.member
+	if reply.Token != m.token || m.incarnation != 0 {
+		return
+	}
+	l.noteLeaderContact()
+	m.joinError = nil
+	if reply.HolderAddress != "" {
+		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
+	} else if l.discovery.registry.excludesNode(l.config.Name) {
+		m.joinError = fmt.Errorf("%w: the node at %s admits no other; restore a backup into a new cluster to grow", ErrOneNodeCluster, fromAddress)
+	}
+	if reply.Incarnation == 0 {
+		return
+	}
+	m.incarnation, m.directContactAt, m.nextRequestAt = reply.Incarnation, l.now.Monotonic, l.now.Monotonic
+	l.tickMember()
+	if l.maps.hasEpoch(reply.Epoch) {
+		l.announceMap()
+	} else {
+		l.scheduleMapFetch(cmp.Or(reply.MapSource, fromAddress), reply.Epoch, 0)
+	}
+}
+
+// sendLeaseRequest renews with the leader, and also through another coordinator
+// if the leader has missed a renewal (M2).
+func (l *Layer) sendLeaseRequest() {
+	m := &l.member
+	request := &leaseRequest{
+		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
+		Unreachable: l.listUnreachablePeers(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
+		Time: l.buildTimeReport(), IsBacklogged: m.hasStayedBacklogged,
+	}
+	m.hasStayedBacklogged = m.isBacklogged
+	m.lastRequestAt = l.now.Monotonic
+	l.stats.LeaseRequests++
+	l.host.Send(l.discovery.leader.Address, request)
+	if l.now.Monotonic-m.directContactAt < m.leaseDuration/renewalsPerLease*3/2 {
+		return
+	}
+	relays := slices.DeleteFunc(l.discovery.registry.Coordinators.listRaftVoters(), func(entry clustermap.Coordinator) bool {
+		return entry.Name == l.discovery.leader.Name || entry.Name == l.config.Name
+	})
+	if len(relays) == 0 || !m.relayAnswered && l.now.Monotonic < m.nextRelayAt {
+		return
+	}
+	m.nextRelayAt = l.now.Monotonic + time.Duration(l.maps.current.GetSizeFactor()-1)*m.leaseDuration/renewalsPerLease
+	if !m.relayAnswered {
+		m.relayIndex++
+	}
+	m.relayAnswered = false
+	l.sendToCoordinator(&relays[(m.relayIndex+int(m.token>>48))%len(relays)], request)
+}
+
+func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
+	if reply.Origin != "" {
+		relayed := *reply
+		relayed.Origin = ""
+		l.host.Send(reply.Origin, &relayed)
+		return
+	}
+	m := &l.member
+	if m.incarnation == 0 || reply.Incarnation != m.incarnation {
+		return
+	}
+	l.learnLeader(reply.Leader)
+	l.noteLeaderContact()
+	if fromAddress == reply.Leader.Address {
+		m.directContactAt = l.now.Monotonic
+	} else {
+		m.relayAnswered = true
+	}
+	if reply.RegistryIndex > l.discovery.registry.Index {
+		l.host.Send(fromAddress, l.newDiscoveryMessage(true))
+	}
+	// The change is usually on its way already, so the fetch is a fallback.
+	l.scheduleMapFetch(fromAddress, reply.Epoch, l.config.retryInterval()/2)
+	l.adoptTime(reply)
+	if reply.Duration > 0 {
+		m.leaseDuration = min(reply.Duration, maxLeaseScale*l.config.LeaseDuration)
+	}
+
+	// M2: the lease counts from when the request was sent.
+	expiresAt := reply.SentAt.Add(reply.Duration)
+	if reply.Duration <= 0 || l.departure.leaving || expiresAt.Monotonic <= m.expiresAt.Monotonic {
+		return
+	}
+	m.expiresAt, m.isClusterOverloaded = expiresAt, reply.IsOverloaded
+	if l.maps.self != 0 {
+		l.host.SetLease(l.maps.self, expiresAt)
+	}
+}
+
+// updateSelf returns this node's incarnation in current, or 0. If current has
+// removed it, the node starts to join again (M5).
+func (l *Layer) updateSelf(current *clustermap.Map) clustermap.Incarnation {
+	m := &l.member
+	if m.incarnation == 0 || m.incarnation > current.LastIncarnation {
+		return 0
+	}
+	if !current.IsMember(m.incarnation) {
+		if !l.departure.leaving {
+			l.logger.Warn("node was expelled and joins again", "incarnation", m.incarnation, "epoch", current.Epoch)
+		}
+		l.resetMember()
+		return 0
+	}
+	m.reports = slices.DeleteFunc(m.reports, func(report syncReport) bool {
+		return current.Partitions[report.Partition].ConfigNumber > report.ConfigNumber
+	})
+	return m.incarnation
+}
+
+// expediteRenewal sends the next renewal early, because it has news for the leader.
+func (l *Layer) expediteRenewal() {
+	const maxSpeedup = 5
+	m := &l.member
+	m.nextRequestAt = min(m.nextRequestAt, m.lastRequestAt+m.leaseDuration/renewalsPerLease/maxSpeedup)
+}
+
+// ReportSync tells the leader that this incarnation has copied partition under
+// the configuration number, or, if blocked, that no disk qualifies (R5, R8).
+// Every renewal repeats the report until the partition's number changes.
+func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, blocked bool) {
+	current := l.maps.current
+	if l.maps.self == 0 || int(partition) >= len(current.Partitions) || current.Partitions[partition].ConfigNumber != number {
+		return
+	}
+	m := &l.member
+	report := syncReport{Partition: partition, ConfigNumber: number, Blocked: blocked}
+	index, found := slices.BinarySearchFunc(m.reports, partition, func(report syncReport, target clustermap.PartitionID) int {
+		return cmp.Compare(report.Partition, target)
+	})
+	switch {
+	case !found:
+		m.reports = slices.Insert(m.reports, index, report)
+	case m.reports[index] == report:
+		return
+	default:
+		m.reports[index] = report
+	}
+	l.expediteRenewal()
+}
+
+// SetUnreachable replaces the list of peers that have answered nothing for a
+// lease period (M8).
+func (l *Layer) SetUnreachable(peers []clustermap.Incarnation) {
+	l.member.unreachable = slices.Clone(peers[:min(len(peers), maxUnreachablePeers)])
+}
+
+// listUnreachablePeers returns the members to report as unreachable. A member that
+// misses the leader's grants as well as its peers' answers is itself the one
+// that cannot be reached, and must not get a healthy peer expelled (M8).
+func (l *Layer) listUnreachablePeers() []clustermap.Incarnation {
+	m := &l.member
+	if len(m.unreachable) > 0 && !l.now.Before(m.expiresAt) {
+		return []clustermap.Incarnation{m.incarnation}
+	}
+	return m.unreachable
+}
+
+// Drain asks the leader to move this node's homes, replicas and coordinator
+// role to other nodes (M9).
+func (l *Layer) Drain() {
+	if !l.departure.draining {
+		l.departure.draining = true
+		l.expediteRenewal()
+	}
+}
+
+// Decommission tells the leader that the node will not return from its drain (M9).
+func (l *Layer) Decommission() { l.departure.decommissioning = true }
+
+// Leave relinquishes the lease, so that the leader removes this member without
+// waiting for its expiry (M9). The node does not join again.
+func (l *Layer) Leave() {
+	if l.departure.leaving {
+		return
+	}
+	deadline := l.host.Now().Monotonic + leaveTimeoutLeases*l.member.leaseDuration
+	l.departure = departure{draining: true, leaving: true, deadline: deadline}
+	l.member.expiresAt = clock.Instant{}
+	if l.maps.self != 0 {
+		l.host.SetLease(l.maps.self, clock.Instant{})
+	}
+	l.expediteRenewal()
+}
+
+// HasLeft reports whether the node may stop after Leave: it is no member, and is
+// no coordinator or cannot be replaced as one. It is also true once leaving has
+// timed out, as it does without a Raft quorum.
+func (l *Layer) HasLeft() bool {
+	if !l.departure.leaving {
+		return false
+	}
+	if l.host.Now().Monotonic >= l.departure.deadline {
+		return true
+	}
+	return l.member.incarnation == 0 && (l.coordinator == nil || !l.coordinator.isReplaceable())
+}

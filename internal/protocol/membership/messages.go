@@ -1,0 +1,345 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+const (
+	discoveryKind = wire.FirstMembershipKind + iota
+	joinRequestKind
+	joinReplyKind
+	leaseRequestKind
+	leaseReplyKind
+	mapRequestKind
+	mapUpdateKind
+	removalRequestKind
+	removalReplyKind
+	coordinatorKind
+	settingsRequestKind
+	timeStepRequestKind
+	exitNoticeKind
+	starvationNoticeKind
+)
+
+// NewMessage returns an empty message of the given kind, or nil if the kind
+// does not belong to this layer. The messages identify their own senders and
+// recipients, so none of them is subject to the checks of a frame's header (M1).
+func NewMessage(kind wire.Kind) wire.Message {
+	switch kind {
+	case discoveryKind:
+		return new(discoveryMessage)
+	case joinRequestKind:
+		return new(joinRequest)
+	case joinReplyKind:
+		return new(joinReply)
+	case leaseRequestKind:
+		return new(leaseRequest)
+	case leaseReplyKind:
+		return new(leaseReply)
+	case mapRequestKind:
+		return new(mapRequest)
+	case mapUpdateKind:
+		return new(mapUpdate)
+	case removalRequestKind:
+		return new(removalRequest)
+	case removalReplyKind:
+		return new(removalReply)
+	case coordinatorKind:
+		return new(coordinatorMessage)
+	case settingsRequestKind:
+		return new(SettingsRequest)
+	case timeStepRequestKind:
+		return new(timeStepRequest)
+	case starvationNoticeKind:
+		return new(starvationNotice)
+	case exitNoticeKind:
+		return new(exitNotice)
+	default:
+		return nil
+	}
+}
+
+// leaderInfo identifies the leader of a Raft term. Term 0 means none.
+type leaderInfo struct {
+	Term          uint64
+	Name, Address string
+}
+
+func (i *leaderInfo) Code(c *wire.Codec) {
+	wire.Uint(c, &i.Term)
+	wire.String(c, &i.Name)
+	wire.String(c, &i.Address)
+}
+
+// addressHint says that a node sent a message from Address, Age ago.
+type addressHint struct {
+	Name, Address string
+	Age           time.Duration
+}
+
+func (h *addressHint) Code(c *wire.Codec) {
+	wire.String(c, &h.Name)
+	wire.String(c, &h.Address)
+	wire.Int(c, &h.Age)
+}
+
+// discoveryMessage shares what the sender knows about the coordinators.
+type discoveryMessage struct {
+	Name         string
+	ExpectsReply bool
+	Registry     registry
+	Hints        []addressHint
+	Leader       leaderInfo
+	// ResumeID tells the recipient that it is the coordinator with this ID, and
+	// that the sender has no leader without it.
+	ResumeID uint64
+	// AwaitsDeclaration says that the sender's empty disk blocks the coordinators (M6).
+	AwaitsDeclaration bool
+}
+
+func (*discoveryMessage) Kind() wire.Kind { return discoveryKind }
+
+func (m *discoveryMessage) Code(c *wire.Codec) {
+	wire.String(c, &m.Name)
+	wire.Bool(c, &m.ExpectsReply)
+	m.Registry.Code(c)
+	wire.Slice(c, &m.Hints, wire.Struct)
+	m.Leader.Code(c)
+	wire.Uint(c, &m.ResumeID)
+	wire.Bool(c, &m.AwaitsDeclaration)
+}
+
+// joinRequest asks the leader for an incarnation. Token is random, and makes
+// the request idempotent.
+type joinRequest struct {
+	Token               uint64
+	Name, Zone, Address string
+	MaxFormatVersion    uint32
+	Limits              clustermap.Parameters
+	// IsRejoin says that this process has been a member before (D5).
+	IsRejoin bool
+}
+
+func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
+
+func (m *joinRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Token)
+	wire.String(c, &m.Name)
+	wire.String(c, &m.Zone)
+	wire.String(c, &m.Address)
+	wire.Uint(c, &m.MaxFormatVersion)
+	m.Limits.Code(c)
+	wire.Bool(c, &m.IsRejoin)
+}
+
+// joinReply answers a joinRequest. Incarnation is 0 while the node must wait.
+type joinReply struct {
+	Token       uint64
+	Incarnation clustermap.Incarnation
+	// MapSource is a node from which to fetch the map of Epoch.
+	Epoch     uint64
+	MapSource string
+	// HolderAddress is set if a node with the same name keeps renewing.
+	HolderAddress string
+}
+
+func (*joinReply) Kind() wire.Kind { return joinReplyKind }
+
+func (m *joinReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Token)
+	wire.Uint(c, &m.Incarnation)
+	wire.Uint(c, &m.Epoch)
+	wire.String(c, &m.MapSource)
+	wire.String(c, &m.HolderAddress)
+}
+
+// syncReport is a member's outcome of one reconfiguration (R5, R8).
+type syncReport struct {
+	Partition    clustermap.PartitionID
+	ConfigNumber uint64
+	Blocked      bool
+}
+
+func (r *syncReport) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Partition)
+	wire.Uint(c, &r.ConfigNumber)
+	wire.Bool(c, &r.Blocked)
+}
+
+// leaseRequest renews a lease, and carries all else that a member tells the leader.
+type leaseRequest struct {
+	Incarnation clustermap.Incarnation
+	// SentAt is on the member's clocks. The reply echoes it.
+	SentAt clock.Instant
+	// Origin is the member's address if a coordinator relayed the request.
+	Origin                    string
+	Draining, Decommissioning bool
+	// Leaving says that the member has relinquished its lease for good (M9).
+	Leaving      bool
+	Unreachable  []clustermap.Incarnation
+	Reports      []syncReport
+	Health       HealthReport
+	IsDiskFailed bool
+	IsBacklogged bool
+	Time         timeReport
+}
+
+func (*leaseRequest) Kind() wire.Kind { return leaseRequestKind }
+
+func (m *leaseRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Incarnation)
+	codeInstant(c, &m.SentAt)
+	wire.String(c, &m.Origin)
+	wire.Bool(c, &m.Draining)
+	wire.Bool(c, &m.Decommissioning)
+	wire.Bool(c, &m.Leaving)
+	wire.Slice(c, &m.Unreachable, wire.Uint)
+	wire.Slice(c, &m.Reports, wire.Struct)
+	m.Health.Code(c)
+	wire.Bool(c, &m.IsDiskFailed)
+	wire.Bool(c, &m.IsBacklogged)
+	m.Time.Code(c)
+}
+
+// leaseReply grants a lease of Duration from SentAt, or refuses it with Duration 0.
+type leaseReply struct {
+	Incarnation clustermap.Incarnation
+	SentAt      clock.Instant
+	Duration    time.Duration
+	// Origin is the address to which the recipient relays the reply, if any.
+	Origin        string
+	Leader        leaderInfo
+	Epoch         uint64
+	RegistryIndex uint64
+	// IsOverloaded says that many members answer late (D4).
+	IsOverloaded bool
+	Time         timeGrant
+}
+
+func (*leaseReply) Kind() wire.Kind { return leaseReplyKind }
+
+func (m *leaseReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Incarnation)
+	codeInstant(c, &m.SentAt)
+	wire.Int(c, &m.Duration)
+	wire.String(c, &m.Origin)
+	m.Leader.Code(c)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.RegistryIndex)
+	wire.Bool(c, &m.IsOverloaded)
+	m.Time.Code(c)
+}
+
+// mapRequest asks any node for the maps after Epoch.
+type mapRequest struct {
+	HasMap bool
+	Epoch  uint64
+}
+
+func (*mapRequest) Kind() wire.Kind { return mapRequestKind }
+
+func (m *mapRequest) Code(c *wire.Codec) {
+	wire.Bool(c, &m.HasMap)
+	wire.Uint(c, &m.Epoch)
+}
+
+// mapUpdate carries the map of Epoch, either in full or as the consecutive
+// changes that end there. Both stay encoded, because one encoding serves many
+// recipients.
+type mapUpdate struct {
+	Epoch   uint64
+	FullMap []byte
+	Changes [][]byte
+	// ForwardTo lists addresses to which the recipient forwards the update.
+	ForwardTo []string
+}
+
+func (*mapUpdate) Kind() wire.Kind { return mapUpdateKind }
+
+func (m *mapUpdate) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Epoch)
+	wire.Bytes(c, &m.FullMap)
+	wire.Slice(c, &m.Changes, wire.Bytes)
+	wire.Slice(c, &m.ForwardTo, wire.String)
+}
+
+// removalRequest is an operator's request to remove a stopped node.
+type removalRequest struct {
+	ID       uint64
+	Name     string
+	DiskLost bool
+	// LastIncarnation keeps a delayed request from affecting a node that
+	// returned after the operator decided (M1).
+	LastIncarnation clustermap.Incarnation
+}
+
+func (*removalRequest) Kind() wire.Kind { return removalRequestKind }
+
+func (m *removalRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.String(c, &m.Name)
+	wire.Bool(c, &m.DiskLost)
+	wire.Uint(c, &m.LastIncarnation)
+}
+
+// removalReply completes a removalRequest, or refuses it with IsRunning.
+type removalReply struct {
+	ID        uint64
+	IsRunning bool
+}
+
+func (*removalReply) Kind() wire.Kind { return removalReplyKind }
+
+func (m *removalReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.Bool(c, &m.IsRunning)
+}
+
+// payloadKind says what a coordinatorMessage carries besides its start vector.
+type payloadKind uint8
+
+const (
+	noPayload         payloadKind = iota
+	raftPayload                   // a raftpb.Message
+	logRequestPayload             // empty: asks for a logReportPayload (M6, step 4)
+	logReportPayload              // the sender's raftLog
+	probePayload                  // empty: asks for any answer (M7)
+)
+
+// coordinatorMessage is the envelope of all traffic between coordinators.
+type coordinatorMessage struct {
+	From, To uint64
+	Name     string
+	// IsDiskLost repeats an operator's declaration about the sender's former disk (M6).
+	IsDiskLost bool
+	// Resigning asks the leader to replace the sender, which is draining (M9).
+	Resigning bool
+	// WallTime is the sender's wall clock (T6).
+	WallTime    time.Duration
+	Starts      startVector
+	PayloadKind payloadKind
+	Payload     []byte
+}
+
+func (*coordinatorMessage) Kind() wire.Kind { return coordinatorKind }
+
+func (m *coordinatorMessage) Code(c *wire.Codec) {
+	wire.Uint(c, &m.From)
+	wire.Uint(c, &m.To)
+	wire.String(c, &m.Name)
+	wire.Bool(c, &m.IsDiskLost)
+	wire.Bool(c, &m.Resigning)
+	wire.Int(c, &m.WallTime)
+	m.Starts.Code(c)
+	wire.Uint(c, &m.PayloadKind)
+	wire.Bytes(c, &m.Payload)
+}
+
+func codeInstant(c *wire.Codec, instant *clock.Instant) {
+	wire.Int(c, &instant.Monotonic)
+	wire.Int(c, &instant.Wall)
+}

@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	// minRaftVoterCount is the floor of a cluster of several nodes: M6 needs
+	// another Raft voter to confirm the log of a restarted one.
+	minRaftVoterCount     = 2
+	defaultRaftVoterCount = 3
+	largeRaftVoterCount   = 5
+
+	learnerStartTimeout = 2 * logWriteTimeout
+)
+
+func (d *leader) noteCoordinator(id uint64) { d.coordinatorHeardAt[id] = d.getTableTime() }
+
+// getCoordinatorSilence returns for how long a coordinator has not taken part in
+// Raft, counted from the first call at the earliest.
+func (d *leader) getCoordinatorSilence(id uint64) time.Duration {
+	if _, found := d.coordinatorHeardAt[id]; !found || id == d.coordinator.identity.ID {
+		d.noteCoordinator(id)
+	}
+	return d.getTableTime() - d.coordinatorHeardAt[id]
+}
+
+// isDead waits a little longer than an expulsion, which is more urgent and
+// should not queue behind the removal of the coordinator.
+func (d *leader) isDead(entry clustermap.Coordinator) bool {
+	return d.getCoordinatorSilence(entry.ID) > d.getLeaseDuration()*5/4
+}
+
+func (d *leader) isSuspect(entry clustermap.Coordinator) bool {
+	return d.getCoordinatorSilence(entry.ID) > d.layer.config.ElectionTimeout/2
+}
+
+// isResigning reports whether a coordinator should be replaced (M9, D1).
+func (d *leader) isResigning(entry clustermap.Coordinator) bool {
+	record := d.demotions.records[entry.Name]
+	return record != nil && record.reasons.DelaysQuorums() || d.isDraining(entry)
+}
+
+func (d *leader) isDraining(entry clustermap.Coordinator) bool {
+	if entry.ID == d.coordinator.identity.ID {
+		return d.layer.departure.draining
+	}
+	return d.coordinator.peers[entry.ID].resigning
+}
+
+// hasMatched reports whether a coordinator has replicated the log up to index.
+func (c *coordinator) hasMatched(id, index uint64) bool {
+	hasMatched := false
+	c.node.WithProgress(func(peerID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasMatched = hasMatched || peerID == id && progress.Match >= index
+	})
+	return hasMatched
+}
+
+// transferLeadership hands over if this node is resigning, and reports
+// whether it has just begun to.
+func (d *leader) transferLeadership() bool {
+	l, c := d.layer, d.coordinator
+	if !d.isResigning(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
+		return false
+	}
+	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
+		return entry.IsRaftVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
+	})
+	if successor == nil {
+		return false
+	}
+	d.nextTransferAt = l.now.Monotonic + 2*l.config.ElectionTimeout
+	c.node.TransferLeader(successor.ID)
+	return true
+}
+
+// proposeCoordinatorChange proposes the marker of the last change, or else the
+// next change (M6, step 8). A dropped proposal is decided again later.
+func (d *leader) proposeCoordinatorChange() {
+	l, c := d.layer, d.coordinator
+	set := &c.state.Coordinators
+	if set.NeedsMarker {
+		d.propose(&command{Kind: markerCommand})
+		return
+	}
+	if l.now.Monotonic < d.nextReviewAt {
+		return
+	}
+	change := d.planCoordinatorChange()
+	if change == nil {
+		// A review scans all members, so its rate falls as the cluster grows.
+		d.nextReviewAt = l.now.Monotonic + time.Duration(len(d.getMap().Members))*l.config.EpochIntervalPerMember
+		return
+	}
+	change.MarkerIndex = set.Marked.Index
+	l.logger.Info("changing coordinators", "name", change.Coordinator.Name, "raft_id", change.Coordinator.ID,
+		"is_voter", change.Coordinator.IsRaftVoter, "remove", change.Remove)
+	_ = c.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))
+}
+
+// planCoordinatorChange returns the most urgent step toward a full set of live
+// Raft voters in different zones, or nil.
+func (d *leader) planCoordinatorChange() *coordinatorChange {
+	set := &d.coordinator.state.Coordinators
+	raftVoters := set.Current.listRaftVoters()
+	// A dead Raft voter goes first, because every restart needs the others' reports (M6).
+	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount {
+		return &coordinatorChange{Coordinator: *dead, Remove: true}
+	}
+	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
+		return d.planLearnerChange(*learner)
+	}
+	staying := slices.DeleteFunc(slices.Clone(raftVoters), d.isResigning)
+	zoneCounts := map[string]int{}
+	mostPerZone := 0
+	for _, raftVoter := range staying {
+		// A first coordinator has no zone until planRelocation records it.
+		if raftVoter.Zone != "" {
+			zoneCounts[raftVoter.Zone]++
+			mostPerZone = max(mostPerZone, zoneCounts[raftVoter.Zone])
+		}
+	}
+	target := d.getTargetRaftVoterCount()
+	candidate := d.findCandidate(zoneCounts, false)
+	if candidate == nil && len(raftVoters) < target {
+		candidate = d.findCandidate(zoneCounts, true)
+	}
+	if candidate != nil {
+		improvesSpread := len(staying) == target && zoneCounts[candidate.Zone]+1 < mostPerZone
+		if len(staying) < target || improvesSpread {
+			d.layer.observeAddress(candidate.Name, candidate.Address, d.layer.now.Monotonic)
+			return &coordinatorChange{Coordinator: clustermap.Coordinator{
+				ID: set.Marked.LastID + 1, Name: candidate.Name, Zone: candidate.Zone, Address: candidate.Address, Incarnation: candidate.Incarnation,
+			}}
+		}
+	}
+	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
+		isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
+		// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
+		isReplaced := d.isResigning(entry) && len(staying) >= target
+		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isInLargestZone)
+	})
+	if surplus != nil && len(raftVoters) > minRaftVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
+		return &coordinatorChange{Coordinator: *surplus, Remove: true}
+	}
+	return d.planRelocation(raftVoters)
+}
+
+// planLearnerChange promotes a learner that has caught up, or removes one that has failed.
+func (d *leader) planLearnerChange(learner clustermap.Coordinator) *coordinatorChange {
+	// Before it first answers, a learner needs several syncs and round trips.
+	isStarting := d.isRenewing(learner.Incarnation) && d.getCoordinatorSilence(learner.ID) < learnerStartTimeout
+	if d.isDead(learner) && !isStarting || d.isDraining(learner) {
+		return &coordinatorChange{Coordinator: learner, Remove: true}
+	}
+	if d.isSuspect(learner) || !d.coordinator.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
+		return nil
+	}
+	learner.IsRaftVoter = true
+	return &coordinatorChange{Coordinator: learner}
+}
+
+// planRelocation records the address and zone of a Raft voter that has restarted, or
+// that was only named at the creation of the cluster. A zone in the registry
+// therefore proves that the Raft voter has had the log (M6).
+func (d *leader) planRelocation(raftVoters coordinatorList) *coordinatorChange {
+	for _, raftVoter := range raftVoters {
+		member := d.getMap().FindMemberByName(raftVoter.Name)
+		if member != nil && d.isRenewing(member.Incarnation) && (member.Address != raftVoter.Address || member.Zone != raftVoter.Zone) &&
+			(raftVoter.Zone != "" || d.coordinator.hasMatched(raftVoter.ID, 1)) {
+			raftVoter.Address, raftVoter.Zone = member.Address, member.Zone
+			return &coordinatorChange{Coordinator: raftVoter}
+		}
+	}
+	return nil
+}
+
+func (d *leader) getTargetRaftVoterCount() int {
+	members := d.getMap().Members
+	if len(members) < d.layer.config.LargeClusterSize {
+		return defaultRaftVoterCount
+	}
+	zones := map[string]bool{}
+	for _, member := range members {
+		if zones[member.Zone] = true; len(zones) == largeRaftVoterCount {
+			return largeRaftVoterCount
+		}
+	}
+	return defaultRaftVoterCount
+}
+
+// findCandidate returns the oldest healthy member of a zone with the fewest Raft voters, or nil.
+func (d *leader) findCandidate(zoneCounts map[string]int, acceptsSlow bool) *clustermap.Member {
+	var best *clustermap.Member
+	members := d.getMap().Members
+	for index := range members {
+		member := &members[index]
+		if best != nil && zoneCounts[member.Zone] >= zoneCounts[best.Zone] {
+			continue
+		}
+		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
+		isEligible := !member.Demotion.DelaysQuorums() || acceptsSlow && !member.Demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
+		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
+			best = member
+		}
+	}
+	return best
+}

@@ -1,0 +1,325 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// isRaftMessage reports whether a packet carries a Raft message of one of the types.
+func (c *cluster) isRaftMessage(sent *packet, types ...raftpb.MessageType) bool {
+	envelope, isEnvelope := sent.decode(c.t).(*coordinatorMessage)
+	if !isEnvelope || envelope.PayloadKind != raftPayload {
+		return false
+	}
+	var message raftpb.Message
+	require.NoError(c.t, proto.Unmarshal(envelope.Payload, &message))
+	return slices.Contains(types, message.GetType())
+}
+
+// forceCampaign makes a coordinator ask for votes in the next term, as it does
+// after winning a pre-vote.
+func forceCampaign(c *cluster, candidate *testNode, leaderID uint64) {
+	own := candidate.layer.coordinator
+	require.NoError(c.t, own.node.Step(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(leaderID), To: new(own.identity.ID), Term: new(own.log.Term),
+	}))
+	own.processReady()
+	own.campaignAt = candidate.Now().Monotonic + time.Hour
+}
+
+// M1: two changes are decided on one map, and both enter the log. The first
+// replaces next; the second would commit the old next.
+func TestRaceCommitDecidedOnOldNext(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	for _, node := range c.nodes {
+		node.holdsReports = true
+	}
+	decidedOn, leader := c.latestMap, c.findLeader().layer.coordinator
+	replaced, committed := *decidedOn.Partitions[0], *decidedOn.Partitions[0]
+	replaced.ConfigNumber, replaced.Next = replaced.ConfigNumber+1, replaced.Voters
+	committed.ConfigNumber, committed.Voters = committed.ConfigNumber+1, committed.Voters[:2]
+	for _, partition := range []clustermap.Partition{replaced, committed} {
+		change := &mapChange{Delta: clustermap.Delta{BaseEpoch: decidedOn.Epoch, Partitions: []clustermap.PartitionChange{{Partition: partition}}}}
+		require.NoError(t, leader.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
+	}
+	lastIndex := leader.log.getLastIndex() + 2
+	c.waitUntil("both entries are applied", func() bool { return leader.applied >= lastIndex })
+	require.Equal(t, decidedOn.Epoch+1, leader.state.Map.Epoch)
+	require.Equal(t, replaced, *leader.state.Map.Partitions[0])
+}
+
+// M2: a leader replicates an expulsion and fails before it commits. The member
+// renews with the next leader, which still lists it until it commits that entry.
+func TestRaceNewLeaderInheritsUncommittedExpulsion(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	oldLeader, followers, node := c.findLeader(), c.listFollowers(), c.listPlainMembers()[0]
+	incarnation, lastIndex := node.self, oldLeader.layer.coordinator.log.getLastIndex()
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node || c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	c.waitUntil("the followers hold the expulsion", func() bool {
+		return min(followers[0].layer.coordinator.log.getLastIndex(), followers[1].layer.coordinator.log.getLastIndex()) > lastIndex
+	})
+	oldLeader.crash()
+
+	// The member hears no map, so only the lease protects its reads.
+	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	hasRaftLeader := func() bool {
+		return slices.ContainsFunc(followers, func(follower *testNode) bool { return follower.layer.coordinator.role.RaftState == raft.StateLeader })
+	}
+	c.waitUntil("a follower wins the election", hasRaftLeader)
+	for range 200 {
+		for _, follower := range followers {
+			node.Send(follower.address, &leaseRequest{Incarnation: incarnation, SentAt: node.Now()})
+		}
+		c.step()
+		require.True(t, c.latestMap.IsMember(incarnation))
+		require.False(t, node.hasLease())
+	}
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node && sent.kind == mapUpdateKind }
+	c.waitUntil("the expulsion commits", func() bool { return !c.latestMap.IsMember(incarnation) })
+	c.run(time.Second)
+	require.Equal(t, incarnation, node.self)
+	require.False(t, node.hasLease())
+}
+
+// M6: the Raft voter's vote for the first candidate is in flight when it loses its
+// disk. The second candidate then asks it for a vote in the same term.
+func TestRaceCoordinatorVotesTwiceAfterLosingDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	raftVoter, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	raftVoterID, oldDisk, term := raftVoter.layer.coordinator.identity.ID, raftVoter.disk, raftVoter.layer.coordinator.log.Term+1
+
+	var delayedVote *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if c.isRaftMessage(sent, raftpb.MsgVoteResp) {
+			delayedVote = sent
+			return true
+		}
+		return sent.from == second || sent.to == second
+	}
+	forceCampaign(c, first, raftVoterID)
+	c.waitUntil("the Raft voter votes", func() bool { return delayedVote != nil })
+
+	c.isolate(first)
+	raftVoter.restartWithDisk(oldDisk)
+	c.run(100 * time.Millisecond)
+	forceCampaign(c, second, raftVoterID)
+	require.Equal(t, term, second.layer.coordinator.log.Term)
+	c.run(time.Second)
+	require.Nil(t, c.findLeader(), "the Raft voter took part without the first candidate's report")
+
+	// Once the first candidate has reported, the old vote no longer counts, and
+	// the Raft voter does not vote in that term again.
+	c.shouldDrop = func(sent *packet) bool {
+		return c.isRaftMessage(sent, raftpb.MsgPreVote) || sent.from == second && sent.to == first
+	}
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator.node != nil })
+	require.Equal(t, term, raftVoter.layer.coordinator.log.Term)
+	require.Equal(t, raftVoterID, raftVoter.layer.coordinator.log.Vote)
+	c.heal()
+	c.waitUntilStable()
+}
+
+// M6: a vote from before a restart reaches a candidate that has since reported.
+func TestRaceVoteFromFormerStartArrivesLate(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	raftVoter, candidate := c.findLeader(), c.listFollowers()[0]
+	raftVoterID := raftVoter.layer.coordinator.identity.ID
+	var delayedVote *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if sent.from == raftVoter && c.isRaftMessage(sent, raftpb.MsgVoteResp) {
+			delayedVote = sent
+		}
+		return c.isRaftMessage(sent, raftpb.MsgVoteResp, raftpb.MsgPreVote)
+	}
+	forceCampaign(c, candidate, raftVoterID)
+	c.waitUntil("the Raft voter votes", func() bool { return delayedVote != nil })
+	raftVoter.restartWithDisk(nil)
+	c.waitUntil("the Raft voter has recovered", func() bool { return raftVoter.layer.coordinator != nil && raftVoter.layer.coordinator.node != nil })
+	require.NotEqual(t, raft.StateCandidate, candidate.layer.coordinator.role.RaftState, "the candidate kept its tally")
+	c.deliver(delayedVote, c.now)
+	c.run(100 * time.Millisecond)
+	require.NotEqual(t, raft.StateLeader, candidate.layer.coordinator.role.RaftState)
+}
+
+// M6: an append that a leader sent before it lost its disk arrives after the
+// follower has reported a log without it.
+func TestRaceAppendFromFormerStartArrivesLate(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	leader, follower := c.findLeader(), c.listFollowers()[0]
+	var delayedAppend *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if delayedAppend == nil && sent.to == follower && c.isRaftMessage(sent, raftpb.MsgApp) {
+			delayedAppend = sent
+		}
+		return c.isRaftMessage(sent, raftpb.MsgApp, raftpb.MsgPreVote)
+	}
+	lastIndex, oldDisk := follower.layer.coordinator.log.getLastIndex(), leader.disk
+	follower.layer.Drain()
+	c.waitUntil("the leader proposes", func() bool { return delayedAppend != nil })
+	leader.restartWithDisk(oldDisk)
+	c.waitUntil("the former leader has recovered", func() bool { return leader.layer.coordinator.node != nil })
+	c.deliver(delayedAppend, c.now)
+	c.run(100 * time.Millisecond)
+	require.Equal(t, lastIndex, follower.layer.coordinator.log.getLastIndex())
+}
+
+// M6: the leader's log ends with a removal that shrinks the configuration. The
+// restarted coordinator must hear from a read quorum of the previous one too,
+// because until the marker commits a leader may still commit under it.
+func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	leader, restarted, other := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	leading, oldDisk := leader.layer.coordinator, restarted.disk
+
+	// The other follower gets the removal of the leader, but not what follows it.
+	removal := &coordinatorChange{
+		MarkerIndex: leading.state.Coordinators.Marked.Index, Remove: true,
+		Coordinator: *leading.state.Coordinators.Current.findByID(leading.identity.ID),
+	}
+	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
+	require.NoError(t, leading.node.ProposeConfChange(removal.toConfChange(wire.Version)))
+	removalIndex := leading.log.getLastIndex() + 1
+	c.waitUntil("the removal is replicated", func() bool { return other.layer.coordinator.log.getLastIndex() == removalIndex })
+
+	// The restarted follower and the leader commit a map change under the previous configuration.
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.to == other || sent.from == other || c.isRaftMessage(sent, raftpb.MsgAppResp)
+	}
+	change := &mapChange{Delta: clustermap.Delta{BaseEpoch: c.latestMap.Epoch}}
+	require.NoError(t, leading.node.Propose(wire.EncodeVersioned(wire.Version, &command{Kind: mapCommand, MapChange: *change})))
+	c.waitUntil("the change is replicated", func() bool { return restarted.layer.coordinator.log.getLastIndex() > removalIndex })
+	c.shouldDrop = func(sent *packet) bool { return sent.to == other || sent.from == other }
+	c.waitUntil("the change commits", func() bool { return c.latestMap.Epoch > change.Delta.BaseEpoch })
+
+	c.isolate(leader)
+	restarted.restartWithDisk(oldDisk)
+	c.run(3 * time.Second)
+	require.NotNil(t, restarted.layer.coordinator.recovery, "the report of the new configuration alone sufficed")
+	c.heal()
+	c.waitUntil("the follower has recovered", func() bool { return restarted.layer.coordinator.node != nil })
+	require.Greater(t, restarted.layer.coordinator.log.getLastIndex(), removalIndex)
+	c.waitUntilStable()
+}
+
+// M6: a committed removal is not enough to drop the previous configuration.
+func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
+	raftVoters := coordinatorList{{ID: 1, IsRaftVoter: true}, {ID: 2, IsRaftVoter: true}, {ID: 3, IsRaftVoter: true}}
+	config := DefaultConfig()
+	state := newBootstrapState(&config, clustermap.Settings{PartitionCount: 1}, nil)
+	state.Coordinators = coordinatorSet{Marked: registry{Index: 1, Term: 1, LastID: 3, Coordinators: raftVoters}, Current: raftVoters}
+	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: raftVoters[2], Remove: true}).toConfChange(wire.Version))
+	require.NoError(t, err)
+	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: state.encodeSnapshot(), Entries: []*raftpb.Entry{
+		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
+		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(markerCommand)}},
+	}}
+	for log.Commit = 1; log.Commit <= 3; log.Commit++ {
+		configurations := listConfigurations(log)
+		require.Contains(t, configurations, raftVoters[:2])
+		require.Equal(t, log.Commit < 3, slices.ContainsFunc(configurations, func(list coordinatorList) bool { return len(list) == 3 }))
+	}
+}
+
+// M2: the followers answer a round, and their answers reach the leader after it
+// has been replaced. They say nothing about a request that arrives later.
+func TestRaceRoundBeganBeforeRequest(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitUntilPlacedAndStable()
+	leader, node := c.findLeader(), c.listPlainMembers()[0]
+	var delayedAnswers []*packet
+	c.shouldDrop = func(sent *packet) bool {
+		isAnswer := c.isRaftMessage(sent, raftpb.MsgHeartbeatResp)
+		if isAnswer {
+			delayedAnswers = append(delayedAnswers, sent)
+		}
+		return isAnswer
+	}
+	c.waitUntil("the followers answer a round", func() bool { return len(delayedAnswers) > 0 })
+	leader.pause(time.Hour)
+	c.isolate(leader, node)
+	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+
+	leader.pause(0)
+	leader.layer.Receive(node.address, &leaseRequest{Incarnation: node.self, SentAt: node.Now()})
+	finishedCount := leader.layer.coordinator.leader.rounds.finished
+	for _, answer := range delayedAnswers {
+		leader.layer.Receive(answer.fromAddress, answer.decode(t))
+	}
+	require.Greater(t, leader.layer.coordinator.leader.rounds.finished, finishedCount)
+	c.run(tickInterval)
+	require.False(t, node.hasLease())
+}
+
+// M9: the leader removes a leaving member at once, so a grant that was already
+// on its way must not restore the lease.
+func TestRaceGrantArrivesAfterLeaseIsRelinquished(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	var delayedGrant *packet
+	c.shouldDrop = func(sent *packet) bool {
+		if delayedGrant == nil && sent.to == node && sent.kind == leaseReplyKind {
+			delayedGrant = sent
+		}
+		return sent.to == node
+	}
+	c.waitUntil("the leader grants", func() bool { return delayedGrant != nil })
+	node.layer.Leave()
+	c.waitUntil("the node is removed", func() bool { return !c.latestMap.IsMember(node.self) })
+	c.deliver(delayedGrant, c.now)
+	c.run(tickInterval)
+	require.False(t, node.hasLease())
+}
+
+// M6: a coordinator reports, and then restarts on a disk that may be older.
+func TestRaceReporterRestartsDuringRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	restarted, first, second := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.isolate(second)
+	restarted.restartWithDisk(restarted.disk)
+	recovering := restarted.layer.coordinator
+	c.waitUntil("the first has reported", func() bool { return len(recovering.recovery.reports) == 1 })
+
+	c.shouldDrop = func(sent *packet) bool {
+		envelope, isEnvelope := sent.decode(t).(*coordinatorMessage)
+		return sent.from == second && sent.to == restarted || isEnvelope && envelope.PayloadKind == logReportPayload
+	}
+	first.restartWithDisk(first.disk)
+	c.run(time.Second)
+	require.Empty(t, recovering.recovery.reports)
+	c.heal()
+	c.waitUntilStable()
+}
+
+// M6: under a start number that it has used before, a coordinator's former votes
+// would count again.
+func TestOldDiskGetsNewStartNumber(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntilPlacedAndStable()
+	node := c.listFollowers()[0]
+	id, oldDisk := node.layer.coordinator.identity.ID, node.disk
+	restartOn := func(disk [][]byte) start {
+		node.restartWithDisk(disk)
+		own := node.layer.coordinator
+		c.waitUntil("the coordinator has recovered", func() bool { return own.node != nil })
+		return own.identity.Starts.getStart(id)
+	}
+	restartOn(node.disk)
+	previous := restartOn(node.disk)
+	require.Greater(t, restartOn(oldDisk).Counter, previous.Counter)
+}

@@ -1,0 +1,198 @@
+package membership
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// recovery is the state of a restarted coordinator, which cannot know whether
+// its disk is old, while it collects the other coordinators' logs (M6).
+type recovery struct {
+	startedAt     time.Duration
+	nextRequestAt time.Duration
+	reports       map[uint64]*raftLog
+	awaitedNames  []string
+	// emptyRaftVoters await an operator's declaration, because too few others have a log.
+	emptyRaftVoters coordinatorList
+	// refusesToRunAlone is set while this sole Raft voter may not start (M7).
+	refusesToRunAlone bool
+	// creationError keeps a coordinator that knows of two creations from starting (M7).
+	creationError error
+}
+
+func (r *recovery) discardReports() {
+	clear(r.reports)
+	r.nextRequestAt = r.startedAt
+}
+
+// beginRecovery leaves Raft and persists a new start number (M6, step 1).
+func (c *coordinator) beginRecovery() {
+	l := c.layer
+	c.stopRaft()
+	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}}
+	next := c.identity.Starts.getStart(c.identity.ID)
+	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
+	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
+	c.storeIdentity()
+}
+
+func (c *coordinator) handleLogReport(from uint64, payload []byte) {
+	report := new(raftLog)
+	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) || !l.checkDecoded(report.validate(&l.config)) {
+		return
+	}
+	c.recovery.reports[from] = report
+	c.tryFinishRecovery()
+}
+
+// tickRecovery requests the missing reports (M6, step 4).
+func (c *coordinator) tickRecovery() {
+	l, r := c.layer, c.recovery
+	if l.now.Monotonic < r.nextRequestAt {
+		return
+	}
+	r.nextRequestAt = l.now.Monotonic + l.config.retryInterval()/2
+	configurations := c.tryFinishRecovery()
+	if c.recovery == nil {
+		return
+	}
+	// Reports that predate the registry can never suffice, so they are requested again.
+	if _, hasMarker := c.selectLog(); !hasMarker {
+		clear(r.reports)
+	}
+	recipients := slices.Concat(append(configurations, l.discovery.registry.Coordinators)...)
+	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
+		recipients = append(recipients, *c.findCoordinator(id))
+	}
+	r.awaitedNames = nil
+	for index, recipient := range recipients {
+		isDuplicate := recipients[:index].findByID(recipient.ID) != nil
+		if recipient.ID != c.identity.ID && r.reports[recipient.ID] == nil && !isDuplicate {
+			r.awaitedNames = append(r.awaitedNames, recipient.Name)
+			c.sendTo(&recipient, logRequestPayload, nil)
+		}
+	}
+	// Their next reports may carry a declaration, or a log.
+	for _, raftVoter := range r.emptyRaftVoters {
+		if raftVoter.ID != c.identity.ID {
+			c.sendTo(&raftVoter, logRequestPayload, nil)
+		}
+	}
+}
+
+// tryFinishRecovery starts Raft if the reports suffice (M6, steps 5 to 7). It
+// returns the configurations from which reports are needed.
+func (c *coordinator) tryFinishRecovery() []coordinatorList {
+	selected, isComplete := c.selectLog()
+	if selected.getLastIndex() == 0 {
+		return nil
+	}
+	configurations := listConfigurations(&selected)
+	r := c.recovery
+	r.refusesToRunAlone, r.emptyRaftVoters = false, nil
+	for _, configuration := range configurations {
+		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
+			r.refusesToRunAlone = !c.mayRunAlone(&selected)
+		} else {
+			isComplete = isComplete && c.hasEnoughReports(raftVoters) && c.hasEnoughLogs(raftVoters)
+		}
+	}
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil {
+		c.finishRecovery(selected)
+	}
+	return configurations
+}
+
+// selectLog returns the highest log, with the highest commit index and term that
+// the reports prove (M6, step 5). The registry proves that its marker is
+// committed; hasMarker is false if the log lacks it, and so cannot be the highest.
+func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
+	logsByID := maps.Clone(c.recovery.reports)
+	logsByID[c.identity.ID] = &c.log
+	// The bootstrap node's log comes last and so loses ties: after a second creation, its
+	// first snapshot differs from the one that the others have adopted (M7).
+	var logs []*raftLog
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(logsByID))) {
+		logs = append(logs, logsByID[id])
+	}
+	for _, log := range logs {
+		if log.isHigherThan(&selected) {
+			selected = *log
+		}
+	}
+	for _, log := range logs {
+		selected.raiseCommit(log.Commit, log.getTerm(log.Commit))
+		selected.Term = max(selected.Term, log.Term)
+	}
+	known := &c.layer.discovery.registry
+	hasMarker = selected.raiseCommit(known.Index, known.Term)
+	return selected, hasMarker
+}
+
+// listConfigurations returns every configuration of a valid, non-empty log from
+// its last committed marker onward, pending ones included.
+func listConfigurations(log *raftLog) []coordinatorList {
+	set := mustDecodeState(log.Snapshot).Coordinators
+	committedCount := log.Commit - log.SnapshotIndex
+	for _, entry := range log.Entries[:committedCount] {
+		set.applyEntry(mustDecodeEntry(entry))
+	}
+	configurations := []coordinatorList{set.Marked.Coordinators, set.Current}
+	for _, entry := range log.Entries[committedCount:] {
+		if set.applyEntry(mustDecodeEntry(entry)) {
+			configurations = append(configurations, set.Current)
+		}
+	}
+	return configurations
+}
+
+// hasEnoughReports reports whether the other Raft voters that have reported
+// intersect every majority of Raft voters (M6, step 6).
+func (c *coordinator) hasEnoughReports(raftVoters coordinatorList) bool {
+	reportCount := 0
+	for _, raftVoter := range raftVoters {
+		if c.recovery.reports[raftVoter.ID] != nil {
+			reportCount++
+		}
+	}
+	return reportCount >= clustermap.ReadQuorumSize(len(raftVoters))
+}
+
+// finishRecovery persists log and starts Raft (M6, step 7). The vote for itself
+// keeps the coordinator from voting a second time in the highest term.
+func (c *coordinator) finishRecovery(log raftLog) {
+	l := c.layer
+	c.log = log
+	c.log.Vote = c.identity.ID
+	l.rewriteLog()
+	c.blockUntilSynced()
+	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
+	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
+		if _, err := c.state.applyEntry(mustDecodeEntry(entry)); err != nil {
+			l.Stop(err)
+			return
+		}
+	}
+	l.logger.Info("coordinator recovered its log", "raft_id", c.identity.ID, "term", log.Term, "commit", log.Commit)
+	l.installFullMap(c.state.Map)
+	c.startRaft()
+	// After a full restart there is no leader to wait for.
+	c.campaignAt = l.now.Monotonic
+	if len(c.state.Coordinators.Current) > 1 {
+		c.campaignAt += l.config.ElectionTimeout/6 + l.drawDuration(l.config.ElectionTimeout/3)
+	}
+}
+
+// mustDecodeState decodes a snapshot that has passed validateSnapshot.
+func mustDecodeState(snapshot []byte) *replicatedState {
+	state, err := decodeState(snapshot, math.MaxUint32)
+	if err != nil {
+		panic("membership: validated snapshot does not decode: " + err.Error())
+	}
+	return state
+}

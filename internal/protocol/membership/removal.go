@@ -1,0 +1,156 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
+)
+
+// maxPendingRemovals limits the removals in progress, at the caller and at the leader.
+const maxPendingRemovals = 256
+
+// pendingRemoval is a call of RemoveNode that awaits the leader's reply.
+type pendingRemoval struct {
+	request                 removalRequest
+	done                    func(error)
+	nextAttemptAt, deadline time.Duration
+}
+
+// RemoveNode waits until a stopped node is neither a member nor a coordinator.
+// With diskLost, it also declares that the node's disk will never return, so that
+// partitions recover without it (R8). It refuses a node that is still running,
+// unless a recovery waits because its disk is empty or old.
+//
+// done is called exactly once, possibly before RemoveNode returns. It must not
+// call into the Layer.
+func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
+	switch err := validateName("name", name); {
+	case err != nil:
+		done(err)
+	case l.maps.current == nil && !diskLost:
+		done(fmt.Errorf("cannot remove node %q: this node has no cluster map yet", name))
+	case len(l.removals) >= maxPendingRemovals:
+		done(fmt.Errorf("cannot remove node %q: %d removals are in progress", name, len(l.removals)))
+	default:
+		now := l.host.Now().Monotonic
+		request := removalRequest{ID: l.config.Random.Uint64(), Name: name, DiskLost: diskLost}
+		if l.maps.current != nil {
+			request.LastIncarnation = l.maps.current.LastIncarnation
+		}
+		l.removals = append(l.removals, pendingRemoval{request, done, now, now + l.config.RemovalTimeout})
+	}
+}
+
+func (l *Layer) tickRemovals() {
+	l.repeatDeclaration()
+	for index := len(l.removals) - 1; index >= 0; index-- {
+		removal := &l.removals[index]
+		if l.now.Monotonic >= removal.deadline {
+			l.finishRemoval(index, fmt.Errorf("%w: node %q after %v; a majority of the coordinators must be running",
+				clientapi.ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
+		} else if l.now.Monotonic >= removal.nextAttemptAt {
+			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
+			l.sendDeclaration(&removal.request)
+			if l.discovery.leader.Term != 0 {
+				l.host.Send(l.discovery.leader.Address, &removal.request)
+			}
+		}
+	}
+}
+
+func (l *Layer) handleRemovalReply(reply *removalReply) {
+	index := slices.IndexFunc(l.removals, func(removal pendingRemoval) bool { return removal.request.ID == reply.ID })
+	if index < 0 {
+		return
+	}
+	var err error
+	if reply.IsRunning {
+		err = fmt.Errorf("%w: drain and stop %q before removing it", clientapi.ErrNodeRunning, l.removals[index].request.Name)
+	}
+	l.finishRemoval(index, err)
+}
+
+func (l *Layer) finishRemoval(index int, err error) {
+	done := l.removals[index].done
+	l.removals = slices.Delete(l.removals, index, index+1)
+	done(err)
+}
+
+// operatorRemoval is the leader's record of a removalRequest. Its times are in
+// lease table time.
+type operatorRemoval struct {
+	request                   removalRequest
+	firstHeardAt, lastHeardAt time.Duration
+	// wasBlocking is set if the node ran on a disk that blocked a recovery (R8).
+	wasBlocking bool
+}
+
+func (d *leader) handleRemovalRequest(fromAddress string, request *removalRequest) {
+	now := d.getTableTime()
+	d.expireRemovals()
+	removal := findFunc(d.removals, func(removal operatorRemoval) bool { return removal.request == *request })
+	if removal == nil {
+		if len(d.removals) >= maxPendingRemovals {
+			return
+		}
+		d.removals = append(d.removals, operatorRemoval{request: *request, firstHeardAt: now})
+		removal = &d.removals[len(d.removals)-1]
+	}
+	removal.lastHeardAt = now
+
+	member := d.getMap().FindMemberByName(request.Name)
+	hasReplica, hasReturned := inspectReplicas(d.getMap(), request)
+	isCoordinator := d.coordinator.state.Coordinators.Marked.Coordinators.findByName(request.Name) != nil
+	isBlocking := request.DiskLost && !hasReturned && placement.BlocksRecovery(d.getMap(), request.Name)
+	removal.wasBlocking = removal.wasBlocking || isBlocking
+	switch {
+	case removal.wasBlocking && !hasReplica:
+		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
+	case isBlocking:
+	case hasReturned || member != nil && d.hasKeptRenewing(member.Incarnation, removal.firstHeardAt):
+		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID, IsRunning: true})
+	case member == nil && !isCoordinator && (!request.DiskLost || !hasReplica):
+		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
+	}
+}
+
+func (d *leader) expireRemovals() {
+	d.removals = slices.DeleteFunc(d.removals, func(removal operatorRemoval) bool {
+		return d.getTableTime()-removal.lastHeardAt > d.getLeaseDuration()
+	})
+}
+
+// listLostDisks returns the names of the nodes whose disks the map should mark as lost.
+func (d *leader) listLostDisks() []string {
+	d.expireRemovals()
+	var names []string
+	for _, removal := range d.removals {
+		request := &removal.request
+		isRunning := d.getMap().FindMemberByName(request.Name) != nil
+		if !request.DiskLost || slices.Contains(names, request.Name) || isRunning && !placement.BlocksRecovery(d.getMap(), request.Name) {
+			continue
+		}
+		if hasReplica, hasReturned := inspectReplicas(d.getMap(), request); hasReplica && !hasReturned {
+			names = append(names, request.Name)
+		}
+	}
+	return names
+}
+
+// inspectReplicas reports whether the node of request is an expelled voter whose disk is
+// not marked as lost, and whether it became a voter after the request was made.
+func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasReplica, hasReturned bool) {
+	for _, partition := range current.Partitions {
+		for _, replica := range partition.Voters {
+			if replica.Name == request.Name && !replica.DiskLost {
+				hasReplica = hasReplica || !current.IsMember(replica.Incarnation)
+				hasReturned = hasReturned || replica.Incarnation > request.LastIncarnation
+			}
+		}
+	}
+	return hasReplica, hasReturned
+}

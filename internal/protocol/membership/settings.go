@@ -1,0 +1,140 @@
+package membership
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// SettingsRequest asks the leader to change the cluster's settings. It has no reply.
+type SettingsRequest struct {
+	// Parameters has the fields to change. They are ignored if another request has
+	// taken effect after Epoch, so a delayed request reverts nothing (M11).
+	Parameters clustermap.Parameters
+	Epoch      uint64
+	// EndsRestore says that every record of the awaited backup has committed, which
+	// remains true however late it arrives (M10).
+	EndsRestore bool
+}
+
+// Kind implements wire.Message.
+func (*SettingsRequest) Kind() wire.Kind { return settingsRequestKind }
+
+// Code implements wire.Codable.
+func (m *SettingsRequest) Code(c *wire.Codec) {
+	m.Parameters.Code(c)
+	wire.Uint(c, &m.Epoch)
+	wire.Bool(c, &m.EndsRestore)
+}
+
+// RequestSettings sends request to the leader. The caller repeats it until the map
+// shows the change.
+func (l *Layer) RequestSettings(request SettingsRequest) {
+	if l.discovery.leader.Term != 0 {
+		l.host.Send(l.discovery.leader.Address, &request)
+	}
+}
+
+// settingsPlan is the leader's input for changes of the settings. Its times are in
+// lease table time.
+type settingsPlan struct {
+	request           SettingsRequest
+	isRestoreComplete bool
+	// observedEpoch is the latest Settings.ConfiguredEpoch, first seen at observedAt.
+	observedEpoch uint64
+	observedAt    time.Duration
+	// commonVersion is the newest format that all members support, since commonSince.
+	commonVersion uint32
+	commonSince   time.Duration
+}
+
+func (d *leader) handleSettingsRequest(request *SettingsRequest) {
+	if request.EndsRestore {
+		d.settings.isRestoreComplete = true
+	} else {
+		d.settings.request = *request
+	}
+}
+
+// addSettingsChange completes the new members of planned, which may be nil, and adds
+// any change of the settings.
+func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta {
+	current := d.getMap()
+	next, delta := current.Settings, cmp.Or(planned, &clustermap.Delta{BaseEpoch: current.Epoch})
+	for index := range delta.Members {
+		if member := &delta.Members[index]; member.Incarnation > current.LastIncarnation {
+			request := &d.joiners[member.Name].request
+			member.MaxFormatVersion = request.MaxFormatVersion
+			inheritLimits(&next.Inherited, request.Limits)
+		}
+	}
+	if d.settings.isRestoreComplete {
+		next.AwaitedBackup = ""
+	}
+	d.expireFormerLeases(&next)
+	d.applyRequest(&next)
+	d.raiseFormatVersion(&next, delta.Members)
+	if next == current.Settings {
+		return planned
+	}
+	delta.Settings = new(next)
+	return delta
+}
+
+// inheritLimits raises the size limits to those that a joining node is configured
+// with, because it may have stored records of that size (M11).
+func inheritLimits(inherited *clustermap.Parameters, configured clustermap.Parameters) {
+	limits := configured.WithDefaults(*inherited).WithDefaults(clustermap.DefaultParameters)
+	inherited.MaxKeyBytes = max(inherited.MaxKeyBytes, limits.MaxKeyBytes)
+	inherited.MaxRecordBytes = max(inherited.MaxRecordBytes, limits.MaxRecordBytes)
+}
+
+func (d *leader) applyRequest(next *clustermap.Settings) {
+	request, previous := &d.settings.request, next.GetParameters()
+	if request.Parameters == (clustermap.Parameters{}) || request.Epoch < next.ConfiguredEpoch || request.Parameters.ValidateChange(previous) != nil {
+		return
+	}
+	next.Configured, next.ConfiguredEpoch = request.Parameters.WithDefaults(next.Configured), d.getMap().Epoch+1
+	if next.GetParameters().LeaseDuration < previous.LeaseDuration {
+		next.FormerLeaseDuration = max(next.FormerLeaseDuration, previous.LeaseDuration)
+	}
+}
+
+// expireFormerLeases lets a lowered lease duration count for expulsions once the
+// longer leases have ended. Each was requested before this leader saw the change.
+func (d *leader) expireFormerLeases(next *clustermap.Settings) {
+	plan := &d.settings
+	if plan.observedEpoch != next.ConfiguredEpoch {
+		plan.observedEpoch, plan.observedAt = next.ConfiguredEpoch, d.getTableTime()
+	}
+	if plan.observedAt <= d.getExpiryCutoff() {
+		next.FormerLeaseDuration = 0
+	}
+}
+
+// raiseFormatVersion adopts the newest format that all members have supported for
+// FormatRaiseDelay (M12).
+func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []clustermap.Member) {
+	members := d.getMap().Members
+	if len(members) == 0 {
+		return
+	}
+	plan, now := &d.settings, d.getTableTime()
+	if version := min(findCommonVersion(members), findCommonVersion(changedMembers)); version != plan.commonVersion {
+		plan.commonVersion, plan.commonSince = version, now
+	}
+	if now-plan.commonSince >= d.layer.config.FormatRaiseDelay {
+		next.FormatVersion = max(next.FormatVersion, min(plan.commonVersion, d.layer.config.MaxFormatVersion))
+	}
+}
+
+func findCommonVersion(members []clustermap.Member) uint32 {
+	version := uint32(math.MaxUint32)
+	for index := range members {
+		version = min(version, members[index].MaxFormatVersion)
+	}
+	return version
+}

@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// maxLeaseScale limits the growth of leases with the cluster's size.
+const maxLeaseScale = 3
+
+// replicatedState is the state machine that the coordinators replicate.
+type replicatedState struct {
+	Map *clustermap.Map
+	// Tokens holds the join token of each member, so that any leader recognizes
+	// a retransmitted join.
+	Tokens       map[clustermap.Incarnation]uint64
+	Coordinators coordinatorSet
+
+	// These scale the lease. The scale never falls, so that a new leader knows the
+	// longest lease that any predecessor can have granted (M3).
+	LeaseScalingSize int
+	PeakMemberCount  int
+
+	// CommittedTime is a recent cluster time, or 0 (T6).
+	CommittedTime time.Duration
+}
+
+func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
+	state := &replicatedState{Map: new(clustermap.Map), Tokens: map[clustermap.Incarnation]uint64{}}
+	return state, wire.DecodeVersioned(snapshot, maxVersion, state)
+}
+
+func (s *replicatedState) encodeSnapshot() []byte {
+	return wire.EncodeVersioned(s.Map.GetFormatVersion(), s)
+}
+
+func (s *replicatedState) Code(c *wire.Codec) {
+	s.Map.Code(c)
+	for _, member := range s.Map.Members {
+		token := s.Tokens[member.Incarnation]
+		wire.Uint(c, &token)
+		if c.Decoding() {
+			s.Tokens[member.Incarnation] = token
+		}
+	}
+	s.Coordinators.Code(c)
+	if c.Version() < 3 {
+		wire.Int(c, &s.Map.Settings.Inherited.LeaseDuration)
+	}
+	wire.Int(c, &s.LeaseScalingSize)
+	wire.Int(c, &s.PeakMemberCount)
+	if c.Version() >= timeFormatVersion {
+		wire.Int(c, &s.CommittedTime)
+	}
+	if s.LeaseScalingSize <= 0 {
+		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
+	}
+}
+
+func (s *replicatedState) getGrantDuration() time.Duration {
+	return s.scaleLease(s.Map.Settings.GetParameters().LeaseDuration)
+}
+
+// getMaxLeaseDuration also covers leases from before the duration was lowered (M11).
+func (s *replicatedState) getMaxLeaseDuration() time.Duration {
+	return max(s.getGrantDuration(), s.scaleLease(s.Map.Settings.FormerLeaseDuration))
+}
+
+func (s *replicatedState) scaleLease(duration time.Duration) time.Duration {
+	size := min(max(s.PeakMemberCount, s.LeaseScalingSize), maxLeaseScale*s.LeaseScalingSize)
+	return duration * time.Duration(size) / time.Duration(s.LeaseScalingSize)
+}
+
+// entryEffects is what applying an entry has changed.
+type entryEffects struct {
+	hasChangedCoordinators, hasChangedMap bool
+}
+
+// applyEntry applies a committed entry. After an error, the coordinator must stop:
+// without the entry, its state would differ from the others'.
+func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects, err error) {
+	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
+	if entry.Kind == timeCommand {
+		s.CommittedTime = entry.Time
+	}
+	// A change that was decided on another epoch does nothing (M1).
+	if entry.Kind == mapCommand && entry.MapChange.Delta.BaseEpoch == s.Map.Epoch {
+		effects.hasChangedMap, err = true, s.applyMapChange(&entry.MapChange)
+	}
+	if err != nil {
+		return effects, fmt.Errorf("apply Raft entry %d: %w", entry.index, err)
+	}
+	return effects, nil
+}
+
+func (s *replicatedState) applyMapChange(change *mapChange) error {
+	next, err := s.Map.Apply(&change.Delta)
+	if err != nil {
+		return err
+	}
+	for _, incarnation := range change.Delta.Removed {
+		delete(s.Tokens, incarnation)
+	}
+	for index, member := range change.Delta.Members {
+		if member.Incarnation > s.Map.LastIncarnation {
+			s.Tokens[member.Incarnation] = change.Tokens[index]
+		}
+	}
+	s.Map = next
+	s.PeakMemberCount = max(s.PeakMemberCount, len(next.Members))
+	return nil
+}

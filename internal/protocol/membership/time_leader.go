@@ -1,0 +1,212 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	// maxSlewDivisor limits the slew to 5% of the elapsed time (T1).
+	maxSlewDivisor = 20
+	// slewTimeConstantLeases damps the slew near its target. An offset is up to two
+	// renewals old, so a full correction would oscillate.
+	slewTimeConstantLeases = 4
+	// startTimeoutLeases is how long a leader waits for coordinators whose wall
+	// clocks agree (T6).
+	startTimeoutLeases = 2
+	// timeCommitInterval is how far cluster time advances between two commits (T6).
+	timeCommitInterval = time.Minute
+	// timeFormatVersion is the first format that stores cluster time.
+	timeFormatVersion = 3
+)
+
+// timeSource is the leader's cluster time.
+type timeSource struct {
+	// current is the latest ReadIndex round. It is unsynchronized until the leader
+	// has recovered the time (T4, T6).
+	current clock.Instant
+	// pollStartedAt is the start of the latest recovery or step. Only the members up
+	// to lastPolled can have had an estimate then.
+	pollStartedAt time.Duration
+	lastPolled    clustermap.Incarnation
+	// pendingStep is an operator's step that waits for the members (T8), or 0.
+	pendingStep time.Duration
+	survey      clockSurvey
+	surveyedAt  time.Duration
+}
+
+// timeSample is what a member's newest renewal said about time.
+type timeSample struct {
+	timeReport
+	// sentAt is on the member's clocks, and zero before the first renewal.
+	sentAt     clock.Instant
+	receivedAt time.Duration
+}
+
+func (s *timeSample) exists() bool { return s.sentAt != clock.Instant{} }
+
+func (s *timeSample) update(request *leaseRequest, now time.Duration) {
+	if !s.exists() || request.SentAt.Monotonic > s.sentAt.Monotonic {
+		*s = timeSample{request.Time, request.SentAt, now}
+	}
+}
+
+// startTimePoll begins to wait for renewals that were sent from now on.
+func (d *leader) startTimePoll() {
+	d.time.pollStartedAt, d.time.lastPolled = d.layer.now.Monotonic, d.getMap().LastIncarnation
+}
+
+// listPollAnswers returns the samples that follow a grant of the current poll, and
+// the number of members that have yet to answer.
+func (d *leader) listPollAnswers() (answers []*timeSample, missingCount int) {
+	for _, member := range d.getMap().Members {
+		sample := &d.leases.members[member.Incarnation].time
+		switch grant := sample.NewestGrant; {
+		case member.Incarnation > d.time.lastPolled:
+		case grant.Term == d.leases.term && grant.SentAt > d.time.pollStartedAt:
+			answers = append(answers, sample)
+		default:
+			missingCount++
+		}
+	}
+	return answers, missingCount
+}
+
+// advanceTime brings cluster time up to now, before the grants of a round.
+func (d *leader) advanceTime() {
+	t := &d.time
+	wasSynchronized := t.current.IsSynchronized()
+	t.current = d.layer.now.WithClusterTime(t.current)
+	switch {
+	case !t.current.IsSynchronized() && wasSynchronized:
+		t.pendingStep = 0
+		d.startTimePoll()
+	case !t.current.IsSynchronized():
+		d.recoverTime()
+	case t.pendingStep != 0:
+		d.finishTimeStep()
+	default:
+		d.slewTime()
+	}
+}
+
+// recoverTime continues from the members' estimates (T4), or else from the
+// coordinators' wall clocks (T6).
+func (d *leader) recoverTime() {
+	answers, missingCount := d.listPollAnswers()
+	var synchronized []time.Duration
+	var highest time.Duration
+	now := d.layer.now
+	local := cmp.Or(d.layer.member.time.extrapolate(now), now.Wall)
+	for _, sample := range answers {
+		if sample.Estimate == 0 {
+			continue
+		}
+		maxDelay := sample.receivedAt - sample.NewestGrant.SentAt
+		estimate := correctDelay(sample.Estimate+now.Monotonic-sample.receivedAt, min(maxDelay, d.getLeaseDuration()), local)
+		highest = max(highest, estimate)
+		if sample.IsSynchronized && maxDelay < d.getLeaseDuration() {
+			synchronized = append(synchronized, estimate)
+		}
+	}
+	switch {
+	case len(synchronized) > 0 && len(answers) > missingCount:
+		d.setTime(findLowerMedian(synchronized), "synchronized members")
+	case missingCount > 0:
+	case highest != 0:
+		d.setTime(highest, "unsynchronized members")
+	default:
+		d.startTimeFromWallClocks()
+	}
+}
+
+// startTimeFromWallClocks starts cluster time when no member has an estimate (T6).
+func (d *leader) startTimeFromWallClocks() {
+	c, now := d.coordinator, d.layer.now
+	raftVoters := c.state.Coordinators.Current.listRaftVoters()
+	readings := []time.Duration{now.Wall}
+	for _, raftVoter := range raftVoters {
+		if known, found := c.peers[raftVoter.ID]; found && known.heardAt >= d.time.pollStartedAt {
+			readings = append(readings, known.wallTime+now.Monotonic-known.heardAt)
+		}
+	}
+	median := findLowerMedian(readings)
+	hasTimedOut := now.Monotonic-d.time.pollStartedAt >= startTimeoutLeases*d.getLeaseDuration()
+	if 2*countAgreeing(readings, median) > len(raftVoters) || hasTimedOut && 2*len(readings) > len(raftVoters) {
+		median = correctDelay(median, d.getLeaseDuration(), now.Wall)
+		// A wall clock may be at or before the Unix epoch, and 0 means no time.
+		d.setTime(max(median, c.state.CommittedTime, time.Millisecond), "wall clocks and committed time")
+	}
+}
+
+func (d *leader) setTime(clusterTime time.Duration, source string) {
+	d.time.current.Cluster = clusterTime
+	d.layer.logger.Info("cluster time is set", "time", time.Unix(0, int64(clusterTime)).UTC(), "source", source)
+	d.surveyClocks()
+}
+
+// slewTime moves cluster time toward the wall clocks, once per renewal interval (T1).
+func (d *leader) slewTime() {
+	t, leaseDuration := &d.time, d.getLeaseDuration()
+	elapsed := min(t.current.Monotonic-t.surveyedAt, leaseDuration)
+	if elapsed < leaseDuration/renewalsPerLease && t.survey.HasAgreement {
+		return
+	}
+	d.surveyClocks()
+	if t.survey.HasAgreement {
+		correction := time.Duration(float64(t.survey.MedianOffset) * float64(elapsed) / float64(slewTimeConstantLeases*leaseDuration))
+		limit := elapsed / maxSlewDivisor
+		t.current.Cluster += min(max(correction, -limit), limit)
+	}
+}
+
+// handleTimeStepRequest begins a step, which first ends every estimate (T8).
+func (d *leader) handleTimeStepRequest(request *timeStepRequest) {
+	t := &d.time
+	isApproved := (t.survey.MedianOffset - request.Offset).Abs() <= MaxClockOffset
+	if t.current.IsSynchronized() && t.pendingStep == 0 && t.survey.HasAgreement && isApproved {
+		t.pendingStep = t.survey.MedianOffset
+		d.startTimePoll()
+	}
+}
+
+func (d *leader) finishTimeStep() {
+	if _, missingCount := d.listPollAnswers(); missingCount == 0 {
+		d.setTime(max(d.time.current.Cluster+d.time.pendingStep, time.Millisecond), "operator")
+		d.time.pendingStep = 0
+	}
+}
+
+// isCommittedTimeAhead reports whether a full restart would step the time forward.
+func (d *leader) isCommittedTimeAhead() bool {
+	return d.coordinator.state.CommittedTime > d.time.current.Cluster
+}
+
+// proposeTime keeps the committed time shortly behind cluster time (T6).
+func (d *leader) proposeTime() {
+	current := d.time.current
+	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || d.isCommittedTimeAhead()
+	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
+		d.propose(&command{Kind: timeCommand, Time: current.Cluster})
+	}
+}
+
+// buildTimeGrant returns the time of the round that has just finished.
+func (d *leader) buildTimeGrant(receivedAt time.Duration) timeGrant {
+	t := &d.time
+	grant := timeGrant{ID: grantID{d.leases.term, t.current.Monotonic}, IsStepping: t.pendingStep != 0}
+	if !grant.IsStepping && !d.isCommittedTimeAhead() {
+		grant.Time, grant.QueueDelay, grant.Survey = t.current.Cluster, t.current.Monotonic-receivedAt, t.survey
+	}
+	return grant
+}
+
+// findLowerMedian sorts values, which must not be empty.
+func findLowerMedian(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,139 @@
+package membership
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// timeEstimate is a member's knowledge of cluster time. It ends with the
+// incarnation (T3).
+type timeEstimate struct {
+	// reference is the arrival of the newest grant that had a time, or zero.
+	reference clock.Instant
+	// hasJumped stays set until the next such grant, even if the clocks jump back.
+	hasJumped   bool
+	newestGrant grantID
+	survey      clockSurvey
+}
+
+// extrapolate returns the cluster time at now if there was no suspend, or 0.
+func (e *timeEstimate) extrapolate(now clock.Instant) time.Duration {
+	if !e.reference.IsSynchronized() {
+		return 0
+	}
+	return e.reference.Cluster + now.Monotonic - e.reference.Monotonic
+}
+
+// GetTimeReference returns the argument for clock.Instant.WithClusterTime. Tick
+// and Receive change it.
+func (l *Layer) GetTimeReference() clock.Instant {
+	if l.member.time.hasJumped {
+		return clock.Instant{}
+	}
+	return l.member.time.reference
+}
+
+func (l *Layer) readClusterTime() clock.Instant { return l.now.WithClusterTime(l.GetTimeReference()) }
+
+// detectClockJump renews early after a jump, because operations wait for the grant (T3).
+func (l *Layer) detectClockJump() {
+	if l.GetTimeReference().IsSynchronized() && !l.readClusterTime().IsSynchronized() {
+		l.logger.Warn("the wall clock was stepped or the machine was suspended; operations wait for cluster time")
+		l.member.time.hasJumped = true
+		l.expediteRenewal()
+	}
+}
+
+func (l *Layer) buildTimeReport() timeReport {
+	e := &l.member.time
+	return timeReport{Estimate: e.extrapolate(l.now), IsSynchronized: l.readClusterTime().IsSynchronized(), NewestGrant: e.newestGrant}
+}
+
+// adoptTime takes cluster time from a grant (T2).
+func (l *Layer) adoptTime(reply *leaseReply) {
+	e, grant := &l.member.time, &reply.Time
+	if !e.newestGrant.precedes(grant.ID) {
+		return
+	}
+	e.newestGrant = grant.ID
+	if grant.IsStepping {
+		e.reference = clock.Instant{}
+	}
+	isLeaseValid := l.now.Before(reply.SentAt.Add(reply.Duration))
+	if grant.Time == 0 || !isLeaseValid {
+		return
+	}
+	// The grant took between no time and the whole round trip. An estimate within
+	// those bounds stays, so that a slow grant does not set the time back.
+	roundTrip := l.now.Monotonic - reply.SentAt.Monotonic - grant.QueueDelay
+	estimate := cmp.Or(e.extrapolate(l.now), correctDelay(grant.Time, roundTrip, l.now.Wall))
+	reference := l.now
+	reference.Cluster = max(grant.Time, min(estimate, grant.Time+roundTrip))
+	reference.IsAhead = grant.Survey.IsAhead
+	l.logClockOffset(e.reference, reference)
+	e.reference, e.hasJumped, e.survey = reference, false, grant.Survey
+}
+
+// correctDelay returns local if a delay of up to maxDelay explains why it is later
+// than received, a time from a message. Otherwise it returns received.
+func correctDelay(received, maxDelay, local time.Duration) time.Duration {
+	if local >= received && local <= received+maxDelay {
+		return local
+	}
+	return received
+}
+
+// logClockOffset logs when the wall clock becomes wrong.
+func (l *Layer) logClockOffset(previous, current clock.Instant) {
+	wasWrong := previous.IsSynchronized() && (previous.Wall-previous.Cluster).Abs() > MaxClockOffset
+	if offset := current.Wall - current.Cluster; offset.Abs() > MaxClockOffset && !wasWrong {
+		l.logger.Warn("the wall clock differs from cluster time", "offset", offset.Round(time.Millisecond))
+	}
+}
+
+// RequestTimeStep asks the leader to step cluster time to the median of the wall
+// clocks, if that is a step of about offset (T8). The caller repeats it until
+// TimeStatus.MedianOffset shows the step.
+func (l *Layer) RequestTimeStep(offset time.Duration) {
+	if l.discovery.leader.Term != 0 {
+		l.host.Send(l.discovery.leader.Address, &timeStepRequest{offset})
+	}
+}
+
+// TimeStatus compares wall clocks with cluster time. An offset is positive if the
+// wall clock is ahead. All fields are zero while the node is unsynchronized.
+type TimeStatus struct {
+	ClusterTime time.Time
+	// Offset is that of this node, and MedianOffset the lower median of the members'.
+	Offset, MedianOffset time.Duration
+	// HasAgreement is set if a majority of the clocks is within MaxClockOffset of
+	// the median, toward which cluster time then slews (T1).
+	HasAgreement bool
+	// IsAhead is set while absolute deadlines are refused (T7).
+	IsAhead bool
+	// WrongClockCount is the number of members whose offset exceeds MaxClockOffset.
+	WrongClockCount int
+	// MemberOffsets has the 32 largest offsets of at least 100 ms.
+	MemberOffsets map[clustermap.Incarnation]time.Duration
+}
+
+// GetTimeStatus returns the node's current view of the clocks.
+func (l *Layer) GetTimeStatus() TimeStatus {
+	l.now = l.host.Now()
+	now, survey := l.readClusterTime(), &l.member.time.survey
+	if !now.IsSynchronized() {
+		return TimeStatus{}
+	}
+	status := TimeStatus{
+		ClusterTime: time.Unix(0, int64(now.Cluster)), Offset: now.Wall - now.Cluster, MedianOffset: survey.MedianOffset,
+		HasAgreement: survey.HasAgreement, IsAhead: survey.IsAhead, WrongClockCount: survey.WrongCount,
+		MemberOffsets: map[clustermap.Incarnation]time.Duration{},
+	}
+	for _, outlier := range survey.Outliers {
+		status.MemberOffsets[outlier.Incarnation] = outlier.Offset
+	}
+	return status
+}

@@ -1,0 +1,148 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file checks and commits acquires (H2 to H5).
+
+// MaxClientIDBytes is the size limit of Condition.ClientID.
+const MaxClientIDBytes = 128
+
+// ErrZeroToken is the answer to a client whose condition names the token 0.
+var ErrZeroToken = fmt.Errorf("%w: 0 is never a record's token", clientapi.ErrFenced)
+
+// refusal says why an owner keeps its record. The zero refusal refuses nothing.
+type refusal struct {
+	Cause refusalCause
+	// Reason belongs to refusedForToken.
+	Reason clientapi.LossReason
+}
+
+type refusalCause uint8
+
+const (
+	notRefused refusalCause = iota
+	refusedForContention
+	refusedForGeneration
+	refusedForToken
+	// refusedWithoutLease comes from an owner whose token may be out of date (H4).
+	refusedWithoutLease
+)
+
+func (r *refusal) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Cause)
+	wire.Uint(c, &r.Reason)
+}
+
+// makeError returns the error of an acquire that was refused for its generation or its token.
+func (r refusal) makeError(request *Request) error {
+	if r.Cause == refusedForToken {
+		return &fencedError{token: request.Condition.Token, reason: r.Reason}
+	}
+	return fmt.Errorf("%w: the record was acquired with a generation above %d", clientapi.ErrStaleGeneration, request.Generation)
+}
+
+// fencedError is ErrFenced with the reason for which the token has ended.
+type fencedError struct {
+	token  uint64
+	reason clientapi.LossReason
+}
+
+func (e *fencedError) Error() string {
+	return fmt.Sprintf("%v: token %d is no longer valid (%v)", clientapi.ErrFenced, e.token, e.reason)
+}
+
+func (e *fencedError) Unwrap() error { return clientapi.ErrFenced }
+
+// checkAcquire evaluates the condition and the generation of an acquire on s.
+func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) refusal {
+	if condition.Token != 0 {
+		if reason := s.getToken().checkCondition(condition); reason != clientapi.NotLost {
+			return refusal{Cause: refusedForToken, Reason: reason}
+		}
+	}
+	if generation != 0 && generation < s.getMetadata().Generation {
+		return refusal{Cause: refusedForGeneration}
+	}
+	return refusal{}
+}
+
+// checkTransfer decides on the committed state, so that a refusal disturbs no
+// handle and waits for no write (H3, H4).
+func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
+	if message.Purpose == purposeMove {
+		if e.handle != nil || !e.isOfferedTo(message.Attempt.Origin) {
+			return refusal{Cause: refusedForContention}
+		}
+		return refusal{}
+	}
+	committed := newState(new(e.getCommitted()))
+	refused := committed.checkAcquire(message.Condition, message.Generation)
+	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.host.HasLease(l.host.Now()) {
+		return refusal{Cause: refusedWithoutLease}
+	}
+	return refused
+}
+
+// executeAcquire puts the token, the generation and the operations of an acquire
+// into one write, which after a load is also the write-back (H2, R4).
+func (l *Layer) executeAcquire(p *pipeline, t *task) error {
+	request := t.request
+	p.acquirer = nil
+	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
+		return refused.makeError(request)
+	}
+	token := tokenState{Token: p.entry.sequence, Options: request.Options}
+	if request.resumed != nil {
+		token = *p.latest.getToken()
+		token.GraceDeadline = 0
+	} else if request.Condition.ClientID != "" {
+		token.Retried = request.Condition
+	}
+
+	result, isChanged := l.applyOnce(p, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true})
+	if result != statusApplied {
+		return l.convertStatus(result, request)
+	}
+	if metadata := p.latest.getMetadata(); request.Generation > metadata.Generation {
+		metadata.Generation = request.Generation
+		p.markChanged()
+	}
+	if hasFailure(request.Results) {
+		t.inDoubt = request.Condition.Token != 0
+		l.endToken(p, clientapi.TakenOver)
+		return nil
+	}
+	t.inDoubt = isChanged || request.Condition.Token != 0
+	p.acquirer, p.isAttaching = t, true
+	l.setToken(p, token)
+	l.applyExpiry(p)
+	return nil
+}
+
+// finishAcquire gives e the handle of an acquire whose token has committed.
+func (l *Layer) finishAcquire(e *entry, request *Request) {
+	switch resumed := request.resumed; {
+	case resumed == nil:
+		if replaced := l.unverified.byKey[e.key]; replaced != nil {
+			l.unverified.End(e.key, replaced.token, clientapi.TakenOver)
+		}
+		if request.Handle = request.HandleBuffer; request.Handle == nil {
+			request.Handle = new(Handle)
+		}
+		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
+		l.attachHandle(e, request.Handle)
+	case l.unverified.isPending(resumed):
+		l.unverified.remove(resumed)
+		l.attachHandle(e, resumed.Handle)
+		l.stats.ResumedHandles++
+		resumed.notifyOfChange()
+	}
+	if !isAttached(e.pipeline.latest.holder) {
+		l.revokeHandle(e, clientapi.Released)
+	}
+}

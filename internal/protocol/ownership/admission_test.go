@@ -1,0 +1,332 @@
+package ownership
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// submitAcquires submits one acquire for each of the keys "0" to count-1.
+func (c *testCluster) submitAcquires(count int, request Request) (acquires []*testRequest) {
+	for index := range count {
+		request.Action, request.Key = clientapi.Acquire, strconv.Itoa(index)
+		acquires = append(acquires, c.submit(nodeA, request))
+	}
+	return acquires
+}
+
+// acquireKeys makes nodeB the owner of the keys "0" to count-1.
+func (c *testCluster) acquireKeys(count int) {
+	for index := range count {
+		c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, Key: strconv.Itoa(index)}))
+	}
+}
+
+// submitIncrement submits an increment of key at nodeB.
+func (c *testCluster) submitIncrement(key string, timeout time.Duration) *testRequest {
+	return c.submit(nodeB, Request{Key: key, Timeout: timeout, Operations: []record.Operation{record.Increment(1)}})
+}
+
+func TestWaitingWritesOfOneKeyShareOneCommit(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 2 })
+	c.acquireKeys(4)
+	commitCount := c.nodes[nodeB].Stats().Commits
+	var writes []*testRequest
+	for index := range 40 {
+		writes = append(writes, c.submitIncrement(strconv.Itoa(index%4), 0))
+	}
+	require.Len(t, c.nodes[nodeB].quorumCalls, 2)
+
+	c.runUntilIdle()
+
+	for index, write := range writes {
+		require.EqualValues(t, index/4+1, c.requireSuccess(write).Results[0].Number)
+	}
+	require.EqualValues(t, 2+4, c.nodes[nodeB].Stats().Commits-commitCount)
+}
+
+func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquireKeys(2)
+	for range 200 {
+		c.submitIncrement("0", 0)
+		c.tick(80 * time.Millisecond)
+		c.runUntilIdle()
+	}
+	c.submitIncrement("0", 0)
+	short, long := c.submitIncrement("1", 100*time.Millisecond), c.submitIncrement("1", time.Second)
+
+	c.tick(80 * time.Millisecond)
+	c.runUntilIdle()
+
+	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
+	require.False(t, short.isDone, "an early refusal would only be retried sooner")
+	c.tick(20 * time.Millisecond)
+	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
+}
+
+func TestWaitingKeysOfOnePeerStartTogether(t *testing.T) {
+	var q originQueue
+	q.limit = 2 * groupsPerWindow
+	for _, key := range []string{"a1", "b1", "a2", "a3", "b2"} {
+		q.enqueue(&origin{key: key}, peerPair{clustermap.Incarnation(key[0])})
+	}
+
+	var started []string
+	q.startGroups(func(o *origin) { started = append(started, o.key) })
+
+	require.Equal(t, []string{"a1", "a2", "b1", "b2", "a3"}, started)
+	require.Empty(t, q.openGroups)
+}
+
+func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
+	w := window{limit: 512}
+	for _, phase := range []struct {
+		latency       time.Duration
+		expectedLimit int
+	}{{4 * targetLatency, 128}, {time.Minute, 64}, {time.Millisecond, 512}} {
+		for range 300 {
+			w.recordLatency(phase.latency)
+			w.recordLatency(phase.latency)
+			w.recordLatency(time.Hour)
+		}
+		require.InEpsilon(t, phase.expectedLimit, w.getLimit(), 0.15)
+	}
+}
+
+func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquireKeys(2)
+	c.submitIncrement("0", 0)
+	c.submitIncrement("1", 0)
+
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+
+	require.Equal(t, 1, acquire.AttemptCount)
+}
+
+func TestLargeRecordRunsFewOperationsForEachCommit(t *testing.T) {
+	c := newTestCluster(t)
+	c.execute(nodeB, record.SetField("padding", strings.Repeat("x", 1<<19)))
+	var writes []*testRequest
+	for range 100 {
+		writes = append(writes, c.submit(nodeB, makeRequest(record.IncrementField("count", 1))))
+	}
+	require.EqualValues(t, 1+1+4, c.nodes[nodeB].Stats().LocalOperations)
+
+	c.runUntilIdle()
+
+	for index, write := range writes {
+		require.EqualValues(t, index+1, c.requireSuccess(write).Results[0].Number)
+	}
+}
+
+func TestLookupWaitsForCongestedHome(t *testing.T) {
+	c := newTestCluster(t)
+	sent := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "sent"})
+	c.congested = homeNode
+	waiting := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "waiting"})
+	for range 3 {
+		c.tick(time.Second)
+	}
+	require.Len(t, c.packets, 1)
+
+	c.congested = 0
+	c.runUntilIdle()
+	c.runFor(10 * time.Millisecond)
+
+	require.Equal(t, 1, c.requireSuccess(sent).AttemptCount)
+	require.Equal(t, 1, c.requireSuccess(waiting).AttemptCount)
+}
+
+func TestForwardsAreBounded(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	var writes []*testRequest
+	for index := range 10 {
+		writes = append(writes, c.submitIncrement(strconv.Itoa(index), 0))
+	}
+	require.Len(t, c.packets, 2)
+
+	c.runUntilIdle()
+
+	for _, write := range writes {
+		c.requireSuccess(write)
+	}
+}
+
+func TestMaximumTimeoutDoesNotOverflow(t *testing.T) {
+	c := newTestCluster(t)
+	write := c.submitIncrement(testKey, math.MaxInt64)
+	c.runFor(20 * time.Millisecond)
+	c.requireSuccess(write)
+}
+
+func TestEveryRequestOfLargeBacklogTimesOut(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[nodeA].isQuorumBlocked = true
+	acquires := c.submitAcquires(5000, Request{Timeout: 10 * time.Millisecond})
+
+	for range 3 {
+		c.tick(10 * time.Millisecond)
+	}
+
+	for _, acquire := range acquires {
+		require.ErrorIs(t, acquire.Err, clientapi.ErrUnavailable)
+	}
+}
+
+func TestBlockedLoadsGiveUpTheirSlotsEverMoreSlowly(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	c.nodes[nodeA].isQuorumBlocked = true
+	c.submitAcquires(10, Request{})
+	c.runUntilIdle()
+
+	for _, expectedCount := range []int{4, 4, 6, 6, 6, 6, 8} {
+		c.tick(DefaultConfig().MinSlotTimeout)
+		c.runUntilIdle()
+		require.Len(t, c.nodes[nodeA].quorumCalls, expectedCount)
+	}
+}
+
+func TestStalledAcquiresExpireSteadilyWhileWritesAreFast(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	handle := c.acquire(nodeA)
+	c.acquireKeys(10)
+	c.submitAcquires(10, Request{})
+	unrelated := c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "unrelated"})
+
+	for range 5 {
+		c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
+		c.runUntilIdleExcept(kindTransfer)
+		c.tick(DefaultConfig().MinSlotTimeout)
+	}
+	c.runUntilIdleExcept(kindTransfer)
+
+	c.requireSuccess(unrelated)
+}
+
+// submitLateAcquires returns acquires that are granted after their slots have
+// expired, as after the crash of an owner.
+func (c *testCluster) submitLateAcquires(count int) []*testRequest {
+	c.nodes[nodeA].isQuorumBlocked = true
+	acquires := c.submitAcquires(count, Request{})
+	c.tick(DefaultConfig().MinSlotTimeout)
+	c.runUntilIdle()
+	c.nodes[nodeA].isQuorumBlocked = false
+	return acquires
+}
+
+func TestLoadsOfLateGrantsArePaced(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 2 })
+	acquires := c.submitLateAcquires(10)
+	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
+
+	c.runUntilIdle()
+
+	for _, acquire := range acquires {
+		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
+	}
+}
+
+func TestLoadIsDroppedIfNobodyWaitsForIt(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 1 })
+	acquires := c.submitLateAcquires(2)
+
+	c.nodes[nodeA].Cancel(&acquires[1].Request)
+	c.runUntilIdle()
+
+	require.NotContains(t, c.stored, "1")
+	require.Equal(t, 1, c.nodes[homeNode].Stats().DirectoryEntries)
+}
+
+func TestTakeoverHoldsItsSlotUntilItsFirstCommit(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	c.acquireKeys(5)
+	c.nodes[nodeA].isQuorumBlocked = true
+
+	acquires := c.submitAcquires(5, Request{Generation: 1})
+	c.runUntilIdle()
+
+	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
+	require.Equal(t, uint64(2), c.nodes[nodeA].Stats().Lookups)
+	c.nodes[nodeA].isQuorumBlocked = false
+	c.runUntilIdle()
+	for _, acquire := range acquires {
+		c.requireSuccess(acquire)
+	}
+}
+
+func TestAcquiresBehindDeadOwnerNeitherBlockOthersNorRetry(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	c.acquireKeys(2)
+	c.execute(nodeC, record.Set("value", 0))
+	displaced := c.submitAcquires(2, Request{})
+	c.intercept(kindTransfer)
+	c.intercept(kindTransfer)
+
+	c.tick(DefaultConfig().MinSlotTimeout)
+	c.acquire(nodeA)
+
+	c.tick(600 * time.Millisecond)
+	c.expel(nodeB)
+	c.runUntilIdle()
+	for _, acquire := range displaced {
+		require.Equal(t, 1, c.requireSuccess(acquire).AttemptCount)
+	}
+}
+
+func TestNewestGenerationIsServedFirst(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(homeNode)
+	c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: 1})
+	slowTransfer := c.intercept(kindTransfer)
+	older := c.submit(nodeB, Request{Action: clientapi.Acquire, Generation: 2})
+	newer := c.submit(nodeC, Request{Action: clientapi.Acquire, Generation: 3})
+	c.runUntilIdle()
+
+	c.deliver(slowTransfer)
+	c.runUntilIdle()
+
+	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
+	require.False(t, isLost(c.requireSuccess(newer).Handle))
+}
+
+func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquireKeys(1)
+	c.nodes[nodeB].hasLease = false
+	c.tick(time.Second)
+
+	for range 20 {
+		write := c.submitIncrement("0", 0)
+		c.runFor(100 * time.Millisecond)
+		c.requireSuccess(write)
+	}
+
+	require.EqualValues(t, 1, c.nodes[nodeB].Stats().Confirmations)
+}
+
+func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
+	c := newTestCluster(t)
+	partition := *c.clusterMap.Partitions[0]
+	partition.Voters = []clustermap.Replica{{Incarnation: nodeA}, {Incarnation: nodeC}}
+	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
+	c.acquireKeys(1)
+	c.congested = nodeC
+
+	short, long := c.submitIncrement("0", 100*time.Millisecond), c.submitIncrement("0", time.Second)
+	c.runFor(200 * time.Millisecond)
+	c.congested = 0
+	c.runFor(10 * time.Millisecond)
+
+	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
+	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
+}

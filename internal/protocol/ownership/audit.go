@@ -1,0 +1,71 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file removes directory entries that name no real owner (O11).
+
+// auditor paces the audit, which visits one directory at a time.
+type auditor struct {
+	lastRunAt     time.Duration
+	nextPartition clustermap.PartitionID
+}
+
+func (h *home) auditDirectories() {
+	if len(h.directories) == 0 || h.now.Monotonic-h.auditor.lastRunAt < h.config.AuditInterval/time.Duration(len(h.directories)) {
+		return
+	}
+	h.auditor.lastRunAt = h.now.Monotonic
+	var d *directory
+	for d == nil {
+		d = h.directories[h.auditor.nextPartition]
+		h.auditor.nextPartition = (h.auditor.nextPartition + 1) % clustermap.PartitionID(len(h.clusterMap.Partitions))
+	}
+	claims := claimsByNode{}
+	for key, listed := range d.listings.all() {
+		if h.clusterMap.IsMember(listed.owner) {
+			claims[listed.owner] = append(claims[listed.owner], listed.makeClaim(key))
+		} else {
+			d.removeListing(key)
+		}
+	}
+	claims.visitChunks(h.config.MaxKeysPerMessage, func(owner clustermap.Incarnation, chunk []claim) {
+		h.host.Send(owner, &audit{Claims: chunk})
+	})
+}
+
+func (h *home) handleDisown(from clustermap.Incarnation, message *disown) {
+	for _, named := range message.Claims {
+		d := h.findDirectory(named.Key)
+		if d == nil {
+			continue
+		}
+		if listed := d.listings.get(named.Key); listed.owner == from && listed.sequence == named.Sequence {
+			d.removeListing(named.Key)
+		}
+	}
+}
+
+// removeListing makes key unowned, unless a transfer is in flight: the owner
+// may then be gone because it has handed over.
+func (d *directory) removeListing(key string) {
+	if d.findTransfer(key) == nil {
+		d.listings.remove(key)
+	}
+}
+
+// claimsByNode groups claims by the node to which they will be sent.
+type claimsByNode map[clustermap.Incarnation][]claim
+
+func (c claimsByNode) visitChunks(chunkSize int, visit func(clustermap.Incarnation, []claim)) {
+	for _, node := range slices.Sorted(maps.Keys(c)) {
+		for chunk := range slices.Chunk(c[node], chunkSize) {
+			visit(node, chunk)
+		}
+	}
+}

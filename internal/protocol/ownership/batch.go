@@ -1,0 +1,128 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file runs each forwarded batch at most once (O13).
+
+// completedBatch is the outcomes of a forwarded batch. The outcome of a repeatable
+// call is left empty.
+type completedBatch struct {
+	Origin    clustermap.Incarnation
+	ID        uint64
+	CreatedAt int64
+	ExpiresAt int64
+	Outcomes  []string
+}
+
+func (r *completedBatch) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Origin)
+	wire.Uint(c, &r.ID)
+	wire.Int(c, &r.CreatedAt)
+	wire.Int(c, &r.ExpiresAt)
+	wire.Slice(c, &r.Outcomes, wire.String)
+}
+
+// record replaces r with a later batch of the same origin.
+// CreatedAt never falls, because it will raise the floor for both batches.
+func (r *completedBatch) record(forwarded *batch, outcomes []string, expiresAt int64) {
+	r.ID, r.CreatedAt, r.ExpiresAt = forwarded.ID, max(r.CreatedAt, forwarded.CreatedAt), expiresAt
+	r.Outcomes = slices.Clone(outcomes)
+	for index := range r.Outcomes {
+		if forwarded.Calls[index].isRepeatable() {
+			r.Outcomes[index] = ""
+		}
+	}
+}
+
+// findBatch returns the newest batch of origin or nil, and the size of the others.
+func (m *recordMetadata) findBatch(origin clustermap.Incarnation) (completed *completedBatch, otherBytes int) {
+	const fixedFieldBytes = 16
+	for index := range m.Batches {
+		candidate := &m.Batches[index]
+		if candidate.Origin == origin {
+			completed = candidate
+			continue
+		}
+		otherBytes += fixedFieldBytes
+		for _, encoded := range candidate.Outcomes {
+			otherBytes += 1 + len(encoded)
+		}
+	}
+	return completed, otherBytes
+}
+
+// isBelowFloor reports whether the record may have run and forgotten forwarded.
+func (m *recordMetadata) isBelowFloor(forwarded *batch) bool {
+	return forwarded.CreatedAt <= m.Floor || forwarded.ConfigNumber <= m.PurgedConfigNumber
+}
+
+// executeBatch runs or replays a forwarded batch, and reports whether it did.
+func (l *Layer) executeBatch(p *pipeline, j *job) bool {
+	forwarded, origin := &j.relay.Batch, j.relay.Attempt.Origin
+	if forwarded.isRepeatable() {
+		j.outcomes = l.executeCalls(p, forwarded.Calls)
+		return true
+	}
+	m := p.latest.getMetadata()
+	m.dropExpired(l.now.UnixMilli())
+	completed, otherBytes := m.findBatch(origin)
+	refusal := answer{Key: p.entry.key, Verdict: verdictBelowFloor, Floor: m.Floor}
+	switch {
+	case completed != nil && completed.ID == forwarded.ID:
+		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
+		return true
+	case completed != nil && completed.ID > forwarded.ID, m.isBelowFloor(forwarded):
+	case otherBytes >= l.config.MaxCompletedBatchBytes:
+		refusal.Verdict = verdictOverloaded
+	default:
+		version := p.latest.version
+		j.outcomes = l.executeCalls(p, forwarded.Calls)
+		if forwarded.Calls[0].ReleasedToken != 0 && p.latest.version == version {
+			// A token never becomes valid again, so a repeat is refused too.
+			return true
+		}
+		if completed == nil {
+			m.Batches = append(m.Batches, completedBatch{Origin: origin})
+			completed = &m.Batches[len(m.Batches)-1]
+		}
+		completed.record(forwarded, j.outcomes, l.addMilliseconds(l.config.BatchWindow))
+		p.markChanged()
+		return true
+	}
+	l.sendAnswer(j.relay.Attempt, refusal)
+	return false
+}
+
+// executeCalls runs calls until their outcomes fill an answer.
+func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
+	outcomes := make([]string, 0, len(calls))
+	for size := 0; len(outcomes) < len(calls) && size < l.config.MaxBatchBytes; {
+		encoded := l.executeCall(p, &calls[len(outcomes)])
+		outcomes, size = append(outcomes, encoded), size+len(encoded)
+	}
+	l.stats.ForwardedOperations += uint64(len(outcomes))
+	return outcomes
+}
+
+// replayCalls returns the remembered outcomes, and runs the repeatable calls again.
+func (l *Layer) replayCalls(p *pipeline, calls []call, remembered []string) []string {
+	outcomes := make([]string, min(len(calls), len(remembered)))
+	size := 0
+	for index := range outcomes {
+		switch {
+		case remembered[index] != "":
+			outcomes[index] = remembered[index]
+		case size < l.config.MaxBatchBytes:
+			outcomes[index] = l.executeCall(p, &calls[index])
+			size += len(outcomes[index])
+		default:
+			outcomes[index] = l.encodeString(&outcome{Status: statusAnswerFull})
+		}
+	}
+	return outcomes
+}

@@ -1,0 +1,187 @@
+package ownership
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Config holds the timeouts and limits of the layer.
+type Config struct {
+	// Logger receives the ends of rebuilds (O8).
+	Logger *slog.Logger
+	// ConfirmReads disables reads without a request. The host sets Request.ConfirmRead (O7).
+	ConfirmReads bool
+
+	// MaxMemoryBytes caps the records that the node owns. See memory.go.
+	MaxMemoryBytes int64
+	// IdleTimeout is the least time for which an unused record without a handle
+	// stays in memory. It is released within twice that time.
+	IdleTimeout time.Duration
+
+	// RequestTimeout applies to requests that have no timeout of their own.
+	RequestTimeout time.Duration
+	// RetryInterval is the first wait before a lookup is retried, or a transfer
+	// or report retransmitted. It doubles up to MaxRetryInterval. An acquire
+	// always waits MaxRetryInterval, which should outlast an expulsion.
+	RetryInterval    time.Duration
+	MaxRetryInterval time.Duration
+	// MaxRetriesPerTick is the budget for lookups that are retried on a timeout.
+	MaxRetriesPerTick int
+	// HandoverTimeout is how long a transfer waits for the owner's writes to
+	// commit before the owner abandons them (O4).
+	HandoverTimeout time.Duration
+	// HandoverCost is the time that a draining node allows for each of its handles.
+	HandoverCost time.Duration
+	// TurnTimeout is how long one turn can hold back other requests.
+	TurnTimeout time.Duration
+	// AuditInterval is the time in which a home audits all its entries (O11).
+	AuditInterval time.Duration
+
+	// GracePeriod is how long a detached token stays valid (H9), and how long a
+	// handle may stay unverified (H6).
+	GracePeriod time.Duration
+	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
+	HintDelay time.Duration
+	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
+	// for EventRetention or until acknowledged (H11).
+	EventSink          EventSink
+	EventRetryInterval time.Duration
+	EventRetention     time.Duration
+	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
+	// MaxHints the hints.
+	MaxSweepResumes int
+	MaxHints        int
+
+	// RetryWindow is how long a record remembers a client's request id, and
+	// BatchWindow how long it remembers a forwarded batch (O13).
+	RetryWindow time.Duration
+	BatchWindow time.Duration
+	// MaxRequestLogBytes and MaxCompletedBatchBytes bound what one record
+	// remembers of each. Above them, new ids are refused retryably.
+	MaxRequestLogBytes     int
+	MaxCompletedBatchBytes int
+	// GenerationRetention is how long after its last write a record that does
+	// not exist remembers its generation.
+	GenerationRetention time.Duration
+
+	// These are the windows of admission.go: the writes in flight for this node's
+	// callers, its acquires and likewise its forwards, and all other loads and writes.
+	MaxLocalWrites  int
+	MaxLookups      int
+	MaxOtherCommits int
+	// These bound the time after which slow work leaves its window.
+	MinSlotTimeout time.Duration
+	MaxSlotTimeout time.Duration
+	// MaxBytesPerCommit bounds the size of a record times the operations that run on
+	// it for one write. Later ones wait, so that other records get the processor.
+	MaxBytesPerCommit int
+	// MaxQueuedBytes bounds the lookups that wait at this node as a home.
+	MaxQueuedBytes int
+	// MaxBatchCalls and MaxBatchBytes bound a forwarded batch and its reply.
+	// One call may exceed MaxBatchBytes.
+	MaxBatchCalls int
+	MaxBatchBytes int
+	// MaxKeysPerMessage bounds a rebuild report or an audit.
+	MaxKeysPerMessage int
+
+	Damping DampingConfig
+}
+
+// DampingConfig controls when a plain operation moves a record (O12).
+// journal/damping.md compares the alternatives.
+type DampingConfig struct {
+	// FreeMoves is how many moves in quick succession make a record contended.
+	FreeMoves uint32
+	// A contended record stays for MinHoldTime, and twice as long after each
+	// further move, up to MaxHoldTime.
+	MinHoldTime time.Duration
+	MaxHoldTime time.Duration
+	// DominantShare is the share of a contended record's traffic that a node
+	// must exceed for the record to move there.
+	DominantShare float64
+	// CoolDownTime without a remote operation ends the contention.
+	CoolDownTime time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		Logger:         slog.New(slog.DiscardHandler),
+		MaxMemoryBytes: 1 << 30,
+		IdleTimeout:    time.Minute,
+
+		RequestTimeout:    5 * time.Second,
+		RetryInterval:     200 * time.Millisecond,
+		MaxRetryInterval:  time.Second,
+		MaxRetriesPerTick: 256,
+		HandoverTimeout:   2 * time.Second,
+		HandoverCost:      125 * time.Microsecond,
+		TurnTimeout:       250 * time.Millisecond,
+		AuditInterval:     5 * time.Minute,
+
+		EventRetryInterval: 15 * time.Second,
+		EventRetention:     time.Hour,
+
+		GracePeriod:     45 * time.Second,
+		HintDelay:       5 * time.Second,
+		MaxSweepResumes: 128,
+		MaxHints:        128,
+
+		RetryWindow:            40 * time.Second,
+		BatchWindow:            10 * time.Second,
+		MaxRequestLogBytes:     4 << 20,
+		MaxCompletedBatchBytes: 1 << 20,
+		GenerationRetention:    10 * time.Minute,
+
+		MaxLocalWrites:    1024,
+		MaxLookups:        256,
+		MaxOtherCommits:   512,
+		MinSlotTimeout:    30 * time.Millisecond,
+		MaxSlotTimeout:    2 * time.Second,
+		MaxBytesPerCommit: 2 << 20,
+		MaxQueuedBytes:    64 << 20,
+		MaxBatchCalls:     1024,
+		MaxBatchBytes:     1 << 20,
+		MaxKeysPerMessage: 1024,
+
+		Damping: DampingConfig{
+			FreeMoves:     4,
+			MinHoldTime:   100 * time.Millisecond,
+			MaxHoldTime:   time.Second,
+			DominantShare: 0.6,
+			CoolDownTime:  time.Second,
+		},
+	}
+}
+
+// GetTimeout returns the time after which request fails.
+func (c *Config) GetTimeout(request *Request) time.Duration {
+	return min(cmp.Or(request.Timeout, c.RequestTimeout), clientapi.MaxDuration)
+}
+
+// getMaxRequestBytes bounds the operations of one request. A compare-and-swap
+// carries two values.
+func getMaxRequestBytes(maxRecordBytes int) int {
+	const framingBytes = 64 << 10
+	return 2*maxRecordBytes + framingBytes
+}
+
+// retryTimer schedules retransmissions with exponential back-off.
+type retryTimer struct {
+	sentAt, dueAt time.Duration
+	interval      time.Duration
+}
+
+func (t *retryTimer) schedule(now time.Duration, config *Config) {
+	t.interval = min(max(2*t.interval, config.RetryInterval), config.MaxRetryInterval)
+	t.sentAt, t.dueAt = now, now+t.interval
+}
+
+// isDue is false while the message may still be in the queue to its receiver (B4).
+func (t *retryTimer) isDue(now time.Duration, host Host, receiver clustermap.Incarnation) bool {
+	return t.interval == 0 || now >= t.dueAt && host.HasDrained(receiver, t.sentAt)
+}

@@ -1,0 +1,85 @@
+package ownership
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// minDrainTime is a delay that no device notices.
+const minDrainTime = 100 * time.Millisecond
+
+// drain is the progress of giving up every record (M9).
+type drain struct {
+	startedAt time.Duration
+	period    time.Duration
+	// handleCount is the number of handles at the start.
+	handleCount int
+	// isAbrupt is set if one node cannot commit and hand over that many records within
+	// period. It then drops them, and their next owners load them from all voters.
+	isAbrupt bool
+}
+
+// Drain refuses new acquires, ends the handles evenly over period so that their
+// devices reconnect elsewhere, and then releases the records. Their tokens are only
+// detached (H9).
+func (l *Layer) Drain(period time.Duration) {
+	if l.beginCall() && l.drain == nil {
+		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
+		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
+		l.unverified.EndAll(clientapi.Drained)
+	}
+}
+
+// IsDrained reports whether the node can leave without failing a request.
+// Clients that never stop submitting cannot delay that indefinitely.
+func (l *Layer) IsDrained() bool {
+	if l.drain == nil {
+		return false
+	}
+	isOverdue := l.host.Now().Monotonic >= l.drain.startedAt+l.drain.period+l.config.RequestTimeout
+	return isOverdue || len(l.entrySet) == 0 && len(l.tasks) == 0
+}
+
+func (l *Layer) tickDrain() {
+	if l.drain == nil {
+		return
+	}
+	remaining := l.drain.period - (l.now.Monotonic - l.drain.startedAt)
+	keptCount := 0
+	if remaining > 0 {
+		keptCount = int(float64(l.drain.handleCount) * float64(remaining) / float64(l.drain.period))
+	}
+	// A record stays until the period ends, because a handover costs its next
+	// owner less than a load.
+	const maxVisitsPerTick = 1024
+	visitCount := 0
+	var released []claim
+	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
+		if remaining > 0 && l.stats.Handles <= keptCount {
+			break
+		}
+		e := l.entrySet[index]
+		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
+			continue
+		}
+		l.revokeHandle(e, clientapi.Drained)
+		if l.drain.isAbrupt && e.pipeline == nil {
+			l.scheduleHint(e)
+			released = append(released, l.releaseEntry(e))
+			continue
+		}
+		visitCount++
+		l.runJob(e, job{})
+		if remaining > 0 {
+			continue
+		}
+		if e.pipeline == nil {
+			released = append(released, l.releaseEntry(e))
+		} else if e.hasCommitted() && e.pipeline.transfer == nil {
+			l.stopServing(e)
+			l.advancePipeline(e)
+		}
+	}
+	l.sendDisowns(released...)
+}

@@ -1,0 +1,174 @@
+package ownership
+
+import (
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// entry is a record that this node owns or is loading, under one sequence.
+// There is one for each connected device, so what only a busy record needs is
+// in pipeline. It fills the allocator's size class of 160 bytes.
+type entry struct {
+	// A local read needs only the first four fields, so they are adjacent.
+	layer *Layer
+	// readable is the committed record, which is visible while the node serves it.
+	readable readableRecord
+	// token is that of handle, or 0.
+	token atomic.Uint64
+	// useCount counts operations. The sweeper notes it at each visit.
+	useCount atomic.Uint32
+
+	setIndex
+	partition clustermap.PartitionID
+	// hasEvents avoids decoding the metadata of a held record (H11).
+	hasEvents bool
+	key       string
+	sequence  uint64
+	pipeline  *pipeline
+	// version, deadline, holder and metadata are the rest of the committed copy.
+	// They are zero until a load has been written back.
+	version  versioned.Version
+	deadline int64
+	holder   uint64
+	metadata string
+	// requests is nil unless the record has request ids.
+	requests *requestLog
+
+	// handle is the current handle, from the commit of its acquire or resume.
+	handle *Handle
+
+	// contention is nil unless other nodes compete for the record.
+	contention *contention
+
+	// sweptAt is a result of getSweepTime.
+	sweptAt       uint32
+	sweptUseCount uint32
+}
+
+func (l *Layer) addEntry(key string, sequence uint64) *entry {
+	if l.findEntry(key) != nil {
+		panic("ownership: a record was granted to the node that owns it")
+	}
+	e := &entry{layer: l, partition: l.clusterMap.HashKey(key), key: key, sequence: sequence, sweptAt: l.getSweepTime()}
+	// The sweeper treats the arrival as a use, but it is no operation.
+	e.useCount.Store(1)
+	l.stats.Operations--
+	l.entries.add(e)
+	l.entrySet.add(e)
+	l.ownedBytes += e.estimateSize()
+	return e
+}
+
+// removeEntry gives up the record and fails the jobs that it still has.
+func (l *Layer) removeEntry(e *entry) {
+	l.ownedBytes -= e.estimateSize()
+	e.readable.clear()
+	l.suspendHandle(e)
+	l.entries.remove(e)
+	l.entrySet.remove(e)
+	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
+	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
+	if e.pipeline != nil {
+		l.abortPipeline(e)
+	}
+}
+
+// setCommitted publishes copied to readers.
+func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
+	l.ownedBytes -= e.estimateSize()
+	if e.requests == nil {
+		e.requests = openRequestLog(copied.Log)
+	}
+	if e.requests.isEmpty() && copied.Log.Data == "" {
+		e.requests = nil
+	} else {
+		e.requests.committed = copied.Log
+	}
+	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
+	e.readable.store(record.Record(copied.Value), e.isServing())
+	l.ownedBytes += e.estimateSize()
+}
+
+func (e *entry) getCommitted() versioned.Copy {
+	if !e.hasCommitted() {
+		return versioned.Copy{}
+	}
+	value := e.readable.get()
+	return versioned.Copy{
+		Header:   versioned.Header{Version: e.version, Deadline: e.deadline, Holder: e.holder, Tombstone: !value.Exists()},
+		Value:    string(value),
+		Metadata: e.metadata,
+		Log:      e.requests.getCommitted(),
+	}
+}
+
+func (e *entry) publishCommitted() { e.readable.setVisible(e.hasCommitted()) }
+
+func (e *entry) hasCommitted() bool { return e.version != versioned.Version{} }
+
+// isServing reports whether the record takes new operations.
+func (e *entry) isServing() bool { return e.pipeline == nil || !e.pipeline.isLeaving }
+
+func (e *entry) hasHandle(token uint64) bool {
+	current := e.token.Load()
+	return current != 0 && current == token
+}
+
+func (l *Layer) findEntry(key string) *entry { return l.entries.find(key) }
+
+func (l *Layer) findServingEntry(key string) *entry {
+	if e := l.findEntry(key); e != nil && e.isServing() {
+		return e
+	}
+	return nil
+}
+
+// ReadLocal returns the committed record if this node can answer from memory.
+// Otherwise the caller must submit the read. It takes no lock.
+func (l *Layer) ReadLocal(key string) (record.Record, bool) {
+	e := l.findEntry(key)
+	if e == nil {
+		return "", false
+	}
+	return l.readEntry(e)
+}
+
+// ReadFenced is ReadLocal through the handle that has token.
+func (l *Layer) ReadFenced(key string, token uint64) (record.Record, bool) {
+	e := l.findEntry(key)
+	if e == nil {
+		return "", false
+	}
+	return l.readHeldEntry(e, token)
+}
+
+func (l *Layer) readHeldEntry(e *entry, token uint64) (record.Record, bool) {
+	// An entry has one handle in its life, so a handle that is current after the
+	// read was current during it.
+	if value, isRead := l.readEntry(e); isRead && e.hasHandle(token) {
+		return value, true
+	}
+	return "", false
+}
+
+// readEntry checks the lease after it takes the value, so that a pause between
+// the two cannot produce a stale read (O7).
+func (l *Layer) readEntry(e *entry) (record.Record, bool) {
+	value, isServed := e.readable.load()
+	if !isServed || l.config.ConfirmReads {
+		return "", false
+	}
+	now := l.host.Now()
+	if !l.host.HasLease(now) || l.closed.Load() {
+		return "", false
+	}
+	// An expiry must commit as a write before anyone observes it.
+	if expiry := value.NextExpiry(); expiry != 0 && (expiry <= now.UnixMilli() || !now.IsSynchronized()) {
+		return "", false
+	}
+	e.useCount.Add(1)
+	return value, true
+}

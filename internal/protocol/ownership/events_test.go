@@ -1,0 +1,180 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+var eventRetryInterval = DefaultConfig().EventRetryInterval
+
+// eventCluster has a handle on nodeA that has asked for an event.
+type eventCluster struct {
+	*testCluster
+	handle *Handle
+	// sink is the subscriber of every node.
+	sink testSink
+}
+
+type testSink struct{ events []clientapi.Event }
+
+func (*testSink) HasSubscriber() bool                  { return true }
+func (s *testSink) AddEvents(events []clientapi.Event) { s.events = append(s.events, events...) }
+
+func newEventCluster(t *testing.T) *eventCluster {
+	c := new(eventCluster)
+	c.testCluster = newTestCluster(t, func(config *Config) { config.EventSink = &c.sink })
+	c.acquireWithEvent()
+	return c
+}
+
+func (c *eventCluster) acquireWithEvent() {
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true})
+}
+
+func (c *eventCluster) acquireWithOptions(options clientapi.TokenOptions, operations ...record.Operation) {
+	c.handle = c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Options: options, Operations: operations})).Handle
+}
+
+func (c *eventCluster) detachForGracePeriod() {
+	c.nodes[nodeA].Detach(testKey, c.handle.Token())
+	c.runFor(gracePeriod + time.Second)
+}
+
+// takeEvents returns what has been delivered since its last call.
+func (c *eventCluster) takeEvents() (events []clientapi.Event) {
+	c.tick(0)
+	c.runUntilIdle()
+	events, c.sink.events = c.sink.events, nil
+	return events
+}
+
+func (c *eventCluster) takeDelivered() (tokens []uint64) {
+	for _, event := range c.takeEvents() {
+		tokens = append(tokens, event.ID.Token)
+	}
+	return tokens
+}
+
+func TestEventIsRepeatedUntilAcknowledged(t *testing.T) {
+	c := newEventCluster(t)
+	token := c.handle.Token()
+	c.detachForGracePeriod()
+	for range 2 {
+		c.hint(nodeB)
+		c.hint(nodeB)
+		require.Equal(t, []uint64{token}, c.takeDelivered())
+		require.NotZero(t, c.stored[testKey].Holder, "voters must hint again, and not purge")
+		c.runFor(eventRetryInterval)
+	}
+
+	c.requireSuccess(c.call(nodeC, Request{Acknowledged: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}))
+	c.takeDelivered()
+	c.runFor(time.Minute)
+	c.hint(nodeB)
+	require.Empty(t, c.takeDelivered())
+	require.Zero(t, c.stored[testKey].Holder)
+}
+
+func TestReleaseAndTakeoverCauseNoEvent(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithEvent()
+	c.requireSuccess(c.call(c.rejoin(nodeA), makeRelease(c.handle)))
+	c.runFor(2 * gracePeriod)
+	c.hint(nodeB)
+
+	require.Empty(t, c.takeDelivered())
+}
+
+func TestRaceEventMissesQuorumBeforeResume(t *testing.T) {
+	c := newEventCluster(t)
+	c.expel(nodeA)
+	c.hint(nodeB)
+	c.tick(gracePeriod)
+	c.loseWrite(nodeB)
+	c.tick(0)
+	c.expel(nodeB)
+	c.now.Cluster -= time.Second
+
+	c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(c.handle, record.Get())))
+	require.Empty(t, c.takeDelivered())
+}
+
+func TestRaceEventPrecedesDeletionAcquireAndCrash(t *testing.T) {
+	c := newEventCluster(t)
+	c.execute(nodeA, record.Set("value", 0))
+	c.detachForGracePeriod()
+	c.execute(nodeA, record.Delete())
+	c.acquire(nodeA)
+	c.expel(nodeA)
+	c.acquire(nodeB)
+	c.takeDelivered()
+
+	c.runFor(eventRetryInterval + time.Second)
+
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+}
+
+func TestPendingEventsAreBounded(t *testing.T) {
+	c := newEventCluster(t)
+	var tokens []uint64
+	for range maxPendingEvents + 1 {
+		c.acquireWithEvent()
+		tokens = append(tokens, c.handle.Token())
+		c.detachForGracePeriod()
+	}
+	c.takeDelivered()
+	c.runFor(eventRetryInterval)
+	require.Equal(t, tokens[1:], c.takeDelivered())
+
+	c.runFor(DefaultConfig().EventRetention + eventRetryInterval)
+	c.takeDelivered()
+	c.runFor(eventRetryInterval)
+	c.hint(nodeA)
+	require.Empty(t, c.takeDelivered())
+	require.Zero(t, c.stored[testKey].Holder)
+}
+
+func TestExpiryEventOutlastsRelease(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1000))
+	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
+	c.runFor(time.Second)
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}})
+
+	c.execute(nodeA, record.Set("unreported", 1))
+	c.runFor(time.Second)
+	require.False(t, c.execute(nodeA, record.Get()).Found)
+	c.requirePromptEvents()
+}
+
+func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1))
+	lost, expired := clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}, clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}
+	c.nodes[nodeA].Detach(testKey, c.handle.Token())
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
+
+	c.requireSuccess(c.call(nodeC, Request{Acknowledged: expired}))
+	c.runFor(eventRetryInterval)
+	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost})
+}
+
+func TestGracePeriodOfTokenCountsFromRecentDeparture(t *testing.T) {
+	const period = 3 * time.Second
+	for detachDelay, remaining := range map[time.Duration]time.Duration{2 * time.Second: time.Second, 2 * maxDetachDelay: period} {
+		c := newEventCluster(t)
+		c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: period})
+		c.expel(nodeA)
+		c.runFor(detachDelay)
+		c.hint(nodeB)
+
+		c.runFor(remaining - 70*time.Millisecond)
+		c.requirePromptEvents()
+		c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}})
+	}
+}

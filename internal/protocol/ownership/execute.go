@@ -1,0 +1,77 @@
+package ownership
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// This file runs jobs on the latest state of a record.
+
+func (l *Layer) executeJob(e *entry, j job) {
+	if j.isAbandoned() {
+		return
+	}
+	p := e.pipeline
+	l.updateTurn(p, &j)
+	l.applyExpiry(p)
+	switch {
+	case j.relay != nil:
+		if !l.executeBatch(p, &j) {
+			return
+		}
+	case j.task != nil:
+		j.err = l.executeTask(p, j.task)
+	}
+	l.awaitCommit(e, j)
+}
+
+func (l *Layer) makeContext(p *pipeline) record.Context {
+	return record.Context{
+		Now: l.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
+		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(),
+	}
+}
+
+func (l *Layer) setRecord(p *pipeline, next record.Record) {
+	p.latest.record = next
+	p.markChanged()
+}
+
+// executeTask runs a local request, and returns its error.
+func (l *Layer) executeTask(p *pipeline, t *task) error {
+	request := t.request
+	switch {
+	case request.Action == clientapi.Acquire:
+		l.stats.Operations++
+		return l.executeAcquire(p, t)
+	case request.Acknowledged.Token != 0:
+		t.inDoubt = true
+		l.acknowledgeEvent(p, request.Acknowledged)
+		return nil
+	case request.Action == clientapi.Release && l.releaseToken(p, request.Token, request.IsAbandoned):
+		t.inDoubt = true
+		return nil
+	case request.Action == clientapi.Release:
+		return newFencedError(request)
+	}
+	p.entry.useCount.Add(1)
+	l.stats.LocalOperations++
+	s := step{operations: request.Operations, results: request.Results, isFenced: isFenced(request, p.entry), usesHandle: request.Token != 0}
+	result, isWritten := l.applyOnce(p, request.RequestID, s)
+	t.inDoubt = isWritten
+	return l.convertStatus(result, request)
+}
+
+// executeCall runs a forwarded request, and returns its encoded outcome.
+func (l *Layer) executeCall(p *pipeline, c *call) string {
+	p.entry.useCount.Add(1)
+	if c.Acknowledged.Token != 0 {
+		l.acknowledgeEvent(p, c.Acknowledged)
+	}
+	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations))}
+	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
+	if result, _ := l.applyOnce(p, c.RequestID, s); result != statusApplied {
+		return l.encodeString(&outcome{Status: result})
+	}
+	return l.encodeString(&outcome{Results: s.results})
+}

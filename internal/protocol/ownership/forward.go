@@ -1,0 +1,128 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// forward is a batch in flight, with the task of each call (O10).
+type forward struct {
+	batch batch
+	tasks []*task
+	// hasUnansweredAttempt is set once an attempt has ended without an answer.
+	// The batch may then have run, and can only be retried under its own id.
+	hasUnansweredAttempt bool
+}
+
+func (f *forward) hasPendingTask() bool {
+	return slices.ContainsFunc(f.tasks, func(t *task) bool { return !t.isDone() })
+}
+
+// startForward moves tasks from the head of the queue into a new batch.
+func (l *Layer) startForward(o *origin) {
+	f := &forward{batch: batch{
+		ID:           l.lastID + 1,
+		CreatedAt:    max(l.now.UnixMilli(), o.floor+1),
+		ConfigNumber: l.findPartition(o.key).ConfigNumber,
+		Turn:         o.queue[0].request.Turn,
+	}}
+	size, hasOrderedRead, hasOperations := 0, false, false
+	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
+		t := o.queue[0]
+		if t.isDone() {
+			continue
+		}
+		request := t.request
+		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged}
+		if request.Action == clientapi.Release {
+			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
+		}
+		isRepeatable := next.isRepeatable()
+		size += estimateSize(next.Operations)
+		// A retried batch runs its reads again. They would then see the writes
+		// that follow them, so those go in the next batch.
+		isBlocked := hasOrderedRead && !isRepeatable
+		if len(f.tasks) > 0 && (isBlocked || size > l.config.MaxBatchBytes || !f.canInclude(request)) {
+			break
+		}
+		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
+		hasOperations = hasOperations || len(next.Operations) > 0 && !next.Fenced
+		next.Operations = slices.Clone(next.Operations)
+		f.batch.Calls = append(f.batch.Calls, next)
+		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
+		f.tasks = append(f.tasks, t)
+	}
+	f.batch.MayMove = hasOperations && f.batch.Turn == clientapi.NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
+	o.forward, o.isDenied = f, false
+	l.sendForward(o)
+}
+
+// canInclude reports whether request may follow the first call of the batch.
+func (f *forward) canInclude(request *Request) bool {
+	return request.Action == clientapi.Execute && request.Token == 0 && request.Turn == clientapi.NoTurn &&
+		f.batch.Turn == clientapi.NoTurn && f.batch.Calls[0].ReleasedToken == 0
+}
+
+func (l *Layer) sendForward(o *origin) {
+	f := o.forward
+	for index, t := range f.tasks {
+		if !t.isDone() {
+			t.inDoubt = !f.batch.Calls[index].isRepeatable()
+			t.request.AttemptCount++
+		}
+	}
+	message := &lookup{Purpose: purposeForward, Batch: f.batch}
+	message.Batch.MayMove = f.batch.MayMove && !f.hasUnansweredAttempt
+	l.stats.Forwards++
+	l.sendLookup(o, message)
+}
+
+// dissolveForward returns the tasks of a refused batch to the queue, unless an
+// earlier attempt may have run it. Such a batch is forwarded again, even to
+// this node, where its stored result decides.
+func (o *origin) dissolveForward() {
+	if f := o.forward; f != nil && (!f.hasUnansweredAttempt || f.batch.isRepeatable()) {
+		o.requeue(f.tasks)
+	}
+}
+
+// requeue ends the batch, of which tasks certainly did not run.
+func (o *origin) requeue(tasks []*task) {
+	for _, t := range tasks {
+		t.inDoubt = false
+	}
+	o.forward, o.queue = nil, slices.Insert(o.queue, 0, tasks...)
+}
+
+// failUnansweredForward gives up on a batch whose outcome no owner can tell.
+func (l *Layer) failUnansweredForward(o *origin) {
+	if o.forward != nil && o.forward.hasUnansweredAttempt {
+		for _, t := range o.forward.tasks {
+			l.failTask(t, "the record no longer remembers whether the request ran")
+		}
+	}
+}
+
+// handleExecuted accepts the outcomes of any attempt of the present batch.
+func (l *Layer) handleExecuted(message *answer) {
+	o := l.origins[message.Key]
+	if o == nil || o.forward == nil || o.forward.batch.ID != message.BatchID || len(message.Outcomes) > len(o.forward.tasks) {
+		return
+	}
+	f := o.forward
+	o.pausedUntil = 0
+	if f.batch.Turn == clientapi.BeginTurn && f.hasPendingTask() {
+		// A later batch would wait at the owner, in front of the turn's end.
+		o.pausedUntil = l.now.Monotonic + l.config.TurnTimeout
+	}
+	for index, encoded := range message.Outcomes {
+		if t := f.tasks[index]; !t.isDone() {
+			l.completeTask(t, l.decodeOutcome(encoded, t.request))
+		}
+	}
+	o.requeue(f.tasks[len(message.Outcomes):])
+	o.timer, o.refusalCount = retryTimer{}, 0
+	o.slot.complete(l.now.Monotonic)
+	l.endAttempt(o)
+}

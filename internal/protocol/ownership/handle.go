@@ -1,0 +1,123 @@
+package ownership
+
+import (
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// Handle is the right to use a record under one token. It is current while it
+// has an entry, unverified from the end of its incarnation until it resumes (H6),
+// and finally ended. It is safe for concurrent use.
+type Handle struct {
+	// entry is nil unless the handle is current.
+	entry atomic.Pointer[entry]
+	token uint64
+	key   string
+	// lost is nil until someone asks for the channel or the handle ends.
+	lost       atomic.Pointer[chan struct{}]
+	lossReason atomic.Uint32
+	onLost     func(*Handle)
+	onChange   func(*Handle)
+}
+
+var closedChannel = func() *chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return &channel
+}()
+
+// Key returns the record's key.
+func (h *Handle) Key() string { return h.key }
+
+// Token returns the fencing token.
+func (h *Handle) Token() uint64 { return h.token }
+
+// Lost returns a channel that is closed when the handle ends.
+func (h *Handle) Lost() <-chan struct{} {
+	if h.lost.Load() == nil {
+		channel := make(chan struct{})
+		h.lost.CompareAndSwap(nil, &channel)
+	}
+	return *h.lost.Load()
+}
+
+// LossReason returns NotLost until the handle has ended.
+func (h *Handle) LossReason() clientapi.LossReason { return clientapi.LossReason(h.lossReason.Load()) }
+
+// Read returns the committed record if the handle is current and the node can
+// answer from memory. Otherwise the caller must submit the read.
+func (h *Handle) Read() (record.Record, bool) {
+	if e := h.entry.Load(); e != nil {
+		return e.layer.readHeldEntry(e, h.token)
+	}
+	return "", false
+}
+
+// end tells the holder of a handle that is no longer current or unverified.
+func (h *Handle) end(reason clientapi.LossReason) {
+	h.lossReason.Store(uint32(reason))
+	if channel := h.lost.Swap(closedChannel); channel != nil {
+		close(*channel)
+	}
+	if h.onLost != nil {
+		h.onLost(h)
+	}
+	h.onLost, h.onChange = nil, nil
+}
+
+func (l *Layer) attachHandle(e *entry, h *Handle) {
+	e.handle = h
+	e.token.Store(h.token)
+	h.entry.Store(e)
+	l.stats.Handles++
+}
+
+// takeHandle removes the handle from e and returns it, or returns nil.
+func (l *Layer) takeHandle(e *entry) *Handle {
+	h := e.handle
+	if h != nil {
+		e.handle = nil
+		e.token.Store(0)
+		h.entry.Store(nil)
+		l.stats.Handles--
+	}
+	return h
+}
+
+// revokeHandle ends the handle of e, if it has one.
+func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
+	if h := l.takeHandle(e); h != nil {
+		h.end(reason)
+	}
+}
+
+// endLocalHandle ends the current or unverified handle that has token, and
+// reports whether there was one.
+func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
+	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+		l.revokeHandle(e, reason)
+		return true
+	}
+	return l.unverified.End(key, token, reason)
+}
+
+// Detach ends a handle at once but leaves its token valid for the grace period,
+// so that a conditional acquire can continue the session (H9). It reports whether
+// the node had the handle.
+func (l *Layer) Detach(key string, token uint64) bool {
+	hadHandle := l.beginCall() && l.detachHandle(key, token)
+	if hadHandle {
+		l.admitWaitingWork()
+	}
+	return hadHandle
+}
+
+func (l *Layer) detachHandle(key string, token uint64) bool {
+	hadHandle := l.endLocalHandle(key, token, clientapi.Released)
+	if hadHandle {
+		l.hints.enqueue(key)
+	}
+	return hadHandle
+}

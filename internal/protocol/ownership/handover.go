@@ -1,0 +1,105 @@
+package ownership
+
+import "github.com/roamkv/roamkv/internal/model/clientapi"
+
+// This file is the owner's side of a transfer (O2, O4, O5).
+
+func (l *Layer) handleTransfer(message *transfer) {
+	if !l.isCurrentTerm(message.Claim.Key, message.NewSequence) {
+		return
+	}
+	switch e := l.findEntry(message.Claim.Key); {
+	case e == nil:
+		if !l.deferUntilOwned(message.Claim, message) {
+			l.answerTransfer(message, transferReleased)
+		}
+	case e.sequence >= message.NewSequence:
+		l.answerTransfer(message, transferReleased)
+	case e.contention != nil && e.contention.refusedSequence >= message.NewSequence:
+		l.answerTransfer(message, transferRefused)
+	case e.pipeline == nil || e.pipeline.transfer == nil:
+		p := l.startPipeline(e)
+		p.transfer, p.abandonAt = message, l.now.Monotonic+l.config.HandoverTimeout
+		l.advancePipeline(e)
+	}
+}
+
+func (l *Layer) answerTransfer(message *transfer, result transferResult) {
+	key := message.Claim.Key
+	answered := &transferAnswer{Key: key, NewSequence: message.NewSequence, Result: result, Hops: message.Attempt.Hops + 1}
+	if result == transferRefused {
+		// The home awaits no earlier transfer than the last that was refused.
+		answered.Refusal = l.findEntry(key).contention.refusal
+	}
+	l.host.Send(l.findPartition(key).Home, answered)
+}
+
+// decideTransfer accepts or refuses a deferred transfer, once the node has
+// finished its own load and acquire. Otherwise contenders could take the record
+// from each other for ever without one of them using it (O5).
+func (l *Layer) decideTransfer(e *entry) {
+	p := e.pipeline
+	if p.transfer == nil || p.isLeaving || !e.hasCommitted() || p.hasAcquirer() {
+		return
+	}
+	refused := l.checkTransfer(e, p.transfer)
+	if refused.Cause == notRefused {
+		l.stopServing(e)
+		return
+	}
+	contended := l.startContention(e)
+	contended.refusedSequence, contended.refusal = p.transfer.NewSequence, refused
+	l.answerTransfer(p.transfer, transferRefused)
+	p.transfer, p.abandonAt = nil, 0
+}
+
+func (p *pipeline) hasAcquirer() bool { return p.acquirer != nil && !p.acquirer.isDone() }
+
+// stopServing runs the jobs that the record has accepted, takes no more, and
+// ends its handle. The record leaves once its writes have committed.
+func (l *Layer) stopServing(e *entry) {
+	p := l.startPipeline(e)
+	p.isLeaving, p.turn = true, turnState{}
+	if p.abandonAt == 0 {
+		p.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
+	}
+	e.readable.setVisible(false)
+	l.runQueuedJobs(e)
+	l.revokeHandle(e, clientapi.TakenOver)
+}
+
+// giveUpRecord hands the record over, or else releases it. If its writes have
+// not committed, the next owner must load it (O4).
+func (l *Layer) giveUpRecord(e *entry) {
+	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
+	l.scheduleHint(e)
+	l.removeEntry(e)
+	switch {
+	case message == nil:
+		l.stats.Releases++
+		l.sendDisowns(claim{Key: e.key, Sequence: e.sequence})
+	case l.drain != nil && l.drain.isAbrupt:
+		l.answerTransfer(message, transferReleased)
+	case isIdle:
+		l.stats.MovesOut++
+		l.host.Send(message.Attempt.Origin, &handover{
+			Key: e.key, Attempt: message.Attempt.addHop(), Sequence: message.NewSequence,
+			Copy: committed, RecentMoves: e.countMove(message.Purpose),
+		})
+		l.answerTransfer(message, transferHandedOver)
+	default:
+		l.answerTransfer(message, transferReleased)
+	}
+}
+
+// cancelOldTransfers keeps the records that were about to leave under an ended
+// home term, because the node has reported them to the new home (O8).
+func (l *Layer) cancelOldTransfers() {
+	l.pipelines.visitAll(func(p *pipeline) {
+		if e := p.entry; p.transfer != nil && !l.isCurrentTerm(e.key, p.transfer.NewSequence) {
+			p.transfer, p.isLeaving, p.abandonAt = nil, false, 0
+			e.publishCommitted()
+			l.runJob(e, job{})
+		}
+	})
+}

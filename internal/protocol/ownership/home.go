@@ -1,0 +1,285 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// home keeps the directories of the node's partitions. It reaches the node's
+// other roles only by messages.
+type home struct {
+	*nodeState
+	directories     map[clustermap.PartitionID]*directory
+	transfers       indexedSet[*pendingTransfer]
+	queuedBytes     int
+	lastLookupID    map[clustermap.Incarnation]uint64
+	lastRelaySerial uint64
+	auditor         auditor
+	refusalCount    uint64
+	// rebuildStartedAt is when the latest directory was created.
+	rebuildStartedAt time.Duration
+}
+
+func newHome(node *nodeState) *home {
+	return &home{
+		nodeState:    node,
+		directories:  map[clustermap.PartitionID]*directory{},
+		lastLookupID: map[clustermap.Incarnation]uint64{},
+		auditor:      auditor{lastRunAt: node.host.Now().Monotonic},
+	}
+}
+
+func (h *home) addStats(stats *Stats) {
+	stats.Refusals += h.refusalCount
+	for _, d := range h.directories {
+		stats.DirectoryEntries += d.listings.len()
+		if len(d.unreported) > 0 {
+			stats.RebuildingPartitions++
+		}
+	}
+}
+
+// directory is the home's state for one partition, in one home term (O1).
+type directory struct {
+	term        uint64
+	lastCounter uint64
+	listings    listingTable
+	// queues holds the lookups that wait for a transfer or for the rebuild (O3).
+	queues map[string]*lookupQueue
+	// unreported maps each member that has yet to finish its report to the
+	// index of its next page. The rebuild is complete when it is empty (O8).
+	unreported map[clustermap.Incarnation]uint32
+}
+
+// lookupQueue is the state of a key that cannot be served at once.
+type lookupQueue struct {
+	transfer *pendingTransfer
+	waiting  []waitingLookup
+	// generation is the highest that has been served from the queue.
+	generation uint64
+}
+
+// takeNext removes the first lookup, or else an acquire with a higher generation
+// that supersedes it. The superseded acquires are then denied without a move or
+// a commit, so a device that reconnects faster than its record can move builds
+// no backlog.
+func (q *lookupQueue) takeNext() waitingLookup {
+	selected := 0
+	if q.waiting[0].message.Generation > q.generation {
+		for index := range q.waiting {
+			if q.waiting[index].message.Generation > q.waiting[selected].message.Generation {
+				selected = index
+			}
+		}
+	}
+	request := q.waiting[selected]
+	q.waiting[selected], q.waiting = q.waiting[0], q.waiting[1:]
+	q.generation = max(q.generation, request.message.Generation)
+	return request
+}
+
+type waitingLookup struct {
+	from      clustermap.Incarnation
+	message   *lookup
+	expiresAt time.Duration
+}
+
+func (w *waitingLookup) getAttempt() attempt {
+	return attempt{Origin: w.from, ID: w.message.ID, Hops: 1}
+}
+
+func (w *waitingLookup) estimateSize() int {
+	const overheadBytes = 256
+	size := overheadBytes + len(w.message.Key)
+	for _, forwarded := range w.message.Batch.Calls {
+		size += estimateSize(forwarded.Operations)
+	}
+	return size
+}
+
+// pendingTransfer is the one transfer in flight for a key (O3).
+type pendingTransfer struct {
+	setIndex
+	directory *directory
+	owner     clustermap.Incarnation
+	message   transfer
+	timer     retryTimer
+}
+
+// findDirectory returns the directory of key, or nil if this node is not its home.
+func (h *home) findDirectory(key string) *directory {
+	return h.directories[h.clusterMap.HashKey(key)]
+}
+
+func (h *home) handleLookup(from clustermap.Incarnation, message *lookup) {
+	// A duplicate must not fence a later owner, or run a batch that the origin
+	// believes refused. A lookup that was overtaken counts as lost (O10).
+	if message.ID <= h.lastLookupID[from] {
+		return
+	}
+	h.lastLookupID[from] = message.ID
+	d := h.findDirectory(message.Key)
+	if d == nil || d.term != message.Term {
+		return
+	}
+	request := waitingLookup{from: from, message: message, expiresAt: h.now.Monotonic + message.Timeout}
+	if d.queues[message.Key] == nil && d.isResolved(message.Key) {
+		h.serveLookup(d, request)
+		return
+	}
+	h.enqueueLookup(d, request)
+}
+
+// isResolved reports whether the directory knows if key has an owner (O8).
+func (d *directory) isResolved(key string) bool {
+	return len(d.unreported) == 0 || d.listings.get(key).owner != 0
+}
+
+func (d *directory) getQueue(key string) *lookupQueue {
+	queue := d.queues[key]
+	if queue == nil {
+		queue = new(lookupQueue)
+		d.queues[key] = queue
+	}
+	return queue
+}
+
+// enqueueLookup keeps one lookup for each node, at the position of its first (O3).
+func (h *home) enqueueLookup(d *directory, request waitingLookup) {
+	if h.queuedBytes+request.estimateSize() > h.config.MaxQueuedBytes {
+		h.refusalCount++
+		h.sendAnswer(request.getAttempt(), answer{Key: request.message.Key, Verdict: verdictOverloaded})
+		return
+	}
+	h.queuedBytes += request.estimateSize()
+	queue := d.getQueue(request.message.Key)
+	isLocate := request.message.Purpose == purposeLocate
+	index := slices.IndexFunc(queue.waiting, func(w waitingLookup) bool {
+		return w.from == request.from && (w.message.Purpose == purposeLocate) == isLocate
+	})
+	if index < 0 {
+		queue.waiting = append(queue.waiting, request)
+		return
+	}
+	h.queuedBytes -= queue.waiting[index].estimateSize()
+	queue.waiting[index] = request
+}
+
+// serveQueue serves the lookups that wait for key, until one needs a transfer.
+func (h *home) serveQueue(d *directory, key string) {
+	queue := d.queues[key]
+	if queue == nil || !d.isResolved(key) {
+		return
+	}
+	for queue.transfer == nil && len(queue.waiting) > 0 {
+		request := queue.takeNext()
+		h.queuedBytes -= request.estimateSize()
+		if h.now.Monotonic < request.expiresAt && h.clusterMap.IsMember(request.from) {
+			h.serveLookup(d, request)
+		}
+	}
+	if queue.transfer == nil {
+		delete(d.queues, key)
+	}
+}
+
+// serveLookup handles a lookup of a resolved key with no transfer in flight.
+func (h *home) serveLookup(d *directory, request waitingLookup) {
+	message, received := request.message, request.getAttempt()
+	current := d.listings.get(message.Key)
+	if !h.clusterMap.IsMember(current.owner) {
+		current = listing{}
+	}
+	switch {
+	case message.Purpose == purposeLocate:
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictLocated, Owner: current.owner, Sequence: current.sequence})
+	case current.owner == 0:
+		sequence := d.allocateSequence()
+		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
+	case message.Purpose == purposeForward && h.host.IsCongested(current.owner):
+		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictOverloaded})
+	case message.Purpose == purposeForward:
+		h.lastRelaySerial++
+		h.host.Send(current.owner, &relay{
+			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Serial: h.lastRelaySerial, Batch: message.Batch,
+		})
+	default:
+		pending := &pendingTransfer{directory: d, owner: current.owner, message: transfer{
+			Claim: current.makeClaim(message.Key), Attempt: received.addHop(), Purpose: message.Purpose,
+			NewSequence: d.allocateSequence(), Generation: message.Generation, Condition: message.Condition,
+		}}
+		d.getQueue(message.Key).transfer = pending
+		h.transfers.add(pending)
+		h.sendTransfer(pending)
+	}
+}
+
+func (d *directory) allocateSequence() uint64 {
+	d.lastCounter++
+	return versioned.MakeSequence(d.term, d.lastCounter)
+}
+
+func (h *home) sendTransfer(pending *pendingTransfer) {
+	pending.timer.schedule(h.now.Monotonic, &h.config)
+	h.host.Send(pending.owner, &pending.message)
+}
+
+func (h *home) retransmitTransfers() {
+	for _, pending := range h.transfers {
+		if pending.timer.isDue(h.now.Monotonic, h.host, pending.owner) {
+			h.sendTransfer(pending)
+		}
+	}
+}
+
+func (h *home) handleTransferAnswer(message *transferAnswer) {
+	d := h.findDirectory(message.Key)
+	if d == nil {
+		return
+	}
+	if pending := d.findTransfer(message.Key); pending != nil && pending.message.NewSequence == message.NewSequence {
+		h.finishTransfer(pending, message.Result, message.Refusal, message.Hops)
+	}
+}
+
+func (d *directory) findTransfer(key string) *pendingTransfer {
+	if queue := d.queues[key]; queue != nil {
+		return queue.transfer
+	}
+	return nil
+}
+
+// finishTransfer applies the owner's answer, which was the attempt's hop number hops.
+func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, refused refusal, hops uint8) {
+	d, key, sequence := pending.directory, pending.message.Claim.Key, pending.message.NewSequence
+	received := pending.message.Attempt
+	received.Hops = hops
+	if result != transferRefused {
+		d.listings.put(key, listing{owner: received.Origin, sequence: sequence, lookupID: received.ID})
+	}
+	switch result {
+	case transferRefused:
+		h.sendAnswer(received, answer{Key: key, Verdict: verdictDenied, Refusal: refused})
+	case transferReleased:
+		h.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
+	}
+	d.queues[key].transfer = nil
+	h.transfers.remove(pending)
+	h.serveQueue(d, key)
+}
+
+// forgetRemovedMembers stops waiting for the members that the map has removed.
+func (h *home) forgetRemovedMembers() {
+	// The removed owner may have handed over, so only the same requester can
+	// succeed it (O9).
+	h.transfers.visitAll(func(pending *pendingTransfer) {
+		if !h.clusterMap.IsMember(pending.owner) {
+			h.finishTransfer(pending, transferReleased, refusal{}, pending.message.Attempt.Hops)
+		}
+	})
+	h.forgetUnreportedMembers()
+}

@@ -1,0 +1,19 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+func TestOnlySlowMembersReportsBypassDataLane(t *testing.T) {
+	const sound, slow = 1, 2
+	clusterMap := &clustermap.Map{Members: []clustermap.Member{{Incarnation: sound}, {Incarnation: slow, Demotion: clustermap.Slow}}}
+	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, slow, sound, new(report)))
+	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, sound, slow, new(reportAck)))
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, sound, slow, new(report)))
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, sound, new(handover)))
+}

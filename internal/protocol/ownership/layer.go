@@ -1,0 +1,239 @@
+// Package ownership decides which node owns each record, moves records between
+// nodes and runs operations on them. It implements the rules of ownership.md
+// and handles.md in docs/protocol, as a state machine without I/O.
+//
+// A node plays three roles:
+//
+//   - As an origin, it looks up the records that its clients ask for and that
+//     it does not own (origin.go, forward.go).
+//   - As a home, it keeps the directory of some partitions, through which every
+//     transfer passes (home.go, rebuild.go, audit.go).
+//   - As an owner, it holds records in memory, runs operations on them, commits
+//     the changes and hands the records over (owner.go, execute.go, handover.go).
+//
+// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go). Their
+// holders get notices (notices.go), and subscribers get events (events.go).
+package ownership
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Host connects the layer to its node.
+type Host interface {
+	clock.Clock
+	// Send encodes message at once and never calls back.
+	Send(to clustermap.Incarnation, message wire.Message)
+	// HasLease reports whether the lease is valid at now. It takes no lock.
+	HasLease(now clock.Instant) bool
+	// HasDrained reports whether peer has handled or lost every message that was
+	// sent to it up to sentAt. If that is not known, the host finds out (B4).
+	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
+	// IsCongested reports whether messages to peer wait in a long queue (B5).
+	IsCongested(peer clustermap.Incarnation) bool
+}
+
+// Replicator commits and loads records. It answers later, through the layer's
+// OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
+type Replicator interface {
+	Overwrite(key string, base, copied versioned.Copy) (sentBytes int)
+	Load(key string, sequence uint64)
+	Confirm(key string, sequence, id uint64)
+	Cancel(key string)
+}
+
+// Layer is the ownership state of one incarnation. Only ReadLocal, ReadFenced
+// and the methods of Handle are safe for concurrent use.
+type Layer struct {
+	nodeState
+	replicator Replicator
+	closed     atomic.Bool
+	// lastID numbers lookups and confirmations.
+	lastID uint64
+	stats  Stats
+
+	// Origin.
+	tasks indexedSet[*task]
+	// taskTimers has, for each of tasks, when it next needs a tick.
+	taskTimers []time.Duration
+	lastSerial uint64
+
+	recentMisses missCache
+	origins      map[string]*origin
+	// originSet has the origins that need ticks, which leaves out most that wait in a queue.
+	originSet indexedSet[*origin]
+	locates   map[uint64]*task
+	admission admission
+	// batchedEntry sends no write until all of its waiting tasks have run.
+	batchedEntry *entry
+
+	// Handles.
+	unverified  *UnverifiedHandles
+	resumeSweep admissionQueue[*unverifiedHandle]
+	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
+	membershipSeenAt time.Duration
+	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
+	resumedKeys []string
+	eventTimers eventTimers
+	eventRouter eventRouter
+	hints       hints
+	// departedAt has the monotonic time of each recent removal of a member (N6).
+	departedAt map[clustermap.Incarnation]time.Duration
+
+	home *home
+
+	// Owner.
+	entries         entryTable
+	entrySet        indexedSet[*entry]
+	pipelines       indexedSet[*pipeline]
+	freePipelines   []*pipeline
+	ownedBytes      int64
+	lastRelaySerial map[clustermap.Incarnation]uint64
+	reports         []*pendingReport
+	sweeper         sweeper
+	drain           *drain
+	scratch         []byte
+}
+
+// New returns the layer of incarnation self, whose first map is clusterMap. It
+// resumes the unverified handles of earlier incarnations.
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, unverified *UnverifiedHandles) *Layer {
+	l := &Layer{
+		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
+		replicator:      replicator,
+		admission:       newAdmission(&config),
+		origins:         map[string]*origin{},
+		locates:         map[uint64]*task{},
+		departedAt:      map[clustermap.Incarnation]time.Duration{},
+		eventTimers:     eventTimers{dueAt: map[string]int64{}},
+		lastRelaySerial: map[clustermap.Incarnation]uint64{},
+	}
+	l.unverified, l.resumeSweep.waiting, l.resumeSweep.limit = unverified, slices.Clone(unverified.queue), config.MaxSweepResumes
+	l.hints.unreported, l.hints.limit = map[string]uint64{}, config.MaxHints
+	l.home = newHome(&l.nodeState)
+	l.InstallMap(clusterMap)
+	l.sweeper.lastRunAt = l.now.Monotonic
+	return l
+}
+
+// beginCall starts a call into the layer, and reports whether the layer is open.
+func (l *Layer) beginCall() bool {
+	l.now = l.host.Now()
+	return !l.closed.Load()
+}
+
+// Receive handles a message from a current member.
+func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
+	if !l.beginCall() {
+		return
+	}
+	switch message := message.(type) {
+	case *lookup:
+		l.home.handleLookup(from, message)
+	case *transfer:
+		l.handleTransfer(message)
+	case *handover:
+		l.handleHandover(from, message)
+	case *commitReport:
+		l.handleCommitReport(message)
+	case *transferAnswer:
+		l.home.handleTransferAnswer(message)
+	case *relay:
+		l.handleRelay(from, message)
+	case *answer:
+		l.handleAnswer(message)
+	case *report:
+		l.home.handleReport(from, message)
+	case *reportAck:
+		l.handleReportAck(message)
+	case *audit:
+		l.handleAudit(message)
+	case *disown:
+		l.home.handleDisown(from, message)
+	case *subscription:
+		l.handleSubscription(from, message)
+	case *eventBatch:
+		l.handleEventBatch(from, message)
+	case *holderQuery:
+		l.handleHolderQuery(from, message)
+	case *holderAnswer:
+		l.handleHolderAnswer(message)
+	}
+	l.admitWaitingWork()
+}
+
+// InstallMap replaces the cluster map with a newer one.
+func (l *Layer) InstallMap(next *clustermap.Map) {
+	if !l.beginCall() {
+		return
+	}
+	previous := l.clusterMap
+	l.clusterMap = next
+	var changed []clustermap.PartitionID
+	for index, partition := range next.Partitions {
+		if old := previous.Partitions[index]; partition != old && partition.HomeTerm != old.HomeTerm {
+			changed = append(changed, clustermap.PartitionID(index))
+		}
+	}
+	hasRemovals := false
+	for _, member := range previous.Members {
+		if !next.IsMember(member.Incarnation) {
+			hasRemovals = true
+			l.recordDeparture(member.Incarnation)
+			delete(l.home.lastLookupID, member.Incarnation)
+			delete(l.lastRelaySerial, member.Incarnation)
+		}
+	}
+	if len(changed) == 0 && !hasRemovals {
+		return
+	}
+	for _, partition := range changed {
+		l.home.resetDirectory(partition)
+	}
+	// The reports describe the moment of installation, so they come before
+	// anything that could move a record.
+	l.startReports(changed)
+	l.cancelOldTransfers()
+	if hasRemovals {
+		l.home.forgetRemovedMembers()
+	}
+	l.restartLookups(hasRemovals)
+	l.admission.congested.startUnless(func(peerPair) bool { return false }, l.advanceOrigin)
+	l.admitWaitingWork()
+}
+
+// Tick fires timeouts and does a bounded amount of background work.
+func (l *Layer) Tick() {
+	if !l.beginCall() {
+		return
+	}
+	l.expireSlots()
+	l.tickTasks()
+	l.tickOrigins()
+	l.tickPipelines()
+	l.home.retransmitTransfers()
+	l.sendDueReports()
+	l.home.auditDirectories()
+	l.sweepEntries()
+	l.tickDrain()
+	l.enqueueDueHints()
+	l.routeEvents()
+	l.admitWaitingWork()
+}
+
+// CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.
+func (l *Layer) CountFreeHintSlots() int {
+	return max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.hints.waiting))
+}
+
+func (l *Layer) allocateID() uint64 {
+	l.lastID++
+	return l.lastID
+}

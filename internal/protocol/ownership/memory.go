@@ -1,0 +1,117 @@
+package ownership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// This file keeps the owned records within Config.MaxMemoryBytes. As they grow,
+// the node first releases unused records early, then any that have no handle,
+// then takes no new ones, and last refuses to let its records grow.
+const (
+	evictionPercent       = 80
+	forcedEvictionPercent = 85
+	admissionPercent      = 90
+)
+
+func (l *Layer) isAbove(percent int64) bool {
+	return l.ownedBytes >= l.config.MaxMemoryBytes/100*percent
+}
+
+func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
+
+func (l *Layer) isMemoryFull() bool { return l.isAbove(100) }
+
+func (l *Layer) newMemoryError() error {
+	return fmt.Errorf("%w: the records of the owner have reached its memory limit", clientapi.ErrUnavailable)
+}
+
+// estimateSize returns the heap bytes that e keeps alive.
+func (e *entry) estimateSize() int64 {
+	const overheadBytes = 224
+	return int64(overheadBytes + len(e.key) + len(e.readable.get()) + len(e.metadata) + e.requests.estimateSize())
+}
+
+// sweeper visits the entries in turn, and releases those that have no handle
+// and were not used since its last visit (O11).
+type sweeper struct {
+	lastRunAt time.Duration
+	nextIndex int
+}
+
+func (l *Layer) sweepEntries() {
+	// Releases are grouped, since each home that gets one costs a message.
+	const runsPerPass, maxVisitsPerRun = 32, 4096
+	elapsed := l.now.Monotonic - l.sweeper.lastRunAt
+	minIdleTime := l.config.IdleTimeout
+	visitCount := len(l.entrySet)/runsPerPass + 1
+	if l.isAbove(evictionPercent) {
+		minIdleTime, visitCount = 0, maxVisitsPerRun
+	} else if elapsed < l.config.IdleTimeout/2/runsPerPass {
+		return
+	}
+	l.sweeper.lastRunAt = l.now.Monotonic
+	var released []claim
+	for range min(visitCount, len(l.entrySet)) {
+		if l.sweeper.nextIndex >= len(l.entrySet) {
+			l.sweeper.nextIndex = 0
+		}
+		e := l.entrySet[l.sweeper.nextIndex]
+		isReleased := l.visitEntry(e, minIdleTime)
+		if isReleased {
+			released = append(released, l.releaseEntry(e))
+		}
+		// The newest entry fills a released position. An eviction skips it, or it
+		// would evict only new entries and never reach the unused ones.
+		if !isReleased || minIdleTime == 0 {
+			l.sweeper.nextIndex++
+		}
+		if minIdleTime == 0 && !l.isAbove(evictionPercent) {
+			break
+		}
+	}
+	l.sendDisowns(released...)
+}
+
+// getSweepTime returns the monotonic time in milliseconds, modulo 49 days.
+func (l *Layer) getSweepTime() uint32 { return uint32(l.now.Monotonic.Milliseconds()) }
+
+// visitEntry reports whether e can be released, having been unused for minIdleTime.
+func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
+	if useCount := e.useCount.Load(); useCount != e.sweptUseCount {
+		l.stats.Operations += uint64(useCount - e.sweptUseCount)
+		e.sweptUseCount, e.sweptAt = useCount, l.getSweepTime()
+		// Records without a handle must not keep out acquires, however busy they are.
+		if !l.isAbove(forcedEvictionPercent) {
+			return false
+		}
+	}
+	return time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond >= minIdleTime && e.canRelease()
+}
+
+// EvictRecords releases those of keys that are owned, idle and without a handle,
+// for a caller that will not use them again (O11).
+func (l *Layer) EvictRecords(keys []string) {
+	if !l.beginCall() {
+		return
+	}
+	var released []claim
+	for _, key := range keys {
+		if e := l.findEntry(key); e != nil && e.canRelease() {
+			released = append(released, l.releaseEntry(e))
+		}
+	}
+	l.sendDisowns(released...)
+}
+
+// canRelease reports whether e has neither a handle nor a pipeline.
+func (e *entry) canRelease() bool { return e.pipeline == nil && e.handle == nil }
+
+// releaseEntry removes an idle entry, and returns the claim to disown.
+func (l *Layer) releaseEntry(e *entry) claim {
+	l.stats.Releases++
+	l.removeEntry(e)
+	return claim{Key: e.key, Sequence: e.sequence}
+}

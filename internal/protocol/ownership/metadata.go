@@ -1,0 +1,74 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// recordMetadata is the state of a record besides its value and its request log. It is
+// stored, replicated and moved with the record, as versioned.Copy.Metadata (O13).
+type recordMetadata struct {
+	// Generation is the highest generation with which the record was acquired.
+	Generation uint64
+	// Floor is the newest creation time of a batch whose stored result was dropped.
+	Floor int64
+	// PurgedConfigNumber is the newest configuration number under which an earlier
+	// tombstone of the key may have been purged, with its stored results.
+	PurgedConfigNumber uint64
+	// Requests is empty unless the copy comes from a data directory of format 2.
+	Requests []format2Request
+	// Batches has the newest batch of each origin.
+	Batches []completedBatch
+	Token   tokenState
+	Events  pendingEvents
+}
+
+func (m *recordMetadata) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Generation)
+	wire.Int(c, &m.Floor)
+	wire.Uint(c, &m.PurgedConfigNumber)
+	wire.Slice(c, &m.Requests, wire.Struct)
+	wire.Slice(c, &m.Batches, wire.Struct)
+	// Format 2 ends here.
+	if !c.Decoding() || c.HasInput() {
+		m.Token.Code(c)
+		m.Events.Code(c)
+	}
+}
+
+// dropExpired removes the requests and batches whose window ended by now, in Unix milliseconds.
+func (m *recordMetadata) dropExpired(now int64) {
+	m.Requests = slices.DeleteFunc(m.Requests, func(r format2Request) bool { return r.ExpiresAt <= now })
+	m.Batches = slices.DeleteFunc(m.Batches, func(r completedBatch) bool {
+		if r.ExpiresAt <= now {
+			m.Floor = max(m.Floor, r.CreatedAt)
+		}
+		return r.ExpiresAt <= now
+	})
+}
+
+// getLastExpiry returns when the last request or batch expires, or 0 if there is none.
+func (m *recordMetadata) getLastExpiry() int64 {
+	var last int64
+	for _, r := range m.Requests {
+		last = max(last, r.ExpiresAt)
+	}
+	for _, r := range m.Batches {
+		last = max(last, r.ExpiresAt)
+	}
+	return last
+}
+
+func decodeMetadata(metadata string) *recordMetadata {
+	decoded := new(recordMetadata)
+	if metadata == "" {
+		return decoded
+	}
+	// Only an owner writes metadata, and checksums cover it ever after.
+	if err := wire.Decode([]byte(metadata), decoded); err != nil {
+		panic(fmt.Sprintf("ownership: a record has invalid metadata: %v", err))
+	}
+	return decoded
+}

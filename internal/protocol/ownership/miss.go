@@ -1,0 +1,56 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// This file answers reads of an absent key without a write (O17).
+
+// missCache is a direct-mapped cache of the hashes of keys that were absent.
+type missCache [4096]uint32
+
+// addKey reports whether key was probably in the cache already.
+func (c *missCache) addKey(key string) (isRepeated bool) {
+	hash := versioned.ComputeChecksum(key)
+	slot := &c[hash%uint32(len(c))]
+	isRepeated, *slot = *slot == hash, hash
+	return isRepeated
+}
+
+// answerMiss completes the reads that wait for a load that found nothing, and releases
+// the record. It reports whether it did. A key that is read again gets a tombstone
+// instead, so that later reads are local.
+func (l *Layer) answerMiss(p *pipeline) bool {
+	if len(p.queued) == 0 || slices.ContainsFunc(p.queued, needsWriteBack) {
+		return false
+	}
+	if !l.canExecute(p) || !l.host.HasLease(l.host.Now()) || p.transfer != nil || l.recentMisses.addKey(p.entry.key) {
+		return false
+	}
+	for _, j := range p.queued {
+		request := j.task.request
+		record.Apply("", request.Operations, record.Context{Now: l.now.UnixMilli()}, request.Results)
+		l.stats.Operations++
+		l.stats.LocalOperations++
+		l.completeTask(j.task, nil)
+	}
+	p.queued = nil
+	p.slot.complete(l.now.Monotonic)
+	l.sendDisowns(l.releaseEntry(p.entry))
+	l.admitWaitingWork()
+	return true
+}
+
+// needsWriteBack reports whether j is more than a local client's plain read.
+func needsWriteBack(j job) bool {
+	if j.task == nil || j.task.isDone() {
+		return true
+	}
+	request := j.task.request
+	isPlain := request.Action == clientapi.Execute && request.Token == 0 && request.RequestID == "" && request.Turn == clientapi.NoTurn
+	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !isReadOnly(request.Operations)
+}

@@ -1,0 +1,353 @@
+package ownership
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// origin holds the local requests for one key that need a lookup or wait for a
+// slot, and those submitted behind them. It has at most one outstanding lookup (O5).
+type origin struct {
+	setIndex
+	key   string
+	queue []*task
+	// forward, if not nil, is a batch of tasks that precede the queue.
+	forward *forward
+	// isOffered is set once the owner has offered the record, and isDenied once
+	// it has gone back on the offer.
+	isOffered, isDenied bool
+	// floor is the highest batch floor that an owner has reported (O13).
+	floor int64
+	// pausedUntil holds back the queue during a turn or a back-off.
+	pausedUntil time.Duration
+	// refusalCount counts the immediate retries since the last pause or progress.
+	refusalCount int
+
+	// lookupID is 0 unless a lookup is outstanding.
+	lookupID uint64
+	purpose  purpose
+	term     uint64
+	timer    retryTimer
+	// acquirer is the task in the queue for which an acquire is outstanding.
+	acquirer *task
+	// deferred holds the transfers and relays that arrived before the record.
+	deferred []wire.Message
+
+	slot slot
+	// waitsIn is the queue in which the key waits for a slot, or nil.
+	waitsIn *originQueue
+	// isTicked is set while the origin is in Layer.originSet.
+	isTicked bool
+}
+
+// dropCompletedTasks trims the head of the queue, and reports whether a task is left.
+func (o *origin) dropCompletedTasks() bool {
+	for len(o.queue) > 0 && o.queue[0].isDone() {
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+	return len(o.queue) > 0
+}
+
+func (l *Layer) addOrigin(key string) *origin {
+	o := &origin{key: strings.Clone(key)}
+	l.origins[o.key] = o
+	return o
+}
+
+// advanceOrigin starts what o can do next, and removes o if nothing is left.
+func (l *Layer) advanceOrigin(o *origin) {
+	defer l.updateOriginSet(o)
+	if o.lookupID != 0 {
+		return
+	}
+	if l.now.Monotonic < o.pausedUntil {
+		o.slot.release()
+		return
+	}
+	if o.forward != nil {
+		if o.forward.hasPendingTask() {
+			l.sendForward(o)
+			return
+		}
+		o.forward = nil
+	}
+	switch {
+	case !l.runLocalTasks(o):
+	case len(o.queue) == 0:
+		o.waitsIn = nil
+		o.slot.release()
+		delete(l.origins, o.key)
+	case l.awaitResume(o), l.findPartition(o.key).Home == 0:
+		// Nothing is sent, so a request that times out was certainly not applied.
+		o.slot.release()
+	case o.queue[0].request.Action == clientapi.Acquire:
+		if l.admitLookup(o, &l.admission.acquires) {
+			o.acquirer = o.queue[0]
+			request := o.acquirer.request
+			request.AttemptCount++
+			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
+		}
+	case o.queue[0].request.Turn != clientapi.EndTurn && !l.admitLookup(o, &l.admission.forwards):
+	case o.isOffered:
+		o.isOffered = false
+		l.sendLookup(o, &lookup{Purpose: purposeMove})
+	default:
+		l.startForward(o)
+	}
+}
+
+func (l *Layer) updateOriginSet(o *origin) {
+	needsTicks := o.waitsIn == nil && l.origins[o.key] == o
+	if needsTicks && !o.isTicked {
+		l.originSet.add(o)
+	} else if !needsTicks && o.isTicked {
+		l.originSet.remove(o)
+	}
+	o.isTicked = needsTicks
+}
+
+// runLocalTasks starts the tasks at the head of the queue that need no lookup,
+// with one commit for all. It returns false if they must wait for a slot.
+func (l *Layer) runLocalTasks(o *origin) (isAdmitted bool) {
+	e := l.findServingEntry(o.key)
+	l.batchedEntry, isAdmitted = e, true
+	for o.dropCompletedTasks() {
+		isAdmitted = !l.needsLocalSlot(o.queue[0]) || l.admitLocalTasks(o)
+		if !isAdmitted || !l.runWithoutLookup(o.queue[0]) {
+			break
+		}
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+	l.batchedEntry = nil
+	if e != nil && e.pipeline != nil {
+		l.advancePipeline(e)
+	}
+	return isAdmitted
+}
+
+// sendLookup begins an attempt under a new id.
+func (l *Layer) sendLookup(o *origin, message *lookup) {
+	o.waitsIn = nil
+	o.lookupID, o.purpose, o.term = l.allocateID(), message.Purpose, l.findPartition(o.key).HomeTerm
+	if o.purpose == purposeAcquire {
+		// Most slow acquires wait for a dead owner's expulsion. A retry would
+		// cancel the id to which the home then grants the record (O9).
+		o.timer.interval = l.config.MaxRetryInterval
+	}
+	o.timer.schedule(l.now.Monotonic, &l.config)
+	if w := o.slot.window; w != nil {
+		// A probe covers only the home. In overload the owner is often far slower (B4).
+		const medianMargin, maxIntervalMargin = 16, 4
+		o.timer.dueAt = max(o.timer.dueAt, l.now.Monotonic+min(medianMargin*w.medianLatency, maxIntervalMargin*l.config.MaxRetryInterval))
+	}
+	message.Key, message.ID = o.key, o.lookupID
+	// The home keeps the attempt's position until a retry can replace it (O3).
+	message.Timeout = 2 * (o.timer.dueAt - l.now.Monotonic)
+	l.stats.Lookups++
+	l.sendToHome(message)
+}
+
+func (l *Layer) sendToHome(message *lookup) {
+	if partition := l.findPartition(message.Key); partition.Home != 0 {
+		message.Term = partition.HomeTerm
+		l.host.Send(partition.Home, message)
+	}
+}
+
+// findOutstanding returns the origin of key if id is its outstanding lookup.
+func (l *Layer) findOutstanding(key string, id uint64) *origin {
+	if o := l.origins[key]; o != nil && id != 0 && o.lookupID == id {
+		return o
+	}
+	return nil
+}
+
+// endAttempt consumes or cancels the outstanding id, and goes on with o.
+func (l *Layer) endAttempt(o *origin) {
+	deferred := o.deferred
+	o.lookupID, o.deferred = 0, nil
+	l.advanceOrigin(o)
+	for _, message := range deferred {
+		switch message := message.(type) {
+		case *transfer:
+			l.handleTransfer(message)
+		case *relay:
+			l.runRelay(message)
+		}
+	}
+}
+
+// abandonAttempt retries a lookup that has had no answer.
+func (l *Layer) abandonAttempt(o *origin) {
+	l.stats.LookupRetries++
+	if o.forward != nil {
+		o.forward.hasUnansweredAttempt = true
+	}
+	o.slot.release()
+	l.endAttempt(o)
+}
+
+// deferUntilOwned keeps message if it is for a record that is on its way here
+// (O5), and reports whether it is.
+func (l *Layer) deferUntilOwned(named claim, message wire.Message) bool {
+	o := l.findOutstanding(named.Key, named.LookupID)
+	// Beyond one message for each member they are retransmissions.
+	if o != nil && len(o.deferred) <= len(l.clusterMap.Members) {
+		o.deferred = append(o.deferred, message)
+	}
+	return o != nil
+}
+
+func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
+	o := l.findOutstanding(message.Key, message.Attempt.ID)
+	if o == nil || !l.isCurrentTerm(message.Key, message.Sequence) {
+		return
+	}
+	l.stats.MovesIn++
+	if o.purpose != purposeAcquire {
+		l.stats.ImplicitMovesIn++
+	}
+	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
+	e := l.addEntry(o.key, message.Sequence)
+	if message.RecentMoves > 0 {
+		l.startContention(e).recentMoves = message.RecentMoves
+	}
+	l.setCommitted(e, &message.Copy)
+	if o.purpose == purposeAcquire {
+		o.slot.moveTo(&l.startPipeline(e).slot)
+	}
+	if isAttached(e.holder) {
+		l.startPipeline(e).previousOwner = from
+	}
+	l.acceptRecord(o, e)
+	if e.pipeline != nil {
+		l.advancePipeline(e)
+	}
+}
+
+func (l *Layer) handleAnswer(message *answer) {
+	l.stats.MaxHops = max(l.stats.MaxHops, int(message.Attempt.Hops))
+	switch message.Verdict {
+	case verdictLocated:
+		l.handleLocated(message)
+		return
+	case verdictExecuted:
+		l.handleExecuted(message)
+		return
+	}
+	o := l.findOutstanding(message.Key, message.Attempt.ID)
+	if o == nil {
+		return
+	}
+	if message.Verdict == verdictGranted {
+		l.handleGrant(o, message.Sequence)
+		return
+	}
+	l.handleRefusal(o, message)
+}
+
+// handleGrant takes a record that no owner handed over, and loads it (O4).
+func (l *Layer) handleGrant(o *origin, sequence uint64) {
+	if !l.isCurrentTerm(o.key, sequence) {
+		return
+	}
+	l.stats.Loads++
+	e := l.addEntry(o.key, sequence)
+	l.startPipeline(e).isLoading = true
+	o.slot.moveTo(&e.pipeline.slot)
+	if l.admitCommit(e) {
+		l.replicator.Load(e.key, e.sequence)
+	}
+	o.dissolveForward()
+	l.acceptRecord(o, e)
+}
+
+// acceptRecord runs the requests that waited for e.
+func (l *Layer) acceptRecord(o *origin, e *entry) {
+	o.timer, o.refusalCount = retryTimer{}, 0
+	if o.purpose == purposeAcquire {
+		o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return t == o.acquirer })
+		l.runJob(e, job{task: o.acquirer})
+	}
+	l.endAttempt(o)
+}
+
+// handleRefusal ends an attempt that moved nothing and ran nothing.
+func (l *Layer) handleRefusal(o *origin, message *answer) {
+	const maxImmediateRetries = 4
+	o.refusalCount++
+	switch message.Verdict {
+	case verdictOffered:
+		o.isOffered = true
+	case verdictDenied:
+		switch t := o.acquirer; {
+		case o.purpose != purposeAcquire:
+			o.isDenied = true
+		case message.Refusal.Cause == refusedWithoutLease:
+			o.refusalCount = maxImmediateRetries
+		case !t.isDone():
+			l.completeTask(t, message.Refusal.makeError(t.request))
+		}
+	case verdictBelowFloor:
+		o.floor = max(o.floor, message.Floor)
+		l.failUnansweredForward(o)
+	case verdictOverloaded:
+		o.refusalCount = maxImmediateRetries
+	}
+	if message.Verdict != verdictOffered && message.Verdict != verdictDenied {
+		l.stats.LookupRetries++
+	}
+	if o.refusalCount >= maxImmediateRetries {
+		o.refusalCount, o.pausedUntil = 0, l.now.Monotonic+l.config.RetryInterval/4
+	}
+	o.timer = retryTimer{}
+	o.dissolveForward()
+	l.endAttempt(o)
+}
+
+// restartLookups retries the attempts that a new map has made void: those of
+// an older home term (O8), and forwards, which a removed owner may have taken.
+func (l *Layer) restartLookups(hasRemovals bool) {
+	for _, o := range slices.Clone(l.originSet) {
+		if o.lookupID == 0 {
+			continue // The next tick advances it.
+		}
+		if o.term != l.findPartition(o.key).HomeTerm || hasRemovals && o.purpose == purposeForward {
+			o.timer = retryTimer{}
+			l.abandonAttempt(o)
+		} else if hasRemovals {
+			// A handover from the removed member may have been dropped (M1).
+			o.timer.dueAt = min(o.timer.dueAt, l.now.Monotonic+l.config.RetryInterval)
+		}
+	}
+}
+
+func (l *Layer) tickOrigins() {
+	l.admission.congested.startUnless(l.areCongested, l.advanceOrigin)
+	budget := l.config.MaxRetriesPerTick
+	l.originSet.visitAll(func(o *origin) {
+		switch {
+		case o.lookupID == 0:
+			l.advanceOrigin(o)
+		case budget > 0 && l.isLookupOverdue(o):
+			budget--
+			o.queue = slices.DeleteFunc(o.queue, (*task).isDone)
+			l.abandonAttempt(o)
+		}
+	})
+}
+
+// isLookupOverdue is false while the lookup holds its slot, because it is then
+// no slower than many that succeed (B4).
+func (l *Layer) isLookupOverdue(o *origin) bool {
+	if o.slot.isHeld() || l.now.Monotonic < o.timer.dueAt {
+		return false
+	}
+	isAwaited := o.dropCompletedTasks() || o.forward != nil && o.forward.hasPendingTask()
+	return !isAwaited || o.timer.isDue(l.now.Monotonic, l.host, l.findPartition(o.key).Home)
+}

@@ -1,0 +1,75 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// status says whether the operations of a call ran.
+type status uint8
+
+const (
+	statusApplied status = iota
+	statusFenced
+	statusRequestIDReused
+	statusRequestLogFull
+	statusAnswerFull
+	statusMemoryFull
+	statusTimeAhead
+)
+
+// outcome is the result of a call, in the form that is sent and remembered.
+type outcome struct {
+	Status  status
+	Results []record.Result
+}
+
+func (o *outcome) Code(c *wire.Codec) {
+	wire.Uint(c, &o.Status)
+	wire.Slice(c, &o.Results, wire.Struct)
+}
+
+// mustDecodeOutcome decodes a stored outcome, which checksums have covered since an owner wrote it.
+func mustDecodeOutcome(encoded string) (decoded outcome) {
+	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
+		panic(fmt.Sprintf("ownership: a record has an invalid outcome: %v", err))
+	}
+	return decoded
+}
+
+// decodeOutcome fills request.Results, and returns the request's error.
+func (l *Layer) decodeOutcome(encoded string, request *Request) error {
+	var decoded outcome
+	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
+		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
+	}
+	if decoded.Status == statusApplied && len(decoded.Results) != len(request.Operations) {
+		return fmt.Errorf("%w: the request has %d operations, but its outcome has %d results",
+			clientapi.ErrOutcomeUnknown, len(request.Operations), len(decoded.Results))
+	}
+	copy(request.Results, decoded.Results)
+	return l.convertStatus(decoded.Status, request)
+}
+
+func (l *Layer) convertStatus(result status, request *Request) error {
+	switch result {
+	case statusApplied:
+		return nil
+	case statusFenced:
+		return newFencedError(request)
+	case statusRequestIDReused:
+		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", clientapi.ErrRequestIDReused)
+	case statusRequestLogFull:
+		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
+			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)
+	case statusAnswerFull:
+		return fmt.Errorf("%w: the results of the batch exceed %d bytes", clientapi.ErrUnavailable, l.config.MaxBatchBytes)
+	case statusTimeAhead:
+		return errTimeAhead
+	default:
+		return l.newMemoryError()
+	}
+}

@@ -1,0 +1,425 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// This file takes jobs through their stages at the owner:
+//
+//	queued -> uncommitted -> committing -> done
+//	       \------------------/    \-> unconfirmed -> confirming -> done
+//
+// A record has one write in flight. Jobs that arrive meanwhile run on the
+// uncommitted state, and share the next write (R3).
+
+// job is a local task, a forwarded batch, or, with neither, a check for expiry.
+type job struct {
+	task *task
+	// err is the failure that the task will report.
+	err      error
+	relay    *relay
+	outcomes []string
+	// needsConfirmation is set until a quorum has accepted a write or a
+	// confirmation that was sent after the job ran. A lease can stand in (O7).
+	needsConfirmation bool
+}
+
+func (j *job) isAbandoned() bool { return j.task != nil && j.task.isDone() }
+
+func (j *job) isAcquire() bool {
+	return j.task != nil && !j.task.isDone() && j.task.request.Action == clientapi.Acquire
+}
+
+func (j *job) distrustsLease() bool {
+	return j.relay != nil && j.relay.Batch.ConfirmRead || j.task != nil && j.task.request.ConfirmRead
+}
+
+// pipeline is the state of an entry while it has jobs, a write or a transfer.
+type pipeline struct {
+	setIndex
+	entry *entry
+	// latest is the state after every job that has run.
+	latest state
+	// isDirty is set if latest has not been sent.
+	isDirty   bool
+	isLoading bool
+	// awaitsTime is set while jobs and the next write wait for cluster time (T3).
+	awaitsTime bool
+	// sent is the write in flight, or nil. It points to sentBuffer.
+	sent       *versioned.Copy
+	sentBuffer versioned.Copy
+	// loaded is the result of the load, if there was one.
+	loaded *versioned.Copy
+
+	queued      []job // waiting for the load, cluster time or a turn
+	uncommitted []job // waiting for latest to be sent
+	committing  []job // waiting for sent to commit
+	unconfirmed []job // waiting for a confirmation to be sent
+	confirming  []job // waiting for confirmation confirmID
+	confirmID   uint64
+
+	// acquirer is the task that will get the entry's handle. isAttaching is set once
+	// latest has its token.
+	acquirer    *task
+	isAttaching bool
+	// previousOwner, if not 0, awaits the report of the first commit (H12).
+	previousOwner clustermap.Incarnation
+	// answeredSerial is the latest task that has run and returned (H7).
+	answeredSerial uint64
+	// deliveryCounter, if not 0, is the version whose commit delivers the events (H11).
+	deliveryCounter uint64
+	outsideChanges  outsideChanges
+	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
+	awaitsConfirmation bool
+	turn               turnState
+	// slot covers the load, write or confirmation in flight. isWaiting is set while
+	// the next one waits for it.
+	slot      slot
+	isWaiting bool
+	// processedBytes counts towards Config.MaxBytesPerCommit until latest is sent.
+	processedBytes int
+
+	// transfer, if not nil, is deferred or, with isLeaving, accepted.
+	transfer *transfer
+	// isLeaving is set once the node has stopped serving the record.
+	isLeaving bool
+	// abandonAt, if not 0, is when the record leaves even if it is still busy.
+	abandonAt time.Duration
+}
+
+// startPipeline returns the pipeline of e, which it creates if e is idle.
+func (l *Layer) startPipeline(e *entry) *pipeline {
+	if e.pipeline != nil {
+		return e.pipeline
+	}
+	if last := len(l.freePipelines) - 1; last >= 0 {
+		e.pipeline, l.freePipelines = l.freePipelines[last], l.freePipelines[:last]
+	} else {
+		e.pipeline = new(pipeline)
+	}
+	e.pipeline.entry = e
+	if e.hasCommitted() {
+		e.pipeline.latest = newState(new(e.getCommitted()))
+	}
+	l.pipelines.add(e.pipeline)
+	return e.pipeline
+}
+
+func (l *Layer) endPipeline(e *entry) {
+	const maxFreePipelines, maxFreeJobs = 1024, 4
+	p := e.pipeline
+	e.pipeline = nil
+	l.pipelines.remove(p)
+	p.slot.complete(l.now.Monotonic)
+	if len(l.freePipelines) < maxFreePipelines && max(cap(p.uncommitted), cap(p.committing)) <= maxFreeJobs {
+		*p = pipeline{uncommitted: clearJobs(p.uncommitted), committing: clearJobs(p.committing)}
+		l.freePipelines = append(l.freePipelines, p)
+	}
+}
+
+func clearJobs(jobs []job) []job {
+	clear(jobs)
+	return jobs[:0]
+}
+
+func (p *pipeline) isIdle() bool {
+	return !p.isLoading && !p.isDirty && p.sent == nil && len(p.queued)+len(p.unconfirmed)+len(p.confirming) == 0
+}
+
+// getBase returns the copy that a quorum most probably holds (R11).
+func (p *pipeline) getBase() versioned.Copy {
+	if p.loaded != nil {
+		return *p.loaded
+	}
+	return p.entry.getCommitted()
+}
+
+// runJob starts j on an entry that is serving.
+func (l *Layer) runJob(e *entry, j job) {
+	p := l.startPipeline(e)
+	if j.isAcquire() {
+		p.acquirer = j.task
+	}
+	l.holdWriteWithoutLease(p, j.task)
+	if !l.canExecute(p) || !l.passesTurn(p, &j) || p.turn.holder == 0 && (len(p.queued) > 0 || l.isCommitFull(p)) {
+		p.enqueue(j)
+	} else {
+		l.executeJob(e, j)
+	}
+	l.advancePipeline(e)
+}
+
+// enqueue keeps one batch for each origin, at the position of its first attempt.
+func (p *pipeline) enqueue(j job) {
+	for index := 0; j.relay != nil && index < len(p.queued); index++ {
+		if earlier := p.queued[index].relay; earlier != nil && earlier.Attempt.Origin == j.relay.Attempt.Origin {
+			p.queued[index] = j
+			return
+		}
+	}
+	p.queued = append(p.queued, j)
+}
+
+func (l *Layer) canExecute(p *pipeline) bool {
+	return !p.isLoading && !p.awaitsConfirmation && l.now.IsSynchronized()
+}
+
+// isCommitFull reports whether further jobs must wait for the next write (B6).
+func (l *Layer) isCommitFull(p *pipeline) bool {
+	return p.isDirty && p.processedBytes >= l.config.MaxBytesPerCommit
+}
+
+// runQueuedJobs runs jobs until one begins a turn or fills the commit.
+func (l *Layer) runQueuedJobs(e *entry) {
+	p := e.pipeline
+	for len(p.queued) > 0 && l.canExecute(p) && p.turn.holder == 0 && !l.isCommitFull(p) {
+		j := p.queued[0]
+		p.queued[0], p.queued = job{}, p.queued[1:]
+		l.executeJob(e, j)
+	}
+}
+
+// awaitCommit holds the result of j until the state that it saw has committed (R3).
+func (l *Layer) awaitCommit(e *entry, j job) {
+	switch p := e.pipeline; {
+	case p.isDirty:
+		p.uncommitted = append(p.uncommitted, j)
+	case p.sent != nil:
+		j.needsConfirmation = true
+		p.committing = append(p.committing, j)
+	default:
+		j.needsConfirmation = true
+		l.finishJob(e, j)
+	}
+}
+
+// advancePipeline starts whatever e can do next. It may remove e.
+func (l *Layer) advancePipeline(e *entry) {
+	if e == l.batchedEntry {
+		return
+	}
+	p := e.pipeline
+	l.runQueuedJobs(e)
+	l.decideTransfer(e)
+	if p.mustDetach() && !p.isLeaving && len(p.queued) == 0 {
+		p.enqueue(job{})
+		l.runQueuedJobs(e)
+	}
+	p.awaitsTime = !l.now.IsSynchronized()
+	if p.isDirty && p.sent == nil && !p.awaitsTime && l.admitCommit(e) {
+		p.sentBuffer = l.encodeState(p)
+		p.sent, p.isDirty, p.processedBytes = &p.sentBuffer, false, 0
+		p.committing, p.uncommitted = p.uncommitted, p.committing
+		p.outsideChanges.markSent()
+		l.stats.Commits++
+		p.slot.setWeight(1 + l.replicator.Overwrite(e.key, p.getBase(), *p.sent)/slotBytes)
+	}
+	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
+		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, l.allocateID()
+		l.stats.Confirmations++
+		l.countConfirmation(p)
+		l.replicator.Confirm(e.key, e.sequence, p.confirmID)
+	}
+	switch {
+	case !p.isIdle():
+	case p.isLeaving:
+		l.giveUpRecord(e)
+	case p.turn.holder == 0:
+		l.endPipeline(e)
+	}
+}
+
+// finishJob returns a result whose state has committed, once it cannot be stale (O7).
+func (l *Layer) finishJob(e *entry, j job) {
+	if j.isAbandoned() || j.task == nil && j.relay == nil {
+		return
+	}
+	if j.needsConfirmation && (j.distrustsLease() || !l.host.HasLease(l.host.Now())) {
+		e.pipeline.unconfirmed = append(e.pipeline.unconfirmed, j)
+		return
+	}
+	if j.relay != nil {
+		l.sendAnswer(j.relay.Attempt, answer{Key: e.key, Verdict: verdictExecuted, BatchID: j.relay.Batch.ID, Outcomes: j.outcomes})
+		return
+	}
+	if j.isAcquire() && j.task == e.pipeline.acquirer {
+		l.finishAcquire(e, j.task.request)
+	}
+	e.recordAnswer(j.task)
+	l.completeTask(j.task, j.err)
+}
+
+// abortPipeline fails the jobs of an entry that has been removed. The origin of a
+// forwarded batch retries it.
+func (l *Layer) abortPipeline(e *entry) {
+	p := e.pipeline
+	if !p.isIdle() {
+		l.replicator.Cancel(e.key)
+	}
+	for _, jobs := range [...][]job{p.confirming, p.unconfirmed, p.committing, p.uncommitted, p.queued} {
+		for _, j := range jobs {
+			if j.task != nil {
+				l.failTask(j.task, "the node lost the record before the request could commit")
+			}
+		}
+	}
+	l.endPipeline(e)
+}
+
+// findPipeline returns the pipeline of key at the start of a call from the replicator.
+func (l *Layer) findPipeline(key string) *pipeline {
+	if e := l.findEntry(key); l.beginCall() && e != nil {
+		return e.pipeline
+	}
+	return nil
+}
+
+// OnLoaded chooses the value of a granted record, and writes it back (R4).
+func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
+	p := l.findPipeline(key)
+	if p == nil || !p.isLoading || p.entry.sequence != sequence {
+		return
+	}
+	p.isLoading, p.loaded, p.latest = false, &copied, newState(&copied)
+	p.entry.requests = openRequestLog(copied.Log)
+	if !found && l.answerMiss(p) {
+		return
+	}
+	if !found {
+		// A tombstone and its completed batches may have been purged (O13).
+		p.latest = state{}
+		p.latest.getMetadata().PurgedConfigNumber = l.clusterMap.Partitions[p.entry.partition].CopiedConfigNumber
+	}
+	p.markChanged()
+	if l.canExecute(p) {
+		l.executeJob(p.entry, job{})
+	} else {
+		p.enqueue(job{})
+	}
+	l.advancePipeline(p.entry)
+}
+
+// OnCommitted publishes the write in flight, and returns its jobs' results.
+func (l *Layer) OnCommitted(key string, version versioned.Version) {
+	p := l.findPipeline(key)
+	if p == nil || p.sent == nil || p.sent.Version != version {
+		return
+	}
+	l.setCommitted(p.entry, p.sent)
+	// The first replies after a pause may be older than an expulsion.
+	if l.isProbablyMember() {
+		l.membershipSeenAt = l.now.Monotonic
+	}
+	l.reportCommit(p)
+	l.deliverEvents(p)
+	for _, j := range p.committing {
+		l.finishJob(p.entry, j)
+	}
+	p.notifyHolder()
+	p.sent, p.loaded, p.committing = nil, nil, clearJobs(p.committing)
+	p.slot.complete(l.now.Monotonic)
+	l.advancePipeline(p.entry)
+	l.admitWaitingWork()
+}
+
+// GetCommitted returns the committed copy of key, or the zero Copy.
+func (l *Layer) GetCommitted(key string) versioned.Copy {
+	if e := l.findEntry(key); e != nil {
+		return e.getCommitted()
+	}
+	return versioned.Copy{}
+}
+
+// OnConfirmed returns the results that waited for confirmation id.
+func (l *Layer) OnConfirmed(key string, id uint64) {
+	p := l.findPipeline(key)
+	if p == nil || p.confirmID != id {
+		return
+	}
+	for _, j := range p.confirming {
+		j.needsConfirmation = false
+		l.finishJob(p.entry, j)
+	}
+	if p.awaitsConfirmation {
+		l.membershipSeenAt = l.now.Monotonic
+	}
+	p.confirming, p.awaitsConfirmation = nil, false
+	if p.sent == nil {
+		p.slot.complete(l.now.Monotonic)
+	}
+	l.advancePipeline(p.entry)
+	l.admitWaitingWork()
+}
+
+// OnSuperseded gives up a record that has a later owner.
+func (l *Layer) OnSuperseded(key string, sequence uint64) {
+	if p := l.findPipeline(key); p != nil && p.entry.sequence == sequence {
+		l.removeEntry(p.entry)
+	}
+}
+
+// handleRelay runs a relay at most once, so that a refusal is final (O10).
+func (l *Layer) handleRelay(from clustermap.Incarnation, message *relay) {
+	if message.Serial > l.lastRelaySerial[from] {
+		l.lastRelaySerial[from] = message.Serial
+		l.runRelay(message)
+	}
+}
+
+func (l *Layer) runRelay(message *relay) {
+	key := message.Claim.Key
+	switch e := l.findEntry(key); {
+	case e != nil && e.isServing() && l.shouldOffer(e, message):
+		l.sendAnswer(message.Attempt, answer{Key: key, Verdict: verdictOffered})
+	case e != nil && e.isServing():
+		l.runJob(e, job{relay: message})
+	case e == nil && l.deferUntilOwned(message.Claim, message):
+	default:
+		if e == nil {
+			l.sendDisowns(message.Claim)
+		}
+		l.sendAnswer(message.Attempt, answer{Key: key, Verdict: verdictNotOwner})
+	}
+}
+
+func (l *Layer) tickPipelines() {
+	l.pipelines.visitAll(func(p *pipeline) {
+		switch {
+		case p.abandonAt != 0 && l.now.Monotonic >= p.abandonAt:
+			l.giveUpRecord(p.entry)
+		case p.turn.holder != 0 && l.now.Monotonic >= p.turn.expiresAt:
+			p.turn = turnState{}
+			l.advancePipeline(p.entry)
+		case p.awaitsTime:
+			p.dropAbandonedJobs()
+			l.advancePipeline(p.entry)
+		case p.sent != nil || p.isLoading || len(p.confirming) > 0:
+			p.dropAbandonedJobs()
+		}
+	})
+}
+
+// dropAbandonedJobs bounds the jobs that pile up while no quorum answers. The
+// origin of a batch waits only for its newest attempt.
+func (p *pipeline) dropAbandonedJobs() {
+	const minJobCount = 64
+	for _, jobs := range [...]*[]job{&p.queued, &p.uncommitted, &p.committing, &p.unconfirmed} {
+		if len(*jobs) < minJobCount {
+			continue
+		}
+		newestID := map[clustermap.Incarnation]uint64{}
+		for _, j := range *jobs {
+			if j.relay != nil {
+				newestID[j.relay.Attempt.Origin] = j.relay.Attempt.ID
+			}
+		}
+		*jobs = slices.DeleteFunc(*jobs, func(j job) bool {
+			return j.isAbandoned() || j.relay != nil && j.relay.Attempt.ID != newestID[j.relay.Attempt.Origin]
+		})
+	}
+}

@@ -1,0 +1,105 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file rebuilds a partition's directory in a new home term (O8).
+
+// resetDirectory discards the directory of an ended term (M4), and starts an
+// empty one if this node is the new home.
+func (h *home) resetDirectory(id clustermap.PartitionID) {
+	if old := h.directories[id]; old != nil {
+		for _, key := range slices.Sorted(maps.Keys(old.queues)) {
+			queue := old.queues[key]
+			for _, request := range queue.waiting {
+				h.queuedBytes -= request.estimateSize()
+			}
+			if queue.transfer != nil {
+				h.transfers.remove(queue.transfer)
+			}
+		}
+		delete(h.directories, id)
+	}
+	partition := h.clusterMap.Partitions[id]
+	if partition.Home != h.self {
+		return
+	}
+	d := &directory{
+		term:       partition.HomeTerm,
+		queues:     map[string]*lookupQueue{},
+		unreported: map[clustermap.Incarnation]uint32{},
+	}
+	for index := range h.clusterMap.Members {
+		if member := &h.clusterMap.Members[index]; h.mustReport(member, partition) {
+			d.unreported[member.Incarnation] = 0
+		}
+	}
+	h.directories[id], h.rebuildStartedAt = d, h.now.Monotonic
+}
+
+func (h *home) handleReport(from clustermap.Incarnation, message *report) {
+	var ack reportAck
+	wasRebuilding := h.isRebuilding()
+	for _, page := range message.Pages {
+		d := h.directories[page.ID.Partition]
+		if d == nil || d.term != page.ID.Term {
+			continue
+		}
+		// A page applies once: its records may have moved on since.
+		if nextIndex, isUnreported := d.unreported[from]; isUnreported && page.ID.Index == nextIndex {
+			h.applyReportPage(d, from, page)
+		}
+		ack.Pages = append(ack.Pages, page.ID)
+	}
+	h.host.Send(from, &ack)
+	if wasRebuilding && !h.isRebuilding() {
+		h.config.Logger.Info("directories rebuilt", "epoch", h.clusterMap.Epoch, "duration", h.now.Monotonic-h.rebuildStartedAt,
+			"last_reporter", h.clusterMap.FindMember(from).Name)
+	}
+}
+
+func (h *home) isRebuilding() bool {
+	for _, d := range h.directories {
+		if len(d.unreported) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *home) applyReportPage(d *directory, from clustermap.Incarnation, page reportPage) {
+	for _, reported := range page.Claims {
+		d.listings.put(reported.Key, listing{owner: from, sequence: reported.Sequence})
+		h.serveQueue(d, reported.Key)
+	}
+	d.unreported[from]++
+	if page.IsLast {
+		h.markReported(d, from)
+	}
+}
+
+func (h *home) markReported(d *directory, member clustermap.Incarnation) {
+	delete(d.unreported, member)
+	if len(d.unreported) > 0 {
+		return
+	}
+	d.unreported = nil
+	for _, key := range slices.Sorted(maps.Keys(d.queues)) {
+		h.serveQueue(d, key)
+	}
+}
+
+func (h *home) forgetUnreportedMembers() {
+	for _, id := range slices.Sorted(maps.Keys(h.directories)) {
+		d := h.directories[id]
+		for member := range d.unreported {
+			if !h.clusterMap.IsMember(member) {
+				h.markReported(d, member)
+			}
+		}
+	}
+}

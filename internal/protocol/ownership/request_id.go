@@ -1,0 +1,98 @@
+package ownership
+
+import (
+	"hash/crc32"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file decides what a request with an id returns (O14 to O16).
+
+// fingerprint tells a repeat from another request with the same id (O16).
+type fingerprint struct {
+	// shape covers the kinds of the operations, and the field or lock that each names.
+	shape uint32
+	// arguments covers the rest, without what a repeat may have renewed: the revision
+	// and the lock token in its guards. Its lowest bit is derivedArgumentsBit.
+	arguments uint32
+}
+
+// derivedArgumentsBit marks a step that requires a revision. Its client computed the
+// arguments from that revision, and computes others for a repeat.
+const derivedArgumentsBit = 1
+
+func (f fingerprint) matches(other fingerprint) bool {
+	areEqual := f.arguments|derivedArgumentsBit == other.arguments|derivedArgumentsBit
+	return f.shape == other.shape && (areEqual || f.arguments&other.arguments&derivedArgumentsBit != 0)
+}
+
+func (l *Layer) computeFingerprint(operations []record.Operation) (computed fingerprint) {
+	var operation record.Operation
+	l.scratch = l.scratch[:0]
+	for index := range operations {
+		operation = operations[index].Normalize()
+		start := len(l.scratch)
+		l.scratch = append(append(l.scratch, byte(operation.Kind), byte(len(operation.Name))), operation.Name...)
+		computed.shape = crc32.Update(computed.shape, crc32.IEEETable, l.scratch[start:])
+		if operation.ChecksRevision() {
+			computed.arguments = derivedArgumentsBit
+		} else if !operation.IsGuard() || index == len(operations)-1 {
+			l.scratch = wire.Append(l.scratch, &operation)
+		}
+	}
+	computed.arguments |= versioned.ComputeChecksum(aliasString(l.scratch)) &^ derivedArgumentsBit
+	return computed
+}
+
+// applyOnce is applyOperations, unless the record has run requestID. It then fills
+// results with those of the first run, and changes nothing.
+//
+// isWritten reports whether this run or the first has changed the latest state.
+func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status, isWritten bool) {
+	if requestID == "" {
+		return l.applyOperations(p, s)
+	}
+	e := p.entry
+	e.requests.dropExpired(l.now.UnixMilli())
+	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations)}
+	if first, found := e.requests.findRequest(current.id); found {
+		if !first.fingerprint.matches(current.fingerprint) {
+			return s.getReuseStatus(), false
+		}
+		return s.copyResults(mustDecodeOutcome(first.outcome).Results)
+	}
+	if results, found := p.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
+		return s.copyResults(results)
+	}
+	s.logBytes = len(e.requests.getLatest().Data)
+	if result, _ = l.applyOperations(p, s); result != statusApplied || record.HasFailedGuard(s.results) {
+		return result, false // O15
+	}
+	// Any other failure is logged, or a delayed first attempt could still succeed.
+	if e.requests == nil {
+		e.requests = new(requestLog)
+	}
+	current.expiresAt, current.outcome = l.addMilliseconds(l.config.RetryWindow), l.encodeString(&outcome{Results: s.results})
+	e.requests.appendRequest(current)
+	p.markChanged()
+	return statusApplied, true
+}
+
+// copyResults returns the results of a first run to its repeat.
+func (s step) copyResults(first []record.Result) (result status, isWritten bool) {
+	if len(first) != len(s.operations) {
+		return s.getReuseStatus(), false
+	}
+	copy(s.results, first)
+	return statusApplied, true
+}
+
+// getReuseStatus prefers to tell a client that its handle has ended.
+func (s step) getReuseStatus() status {
+	if s.isFenced {
+		return statusFenced
+	}
+	return statusRequestIDReused
+}

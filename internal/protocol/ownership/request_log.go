@@ -1,0 +1,160 @@
+package ownership
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// requestLog holds the requests with an id that a record has run, oldest first.
+// It is stored as versioned.Copy.Log, so a write sends only its own entries (R11),
+// and no operation takes time in proportion to the log's length.
+//
+//	0           10      14          18
+//	+-----------+-------+-----------+------------+----------------+---------+
+//	| id digest | shape | arguments | expires at | outcome length | outcome |
+//	+-----------+-------+-----------+------------+----------------+---------+
+//
+// The expiry, in Unix milliseconds, and the length are unsigned varints.
+type requestLog struct {
+	// committed belongs to the entry's committed copy, and the rest to its latest state.
+	committed versioned.Log
+	// data is only appended to and resliced, so that copies can refer to it.
+	data       []byte
+	end        uint64
+	lastExpiry int64
+	// offsets maps each id to its entry's offset in the stream. It is nil for a short log.
+	offsets map[idDigest]uint32
+}
+
+// minIndexedLogBytes is the length from which a map is faster than a search.
+const minIndexedLogBytes = 1 << 10
+
+// idDigest stands for a request id. In a full log, a new id collides with probability 2^-63.
+type idDigest [10]byte
+
+func computeIDDigest(id string) idDigest {
+	digest := sha256.Sum256([]byte(id))
+	return idDigest(digest[:])
+}
+
+// loggedRequest is an entry of a requestLog.
+type loggedRequest struct {
+	id          idDigest
+	fingerprint fingerprint
+	expiresAt   int64
+	outcome     string
+}
+
+// cutLoggedRequest removes the first entry of data. Its outcome refers to data.
+func cutLoggedRequest(data []byte) (first loggedRequest, rest []byte) {
+	first.id, data = idDigest(data), data[len(first.id):]
+	first.fingerprint, data = fingerprint{binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])}, data[8:]
+	expiresAt, expiryBytes := binary.Uvarint(data)
+	length, lengthBytes := binary.Uvarint(data[expiryBytes:])
+	data = data[expiryBytes+lengthBytes:]
+	first.expiresAt, first.outcome = int64(expiresAt), aliasString(data[:length])
+	return first, data[length:]
+}
+
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// openRequestLog returns the log of a copy that has arrived, or nil if it is empty.
+func openRequestLog(stored versioned.Log) *requestLog {
+	if stored.Data == "" {
+		return nil
+	}
+	r := &requestLog{data: []byte(stored.Data), end: stored.End}
+	for rest := r.data; len(rest) > 0; {
+		var logged loggedRequest
+		logged, rest = cutLoggedRequest(rest)
+		r.lastExpiry = logged.expiresAt
+	}
+	return r
+}
+
+func (r *requestLog) isEmpty() bool { return r == nil || len(r.data) == 0 }
+
+func (r *requestLog) getLatest() versioned.Log {
+	if r.isEmpty() {
+		return versioned.Log{}
+	}
+	return versioned.Log{Data: aliasString(r.data), End: r.end}
+}
+
+func (r *requestLog) getCommitted() versioned.Log {
+	if r == nil {
+		return versioned.Log{}
+	}
+	return r.committed
+}
+
+// estimateSize returns the heap bytes of the committed log, its spare capacity and its index.
+func (r *requestLog) estimateSize() int { return 2 * len(r.getCommitted().Data) }
+
+// getLastExpiry returns when the last entry expires, or 0 if there is none.
+func (r *requestLog) getLastExpiry() int64 {
+	if r.isEmpty() {
+		return 0
+	}
+	return r.lastExpiry
+}
+
+func (r *requestLog) findRequest(id idDigest) (logged loggedRequest, found bool) {
+	if r.isEmpty() {
+		return loggedRequest{}, false
+	}
+	if r.offsets == nil && len(r.data) >= minIndexedLogBytes {
+		r.buildIndex()
+	}
+	rest := r.data
+	if offset, isIndexed := r.offsets[id]; isIndexed {
+		rest = rest[len(rest)-int(uint32(r.end)-offset):]
+	} else if r.offsets != nil {
+		return loggedRequest{}, false
+	}
+	for len(rest) > 0 {
+		if logged, rest = cutLoggedRequest(rest); logged.id == id {
+			return logged, true
+		}
+	}
+	return loggedRequest{}, false
+}
+
+func (r *requestLog) buildIndex() {
+	r.offsets = map[idDigest]uint32{}
+	for rest := r.data; len(rest) > 0; _, rest = cutLoggedRequest(rest) {
+		r.offsets[idDigest(rest)] = uint32(r.end) - uint32(len(rest))
+	}
+}
+
+// appendRequest keeps the log ordered by expiry even if cluster time has gone back.
+func (r *requestLog) appendRequest(logged loggedRequest) {
+	if r.offsets != nil {
+		r.offsets[logged.id] = uint32(r.end)
+	}
+	r.lastExpiry = max(r.getLastExpiry(), logged.expiresAt)
+	previousBytes := len(r.data)
+	r.data = append(r.data, logged.id[:]...)
+	r.data = binary.LittleEndian.AppendUint32(r.data, logged.fingerprint.shape)
+	r.data = binary.LittleEndian.AppendUint32(r.data, logged.fingerprint.arguments)
+	r.data = binary.AppendUvarint(r.data, uint64(r.lastExpiry))
+	r.data = append(binary.AppendUvarint(r.data, uint64(len(logged.outcome))), logged.outcome...)
+	r.end += uint64(len(r.data) - previousBytes)
+}
+
+// dropExpired removes the entries whose window ended by now, in Unix milliseconds.
+func (r *requestLog) dropExpired(now int64) {
+	for !r.isEmpty() {
+		oldest, rest := cutLoggedRequest(r.data)
+		if oldest.expiresAt > now {
+			return
+		}
+		delete(r.offsets, oldest.id)
+		if r.data = rest; len(rest) == 0 {
+			r.data, r.offsets = nil, nil
+		}
+	}
+}

@@ -1,0 +1,279 @@
+package ownership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// rejoin expels a node, and returns the next incarnation of its process.
+func (c *testCluster) rejoin(id clustermap.Incarnation) clustermap.Incarnation {
+	if c.clusterMap.IsMember(id) {
+		c.expel(id)
+	}
+	previous, next := c.nodes[id], clustermap.Incarnation(len(c.nodes)+1)
+	unapplied := previous.Close()
+	c.changeMap(clustermap.Delta{Members: []clustermap.Member{{Incarnation: next, JoinEpoch: c.clusterMap.Epoch + 1}}})
+	c.startIncarnation(next, previous.config, previous.unverified)
+	for _, request := range unapplied {
+		c.nodes[next].Submit(request)
+	}
+	return next
+}
+
+func TestHandleResumesWithSameToken(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.startSession(time.Minute)
+	c.expel(nodeA)
+	c.execute(nodeB, record.Increment(1))
+	require.NotZero(t, c.stored[testKey].Deadline)
+
+	c.rejoin(nodeA)
+	_, isRead := handle.Read()
+	require.False(t, isRead)
+	c.runFor(2 * gracePeriod)
+
+	value, _ := handle.Read()
+	require.Equal(t, "2", value.Value())
+	require.Equal(t, tokenState{Token: handle.Token()}, c.getStoredToken())
+	require.Zero(t, c.stored[testKey].Deadline)
+}
+
+func TestHandleThatWasTakenOverDoesNotResume(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.expel(nodeA)
+	current := c.acquire(nodeB)
+
+	c.rejoin(nodeA)
+	c.runFor(time.Second)
+
+	require.Equal(t, clientapi.TakenOver, handle.LossReason())
+	require.False(t, isLost(current))
+}
+
+func TestUnverifiedHandleEndsAfterGracePeriod(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.nodes[nodeA].Close()
+
+	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod - 1)
+	require.False(t, isLost(handle))
+	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod)
+	require.Equal(t, clientapi.Expired, handle.LossReason())
+}
+
+func TestResumeKeepsRetryFields(t *testing.T) {
+	c := newTestCluster(t)
+	first := c.acquire(nodeB)
+	orphan := c.call(nodeA, makeAttempt(first, "client", 1)).Handle
+	c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(orphan, record.Get())))
+
+	c.requireSuccess(c.call(nodeC, makeAttempt(first, "client", 2)))
+}
+
+func TestCallsWaitInOrderAndFailedResumeIsRetried(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	returned := c.rejoin(nodeA)
+	expired := c.submit(returned, makeFencedRequest(handle, record.Increment(1)))
+	for range 12 {
+		c.tick(time.Second)
+		c.packets = nil
+	}
+	require.ErrorIs(t, expired.Err, clientapi.ErrUnavailable)
+
+	first := c.submit(returned, makeFencedRequest(handle, record.Increment(1)))
+	second := c.submit(returned, makeRequest(record.Increment(1)))
+	c.runFor(3 * time.Second)
+
+	require.Equal(t, int64(1), c.requireSuccess(first).Results[0].Number)
+	require.Equal(t, int64(2), c.requireSuccess(second).Results[0].Number)
+}
+
+func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
+	const handleCount, maxResumes = 50, 2
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = maxResumes })
+	for index := range handleCount {
+		if index == handleCount/2 {
+			c.startSession(30 * time.Second)
+		} else {
+			c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)})
+		}
+	}
+	node := c.nodes[c.rejoin(nodeA)]
+	c.tick(time.Millisecond)
+	require.Len(t, node.origins, maxResumes)
+	require.Contains(t, node.origins, testKey)
+
+	for range 12 {
+		c.tick(time.Second)
+		c.packets = nil
+	}
+	c.runFor(3 * time.Second)
+	require.Equal(t, handleCount, node.Stats().Handles)
+}
+
+func TestRaceRequestIDWithUnverifiedToken(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
+	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
+	request.RequestID = "id"
+	c.expel(nodeA)
+	c.hint(nodeB)
+	returned := c.rejoin(nodeA)
+
+	for range 2 {
+		require.Equal(t, int64(1), c.requireSuccess(c.call(returned, request)).Results[0].Number)
+	}
+}
+
+func TestRaceHeldRecordWithoutContentsPassesPurge(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.runFor(time.Hour)
+	require.Equal(t, uint64(nodeA), c.stored[testKey].Holder, "R9 must not list the tombstone")
+
+	returned := c.rejoin(nodeA)
+	c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get())))
+
+	c.expel(returned)
+	c.hint(nodeB)
+	c.runFor(gracePeriod)
+	c.hint(nodeB)
+	require.Zero(t, c.stored[testKey].Holder)
+	c.purge()
+}
+
+func TestRaceIdleExpiryPrecedesResume(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.startSession(time.Second)
+	c.expel(nodeA)
+	c.hint(nodeB)
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.Expired, handle.LossReason())
+}
+
+func TestRaceSweepAndFirstUseCoincide(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	node := c.nodes[c.rejoin(nodeA)]
+	node.isQuorumBlocked = true
+	c.runFor(10 * time.Millisecond)
+	write := c.submit(node.self, makeFencedRequest(handle, record.Increment(1)))
+	node.isQuorumBlocked = false
+	c.runUntilIdle()
+
+	c.requireSuccess(write)
+	require.False(t, isLost(handle))
+	require.Equal(t, uint64(1), node.Stats().Lookups)
+}
+
+func TestRaceSecondExpulsionDuringResume(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		second := c.rejoin(nodeA)
+		write := c.submit(second, makeFencedRequest(handle, record.Increment(1)))
+		if attachment := c.loseWrite(second); isStored {
+			c.stored[testKey] = attachment
+		}
+
+		c.rejoin(second)
+		c.runUntilIdle()
+
+		require.Equal(t, int64(1), c.requireSuccess(write).Results[0].Number)
+	}
+}
+
+func TestRaceWriteIsOnOneVoterAtExpulsion(t *testing.T) {
+	for expected, isLoaded := range map[string]bool{"2": false, "12": true} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		first := c.submit(nodeA, makeFencedRequest(handle, record.Append("1")))
+		if written := c.loseWrite(nodeA); isLoaded {
+			c.stored[testKey] = written
+		}
+
+		c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Append("2"))))
+
+		require.ErrorIs(t, first.Err, clientapi.ErrOutcomeUnknown)
+		require.Equal(t, expected, c.execute(nodeB, record.Get()).Value)
+	}
+}
+
+func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.now = c.now.Add(700 * time.Millisecond)
+	c.expel(nodeA)
+	write := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
+	read := c.submit(nodeA, makeFencedRequest(handle, record.Get()))
+	c.runUntilIdle()
+
+	c.rejoin(nodeA)
+	c.runUntilIdle()
+
+	c.requireSuccess(write)
+	require.Equal(t, "1", c.requireSuccess(read).Results[0].Value)
+}
+
+func TestOvertakenReadIsNotRepeated(t *testing.T) {
+	for _, later := range []record.Operation{record.Increment(1), record.Get()} {
+		c := newTestCluster(t)
+		c.acquire(nodeA)
+		read := c.submit(nodeA, Request{ConfirmRead: true, Operations: []record.Operation{record.Get()}})
+		c.submit(nodeA, makeRequest(later))
+
+		require.Empty(t, c.nodes[nodeA].Close())
+		require.ErrorIs(t, read.Err, clientapi.ErrUnavailable)
+	}
+}
+
+func TestRaceLockIsTakenDuringExpulsion(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.expel(nodeA)
+	earlier := c.execute(nodeB, record.AcquireLock("lock", "other", 1000))
+	c.execute(nodeB, record.ReleaseLock("lock", "other", ""))
+	earlierRevision := record.Record(c.stored[testKey].Value).Revision()
+
+	later := c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
+
+	require.Greater(t, later.Results[0].Lock().Token(), earlier.Lock().Token())
+	require.Positive(t, record.Record(c.stored[testKey].Value).Revision().Compare(earlierRevision))
+}
+
+func TestDrainEndsUnverifiedHandles(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	node := c.nodes[c.rejoin(nodeA)]
+	c.tick(time.Millisecond)
+	node.Drain(time.Minute)
+	c.runUntilIdle()
+
+	require.Equal(t, clientapi.Drained, handle.LossReason())
+	require.Zero(t, node.Stats().Handles)
+	require.NotZero(t, c.getStoredToken().GraceDeadline)
+}
+
+func TestEndOfTurnDoesNotOvertakeItsResume(t *testing.T) {
+	c := newTestCluster(t)
+	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
+	request.Turn = clientapi.EndTurn
+	returned := c.rejoin(nodeA)
+	c.tick(time.Millisecond)
+	commit := c.submit(returned, request)
+	c.packets = nil
+
+	c.runFor(2 * time.Second)
+
+	c.requireSuccess(commit)
+}

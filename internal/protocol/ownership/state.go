@@ -1,0 +1,77 @@
+package ownership
+
+import (
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// state is a version of a record, in the form that jobs change.
+type state struct {
+	version versioned.Version
+	record  record.Record
+	// holder is versioned.Header.Holder.
+	holder uint64
+	// decoded is set on first use, and then supersedes metadata.
+	metadata string
+	decoded  *recordMetadata
+}
+
+func newState(copied *versioned.Copy) state {
+	return state{version: copied.Version, record: record.Record(copied.Value), holder: copied.Holder, metadata: copied.Metadata}
+}
+
+func (s *state) getMetadata() *recordMetadata {
+	if s.decoded == nil {
+		s.decoded = decodeMetadata(s.metadata)
+	}
+	return s.decoded
+}
+
+func (s *state) getToken() *tokenState { return &s.getMetadata().Token }
+
+func (s *state) getEvents() *pendingEvents { return &s.getMetadata().Events }
+
+// getNextVersion returns the version that the next change of w.latest will have.
+func (p *pipeline) getNextVersion() versioned.Version {
+	if p.latest.version.Sequence != p.entry.sequence {
+		return versioned.Version{Sequence: p.entry.sequence, Counter: 1}
+	}
+	return versioned.Version{Sequence: p.entry.sequence, Counter: p.latest.version.Counter + 1}
+}
+
+// markChanged gives w.latest a new version, which must commit.
+func (p *pipeline) markChanged() {
+	p.latest.version, p.isDirty = p.getNextVersion(), true
+}
+
+// encodeState returns the copy of the latest state that voters store.
+func (l *Layer) encodeState(p *pipeline) versioned.Copy {
+	s, requests := &p.latest, p.entry.requests
+	requests.dropExpired(l.now.UnixMilli())
+	// Metadata this short is not worth decoding to look for expired batches.
+	const maxUntrimmedBytes = 36
+	isTombstone := !s.record.Exists()
+	if s.decoded != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
+		s.getMetadata().dropExpired(l.now.UnixMilli())
+		s.metadata = l.encodeString(s.decoded)
+	}
+	copied := versioned.Copy{
+		Header:   versioned.Header{Version: s.version, Deadline: s.record.ExpiresAt(), Holder: s.holder, Tombstone: isTombstone},
+		Value:    string(s.record),
+		Metadata: s.metadata,
+		Log:      requests.getLatest(),
+	}
+	if isTombstone {
+		copied.Deadline = max(requests.getLastExpiry(), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
+		if s.decoded.Generation != 0 {
+			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))
+		}
+	}
+	return copied
+}
+
+func (l *Layer) encodeString(value wire.Codable) string {
+	l.scratch = wire.Append(l.scratch[:0], value)
+	return string(l.scratch)
+}

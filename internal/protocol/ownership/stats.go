@@ -1,0 +1,87 @@
+package ownership
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// Stats is a snapshot of the layer's gauges and counters.
+type Stats struct {
+	OwnedRecords int
+	OwnedBytes   int64
+	// IsAtMemoryLimit is set while the node takes no new records.
+	IsAtMemoryLimit bool
+	// A layer counts its current Handles. Its node adds the UnverifiedHandles (H6).
+	Handles, UnverifiedHandles int
+	DirectoryEntries           int
+	// RebuildingPartitions counts the directories that await reports.
+	RebuildingPartitions int
+	PendingRequests      int
+	// MaxHops is the most messages that any one attempt has needed.
+	MaxHops int
+
+	// LocalOperations counts the submitted requests that ran on this node. It
+	// leaves out ReadLocal, ReadFenced and Handle.Read, which Operations includes.
+	LocalOperations uint64
+	// ForwardedOperations counts the calls that this node ran for other nodes.
+	ForwardedOperations uint64
+	// Operations counts every use of a record that this node owned.
+	Operations uint64
+	Commits    uint64
+	// Confirmations counts the quorum rounds that stood in for the lease.
+	Confirmations uint64
+	// Forwards counts the batches that this node sent.
+	Forwards      uint64
+	Lookups       uint64
+	LookupRetries uint64
+	// MovesIn and MovesOut count handovers, and Loads the grants without one.
+	MovesIn, MovesOut, Loads uint64
+	// ImplicitMovesIn is the part of MovesIn that no acquire asked for (O12).
+	ImplicitMovesIn uint64
+	Releases        uint64
+	ResumedHandles  uint64
+	// Refusals counts the requests and lookups that exceeded a limit.
+	Refusals        uint64
+	Timeouts        uint64
+	UnknownOutcomes uint64
+
+	// ExecuteLatency and AcquireLatency time the admitted requests from Submit to
+	// Done, failures included. Lock-free reads are not submitted.
+	ExecuteLatency, AcquireLatency clientapi.LatencyHistogram
+}
+
+// Stats takes time in proportion to the number of owned records.
+func (l *Layer) Stats() Stats {
+	stats := l.stats
+	stats.OwnedRecords, stats.OwnedBytes, stats.PendingRequests = len(l.entrySet), l.ownedBytes, len(l.tasks)
+	for _, e := range l.entrySet {
+		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
+	}
+	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
+	l.home.addStats(&stats)
+	return stats
+}
+
+// OwnedRecord describes an entry, for checks of the protocol's invariants.
+type OwnedRecord struct {
+	Key      string
+	Sequence uint64
+	// IsServing is false while the record loads or is about to leave.
+	IsServing bool
+	// Token is that of the current handle, or 0.
+	Token uint64
+	// Committed is zero until a load has been written back.
+	Committed versioned.Header
+}
+
+// ListOwned returns the records that the node owns, loads or is about to hand over.
+func (l *Layer) ListOwned() []OwnedRecord {
+	owned := make([]OwnedRecord, len(l.entrySet))
+	for index, e := range l.entrySet {
+		_, isServing := e.readable.load()
+		owned[index] = OwnedRecord{
+			Key: e.key, Sequence: e.sequence, IsServing: isServing, Token: e.token.Load(), Committed: e.getCommitted().Header,
+		}
+	}
+	return owned
+}

@@ -1,0 +1,235 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// task is a request in progress. Queues keep pointing to a task after it has
+// timed out, by which time the client may have reused the request.
+type task struct {
+	setIndex
+	// request is nil once the task has completed.
+	request *Request
+	// serial rises in the order of submission.
+	serial      uint64
+	submittedAt time.Duration
+	deadline    time.Duration
+	// inDoubt is set while the request may have been applied.
+	inDoubt bool
+	// hasEndedHandle makes a release that fails a partly applied one (H10).
+	hasEndedHandle bool
+	// isSkipped is set if the task got its slot too late to begin (B3).
+	isSkipped bool
+	// locate is the outstanding lookup of a Locate, or nil.
+	locate *locateAttempt
+}
+
+func (t *task) isDone() bool { return t.request == nil }
+
+// Submit starts a request. Requests for one key run in the order of submission.
+func (l *Layer) Submit(request *Request) {
+	request.Err, request.Handle, request.AttemptCount = nil, nil, 0
+	if err := l.admit(request); err != nil {
+		request.Err = err
+		request.Done(request)
+		return
+	}
+	l.dispatch(l.addTask(request))
+	l.admitWaitingWork()
+}
+
+func (l *Layer) addTask(request *Request) *task {
+	l.lastSerial++
+	count := len(request.Operations)
+	request.Results = slices.Grow(request.Results[:0], count)[:count]
+	request.task = &task{
+		request: request, serial: l.lastSerial, submittedAt: l.now.Monotonic, deadline: l.now.Monotonic + l.config.GetTimeout(request),
+	}
+	l.tasks.add(request.task)
+	l.taskTimers = append(l.taskTimers, request.task.deadline)
+	return request.task
+}
+
+// Cancel completes request now, unless it has completed already.
+func (l *Layer) Cancel(request *Request) {
+	if l.beginCall() && request.task != nil {
+		l.failTask(request.task, "the request was cancelled")
+	}
+}
+
+// admit checks request against the limits.
+func (l *Layer) admit(request *Request) error {
+	if !l.beginCall() {
+		return fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
+	}
+	if err := l.checkSizes(request); err != nil {
+		return err
+	}
+	switch {
+	case request.Action == clientapi.Release && request.Token == 0:
+		return newFencedError(request)
+	case request.Action != clientapi.Acquire:
+		return nil
+	case l.drain != nil:
+		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
+	case !l.hasRoomForRecord():
+		l.stats.Refusals++
+		return l.newMemoryError()
+	}
+	return nil
+}
+
+func (l *Layer) checkSizes(request *Request) error {
+	parameters := l.clusterMap.Settings.GetParameters()
+	for _, limit := range [...]struct {
+		name      string
+		size, max int
+	}{
+		{"key", len(request.Key), parameters.MaxKeyBytes},
+		{"request id", len(request.RequestID), clientapi.MaxRequestIDBytes},
+		{"client id", len(request.Condition.ClientID), MaxClientIDBytes},
+		{"event data", len(request.Options.LossData), MaxEventDataBytes},
+		{"request", estimateSize(request.Operations), getMaxRequestBytes(parameters.MaxRecordBytes)},
+	} {
+		if limit.size > limit.max {
+			return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", clientapi.ErrTooLarge, limit.name, limit.size, limit.max)
+		}
+	}
+	return nil
+}
+
+// dispatch runs t here if possible, and otherwise queues it for a slot or a lookup.
+func (l *Layer) dispatch(t *task) {
+	key := t.request.Key
+	o := l.origins[key]
+	if o == nil {
+		if l.canStartAtOnce(t) && l.runWithoutLookup(t) {
+			return
+		}
+		o = l.addOrigin(key)
+	}
+	o.dropCompletedTasks()
+	// An unverified handle has lost its turn, and its calls must stay behind its resume.
+	if t.request.Turn == clientapi.EndTurn && l.findAwaitedHandle(t) == nil {
+		o.queue = slices.Insert(o.queue, 0, t)
+		o.pausedUntil = 0
+	} else {
+		o.queue = append(o.queue, t)
+	}
+	l.advanceOrigin(o)
+}
+
+// runWithoutLookup reports whether t could start without an acquire or a forward.
+func (l *Layer) runWithoutLookup(t *task) bool {
+	request := t.request
+	switch request.Action {
+	case clientapi.Acquire:
+		return false
+	case clientapi.Locate:
+		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
+		return true
+	case clientapi.Release:
+		if l.unverified.End(request.Key, request.Token, clientapi.Released) {
+			t.hasEndedHandle = true
+		}
+	}
+	if l.findAwaitedHandle(t) != nil {
+		return false
+	}
+	e := l.findServingEntry(request.Key)
+	// A fenced request with an id must still get the result of its first run.
+	if isFenced(request, e) && request.RequestID == "" {
+		l.completeTask(t, newFencedError(request))
+		return true
+	}
+	if e != nil {
+		l.runJob(e, job{task: t})
+	}
+	return e != nil
+}
+
+// isFenced reports whether request needs a handle that e, which may be nil, lacks.
+func isFenced(request *Request, e *entry) bool {
+	needsHandle := request.Token != 0 && request.Action == clientapi.Execute
+	return needsHandle && (e == nil || !e.hasHandle(request.Token))
+}
+
+func newFencedError(request *Request) error {
+	return fmt.Errorf("%w: token %d is not current on this node", clientapi.ErrFenced, request.Token)
+}
+
+// completeTask returns the request to its client.
+func (l *Layer) completeTask(t *task, err error) {
+	if t.isDone() {
+		return
+	}
+	l.recordLatency(t)
+	request := l.removeTask(t)
+	request.Err = err
+	request.Done(request)
+}
+
+func (l *Layer) removeTask(t *task) *Request {
+	request := t.request
+	t.request, request.task = nil, nil
+	last := len(l.tasks) - 1
+	l.taskTimers[t.index] = l.taskTimers[last]
+	l.taskTimers = l.taskTimers[:last]
+	l.tasks.remove(t)
+	if t.locate != nil {
+		delete(l.locates, t.locate.id)
+		t.locate.slot.complete(l.now.Monotonic)
+	}
+	return request
+}
+
+// failTask completes t with the error class that its progress allows (R3).
+func (l *Layer) failTask(t *task, reason string) {
+	if t.isDone() {
+		return
+	}
+	class := clientapi.ErrUnavailable
+	// A release that fails must not leave its handle behind (H10).
+	if request := t.request; request.Action == clientapi.Release && l.detachHandle(request.Key, request.Token) {
+		t.hasEndedHandle = true
+	}
+	if t.inDoubt || t.hasEndedHandle {
+		class = clientapi.ErrOutcomeUnknown
+		l.stats.UnknownOutcomes++
+		l.findEntry(t.request.Key).recordAnswer(t)
+	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {
+		class = errOverloaded
+		l.stats.Refusals++
+	}
+	l.completeTask(t, &taskError{class, reason})
+}
+
+// taskError formats its message on demand, because most are only retried.
+type taskError struct {
+	class  error
+	reason string
+}
+
+func (e *taskError) Error() string { return e.class.Error() + ": " + e.reason }
+
+func (e *taskError) Unwrap() error { return e.class }
+
+// tickTasks reads only the tasks that are due, because most of a backlog is not in the cache.
+func (l *Layer) tickTasks() {
+	for index := len(l.tasks) - 1; index >= 0; index = min(index, len(l.tasks)) - 1 {
+		if l.now.Monotonic < l.taskTimers[index] {
+			continue
+		}
+		switch t := l.tasks[index]; {
+		case l.now.Monotonic >= t.deadline:
+			l.stats.Timeouts++
+			l.failTask(t, "the request timed out")
+		case t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
+			l.sendLocate(t)
+		}
+	}
+}

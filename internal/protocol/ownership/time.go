@@ -1,0 +1,31 @@
+package ownership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+var errTimeAhead = fmt.Errorf("%w: absolute expiry times are refused while cluster time is far ahead of the wall clocks", clientapi.ErrUnavailable)
+
+// addMilliseconds returns the cluster time, in Unix milliseconds, that is duration
+// from now. Only jobs and writes may call it, because they wait for cluster time (T3).
+func (l *Layer) addMilliseconds(duration time.Duration) int64 {
+	if !l.now.IsSynchronized() {
+		panic("ownership: a deadline was computed without cluster time")
+	}
+	return l.now.UnixMilli() + duration.Milliseconds()
+}
+
+// hasPrematureExpiry reports whether operations set an absolute expiry that would
+// pass long before the client's clock reaches it (T7).
+func (l *Layer) hasPrematureExpiry(operations []record.Operation) bool {
+	for index := 0; l.now.IsAhead && index < len(operations); index++ {
+		if operation := &operations[index]; !operation.IsReadOnly() && operation.Flags&record.AbsoluteTime != 0 {
+			return true
+		}
+	}
+	return false
+}

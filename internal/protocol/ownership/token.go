@@ -1,0 +1,190 @@
+package ownership
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file takes a record's last token through its states (H1):
+//
+//	          acquire               H9
+//	  (any) ----------> attached -------> detached
+//	                       |     <-------    |
+//	               release |        H6       | release, grace deadline, idle expiry
+//	                       +----> ended <----+
+
+// tokenState is the stored state of the last token. The incarnation to which it
+// is attached is in the copy's header, where voters can see it.
+type tokenState struct {
+	// Token is 0 if the record was never acquired.
+	Token uint64
+	// GraceDeadline is in Unix milliseconds. It is 0 unless the token is detached.
+	GraceDeadline int64
+	// EndReason is NotLost until the token has ended.
+	EndReason clientapi.LossReason
+	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
+	Retried clientapi.Condition
+	Options clientapi.TokenOptions
+}
+
+func (s *tokenState) Code(c *wire.Codec) {
+	wire.Uint(c, &s.Token)
+	wire.Int(c, &s.GraceDeadline)
+	wire.Uint(c, &s.EndReason)
+	s.Retried.Code(c)
+	s.Options.Code(c)
+}
+
+// isLive reports whether the token is attached or detached.
+func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == clientapi.NotLost }
+
+// checkCondition returns NotLost if condition holds, and otherwise why its token
+// is no longer valid (H3, H5).
+func (s *tokenState) checkCondition(condition clientapi.Condition) clientapi.LossReason {
+	isRetry := condition.ClientID != "" && condition.ClientID == s.Retried.ClientID &&
+		condition.Token == s.Retried.Token && condition.Attempt > s.Retried.Attempt
+	switch {
+	case condition.Token == s.Token || isRetry:
+		return s.EndReason
+	case condition.Token < s.Token:
+		return clientapi.TakenOver
+	}
+	// The record has been purged or restored from a backup.
+	return clientapi.Expired
+}
+
+func isAttached(holder uint64) bool {
+	incarnation, _ := versioned.DecodeHolder(holder)
+	return incarnation != 0
+}
+
+// hasHolder reports whether the latest token has a handle here, or gets one when it commits.
+func (p *pipeline) hasHolder() bool { return p.entry.handle != nil || p.isAttaching && p.hasAcquirer() }
+
+// mustDetach reports whether the token is attached although its handle is gone (H9).
+func (p *pipeline) mustDetach() bool { return isAttached(p.latest.holder) && !p.hasHolder() }
+
+func (l *Layer) setToken(p *pipeline, token tokenState) {
+	*p.latest.getToken() = token
+	l.updateHolder(p)
+}
+
+// updateHolder follows each change of the token or the events, and tells the voters
+// when the record next needs a write (H12, H13).
+func (l *Layer) updateHolder(p *pipeline) {
+	token, events := p.latest.getToken(), p.latest.getEvents()
+	dueAt := int64(math.MaxInt64)
+	if p.entry.hasEvents = len(events.List) > 0; p.entry.hasEvents {
+		dueAt = events.DueAt
+	}
+	switch {
+	case token.isLive() && token.GraceDeadline == 0:
+		p.latest.holder = uint64(l.self)
+	case token.isLive():
+		p.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
+	case p.entry.hasEvents:
+		p.latest.holder = versioned.EncodeHolderDeadline(dueAt)
+	default:
+		p.latest.holder = 0
+	}
+	p.markChanged()
+	l.resetEventTimer(p)
+}
+
+// hasSession reports whether the token is live. It decodes the metadata only if it must.
+func (s *state) hasSession() bool {
+	return isAttached(s.holder) || s.holder != 0 && s.getToken().isLive()
+}
+
+// endToken ends the token if it is live, and any handle that it has on this node (H10).
+func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
+	token := *p.latest.getToken()
+	if !token.isLive() {
+		return
+	}
+	l.endLocalHandle(p.entry.key, token.Token, reason)
+	if reason != clientapi.Released {
+		l.reportHolderLoss(p)
+	}
+	p.latest.record = p.latest.record.TrimIdleTimeout()
+	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
+}
+
+// applyExpiry makes what has expired a change like any other. It also starts or
+// cancels the idle expiry, as the token's state requires.
+func (l *Layer) applyExpiry(p *pipeline) {
+	if p.latest.holder != 0 && !p.hasHolder() {
+		l.expireToken(p)
+		l.repeatDueEvents(p)
+	} else if p.entry.hasEvents {
+		l.repeatDueEvents(p)
+	}
+	previous := p.latest.record
+	next, isChanged := record.Expire(previous, l.makeContext(p))
+	if !isChanged {
+		return
+	}
+	l.setRecord(p, next)
+	if next.Revision() != previous.Revision() {
+		p.outsideChanges.inLatest = true
+	}
+	if previous.Exists() && !next.Exists() {
+		l.reportExpiry(p)
+	}
+	l.resetEventTimer(p)
+}
+
+// expireToken detaches a token that has no handle (H9), and ends it when its
+// grace period or the idle timeout has passed (H10).
+func (l *Layer) expireToken(p *pipeline) {
+	token, now := *p.latest.getToken(), l.now.UnixMilli()
+	idleExpiresAt := p.latest.record.IdleExpiresAt()
+	switch {
+	case isAttached(p.latest.holder):
+		token.GraceDeadline = l.getGraceDeadline(&p.latest)
+		l.setToken(p, token)
+	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
+		l.endToken(p, clientapi.Expired)
+	}
+}
+
+// maxDetachDelay is the longest time from a holder's departure to the detach that counts
+// towards the grace period. After a longer outage, its device has had no chance to reconnect.
+const maxDetachDelay = 10 * time.Second
+
+// getGraceDeadline counts from the departure of the holder's node, if that is recent (N6).
+func (l *Layer) getGraceDeadline(s *state) int64 {
+	remaining := min(cmp.Or(s.getToken().Options.GracePeriod, l.config.GracePeriod), clientapi.MaxDuration)
+	if departedAt, isKnown := l.departedAt[clustermap.Incarnation(s.holder)]; isKnown && l.now.Monotonic-departedAt <= maxDetachDelay {
+		remaining -= l.now.Monotonic - departedAt
+	}
+	return l.addMilliseconds(remaining)
+}
+
+func (l *Layer) recordDeparture(member clustermap.Incarnation) {
+	maps.DeleteFunc(l.departedAt, func(_ clustermap.Incarnation, departedAt time.Duration) bool {
+		return l.now.Monotonic-departedAt > maxDetachDelay
+	})
+	l.departedAt[member] = l.now.Monotonic
+}
+
+// releaseToken ends token, and reports whether it was the record's live one (H10).
+func (l *Layer) releaseToken(p *pipeline, token uint64, isAbandoned bool) bool {
+	if last := p.latest.getToken(); !last.isLive() || last.Token != token {
+		return false
+	}
+	if isAbandoned {
+		l.reportHolderLoss(p)
+	}
+	l.endToken(p, clientapi.Released)
+	l.applyExpiry(p)
+	return true
+}

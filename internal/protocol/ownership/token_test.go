@@ -1,0 +1,249 @@
+package ownership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+var (
+	gracePeriod = DefaultConfig().GracePeriod
+	hintDelay   = DefaultConfig().HintDelay
+)
+
+// startSession acquires testKey on nodeA, with contents and an idle timeout.
+func (c *testCluster) startSession(idleTimeout time.Duration) *Handle {
+	c.t.Helper()
+	operations := []record.Operation{record.Set("1", 0), record.SetIdleTimeout(idleTimeout.Milliseconds())}
+	return c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Generation: 5, Operations: operations})).Handle
+}
+
+func makeRelease(h *Handle) Request { return Request{Action: clientapi.Release, Token: h.Token()} }
+
+func makeConditionalAcquire(h *Handle) Request {
+	return Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: h.Token()}}
+}
+
+func (c *testCluster) getStoredToken() tokenState {
+	stored := newState(new(c.stored[testKey]))
+	return *stored.getToken()
+}
+
+// hint stands in for a voter.
+func (c *testCluster) hint(id clustermap.Incarnation) {
+	c.t.Helper()
+	c.nodes[id].ExpireRecord(testKey)
+	c.runUntilIdle()
+}
+
+// loseWrite removes the node's write in flight from the network, and returns it.
+func (c *testCluster) loseWrite(id clustermap.Incarnation) versioned.Copy {
+	c.t.Helper()
+	node := c.nodes[id]
+	for e := node.findEntry(testKey); e == nil || e.pipeline == nil || e.pipeline.sent == nil; e = node.findEntry(testKey) {
+		require.True(c.t, c.step(0), "node %d sent no write", id)
+	}
+	node.quorumCalls = nil
+	return *node.findEntry(testKey).pipeline.sent
+}
+
+func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {
+	for _, isWritten := range []bool{false, true} {
+		c := newTestCluster(t)
+		handle := c.startSession(time.Second)
+		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+		if c.nodes[nodeB].isQuorumBlocked = true; isWritten {
+			c.runUntilIdle()
+		}
+		c.nodes[nodeB].Cancel(&acquire.Request)
+		c.nodes[nodeB].isQuorumBlocked = false
+		c.runUntilIdle()
+
+		require.Equal(t, clientapi.TakenOver, handle.LossReason())
+		require.Equal(t, c.now.UnixMilli()+1000, c.stored[testKey].Deadline)
+	}
+}
+
+func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
+	c := newTestCluster(t)
+	c.startSession(time.Minute)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.loseWrite(nodeB)
+	c.expel(nodeB)
+	require.Equal(t, uint64(nodeA), c.stored[testKey].Holder, "no voter hints, since the holder is a member")
+
+	c.runFor(hintDelay + time.Second)
+
+	require.NotZero(t, c.stored[testKey].Deadline)
+	require.NotZero(t, c.getStoredToken().GraceDeadline)
+}
+
+func TestHintIsRepeatedUntilAnswered(t *testing.T) {
+	c := newTestCluster(t)
+	c.startSession(time.Minute)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.loseWrite(nodeB)
+	c.expel(nodeB)
+	for range 30 {
+		c.tick(time.Second)
+		c.packets = nil
+	}
+
+	c.runFor(3 * time.Second)
+
+	require.NotZero(t, c.stored[testKey].Deadline)
+}
+
+func TestReportedCommitNeedsNoHint(t *testing.T) {
+	c := newTestCluster(t)
+	c.startSession(time.Minute)
+	c.acquire(nodeB)
+	c.runFor(2 * hintDelay)
+
+	require.Zero(t, c.nodes[nodeA].Stats().Forwards)
+	require.Equal(t, uint64(1), c.nodes[nodeA].Stats().Commits, "a takeover costs its former owner no write")
+}
+
+func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
+	c := newTestCluster(t)
+	release := c.submit(nodeA, makeRelease(c.startSession(time.Hour)))
+	c.loseWrite(nodeA)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.runUntilIdle()
+	c.expel(nodeB)
+
+	c.runFor(DefaultConfig().HandoverTimeout + hintDelay + time.Second)
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
+	c.runFor(gracePeriod)
+	c.hint(nodeC)
+
+	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
+	require.Zero(t, c.stored[testKey].Holder)
+}
+
+func TestRaceRefusedAcquireLoadsIdleRecord(t *testing.T) {
+	for _, refused := range []Request{{Action: clientapi.Acquire, Generation: 1}, {Action: clientapi.Acquire, Condition: clientapi.Condition{Token: 1}}} {
+		c := newTestCluster(t)
+		c.requireSuccess(c.call(nodeA, makeRelease(c.startSession(time.Minute))))
+		deadline := c.stored[testKey].Deadline
+		c.expel(nodeA)
+		c.runFor(time.Second)
+
+		require.Error(t, c.call(nodeB, refused).Err)
+		require.Equal(t, deadline, c.stored[testKey].Deadline)
+	}
+}
+
+func TestCancelledReleaseHasUnknownOutcome(t *testing.T) {
+	c := newTestCluster(t)
+	release := c.submit(nodeA, makeRelease(c.startSession(time.Second)))
+	c.nodes[nodeA].Cancel(&release.Request)
+
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
+}
+
+func TestReleaseThatFailsInQueueEndsHandle(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.startSession(time.Minute)
+	c.call(nodeA, Request{Turn: clientapi.BeginTurn, Operations: []record.Operation{record.Get()}})
+	release := c.submit(nodeA, makeRelease(handle))
+	c.nodes[nodeA].Cancel(&release.Request)
+
+	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
+	require.Equal(t, clientapi.Released, handle.LossReason())
+	c.runFor(time.Second)
+	require.NotZero(t, c.stored[testKey].Deadline)
+}
+
+func TestReleaseRunsAtAnyOwner(t *testing.T) {
+	c := newTestCluster(t)
+	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
+
+	require.ErrorIs(t, c.call(nodeA, makeRelease(replaced)).Err, clientapi.ErrFenced)
+	require.False(t, isLost(current))
+	require.Equal(t, uint64(1), c.nodes[nodeB].Stats().Commits, "a refused release costs no write")
+
+	release := c.submit(nodeC, makeRelease(current))
+	c.intercept(kindAnswer)
+	c.runFor(time.Second)
+	c.requireSuccess(release)
+	require.Equal(t, clientapi.Released, current.LossReason())
+	require.ErrorIs(t, c.call(nodeC, makeRelease(current)).Err, clientapi.ErrFenced)
+}
+
+func TestIdleTimeoutOfEmptyRecordEndsWithToken(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.startSession(time.Minute)
+	c.execute(nodeB, record.Delete())
+	require.Equal(t, time.Minute.Milliseconds(), c.execute(nodeB, record.GetIdleTimeout()).Number)
+
+	c.requireSuccess(c.call(nodeA, makeRelease(handle)))
+	require.Zero(t, c.execute(nodeB, record.GetIdleTimeout()).Number)
+}
+
+func TestTokenOutlastsMovesDeletionAndExpiry(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.nodes[nodeA].Detach(testKey, handle.Token())
+	c.execute(nodeB, record.Set("value", 100))
+	c.runFor(time.Second)
+	c.execute(nodeC, record.Set("value", 0))
+	c.execute(nodeB, record.Delete())
+
+	require.Equal(t, nodeB, c.locate().Owner)
+	require.NotZero(t, c.stored[testKey].Holder, "the tombstone must not be purged")
+	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(handle)))
+}
+
+func TestGracePeriodStartsOnce(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.expel(nodeA)
+	c.hint(nodeB)
+	c.runFor(gracePeriod / 2)
+	c.execute(nodeC, record.Increment(1))
+	c.runFor(gracePeriod / 2)
+
+	require.ErrorIs(t, c.call(nodeB, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
+}
+
+func TestDetachesArePacedAndComplete(t *testing.T) {
+	const handleCount, maxHints = 100, 4
+	c := newTestCluster(t, func(config *Config) { config.MaxHints = maxHints })
+	var handles []*Handle
+	for index := range handleCount {
+		handles = append(handles, c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)}).Handle)
+	}
+	for _, handle := range handles {
+		c.nodes[nodeA].Detach(handle.Key(), handle.Token())
+		require.True(t, isLost(handle))
+	}
+	require.Len(t, c.nodes[nodeA].quorumCalls, maxHints)
+
+	c.runUntilIdle()
+	for _, handle := range handles {
+		require.False(t, isAttached(c.stored[handle.Key()].Holder))
+	}
+}
+
+func TestRecordHeldBeforeTokensWereStoredExpires(t *testing.T) {
+	c := newTestCluster(t)
+	c.startSession(time.Second)
+	c.expel(nodeA)
+	stored := c.stored[testKey]
+	stored.Metadata = "\x05\x00\x01\x00\x00" // format 2: generation 5, and no token
+	c.stored[testKey] = stored
+
+	c.hint(nodeB)
+
+	require.Zero(t, c.stored[testKey].Holder)
+	require.Equal(t, c.now.UnixMilli()+1000, c.stored[testKey].Deadline)
+}

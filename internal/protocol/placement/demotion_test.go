@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const persistentlySlow = clustermap.Slow | clustermap.Persistent
+
+func (c *testCluster) setDemotion(name string, demotion clustermap.Demotion) {
+	c.apply(Input{Demotions: map[clustermap.Incarnation]clustermap.Demotion{c.findIncarnations(name)[0]: demotion}})
+}
+
+func (c *testCluster) isHome(name string) bool {
+	incarnation := c.findIncarnations(name)[0]
+	return slices.ContainsFunc(c.current.Partitions, func(partition *clustermap.Partition) bool { return partition.Home == incarnation })
+}
+
+func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
+	for demotion, kept := range map[clustermap.Demotion]struct{ homes, replicas bool }{
+		clustermap.Slow:       {replicas: true},
+		persistentlySlow:      {},
+		clustermap.Flapping:   {},
+		clustermap.SlowDisk:   {homes: true, replicas: true},
+		clustermap.FailedDisk: {homes: true},
+		clustermap.BrokenLink: {replicas: true},
+	} {
+		c := newSettledCluster(t, 6, 2, 96)
+		c.setDemotion("n0", demotion)
+		require.Equal(t, kept.homes, c.isHome("n0"), "homes move in the same change: %v", demotion.String())
+		c.run(time.Second)
+		require.Equal(t, kept.replicas, c.countReplicasByName()["n0"] > 0, demotion.String())
+		require.True(t, Diagnose(c.current).IsSettled)
+		require.Equal(t, demotion, c.current.FindMemberByName("n0").Demotion)
+
+		c.setDemotion("n0", 0)
+		c.runUntilStable()
+		requireBalanced(t, c, "after the demotion")
+	}
+}
+
+func TestSlowMemberKeepsReplicasThatNoOtherCanTake(t *testing.T) {
+	// In both clusters the last node is alone in its zone.
+	for name, c := range map[string]*testCluster{"n2": newSettledCluster(t, 3, 1, 8), "n4": newSettledCluster(t, 5, 2, 8)} {
+		c.setDemotion(name, persistentlySlow)
+		c.runUntilStable()
+		require.Equal(t, 8, c.countReplicasByName()[name])
+		require.Zero(t, c.fullCopyCount)
+
+		c.setDemotion(name, clustermap.Slow|clustermap.FailedDisk)
+		require.Equal(t, 8, Diagnose(c.current).DegradedPartitions)
+		require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
+		c.runUntilStable()
+		require.Zero(t, c.countReplicasByName()[name])
+	}
+}
+
+func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
+	c := newSettledCluster(t, 4, 1, 1)
+	voters := listReplicaNames(c.current.Partitions[0].Voters)
+	c.expel(voters[0])
+	c.setDemotion(voters[1], clustermap.FailedDisk)
+	require.Len(t, c.current.Partitions[0].Next, minVoterCount)
+
+	c = newSettledCluster(t, 5, 1, 1)
+	c.setDemotion(c.current.Partitions[0].Voters[0].Name, persistentlySlow)
+	partition := c.current.Partitions[0]
+	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
+	c.setDemotion(receiver, persistentlySlow)
+	require.Len(t, c.current.Partitions[0].Next, replicaCount)
+	require.NotContains(t, listReplicaNames(c.current.Partitions[0].Next), receiver)
+}
+
+func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
+	c := newSubsetCluster(t, 24, 8, 256, 2)
+	name := c.listVoterNodes()[0]
+	heldCount := c.countReplicasByName()[name]
+	for range 3 {
+		c.setDemotion(name, persistentlySlow)
+		c.runUntilStable()
+		c.setDemotion(name, 0)
+		c.runUntilStable()
+	}
+	require.Equal(t, heldCount, c.fullCopyCount)
+}

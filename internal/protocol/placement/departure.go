@@ -1,0 +1,88 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// CheckSafeToStop returns an error if stopping the named members at once,
+// without a drain, could stall a partition or prolong a stall. It does not
+// consider the coordinators' quorum, which the map does not show.
+func CheckSafeToStop(m *clustermap.Map, names []string) error {
+	isStopping := map[string]bool{}
+	for _, name := range names {
+		if m.FindMemberByName(name) == nil {
+			return fmt.Errorf("node %q is not a member", name)
+		}
+		isStopping[name] = true
+	}
+	if len(names) > 0 && !isPlaced(m) {
+		return fmt.Errorf("the cluster is waiting for its initial %d nodes", m.Settings.InitialNodeCount)
+	}
+	var stalled []int
+	for id, partition := range m.Partitions {
+		if losesQuorum(m, partition.Voters, isStopping) || losesQuorum(m, partition.Next, isStopping) {
+			stalled = append(stalled, id)
+		}
+	}
+	if len(stalled) > 0 {
+		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
+	}
+	return nil
+}
+
+// losesQuorum reports whether replicas include a stopping node and have no live
+// majority without it. It matches names, because a restarted node is still
+// needed as a recovery source (R8).
+func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping map[string]bool) bool {
+	isAffected, remainingCount := false, 0
+	for _, replica := range replicas {
+		if isStopping[replica.Name] {
+			isAffected = true
+		} else if isWritable(m, replica) {
+			remainingCount++
+		}
+	}
+	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(replicas))
+}
+
+// HasDuties reports whether any partition depends on incarnation: as its home,
+// a current or next voter, or a disk that its recovery needs (M9).
+func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
+	member := m.FindMember(incarnation)
+	if member == nil {
+		return false
+	}
+	isOwnDisk := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
+	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
+		return partition.Home == incarnation || clustermap.HasReplica(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
+	})
+}
+
+// CanHandOver reports whether enough members remain for the named node to finish
+// a drain. A partition never goes below two voters (R7).
+func CanHandOver(m *clustermap.Map, name string) bool {
+	return CountSuccessors(m, name) >= minVoterCount
+}
+
+// CountSuccessors returns the number of other members that can store the named node's replicas.
+func CountSuccessors(m *clustermap.Map, name string) (remainingCount int) {
+	for _, member := range m.Members {
+		if member.Name != name && !member.Draining && !hasFailedDisk(&member) {
+			remainingCount++
+		}
+	}
+	return remainingCount
+}
+
+// CountCopiesWithout returns the fewest copies that a partition has on the other members.
+func CountCopiesWithout(m *clustermap.Map, name string) int {
+	copyCount := replicaCount
+	for _, partition := range m.Partitions {
+		others := slices.DeleteFunc(listWritableReplicas(m, partition.Voters), func(voter clustermap.Replica) bool { return voter.Name == name })
+		copyCount = min(copyCount, len(others))
+	}
+	return copyCount
+}

@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Health summarizes a map for operators.
+type Health struct {
+	// IsPlaced is set once every partition has had voters.
+	IsPlaced bool `json:"placed"`
+	// IsSettled is set if no partition is degraded, unavailable, reconfiguring
+	// or on a draining member. Rebalancing may still follow.
+	IsSettled bool `json:"settled"`
+	// DegradedPartitions have a voter that was expelled or whose disk has failed,
+	// or fewer voters than both three and the number of members.
+	DegradedPartitions int `json:"degraded_partitions"`
+	// UnavailablePartitions have no live write quorum.
+	UnavailablePartitions int `json:"unavailable_partitions"`
+	// ReconfiguringPartitions are changing their voters. Periodic repairs do not count.
+	ReconfiguringPartitions int `json:"reconfiguring_partitions"`
+	// Waiting is sorted by node name.
+	Waiting  []Waiting `json:"waiting,omitempty"`
+	Warnings []string  `json:"warnings,omitempty"`
+}
+
+// Waiting describes the partitions that are unavailable for lack of one node.
+type Waiting struct {
+	Node       string                   `json:"node"`
+	Partitions []clustermap.PartitionID `json:"partitions"`
+	Advice     string                   `json:"advice"`
+}
+
+// Diagnose summarizes m.
+func Diagnose(m *clustermap.Map) Health {
+	if !isPlaced(m) {
+		return Health{
+			UnavailablePartitions: len(m.Partitions),
+			Warnings: []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others",
+				len(m.Members), max(1, m.Settings.InitialNodeCount))},
+		}
+	}
+	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
+	hasDrainingVoter := false
+	for _, partition := range m.Partitions {
+		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
+		hasDrainingVoter = hasDrainingVoter || hasReplicaWhere(m, partition.Voters, isDraining)
+		liveCount := len(listWritableReplicas(m, partition.Voters))
+		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
+			health.DegradedPartitions++
+		}
+		if liveCount < clustermap.WriteQuorumSize(len(partition.Voters)) {
+			health.UnavailablePartitions++
+		}
+		if len(partition.Next) > 0 && !haveSameMembers(partition.Next, partition.Voters) {
+			health.ReconfiguringPartitions++
+		}
+	}
+	health.IsSettled = !hasDrainingVoter && health.DegradedPartitions+health.ReconfiguringPartitions == 0
+	return health
+}
+
+func listWaiting(m *clustermap.Map) []Waiting {
+	isPresent := map[string]bool{}
+	for _, member := range m.Members {
+		isPresent[member.Name] = true
+	}
+	byNode := map[string]Waiting{}
+	for id, partition := range m.Partitions {
+		addWaiting := func(name, advice string, isDecisive bool) {
+			waiting := byNode[name]
+			waiting.Node, waiting.Partitions = name, append(waiting.Partitions, clustermap.PartitionID(id))
+			if waiting.Advice == "" || isDecisive {
+				waiting.Advice = advice
+			}
+			byNode[name] = waiting
+		}
+		for _, replica := range partition.Voters {
+			if !replica.DiskLost && isBlockingSource(m, partition, replica.Name) {
+				addWaiting(replica.Name, DescribeEmptyDisk(replica.Name), true)
+			}
+		}
+		if len(partition.Next) > 0 || countLiveReplicas(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
+			continue
+		}
+		// If a disk that is not declared lost is absent, only such disks hold up recovery.
+		isAwaited := func(replica clustermap.Replica) bool { return !isPresent[replica.Name] && !replica.DiskLost }
+		awaitsDisk := needsRecovery(m, partition) && slices.ContainsFunc(partition.Voters, isAwaited)
+		hasSource := slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return isPresent[replica.Name] })
+		for _, replica := range partition.Voters {
+			if !isPresent[replica.Name] && (!awaitsDisk || !replica.DiskLost) {
+				addWaiting(replica.Name, chooseAdvice(replica.Name, awaitsDisk, hasSource), awaitsDisk)
+			}
+		}
+	}
+	var list []Waiting
+	for _, name := range slices.Sorted(maps.Keys(byNode)) {
+		list = append(list, byNode[name])
+	}
+	return list
+}
+
+// BlocksRecovery reports whether a recovery has found too few current disks, and
+// the named member's is one of the others (R8).
+func BlocksRecovery(m *clustermap.Map, name string) bool {
+	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool { return isBlockingSource(m, partition, name) })
+}
+
+func isBlockingSource(m *clustermap.Map, partition *clustermap.Partition, name string) bool {
+	return slices.ContainsFunc(partition.BlockingSources, func(source clustermap.Incarnation) bool {
+		member := m.FindMember(source)
+		return member != nil && member.Name == name
+	})
+}
+
+// DescribeEmptyDisk tells an operator what to do about a running node whose disk
+// blocks a recovery.
+func DescribeEmptyDisk(name string) string {
+	return fmt.Sprintf("%[1]s runs on an empty or old disk, and too few other disks are current; restart it with its latest data directory. "+
+		"If that is gone for good, run 'roamkv remove %[2]s --disk-lost', which can lose acknowledged writes", name, escapeArgument(name))
+}
+
+var shellSyntax = regexp.MustCompile(`[^\w.:/@-]`)
+
+// escapeArgument keeps a name one word when an operator pastes it into a shell.
+func escapeArgument(name string) string { return shellSyntax.ReplaceAllString(name, `\$0`) }
+
+func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
+	switch {
+	case awaitsDisk:
+		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[2]s --disk-lost'", name, escapeArgument(name))
+	case hasSource:
+		return fmt.Sprintf("start %s or add another node: a write needs two copies", name)
+	default:
+		return fmt.Sprintf("every disk of these partitions was declared lost; start %s with its data directory, or restore a backup into a new cluster", name)
+	}
+}
+
+func listWarnings(m *clustermap.Map) []string {
+	var singleCount, sharedZoneCount, recoveringCount int
+	for _, partition := range m.Partitions {
+		if len(partition.Voters) == 1 {
+			singleCount++
+		}
+		if hasSharedZone(partition.Voters) {
+			sharedZoneCount++
+		}
+		if len(partition.RecoverySources) > 0 {
+			recoveringCount++
+		}
+	}
+	var warnings []string
+	if singleCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d partitions have one copy, which suits only development; for more, restore a backup into a larger cluster", singleCount))
+	}
+	if len(m.Members) == 2 {
+		warnings = append(warnings, "the cluster has 2 members, so writes stop while either is down; add a node")
+	}
+	if sharedZoneCount > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", sharedZoneCount))
+	}
+	if recoveringCount > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d partitions are recovering from their voters' disks", recoveringCount))
+	}
+	return warnings
+}
+
+func hasSharedZone(replicas []clustermap.Replica) bool {
+	for index, replica := range replicas {
+		if slices.ContainsFunc(replicas[:index], func(earlier clustermap.Replica) bool { return earlier.Zone == replica.Zone }) {
+			return true
+		}
+	}
+	return false
+}

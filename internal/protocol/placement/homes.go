@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// homeTable lists the members that may be homes, and the partitions of each.
+type homeTable struct {
+	members    []clustermap.Incarnation // ascending
+	partitions [][]int
+	// orphans are the partitions whose home is not in members.
+	orphans []int
+}
+
+// rankHome is lowest for the members that should be homes. Demoted ones (D1), and
+// then draining ones (M9), are homes only if there are no others.
+func rankHome(member *clustermap.Member) int {
+	switch {
+	case member.Draining:
+		return 2
+	case member.Demotion.ExcludesHomes():
+		return 1
+	default:
+		return 0
+	}
+}
+
+func buildHomeTable(draft *clustermap.Map) homeTable {
+	var table homeTable
+	bestRank := math.MaxInt
+	for index := range draft.Members {
+		member := &draft.Members[index]
+		if rank := rankHome(member); rank < bestRank {
+			bestRank, table.members = rank, append(table.members[:0], member.Incarnation)
+		} else if rank == bestRank {
+			table.members = append(table.members, member.Incarnation)
+		}
+	}
+	table.partitions = make([][]int, len(table.members))
+	for id, partition := range draft.Partitions {
+		if index, found := slices.BinarySearch(table.members, partition.Home); found {
+			table.partitions[index] = append(table.partitions[index], id)
+		} else {
+			table.orphans = append(table.orphans, id)
+		}
+	}
+	return table
+}
+
+// findExtremes returns the indexes of the members with the fewest and the most partitions.
+func (t *homeTable) findExtremes() (lightest, heaviest int) {
+	fewest, most := len(t.partitions[0]), len(t.partitions[0])
+	for index, partitions := range t.partitions {
+		if count := len(partitions); count < fewest {
+			lightest, fewest = index, count
+		} else if count > most {
+			heaviest, most = index, count
+		}
+	}
+	return lightest, heaviest
+}
+
+func (t *homeTable) assign(draft *clustermap.Map, id, memberIndex int) {
+	t.partitions[memberIndex] = append(t.partitions[memberIndex], id)
+	setHome(draft, id, t.members[memberIndex])
+}
+
+// assignOrphanedHomes gives a new home to each partition that needs one, and
+// leaves the others alone (M4).
+func assignOrphanedHomes(draft *clustermap.Map) {
+	table := buildHomeTable(draft)
+	for _, id := range table.orphans {
+		if len(table.members) > 0 {
+			lightest, _ := table.findExtremes()
+			table.assign(draft, id, lightest)
+		} else if draft.Partitions[id].Home != 0 {
+			setHome(draft, id, 0)
+		}
+	}
+}
+
+// rebalanceHomes moves up to maxMoves homes and returns the number moved.
+func rebalanceHomes(draft *clustermap.Map, maxMoves int) int {
+	if countServingMembers(draft) == 0 {
+		return 0
+	}
+	table := buildHomeTable(draft)
+	for moveCount := range maxMoves {
+		lightest, heaviest := table.findExtremes()
+		partitions := table.partitions[heaviest]
+		if len(partitions)-len(table.partitions[lightest]) <= 1 {
+			return moveCount
+		}
+		table.assign(draft, partitions[0], lightest)
+		table.partitions[heaviest] = partitions[1:]
+	}
+	return maxMoves
+}
+
+// setHome begins a new home term (M4).
+func setHome(draft *clustermap.Map, id int, home clustermap.Incarnation) {
+	partition := *draft.Partitions[id]
+	if partition.HomeEpoch != draft.Epoch {
+		partition.HomeTerm = max(partition.HomeTerm+1, draft.Settings.FirstHomeTerm)
+	}
+	partition.Home, partition.HomeEpoch = home, draft.Epoch
+	draft.Partitions[id] = &partition
+}

@@ -1,0 +1,269 @@
+// Package placement decides each partition's home and voters. It is the
+// coordinator's side of rules M4, M9, R5, R7 to R10, R12 and R15 of docs/protocol.md.
+//
+// A Planner works in two stages. The layout (layout.go, selection.go,
+// balance.go, triples.go) names the nodes that should hold each partition. It is
+// advice that lives in the leader's memory, and safety never depends on it. The
+// reconfiguration rules (reconfigure.go) then take each partition one legal step
+// toward the layout.
+package placement
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	// replicaCount is the number of voters of a healthy partition.
+	replicaCount = 3
+	// minVoterCount is the floor of a partition that has had that many voters (R7).
+	minVoterCount = 2
+	// repairStepCount is the number of batches in one round of repairs.
+	repairStepCount = 64
+	never           = time.Duration(math.MaxInt64)
+)
+
+// Config holds the planner's delays and limits.
+type Config struct {
+	// ReplacementDelay is how long the replicas of a removed node stay reserved
+	// for its return (R7).
+	ReplacementDelay time.Duration
+	// DrainDelay is how long the replicas of a draining node stay reserved while
+	// it is still a member.
+	DrainDelay time.Duration
+	// MinVoterNodeCount is the fewest nodes that are selected to hold replicas, if
+	// that many exist (R12).
+	MinVoterNodeCount int
+	// RetirementDelay is how long a node that is no longer selected keeps its
+	// replicas, so that a temporary drop in the member count moves no data.
+	RetirementDelay time.Duration
+	// RebalanceDelay is the time from a membership change to the first
+	// rebalancing step, and RebalanceInterval the time between steps.
+	RebalanceDelay, RebalanceInterval time.Duration
+	// MaxHomeMoves limits the homes that one rebalancing step moves. 0 means 1.
+	MaxHomeMoves int
+	// RepairInterval is the period of each partition's repair (R9). 0 means never.
+	RepairInterval time.Duration
+	// BatchInterval is the minimum time between deltas. Membership changes
+	// never wait for it.
+	BatchInterval time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		ReplacementDelay:  6 * time.Second,
+		DrainDelay:        30 * time.Second,
+		MinVoterNodeCount: 6,
+		RetirementDelay:   5 * time.Minute,
+		RebalanceDelay:    2 * time.Second,
+		RebalanceInterval: 250 * time.Millisecond,
+		MaxHomeMoves:      128,
+		RepairInterval:    10 * time.Minute,
+		BatchInterval:     100 * time.Millisecond,
+	}
+}
+
+// Joiner is a node that asks to become a member.
+type Joiner struct {
+	Name, Zone, Address string
+	Demotion            clustermap.Demotion
+}
+
+// Input lists the membership changes that are due. Entries that the map
+// already reflects are ignored, as is a joiner whose name is in use (M7).
+type Input struct {
+	// Now is the reading of a monotonic clock.
+	Now               time.Duration
+	Joiners           []Joiner
+	Removed, Draining []clustermap.Incarnation
+	// Decommissioning lists those of Draining that will not return (M9).
+	Decommissioning []clustermap.Incarnation
+	// Demotions has the new demotion of each member whose demotion changes (D1).
+	Demotions map[clustermap.Incarnation]clustermap.Demotion
+	// LostDisks names the nodes whose disks an operator declared lost (R8).
+	LostDisks []string
+	// Coordinators names the nodes that are the last choice for replicas (R12).
+	Coordinators []string
+}
+
+// Planner computes the changes of the map during one leader term. It is not
+// safe for concurrent use.
+type Planner struct {
+	config  Config
+	layout  *layout // nil until the cluster can be placed
+	reports syncReports
+
+	rebalanceAt, repairAt time.Duration
+	repairStep            int
+
+	// plannedEpoch is the epoch that the last full pass examined. That pass
+	// holds until wakeAt. No other epoch is examined before batchEndsAt.
+	plannedEpoch        uint64
+	wakeAt, batchEndsAt time.Duration
+}
+
+// NewPlanner returns a planner for one leader term.
+func NewPlanner(config Config) *Planner {
+	return &Planner{config: config, reports: syncReports{}, rebalanceAt: never, repairAt: never}
+}
+
+// RecordSync records that from has copied partition under number (R5) or, if
+// blocked is set, that its empty or old disk blocks the recovery (R8). It discards
+// reports that do not match current (R2).
+func (p *Planner) RecordSync(current *clustermap.Map, from clustermap.Incarnation, partition clustermap.PartitionID, number uint64, blocked bool) {
+	if int(partition) >= len(current.Partitions) {
+		return
+	}
+	state := current.Partitions[partition]
+	if number != state.ConfigNumber || !clustermap.HasReplica(state.Next, from) {
+		return
+	}
+	p.reports.add(partition, number, from, blocked)
+	if blocked && !slices.Contains(state.BlockingSources, from) || p.reports.isComplete(partition, state) {
+		p.wakeAt = 0
+	}
+}
+
+// Plan returns the next change to current, or nil if there is none. If the
+// delta does not commit, a later call computes an equivalent one.
+func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
+	delta := planMembers(current, input)
+	if delta == nil {
+		if len(input.LostDisks) == 0 && !p.isDue(current.Epoch, input.Now) {
+			return nil
+		}
+		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
+	}
+	draft, err := current.Apply(delta)
+	if err != nil {
+		panic("placement: invalid member delta: " + err.Error())
+	}
+	p.planPartitions(draft, input)
+	for index, partition := range draft.Partitions {
+		if partition != current.Partitions[index] {
+			delta.Partitions = append(delta.Partitions, clustermap.PartitionChange{ID: clustermap.PartitionID(index), Partition: *partition})
+		}
+	}
+
+	p.plannedEpoch = current.Epoch
+	if len(delta.Removed)+len(delta.Members)+len(delta.Partitions) == 0 {
+		p.wakeAt = min(p.rebalanceAt, p.repairAt, p.layout.findNextExpiry(input.Now))
+		return nil
+	}
+	p.wakeAt, p.batchEndsAt = 0, input.Now+p.config.BatchInterval
+	return delta
+}
+
+func (p *Planner) isDue(epoch uint64, now time.Duration) bool {
+	if epoch == p.plannedEpoch {
+		return now >= p.wakeAt
+	}
+	return now >= p.batchEndsAt
+}
+
+// planMembers returns the membership part of the delta, or nil if it is empty.
+func planMembers(current *clustermap.Map, input Input) *clustermap.Delta {
+	var removed []clustermap.Incarnation
+	var members []clustermap.Member
+	for _, incarnation := range input.Removed {
+		if current.IsMember(incarnation) && !slices.Contains(removed, incarnation) {
+			removed = append(removed, incarnation)
+		}
+	}
+	for _, incarnation := range listChangedMembers(input) {
+		member := current.FindMember(incarnation)
+		if member == nil || slices.Contains(removed, incarnation) {
+			continue
+		}
+		changed := *member
+		changed.Draining = changed.Draining || slices.Contains(input.Draining, incarnation)
+		changed.Decommissioning = changed.Decommissioning || slices.Contains(input.Decommissioning, incarnation)
+		if demotion, found := input.Demotions[incarnation]; found {
+			changed.Demotion = demotion
+		}
+		if changed != *member {
+			members = append(members, changed)
+		}
+	}
+	incarnation := current.LastIncarnation
+	for _, joiner := range input.Joiners {
+		holder := current.FindMemberByName(joiner.Name)
+		if holder != nil && !slices.Contains(removed, holder.Incarnation) ||
+			slices.ContainsFunc(members, func(member clustermap.Member) bool { return member.Name == joiner.Name }) {
+			continue
+		}
+		incarnation++
+		members = append(members, clustermap.Member{
+			Incarnation: incarnation, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address, JoinEpoch: current.Epoch + 1,
+			Demotion: joiner.Demotion,
+		})
+	}
+	if len(removed)+len(members) == 0 {
+		return nil
+	}
+	return &clustermap.Delta{BaseEpoch: current.Epoch, Removed: removed, Members: members}
+}
+
+func listChangedMembers(input Input) []clustermap.Incarnation {
+	incarnations := slices.AppendSeq(slices.Clone(input.Draining), maps.Keys(input.Demotions))
+	slices.Sort(incarnations)
+	return slices.Compact(incarnations)
+}
+
+// planPartitions edits draft, the map of the next epoch. It replaces the
+// *Partition values that change, because the current map shares them.
+func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
+	now := input.Now
+	if !isPlaced(draft) && countServingMembers(draft) < max(1, int(draft.Settings.InitialNodeCount)) {
+		return
+	}
+	if p.layout == nil {
+		p.layout = newLayout(p.config, draft, now)
+		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
+		p.repairStep = int(draft.Epoch % repairStepCount)
+		p.scheduleRepair(now)
+	}
+	markLostDisks(draft, input.LostDisks)
+	assignOrphanedHomes(draft)
+	if p.layout.update(draft, input) {
+		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
+	}
+	if now >= p.rebalanceAt {
+		p.rebalanceAt = never
+		if p.layout.rebalance(now)+rebalanceHomes(draft, max(1, p.config.MaxHomeMoves)) > 0 {
+			p.rebalanceAt = now + p.config.RebalanceInterval
+		}
+	}
+	reconfigurePartitions(draft, p.layout, p.reports)
+	if now >= p.repairAt {
+		startRepairs(draft, p.repairStep)
+		p.repairStep = (p.repairStep + 1) % repairStepCount
+		p.scheduleRepair(now)
+	}
+}
+
+func (p *Planner) scheduleRepair(now time.Duration) {
+	if p.config.RepairInterval > 0 {
+		p.repairAt = now + p.config.RepairInterval/repairStepCount
+	}
+}
+
+// isPlaced reports whether the first placement has begun. One delta begins it
+// for all partitions.
+func isPlaced(m *clustermap.Map) bool { return m.Partitions[0].ConfigNumber > 0 }
+
+// countServingMembers returns the number of members that are not draining.
+func countServingMembers(m *clustermap.Map) int {
+	count := 0
+	for index := range m.Members {
+		if !m.Members[index].Draining {
+			count++
+		}
+	}
+	return count
+}

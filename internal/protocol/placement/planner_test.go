@@ -1,0 +1,259 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+func (c *testCluster) requireReplicas(voters, next []string) {
+	partition := c.current.Partitions[0]
+	require.Equal(c.t, voters, listReplicaNames(partition.Voters))
+	require.Equal(c.t, next, listReplicaNames(partition.Next))
+}
+
+var threeNodes = []string{"n0", "n1", "n2"}
+
+func TestPlacementWaitsForInitialNodes(t *testing.T) {
+	c := newEmptyCluster(t, 3, 4)
+	c.join("n0", "n1", "n1")
+	c.join("n0")
+	c.runUntilStable()
+	require.Len(t, c.current.Members, 2)
+	require.Equal(t, []string{"2 of the initial 3 nodes have joined; start the others"}, Diagnose(c.current).Warnings)
+	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
+	c.join("n2")
+	c.requireReplicas(nil, threeNodes)
+	c.expel("n1", "n2")
+	c.requireReplicas(nil, nil)
+	c.join("n1")
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1"}, nil)
+}
+
+func TestSingleNodeKeepsOneCopyUntilItGrows(t *testing.T) {
+	c := newSettledCluster(t, 1, 1, 4)
+	require.Contains(t, Diagnose(c.current).Warnings[0], "one copy")
+	c.expel("n0")
+	require.Zero(t, c.current.Partitions[0].Home)
+	c.join("n0")
+	c.run(time.Second)
+	require.True(t, Diagnose(c.current).IsSettled)
+	c.join("n1")
+	c.run(time.Second)
+	c.expel("n1")
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1"}, nil)
+	require.Equal(t, 4, Diagnose(c.current).UnavailablePartitions)
+	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "add another")
+}
+
+func TestTwoFailuresInSuccession(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.expel("n2")
+	c.requireReplicas(threeNodes, []string{"n0", "n1"})
+	require.Error(t, CheckSafeToStop(c.current, []string{"n0"}))
+	c.run(time.Second)
+	c.join("n3")
+	c.requireReplicas([]string{"n0", "n1"}, nil)
+	c.expel("n1")
+	c.requireReplicas([]string{"n0", "n1"}, []string{"n0", "n3"})
+	require.Error(t, CheckSafeToStop(c.current, []string{"n3"}))
+}
+
+func TestRecoveryWaitsForEveryDisk(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.expel("n2")
+	c.expel("n1")
+	c.join("n1", "n3")
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
+	waiting := Diagnose(c.current).Waiting
+	require.Len(t, waiting, 1)
+	require.Equal(t, "n2", waiting[0].Node)
+	require.Contains(t, waiting[0].Advice, "declare its disk lost")
+	require.Error(t, CheckSafeToStop(c.current, []string{"n1"}))
+	require.True(t, HasDuties(c.current, c.findIncarnations("n1")[0]))
+	require.NoError(t, CheckSafeToStop(c.current, []string{"n3"}))
+	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"n9"}), `"n9" is not a member`)
+
+	c.apply(Input{LostDisks: []string{"n2"}})
+	require.ElementsMatch(t, c.findIncarnations("n0", "n1"), c.current.Partitions[0].RecoverySources)
+	c.expel("n1")
+	c.requireReplicas(threeNodes, nil)
+	c.join("n1")
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1", "n3"}, nil)
+}
+
+func TestPartitionWaitsIfEveryDiskIsLost(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.apply(Input{Removed: c.findIncarnations(threeNodes...), LostDisks: threeNodes, Joiners: makeJoiners(3, 3, 1)})
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
+	require.Contains(t, Diagnose(c.current).Waiting[0].Advice, "restore a backup")
+}
+
+func TestStaleAndBlockedReportsDoNotCommit(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.expel(threeNodes...)
+	c.join(threeNodes...)
+	partition := c.current.Partitions[0]
+	for _, replica := range partition.Next {
+		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber-1, false)
+		c.planner.RecordSync(c.current, replica.Incarnation, 0, partition.ConfigNumber, true)
+		c.planner.RecordSync(c.current, replica.Incarnation, 1, partition.ConfigNumber, false)
+		c.planner.RecordSync(c.current, replica.Incarnation+100, 0, partition.ConfigNumber, false)
+		c.planner.RecordSync(c.current, partition.Next[0].Incarnation, 0, partition.ConfigNumber, false)
+	}
+	for range 10 {
+		c.apply(Input{})
+	}
+	require.Equal(t, partition.CopiedConfigNumber, c.current.Partitions[0].CopiedConfigNumber)
+	require.ElementsMatch(t, partition.RecoverySources, c.current.Partitions[0].BlockingSources)
+}
+
+func TestStatusNamesBlockingSourcesUntilTheyAreDeclaredOrRestart(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 1)
+	c.expel(threeNodes...)
+	c.join(threeNodes...)
+	for _, source := range c.findIncarnations("n0", "n1") {
+		c.planner.RecordSync(c.current, source, 0, c.current.Partitions[0].ConfigNumber, true)
+	}
+	c.apply(Input{})
+	c.apply(Input{})
+	require.Len(t, Diagnose(c.current).Waiting, 2)
+	c.apply(Input{LostDisks: []string{"n0"}})
+	waiting := Diagnose(c.current).Waiting
+	require.Len(t, waiting, 1)
+	require.Contains(t, waiting[0].Advice, "roamkv remove n1 --disk-lost")
+
+	c.expel("n1")
+	c.join("n1")
+	require.Empty(t, Diagnose(c.current).Waiting)
+}
+
+func TestAdviceEscapesNodeName(t *testing.T) {
+	require.Contains(t, DescribeEmptyDisk("rack 1;$a"), `roamkv remove rack\ 1\;\$a --disk-lost`)
+}
+
+func TestDrainWithNowhereToGoKeepsReplicas(t *testing.T) {
+	c := newSettledCluster(t, 3, 1, 8)
+	c.drain(threeNodes...)
+	c.runUntilStable()
+	c.requireReplicas(threeNodes, nil)
+	require.False(t, Diagnose(c.current).IsSettled)
+	c.join("n3", "n4")
+	c.run(time.Second)
+	c.requireReplicas([]string{"n3", "n4"}, nil)
+	require.False(t, HasDuties(c.current, 1))
+}
+
+func TestRepairVisitsEveryPartitionInSmallBatches(t *testing.T) {
+	c := newSettledCluster(t, 5, 1, 256)
+	c.config.RepairInterval = time.Minute
+	c.changeLeader()
+	before := c.current
+	for c.now += tickInterval; c.current.Epoch < before.Epoch+2*repairStepCount; c.run(tickInterval) {
+		require.True(t, Diagnose(c.current).IsSettled)
+		require.Less(t, c.now, 5*time.Minute)
+	}
+	for id, partition := range c.current.Partitions {
+		require.Equal(t, before.Partitions[id].Voters, partition.Voters)
+		require.Equal(t, before.Partitions[id].ConfigNumber+1, partition.CopiedConfigNumber)
+	}
+}
+
+func TestUncommittedDeltaIsRecomputed(t *testing.T) {
+	c := newSettledCluster(t, 5, 1, 16)
+	c.expel("n0")
+	c.reportSyncs(func() bool { return true })
+	input := Input{Now: c.now + time.Second}
+	delta := c.planner.Plan(c.current, input)
+	require.NotNil(t, delta)
+	require.Equal(t, delta, c.planner.Plan(c.current, input))
+}
+
+func TestIdlePlanDoesNotAllocate(t *testing.T) {
+	c := newSettledCluster(t, 5, 1, 16)
+	require.Zero(t, testing.AllocsPerRun(10, func() { c.planner.Plan(c.current, Input{Now: c.now}) }))
+}
+
+// runRandomFaults applies random events, then lets every node return.
+func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
+	random := rand.New(rand.NewPCG(seed, 0))
+	nodes := makeJoiners(0, 1+random.IntN(9), 1+random.IntN(3))
+	c := newEmptyCluster(t, 1+random.IntN(len(nodes)), 1+random.IntN(48))
+	c.current.Settings.NodesPerVoter = uint32(seed % 3 * 2)
+	c.config.RepairInterval, c.config.MinVoterNodeCount, c.config.RetirementDelay = time.Minute, replicaCount, 5*time.Second
+	c.changeLeader()
+	for range 150 {
+		var input Input
+		for range random.IntN(3) {
+			joiner := nodes[random.IntN(len(nodes))]
+			switch member, choice := c.current.FindMemberByName(joiner.Name), random.IntN(20); {
+			case choice == 0:
+				input.LostDisks = append(input.LostDisks, joiner.Name)
+			case member == nil:
+				input.Joiners = append(input.Joiners, joiner)
+			case choice < 5:
+				input.Removed = append(input.Removed, member.Incarnation)
+			case choice < 7:
+				input.Draining = append(input.Draining, member.Incarnation)
+			case choice < 14:
+				input.Demotions = map[clustermap.Incarnation]clustermap.Demotion{member.Incarnation: clustermap.Persistent >> (choice - 7)}
+			}
+		}
+		c.reportSyncs(func() bool { return random.IntN(3) > 0 })
+		switch random.IntN(15) {
+		case 0:
+			c.changeLeader()
+		case 1:
+			c.now += time.Duration(random.IntN(10)) * time.Second
+		case 2:
+			input.Now = c.now
+			c.planner.Plan(c.current, input) // This delta never commits.
+			continue
+		}
+		c.apply(input)
+	}
+
+	returned := Input{Joiners: nodes, Demotions: map[clustermap.Incarnation]clustermap.Demotion{}}
+	for _, member := range c.current.Members {
+		returned.Demotions[member.Incarnation] = 0
+		if member.Draining {
+			returned.Removed = append(returned.Removed, member.Incarnation)
+		}
+	}
+	c.apply(returned)
+	c.run(30 * time.Second)
+	return c.current
+}
+
+func TestRandomFaultsKeepRulesAndConverge(t *testing.T) {
+	for seed := range uint64(600) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			final := runRandomFaults(t, seed)
+			require.True(t, Diagnose(final).IsSettled, "%+v", Diagnose(final))
+			zones := map[string]bool{}
+			for _, member := range final.Members {
+				zones[member.Zone] = true
+			}
+			for _, partition := range final.Partitions {
+				voterZones := map[string]bool{}
+				for _, replica := range partition.Voters {
+					voterZones[replica.Zone] = true
+				}
+				require.Len(t, voterZones, min(replicaCount, len(zones)))
+			}
+			if seed%10 == 0 {
+				require.Equal(t, final, runRandomFaults(t, seed), "the planner is not deterministic")
+			}
+		})
+	}
+}

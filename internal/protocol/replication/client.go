@@ -1,0 +1,355 @@
+package replication
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// ClientStats is a snapshot of a Client's counters.
+type ClientStats struct {
+	// Writes, Loads and Confirmations count the requests that reached a quorum.
+	Writes, Loads, Confirmations uint64
+	// Retransmissions counts the requests sent again after a timeout.
+	Retransmissions uint64
+	// Hedges counts the writes and loads that asked their third voter.
+	Hedges uint64
+	// ProxiedWrites counts the writes sent through a proxy (R13).
+	ProxiedWrites uint64
+	// RepeatedLoads counts the loads whose witness held the highest version.
+	RepeatedLoads uint64
+	// Patches counts the writes sent as a patch, and RefusedPatches the replicas
+	// that then asked for the whole value (R11).
+	Patches, RefusedPatches uint64
+	// SkippedCopies counts the third copies not sent because their voter was congested (B5).
+	SkippedCopies uint64
+	// StaleNumbers counts the refusals of an old configuration number (R2).
+	StaleNumbers uint64
+	// Outstanding is the number of requests in progress.
+	Outstanding int
+}
+
+// Client runs quorum operations for the records that a node owns. Each key has
+// at most one load or write outstanding, and one confirmation. A request is
+// retried until it completes or is cancelled. Only Receive calls the Listener.
+type Client struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	sender     ClientHost
+	listener   Listener
+
+	writesAndLoads map[string]*request
+	confirmations  map[string]*request
+	scans          map[uint64]*request
+	queue          requestQueue
+	pool           requestPool
+	slowVoters     []slowVoter
+	proxyBatches   proxyBatches
+	lastScanID     uint64
+	closed         bool
+	stats          ClientStats
+	// meanLatency runs from a request's transmission to its quorum.
+	meanLatency time.Duration
+
+	// These are reused, because a message passed to Send escapes.
+	writeRequest WriteRequest
+	proxyRequest ProxyRequest
+}
+
+// NewClient returns the Client of one incarnation. Call SetListener next.
+func NewClient(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, sender ClientHost) *Client {
+	return &Client{
+		config:         config,
+		self:           self,
+		clusterMap:     clusterMap,
+		sender:         sender,
+		writesAndLoads: make(map[string]*request),
+		confirmations:  make(map[string]*request),
+		proxyBatches:   proxyBatches{},
+		scans:          make(map[uint64]*request),
+	}
+}
+
+// SetListener sets the receiver of results.
+func (c *Client) SetListener(listener Listener) { c.listener = listener }
+
+// Overwrite sends copied to a write quorum (R3). It replaces an outstanding write
+// or load of key, so that only the latest version is retransmitted (R2). base is
+// the copy that copied follows, or the zero Copy; only what has changed since is
+// sent, if that is much less (R11). It returns about the size of the message.
+func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes int) {
+	assertVersionRises(base.Version, copied.Version)
+	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
+	sent := write.patch.TrimCopy(copied)
+	sentBytes = len(sent.Value) + len(sent.Log.Data) + len(write.patch.Edits)
+	if !write.patch.IsZero() {
+		c.stats.Patches++
+	}
+	c.startKeyRequest(c.writesAndLoads, write)
+	return sentBytes
+}
+
+// Confirm asks a write quorum whether this node still owns key under sequence
+// (O7). id must be fresh. It replaces an outstanding confirmation of key.
+func (c *Client) Confirm(key string, sequence, id uint64) {
+	c.startKeyRequest(c.confirmations, request{kind: confirmKind, key: key, sequence: sequence, id: id})
+}
+
+// Cancel stops all requests for key. A write may still take effect.
+func (c *Client) Cancel(key string) {
+	for _, outstanding := range c.findRequests(key) {
+		if outstanding != nil {
+			c.removeRequest(outstanding)
+		}
+	}
+}
+
+// InstallMap restarts the requests whose configuration number changed (R2).
+func (c *Client) InstallMap(clusterMap *clustermap.Map) {
+	assertEpochDoesNotFall(c.clusterMap, clusterMap)
+	c.clusterMap = clusterMap
+	maps.DeleteFunc(c.proxyBatches, func(proxy clustermap.Incarnation, _ *proxyBatch) bool { return !clusterMap.IsMember(proxy) })
+	now := c.sender.Now().Monotonic
+	for _, outstanding := range c.queue {
+		if outstanding.number != clusterMap.Partitions[outstanding.partition].ConfigNumber {
+			c.beginAttempt(outstanding, now)
+		}
+	}
+	heap.Init(&c.queue)
+}
+
+// Close cancels all requests and fails all scans. Later requests are ignored.
+func (c *Client) Close() {
+	c.closed = true
+	clear(c.writesAndLoads)
+	clear(c.confirmations)
+	clear(c.scans)
+	cancelled := c.queue
+	c.queue = nil
+	for _, outstanding := range cancelled {
+		if outstanding.kind == scanKind {
+			outstanding.scan.done(ScanPage{}, ErrClosed)
+		}
+	}
+}
+
+// Stats returns the current counters.
+func (c *Client) Stats() ClientStats {
+	stats := c.stats
+	stats.Outstanding = len(c.queue)
+	return stats
+}
+
+// Receive handles a message whose kind is not a voter kind.
+func (c *Client) Receive(from clustermap.Incarnation, message wire.Message) {
+	switch message := message.(type) {
+	case *WriteReply:
+		if message.IsOverloaded && from != c.self {
+			c.markSlow(from, c.sender.Now().Monotonic)
+		}
+		for index := range message.Acknowledgements {
+			acknowledgement := &message.Acknowledgements[index]
+			c.handleAcknowledgement(from, acknowledgement)
+			if partner := acknowledgement.Partner; partner != 0 && c.clusterMap.IsMember(partner) {
+				c.handleAcknowledgement(partner, acknowledgement)
+			}
+		}
+	case *LoadReply:
+		c.handleLoadReply(from, message)
+	case *ConfirmReply:
+		c.handleConfirmReply(from, message)
+	case *ScanReply:
+		c.handleScanReply(from, message)
+	case *Superseded:
+		c.handleSuperseded(message)
+	case *BaseMissing:
+		c.handleBaseMissing(from, message)
+	case *StaleNumber:
+		c.stats.StaleNumbers++
+	}
+}
+
+func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgement *Acknowledgement) {
+	write := c.writesAndLoads[acknowledgement.Key]
+	if write == nil || write.kind != writeKind || write.copied.Version != acknowledgement.Version {
+		return
+	}
+	if !c.countReply(write, from, acknowledgement.ConfigNumber) {
+		return
+	}
+	// A write survives the loss of a zone only if two zones have it.
+	if write.replied.hasWriteQuorum(c.getConfiguration(write), true) {
+		c.avoidLateRoute(write)
+		c.completeRequest(write)
+		c.stats.Writes++
+		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
+	} else {
+		c.scheduleHedge(write)
+	}
+}
+
+func (c *Client) handleConfirmReply(from clustermap.Incarnation, reply *ConfirmReply) {
+	confirmation := c.confirmations[reply.Key]
+	if confirmation == nil || confirmation.id != reply.ID || confirmation.sequence != reply.Sequence {
+		return
+	}
+	if c.countReply(confirmation, from, reply.ConfigNumber) && confirmation.replied.hasWriteQuorum(c.getConfiguration(confirmation), false) {
+		c.completeRequest(confirmation)
+		c.stats.Confirmations++
+		c.listener.OnConfirmed(reply.Key, reply.ID)
+	}
+}
+
+func (c *Client) handleSuperseded(refusal *Superseded) {
+	superseded := false
+	for _, outstanding := range c.findRequests(refusal.Key) {
+		if outstanding != nil && outstanding.sequence == refusal.Sequence {
+			c.removeRequest(outstanding)
+			superseded = true
+		}
+	}
+	if superseded {
+		c.listener.OnSuperseded(refusal.Key, refusal.Sequence)
+	}
+}
+
+// countReply adds a reply to the request's tally, and reports whether it was
+// new. A quorum consists of replies under one number (R2).
+func (c *Client) countReply(outstanding *request, from clustermap.Incarnation, number uint64) bool {
+	if number != outstanding.number {
+		return false
+	}
+	previous := outstanding.replied
+	outstanding.replied.add(c.getConfiguration(outstanding), from)
+	return outstanding.replied != previous
+}
+
+func (c *Client) getConfiguration(outstanding *request) *clustermap.Partition {
+	return c.clusterMap.Partitions[outstanding.partition]
+}
+
+// findRequests returns the requests for key. Either may be nil.
+func (c *Client) findRequests(key string) [2]*request {
+	return [2]*request{c.writesAndLoads[key], c.confirmations[key]}
+}
+
+func (c *Client) startKeyRequest(byKey map[string]*request, fields request) {
+	if c.closed {
+		return
+	}
+	if replaced := byKey[fields.key]; replaced != nil {
+		c.removeRequest(replaced)
+	}
+	fields.partition = c.clusterMap.HashKey(fields.key)
+	byKey[fields.key] = c.startRequest(fields)
+}
+
+func (c *Client) startRequest(fields request) *request {
+	started := c.pool.get()
+	*started = fields
+	c.beginAttempt(started, c.sender.Now().Monotonic)
+	heap.Push(&c.queue, started)
+	return started
+}
+
+// removeRequest forgets a request, whose fields must not be used afterwards.
+func (c *Client) removeRequest(finished *request) {
+	c.assertIsQueued(finished)
+	switch finished.kind {
+	case writeKind, loadKind:
+		delete(c.writesAndLoads, finished.key)
+	case confirmKind:
+		delete(c.confirmations, finished.key)
+	case scanKind:
+		delete(c.scans, finished.id)
+	}
+	heap.Remove(&c.queue, finished.queueIndex)
+	c.pool.put(finished)
+}
+
+// beginAttempt sends a request under the current number, and discards the
+// replies that it collected under another (R2).
+func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
+	outstanding.number = c.getConfiguration(outstanding).ConfigNumber
+	outstanding.replied = tally{}
+	outstanding.timeout, outstanding.retransmissions = c.config.RetransmitTimeout, nil
+	switch outstanding.kind {
+	case writeKind:
+		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
+		outstanding.route, outstanding.lateRoute = c.chooseRoute(outstanding), proxyRoute{}
+	case loadKind:
+		c.planLoad(outstanding, now)
+	case scanKind:
+		outstanding.scan.replies = nil
+	}
+	c.transmit(outstanding, now)
+}
+
+// transmit sends a request and sets its retransmitAt. The caller restores the
+// order of the queue.
+func (c *Client) transmit(outstanding *request, now time.Duration) {
+	outstanding.sentAt, outstanding.retransmitAt = now, now+outstanding.timeout
+	if outstanding.route.proxy != 0 {
+		c.startProxiedWrite(outstanding, now)
+		return
+	}
+	lane := wire.DataLane
+	if outstanding.kind == scanKind {
+		lane = wire.BulkLane
+		outstanding.retransmitAt = min(outstanding.retransmitAt, outstanding.scan.deadline)
+	}
+	var buffer [8]clustermap.Incarnation
+	for _, target := range c.appendTargets(buffer[:0], outstanding) {
+		if target != outstanding.spare {
+			c.sender.Send(target, lane, c.makeMessage(outstanding, target))
+		}
+	}
+	if outstanding.spare != 0 && outstanding.kind == writeKind {
+		c.writeRequest.IsSpare = true
+		c.sendSpareCopy(outstanding.spare, &c.writeRequest)
+	}
+}
+
+// appendTargets lists every live replica that can count towards the quorum of
+// a request and has not replied.
+func (c *Client) appendTargets(targets []clustermap.Incarnation, outstanding *request) []clustermap.Incarnation {
+	configuration := c.getConfiguration(outstanding)
+	if !isServing(configuration) {
+		return targets
+	}
+	appendReplicas := func(replicas []clustermap.Replica, replied replicaSet) {
+		for index := range replicas {
+			target := replicas[index].Incarnation
+			if !replied.contains(index) && !slices.Contains(targets, target) && c.clusterMap.IsMember(target) {
+				targets = append(targets, target)
+			}
+		}
+	}
+	appendReplicas(configuration.Voters, outstanding.replied.voters)
+	if outstanding.kind != loadKind {
+		appendReplicas(configuration.Next, outstanding.replied.next)
+	}
+	return targets
+}
+
+func (c *Client) makeMessage(outstanding *request, target clustermap.Incarnation) wire.Message {
+	switch outstanding.kind {
+	case writeKind:
+		c.writeRequest = outstanding.makeWriteRequest()
+		return &c.writeRequest
+	case loadKind:
+		return &LoadRequest{Claim: outstanding.makeClaim(), OmitsValue: target == outstanding.witness}
+	case confirmKind:
+		return &ConfirmRequest{Claim: outstanding.makeClaim(), ID: outstanding.id}
+	default:
+		exchange := Exchange{Partition: outstanding.partition, ConfigNumber: outstanding.number, ID: outstanding.id}
+		options := outstanding.scan.options
+		return &ScanRequest{Exchange: exchange, AfterKey: outstanding.key, Prefix: options.Prefix, WithValues: options.WithValues}
+	}
+}

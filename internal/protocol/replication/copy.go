@@ -1,0 +1,280 @@
+package replication
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// copyTask brings one partition up to date under one configuration number (R6).
+//
+// It works through the keys in pages, in order of their hashes. For each page
+// it sends digests of its own versions to the sources, which list theirs where
+// a digest differs. It then fetches the copies that it lacks, and removes the
+// keys that no source holds.
+type copyTask struct {
+	partition     clustermap.PartitionID
+	configuration *clustermap.Partition
+	// peers are the sources other than this node. Each page needs replies from
+	// requiredReplies of them.
+	peers           []clustermap.Incarnation
+	requiredReplies int
+	// isSource is set if this node's own copies count as those of a source.
+	isSource bool
+	// accepted holds the keys written under this number, unless isSource is set.
+	accepted map[string]struct{}
+
+	// firstHash is the lowest hash that has not been copied.
+	firstHash uint32
+	page      copyPage
+
+	// exchangeID identifies the outstanding request, and is 0 if there is none.
+	exchangeID        uint64
+	timeout, deadline time.Duration
+}
+
+// copyPage is the progress of a copyTask through one range of hashes.
+type copyPage struct {
+	bucketCount int
+	replies     []sourceReply
+	// compared is set once enough replies have determined the fields below.
+	compared bool
+	lastHash uint32
+	fetches  []fetch
+}
+
+type sourceReply struct {
+	source clustermap.Incarnation
+	*CompareReply
+}
+
+// fetch is a copy to be read from source, which listed it.
+type fetch struct {
+	KeyVersion
+	source clustermap.Incarnation
+	// keepsLocal is set if the local copy is known to be a source's copy too.
+	keepsLocal bool
+}
+
+func (v *Voter) newCopyTask(partition clustermap.PartitionID) *copyTask {
+	configuration := v.clusterMap.Partitions[partition]
+	task := &copyTask{partition: partition, configuration: configuration, timeout: v.config.CopyTimeout}
+	sources := listSources(configuration)
+	// A recovery reads every disk, because any one of them may be old (R8).
+	task.requiredReplies = len(sources)
+	if isServing(configuration) {
+		task.requiredReplies = clustermap.ReadQuorumSize(len(sources))
+	}
+	for _, source := range sources {
+		if source != v.self {
+			task.peers = append(task.peers, source)
+			continue
+		}
+		task.requiredReplies--
+		task.isSource = isQualified(configuration, v.store.GetSyncMark(uint32(partition)))
+	}
+	return task
+}
+
+// recordAcceptedWrite protects a write from being replaced by an older copy.
+func (t *copyTask) recordAcceptedWrite(key string) {
+	if t.isSource {
+		return
+	}
+	if t.accepted == nil {
+		t.accepted = make(map[string]struct{})
+	}
+	t.accepted[key] = struct{}{}
+}
+
+func (t *copyTask) hasAcceptedWrite(key string) bool {
+	_, found := t.accepted[key]
+	return found
+}
+
+// stepCopy advances a task that has no request outstanding.
+func (v *Voter) stepCopy(task *copyTask) {
+	switch page := &task.page; {
+	case !page.compared:
+		v.beginComparison(task)
+	case len(page.fetches) > 0:
+		v.sendFetch(task)
+	case page.lastHash < math.MaxUint32:
+		task.firstHash, task.page = page.lastHash+1, copyPage{}
+		task.timeout = max(task.timeout/2, v.config.CopyTimeout)
+	default:
+		v.writeSyncMark(task)
+	}
+}
+
+func (v *Voter) beginComparison(task *copyTask) {
+	if task.requiredReplies == 0 {
+		task.page.bucketCount = 1
+		v.finishComparison(task)
+		return
+	}
+	entries, cost := v.listIndex(task.partition, task.firstHash)
+	v.copies.budget.spend(cost)
+	task.page.bucketCount = min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
+	message := &CompareRequest{
+		Exchange:  v.beginExchange(task),
+		FirstHash: task.firstHash,
+		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
+	}
+	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
+	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsSoundVoter(peer) })
+	if len(sources) < task.requiredReplies || task.timeout >= v.config.MaxCopyTimeout {
+		sources = task.peers
+	}
+	for _, peer := range sources {
+		if v.clusterMap.IsMember(peer) {
+			v.host.Send(peer, wire.BulkLane, message)
+		}
+	}
+}
+
+func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareReply) {
+	task := v.findCopyTask(reply.Exchange)
+	if task == nil || task.page.compared || !slices.Contains(task.peers, from) {
+		return
+	}
+	page := &task.page
+	isDuplicate := slices.ContainsFunc(page.replies, func(earlier sourceReply) bool { return earlier.source == from })
+	if isDuplicate || len(reply.Differs) != page.bucketCount || reply.LastHash < task.firstHash {
+		return
+	}
+	page.replies = append(page.replies, sourceReply{source: from, CompareReply: reply})
+	if len(page.replies) == task.requiredReplies {
+		task.exchangeID = 0
+		v.finishComparison(task)
+		v.advanceCopies()
+	}
+}
+
+// finishComparison decides the fate of each key for which all required sources
+// have answered.
+func (v *Voter) finishComparison(task *copyTask) {
+	page := &task.page
+	replies := slices.DeleteFunc(page.replies, func(reply sourceReply) bool { return !isQualified(task.configuration, reply.SyncMark) })
+	if isRecovering(task.configuration) && !v.hasEnoughSources(task, replies) {
+		v.blockRecovery(task)
+		return
+	}
+	page.replies, page.compared, page.lastHash = nil, true, math.MaxUint32
+	// A source whose digest is equal holds exactly the local copies of a bucket.
+	keepsLocal := slices.Repeat([]bool{task.isSource}, page.bucketCount)
+	for _, reply := range replies {
+		page.lastHash = min(page.lastHash, reply.LastHash)
+		for bucket, differs := range reply.Differs {
+			keepsLocal[bucket] = keepsLocal[bucket] || !differs
+		}
+	}
+	highest := selectHighestVersions(replies, page.lastHash, keepsLocal)
+	v.copies.budget.spend(len(highest))
+	if slices.Contains(keepsLocal, false) {
+		v.removeUnlistedKeys(task, highest, keepsLocal)
+	}
+	page.fetches = slices.DeleteFunc(highest, func(candidate fetch) bool { return !v.needsCopy(task, candidate) })
+	slices.SortStableFunc(page.fetches, func(a, b fetch) int { return cmp.Compare(a.source, b.source) })
+}
+
+// selectHighestVersions returns, in key order, the highest listed version of
+// each key whose hash is at most lastHash.
+func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []bool) []fetch {
+	var listed []fetch
+	for _, reply := range replies {
+		for _, keyVersion := range reply.Versions {
+			if entry := makeIndexEntry(keyVersion.Key, keyVersion.Version); entry.getHash() <= lastHash {
+				listed = append(listed, fetch{KeyVersion: keyVersion, source: reply.source, keepsLocal: keepsLocal[entry.getBucket(len(keepsLocal))]})
+			}
+		}
+	}
+	slices.SortFunc(listed, func(a, b fetch) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), b.Version.Compare(a.Version))
+	})
+	return slices.CompactFunc(listed, func(a, b fetch) bool { return a.Key == b.Key })
+}
+
+// removeUnlistedKeys removes the page's keys that no source holds and that were
+// not written under this number. Their tombstones may have been purged (R6).
+func (v *Voter) removeUnlistedKeys(task *copyTask, listed []fetch, keepsLocal []bool) {
+	entries, cost := v.listIndex(task.partition, task.firstHash)
+	var unlisted []string
+	for index := range entries {
+		entry := &entries[index]
+		if entry.getHash() > task.page.lastHash || keepsLocal[entry.getBucket(len(keepsLocal))] || task.hasAcceptedWrite(entry.Key) {
+			continue
+		}
+		if _, found := slices.BinarySearchFunc(listed, entry.Key, func(f fetch, key string) int { return strings.Compare(f.Key, key) }); !found {
+			unlisted = append(unlisted, entry.Key)
+		}
+	}
+	slices.Sort(unlisted)
+	for _, key := range unlisted {
+		v.store.Remove(uint32(task.partition), key)
+	}
+	v.copies.budget.spend(cost + len(unlisted)*mutationCost)
+}
+
+// needsCopy reports whether candidate must replace the local copy. A local copy
+// that is neither a source's nor written under this number is replaced even by
+// a lower version (R6).
+func (v *Voter) needsCopy(task *copyTask, candidate fetch) bool {
+	local, found := v.store.GetHeader(uint32(task.partition), candidate.Key)
+	switch {
+	case !found:
+		return true
+	case candidate.keepsLocal || task.hasAcceptedWrite(candidate.Key):
+		return candidate.Version.Compare(local.Version) > 0
+	default:
+		return candidate.Version != local.Version
+	}
+}
+
+func (v *Voter) sendFetch(task *copyTask) {
+	source := task.page.fetches[0].source
+	message := &FetchRequest{Exchange: v.beginExchange(task)}
+	for _, pending := range task.page.fetches {
+		if pending.source != source || len(message.Keys) == v.config.MaxFetchKeys {
+			break
+		}
+		message.Keys = append(message.Keys, pending.Key)
+	}
+	v.host.Send(source, wire.BulkLane, message)
+}
+
+func (v *Voter) handleFetchReply(reply *FetchReply) {
+	task := v.findCopyTask(reply.Exchange)
+	if task == nil || !task.page.isAnsweredBy(reply) {
+		return
+	}
+	for index := range reply.Entries {
+		entry, fetched := &reply.Entries[index], task.page.fetches[index]
+		// Both the source and this node may have accepted writes since the comparison.
+		fetched.Version = entry.Copy.Version
+		if v.needsCopy(task, fetched) {
+			v.store.Put(uint32(task.partition), entry.Key, entry.Copy)
+			v.trackExpiry(task.partition, entry.Copy.Header)
+		}
+		v.stats.FetchedCopies++
+		v.stats.FetchedBytes += uint64(entry.countBytes())
+		v.copies.budget.spend(mutationCost + entry.countBytes()/bytesPerUnit)
+	}
+	task.exchangeID, task.page.fetches = 0, task.page.fetches[len(reply.Entries):]
+	v.advanceCopies()
+}
+
+// isAnsweredBy reports whether reply holds a prefix of the pending fetches,
+// each at or above its listed version. A source never lowers or purges a copy
+// while its number is current.
+func (p *copyPage) isAnsweredBy(reply *FetchReply) bool {
+	count := len(reply.Entries)
+	return count > 0 && count <= len(p.fetches) && slices.EqualFunc(reply.Entries, p.fetches[:count], func(entry Entry, pending fetch) bool {
+		return entry.Key == pending.Key && entry.Copy.Version.Compare(pending.Version) >= 0
+	})
+}

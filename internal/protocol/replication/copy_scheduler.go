@@ -1,0 +1,143 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// copyScheduler throttles the copies of a Voter (R5).
+type copyScheduler struct {
+	// active holds at most CopyWindow tasks, and waiting the others.
+	active, waiting []*copyTask
+	// unsynced holds, in order of position, the sync marks that await a sync.
+	unsynced       []unsyncedMark
+	budget         workBudget
+	lastExchangeID uint64
+}
+
+type unsyncedMark struct {
+	partition        clustermap.PartitionID
+	number, position uint64
+}
+
+// resetCopy abandons the partition's copy, whose number is no longer current
+// (R2), and queues a new one if this node is in Next.
+func (v *Voter) resetCopy(partition clustermap.PartitionID) {
+	state := &v.partitions[partition]
+	state.copy = nil
+	if clustermap.HasReplica(v.clusterMap.Partitions[partition].Next, v.self) {
+		state.copy = v.newCopyTask(partition)
+		v.copies.waiting = append(v.copies.waiting, state.copy)
+	}
+}
+
+// sortCopies drops abandoned tasks, and moves first those that block writes.
+func (v *Voter) sortCopies() {
+	v.copies.active = slices.DeleteFunc(v.copies.active, v.isCopyOver)
+	var blocking, others []*copyTask
+	for _, task := range v.copies.waiting {
+		switch {
+		case v.isCopyOver(task):
+		case v.hasLiveMajority(task.configuration):
+			others = append(others, task)
+		default:
+			blocking = append(blocking, task)
+		}
+	}
+	v.copies.waiting = slices.Concat(blocking, others)
+}
+
+func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.partition].copy != task }
+
+func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
+	liveCount := 0
+	for _, replica := range configuration.Voters {
+		if v.clusterMap.IsMember(replica.Incarnation) {
+			liveCount++
+		}
+	}
+	return liveCount >= clustermap.WriteQuorumSize(len(configuration.Voters))
+}
+
+// advanceCopies steps tasks until all in the window await a reply, the budget
+// is spent or the disk is backlogged.
+func (v *Voter) advanceCopies() {
+	copies := &v.copies
+	for len(copies.active)+len(copies.waiting) > 0 && !copies.budget.isExhausted() && !v.store.IsBacklogged() {
+		index := slices.IndexFunc(copies.active, func(task *copyTask) bool { return task.exchangeID == 0 })
+		switch {
+		case index >= 0:
+			v.stepCopy(copies.active[index])
+		case len(copies.waiting) > 0 && len(copies.active) < v.config.CopyWindow:
+			copies.active = append(copies.active, copies.waiting[0])
+			copies.waiting[0], copies.waiting = nil, copies.waiting[1:]
+		default:
+			return
+		}
+	}
+}
+
+// requeueOverdueCopies restarts the current page of each task that timed out.
+// The task leaves the window, so that a dead source cannot block the others.
+func (v *Voter) requeueOverdueCopies(now time.Duration) {
+	v.copies.active = slices.DeleteFunc(v.copies.active, func(task *copyTask) bool {
+		if task.exchangeID == 0 || now < task.deadline {
+			return false
+		}
+		v.stats.CopyTimeouts++
+		task.exchangeID, task.page = 0, copyPage{}
+		task.timeout = min(2*task.timeout, v.config.MaxCopyTimeout)
+		v.copies.waiting = append(v.copies.waiting, task)
+		return true
+	})
+}
+
+// beginExchange makes task wait for the replies to a new request.
+func (v *Voter) beginExchange(task *copyTask) Exchange {
+	v.copies.lastExchangeID++
+	task.exchangeID = v.copies.lastExchangeID
+	task.deadline = v.host.Now().Monotonic + task.timeout
+	return Exchange{Partition: task.partition, ConfigNumber: task.configuration.ConfigNumber, ID: task.exchangeID}
+}
+
+// findCopyTask returns the task that awaits exchange, or nil. Copy data under
+// another number is discarded (R2).
+func (v *Voter) findCopyTask(exchange Exchange) *copyTask {
+	if int(exchange.Partition) >= len(v.partitions) {
+		return nil
+	}
+	task := v.partitions[exchange.Partition].copy
+	if task == nil || task.configuration.ConfigNumber != exchange.ConfigNumber || task.exchangeID == 0 || task.exchangeID != exchange.ID {
+		return nil
+	}
+	return task
+}
+
+func (v *Voter) endCopy(task *copyTask) {
+	v.partitions[task.partition].copy = nil
+	v.copies.active = slices.DeleteFunc(v.copies.active, v.isCopyOver)
+}
+
+// writeSyncMark completes a copy. The store makes mutations durable in order,
+// so the mark never reaches the disk before the data and removals (R5).
+func (v *Voter) writeSyncMark(task *copyTask) {
+	v.assertIsCurrent(task)
+	number := task.configuration.ConfigNumber
+	v.endCopy(task)
+	v.copies.budget.spend(v.listTombstones(task.partition, number))
+	v.store.SetSyncMark(uint32(task.partition), number)
+	v.stats.CopiedPartitions++
+	v.copies.unsynced = append(v.copies.unsynced, unsyncedMark{partition: task.partition, number: number, position: v.store.Position()})
+}
+
+func (v *Voter) reportSyncedCopies() {
+	for len(v.copies.unsynced) > 0 && v.copies.unsynced[0].position <= v.syncedPosition {
+		mark := v.copies.unsynced[0]
+		v.copies.unsynced = v.copies.unsynced[1:]
+		if mark.number == v.clusterMap.Partitions[mark.partition].ConfigNumber {
+			v.host.ReportSync(mark.partition, mark.number, false)
+		}
+	}
+}

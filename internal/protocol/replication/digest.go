@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// maxBucketCount limits the digests of one CompareRequest.
+const maxBucketCount = 4096
+
+// indexEntry is a key of the store, with the hash that copying pages by.
+type indexEntry struct {
+	KeyVersion
+	fullHash uint64
+}
+
+// getHash returns the upper half of fullHash. The lower bits choose the
+// partition, so they do not spread the keys of one partition.
+func (e *indexEntry) getHash() uint32 { return uint32(e.fullHash >> 32) }
+
+func (e *indexEntry) getBucket(bucketCount int) int { return int(e.getHash() % uint32(bucketCount)) }
+
+func makeIndexEntry(key string, version versioned.Version) indexEntry {
+	return indexEntry{KeyVersion: KeyVersion{Key: key, Version: version}, fullHash: xxh3.HashString(key)}
+}
+
+// listIndex returns, in any order, the partition's keys whose hash is at least
+// firstHash, and the cost of finding them. The next call overwrites the result.
+func (v *Voter) listIndex(partition clustermap.PartitionID, firstHash uint32) (entries []indexEntry, cost int) {
+	entries, cost = v.indexBuffer[:0], partitionCost
+	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
+		cost++
+		if entry := makeIndexEntry(key, header.Version); entry.getHash() >= firstHash {
+			entries = append(entries, entry)
+		}
+		return true
+	})
+	v.indexBuffer = entries
+	return entries, cost
+}
+
+// computeDigests sums a hash of each key and version into the key's bucket. A
+// version names one value for ever (R1), so equal digests mean equal data. The
+// configuration number is the seed, so that a collision would not recur.
+func computeDigests(entries []indexEntry, bucketCount int, number uint64) []uint64 {
+	digests := make([]uint64, bucketCount)
+	var input [24]byte
+	for index := range entries {
+		entry := &entries[index]
+		binary.LittleEndian.PutUint64(input[0:], entry.fullHash)
+		binary.LittleEndian.PutUint64(input[8:], entry.Version.Sequence)
+		binary.LittleEndian.PutUint64(input[16:], entry.Version.Counter)
+		digests[entry.getBucket(bucketCount)] += xxh3.HashSeed(input[:], number)
+	}
+	return digests
+}

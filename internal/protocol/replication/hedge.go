@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A write asks two of its three voters for an acknowledgement. The third, the
+// spare, gets its copy in the background, and is asked only if one of the two is
+// late. A load has a spare too. Safety does not depend on the choice. See
+// journal/write-path.md.
+
+// slowVoter was recently late with an acknowledgement.
+type slowVoter struct {
+	incarnation clustermap.Incarnation
+	until       time.Duration
+}
+
+// chooseSpare returns the voter that a write can do without, or 0 if it should
+// ask all. That is a slow voter, or else the newest other than this node. Owners
+// thus agree on a spare, which then seldom syncs.
+func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Duration) clustermap.Incarnation {
+	voters := configuration.Voters
+	if c.config.HedgeTimeout == 0 || len(voters) != 3 || len(configuration.Next) > 0 || !isServing(configuration) {
+		return 0
+	}
+	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })
+	spare, spareDelay := -1, promptVoter
+	for index := range voters {
+		candidate := voters[index].Incarnation
+		delay := c.classifyVoter(candidate)
+		if delay > spareDelay || delay == spareDelay && candidate != c.self && (spare < 0 || candidate > voters[spare].Incarnation) {
+			spare, spareDelay = index, delay
+		}
+	}
+	const allVoters = replicaSet(0b111)
+	if !(allVoters &^ (1 << spare)).isMajority(voters, true) {
+		return 0
+	}
+	return voters[spare].Incarnation
+}
+
+// voterDelay ranks voters by how long a write would probably wait for them. In
+// overload several are late, and asking all three would only add to it.
+type voterDelay uint8
+
+const (
+	promptVoter voterDelay = iota
+	lateVoter
+	congestedVoter
+	unsoundVoter
+)
+
+func (c *Client) classifyVoter(voter clustermap.Incarnation) voterDelay {
+	switch {
+	case !c.clusterMap.IsSoundVoter(voter):
+		return unsoundVoter
+	case c.sender.IsCongested(voter):
+		return congestedVoter
+	case c.isSlow(voter):
+		return lateVoter
+	}
+	return promptVoter
+}
+
+func (c *Client) isSlow(voter clustermap.Incarnation) bool {
+	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
+}
+
+func (c *Client) markSlow(voter clustermap.Incarnation, now time.Duration) {
+	if !c.isSlow(voter) {
+		c.slowVoters = append(c.slowVoters, slowVoter{voter, now + c.config.SlowVoterPenalty})
+	}
+}
+
+// sendSpareCopy skips a congested voter, which would otherwise never catch up:
+// no write waits for it, so nothing slows its input (B5). The next write of the
+// key, or else the next reconfiguration, repairs its copy.
+func (c *Client) sendSpareCopy(spare clustermap.Incarnation, write *WriteRequest) {
+	if c.sender.IsCongested(spare) {
+		c.stats.SkippedCopies++
+		return
+	}
+	c.sender.Send(spare, wire.BackgroundLane, write)
+}
+
+// scheduleHedge starts the hedge timer of a request that has had a reply.
+func (c *Client) scheduleHedge(outstanding *request) {
+	if outstanding.spare != 0 {
+		outstanding.retransmitAt = min(outstanding.retransmitAt, c.sender.Now().Monotonic+c.config.HedgeTimeout)
+		heap.Fix(&c.queue, outstanding.queueIndex)
+	}
+}
+
+// hedge asks the spare, because one voter has answered and the other is late.
+// If both are late the cause is usually overload, which a hedge would worsen.
+func (c *Client) hedge(outstanding *request, now time.Duration) {
+	for index, replica := range c.getConfiguration(outstanding).Voters {
+		if !outstanding.replied.voters.contains(index) && replica.Incarnation != outstanding.spare {
+			c.markSlow(replica.Incarnation, now)
+		}
+	}
+	c.stats.Hedges++
+	c.sendHedge(outstanding, outstanding.spare, now)
+	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout
+}
+
+func (c *Client) sendHedge(outstanding *request, voter clustermap.Incarnation, now time.Duration) {
+	c.sender.Send(voter, wire.DataLane, c.makeMessage(outstanding, voter))
+	outstanding.getRetransmission(voter).sentAt = now
+}

@@ -1,0 +1,281 @@
+package replication
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// The kinds of messages to a Client.
+const (
+	KindWriteReply = wire.FirstReplicationKind + iota
+	KindLoadReply
+	KindConfirmReply
+	KindScanReply
+	KindSuperseded
+	KindStaleNumber
+	KindBaseMissing
+)
+
+// The kinds of messages to a Voter.
+const (
+	KindWriteRequest = wire.FirstReplicationKind + 16 + iota
+	KindLoadRequest
+	KindConfirmRequest
+	KindScanRequest
+	KindCompareRequest
+	KindCompareReply
+	KindFetchRequest
+	KindFetchReply
+	KindTombstoneList
+	KindProxyRequest
+	KindProxiedWrite
+	KindProxiedReply
+)
+
+// IsVoterKind reports whether a message of kind is for Voter rather than Client.
+func IsVoterKind(kind wire.Kind) bool {
+	return kind >= KindWriteRequest && kind <= KindProxiedReply
+}
+
+// IsWriteKind reports whether a message of kind carries a write. A Voter does not
+// retain the value of such a message.
+func IsWriteKind(kind wire.Kind) bool {
+	return kind == KindWriteRequest || kind == KindProxyRequest || kind == KindProxiedWrite
+}
+
+// NewMessage returns an empty message of kind, or nil if the kind is unknown.
+func NewMessage(kind wire.Kind) wire.Message {
+	switch kind {
+	case KindWriteReply:
+		return new(WriteReply)
+	case KindLoadReply:
+		return new(LoadReply)
+	case KindConfirmReply:
+		return new(ConfirmReply)
+	case KindScanReply:
+		return new(ScanReply)
+	case KindSuperseded:
+		return new(Superseded)
+	case KindStaleNumber:
+		return new(StaleNumber)
+	case KindBaseMissing:
+		return new(BaseMissing)
+	case KindWriteRequest:
+		return new(WriteRequest)
+	case KindLoadRequest:
+		return new(LoadRequest)
+	case KindConfirmRequest:
+		return new(ConfirmRequest)
+	case KindScanRequest:
+		return new(ScanRequest)
+	case KindCompareRequest:
+		return new(CompareRequest)
+	case KindCompareReply:
+		return new(CompareReply)
+	case KindFetchRequest:
+		return new(FetchRequest)
+	case KindFetchReply:
+		return new(FetchReply)
+	case KindTombstoneList:
+		return new(TombstoneList)
+	case KindProxyRequest:
+		return new(ProxyRequest)
+	case KindProxiedWrite:
+		return new(ProxiedWrite)
+	case KindProxiedReply:
+		return new(ProxiedReply)
+	}
+	return nil
+}
+
+// Entry is a key with one of its copies.
+type Entry struct {
+	Key  string
+	Copy versioned.Copy
+}
+
+// Code implements wire.Codable.
+func (e *Entry) Code(c *wire.Codec) {
+	wire.String(c, &e.Key)
+	e.Copy.Code(c)
+}
+
+func (e *Entry) countBytes() int {
+	return len(e.Key) + len(e.Copy.Value) + len(e.Copy.Metadata) + len(e.Copy.Log.Data)
+}
+
+// KeyVersion names one copy of a key.
+type KeyVersion struct {
+	Key     string
+	Version versioned.Version
+}
+
+// Code implements wire.Codable.
+func (k *KeyVersion) Code(c *wire.Codec) {
+	wire.String(c, &k.Key)
+	k.Version.Code(c)
+}
+
+// Exchange pairs a request about a whole partition with its reply.
+type Exchange struct {
+	Partition    clustermap.PartitionID
+	ConfigNumber uint64
+	ID           uint64
+}
+
+// Code implements wire.Codable.
+func (e *Exchange) Code(c *wire.Codec) {
+	wire.Uint(c, &e.Partition)
+	wire.Uint(c, &e.ConfigNumber)
+	wire.Uint(c, &e.ID)
+}
+
+// WriteRequest asks a replica to store a copy (R1).
+type WriteRequest struct {
+	ConfigNumber uint64
+	// IsSpare is set if the sender expects a quorum without the receiver, and so
+	// needs no acknowledgement.
+	IsSpare bool
+	Entry
+	// Patch, if not zero, replaces Copy.Value and the start of Copy.Log (R11).
+	Patch versioned.Patch
+}
+
+// Kind implements wire.Message.
+func (*WriteRequest) Kind() wire.Kind { return KindWriteRequest }
+
+// Code implements wire.Codable.
+func (m *WriteRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ConfigNumber)
+	wire.Bool(c, &m.IsSpare)
+	m.Entry.Code(c)
+	m.Patch.Code(c)
+}
+
+func (m *WriteRequest) makeAcknowledgement() Acknowledgement {
+	return Acknowledgement{ConfigNumber: m.ConfigNumber, KeyVersion: KeyVersion{Key: m.Key, Version: m.Copy.Version}}
+}
+
+// Acknowledgement states that a replica accepted a write under ConfigNumber (R1).
+type Acknowledgement struct {
+	ConfigNumber uint64
+	KeyVersion
+	// Partner, if not 0, is a second voter that has stated the same to the sender (R13).
+	Partner clustermap.Incarnation
+}
+
+// Code implements wire.Codable.
+func (a *Acknowledgement) Code(c *wire.Codec) {
+	wire.Uint(c, &a.ConfigNumber)
+	a.KeyVersion.Code(c)
+	wire.Uint(c, &a.Partner)
+}
+
+// WriteReply acknowledges the writes of one owner that one sync covered.
+type WriteReply struct {
+	Acknowledgements []Acknowledgement
+	// IsOverloaded asks the owner to make the sender its spare (B10).
+	IsOverloaded bool
+}
+
+// Kind implements wire.Message.
+func (*WriteReply) Kind() wire.Kind { return KindWriteReply }
+
+// Code implements wire.Codable.
+func (m *WriteReply) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Acknowledgements, wire.Struct)
+	wire.Bool(c, &m.IsOverloaded)
+}
+
+// Claim states that the sender owns Key under Sequence.
+type Claim struct {
+	ConfigNumber uint64
+	Key          string
+	Sequence     uint64
+}
+
+// Code implements wire.Codable.
+func (m *Claim) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ConfigNumber)
+	wire.String(c, &m.Key)
+	wire.Uint(c, &m.Sequence)
+}
+
+// ConfirmRequest asks a replica whether it would accept a write (O7).
+type ConfirmRequest struct {
+	Claim
+	ID uint64
+}
+
+// Kind implements wire.Message.
+func (*ConfirmRequest) Kind() wire.Kind { return KindConfirmRequest }
+
+// Code implements wire.Codable.
+func (m *ConfirmRequest) Code(c *wire.Codec) {
+	m.Claim.Code(c)
+	wire.Uint(c, &m.ID)
+}
+
+// ConfirmReply accepts the request that it repeats.
+type ConfirmReply struct{ ConfirmRequest }
+
+// Kind implements wire.Message.
+func (*ConfirmReply) Kind() wire.Kind { return KindConfirmReply }
+
+// Superseded refuses a claim because the replica holds a higher sequence (R1).
+type Superseded struct{ Claim }
+
+// Kind implements wire.Message.
+func (*Superseded) Kind() wire.Kind { return KindSuperseded }
+
+// StaleNumber refuses a request under an old configuration number (R2). It
+// needs no fields: the epoch in its frame makes the receiver install the newer
+// map, which restarts the request.
+type StaleNumber struct{}
+
+// Kind implements wire.Message.
+func (*StaleNumber) Kind() wire.Kind { return KindStaleNumber }
+
+// Code implements wire.Codable.
+func (*StaleNumber) Code(*wire.Codec) {}
+
+// ScanRequest asks a voter for its lowest keys above AfterKey.
+type ScanRequest struct {
+	Exchange
+	AfterKey   string
+	Prefix     string
+	WithValues bool
+}
+
+// Kind implements wire.Message.
+func (*ScanRequest) Kind() wire.Kind { return KindScanRequest }
+
+// Code implements wire.Codable.
+func (m *ScanRequest) Code(c *wire.Codec) {
+	m.Exchange.Code(c)
+	wire.String(c, &m.AfterKey)
+	wire.String(c, &m.Prefix)
+	wire.Bool(c, &m.WithValues)
+}
+
+// ScanReply lists copies in key order, tombstones included.
+type ScanReply struct {
+	Exchange
+	Entries []Entry
+	// Truncated is set if the voter holds keys above the last entry.
+	Truncated bool
+}
+
+// Kind implements wire.Message.
+func (*ScanReply) Kind() wire.Kind { return KindScanReply }
+
+// Code implements wire.Codable.
+func (m *ScanReply) Code(c *wire.Codec) {
+	m.Exchange.Code(c)
+	wire.Slice(c, &m.Entries, wire.Struct)
+	wire.Bool(c, &m.Truncated)
+	if m.Truncated && len(m.Entries) == 0 {
+		c.Fail("truncated scan reply has no entries")
+	}
+}

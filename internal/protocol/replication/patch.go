@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"container/heap"
+	"math/bits"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A write may carry a patch in place of its value (R11). A version names one
+// value, so a replica that holds the base stores the same copy either way. Any
+// other asks for the whole value. See journal/patches.md.
+
+// makePatch returns the zero Patch if copied should be sent whole.
+func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
+	keptLogBytes := copied.Log.CountKeptBytes(&base.Log)
+	if base.Version == (versioned.Version{}) || copied.Tombstone && keptLogBytes == 0 {
+		return versioned.Patch{}
+	}
+	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost*versioned.CostScale)
+	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
+	var baseOffset, valueOffset int
+	if c.config.AlignValues != nil {
+		baseOffset, valueOffset = c.config.AlignValues(base.Value, copied.Value)
+	}
+	edits, isShort := versioned.DiffAligned(base.Value, copied.Value, baseOffset, valueOffset, maxEditBytes)
+	if !isShort {
+		return versioned.Patch{}
+	}
+	patch := versioned.NewPatch(base, copied.Value, edits)
+	patch.KeptLogBytes = keptLogBytes
+	if sent := patch.TrimCopy(*copied); patch.ComputeCost(&sent) > allowedCost {
+		return versioned.Patch{}
+	}
+	return patch
+}
+
+// drawAllowedCost returns a number below meanChainCost. A write whose patch
+// costs more is sent whole, so chains end at about meanChainCost although no
+// owner knows their length. Multiples of the golden ratio are spread more
+// evenly than random numbers, so few chains reach the store's limit.
+func drawAllowedCost(version versioned.Version, meanChainCost int) int {
+	const goldenRatioFraction = 0x9e3779b97f4a7c15
+	cost, _ := bits.Mul64((version.Sequence+version.Counter)*goldenRatioFraction, uint64(meanChainCost))
+	return int(cost)
+}
+
+func (r *request) makeWriteRequest() WriteRequest {
+	return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch}
+}
+
+// handleBaseMissing sends the whole value, unless a later write has replaced it.
+// The write has usually committed if the replica is the spare, which would
+// otherwise refuse the following patches too.
+func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMissing) {
+	c.stats.RefusedPatches++
+	whole := WriteRequest{ConfigNumber: refusal.ConfigNumber, IsSpare: true, Entry: Entry{Key: refusal.Key}}
+	write := c.writesAndLoads[refusal.Key]
+	if write == nil {
+		whole.Copy = c.listener.GetCommitted(refusal.Key)
+	} else if write.kind == writeKind {
+		whole.Copy, whole.IsSpare = write.copied, from == write.spare
+	}
+	if whole.Copy.Version != refusal.Version {
+		return
+	}
+	if whole.IsSpare {
+		c.sendSpareCopy(from, &whole)
+		return
+	}
+	c.sender.Send(from, wire.DataLane, &whole)
+	if write.route.proxy != 0 {
+		// The refusal ended the route, so the other voters must be asked directly.
+		write.route = proxyRoute{}
+		c.transmit(write, c.sender.Now().Monotonic)
+		heap.Fix(&c.queue, write.queueIndex)
+	}
+}
+
+// storeWrite stores the copy of message, or else asks for its whole value.
+func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.PartitionID, message *WriteRequest) bool {
+	if message.Patch.IsZero() {
+		v.store.Put(uint32(partition), message.Key, message.Copy)
+	} else if !v.store.PutPatch(uint32(partition), message.Key, message.Copy, message.Patch) {
+		refused := KeyVersion{Key: message.Key, Version: message.Copy.Version}
+		v.host.Send(from, wire.DataLane, &BaseMissing{ConfigNumber: message.ConfigNumber, KeyVersion: refused})
+		return false
+	}
+	v.trackExpiry(partition, message.Copy.Header)
+	return true
+}
+
+// BaseMissing refuses a write whose patch the replica cannot store (R11).
+type BaseMissing struct {
+	ConfigNumber uint64
+	KeyVersion
+}
+
+// Kind implements wire.Message.
+func (*BaseMissing) Kind() wire.Kind { return KindBaseMissing }
+
+// Code implements wire.Codable.
+func (m *BaseMissing) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ConfigNumber)
+	m.KeyVersion.Code(c)
+}

@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+const largeValueBytes = 10_000
+
+func makeLargeCopy(sequence, counter uint64) versioned.Copy {
+	return makeCopy(sequence, counter, fmt.Sprint(sequence, counter)+strings.Repeat("v", largeValueBytes))
+}
+
+func TestPatchSendsOnlyTheChange(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("abc", "key", makeLargeCopy(1, 1))
+	c.sentBytes = 0
+	owner := c.getNode("p")
+	owner.overwrite("key", makeLargeCopy(1, 1), makeLargeCopy(2, 1))
+	c.deliver(allPackets)
+	require.Empty(t, owner.committed, "a patch must be synced too")
+	c.runUntilIdle(allPackets)
+	require.Equal(t, makeLargeCopy(2, 1).Version, owner.committed["key"])
+	require.Less(t, c.sentBytes, 300)
+	c.requireHeld("abc", "key", makeLargeCopy(2, 1))
+}
+
+func TestReplicaWithoutBaseAcknowledgesOnlyWholeValue(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("abc", "key", makeLargeCopy(1, 1))
+	c.write("ab", "key", makeLargeCopy(1, 2))
+	owner := c.getNode("o")
+	owner.overwrite("key", makeLargeCopy(1, 2), makeLargeCopy(1, 3))
+	c.runUntilIdle(func(p packet) bool { return matchNodes("aco")(p) && p.kind != KindBaseMissing })
+	require.Equal(t, makeLargeCopy(1, 2).Version, owner.committed["key"])
+	c.requireHeld("c", "key", makeLargeCopy(1, 1))
+
+	c.takePackets() // The refusal is lost, so a retransmission must cause another.
+	c.runFor(2*c.config.RetransmitTimeout, matchNodes("aco"))
+	require.Equal(t, makeLargeCopy(1, 3).Version, owner.committed["key"])
+	c.requireHeld("ac", "key", makeLargeCopy(1, 3))
+}
+
+func TestLaggingSpareGetsOnlyLatestWholeValueAfterCommit(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	c.write("ab", "key", makeLargeCopy(1, 1))
+	owner := c.getNode("o")
+	for counter := range uint64(3) {
+		owner.overwrite("key", makeLargeCopy(1, counter+1), makeLargeCopy(1, counter+2))
+		c.runUntilIdle(matchNodes("abo"))
+	}
+	c.sentBytes = 0
+	c.runUntilIdle(allPackets)
+	c.requireHeld("abc", "key", makeLargeCopy(1, 4))
+	require.EqualValues(t, 3, owner.client.Stats().RefusedPatches)
+	require.Less(t, c.sentBytes, 2*largeValueBytes)
+}
+
+func TestRaceRefusedPatchDoesNotCountAsAcceptedWrite(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.write("abc", "key", makeLargeCopy(1, 1))
+	c.write("ab", "key", makeLargeCopy(1, 2))
+	c.reconfigure("cef")
+	c.reconfigure("abe")
+	c.getNode("c").store.Put(0, "key", makeLargeCopy(1, 3)) // It never committed.
+	c.setNext("abc")
+	c.installEverywhere()
+	copyRequests := c.takePackets()
+
+	owner := c.getNode("p")
+	owner.overwrite("key", makeLargeCopy(1, 2), makeLargeCopy(2, 1))
+	owner.client.Cancel("key")
+	c.deliver(matchNodes("cp"))
+	c.packets = copyRequests
+	c.finishReconfiguration()
+	c.requireHeld("c", "key", makeLargeCopy(1, 2))
+}
+
+func TestOwnerEndsChainsBeforeStoresRefuseThem(t *testing.T) {
+	client := newCluster(t, DefaultConfig()).getNode("o").client
+	for _, valueBytes := range []int{300, 1024, 100_000} {
+		contents, costs := strings.Repeat("v", valueBytes), []int{0}
+		for counter := range uint64(2000) {
+			base, copied := makeCopy(7, counter, fmt.Sprint(counter)+contents), makeCopy(7, counter+1, fmt.Sprint(counter+1)+contents)
+			if patch := client.makePatch(&base, &copied); patch.IsZero() {
+				costs = append(costs, 0)
+			} else {
+				costs[len(costs)-1] += patch.ComputeCost(&copied) / versioned.CostScale
+			}
+		}
+		require.LessOrEqual(t, slices.Max(costs), versioned.MaxChainCost)
+		require.Less(t, len(costs), 700)
+	}
+}

@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A Voter never waits for the disk. A request that needs a value queues a Read,
+// which the node takes with TakeRead and completes with OnRead. Writes and maps
+// may arrive in between, so the request then passes its checks again. See
+// journal/disk-reads.md.
+
+// Read asks for the copy of one key.
+type Read struct {
+	Partition uint32
+	Key       string
+
+	request requestID
+	// resume continues the request. Its argument is nil if the key has no copy.
+	resume func(*versioned.Copy)
+}
+
+// requestID is the same for a request and its retransmissions.
+type requestID struct {
+	from clustermap.Incarnation
+	kind wire.Kind
+	// claim is set for a load, and exchange for a fetch or a scan.
+	claim    Claim
+	exchange Exchange
+}
+
+// readClass holds the reads of loads, or those of pages.
+type readClass struct {
+	// pending has the one queued or running read of each request.
+	pending map[requestID]*Read
+	queued  []*Read
+}
+
+// readQueue alternates between its classes, so that neither the loads after a
+// crash nor the copies that repair it wait for the other's backlog.
+type readQueue struct {
+	loads, pages readClass
+	wasLastLoad  bool
+}
+
+func (v *Voter) getReadClass(request *requestID) (class *readClass, maxPending int) {
+	if request.kind == KindLoadRequest {
+		return &v.reads.loads, v.config.MaxPendingLoads
+	}
+	return &v.reads.pages, v.config.MaxPendingPages
+}
+
+// queueRead drops the request if it is already being served, or too many are.
+func (v *Voter) queueRead(read *Read) {
+	switch class, maxPending := v.getReadClass(&read.request); {
+	case class.pending[read.request] != nil:
+		v.stats.MergedReads++
+	case len(class.pending) >= maxPending:
+		v.stats.DroppedReads++
+	default:
+		if class.pending == nil {
+			class.pending = make(map[requestID]*Read)
+		}
+		class.pending[read.request] = read
+		class.queued = append(class.queued, read)
+	}
+}
+
+// HasQueuedRead reports whether TakeRead would return a read.
+func (v *Voter) HasQueuedRead() bool { return len(v.reads.loads.queued)+len(v.reads.pages.queued) > 0 }
+
+// TakeRead returns the next read, or nil. The caller must pass it to OnRead.
+func (v *Voter) TakeRead() *Read {
+	if !v.HasQueuedRead() {
+		return nil
+	}
+	reads := &v.reads
+	class := &reads.loads
+	if len(class.queued) == 0 || reads.wasLastLoad && len(reads.pages.queued) > 0 {
+		class = &reads.pages
+	}
+	reads.wasLastLoad = class == &reads.loads
+	read := class.queued[0]
+	class.queued[0], class.queued = nil, class.queued[1:]
+	return read
+}
+
+// OnRead completes read with a copy that its key had at some time since TakeRead.
+// After an error the request gets no reply. A read of another Voter is ignored.
+func (v *Voter) OnRead(read *Read, copied versioned.Copy, found bool, err error) {
+	class, _ := v.getReadClass(&read.request)
+	if class.pending[read.request] != read {
+		return
+	}
+	delete(class.pending, read.request)
+	switch {
+	case err != nil || !v.clusterMap.IsMember(read.request.from):
+	case found:
+		read.resume(&copied)
+	default:
+		read.resume(nil)
+	}
+}

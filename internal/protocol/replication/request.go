@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+type requestKind uint8
+
+const (
+	writeKind requestKind = iota
+	loadKind
+	confirmKind
+	scanKind
+)
+
+// request is one outstanding operation of a Client.
+type request struct {
+	kind      requestKind
+	partition clustermap.PartitionID
+	key       string
+	sequence  uint64
+	// id identifies a confirmation or a scan.
+	id uint64
+	// copied is the copy to write or the highest one loaded so far.
+	copied versioned.Copy
+	loadState
+	// patch, if not zero, is sent in place of copied.Value.
+	patch versioned.Patch
+	scan  *scan
+
+	// number is the configuration number under which replies count (R2).
+	number  uint64
+	replied tally
+	// spare is the voter that a write or load has not asked for a reply, or 0.
+	spare clustermap.Incarnation
+	// route is set while a write waits for its proxy. A hedge moves it to lateRoute.
+	route, lateRoute proxyRoute
+
+	// isHeld is set while a write that has a route waits for others to its proxy (B9).
+	isHeld bool
+	// retransmissions is nil until the request is overdue.
+	retransmissions []retransmission
+	retransmittedAt time.Duration
+
+	sentAt       time.Duration
+	timeout      time.Duration
+	retransmitAt time.Duration
+	queueIndex   int
+}
+
+func (r *request) makeClaim() Claim {
+	return Claim{ConfigNumber: r.number, Key: r.key, Sequence: r.sequence}
+}
+
+// requestQueue is a heap.Interface ordered by retransmitAt.
+type requestQueue []*request
+
+func (q requestQueue) Len() int { return len(q) }
+
+func (q requestQueue) Less(i, j int) bool { return q[i].retransmitAt < q[j].retransmitAt }
+
+func (q requestQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].queueIndex, q[j].queueIndex = i, j
+}
+
+func (q *requestQueue) Push(element any) {
+	added := element.(*request)
+	added.queueIndex = len(*q)
+	*q = append(*q, added)
+}
+
+func (q *requestQueue) Pop() any {
+	last := len(*q) - 1
+	removed := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return removed
+}
+
+// maxPooledRequests limits the memory that a burst leaves in a requestPool.
+const maxPooledRequests = 1024
+
+// requestPool recycles requests, so that a write allocates nothing. It is used
+// instead of sync.Pool because the Client is single-threaded.
+type requestPool []*request
+
+func (p *requestPool) get() *request {
+	last := len(*p) - 1
+	if last < 0 {
+		return new(request)
+	}
+	recycled := (*p)[last]
+	*p = (*p)[:last]
+	return recycled
+}
+
+func (p *requestPool) put(finished *request) {
+	if len(*p) < maxPooledRequests {
+		*finished = request{}
+		*p = append(*p, finished)
+	}
+}

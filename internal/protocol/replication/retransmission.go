@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A late request is usually queued, not lost, and a duplicate would lengthen
+// that queue. So it is sent again only to a replica that has drained it (B4).
+
+const (
+	// latencySmoothing is the inverse weight of one sample in the mean latency.
+	latencySmoothing = 16
+	// A drained write may still await its fsync, so latencyMargin times the mean
+	// latency passes before a request counts as lost.
+	latencyMargin = 4
+	// drainPollDivisor makes a request check its probe after an eighth of its age.
+	drainPollDivisor = 8
+)
+
+// retransmission is the state of an overdue request for one replica.
+type retransmission struct {
+	replica         clustermap.Incarnation
+	sentAt, timeout time.Duration
+}
+
+// Tick hedges and retransmits overdue requests, with exponential back-off.
+func (c *Client) Tick() {
+	if len(c.queue) == 0 {
+		return
+	}
+	now := c.sender.Now().Monotonic
+	for range c.config.MaxRetransmitsPerTick {
+		if len(c.queue) == 0 || c.queue[0].retransmitAt > now {
+			return
+		}
+		overdue := c.queue[0]
+		switch lossDeadline := overdue.sentAt + min(latencyMargin*c.meanLatency, c.config.MaxRetransmitTimeout); {
+		case overdue.kind == scanKind && overdue.scan.deadline <= now:
+			c.finishScan(overdue, ScanPage{}, ErrScanTimeout)
+			continue
+		case overdue.route.proxy != 0 && overdue.isHeld:
+			c.sendToProxy(overdue, now)
+		case overdue.route.proxy != 0:
+			c.hedgeProxiedWrite(overdue, now)
+		case overdue.spare != 0 && overdue.replied.voters != 0:
+			c.hedge(overdue, now)
+		case overdue.kind == scanKind:
+			// Scans use the bulk lane, which has no probes.
+			c.stats.Retransmissions++
+			overdue.timeout = min(2*overdue.timeout, c.config.MaxRetransmitTimeout)
+			c.transmit(overdue, now)
+		case now < lossDeadline:
+			overdue.retransmitAt = lossDeadline
+		default:
+			c.retransmit(overdue, now)
+		}
+		heap.Fix(&c.queue, 0)
+	}
+}
+
+// retransmit sends overdue to each replica that has lost it, and sets its retransmitAt.
+func (c *Client) retransmit(overdue *request, now time.Duration) {
+	overdue.spare, overdue.retransmitAt = 0, now+c.config.MaxRetransmitTimeout
+	isSent := false
+	var buffer [8]clustermap.Incarnation
+	for _, replica := range c.appendTargets(buffer[:0], overdue) {
+		state := overdue.getRetransmission(replica)
+		if now >= state.sentAt+state.timeout && c.sender.HasDrained(replica, state.sentAt) {
+			state.sentAt, state.timeout, isSent = now, min(2*state.timeout, c.config.MaxRetransmitTimeout), true
+			c.sender.Send(replica, wire.DataLane, c.makeMessage(overdue, replica))
+		}
+		dueAt := max(state.sentAt+state.timeout, now+(now-state.sentAt)/drainPollDivisor)
+		overdue.retransmitAt = min(overdue.retransmitAt, dueAt)
+	}
+	if isSent {
+		c.stats.Retransmissions++
+		overdue.retransmittedAt = now
+	}
+}
+
+func (r *request) getRetransmission(replica clustermap.Incarnation) *retransmission {
+	index := slices.IndexFunc(r.retransmissions, func(state retransmission) bool { return state.replica == replica })
+	if index < 0 {
+		index = len(r.retransmissions)
+		r.retransmissions = append(r.retransmissions, retransmission{replica, r.sentAt, r.timeout})
+	}
+	return &r.retransmissions[index]
+}
+
+// completeRequest removes a request that has reached its quorum. Its latency runs
+// from its latest transmission, so that a lost message does not inflate the mean.
+func (c *Client) completeRequest(finished *request) {
+	latency := c.sender.Now().Monotonic - max(finished.sentAt, finished.retransmittedAt)
+	c.meanLatency += (min(latency, c.config.MaxRetransmitTimeout) - c.meanLatency) / latencySmoothing
+	if proxy := cmp.Or(finished.route.proxy, finished.lateRoute.proxy); proxy != 0 {
+		c.proxyBatches.recordLatency(proxy, latency)
+	}
+	c.removeRequest(finished)
+}
+
+// GetMeanLatency returns the recent time from a transmission to its quorum, or 0
+// while no request is in flight.
+func (c *Client) GetMeanLatency() time.Duration {
+	if len(c.queue) == 0 {
+		return 0
+	}
+	return c.meanLatency
+}

@@ -1,0 +1,166 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// The errors of Scan. A scan changes nothing, so all of them allow a retry.
+var (
+	ErrScanTimeout  = errors.New("no quorum answered the scan before its timeout")
+	ErrTooManyScans = errors.New("too many scans are outstanding")
+	ErrClosed       = errors.New("replication client is closed")
+)
+
+// ScanOptions select what the voters send.
+type ScanOptions struct {
+	// Prefix omits the keys that do not start with it.
+	Prefix     string
+	WithValues bool
+}
+
+// ScanPage is one page of a partition's records.
+type ScanPage struct {
+	// Entries is in key order and has no tombstones. It may be empty although
+	// Done is false. Copies have only a Header unless values were requested.
+	Entries []Entry
+	// Retained has the page's tombstones that have a Deadline. Their values may
+	// hold state that outlives a deletion, such as locks.
+	Retained []Entry
+	// NextKey is the afterKey of the next page, unless Done is set.
+	NextKey string
+	Done    bool
+}
+
+// scan is the part of a request that only scans need.
+type scan struct {
+	options  ScanOptions
+	deadline time.Duration
+	done     func(ScanPage, error)
+	replies  []*ScanReply
+}
+
+// Scan reads one page of the keys above afterKey from a quorum, and moves
+// no record. An empty afterKey starts the partition. Each entry is the highest
+// version in the quorum, which may be a write that has not yet committed. done
+// is called exactly once, inside Scan only if the scan is refused.
+func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options ScanOptions, timeout time.Duration, done func(ScanPage, error)) {
+	switch {
+	case c.closed:
+		done(ScanPage{}, ErrClosed)
+	case int(partition) >= len(c.clusterMap.Partitions):
+		done(ScanPage{}, fmt.Errorf("partition is %d, expected less than %d", partition, len(c.clusterMap.Partitions)))
+	case len(c.scans) >= c.config.MaxScans:
+		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
+	default:
+		c.lastScanID++
+		state := &scan{options: options, deadline: c.sender.Now().Monotonic + timeout, done: done}
+		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
+	}
+}
+
+func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) {
+	outstanding := c.scans[reply.ID]
+	if outstanding == nil || !c.countReply(outstanding, from, reply.ConfigNumber) {
+		return
+	}
+	outstanding.scan.replies = append(outstanding.scan.replies, reply)
+	// A read quorum may be lagging former voters. A write quorum cannot, so it
+	// shows every write that committed before the scan, as for a read (O7).
+	if outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false) {
+		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies), nil)
+	}
+}
+
+func (c *Client) finishScan(finished *request, page ScanPage, err error) {
+	done := finished.scan.done
+	c.removeRequest(finished)
+	done(page, err)
+}
+
+// mergeScanReplies ends the page where the first truncated reply ends, because
+// the quorum has not answered for the keys above that.
+func mergeScanReplies(replies []*ScanReply) ScanPage {
+	page := ScanPage{Done: true}
+	var entries []Entry
+	for _, reply := range replies {
+		entries = append(entries, reply.Entries...)
+		if reply.Truncated {
+			if lastKey := reply.Entries[len(reply.Entries)-1].Key; page.Done || lastKey < page.NextKey {
+				page.NextKey, page.Done = lastKey, false
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
+	})
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
+	page.Entries = entries[:0]
+	for _, entry := range entries {
+		switch {
+		case !page.Done && entry.Key > page.NextKey:
+		case !entry.Copy.Tombstone:
+			page.Entries = append(page.Entries, entry)
+		case entry.Copy.Deadline != 0:
+			page.Retained = append(page.Retained, entry)
+		}
+	}
+	return page
+}
+
+// minScanKeys keeps a truncated page from ending at the empty key, which as an
+// afterKey would start the partition again.
+const minScanKeys = 2
+
+func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
+	configuration := v.checkConfigNumber(from, message.Partition, message.ConfigNumber)
+	if configuration == nil || !v.servesWrites(configuration) {
+		return
+	}
+	if !v.servesReads(configuration) {
+		// A member of Next confirms the number. Its copies may predate a purge.
+		v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange})
+		return
+	}
+	maxKeys := max(v.config.MaxPageKeys, minScanKeys)
+	keys := v.findLowestKeys(message.Partition, message.Prefix, message.AfterKey, maxKeys+1)
+	v.scans.budget.spend(partitionCost + len(keys)*scannedKeyCost)
+	v.startPage(&pageBuilder{
+		request:      requestID{from: from, kind: KindScanRequest, exchange: message.Exchange},
+		keys:         keys[:min(len(keys), maxKeys)],
+		minKeyCount:  minScanKeys,
+		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
+		checkRequest: func() bool { return v.checkConfigNumber(from, message.Partition, message.ConfigNumber) != nil },
+		sendReply: func(entries []Entry) {
+			v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys)})
+		},
+	})
+}
+
+// findLowestKeys returns, in order, the limit lowest keys with prefix above afterKey.
+// It prunes as it goes, so that it never sorts a whole large partition.
+func (v *Voter) findLowestKeys(partition clustermap.PartitionID, prefix, afterKey string, limit int) []string {
+	var keys []string
+	pruned := false
+	v.store.Range(uint32(partition), func(key string, _ versioned.Header) bool {
+		v.scans.budget.spend(1)
+		if strings.HasPrefix(key, prefix) && (afterKey == "" || key > afterKey) && (!pruned || key < keys[limit-1]) {
+			keys = append(keys, key)
+		}
+		if len(keys) == 2*limit {
+			slices.Sort(keys)
+			keys, pruned = keys[:limit], true
+		}
+		return true
+	})
+	slices.Sort(keys)
+	return keys[:min(len(keys), limit)]
+}

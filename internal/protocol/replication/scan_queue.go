@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// A scan waits only for a quorum, so nothing slows the requests to the slowest
+// voter. It serves them within a budget, or they would keep out its writes (B8).
+
+// scannedKeyCost is the cost of sorting and sending one key of a page.
+const scannedKeyCost = 3
+
+type waitingScan struct {
+	from       clustermap.Incarnation
+	message    *ScanRequest
+	receivedAt time.Duration
+}
+
+// scanQueue holds the scan requests of a Voter, in order of arrival.
+type scanQueue struct {
+	budget  workBudget
+	waiting []waitingScan
+}
+
+// enqueueScan lets a retransmission keep the position of its request.
+func (v *Voter) enqueueScan(from clustermap.Incarnation, message *ScanRequest) {
+	queue, request := &v.scans, waitingScan{from, message, v.host.Now().Monotonic}
+	index := slices.IndexFunc(queue.waiting, func(earlier waitingScan) bool {
+		return earlier.from == from && earlier.message.Exchange == message.Exchange
+	})
+	if index >= 0 {
+		queue.waiting[index] = request
+	} else if len(queue.waiting) < v.config.MaxScans {
+		queue.waiting = append(queue.waiting, request)
+	}
+	v.advanceScans(request.receivedAt)
+}
+
+// advanceScans drops the requests that their senders have stopped repeating.
+func (v *Voter) advanceScans(now time.Duration) {
+	for queue := &v.scans; len(queue.waiting) > 0 && !queue.budget.isExhausted(); {
+		next := queue.waiting[0]
+		queue.waiting[0], queue.waiting = waitingScan{}, queue.waiting[1:]
+		if now-next.receivedAt < 2*v.config.MaxRetransmitTimeout {
+			v.handleScan(next.from, next.message)
+		}
+	}
+}

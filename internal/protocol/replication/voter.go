@@ -1,0 +1,285 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// VoterStats is a snapshot of a Voter's counters.
+type VoterStats struct {
+	AcceptedWrites uint64
+	// DroppedWrites counts the writes ignored because the disk was backlogged.
+	DroppedWrites uint64
+	// SkippedCopies counts the proxied writes not passed to a congested voter (B5).
+	SkippedCopies uint64
+	// MergedReads counts the retransmitted requests whose read was still pending,
+	// and DroppedReads the requests ignored because too many were.
+	MergedReads, DroppedReads uint64
+	// CopiedPartitions counts the sync marks written (R5).
+	CopiedPartitions uint64
+	// FetchedCopies and FetchedBytes count the data received from sources (R6).
+	FetchedCopies, FetchedBytes uint64
+	CopyTimeouts                uint64
+	PurgedTombstones            uint64
+	// DiscardedCopies counts the copies removed from partitions whose configuration omits this node.
+	DiscardedCopies uint64
+	ExpiryHints     uint64
+	// PendingAcknowledgements is the number of writes that await a sync.
+	PendingAcknowledgements int
+	// CopyingPartitions is the number of partitions still to be copied.
+	CopyingPartitions int
+}
+
+// partitionState is what a Voter remembers about one partition.
+type partitionState struct {
+	copy  *copyTask
+	purge *purgeTask
+	// discardAt is when the data may be discarded, or 0 while it must be kept.
+	discardAt time.Duration
+	// expiryCheckAt is a Unix time in milliseconds before which no copy needs
+	// an expiry hint. It is 0 if unknown.
+	expiryCheckAt int64
+}
+
+// Voter serves all of one node's replicas.
+type Voter struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	store      Store
+	host       VoterHost
+	partitions []partitionState
+	stats      VoterStats
+
+	syncedPosition uint64
+	// proxiedPosition covers the writes that this voter has accepted as their proxy.
+	proxiedPosition       uint64
+	ownerAcknowledgements acknowledgementQueue[Acknowledgement]
+	proxyAcknowledgements acknowledgementQueue[ProxiedAcknowledgement]
+	// proxiedWrite is reused, because a message passed to Send escapes.
+	proxiedWrite ProxiedWrite
+
+	reads    readQueue
+	copies   copyScheduler
+	scans    scanQueue
+	purges   []*purgeTask
+	discards []scheduledDiscard
+	expiry   expirySweep
+	// writeReply is reused by ownerAcknowledgements.
+	writeReply WriteReply
+	// indexBuffer is the reused result of listIndex.
+	indexBuffer []indexEntry
+}
+
+// NewVoter returns the Voter of incarnation self. It sends and reports nothing
+// until the first call of one of its methods.
+func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, store Store, host VoterHost) *Voter {
+	v := &Voter{
+		config:     config,
+		self:       self,
+		clusterMap: clusterMap,
+		store:      store,
+		host:       host,
+		partitions: make([]partitionState, len(clusterMap.Partitions)),
+
+		proxyAcknowledgements: newProxyQueue(host),
+	}
+	v.ownerAcknowledgements = newOwnerQueue(host, &v.writeReply)
+	v.copies.budget, v.scans.budget = workBudget(config.WorkPerTick), workBudget(config.WorkPerTick)
+	v.applyConfigurations(nil)
+	return v
+}
+
+// InstallMap adopts a newer map. From now on, requests under the numbers that
+// it replaces are refused (R2).
+func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
+	assertEpochDoesNotFall(v.clusterMap, clusterMap)
+	previous := v.clusterMap
+	v.clusterMap = clusterMap
+	v.applyConfigurations(previous)
+	if hasLostMembers(previous, clusterMap) {
+		v.recordDepartures(previous)
+	}
+	v.advanceCopies()
+}
+
+// applyConfigurations handles each partition whose number differs from that in
+// previous, which is nil for the first map.
+func (v *Voter) applyConfigurations(previous *clustermap.Map) {
+	now := v.host.Now().Monotonic
+	for index, configuration := range v.clusterMap.Partitions {
+		if previous != nil && (previous.Partitions[index] == configuration || previous.Partitions[index].ConfigNumber == configuration.ConfigNumber) {
+			continue
+		}
+		partition := clustermap.PartitionID(index)
+		v.partitions[partition].expiryCheckAt = 0
+		v.resetCopy(partition)
+		v.resolvePurge(partition, now)
+		v.scheduleDiscard(partition, now)
+	}
+	v.sortCopies()
+}
+
+// Tick retries copies and does a bounded amount of background work.
+func (v *Voter) Tick() {
+	now := v.host.Now()
+	v.copies.budget.refill(v.config.WorkPerTick)
+	v.requeueOverdueCopies(now.Monotonic)
+	v.advanceCopies()
+	v.scans.budget.refill(v.config.WorkPerTick)
+	v.advanceScans(now.Monotonic)
+	v.advancePurges(now.Monotonic)
+	v.advanceDiscards(now.Monotonic)
+	v.advanceExpiry(now)
+}
+
+// OnSynced reports that the store is durable up to position. It releases the
+// acknowledgements (R1) and sync reports (R5) that waited for that.
+func (v *Voter) OnSynced(position uint64) {
+	v.assertWasWritten(position)
+	v.syncedPosition = max(v.syncedPosition, position)
+	v.proxyAcknowledgements.sendUpTo(v.syncedPosition)
+	v.ownerAcknowledgements.sendUpTo(v.syncedPosition)
+	v.reportSyncedCopies()
+}
+
+// SetOverloaded sets whether the node's own callers have a long backlog (B10).
+func (v *Voter) SetOverloaded(isOverloaded bool) { v.writeReply.IsOverloaded = isOverloaded }
+
+// AwaitsSync reports whether an acknowledgement or a sync report waits for OnSynced.
+func (v *Voter) AwaitsSync() bool {
+	return v.countPendingAcknowledgements() > 0 || v.proxiedPosition > v.syncedPosition || len(v.copies.unsynced) > 0
+}
+
+func (v *Voter) countPendingAcknowledgements() int {
+	return len(v.ownerAcknowledgements.pending) + len(v.proxyAcknowledgements.pending)
+}
+
+// Stats returns the current counters.
+func (v *Voter) Stats() VoterStats {
+	stats := v.stats
+	stats.PendingAcknowledgements = v.countPendingAcknowledgements()
+	stats.CopyingPartitions = len(v.copies.waiting) + len(v.copies.active)
+	return stats
+}
+
+// Receive handles a message of a voter kind.
+func (v *Voter) Receive(from clustermap.Incarnation, message wire.Message) {
+	// The caller checked the sender too, but under another lock. Checking it
+	// and accepting a write must be one atomic step (R1).
+	if !v.clusterMap.IsMember(from) {
+		return
+	}
+	switch message := message.(type) {
+	case *WriteRequest:
+		v.handleWrite(from, message)
+	case *ProxyRequest:
+		v.handleProxyRequest(from, message)
+	case *ProxiedWrite:
+		v.handleProxiedWrite(from, message)
+	case *ProxiedReply:
+		v.handleProxiedReply(from, message)
+	case *LoadRequest:
+		v.handleLoad(from, message, nil)
+	case *ConfirmRequest:
+		v.handleConfirm(from, message)
+	case *ScanRequest:
+		v.enqueueScan(from, message)
+	case *CompareRequest:
+		v.handleCompare(from, message)
+	case *CompareReply:
+		v.handleCompareReply(from, message)
+	case *FetchRequest:
+		v.handleFetch(from, message)
+	case *FetchReply:
+		v.handleFetchReply(message)
+	case *TombstoneList:
+		v.handleTombstoneList(from, message)
+	}
+}
+
+func (v *Voter) handleWrite(from clustermap.Incarnation, message *WriteRequest) {
+	if position, isAccepted := v.acceptWrite(from, message); isAccepted && !message.IsSpare {
+		v.ownerAcknowledgements.add(position, from, message.makeAcknowledgement())
+	}
+}
+
+// acceptWrite implements R1 for a write of the member from. It returns how far the
+// store must be durable before the write is acknowledged.
+func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) (position uint64, isAccepted bool) {
+	partition, version := v.clusterMap.HashKey(message.Key), message.Copy.Version
+	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
+	if configuration == nil || !v.servesWrites(configuration) {
+		return 0, false
+	}
+	held, found := v.store.GetHeader(uint32(partition), message.Key)
+	if !v.checkSequence(from, Claim{ConfigNumber: message.ConfigNumber, Key: message.Key, Sequence: version.Sequence}, held) {
+		return 0, false
+	}
+	if held.Version.Compare(version) > 0 {
+		return 0, false // The owner has since sent a higher counter, and awaits only that.
+	}
+	if v.store.IsBacklogged() || v.countPendingAcknowledgements() >= v.config.MaxPendingAcknowledgements {
+		v.stats.DroppedWrites++
+		return 0, false
+	}
+	if isNew := !found || held.Version != version; isNew && !v.storeWrite(from, partition, message) {
+		return 0, false
+	}
+	if task := v.partitions[partition].copy; task != nil {
+		task.recordAcceptedWrite(message.Key)
+	}
+	v.stats.AcceptedWrites++
+	if v.clusterMap.Settings.MemoryDurability && len(configuration.Voters) > 1 {
+		return 0, true // A second voter replaces the sync.
+	}
+	// The latest position covers the write even if an earlier message stored it.
+	return v.store.Position(), true
+}
+
+// handleConfirm applies the checks of a write, and stores nothing (O7).
+func (v *Voter) handleConfirm(from clustermap.Incarnation, message *ConfirmRequest) {
+	partition := v.clusterMap.HashKey(message.Key)
+	configuration := v.checkConfigNumber(from, partition, message.ConfigNumber)
+	if configuration == nil || !v.servesWrites(configuration) {
+		return
+	}
+	if held, _ := v.store.GetHeader(uint32(partition), message.Key); v.checkSequence(from, message.Claim, held) {
+		v.host.Send(from, wire.DataLane, &ConfirmReply{ConfirmRequest: *message})
+	}
+}
+
+// checkConfigNumber returns the partition's configuration if number is the current
+// one. Otherwise it refuses the request and returns nil (R2).
+func (v *Voter) checkConfigNumber(from clustermap.Incarnation, partition clustermap.PartitionID, number uint64) *clustermap.Partition {
+	if int(partition) >= len(v.partitions) {
+		return nil
+	}
+	configuration := v.clusterMap.Partitions[partition]
+	if number != configuration.ConfigNumber {
+		v.host.Send(from, wire.DataLane, &StaleNumber{})
+		return nil
+	}
+	return configuration
+}
+
+// checkSequence refuses a claim below the sequence of the held copy (R1).
+func (v *Voter) checkSequence(from clustermap.Incarnation, claim Claim, held versioned.Header) bool {
+	if held.Version.Sequence > claim.Sequence {
+		v.host.Send(from, wire.DataLane, &Superseded{Claim: claim})
+		return false
+	}
+	return true
+}
+
+func (v *Voter) servesReads(configuration *clustermap.Partition) bool {
+	return isServing(configuration) && clustermap.HasReplica(configuration.Voters, v.self)
+}
+
+func (v *Voter) servesWrites(configuration *clustermap.Partition) bool {
+	return isServing(configuration) &&
+		(clustermap.HasReplica(configuration.Voters, v.self) || clustermap.HasReplica(configuration.Next, v.self))
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// ErrAlreadyApplied reports a refused acquire whose request id has applied its changes.
+var ErrAlreadyApplied = errors.New("changes were already applied")
+
+// FindAppliedChanges returns cause, the error of failed. If that refuses an acquire whose
+// request id has applied its changes, it returns their results and ErrAlreadyApplied.
+func (n *Node) FindAppliedChanges(ctx context.Context, failed *ownership.Request, cause error) ([]record.Result, error) {
+	isRefused := errors.Is(cause, clientapi.ErrFenced) || errors.Is(cause, clientapi.ErrStaleGeneration)
+	if !isRefused || failed.Action != clientapi.Acquire || failed.RequestID == "" {
+		return nil, cause
+	}
+	query := ownership.Request{Key: failed.Key, RequestID: failed.RequestID, Operations: slices.Clone(failed.Operations)}
+	query.Token = clientapi.InvalidToken
+	switch err := n.Execute(ctx, &query); {
+	case errors.Is(err, clientapi.ErrFenced), err == nil && query.Results[len(query.Results)-1].Err() != nil:
+		return nil, cause
+	case err != nil:
+		return nil, err
+	}
+	// cause is not wrapped, because its class means "not applied".
+	return query.Results, fmt.Errorf("%w, and the acquire was refused: %s", ErrAlreadyApplied, cause.Error())
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	clientAddressTopic Topic = "client_address"
+	// clientAddressTimeout is how long a listing waits for a member whose address it lacks.
+	clientAddressTimeout = 500 * time.Millisecond
+)
+
+var errNotJoined = WrapUnavailable(errors.New("the node has not joined its cluster"))
+
+// ClientEndpoint is where a member serves the Redis protocol.
+type ClientEndpoint struct{ Name, Zone, Address string }
+
+// clientEndpointCache asks each incarnation for its address until it has given one.
+type clientEndpointCache struct {
+	ownAddress atomic.Pointer[string]
+	listings   singleflight.Group
+	// Only the one running listing uses addresses.
+	addresses map[clustermap.Incarnation]string
+}
+
+// ResolveListenAddress returns the address of a listener for whoever reaches peerAddress,
+// or "" if only this host can open it. It prefers the advertised name, which a certificate can have.
+func ResolveListenAddress(listenAddress, peerAddress string) string {
+	// Both addresses have been listened on or dialled, so they are valid.
+	listenHost, port, _ := net.SplitHostPort(listenAddress)
+	peerHost, _, _ := net.SplitHostPort(peerAddress)
+	switch bound := net.ParseIP(listenHost); {
+	case bound.IsUnspecified(), bound.IsLoopback() && peerHost == "localhost":
+		return net.JoinHostPort(peerHost, port)
+	case bound.IsLoopback() && !net.ParseIP(peerHost).IsLoopback():
+		return ""
+	}
+	return listenAddress
+}
+
+// PublishClientAddress adds this node to the result of ListClientEndpoints on every member.
+func (n *Node) PublishClientAddress(listenAddress string) {
+	address := ResolveListenAddress(listenAddress, n.address)
+	n.clientEndpoints.ownAddress.Store(&address)
+	n.HandleQueries(clientAddressTopic, func(string) any { return address })
+}
+
+// ListClientEndpoints returns the members to which a client can fail over. Callers share the result.
+func (n *Node) ListClientEndpoints() ([]ClientEndpoint, error) {
+	cache := &n.clientEndpoints
+	result, err, _ := cache.listings.Do("", func() (any, error) {
+		var endpoints []ClientEndpoint
+		current := n.core.Map()
+		if current == nil {
+			return endpoints, errNotJoined
+		}
+		cache.addresses = n.queryClientAddresses(current, cache.addresses)
+		for _, member := range current.Members {
+			if address := cache.addresses[member.Incarnation]; address != "" && !member.Draining {
+				endpoints = append(endpoints, ClientEndpoint{member.Name, member.Zone, address})
+			}
+		}
+		return endpoints, nil
+	})
+	return result.([]ClientEndpoint), err
+}
+
+func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clustermap.Incarnation]string) map[clustermap.Incarnation]string {
+	addresses, query := map[clustermap.Incarnation]string{}, Query{Topic: clientAddressTopic}
+	for _, member := range current.Members {
+		if address, isKnown := known[member.Incarnation]; isKnown {
+			addresses[member.Incarnation] = address
+		} else if member.Address != n.address {
+			query.Addresses = append(query.Addresses, member.Address)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), clientAddressTimeout)
+	defer cancel()
+	replies := SendQuery[string](ctx, n, query)
+	replies[n.address] = n.clientEndpoints.ownAddress.Load()
+	for _, member := range current.Members {
+		if reply := replies[member.Address]; reply != nil {
+			addresses[member.Incarnation] = *reply
+		}
+	}
+	return addresses
+}

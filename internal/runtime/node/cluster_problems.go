@@ -1,0 +1,151 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
+)
+
+// maxSeparateWaits is the most awaited nodes that get a Problem each.
+const maxSeparateWaits = 3
+
+// ListClusterProblems returns what the node knows about the cluster without asking another.
+func (n *Node) ListClusterProblems(view *ClusterView) (problems []Problem) {
+	status := n.core.Status()
+	if !view.LeaseLostAt.IsZero() {
+		problems = append(problems, n.describeLostLeader(view, status.Coordinators))
+	}
+	for _, name := range status.EmptyCoordinators {
+		problems = append(problems, Problem{IsCritical: true, Cause: placement.DescribeEmptyDisk(name), Nodes: []string{name}})
+	}
+	if names := status.AwaitedCoordinators; len(names) > 0 {
+		problems = append(problems, Problem{
+			IsCritical: !n.core.HasLease(), Nodes: names,
+			Cause:  fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", n.config.Name, FormatNames(names)),
+			Repair: "start those nodes with 'roamkv serve', or an empty node under the name of one whose disk is lost",
+		})
+	}
+	if view.Map == nil {
+		return problems
+	}
+	if backupID := view.Map.Settings.AwaitedBackup; backupID != "" {
+		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
+	}
+	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), n.listTimeProblems())
+}
+
+func (n *Node) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {
+	running, absent := view.SplitCoordinators(coordinators)
+	others := slices.DeleteFunc(view.ListSilentNames(), func(name string) bool { return slices.Contains(absent, name) })
+	problem := Problem{
+		IsCritical: true, Nodes: slices.Concat(absent, others),
+		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", n.config.Name, FormatNames(absent)),
+		Repair: "start these nodes with 'roamkv serve', on an empty data directory if a disk is lost. " +
+			"If they are running, repair the network between them and " + n.config.Name,
+	}
+	if len(running) > len(absent) {
+		problem.Nodes = slices.Concat(running, others)
+		problem.Cause = fmt.Sprintf("the coordinators %s answer %s, but grant it no lease", FormatNames(running), n.config.Name)
+		problem.Repair = "run 'roamkv status' at each of them, and check their disks and the network between them"
+	}
+	if len(others) > 0 {
+		problem.Cause += ". Other members that do not answer: " + FormatNames(others)
+	}
+	silentHomeCount := 0
+	for _, partition := range view.Map.Partitions {
+		if view.IsSilent(partition.Home) {
+			silentHomeCount++
+		}
+	}
+	problem.Cause += fmt.Sprintf(". Without a leader no failed node is replaced: of %d partitions, %d have no write quorum, and %d no home to find or move their records",
+		len(view.Map.Partitions), view.Health.UnavailablePartitions, silentHomeCount)
+	return problem
+}
+
+// SplitCoordinators names the voting coordinators that are running, and the others.
+func (v *ClusterView) SplitCoordinators(coordinators []clustermap.Coordinator) (running, absent []string) {
+	for _, coordinator := range coordinators {
+		switch {
+		case !coordinator.IsRaftVoter:
+		case v.IsRunning(coordinator.Name):
+			running = append(running, coordinator.Name)
+		default:
+			absent = append(absent, coordinator.Name)
+		}
+	}
+	return running, absent
+}
+
+func listPartitionProblems(view *ClusterView) []Problem {
+	health := &view.Health
+	problems := describeWaits(health.Waiting)
+	if len(problems) == 0 && health.IsPlaced && health.UnavailablePartitions > 0 && view.LeaseLostAt.IsZero() {
+		problems = append(problems, Problem{
+			IsCritical: true, Cause: fmt.Sprintf("%d partitions have no write quorum", health.UnavailablePartitions),
+			Repair: "they recover once they are copied to two working disks, so stop no node",
+		})
+	}
+	if count := health.DegradedPartitions - health.UnavailablePartitions; count > 0 && view.LeaseLostAt.IsZero() {
+		problems = append(problems, Problem{Cause: fmt.Sprintf("%d partitions lack a copy, and still serve", count), Repair: "stop no node until the cluster has restored the copies"})
+	}
+	for _, warning := range health.Warnings {
+		problems = append(problems, Problem{IsCritical: !health.IsPlaced, Cause: warning})
+	}
+	return problems
+}
+
+func describeWaits(waits []placement.Waiting) (problems []Problem) {
+	groups := map[string][]placement.Waiting{}
+	for _, waiting := range waits {
+		key := waiting.Node
+		if len(waits) > maxSeparateWaits {
+			key = strings.ReplaceAll(waiting.Advice, waiting.Node, "")
+		}
+		groups[key] = append(groups[key], waiting)
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		problem, partitions := Problem{IsCritical: true, Repair: groups[key][0].Advice}, map[clustermap.PartitionID]bool{}
+		for _, waiting := range groups[key] {
+			problem.Nodes = append(problem.Nodes, waiting.Node)
+			for _, id := range waiting.Partitions {
+				partitions[id] = true
+			}
+		}
+		problem.Cause = fmt.Sprintf("%d partitions wait for %s", len(partitions), FormatNames(problem.Nodes))
+		if len(problem.Nodes) > 1 {
+			problem.Repair += ". Do the same for the other nodes"
+		}
+		problems = append(problems, problem)
+	}
+	return problems
+}
+
+var demotionRepairs = []struct {
+	reason clustermap.Demotion
+	repair string
+}{
+	{clustermap.Slow, "check the host for CPU limits, swapping and packet loss"},
+	{clustermap.SlowDisk, "check the disk's latency with 'iostat -x', or take the node out with 'roamkv drain'"},
+	{clustermap.FailedDisk, failedDiskRepair},
+	{clustermap.BrokenLink, "check the firewall and the routes between the nodes' peer ports"},
+	{clustermap.Flapping, "check the host for crashes, pauses and packet loss, or take the node out with 'roamkv drain'"},
+}
+
+func listDemotions(current *clustermap.Map) []Problem {
+	var problems ProblemSet
+	for _, member := range current.Members {
+		for _, entry := range demotionRepairs {
+			if member.Demotion.Has(entry.reason) {
+				problems.Add(member.Name, Problem{
+					Cause:  fmt.Sprintf("demoted (%s), so it serves its own records while other nodes take over its duties", entry.reason),
+					Repair: entry.repair,
+				})
+			}
+		}
+	}
+	return problems.List()
+}

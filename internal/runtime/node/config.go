@@ -1,0 +1,51 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/core"
+)
+
+const defaultDrainPeriod = 5 * time.Second
+
+// Config is a validated roamkv.Config, which documents the fields. Zero limits
+// and durations select the defaults.
+type Config struct {
+	Name, Zone                      string
+	DataDir, CredentialsDir         string
+	ListenAddress, AdvertiseAddress string
+	Join                            []string
+	Logger                          *slog.Logger
+	Timeout, DrainPeriod            time.Duration
+	GracePeriod                     time.Duration
+	MaxMemoryBytes                  int64
+	IdleRelease                     time.Duration
+	MaxKeyBytes, MaxRecordBytes     int
+	ConfirmReads                    bool
+	ExitWatcherFile                 string
+}
+
+func (c Config) buildCoreConfig(clusterID, address string) core.Config {
+	config := core.DefaultConfig()
+	config.Logger = c.Logger
+
+	membership := &config.Membership
+	membership.Name, membership.Zone, membership.Address = c.Name, c.Zone, address
+	membership.ClusterID, membership.Seeds = clusterID, c.Join
+	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
+	membership.Logger = c.Logger
+
+	const maxDuration = clientapi.MaxDuration
+	ownership := &config.Ownership
+	ownership.RequestTimeout = min(cmp.Or(c.Timeout, ownership.RequestTimeout), maxDuration)
+	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
+	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
+	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
+	ownership.ConfirmReads = c.ConfirmReads
+	return config
+}

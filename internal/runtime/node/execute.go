@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// ReadLocal returns the record if this node owns it and may answer from memory.
+// It takes no lock. If it returns false, use Submit or Execute.
+func (n *Node) ReadLocal(key string) (record.Record, bool) { return n.core.ReadLocal(key) }
+
+// ReadFenced is ReadLocal through the local handle with the given token.
+func (n *Node) ReadFenced(key string, token uint64) (record.Record, bool) {
+	return n.core.ReadFenced(key, token)
+}
+
+// Submit starts request, after those submitted before it. Its messages may stay
+// buffered until the next Flush, so that a batch of requests shares system calls.
+// The caller must bound its requests in progress.
+func (n *Node) Submit(request *ownership.Request) { n.postCommand(command{request: request}) }
+
+// Cancel completes a request now if the core has begun it and not completed it.
+func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
+
+// Detach ends a handle at once, and leaves its token valid for the grace period.
+// Like Submit, it needs a Flush.
+func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core.Detach(key, token) }
+
+// completion lets a goroutine wait for a request without allocating.
+type completion struct {
+	done   wakeup.Signal
+	onDone func(*ownership.Request)
+	// stepCount is 1 for the request, plus 1 for a cancellation that refers to it.
+	stepCount atomic.Int32
+}
+
+var completions = sync.Pool{New: func() any {
+	created := &completion{done: wakeup.NewSignal()}
+	created.onDone = func(*ownership.Request) { created.finishStep() }
+	return created
+}}
+
+func (c *completion) finishStep() {
+	if c.stepCount.Add(-1) == 0 {
+		c.done.Raise()
+	}
+}
+
+// Execute runs request to completion and returns its error. It overwrites
+// request.Done and request.Unordered, and request.Timeout if ctx has a deadline.
+// If ctx ends first, the error also matches ctx.Err().
+func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
+	// A release that fails still ends its handle, so it is always submitted.
+	if err := ctx.Err(); err != nil && request.Action != clientapi.Release {
+		return WrapUnavailable(err)
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// A Timeout of 0 would select the default.
+		request.Timeout = max(time.Until(deadline), time.Nanosecond)
+	}
+	waiter := completions.Get().(*completion)
+	waiter.stepCount.Store(1)
+	request.Done, request.Unordered = waiter.onDone, true
+	if n.postCommand(command{request: request}) {
+		n.flushSoon()
+		n.expediteControl()
+	}
+	isPaced := false
+	select {
+	case <-waiter.done:
+	case <-ctx.Done():
+		// The core times the request out meanwhile, which saves the cancellation.
+		isPaced = true
+		n.paceFailure(ctx)
+		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {
+			n.flushSoon()
+		}
+		<-waiter.done
+	}
+	completions.Put(waiter)
+	countRetries(ctx, request)
+	if request.Err == nil {
+		return nil
+	}
+	return n.reportFailure(ctx, request.Err, isPaced)
+}
+
+// paceFailure exempts a cancelled call, which is not retried.
+func (n *Node) paceFailure(ctx context.Context) {
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		n.failures.wait()
+	}
+}
+
+// reportFailure paces a retryable err, and adds the error of ctx to it.
+func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
+	if !errors.Is(err, clientapi.ErrUnavailable) && !errors.Is(err, clientapi.ErrOutcomeUnknown) {
+		return err
+	}
+	if !isPaced {
+		n.paceFailure(ctx)
+	}
+	if cause := ctx.Err(); cause != nil {
+		return &contextError{err, cause}
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		return &contextError{err, context.DeadlineExceeded} // the core's timer fired before that of ctx
+	}
+	return err
+}
+
+// contextError joins the error of a request and that of its context. It formats
+// its message on demand, because most are only retried.
+type contextError [2]error
+
+func (e *contextError) Error() string { return e[0].Error() + ": " + e[1].Error() }
+
+func (e *contextError) Unwrap() []error { return e[:] }
+
+// WrapUnavailable returns the error of an operation that cause kept from
+// starting.
+func WrapUnavailable(cause error) error { return &contextError{clientapi.ErrUnavailable, cause} }

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// This file is all that the front ends may use of the protocol packages, which they
+// do not import. The options and errors of a request are in clientapi.
+
+type (
+	// Request is one call of a client.
+	Request = ownership.Request
+	// Handle is the result of an acquire.
+	Handle = ownership.Handle
+	// ScanOptions selects what Scan returns.
+	ScanOptions = replication.ScanOptions
+	// ScanPage is one page of a partition's records.
+	ScanPage = replication.ScanPage
+	// ScanEntry is one record of a ScanPage.
+	ScanEntry = replication.Entry
+	// Health summarizes a map for operators.
+	Health = placement.Health
+)
+
+// CheckSafeToStop returns an error if stopping the named nodes at once could stall a partition of m.
+func CheckSafeToStop(m *clustermap.Map, names []string) error {
+	return placement.CheckSafeToStop(m, names)
+}
+
+// CanHandOver reports whether enough members of m remain for the named node to finish a drain.
+func CanHandOver(m *clustermap.Map, name string) bool { return placement.CanHandOver(m, name) }
+
+// CountSuccessors returns the number of other members of m that can store the named node's replicas.
+func CountSuccessors(m *clustermap.Map, name string) int { return placement.CountSuccessors(m, name) }
+
+// CountCopiesWithout returns the fewest copies that a partition of m has without the named node.
+func CountCopiesWithout(m *clustermap.Map, name string) int {
+	return placement.CountCopiesWithout(m, name)
+}

@@ -1,0 +1,108 @@
+package node
+
+import "github.com/roamkv/roamkv/internal/model/wire"
+
+// host connects the core to the transport and the clock. It implements
+// core.Host and transport.Handler.
+type host struct {
+	systemClock
+	node *Node
+}
+
+// Send implements core.Host.
+func (h host) Send(address string, lane wire.Lane, frame []byte) {
+	n := h.node
+	if lane != wire.ControlLane {
+		n.markActive()
+	}
+	switch {
+	case address != n.address:
+		n.transport.Send(address, lane, frame)
+	case lane == wire.ControlLane:
+		n.controlLoopback.push(frame)
+		n.controlSignal.Raise()
+	default:
+		n.dataLoopback.push(frame)
+	}
+}
+
+// HandleFrame implements transport.Handler. It runs the core on the goroutine
+// that read the frame. Each lane has its own connection and so its own reader.
+func (h host) HandleFrame(fromAddress string, frame []byte) error {
+	n := h.node
+	if !n.isStarted.Load() {
+		return nil
+	}
+	if isQueryFrame(frame) {
+		return n.receiveQueryFrame(fromAddress, frame)
+	}
+	if isControlFrame(frame) {
+		return n.core.Receive(fromAddress, frame)
+	}
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	err := n.core.Receive(fromAddress, frame)
+	n.deliverDataLoopback()
+	return err
+}
+
+// HandleBatchEnd implements transport.Handler.
+func (h host) HandleBatchEnd(lane wire.Lane) {
+	switch n := h.node; {
+	case !n.isStarted.Load():
+	case lane == wire.ControlLane:
+		n.flushControl()
+	default:
+		n.flushOutput()
+		n.expediteControl()
+	}
+}
+
+// isControlFrame reports whether the reader of frame also carries leases, and
+// so must not run the handlers of data messages.
+func isControlFrame(frame []byte) bool {
+	return len(frame) > 0 && wire.Kind(frame[0]) < wire.FirstReplicationKind
+}
+
+func (n *Node) receiveFromSelf(frame []byte) {
+	if err := n.core.Receive(n.address, frame); err != nil {
+		n.logger.Error("dropped a malformed frame that the node sent to itself", "error", err)
+	}
+}
+
+func (n *Node) deliverDataLoopback() {
+	if n.dataLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
+		n.dataSignal.Raise()
+	}
+}
+
+// runDataLoop drives the timeouts of ownership and replication, and delivers
+// the loopback frames that other goroutines left.
+func (n *Node) runDataLoop() {
+	ticker := newAdjustableTicker()
+	defer ticker.Stop()
+	for tickCount := 0; ; {
+		select {
+		case <-ticker.C:
+			tickCount++
+			n.tickData(tickCount)
+		case <-n.dataSignal:
+			n.installMap()
+		case <-n.closed:
+			return
+		}
+		n.Flush()
+		ticker.setInterval(n.getDataTickInterval())
+	}
+}
+
+func (n *Node) installMap() {
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	n.core.InstallMap()
+}
+
+func (n *Node) tickData(tickCount int) {
+	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	n.core.TickData()
+	n.tickBackground(tickCount)
+	n.countActiveTick()
+}

@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+func TestCallersDoNotWaitForBusyCore(t *testing.T) {
+	internal := testcluster.Start(t, testcluster.Options{}).Internal(0)
+	// A request that is too large completes inside Submit, under the core's mutex.
+	isBlocking, unblock := make(chan struct{}), make(chan struct{})
+	go internal.Submit(&ownership.Request{Key: string(make([]byte, 1<<20)), Done: func(*ownership.Request) {
+		close(isBlocking)
+		<-unblock
+	}})
+	<-isBlocking
+
+	requests := make([]ownership.Request, 100)
+	var completions sync.WaitGroup
+	var isSubmitted atomic.Bool
+	completions.Add(len(requests))
+	go func() {
+		for index := range requests {
+			requests[index] = ownership.Request{
+				Key: "key", Operations: []record.Operation{record.Increment(1)}, Timeout: testcluster.Timeout,
+				Done: func(*ownership.Request) { completions.Done() },
+			}
+			internal.Submit(&requests[index])
+		}
+		isSubmitted.Store(true)
+	}()
+	assert.Eventually(t, isSubmitted.Load, testcluster.Timeout, testcluster.PollInterval)
+	close(unblock)
+
+	completions.Wait()
+	for index := range requests {
+		require.NoError(t, requests[index].Err)
+		require.EqualValues(t, index+1, requests[index].Results[0].Number)
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+const (
+	// LoadInterval is the time over which MeasureLoad counts.
+	LoadInterval = time.Second
+	// statsTimeout limits the wait for the mutexes of the data path.
+	statsTimeout = time.Second
+)
+
+var errDataPathBusy = WrapUnavailable(errors.New("the data path did not respond within " + statsTimeout.String()))
+
+// Rates are those of one LoadInterval.
+type Rates struct {
+	OperationsPerSecond float64 `json:"operations_per_s"`
+	CommitsPerSecond    float64 `json:"commits_per_s"`
+	MovesPerSecond      float64 `json:"moves_per_s"`
+	// FailuresPerSecond counts the requests that timed out or were refused at a limit.
+	FailuresPerSecond float64 `json:"failures_per_s"`
+}
+
+// Load is the traffic of one LoadInterval.
+type Load struct {
+	Rates
+	ExecuteLatency LatencyCounts `json:"execute_latency_counts,omitzero"`
+	AcquireLatency LatencyCounts `json:"acquire_latency_counts,omitzero"`
+	HotKeys        []HotKey      `json:"hot_keys,omitempty"`
+}
+
+// LatencyCounts has the buckets of an clientapi.LatencyHistogram.
+type LatencyCounts [clientapi.LatencyBoundCount + 1]uint64
+
+// HotKey is an ownership.HotKey whose key survives JSON.
+type HotKey struct {
+	Key                 []byte  `json:"key"`
+	OperationsPerSecond float64 `json:"operations_per_s"`
+	IsContended         bool    `json:"contended"`
+}
+
+// Add adds the rates and the latencies of other.
+func (l *Load) Add(other *Load) {
+	l.OperationsPerSecond += other.OperationsPerSecond
+	l.CommitsPerSecond += other.CommitsPerSecond
+	l.MovesPerSecond += other.MovesPerSecond
+	l.FailuresPerSecond += other.FailuresPerSecond
+	for index := range l.ExecuteLatency {
+		l.ExecuteLatency[index] += other.ExecuteLatency[index]
+		l.AcquireLatency[index] += other.AcquireLatency[index]
+	}
+}
+
+// ComputeQuantile returns seconds, or 0 if there are no counts. It interpolates within a bucket.
+func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
+	var rank, lowerBound float64
+	for _, count := range c {
+		rank += quantile * float64(count)
+	}
+	for index, count := range c {
+		upperBound := clientapi.GetLatencyBound(min(index, clientapi.LatencyBoundCount-1)).Seconds()
+		if count > 0 && rank <= float64(count) {
+			return lowerBound + (upperBound-lowerBound)*rank/float64(count)
+		}
+		rank, lowerBound = rank-float64(count), upperBound
+	}
+	return 0
+}
+
+// MeasureLoad takes LoadInterval. Nothing is sampled while nobody asks, and concurrent
+// calls share one measurement. hotKeyLimit must be positive.
+func (n *Node) MeasureLoad(hotKeyLimit int) (Load, error) {
+	return readDataPath(n, "load "+strconv.Itoa(hotKeyLimit), LoadInterval+statsTimeout, func() Load {
+		self, before, sample, startedAt := n.core.Self(), n.core.Stats().Ownership, n.core.SampleUses(), time.Now()
+		select {
+		case <-time.After(LoadInterval):
+		case <-n.closed:
+		}
+		after := n.core.Stats().Ownership
+		load := computeLoad(&before, &after, time.Since(startedAt))
+		for _, hotKey := range n.core.FindHotKeys(sample, hotKeyLimit) {
+			load.HotKeys = append(load.HotKeys, HotKey{[]byte(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
+		}
+		if self == 0 || n.core.Self() != self {
+			return Load{} // the counters restart with each incarnation
+		}
+		return load
+	})
+}
+
+func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
+	subtract := func(later, earlier uint64) uint64 { return later - min(later, earlier) }
+	computeRate := func(later, earlier uint64) float64 { return float64(subtract(later, earlier)) / elapsed.Seconds() }
+	load := Load{Rates: Rates{
+		OperationsPerSecond: computeRate(after.Operations, before.Operations),
+		CommitsPerSecond:    computeRate(after.Commits, before.Commits),
+		MovesPerSecond:      computeRate(after.MovesIn, before.MovesIn),
+		// A timeout can also count as a refusal or an unknown outcome.
+		FailuresPerSecond: max(computeRate(after.Timeouts, before.Timeouts),
+			computeRate(after.Refusals+after.UnknownOutcomes, before.Refusals+before.UnknownOutcomes)),
+	}}
+	for index := range load.ExecuteLatency {
+		load.ExecuteLatency[index] = subtract(after.ExecuteLatency.Counts[index], before.ExecuteLatency.Counts[index])
+		load.AcquireLatency[index] = subtract(after.AcquireLatency.Counts[index], before.AcquireLatency.Counts[index])
+	}
+	return load
+}
+
+// ReadStats is Stats with a timeout.
+func (n *Node) ReadStats() Stats {
+	stats, err := readDataPath(n, "stats", statsTimeout, n.Stats)
+	stats.HasLease, stats.IsMissing = n.core.HasLease(), err != nil
+	return stats
+}
+
+// readDataPath leaves at most one goroutine for each key waiting on a stuck data path.
+func readDataPath[T any](n *Node, key string, timeout time.Duration, read func() T) (result T, err error) {
+	if n.getDataPathError() != nil {
+		return result, errDataPathBusy
+	}
+	select {
+	case shared := <-n.monitoring.readings.DoChan(key, func() (any, error) { return read(), nil }):
+		return shared.Val.(T), nil
+	case <-time.After(timeout):
+		return result, errDataPathBusy
+	}
+}

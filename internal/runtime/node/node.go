@@ -1,0 +1,215 @@
+// Package node runs the protocol on a real machine. It supplies what the core
+// leaves out: goroutines, clocks, sockets and disks.
+//
+// The core runs on whichever goroutine has work for it: a caller, or the reader
+// of a connection. A node adds these goroutines of its own:
+//
+//   - the intake loop submits the requests of callers that had to wait;
+//   - the control loop ticks membership and runs the watchdog;
+//   - the control log loop writes membership's log;
+//   - the data loop ticks ownership and replication;
+//   - the liveness loop asks the members directly while there is no leader;
+//   - the readers read the replica log;
+//   - the sync loop commits the replica log in groups.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/exitwatcher"
+	"github.com/roamkv/roamkv/internal/runtime/storage"
+	"github.com/roamkv/roamkv/internal/runtime/transport"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// Node is a running member of a cluster. It is safe for concurrent use.
+type Node struct {
+	config  Config
+	timeout time.Duration
+	address string
+	logger  *slog.Logger
+	clock   systemClock
+
+	core      *core.Core
+	transport *transport.Transport
+	events    *eventQueue
+	directory *storage.Directory
+	replicas  *storage.Log
+	// exitWatcher is nil if the node has none.
+	exitWatcher *exitwatcher.Link
+
+	intake   intake
+	failures *failurePacer
+
+	controlLoopback, dataLoopback         loopback
+	controlSignal, dataSignal, syncSignal wakeup.Signal
+
+	// controlTickedAt is the clock's elapsed time at the last tick of membership.
+	controlTickedAt     atomic.Int64
+	substituteStartedAt atomic.Int64
+	substituteTicks     *semaphore.Weighted
+
+	// mapChanges is notified when publishedEpoch changes.
+	mapChanges     broadcast
+	publishedEpoch atomic.Uint64
+
+	// activeTicks counts down to 0, at which the node is idle.
+	activeTicks atomic.Int32
+
+	readers    readerPool
+	watchdog   *watchdog
+	monitoring monitoring
+	syncHook   atomic.Pointer[func() error]
+
+	clientEndpoints clientEndpointCache
+
+	// addressError is set while the node cannot reach its advertised address.
+	addressError atomic.Pointer[error]
+
+	// isStarted is false while the transport listens but the core does not exist.
+	isStarted atomic.Bool
+	closed    chan struct{}
+	loops     sync.WaitGroup
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Start opens the data directory, listens, and begins to join the cluster. It
+// does not wait for the node to be ready.
+func Start(config Config) (*Node, error) { return startOnFileSystem(config, storage.OSFileSystem{}) }
+
+func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, error) {
+	loaded, err := credentials.Load(config.CredentialsDir)
+	if err != nil {
+		return nil, err
+	}
+	health := new(watchdog)
+	directory, err := openDirectory(config, loaded.ClusterID(), monitoredFileSystem{fileSystem, &health.diskCalls})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:          config,
+		logger:          config.Logger,
+		clock:           newSystemClock(),
+		substituteTicks: semaphore.NewWeighted(maxSubstituteTicks),
+		directory:       directory,
+		replicas:        directory.Replicas(),
+		intake:          intake{signal: wakeup.NewSignal()},
+		controlSignal:   wakeup.NewSignal(),
+		dataSignal:      wakeup.NewSignal(),
+		syncSignal:      wakeup.NewSignal(),
+		readers:         readerPool{signal: wakeup.NewSignal()},
+		watchdog:        health,
+		closed:          make(chan struct{}),
+	}
+	if err := n.connectCore(loaded); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	if err := n.startAddressCheck(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.startMonitoring(loaded)
+	n.failures = newFailurePacer(n.core.IsBacklogged)
+	n.isStarted.Store(true)
+	n.loops.Go(n.runIntakeLoop)
+	n.loops.Go(n.runControlLoop)
+	n.loops.Go(n.runDataLoop)
+	n.loops.Go(n.runSyncLoop)
+	for range readerCount {
+		n.loops.Go(n.runReader)
+	}
+	return n, nil
+}
+
+func openDirectory(config Config, clusterID string, fileSystem storage.FileSystem) (*storage.Directory, error) {
+	return storage.Open(config.DataDir, storage.Options{ClusterID: clusterID, NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem})
+}
+
+// connectCore creates the transport, and then the core, which needs its address.
+func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
+	coreHost := host{systemClock: n.clock, node: n}
+	n.transport, err = transport.Listen(transport.Config{
+		ListenAddress:    n.config.ListenAddress,
+		AdvertiseAddress: n.config.AdvertiseAddress,
+		Credentials:      loaded,
+		Logger:           n.logger,
+		Handler:          coreHost,
+	})
+	if err != nil {
+		return err
+	}
+	n.address = n.transport.Address()
+
+	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
+	n.events = newEventQueue()
+	coreConfig.Ownership.EventSink = n.events
+	n.timeout = coreConfig.Ownership.RequestTimeout
+	if err := n.openExitWatcher(&coreConfig); err != nil {
+		return errors.Join(err, n.transport.Close())
+	}
+	controlLog, storedEntries := n.directory.Control()
+	writer := make(controlLogWriter, 1)
+	n.core, err = core.New(coreConfig, coreHost, n.replicas, writer, storedEntries)
+	if err != nil {
+		return errors.Join(err, n.transport.Close(), n.closeExitWatcher())
+	}
+	n.loops.Go(func() { n.runControlLogLoop(writer, controlLog) })
+	return nil
+}
+
+// Close stops the node. Requests in progress fail, and handles are lost.
+// Further calls return the same result.
+//
+// A system call on a hung disk cannot be cancelled. After closeTimeout, Close
+// returns an error and the rest of the shutdown continues in the background.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		close(n.closed)
+		released := make(chan error, 1)
+		go func() { released <- n.releaseResources() }()
+		select {
+		case n.closeErr = <-released:
+		case <-time.After(closeTimeout):
+			n.closeErr = fmt.Errorf("close node %q: the disk did not respond within %v; %s stays locked until it does",
+				n.config.Name, closeTimeout, n.config.DataDir)
+		}
+	})
+	return n.closeErr
+}
+
+func (n *Node) releaseResources() error {
+	n.core.Close()
+	transportErr, watcherErr := n.transport.Close(), n.closeExitWatcher()
+	n.loops.Wait()
+	substitutesErr := n.substituteTicks.Acquire(context.Background(), maxSubstituteTicks)
+	return errors.Join(transportErr, watcherErr, substitutesErr, n.directory.Close())
+}
+
+// Name returns the node's name.
+func (n *Node) Name() string { return n.config.Name }
+
+// DataDir returns the path of the data directory.
+func (n *Node) DataDir() string { return n.config.DataDir }
+
+// Address returns the address at which other nodes reach this one.
+func (n *Node) Address() string { return n.address }
+
+// Timeout returns the timeout of operations whose context has no deadline.
+func (n *Node) Timeout() time.Duration { return n.timeout }
+
+// SetFilter installs a filter of frames to and from other nodes, for fault
+// injection. See [transport.Transport.SetFilter].
+func (n *Node) SetFilter(filter func(address string, outbound bool) bool) {
+	n.transport.SetFilter(filter)
+}

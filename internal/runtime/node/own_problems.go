@@ -1,0 +1,66 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+)
+
+const (
+	failedDiskRepair    = "free space on the disk, or replace it and restart the node on an empty data directory"
+	stuckDataPathRepair = "end the process with 'kill -QUIT', which logs its goroutines, and start it again"
+)
+
+// ListOwnProblems returns the problems of this node. Their causes do not name it.
+func (n *Node) ListOwnProblems() (problems []Problem) {
+	addError := func(err error, isCritical bool, repair string) {
+		if err != nil {
+			problems = append(problems, Problem{IsCritical: isCritical, Cause: err.Error(), Repair: repair})
+		}
+	}
+	status := n.Status()
+	addError(status.FatalError, true, chooseMembershipRepair(status.FatalError))
+	addError(status.JoinError, true, chooseMembershipRepair(status.JoinError))
+	addError(status.DataPathError, true, stuckDataPathRepair)
+	addError(status.DiskError, false, failedDiskRepair)
+	addError(status.LogError, false, failedDiskRepair)
+	if err := n.addressError.Load(); err != nil {
+		addError(*err, false, "")
+	}
+	if !HasCritical(problems) && !n.IsReadyForClients() && !n.IsReadyForRestore() {
+		problems = append(problems, Problem{IsCritical: !n.IsDraining(), Cause: "not ready: " + n.DescribeUnreadiness()})
+	}
+	for _, warning := range n.listIgnoredLimits() {
+		problems = append(problems, Problem{Cause: warning})
+	}
+	return problems
+}
+
+// HasCritical reports whether one of problems makes requests fail.
+func HasCritical(problems []Problem) bool {
+	return slices.ContainsFunc(problems, func(problem Problem) bool { return problem.IsCritical })
+}
+
+func chooseMembershipRepair(err error) string {
+	switch {
+	case errors.Is(err, membership.ErrNameInUse):
+		return "stop this duplicate process, or start it with another --name and an empty data directory"
+	case errors.Is(err, wire.ErrNewerFormat):
+		return "restart it with the release that the other nodes run"
+	default:
+		return "correct its configuration, and restart it with 'roamkv serve'"
+	}
+}
+
+// ListProblems returns the problems of the node that only its statistics show.
+func (s *Stats) ListProblems() []Problem {
+	if !s.Ownership.IsAtMemoryLimit {
+		return nil
+	}
+	return []Problem{{
+		IsCritical: true, Cause: "its records have reached max_memory_bytes, so it refuses new ones",
+		Repair: "restart it with a higher --max-memory-bytes, or add nodes",
+	}}
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/transport"
+)
+
+// This file holds the decisions that trade latency for fewer wake-ups, system
+// calls and fsyncs. Safety depends on none of them.
+
+const (
+	// tickInterval is the resolution of the protocol's timeouts.
+	tickInterval = 10 * time.Millisecond
+
+	// maxLoopbackRounds limits the chain of messages to itself that a node
+	// delivers on a caller's goroutine. An acquire of a new key takes six.
+	maxLoopbackRounds = 16
+
+	// backgroundSyncTicks is the number of ticks between fsyncs that no
+	// acknowledgement waits for: those of spare copies and of memory durability.
+	backgroundSyncTicks = 5
+	// syncRetryInterval follows an fsync that failed.
+	syncRetryInterval = 250 * time.Millisecond
+)
+
+// Flush sends what Submit has buffered. It never waits for a peer or the disk.
+//
+// All of the work runs on the caller's goroutine, so that a write wakes no
+// goroutine of this node except the one that syncs, and that one only if this
+// node is a voter.
+func (n *Node) Flush() {
+	n.deliverDataLoopback()
+	n.flushOutput()
+	n.expediteControl()
+}
+
+// flushOutput starts the I/O that the core has requested.
+func (n *Node) flushOutput() {
+	n.transport.Flush()
+	n.requestDiskIO()
+}
+
+// flushSoon is Flush for a caller that submits one request at a time. Under load
+// it leaves the sockets to the transport, which writes many callers' frames at once.
+func (n *Node) flushSoon() {
+	n.deliverDataLoopback()
+	n.transport.FlushSoon()
+	n.requestDiskIO()
+}
+
+// requestDiskIO starts the reads and the sync that other nodes wait for.
+func (n *Node) requestDiskIO() {
+	n.requestReader()
+	if n.core.AwaitsSync() || n.replicas.IsBacklogged() {
+		n.syncSignal.Raise()
+	}
+}
+
+// tickBackground starts the I/O that nobody waits for.
+func (n *Node) tickBackground(tickCount int) {
+	n.transport.AllowPacing(choosePacing(n.core.Map()))
+	n.transport.TickBackground()
+	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
+		n.syncSignal.Raise()
+	}
+}
+
+// choosePacing follows the durability: a write that waits for a disk hardly
+// notices a millisecond, but memory durability is chosen for its latency. See
+// journal/pacing.md.
+func choosePacing(current *clustermap.Map) transport.Pacing {
+	switch {
+	case current == nil:
+		return transport.NoPacing
+	case current.Settings.MemoryDurability:
+		return transport.PaceForLatency
+	default:
+		return transport.PaceForCPU
+	}
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// scanConcurrency is the number of partitions that Count and VisitRecords read at once.
+const scanConcurrency = 8
+
+// Scan returns the page of a partition's records that follows afterKey, and
+// moves none of them. A record whose expiry has passed but is not yet committed
+// is at most in Retained, since its locks may be live. Every error is retryable.
+func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options replication.ScanOptions) (replication.ScanPage, error) {
+	if err := ctx.Err(); err != nil {
+		return replication.ScanPage{}, WrapUnavailable(err)
+	}
+	if len(options.Prefix) > clustermap.KeyBytesLimit {
+		return replication.ScanPage{Done: true}, nil
+	}
+	type outcome struct {
+		page replication.ScanPage
+		err  error
+	}
+	done := make(chan outcome, 1)
+	n.core.Scan(partition, afterKey, options, n.timeout, func(page replication.ScanPage, err error) { done <- outcome{page, err} })
+	n.Flush()
+	select {
+	case <-ctx.Done():
+		return replication.ScanPage{}, WrapUnavailable(ctx.Err())
+	case result := <-done:
+		if result.err != nil {
+			return replication.ScanPage{}, WrapUnavailable(fmt.Errorf("scan partition %d: %w", partition, result.err))
+		}
+		now, err := n.WaitForClusterTime(ctx)
+		if err != nil {
+			return replication.ScanPage{}, err
+		}
+		result.page.Entries = slices.DeleteFunc(result.page.Entries, func(entry replication.Entry) bool {
+			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now.UnixMilli()
+			if isExpired && options.WithValues {
+				result.page.Retained = append(result.page.Retained, entry)
+			}
+			return isExpired
+		})
+		return result.page, nil
+	}
+}
+
+// VisitRecords calls visit for every record whose key starts with prefix, until it returns false.
+func (n *Node) VisitRecords(ctx context.Context, prefix string, visit func(key string, encoded record.Record) bool) error {
+	for entry, err := range n.scanCluster(ctx, replication.ScanOptions{Prefix: prefix, WithValues: true}) {
+		encoded := record.Record(entry.Copy.Value)
+		if err = cmp.Or(err, encoded.Validate()); err != nil || !visit(entry.Key, encoded) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Count returns the number of records in the cluster.
+func (n *Node) Count(ctx context.Context) (count int, _ error) {
+	for _, err := range n.scanCluster(ctx, replication.ScanOptions{}) {
+		if err != nil {
+			return 0, err
+		}
+		count++
+	}
+	return count, nil
+}
+
+// partitionPage is the last page that was read from a partition.
+type partitionPage struct {
+	partition clustermap.PartitionID
+	replication.ScanPage
+}
+
+// scanCluster iterates over all pages of all partitions. An error is the last element.
+func (n *Node) scanCluster(ctx context.Context, options replication.ScanOptions) iter.Seq2[replication.Entry, error] {
+	return func(yield func(replication.Entry, error) bool) {
+		var pages []*partitionPage
+		partitionCount, err := n.waitForPartitionCount(ctx)
+		for next := clustermap.PartitionID(0); err == nil; err = n.readNextPages(ctx, pages, options) {
+			for _, page := range pages {
+				for _, entry := range page.Entries {
+					if !yield(entry, nil) {
+						return
+					}
+				}
+			}
+			pages = slices.DeleteFunc(pages, func(page *partitionPage) bool { return page.Done })
+			for ; len(pages) < scanConcurrency && next < partitionCount; next++ {
+				pages = append(pages, &partitionPage{partition: next})
+			}
+			if len(pages) == 0 {
+				return
+			}
+		}
+		yield(replication.Entry{}, err)
+	}
+}
+
+func (n *Node) readNextPages(ctx context.Context, pages []*partitionPage, options replication.ScanOptions) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, page := range pages {
+		group.Go(func() (err error) {
+			page.ScanPage, err = n.Scan(ctx, page.partition, page.NextKey, options)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// waitForPartitionCount waits until the node serves clients, and so has a map.
+func (n *Node) waitForPartitionCount(ctx context.Context) (clustermap.PartitionID, error) {
+	ctx, cancel := n.WithDefaultTimeout(ctx)
+	defer cancel()
+	if err := n.waitUntil(ctx, n.core.ServesClients); err != nil {
+		return 0, err
+	}
+	return clustermap.PartitionID(len(n.core.Map().Partitions)), nil
+}

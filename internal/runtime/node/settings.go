@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+)
+
+// UpdateParameters changes the parameters that are set in changes, and returns once
+// this node's map has them (M11).
+func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Parameters) error {
+	if changes == (clustermap.Parameters{}) {
+		return nil
+	}
+	ctx, cancel := n.WithDefaultTimeout(ctx)
+	defer cancel()
+	var firstEpoch uint64
+	var validationErr error
+	err := n.waitUntil(ctx, func() bool {
+		current := n.core.Map()
+		if current == nil || current.Epoch == 0 || n.core.HasUninstalledMap() {
+			return false
+		}
+		settings := &current.Settings
+		if firstEpoch == 0 {
+			firstEpoch = current.Epoch
+		}
+		isApplied := settings.ConfiguredEpoch > firstEpoch && changes.WithDefaults(settings.Configured) == settings.Configured
+		if validationErr = changes.ValidateChange(settings.GetParameters()); isApplied || validationErr != nil {
+			return true
+		}
+		n.requestSettings(membership.SettingsRequest{Parameters: changes, Epoch: current.Epoch})
+		return false
+	})
+	switch {
+	case validationErr != nil:
+		return NewOptionError(validationErr)
+	case err != nil && firstEpoch != 0:
+		return fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", clientapi.ErrOutcomeUnknown)
+	}
+	return err
+}
+
+func (n *Node) requestSettings(request membership.SettingsRequest) {
+	n.core.RequestSettings(request)
+	n.flushOutput()
+}
+
+// listIgnoredLimits describes the limits of the node's configuration that differ
+// from the cluster's.
+func (n *Node) listIgnoredLimits() (warnings []string) {
+	current := n.core.Map()
+	if n.core.Self() == 0 || current == nil {
+		return nil
+	}
+	check := func(name string, configured, effective int) {
+		if configured != 0 && configured != effective {
+			warnings = append(warnings, fmt.Sprintf("this node's %s is %d, but the cluster's %d applies; remove the setting, or run 'roamkv configure'",
+				name, configured, effective))
+		}
+	}
+	parameters := current.Settings.GetParameters()
+	check("max_key_bytes", n.config.MaxKeyBytes, parameters.MaxKeyBytes)
+	check("max_record_bytes", n.config.MaxRecordBytes, parameters.MaxRecordBytes)
+	return warnings
+}

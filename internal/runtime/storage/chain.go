@@ -1,0 +1,87 @@
+package storage
+
+import "github.com/roamkv/roamkv/internal/model/versioned"
+
+// A patch entry points to the entry that it changes, so a key's copy may be a
+// chain that ends in a whole value, its base:
+//
+//	base <- patch <- patch <- index
+//
+// Adding a patch reads nothing. A read follows the chain, and compaction
+// replaces the chain with its result before it retires the base's segment.
+
+// extent is where an entry is.
+type extent struct {
+	location location
+	length   int64
+}
+
+// chainState is what the index knows about a chain. It is zero for a whole value.
+type chainState struct {
+	// cost is the sum of the patches' versioned.Patch.ComputeCost.
+	cost int
+	// baseSegment is 0 if replay did not find the base.
+	baseSegment uint32
+	// flattenedLength is about the length of an entry with the chain's result.
+	flattenedLength int64
+}
+
+func (c chainState) isBroken() bool { return c.cost > 0 && c.baseSegment == 0 }
+
+// extendChain returns the state after patch entry e follows the row.
+func (r *indexRow) extendChain(e *entry, length int64) chainState {
+	edits := e.patch.Edits
+	extended := chainState{
+		cost:            r.chain.cost + e.patch.ComputeCost(&e.copied),
+		flattenedLength: length + min(int64(edits.CountResultBytes()-len(edits)+e.patch.KeptLogBytes), r.getLiveBytes()),
+	}
+	switch {
+	case r.extent != e.previous:
+		// Compaction has retired the base, so a later entry must replace this one.
+	case r.chain.cost == 0:
+		extended.baseSegment = r.location.getSegment()
+	default:
+		extended.baseSegment = r.chain.baseSegment
+	}
+	return extended
+}
+
+// PutPatch sets the copy of key to copied, with the result of patch as its
+// value and log. It returns false and changes nothing unless the current copy is the
+// patch's base and its chain stays within versioned.MaxChainCost.
+func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	row, found := l.index.findRow(partition, key)
+	// The version alone identifies the base (R1). The checksum keeps a value that
+	// was damaged in its owner's memory from making every replica unreadable.
+	isBase := found && row.header.Version == patch.Base && row.valueChecksum == uint16(patch.BaseChecksum)
+	if !isBase || copied.Tombstone && patch.KeptLogBytes == 0 || row.chain.cost+patch.ComputeCost(&copied) > versioned.MaxChainCost*versioned.CostScale {
+		return false
+	}
+	l.appendMutation(&entry{kind: patchKind, partition: partition, key: key, copied: copied, patch: patch, previous: row.extent})
+	return true
+}
+
+// flattenChain appends the result of key's chain if its base is in segment, and
+// returns the bytes added. It reads without the mutex, so it starts again if a
+// patch arrives meanwhile. MaxChainCost limits the attempts.
+func (l *Log) flattenChain(partition uint32, key string, segment uint32) (int64, error) {
+	for {
+		copied, readAt, err := l.readCopy(partition, key)
+		if err != nil {
+			return 0, err
+		}
+		l.mutex.Lock()
+		row, _ := l.index.findRow(partition, key)
+		var length int64
+		if row.chain.baseSegment == segment && row.location == readAt {
+			length = l.appendToPending(&entry{kind: copyKind, partition: partition, key: key, copied: copied})
+			l.counters.CompactedBytes += uint64(length)
+		}
+		l.mutex.Unlock()
+		if length > 0 || row.chain.baseSegment != segment {
+			return length, nil
+		}
+	}
+}

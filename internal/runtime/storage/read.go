@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// Get returns a copy that key had during the call. It waits for the disk, but
+// nothing else waits for it. An error also sets Err.
+func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
+	copied, at, err := l.readCopy(partition, key)
+	if err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.failures.unreadable = partitionKey{partition, key}
+		err = l.recordResultLocked(reading, err)
+		l.maintenanceSignal.Raise()
+	}
+	return copied, at != 0, err
+}
+
+// repeatFailedRead clears the failure of the last failed Get once its key is readable.
+func (l *Log) repeatFailedRead() error {
+	l.mutex.Lock()
+	failure, target := l.failures.transient[reading], l.failures.unreadable
+	l.mutex.Unlock()
+	if failure == nil {
+		return nil
+	}
+	if _, _, err := l.readCopy(target.partition, target.key); err != nil {
+		return err
+	}
+	return l.recordResult(reading, nil)
+}
+
+// readCopy returns the copy of key, and the location of its newest entry or 0 if
+// there is none. It does not keep compaction from recycling the segments that it
+// reads. If that has happened, the copy has moved, and it starts again.
+func (l *Log) readCopy(partition uint32, key string) (versioned.Copy, location, error) {
+	for {
+		l.mutex.Lock()
+		row, found := l.index.findRow(partition, key)
+		// Segments are retired in order, so the base's is the first.
+		oldest := l.findSegment(cmp.Or(row.chain.baseSegment, row.location.getSegment()))
+		l.mutex.Unlock()
+		if !found {
+			return versioned.Copy{}, 0, nil
+		}
+		switch copied, err := l.readChain(partition, key, row.extent); {
+		case oldest != nil && oldest.isRetired.Load():
+		case err != nil:
+			return versioned.Copy{}, 0, fmt.Errorf("read the copy in segment %d at offset %d: %w", row.location.getSegment(), row.location.getOffset(), err)
+		default:
+			return copied, row.location, nil
+		}
+	}
+}
+
+// readChain returns the copy whose newest entry is at newest.
+func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.Copy, error) {
+	e := entry{partition: partition, key: key}
+	if err := l.readEntry(newest, &e); err != nil || e.kind != patchKind {
+		return e.copied, err
+	}
+	copied, checksum := e.copied, e.patch.Checksum
+	chain := make([]versioned.Edits, 0, versioned.MaxChainCost)
+	var logChain []versioned.LogEdit
+	for e.kind == patchKind {
+		if copied.Log.End != 0 {
+			logChain = append(logChain, versioned.LogEdit{KeptBytes: e.patch.KeptLogBytes, Appended: e.copied.Log.Data})
+		}
+		chain = append(chain, e.patch.Edits)
+		if err := l.readEntry(e.previous, &e); err != nil {
+			return versioned.Copy{}, err
+		}
+	}
+	slices.Reverse(chain)
+	slices.Reverse(logChain)
+	var err error
+	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err == nil {
+		copied.Log.Data, err = versioned.ApplyLogEdits(e.copied.Log.Data, logChain)
+	}
+	if err != nil {
+		return versioned.Copy{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return copied, nil
+}
+
+// readEntry replaces e with the entry at source, which must have the same
+// partition and key.
+func (l *Log) readEntry(source extent, e *entry) error {
+	encoded, at := make([]byte, source.length), source.location
+	l.mutex.Lock()
+	l.counters.ReadRequests++
+	isBuffered := l.pending.copyEntry(encoded, at) || l.writing.copyEntry(encoded, at)
+	container := l.findSegment(at.getSegment())
+	l.mutex.Unlock()
+	if container == nil {
+		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, at.getSegment())
+	}
+	if !isBuffered {
+		if _, err := container.file.ReadAt(encoded, at.getOffset()); err != nil {
+			return err
+		}
+	}
+	partition, key := e.partition, e.key
+	if _, err := decodeEntry(encoded, e); err != nil {
+		return err
+	}
+	if !isEntryIntact(encoded) || e.partition != partition || e.key != key {
+		return ErrCorrupt
+	}
+	return nil
+}

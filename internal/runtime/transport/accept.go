@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+func (t *Transport) acceptConnections() {
+	// Anyone who can reach the port can cause these warnings.
+	warnings := &rate.Sometimes{First: 10, Interval: 5 * time.Second}
+	for {
+		conn, err := t.listener.Accept()
+		if err != nil {
+			return
+		}
+		t.handshakes.MarkActive(conn)
+		isStarted := t.startGoroutine(func() {
+			if err := t.acceptPeer(conn); err != nil && !isDisconnection(err) && t.ctx.Err() == nil {
+				t.counters.handshakeFailures.Add(1)
+				warnings.Do(func() {
+					t.config.Logger.Warn("refused a peer connection", "remote_address", conn.RemoteAddr().String(), "error", err)
+				})
+			}
+		})
+		if !isStarted {
+			conn.Close()
+		}
+	}
+}
+
+// isDisconnection reports whether err only says that the other end went away,
+// as a port probe, a stopping peer or the loser of a simultaneous dial does.
+func isDisconnection(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
+func (t *Transport) acceptPeer(conn net.Conn) error {
+	var peer hello
+	// Parsing the first message is cheap, and reveals the real priority.
+	established, err := t.runHandshake(conn, wire.ControlLane, func(c *connection) (err error) {
+		peer, err = t.exchangeAsAcceptor(c)
+		return err
+	})
+	t.handshakes.Remove(conn)
+	if err != nil {
+		return err
+	}
+	conn = established.socket
+	reply := t.newHello()
+	if peer.DialedAddress != t.Address() || peer.Address == t.Address() {
+		// The peer dialled an alias, such as a seed's host name. It may dial the
+		// advertised address too, and that connection must not compete with this one.
+		if err := established.sendHello(reply); err != nil {
+			conn.Close()
+			return err
+		}
+		established.startReading()
+		return nil
+	}
+
+	link := t.lockLink(linkKey{peer.Address, established.socket.lane})
+	// If both ends have sent a hello, the dial from the lower address wins.
+	if link.dialState == dialAwaitingHello && t.Address() < peer.Address {
+		link.mutex.Unlock()
+		defer conn.Close()
+		reply.IsDuplicate = true
+		return established.sendHello(reply)
+	}
+	// The reply leaves only after the attachment, so that both ends attach
+	// successive connections in the same order.
+	if err := writeHello(established.tls, reply); err != nil {
+		link.mutex.Unlock()
+		conn.Close()
+		return err
+	}
+	link.attachAndUnlock(established)
+	return nil
+}
+
+// exchangeAsAcceptor authenticates the dialler and returns its hello.
+func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
+	c.tls = tls.Server(c.socket, &tls.Config{
+		SessionTicketsDisabled: true,
+		GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
+			for lane, protocol := range laneProtocols {
+				if slices.Contains(info.SupportedProtos, protocol) {
+					c.socket.setLane(wire.Lane(lane))
+					return t.newTLSConfig(protocol), nil
+				}
+			}
+			return nil, fmt.Errorf("client is not a roamkv node: it offers none of the ALPN protocols %v", laneProtocols)
+		},
+	})
+	peer, err := readHello(c.tls)
+	if err != nil {
+		return peer, err
+	}
+	c.peerAddress = peer.Address
+	local := t.newHello()
+	if err := local.checkPeer(peer); err != nil {
+		// The dialler derives the same error from this hello, if it arrives.
+		_ = writeHello(c.tls, local)
+		return peer, err
+	}
+	return peer, nil
+}
+
+// sendHello writes the acceptor's hello on a connection that has no link.
+func (c *connection) sendHello(message hello) error {
+	if err := writeHello(c.tls, message); err != nil {
+		return err
+	}
+	// A new socket always has room for it.
+	_, err := c.socket.tryWriteOutput()
+	return err
+}

@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+func TestFullDialWindowHoldsBackAllLanesButControl(t *testing.T) {
+	window := make(dialWindow, 1)
+	held := window.acquireSlot(t.Context(), wire.DataLane, time.Hour)
+	window.acquireSlot(t.Context(), wire.ControlLane, time.Hour).close()
+	require.Len(t, window, 1)
+
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Nil(t, window.acquireSlot(cancelled, wire.BulkLane, time.Hour).expiry)
+	held.close()
+	require.Empty(t, window)
+}
+
+func TestExpiredDialSlotIsReleasedOnce(t *testing.T) {
+	window := make(dialWindow, 1)
+	expired := window.acquireSlot(t.Context(), wire.DataLane, time.Nanosecond)
+	held := window.acquireSlot(t.Context(), wire.DataLane, time.Hour)
+	defer held.close()
+	expired.close()
+	require.Len(t, window, 1)
+}

@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+type linkKey struct {
+	address string
+	lane    wire.Lane
+}
+
+// link is the output queue for one peer and lane. It outlives its connections.
+type link struct {
+	linkKey
+	transport *Transport
+
+	// mutex guards the fields below. It is never held during I/O or encryption.
+	mutex      sync.Mutex
+	queue      *buffer // delimited frames, or nil if there are none
+	frameCount int     // in queue
+	connection *connection
+
+	// queuedAtTick is the background tick at which queue got its first frame.
+	queuedAtTick uint64
+	isBackground bool // the link is in the transport's background list
+	isDirty      bool // the link is on a linkStack
+	nextDirty    *link
+	isRemoved    bool // the link is no longer in the transport's map
+
+	dialState   dialState
+	dialError   error
+	dialBackoff time.Duration
+	nextDialAt  time.Time
+}
+
+// enqueueFrame requires the mutex.
+func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
+	counters := &l.transport.counters
+	if l.queue.getLength() >= maxLinkQueueBytes ||
+		l.lane != wire.ControlLane && counters.queuedBytes.Load() >= maxTotalQueueBytes {
+		counters.framesDropped.Add(1)
+		return
+	}
+	if l.queue == nil {
+		l.queue, l.queuedAtTick = acquireBuffer(), l.transport.background.tick.Load()
+	}
+	l.queue.reserve(lengthBytes + len(frame))
+	l.queue.bytes = appendDelimited(l.queue.bytes, frame)
+	l.frameCount++
+	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
+	if lane == wire.BackgroundLane && len(l.queue.bytes) < maxBackgroundBytes {
+		l.transport.background.add(l)
+		return
+	}
+	if !l.isDirty {
+		l.transport.dirtyLinks[l.lane].push(l)
+	}
+}
+
+// takeQueue empties the queue. It requires the mutex.
+func (l *link) takeQueue() (queue *buffer, frameCount uint64) {
+	queue, frameCount = l.queue, uint64(l.frameCount)
+	l.queue, l.frameCount = nil, 0
+	l.transport.counters.queuedBytes.Add(-int64(queue.getLength()))
+	return queue, frameCount
+}
+
+// flushAndUnlock starts to send the queue, and releases the mutex.
+func (l *link) flushAndUnlock() {
+	connection := l.connection
+	switch {
+	case l.queue == nil:
+	case connection == nil:
+		l.startDial()
+	case connection.isWriting:
+		connection.isFlushRequested = true
+	default:
+		connection.isWriting = true
+		queue := l.takeQueueToSend()
+		l.mutex.Unlock()
+		l.writeInline(connection, queue)
+		return
+	}
+	l.mutex.Unlock()
+}
+
+func (l *link) takeQueueToSend() *buffer {
+	queue, frameCount := l.takeQueue()
+	l.transport.counters.framesSent.Add(frameCount)
+	return queue
+}
+
+// writeInline writes queue without blocking, and hands any rest to a goroutine.
+// The caller has set connection.isWriting.
+func (l *link) writeInline(connection *connection, queue *buffer) {
+	// A concurrent Flush leaves its frames to this one. A few extra writes are
+	// cheaper than a goroutine, but the caller must not be held indefinitely.
+	const maxInlineWrites = 4
+	for range maxInlineWrites {
+		if queue.getLength() > maxWriteBytes {
+			break
+		}
+		isComplete := connection.tryWrite(queue)
+		if queue = nil; !isComplete {
+			break
+		}
+		if queue = l.finishWrite(connection); queue == nil {
+			return
+		}
+	}
+	l.startWriter(connection, queue)
+}
+
+// startWriter starts a goroutine that writes the connection's unsent output,
+// then queue, which may be nil, then whatever is flushed meanwhile.
+func (l *link) startWriter(connection *connection, queue *buffer) {
+	l.transport.startGoroutine(func() {
+		connection.writeBlocking(queue)
+		for next := l.finishWrite(connection); next != nil; next = l.finishWrite(connection) {
+			connection.writeBlocking(next)
+		}
+	})
+}
+
+// finishWrite returns the frames that were flushed during a write. If there are
+// none, it ends the caller's turn as the connection's writer.
+func (l *link) finishWrite(connection *connection) *buffer {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isRequested := connection.isFlushRequested
+	connection.isFlushRequested = false
+	if isRequested && l.connection == connection && l.queue != nil {
+		return l.takeQueueToSend()
+	}
+	connection.isWriting = false
+	return nil
+}
+
+// attachAndUnlock makes connection the one that the link writes to, sends the
+// queue, and releases the mutex. The newest connection always wins, because a
+// peer dials only after it has lost the previous one.
+func (l *link) attachAndUnlock(connection *connection) {
+	if l.connection != nil {
+		l.connection.retire()
+	}
+	l.connection, connection.link = connection, l
+	l.dialError, l.dialBackoff, l.nextDialAt = nil, 0, time.Time{}
+	// An accepted connection's hello awaits this write even if the queue is empty.
+	connection.isWriting = true
+	queue := l.takeQueueToSend()
+	l.mutex.Unlock()
+	connection.startReading()
+	l.writeInline(connection, queue)
+}
+
+// detach stops the link from writing to connection, and dials if frames are waiting.
+func (l *link) detach(connection *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != connection {
+		return
+	}
+	l.connection = nil
+	if l.queue != nil {
+		l.startDial()
+	}
+}

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// measurePacedShare runs a minute of traffic with the given frames per
+// millisecond, and returns the share of that time in which the pacer paced.
+func measurePacedShare(unpacedFrames, pacedFrames uint64) float64 {
+	var p pacer
+	p.allowed.Store(int32(PaceForCPU))
+	var pacedTime time.Duration
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		frameCount := unpacedFrames
+		if p.isPacing.Load() {
+			frameCount, pacedTime = pacedFrames, pacedTime+time.Millisecond
+		}
+		p.recordRound(frameCount, now)
+	}
+	return float64(pacedTime) / float64(time.Minute)
+}
+
+func TestPacerPacesOnlyDenseTrafficThatKeepsItsRate(t *testing.T) {
+	require.Zero(t, measurePacedShare(0, 0), "idle")
+	require.Greater(t, measurePacedShare(5, 5), 0.98, "independent devices")
+	require.Less(t, measurePacedShare(10, 2), 0.03, "clients that wait for each reply")
+}
+
+func TestBackgroundFrameLeavesWithNextFrameOrAfterTicks(t *testing.T) {
+	directory := createCredentials(t)
+	sender, receiver := startPeer(t, directory), startPeer(t, directory)
+	sender.Send(receiver.Address(), wire.BackgroundLane, []byte("background"))
+	sender.Send(receiver.Address(), wire.DataLane, []byte("urgent"))
+	sender.Flush()
+	require.Equal(t, "background", receiver.receiveFrame(t).frame)
+	require.Equal(t, "urgent", receiver.receiveFrame(t).frame)
+
+	sender.Send(receiver.Address(), wire.BackgroundLane, []byte("alone"))
+	sender.Flush()
+	require.Equal(t, uint64(2), sender.Stats().FramesSent)
+	for range maxBackgroundTicks {
+		sender.TickBackground()
+	}
+	require.Equal(t, "alone", receiver.receiveFrame(t).frame)
+}

@@ -1,0 +1,287 @@
+//go:build !roamkv_portable
+
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+// minYieldFrames is the size of a round that indicates a busy node. A yield
+// wakes an idle processor, which would cost a quiet node too much.
+const minYieldFrames = 12
+
+// poller reads all connections of one lane on one goroutine, so that the frames
+// that are ready together share their replies' system calls.
+//
+// It has its own epoll instance, because the runtime's wakes a thread for every
+// packet even if no goroutine waits for it. The runtime watches only outerEpoll,
+// which the poller disables while it polls on a timer (see pacer).
+//
+//	runtime's epoll <- outerEpoll <- sockets (epoll) <- connections
+type poller struct {
+	transport    *Transport
+	lane         wire.Lane
+	sockets      int
+	outerEpoll   *os.File
+	outerEpollFD int
+	timer        *preciseTimer
+
+	mutex       sync.Mutex
+	connections map[int32]*connection // nil once the poller has stopped
+
+	// readMutex guards the rest.
+	readMutex sync.Mutex
+	isStopped bool
+	events    [256]unix.EpollEvent
+	buffers   *readBuffers
+	// unfinished holds the connections that filled the buffer on their last read.
+	unfinished []*connection
+}
+
+// pollState is the part of a socket that its poller maintains.
+type pollState struct {
+	descriptor int
+	// writable receives a signal when a full socket has room again, or has failed.
+	writable wakeup.Signal
+	// isUnfinished and isHungUp are guarded by the poller's readMutex.
+	isUnfinished, isHungUp bool
+}
+
+func startPoller(t *Transport, lane wire.Lane) (*poller, error) {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return nil, err
+	}
+	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	outerEpoll, outerEpollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err = errors.Join(socketsErr, outerEpollErr, unix.SetNonblock(outerEpoll, true),
+		unix.EpollCtl(outerEpoll, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	if err != nil {
+		unix.Close(sockets)
+		unix.Close(outerEpoll)
+		timer.file.Close()
+		return nil, fmt.Errorf("create epoll instances: %w", err)
+	}
+	p := &poller{
+		transport: t, lane: lane, sockets: sockets, outerEpoll: os.NewFile(uintptr(outerEpoll), "epoll"), outerEpollFD: outerEpoll, timer: timer,
+		connections: map[int32]*connection{}, buffers: new(readBuffers),
+	}
+	t.startGoroutine(p.run)
+	return p, nil
+}
+
+func (p *poller) add(c *connection) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return net.ErrClosed
+	}
+	// A new socket is writable, so this also schedules its first read.
+	descriptor := c.socket.polling.descriptor
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
+	}
+	p.connections[event.Fd] = c
+	return nil
+}
+
+func (p *poller) run() {
+	t := p.transport
+	defer p.stop()
+	defer context.AfterFunc(t.ctx, func() { _ = p.outerEpoll.SetReadDeadline(time.Unix(1, 0)) })()
+	outerEpoll, err := p.outerEpoll.SyscallConn()
+	pollRound := func(uintptr) (isPacing bool) {
+		frameCount := p.pollUntilEmpty()
+		if p.lane == wire.DataLane && frameCount >= minYieldFrames && t.pacer.isPacing.Load() {
+			// A timer puts the poller in front of all runnable goroutines, so on a
+			// busy processor it would starve the sync loop. See journal/recovery-time.md.
+			runtime.Gosched()
+		}
+		return p.lane == wire.DataLane && t.pacer.recordRound(frameCount, time.Since(t.pacer.origin))
+	}
+	for err == nil {
+		// All waits are inside one Read, because each Read discards the readiness
+		// that the runtime has seen.
+		err = outerEpoll.Read(pollRound)
+		p.setWakeupsEnabled(false)
+		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
+			if t.pacer.isDense {
+				p.timer.sleep(denseInterval)
+			} else {
+				time.Sleep(pacingInterval)
+			}
+			isPacing = pollRound(0)
+			t.Flush()
+		}
+		p.setWakeupsEnabled(true)
+	}
+}
+
+func (p *poller) setWakeupsEnabled(isOpen bool) {
+	var event unix.EpollEvent
+	if isOpen {
+		event.Events = unix.EPOLLIN
+	}
+	// Both descriptors belong to the poller, and a modification allocates nothing.
+	_ = unix.EpollCtl(p.outerEpollFD, unix.EPOLL_CTL_MOD, p.sockets, &event)
+}
+
+// pollUntilEmpty reads until no socket is known to have input, and returns the
+// number of frames. Each pass reads each socket once, so none starves.
+func (p *poller) pollUntilEmpty() (total uint64) {
+	for isComplete := false; !isComplete; {
+		var frameCount uint64
+		p.readMutex.Lock()
+		frameCount, isComplete = p.readReady()
+		p.readMutex.Unlock()
+		p.transport.endBatch(p.lane, frameCount)
+		total += frameCount
+	}
+	return total
+}
+
+// tryRead is pollUntilEmpty for another goroutine. It ends no batch.
+func (p *poller) tryRead() {
+	if !p.readMutex.TryLock() {
+		return
+	}
+	defer p.readMutex.Unlock()
+	for isComplete := p.isStopped; !isComplete; {
+		var frameCount uint64
+		frameCount, isComplete = p.readReady()
+		p.transport.counters.framesReceived.Add(frameCount)
+	}
+}
+
+// readReady reads each socket that has input once. It requires readMutex.
+func (p *poller) readReady() (frameCount uint64, isComplete bool) {
+	ready := p.collectEvents()
+	reading := p.unfinished
+	p.unfinished = p.unfinished[:0]
+	for _, c := range reading {
+		p.readConnection(c)
+		frameCount += c.takeFrameCount()
+	}
+	clear(reading[len(p.unfinished):])
+	return frameCount, ready < len(p.events) && len(p.unfinished) == 0
+}
+
+// collectEvents adds the ready connections to unfinished, and returns the number of events.
+func (p *poller) collectEvents() int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	if errno != 0 {
+		return len(p.events) // Interrupted: poll again.
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, event := range p.events[:count] {
+		c := p.connections[event.Fd]
+		state := &c.socket.polling
+		if event.Events&unix.EPOLLOUT != 0 {
+			state.writable.Raise()
+		}
+		state.isHungUp = state.isHungUp || event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+		if !state.isUnfinished {
+			state.isUnfinished = true
+			p.unfinished = append(p.unfinished, c)
+		}
+	}
+	return int(count)
+}
+
+func (p *poller) readConnection(c *connection) {
+	state := &c.socket.polling
+	hasMore := c.readOnce(uintptr(state.descriptor), p.buffers)
+	switch {
+	case c.failure.Load() != nil:
+		p.remove(c)
+	case hasMore || state.isHungUp:
+		p.unfinished = append(p.unfinished, c)
+	default:
+		state.isUnfinished = false
+	}
+}
+
+func (p *poller) remove(c *connection) {
+	descriptor := c.socket.polling.descriptor
+	p.mutex.Lock()
+	delete(p.connections, int32(descriptor))
+	p.mutex.Unlock()
+	// Closing is not enough while a writer, or a child process, holds the socket.
+	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, descriptor, nil)
+	c.close()
+	c.socket.polling.writable.Raise()
+}
+
+func (p *poller) stop() {
+	p.readMutex.Lock()
+	defer p.readMutex.Unlock()
+	p.isStopped = true
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	for _, c := range connections {
+		c.fail(net.ErrClosed)
+		p.remove(c)
+	}
+	p.outerEpoll.Close()
+	p.timer.file.Close()
+	unix.Close(p.sockets)
+}
+
+// detachedConn is a socket that the runtime does not poll. The file counts the
+// users of its descriptor, so a concurrent Close is safe.
+type detachedConn struct {
+	net.Conn
+	file *os.File
+}
+
+func (c detachedConn) Close() error { return c.file.Close() }
+
+// detach replaces the socket's descriptor with a duplicate that the runtime
+// does not know. os.NewFile registers only descriptors in non-blocking mode.
+func (s *socket) detach() error {
+	var descriptor int
+	var duplicateErr error
+	err := s.raw.Control(func(original uintptr) {
+		descriptor, duplicateErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = errors.Join(err, duplicateErr); err != nil {
+		return fmt.Errorf("duplicate socket: %w", err)
+	}
+	closeErr, blockErr := s.Close(), unix.SetNonblock(descriptor, false)
+	file := os.NewFile(uintptr(descriptor), "socket")
+	var raw syscall.RawConn
+	raw, err = file.SyscallConn()
+	s.Conn, s.raw = detachedConn{s.Conn, file}, raw
+	s.polling = pollState{descriptor: descriptor, writable: wakeup.NewSignal()}
+	return errors.Join(closeErr, blockErr, err, unix.SetNonblock(descriptor, true))
+}
+
+// interrupt wakes the socket's poller and writer.
+func (s *socket) interrupt() {
+	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
+}
+
+// waitUntilWritable may return early. The next write reports any failure.
+func (s *socket) waitUntilWritable() error {
+	<-s.polling.writable
+	return nil
+}

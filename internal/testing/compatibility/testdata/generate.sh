@@ -1,0 +1,23 @@
+#!/bin/sh
+# Usage: generate.sh COMMIT
+# Writes format-N.tar.gz with the code of COMMIT, whose data directories have format N.
+set -eu
+commit=${1:?usage: generate.sh COMMIT}
+cd "$(dirname "$0")"
+testdata=$(pwd)
+checkout=$(mktemp -d)
+trap 'rm -rf "$checkout"' EXIT
+git -C ../../../.. archive "$commit" | tar -x -C "$checkout"
+cd "$checkout/internal"
+package=$(find . -type d -name compatibility)
+rm "$package"/*_test.go
+cp "$testdata/../fixture_test.go" "$package"
+if [ "$package" = ./compatibility ]; then
+	# The commits of format 2 have their packages directly in internal/.
+	sed -E -i.original 's#/internal/[a-z]+/#/internal/#' "$package/fixture_test.go"
+fi
+
+# Request ids and the generation of a tombstone must outlive the fixture, so both last 100 years.
+sed -E -i.original 's/((RetryWindow|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' "$(find . -path '*/ownership/config.go')"
+format=$(sed -nE 's/^(const |	)FormatVersion = ([0-9]+)$/\2/p' "$(find . -path '*/storage/identity.go')")
+go test "$package" -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"

@@ -1,0 +1,57 @@
+package mutation
+
+// backPressureMutations remove rules B1 to B10.
+var backPressureMutations = []mutation{
+	{
+		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
+		replaceText("runtime/node/intake.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
+	},
+	{
+		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
+		forceTrue("protocol/ownership/window.go", "w.heldWeight < w.getLimit()"),
+	},
+	{
+		"B2 a window of slow work stays wide", "ownership.TestWindowNarrowsWhileWorkIsSlow",
+		forceTrue("protocol/ownership/window.go", "w.medianLatency <= target"),
+	},
+	{
+		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",
+		forceFalse("protocol/ownership/owner.go", "e == l.batchedEntry"),
+	},
+	{
+		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
+		forceFalse("protocol/ownership/admission.go", "l.wouldTimeOut(t, &q.window)"),
+	},
+	{
+		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
+		forceTrue("protocol/replication/retransmission.go", "c.sender.HasDrained(replica, state.sentAt)"),
+	},
+	{
+		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
+		forceTrue("protocol/ownership/config.go", "host.HasDrained(receiver, t.sentAt)"),
+	},
+	{
+		"B5 a congested voter gets third copies", "replication.TestCongestedVoterGetsNoWrites",
+		forceFalse("protocol/replication/hedge.go", "c.sender.IsCongested(spare)"),
+	},
+	{
+		"B6 a commit has any number of operations", "ownership.TestLargeRecordRunsFewOperationsForEachCommit",
+		forceFalse("protocol/ownership/owner.go", "p.processedBytes >= l.config.MaxBytesPerCommit"),
+	},
+	{
+		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
+		forceTrue("runtime/node/failures.go", "p.limiter.Allow()"),
+	},
+	{
+		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
+		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
+	},
+	{
+		"B9 each write for a slow proxy leaves alone", "replication.TestWritesForSlowProxyLeaveTogether",
+		replaceText("protocol/replication/proxy_batch.go", "return batch.sendAt", "return now"),
+	},
+	{
+		"B10 an overloaded voter stays a proxy", "replication.TestOverloadedProxyBecomesSpare",
+		forceFalse("protocol/replication/client.go", "message.IsOverloaded"),
+	},
+}

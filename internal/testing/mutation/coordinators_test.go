@@ -1,0 +1,81 @@
+package mutation
+
+// coordinatorMutations remove the rules for formats, settings, duplicate processes and elections.
+var coordinatorMutations = []mutation{
+	{
+		"M1 a coordinator skips an entry that it cannot apply", "membership.TestCoordinatorStopsAtEntryThatItCannotApply",
+		replaceText("protocol/membership/raft.go", "c.applyEntry(entry); err != nil", "c.applyEntry(entry); false && err != nil"),
+	},
+	{
+		"M2 a round finishes before its index is applied", "membership.TestRaceLeaderGrantsBeforeItHasAppliedLoweredLease",
+		forceTrue("protocol/membership/raft.go", "c.pendingReads[0].Index <= c.applied"),
+	},
+	{
+		"M3 a backlog extends no wait", "membership.TestBacklogExtendsTheWait",
+		forceFalse("protocol/membership/silence.go", "request.IsBacklogged"),
+	},
+	{
+		"M3 the backlog that a failure causes delays its expulsion", "membership.TestBacklogThatFailureCausesDoesNotExtendTheWait",
+		replaceText("protocol/membership/silence.go", "max(entry.extension, commonLateness)", "max(entry.extension, commonLateness, d.leases.commonBacklog)"),
+	},
+	{
+		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
+		skipStatement("protocol/membership/starvation.go", "entry.starvedAt = d.getTableTime()"),
+	},
+	{
+		"M14 a starved member stays for ever", "membership.TestStarvedMemberIsExpelledAfterTimeout",
+		forceTrue("protocol/membership/starvation.go", "d.getTableTime()-entry.renewedAt < l.config.StarvationTimeout"),
+	},
+	{
+		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
+		forceTrue("protocol/membership/raft.go", "c.layer.log.isSynced()"),
+	},
+	{
+		"M6 a start number is used before its sync", "membership.TestCoordinatorIsSilentUntilStartNumberIsDurable",
+		replaceText("protocol/membership/coordinator.go", "&c.identity)\n\tc.blockUntilSynced()", "&c.identity)"),
+	},
+	{
+		"M6 a failed term keeps the election timeout", "membership.TestLeaderIsReplacedOverSlowLinks",
+		skipStatement("protocol/membership/election.go", "c.leaderlessTermCount++"),
+	},
+	{
+		"M6 a leader with a slow disk stays", "membership.TestOneSlowDiskCostsNoLease",
+		skipStatement("protocol/membership/raft.go", "c.transferIfDiskLags()"),
+	},
+	{
+		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
+		forceTrue("protocol/membership/duplicates.go", "listed == nil"),
+	},
+	{
+		"M7 two members have one address", "membership.TestJoinWaitsForHolderOfAddress",
+		forceTrue("protocol/membership/joins.go", "!isAddressHeld[waiting.request.Address]"),
+	},
+	{
+		"M11 a lowered lease counts at once", "membership.TestLoweredLeaseWaitsForLongerOnes",
+		forceTrue("protocol/membership/settings.go", "plan.observedAt <= d.getExpiryCutoff()"),
+	},
+	{
+		"M11 a delayed request reverts a later one", "membership.TestRaceSettingsRequestArrivesAfterNextOne",
+		forceFalse("protocol/membership/settings.go", "request.Epoch < next.ConfiguredEpoch"),
+	},
+	{
+		"M11 the key limit falls", "membership.TestLeaderIgnoresUnsafeSettings",
+		forceFalse("model/clustermap/parameters.go", "p.MaxKeyBytes < current.MaxKeyBytes"),
+	},
+	{
+		"M12 the format rises above that of a member", "membership.TestRollingUpgradeRaisesFormat",
+		replaceText("protocol/membership/settings.go", "members[index].MaxFormatVersion)", "members[index].MaxFormatVersion+1)"),
+	},
+	{
+		"M12 a release decodes a newer format", "simulator.TestMixedReleasesServeAndOldOneIsThenRefused",
+		forceFalse("model/wire/version.go", "version > maxVersion"),
+	},
+	{
+		"M11 a raised lease advances table time", "membership.TestRaceRenewalWaitsForRaisedLease",
+		replaceText("protocol/membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
+	},
+	{
+		"M8 only the oldest unreachability report selects the member", "membership.TestFirstOfSeveralUnreachabilityReportsDoesNotExpelItsSender",
+		replaceText("protocol/membership/reachability.go", "d.countUnreachabilityReports(0)", "actionable"),
+	},
+}

@@ -1,0 +1,73 @@
+package mutation
+
+// demotionMutations remove rules D1 to D5.
+var demotionMutations = []mutation{
+	{
+		"D1 a slow member stays a home", "placement.TestDemotedMemberLosesOnlyAffectedDuties simulator.TestSlowMemberLosesDutiesAndKeepsHandles",
+		forceFalse("protocol/placement/homes.go", "member.Demotion.ExcludesHomes()"),
+	},
+	{
+		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
+		forceFalse("protocol/placement/reconfigure.go", "l.hasReplacedReplica(id, partition.Next)"),
+	},
+	{
+		"D1 a slow coordinator is removed without a successor", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
+		forceTrue("protocol/membership/promotion.go", "len(staying) >= target"),
+	},
+	{
+		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody",
+		forceTrue("protocol/membership/health.go", "len(delays) < 2"),
+	},
+	{
+		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
+		forceFalse("protocol/membership/health.go", "usualRoundTrip > config.SlowRoundTrip/2"),
+	},
+	{
+		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		replaceText("protocol/membership/health.go", "minObserverCount = 2", "minObserverCount = 1"),
+	},
+	{
+		"D2 a broken link demotes nobody", "simulator.TestBrokenLinkStallsOtherNodesOnlyOnce",
+		skipStatement("protocol/membership/health.go", "d.addBrokenLinks(found)"),
+	},
+	{
+		"D3 a passing symptom demotes", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		forceFalse("protocol/membership/demotion.go", "evidence < delay"),
+	},
+	{
+		"D3 the back-off does not grow", "membership.TestDemotionBackoffDoubles",
+		replaceText("protocol/membership/demotion.go", "2*record.backoff", "record.backoff"),
+	},
+	{
+		"D4 replicas move in an overload", "membership.TestOverloadDemotesOnlyExtremeOutlier",
+		forceTrue("protocol/membership/demotion.go", "!d.isOverloaded()"),
+	},
+	{
+		"D4 any number of members is demoted", "membership.TestDemotionsAreLimited",
+		forceTrue("protocol/membership/demotion.go", "limit > 0"),
+	},
+	{
+		"D5 a flapping node regains its duties at once", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		forceFalse("protocol/membership/demotion.go", "isCutOff || record.wasExpelled"),
+	},
+	{
+		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		forceFalse("protocol/membership/demotion.go", "!request.IsRejoin"),
+	},
+	{
+		"M8 unreachability reports expel promptly in an overload", "membership.TestUnreachabilityReportMustPersistInOverload",
+		forceTrue("protocol/membership/reachability.go", "!followsOverload"),
+	},
+	{
+		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",
+		forceFalse("protocol/core/monitor.go", "laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout"),
+	},
+	{
+		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
+		forceFalse("protocol/placement/layout.go", "member.Decommissioning"),
+	},
+	{
+		"D5 a crash loop regains its duties at once", "membership.TestCrashLoopRegainsDutiesOnlyAfterBackoff",
+		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
+	},
+}

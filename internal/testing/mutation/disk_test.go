@@ -1,0 +1,61 @@
+package mutation
+
+// diskMutations remove the checks that follow a read, and the handling of I/O errors.
+var diskMutations = []mutation{
+	{
+		"R1 a load returns a copy that was replaced during its read", "replication.TestRaceWriteCommitsDuringRead",
+		forceTrue("protocol/replication/load.go", "readCopy.Version == held.Version"),
+	},
+	{
+		"R1 a load's sequence is not checked after its read", "replication.TestRaceHigherSequenceIsWrittenDuringRead",
+		replaceText("protocol/replication/load.go", "case !v.checkSequence(", "case readCopy == nil && !v.checkSequence("),
+	},
+	{
+		"R1 a read answers a node that was expelled meanwhile", "replication.TestRaceRequesterIsExpelledDuringRead",
+		forceFalse("protocol/replication/read.go", "!v.clusterMap.IsMember(read.request.from)"),
+	},
+	{
+		"R1 a read of an earlier incarnation completes", "replication.TestRaceVoterIsReplacedDuringRead",
+		replaceText("protocol/replication/read.go", "class.pending[read.request] != read", "class.pending[read.request] == nil"),
+	},
+	{
+		"R2 a load's number is not checked after its read", "replication.TestRaceNumberChangesDuringRead",
+		replaceText("protocol/replication/load.go", "v.handleLoad(from, message, copied)", "message.ConfigNumber = v.clusterMap.Partitions[partition].ConfigNumber; v.handleLoad(from, message, copied)"),
+	},
+	{
+		"R2 a page's number is not checked after a read", "replication.TestRaceNumberChangesDuringRead",
+		forceTrue("protocol/replication/page.go", "page.checkRequest()"),
+	},
+	{
+		"R5 a page from a slow disk outlasts the copy's timeout", "replication.TestCopyFinishesFromSlowDisks",
+		forceFalse("protocol/replication/page.go", "v.host.Now().Monotonic >= page.deadline"),
+	},
+	{
+		"R1 a read trusts a recycled segment", "storage.TestRaceSegmentIsRecycledDuringRead",
+		forceFalse("runtime/storage/read.go", "oldest.isRetired.Load()"),
+	},
+	{
+		"R1 the replica log trusts a batch whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
+		replaceText("runtime/storage/recovery.go", "scanner.rewriteLastBatch(l.active.file, l.active.end)", "nil"),
+	},
+	{
+		"R1 the control log trusts a batch whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
+		replaceText("runtime/storage/control.go", "scanner.rewriteLastBatch(c.file, c.end)", "error(nil)"),
+	},
+	{
+		"R1 the log trusts a manifest whose sync failed", "storage.TestRestartAfterFailedSyncMakesWhatItFindsDurable",
+		replaceText("runtime/storage/recovery.go", "writeAndSync(l.manifestFile, l.manifest.encode(), 0)", "l.manifestFile.Sync()"),
+	},
+	{
+		"R1 the log removes a segment that a failed manifest update lists", "storage.TestIOErrorsLoseNothingAndEndWithoutRestart",
+		forceFalse("runtime/storage/maintenance.go", "l.isManifestInDoubt"),
+	},
+	{
+		"M8 a node with a stuck data path keeps renewing", "node.TestNodeWithStuckDataPathIsExpelledAndRejoins",
+		forceFalse("runtime/node/watchdog.go", "n.watchdog.dataPathCalls.measureStall(now) >= dataPathTimeout"),
+	},
+	{
+		"M8 a hung read is not detected", "node.TestHungReadBlocksNothingElse",
+		replaceText("runtime/node/filesystem.go", "monitoredFile{file, m.detector}", "file"),
+	},
+}

@@ -1,0 +1,41 @@
+package mutation
+
+// exitMutations remove the parts of M13, and of other rules for a node's departure.
+var exitMutations = []mutation{
+	{
+		"B2 acquires for a silent owner hold back the others", "ownership.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
+		forceFalse("protocol/ownership/admission.go", "a.local.hasPromptCompletion"),
+	},
+	{
+		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
+		skipStatement("protocol/ownership/drain.go", "l.scheduleHint(e)"),
+	},
+	{
+		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",
+		forceTrue("protocol/core/control.go", "!c.isRevoked(self)"),
+	},
+	{
+		"M13 a revoked node keeps renewing", "simulator.TestRevokedNodeRejoinsWithoutNotice",
+		skipStatement("protocol/core/exit.go", "c.control.layer.ReportRevocation()"),
+	},
+	{
+		"M13 a notice needs no join token", "membership.TestRaceExitNoticeFromEarlierCreation",
+		forceFalse("protocol/membership/exit.go", "c.state.Tokens[notice.Incarnation] != notice.Token"),
+	},
+	{
+		"M13 a notice is not forwarded", "membership.TestExitNoticeNeedsOnlyOneCoordinator",
+		skipStatement("protocol/membership/exit.go", "l.sendToCoordinator(&entry, notice)"),
+	},
+	{
+		"M13 the leader's exit starts no election", "membership.TestExitNoticeExpelsWithoutTimeout simulator.TestDeviceResumesSoonAfterExit",
+		skipStatement("protocol/membership/exit.go", "c.replaceExitedLeader()"),
+	},
+	{
+		"M13 a heartbeat of the exited leader counts", "membership.TestRaceHeartbeatFollowsExitOfLeader",
+		forceFalse("protocol/membership/raft.go", "c.hasLeaderExited(message.GetTerm())"),
+	},
+	{
+		"M13 a notice ends the current term", "membership.TestRaceLateExitNoticeMeetsRestartedLeader",
+		replaceText("protocol/membership/exit.go", "if notice.LeaderTerm == c.log.Term &&", "if notice.LeaderTerm = c.log.Term;"),
+	},
+}

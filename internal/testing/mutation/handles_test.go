@@ -1,0 +1,181 @@
+package mutation
+
+// handleMutations remove rules H1 to H13.
+var handleMutations = []mutation{
+	{
+		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
+		replaceText("protocol/ownership/token.go", "case token.GraceDeadline <= now,", "case !p.latest.record.Exists(), token.GraceDeadline <= now,"),
+	},
+	{
+		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
+		replaceText("protocol/ownership/acquire.go", "l.stats.ResumedHandles++", "e.sequence = resumed.token"),
+	},
+	{
+		"H1 a deletion removes a session's idle timeout", "record.TestIdleTimeoutOutlastsContentsDuringSession",
+		replaceText("model/record/apply.go", "if !e.context.HasSession {\n\t\te.clearIdleTimeout()", "{\n\t\te.clearIdleTimeout()"),
+	},
+	{
+		"H2 an acquire returns before its token commits", "ownership.TestAcquireReturnsAfterItsTokenCommits",
+		replaceText("protocol/ownership/owner.go", "case p.isDirty:", "case p.isDirty && !j.isAcquire():"),
+	},
+	{
+		"H2 a failed change leaves the previous token", "ownership.TestRaceChangeOfAcquireFails",
+		skipStatement("protocol/ownership/acquire.go", "l.endToken(p, clientapi.TakenOver)"),
+	},
+	{
+		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
+		replaceText("protocol/ownership/execute.go", "Held: isAttached(p.latest.holder)", "Held: p.entry.isHeld()"),
+	},
+	{
+		"H3 the owner hands over without a check", "ownership.TestConditionalAcquireLeavesLaterHolderUndisturbed",
+		replaceText("protocol/ownership/acquire.go", "checkAcquire(message.Condition,", "checkAcquire(clientapi.Condition{},"),
+	},
+	{
+		"H3 the new owner does not check again", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
+		replaceText("protocol/ownership/acquire.go", "checkAcquire(request.Condition,", "checkAcquire(clientapi.Condition{},"),
+	},
+	{
+		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
+		replaceText("protocol/ownership/acquire.go", "isChanged || request.Condition.Token != 0", "isChanged"),
+	},
+	{
+		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
+		replaceText("protocol/ownership/owner.go", "case p.isDirty:", "case p.isDirty && j.err == nil:"),
+	},
+	{
+		"H4 the owner refuses on uncommitted state", "ownership.TestRaceReleaseCommitsBetweenTransferAndHandover",
+		replaceText("protocol/ownership/acquire.go", "newState(new(e.getCommitted()))", "&e.pipeline.latest"),
+	},
+	{
+		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
+		forceFalse("protocol/ownership/acquire.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
+		"H5 a retry is fenced by its first attempt", "ownership.TestRaceConditionalAcquireLosesItsReply",
+		skipStatement("protocol/ownership/acquire.go", "token.Retried = request.Condition"),
+	},
+	{
+		"H5 another client counts as a retry", "ownership.TestRaceConditionalAcquireLosesItsReply",
+		forceTrue("protocol/ownership/token.go", "condition.ClientID == s.Retried.ClientID"),
+	},
+	{
+		"H5 an earlier attempt replaces a later one", "ownership.TestRaceFirstAttemptArrivesAfterRetry",
+		forceTrue("protocol/ownership/token.go", "condition.Attempt > s.Retried.Attempt"),
+	},
+	{
+		"H6 a resume has no condition", "ownership.TestHandleThatWasTakenOverDoesNotResume simulator.TestExpulsionEndsOnlyReplacedHandles",
+		replaceText("protocol/ownership/resume.go", "Condition: clientapi.Condition{Token: h.token}, ", ""),
+	},
+	{
+		"H6 a handle has two resumes in flight", "ownership.TestRaceSweepAndFirstUseCoincide",
+		replaceText("protocol/ownership/resume.go", "h.isResuming = true", ""),
+	},
+	{
+		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
+		replaceText("protocol/ownership/resume.go", "h.isResuming = false", "if h.isResuming = false; request.Err != nil { l.unverified.End(h.key, h.token, clientapi.Expired) }"),
+	},
+	{
+		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
+		replaceText("protocol/ownership/acquire.go", "token.GraceDeadline = 0", "token = tokenState{Token: token.Token}"),
+	},
+	{
+		"H6 the sweep gives up after a timeout", "ownership.TestSweepIsPacedAndTakesShortIdleTimeoutsFirst",
+		skipStatement("protocol/ownership/resume.go", "sweep.waiting = append(sweep.waiting, h)"),
+	},
+	{
+		"H6 a node that is expelled while draining keeps its handles", "simulator.TestRaceNodeIsExpelledWhileDraining",
+		skipStatement("protocol/core/owner.go", "owner.unverified.EndAll(clientapi.Drained)"),
+	},
+	{
+		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
+		replaceText("protocol/ownership/resume.go", "t.request.Action != clientapi.Execute {", `t.request.Action != clientapi.Execute || t.request.RequestID != "" {`),
+	},
+	{
+		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
+		forceTrue("protocol/core/requests.go", "!p.unverified.Contains(request.Key, request.Token)"),
+	},
+	{
+		"H7 a read is repeated after a later request", "ownership.TestOvertakenReadIsNotRepeated",
+		forceTrue("protocol/ownership/resume.go", "!isOvertaken"),
+	},
+	{
+		"H8 a write in flight is replayed", "ownership.TestRaceWriteIsOnOneVoterAtExpulsion",
+		forceFalse("protocol/ownership/resume.go", "t.inDoubt"),
+	},
+	{
+		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
+		skipStatement("protocol/ownership/owner.go", "l.holdWriteWithoutLease(p, j.task)"),
+	},
+	{
+		"H9 the token of an abandoned acquire stays attached", "ownership.TestIdleExpiryStartsAfterCancelledAcquire",
+		forceFalse("protocol/ownership/owner.go", "p.mustDetach()"),
+	},
+	{
+		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
+		replaceText("protocol/ownership/token.go", "case isAttached(p.latest.holder):", "case true:"),
+	},
+	{
+		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
+		replaceText("protocol/ownership/execute.go", "request.IsAbandoned):\n\t\tt.inDoubt = true", "request.IsAbandoned):"),
+	},
+	{
+		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
+		forceFalse("protocol/ownership/task.go", "l.detachHandle(request.Key, request.Token)"),
+	},
+	{
+		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
+		replaceText("protocol/ownership/token.go", "l.endToken(p, clientapi.Released)", "l.endLocalHandle(p.entry.key, token, clientapi.Released)"),
+	},
+	{
+		"H10 a release ends any token", "ownership.TestReleaseRunsAtAnyOwner",
+		forceFalse("protocol/ownership/token.go", "last.Token != token"),
+	},
+	{
+		"H10 the idle expiry leaves the token", "ownership.TestRaceIdleExpiryPrecedesResume",
+		forceFalse("protocol/ownership/token.go", "idleExpiresAt <= now"),
+	},
+	{
+		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
+		replaceText("protocol/ownership/events.go", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addEvents(clientapi.Event{p.entry.key, id, data}); l.routeEvents()"),
+	},
+	{
+		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
+		forceTrue("protocol/ownership/token.go", "reason != clientapi.Released"),
+	},
+	{
+		"H11 a held record does not repeat its events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
+		skipStatement("protocol/ownership/admission.go", "l.fireEventTimers()"),
+	},
+	{
+		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
+		replaceText("protocol/ownership/token.go", "versioned.EncodeHolderDeadline(dueAt)", "0"),
+	},
+	{
+		"H12 a former owner does not hint", "ownership.TestRaceAcquirerCrashesAfterHandover ownership.TestRaceOwnerAbandonsUncommittedRelease",
+		skipStatement("protocol/ownership/handover.go", "l.scheduleHint(e)"),
+	},
+	{
+		"H12 a hint is sent once", "ownership.TestHintIsRepeatedUntilAnswered",
+		replaceText("protocol/ownership/hints.go", "func() { h.enqueue(key) }", "func() {}"),
+	},
+	{
+		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
+		replaceText("protocol/replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return never / 2"),
+	},
+	{
+		"H12 no voter hints at a tombstone", "replication.TestTombstoneWithHolderIsHintedAndNotPurged simulator.TestSessionsOfAbsentNodeExpire",
+		replaceText("protocol/replication/expiry.go", "checkAt := int64(never)", "checkAt := int64(never); if header.Tombstone { return never }"),
+	},
+	{
+		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",
+		forceTrue("protocol/replication/purge.go", "header.Holder == 0"),
+	},
+	{
+		"H7 a skipped request runs in the next incarnation", "ownership.TestRaceExpulsionFollowsSkippedWrite",
+		forceFalse("protocol/ownership/resume.go", "t.isSkipped"),
+	},
+	{
+		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
+		forceTrue("protocol/ownership/task.go", "l.findAwaitedHandle(t) == nil"),
+	},
+}

@@ -1,0 +1,187 @@
+package mutation
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	runsMutations = flag.Bool("mutations", false, "compile every mutation and run the tests that must catch it")
+	seedCount     = flag.Int("seeds", 0, "run up to this many simulator seeds on every mutation, and log the first that fails")
+)
+
+// runTimeout limits one test or simulation. A mutation can cause an endless loop.
+const runTimeout = 5 * time.Minute
+
+// mutation removes one rule of docs/protocol.
+type mutation struct {
+	// name is the rule's id, and what the code does without the rule.
+	name string
+	// tests lists, as package.TestName and separated by spaces, the tests that must each fail.
+	tests string
+	// patches has several elements if several checks enforce the rule.
+	patches []Patch
+}
+
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, noticeMutations,
+	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations)
+
+func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
+
+// forceFalse replaces a condition. It keeps the text, so that no variable becomes unused.
+func forceFalse(path, condition string) []Patch {
+	return replaceText(path, condition, "(false && ("+condition+"))")
+}
+
+// forceTrue is the opposite of forceFalse.
+func forceTrue(path, condition string) []Patch {
+	return replaceText(path, condition, "(true || ("+condition+"))")
+}
+
+func skipStatement(path, statement string) []Patch {
+	return replaceText(path, statement, "if false { "+statement+" }")
+}
+
+func TestPatchesApply(t *testing.T) {
+	rootDirectory := getRootDirectory(t)
+	for _, m := range allMutations {
+		if _, err := Apply(rootDirectory, m.patches); err != nil {
+			t.Errorf("%s: %v", m.name, err)
+		}
+	}
+	for _, broken := range benchMutations {
+		if _, err := Apply(rootDirectory, broken.patches); err != nil {
+			t.Errorf("%s: %v", broken.name, err)
+		}
+	}
+}
+
+// listTests returns the tests of all packages two levels under the root
+// directory, as package.TestName.
+func listTests(t *testing.T) (tests []string) {
+	paths, err := filepath.Glob(filepath.Join(getRootDirectory(t), "*", "*", "*_test.go"))
+	require.NoError(t, err)
+	declaration := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range declaration.FindAllStringSubmatch(string(source), -1) {
+			tests = append(tests, filepath.Base(filepath.Dir(path))+"."+match[1])
+		}
+	}
+	return tests
+}
+
+func TestNamedTestsExist(t *testing.T) {
+	existing := listTests(t)
+	for _, m := range allMutations {
+		require.NotEmpty(t, m.tests, m.name)
+		for test := range strings.FieldsSeq(m.tests) {
+			if !slices.Contains(existing, test) {
+				t.Errorf("%s: test %s does not exist", m.name, test)
+			}
+		}
+	}
+}
+
+// listRuleIDs returns the ids that begin a heading or a table row in docs/protocol.
+func listRuleIDs(t *testing.T) (ids []string) {
+	paths, err := filepath.Glob("../../../docs/protocol/*.md")
+	require.NoError(t, err)
+	definition := regexp.MustCompile(`(?m)^(?:#+|\|) ([A-Z]\d+)(?:\.| \|)`)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range definition.FindAllStringSubmatch(string(text), -1) {
+			require.NotContains(t, ids, match[1], "%s defines a rule again", path)
+			ids = append(ids, match[1])
+		}
+	}
+	return ids
+}
+
+func TestEveryRuleHasMutation(t *testing.T) {
+	ids, hasMutation := listRuleIDs(t), map[string]bool{}
+	for _, m := range allMutations {
+		id, _, _ := strings.Cut(m.name, " ")
+		hasMutation[id] = true
+		if !slices.Contains(ids, id) {
+			t.Errorf("docs/protocol does not define the rule of mutation %q", m.name)
+		}
+	}
+	for _, id := range ids {
+		if !hasMutation[id] {
+			t.Errorf("rule %s has no mutation", id)
+		}
+	}
+}
+
+// runExecutable returns the output of a program, and whether it exited with an error.
+func runExecutable(t *testing.T, workingDirectory, path string, arguments ...string) (output string, hasFailed bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.Dir = workingDirectory
+	combined, err := command.CombinedOutput()
+	require.NoError(t, ctx.Err(), "%s did not finish in %v", arguments, runTimeout)
+	if _, hasFailed = errors.AsType[*exec.ExitError](err); !hasFailed {
+		require.NoError(t, err)
+	}
+	return string(combined), hasFailed
+}
+
+func TestMutationsAreCaught(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("needs -mutations")
+	}
+	for _, m := range allMutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			for test := range strings.FieldsSeq(m.tests) {
+				packageName, testName, _ := strings.Cut(test, ".")
+				packagePath := findPackage(t, packageName)
+				executablePath := buildExecutable(t, m.patches, packagePath, "test", "-c", "-vet=off")
+				packageDirectory := filepath.Join(getRootDirectory(t), packagePath)
+				output, hasFailed := runExecutable(t, packageDirectory, executablePath, "-test.run", "^"+testName+"$")
+				if !hasFailed || !strings.Contains(output, "--- FAIL: "+testName) {
+					t.Errorf("%s did not fail:\n%s", test, output)
+				} else {
+					t.Logf("%s failed:\n%.800s", test, output)
+				}
+			}
+		})
+	}
+}
+
+// TestSimulatorOnMutations measures the random schedules. Many mutations need a
+// script, so one that no seed catches is logged and is not a failure.
+func TestSimulatorOnMutations(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("needs -seeds")
+	}
+	for _, m := range allMutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			executablePath := buildExecutable(t, m.patches, "testing/simulator/cmd/simulate", "build")
+			output, hasFailed := runExecutable(t, "", executablePath, "-count", strconv.Itoa(*seedCount), "-workers", "1", "-max-failures", "1")
+			if !hasFailed {
+				output = fmt.Sprintf("not caught by %d seeds", *seedCount)
+			}
+			firstLine, _, _ := strings.Cut(output, "\n")
+			t.Logf("%s: %.200s", m.name, firstLine)
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package mutation
+
+// noticeMutations remove rules N1 to N8.
+var noticeMutations = []mutation{
+	{
+		"N1 a write by key causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
+		forceFalse("protocol/ownership/step.go", "!s.usesHandle"),
+	},
+	{
+		"N1 an expiry causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
+		forceFalse("protocol/ownership/token.go", "next.Revision() != previous.Revision()"),
+	},
+	{
+		"N1 a notice precedes its commit", "ownership.TestRaceOutsideWriteRunsDuringCommit",
+		replaceText("protocol/ownership/notices.go", "p.outsideChanges.inSent", "p.outsideChanges.inLatest"),
+	},
+	{
+		"N1 an acquire misses a write in its own commit", "ownership.TestRaceOutsideWriteSharesCommitWithAcquire",
+		replaceText("protocol/ownership/acquire.go", "l.attachHandle(e, request.Handle)", "l.attachHandle(e, request.Handle); e.pipeline.outsideChanges.inSent = false"),
+	},
+	{
+		"N2 a resume causes no notice", "ownership.TestRaceOutsideWriteRunsDuringExpulsion",
+		skipStatement("protocol/ownership/acquire.go", "resumed.notifyOfChange()"),
+	},
+	{
+		"N3 a release cancels the expiry event", "ownership.TestExpiryEventOutlastsRelease",
+		forceFalse("protocol/ownership/token.go", "token.Options.ReportsExpiry"),
+	},
+	{
+		"N3 an acknowledgement ignores the kind", "ownership.TestEventsOfOneTokenAreAcknowledgedSeparately",
+		replaceText("protocol/ownership/events.go", "e.ID == id", "e.ID.Token == id.Token"),
+	},
+	{
+		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
+		skipStatement("protocol/ownership/event_routing.go", "l.sendEvents()"),
+	},
+	{
+		"N4 an expelled subscriber keeps receiving events", "ownership.TestRaceSubscriberCrashesBeforeAcknowledgement",
+		forceFalse("protocol/ownership/event_routing.go", "!l.clusterMap.IsMember(member)"),
+	},
+	{
+		"N4 a lost query is not repeated", "ownership.TestQueryForSubscribersIsRepeated",
+		replaceText("protocol/ownership/event_routing.go", "len(r.unrouted), 0,", "len(r.unrouted), r.lastQueried,"),
+	},
+	{
+		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
+		skipStatement("protocol/ownership/event_timers.go", "includeDeadline(token.GraceDeadline)"),
+	},
+	{
+		"N6 the grace period counts from the detach", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
+		skipStatement("protocol/ownership/layer.go", "l.recordDeparture(member.Incarnation)"),
+	},
+	{
+		"N6 a long outage uses up the grace period", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
+		forceTrue("protocol/ownership/token.go", "l.now.Monotonic-departedAt <= maxDetachDelay"),
+	},
+	{
+		"N7 reading notices does not renew a lease", "resp.TestLeaseLastsOnlyWhileRenewed",
+		skipStatement("frontend/resp/leases.go", "renewed.tickCount.Store(0)"),
+	},
+	{
+		"N8 a lost reply loses its notices", "resp.TestNoticesOutlastConnectionAndLostReply",
+		forceTrue("frontend/resp/leases.go", "cursor == l.sent.cursor"),
+	},
+}

@@ -1,0 +1,286 @@
+package mutation
+
+import "slices"
+
+// ownershipMutations remove rules O1 to O13.
+var ownershipMutations = []mutation{
+	{
+		"O1 a transfer keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("protocol/ownership/home.go", "d.lastCounter++", "d.lastCounter = 1"),
+	},
+	{
+		"O1 a sequence omits the home term", "ownership.TestLossOfHomeLeavesHandleUndisturbed",
+		slices.Concat(
+			replaceText("model/versioned/sequence.go", "term<<counterBits | counter", "1<<counterBits | counter"),
+			forceTrue("protocol/ownership/node_state.go", "versioned.GetTerm(sequence) == n.findPartition(key).HomeTerm"),
+		),
+	},
+	{
+		"O1 a replaced token still writes", "ownership.TestAcquireFencesEarlierHandle",
+		forceTrue("protocol/ownership/entry.go", "current == token"),
+	},
+	{
+		"O2 a refused transfer is accepted later", "ownership.TestRaceRefusedTransferIsDuplicated",
+		forceFalse("protocol/ownership/handover.go", "e.contention.refusedSequence >= message.NewSequence"),
+	},
+	{
+		"O2 an old transfer takes a newer record", "ownership.TestRaceOldTransferArrivesAfterReacquire",
+		forceFalse("protocol/ownership/handover.go", "e.sequence >= message.NewSequence"),
+	},
+	{
+		"O2 the home accepts an answer for another sequence", "ownership.TestRaceOldTransferAnswerIsDuplicated",
+		forceTrue("protocol/ownership/home.go", "pending.message.NewSequence == message.NewSequence"),
+	},
+	{
+		"O2 a handover does not wait for writes", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
+		replaceText("protocol/ownership/owner.go", "case !p.isIdle():", "case !p.isIdle() && !p.isLeaving:"),
+	},
+	{
+		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
+		slices.Concat(
+			replaceText("protocol/ownership/entry.go", "e.readable.clear()", ""),
+			replaceText("protocol/ownership/handover.go", "e.readable.setVisible(false)", ""),
+		),
+	},
+	{
+		"O2 the handle is not told", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("protocol/ownership/handle.go", "h.lost.Swap(closedChannel)", "h.lost.Swap(nil)"),
+	},
+	{
+		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
+		replaceText("protocol/ownership/acquire.go", "message.Condition, message.Generation", "message.Condition, 0"),
+	},
+	{
+		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
+		replaceText("protocol/ownership/acquire.go", "t.inDoubt = isChanged", "t.inDoubt = false && isChanged"),
+	},
+	{
+		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",
+		forceFalse("protocol/ownership/acquire.go", "hasFailure(request.Results)"),
+	},
+	{
+		"O3 a lookup is served during a transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
+		forceTrue("protocol/ownership/home.go", "d.queues[message.Key] == nil"),
+	},
+	{
+		"O3 a retry loses its position", "ownership.TestRaceQueueWaitExceedsRetryInterval",
+		replaceText("protocol/ownership/home.go", "queue.waiting[index] = request", "queue.waiting = append(slices.Delete(queue.waiting, index, index+1), request)"),
+	},
+	{
+		"O3 a transfer is not retransmitted", "ownership.TestLostTransferIsRetransmitted",
+		skipStatement("protocol/ownership/layer.go", "l.home.retransmitTransfers()"),
+	},
+	{
+		"O4 a record with uncommitted writes is handed over", "ownership.TestRaceReleasedWriteHasReachedVoters",
+		replaceText("protocol/ownership/handover.go", "case isIdle:", "case isIdle || committed.Version.Sequence != 0:"),
+	},
+	{
+		"O4 a granted record is not loaded", "ownership.TestLoadedCopyIsWrittenBack",
+		replaceText("protocol/ownership/owner.go", "if !found {", "if true {"),
+	},
+	{
+		"O5 a grant or handover for any id is accepted", "ownership.TestRaceDuplicateGrantRestartsLoad",
+		forceTrue("protocol/ownership/origin.go", "o.lookupID == id"),
+	},
+	{
+		"O5 a transfer waits for any outstanding id", "ownership.TestRaceRequesterMissesGrantAndRetries",
+		replaceText("protocol/ownership/origin.go", "l.findOutstanding(named.Key, named.LookupID)", "l.origins[named.Key]"),
+	},
+	{
+		"O5 a transfer does not wait for the outstanding id", "ownership.TestRaceTransferOvertakesGrant",
+		forceTrue("protocol/ownership/handover.go", "!l.deferUntilOwned(message.Claim, message)"),
+	},
+	{
+		"O5 a node hands over before its load and acquire finish", "ownership.TestRaceEachGrantIsFollowedByTransfer",
+		replaceText("protocol/ownership/handover.go", "l.advancePipeline(e)", "if !e.hasCommitted() { l.giveUpRecord(e) } else { l.advancePipeline(e) }"),
+	},
+	{
+		"O5 a node ends its acquire's handle before it exists", "ownership.TestRaceTransferArrivesDuringAcquire",
+		replaceText("protocol/ownership/handover.go", "|| p.hasAcquirer() {", "{"),
+	},
+	{
+		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
+		replaceText("protocol/ownership/task.go", "case clientapi.Acquire:\n\t\treturn false", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+	},
+	{
+		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
+		forceFalse("protocol/ownership/owner.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
+		"O7 a local read needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
+		forceFalse("protocol/ownership/entry.go", "!l.host.HasLease(now)"),
+	},
+	{
+		"O7 an earlier write confirms a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
+		replaceText("protocol/ownership/owner.go", "j.needsConfirmation = true\n\t\tp.committing", "p.committing"),
+	},
+	{
+		"O7 an earlier confirmation answers a later read", "ownership.TestRaceReadFollowsRequestThatQuorumAccepted",
+		replaceText("protocol/ownership/owner.go", "range p.confirming {", "range append(p.confirming, p.unconfirmed...) {"),
+	},
+	{
+		"O7 a reply to an earlier confirmation counts", "replication.TestConfirmationCountsOnlyItsOwnID",
+		forceFalse("protocol/replication/client.go", "confirmation.id != reply.ID"),
+	},
+	{
+		"O7 a confirmation needs no majority of next", "replication.TestRaceLaggingFormerVotersConfirmExpelledOwnersRead",
+		replaceText("protocol/replication/client.go", "confirmation.replied.hasWriteQuorum(", "func(p *clustermap.Partition, _ bool) bool { return confirmation.replied.voters.isMajority(p.Voters, false) }("),
+	},
+	{
+		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",
+		replaceText("protocol/ownership/owner.go", "(j.distrustsLease() ||", "("),
+	},
+	{
+		"O8 a report applies twice", "ownership.TestRaceReportIsRetransmittedAfterMove",
+		replaceText("protocol/ownership/rebuild.go", "ack.Pages = append(", "for _, named := range page.Claims { d.listings.put(named.Key, listing{owner: from, sequence: named.Sequence}) }; ack.Pages = append("),
+	},
+	{
+		"O8 a key is unowned before all have reported", "ownership.TestRaceLookupPrecedesOwnersReport simulator.TestRaceDrainMovesHome",
+		forceTrue("protocol/ownership/home.go", "len(d.unreported) == 0"),
+	},
+	{
+		"O8 a report of an earlier term counts", "ownership.TestRaceReportOfEarlierTermArrivesLate",
+		forceFalse("protocol/ownership/rebuild.go", "d.term != page.ID.Term"),
+	},
+	{
+		"O8 a report omits a record that is loading", "ownership.TestRaceHomeChangesDuringLoad",
+		replaceText("protocol/ownership/report.go", "; pending != nil {", "; pending != nil && e.hasCommitted() {"),
+	},
+	{
+		"O8 a grant of an earlier term is accepted", "ownership.TestRaceHomeMovesWithoutExpulsion",
+		slices.Concat(
+			forceFalse("protocol/ownership/origin.go", "o.term != l.findPartition(o.key).HomeTerm"),
+			forceFalse("protocol/ownership/origin.go", "!l.isCurrentTerm(o.key, sequence)"),
+		),
+	},
+	{
+		"O8 a transfer of an earlier term is accepted", "ownership.TestRaceHomeChangesDuringTransfer",
+		forceFalse("protocol/ownership/handover.go", "!l.isCurrentTerm(message.Claim.Key, message.NewSequence)"),
+	},
+	{
+		"O8 an accepted transfer outlives its term", "ownership.TestRaceHomeChangesDuringTransfer",
+		skipStatement("protocol/ownership/layer.go", "l.cancelOldTransfers()"),
+	},
+	{
+		"O8 the home waits for a member that never reports", "ownership.TestRaceJoinAndHomeChangeShareEpoch simulator.TestRaceJoinAndHomeChangeShareEpoch",
+		replaceText("protocol/ownership/rebuild.go", "h.mustReport(member, partition) {", "h.mustReport(member, partition) || member.JoinEpoch == partition.HomeEpoch && d.term > 1 {"),
+	},
+	{
+		"O8 a node's first map causes no report", "ownership.TestRaceFirstMapFollowsHomeChange",
+		replaceText("protocol/ownership/layer.go", "l.startReports(changed)", "if previous.Epoch > 0 { l.startReports(changed) }"),
+	},
+	{
+		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
+		replaceText("protocol/ownership/home.go", "pending, transferReleased,", "pending, transferRefused,"),
+	},
+	{
+		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		forceFalse("protocol/ownership/home.go", "!h.clusterMap.IsMember(current.owner)"),
+	},
+	{
+		"O10 the home handles a lookup twice", "ownership.TestRaceLookupIsDuplicatedAfterLaterAcquire",
+		forceFalse("protocol/ownership/home.go", "message.ID <= h.lastLookupID[from]"),
+	},
+	{
+		"O10 the owner handles a relay twice", "ownership.TestRaceRefusedRelayIsDuplicated",
+		forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+	},
+	{
+		"O10 a duplicated forward runs twice", "ownership.TestRaceForwardedIncrementIsDuplicated",
+		slices.Concat(
+			forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+			forceFalse("protocol/ownership/batch.go", "completed.ID == forwarded.ID"),
+		),
+	},
+	{
+		"O10 a node does not disown a record that it never got", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
+		skipStatement("protocol/ownership/owner.go", "l.sendDisowns(message.Claim)"),
+	},
+	{
+		"O10 a retried read sees a later write", "ownership.TestRetriedReadDoesNotSeeLaterWrite",
+		replaceText("protocol/ownership/forward.go", "isBlocked :=", "isBlocked := false &&"),
+	},
+	{
+		"O11 the home never audits", "ownership.TestRaceDirectoryNamesNodeThatNeverAccepted",
+		skipStatement("protocol/ownership/layer.go", "l.home.auditDirectories()"),
+	},
+	{
+		"O11 a release applies during a transfer", "ownership.TestRaceAuditReleaseCrossesTransfer",
+		forceTrue("protocol/ownership/audit.go", "d.findTransfer(key) == nil"),
+	},
+	{
+		"O11 a release applies to any sequence", "ownership.TestRaceReleaseIsDuplicatedAfterReacquire",
+		forceTrue("protocol/ownership/audit.go", "listed.sequence == named.Sequence"),
+	},
+	{
+		"O11 an audit disowns a record that is on its way", "ownership.TestRaceAuditCrossesGrant",
+		forceFalse("protocol/ownership/report.go", "l.findOutstanding(named.Key, named.LookupID) != nil"),
+	},
+	{
+		"O12 a plain operation takes a record from its handle", "ownership.TestPlainOperationMovesRecordUnlessHeld",
+		slices.Concat(
+			replaceText("protocol/ownership/damping.go", "|| e.isHeld() {", "{"),
+			forceFalse("protocol/ownership/acquire.go", "e.handle != nil"),
+		),
+	},
+	{
+		"O12 an offer stands after the record gets a handle", "ownership.TestRaceMoveFollowsAcquire",
+		replaceText("protocol/ownership/acquire.go", "if message.Purpose == purposeMove {", "if false {"),
+	},
+	{
+		"O12 a contended record moves freely", "ownership.TestContendedRecordStaysThenFollowsDominantNodeThenCools",
+		forceFalse("protocol/ownership/damping.go", "isContended && !isDominant"),
+	},
+	{
+		"O14 a request id runs twice", "ownership.TestFencedRequestWithIDReturnsFirstResult",
+		replaceText("protocol/ownership/request_log.go", "logged.id == id", "false"),
+	},
+	{
+		"O14 a tombstone drops its request log", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("protocol/ownership/state.go", "requests.dropExpired(", "if !s.record.Exists() { requests.dropExpired(1 << 62) }; requests.dropExpired("),
+	},
+	{
+		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
+		replaceText("protocol/ownership/state.go", "requests.getLastExpiry()", "0"),
+	},
+	{
+		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
+		replaceText("protocol/ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
+	},
+	{
+		"O15 a fenced request is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
+		replaceText("protocol/ownership/request_id.go", "result != statusApplied ||", "result > statusFenced ||"),
+	},
+	{
+		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
+		forceFalse("protocol/ownership/request_id.go", "record.HasFailedGuard(s.results)"),
+	},
+	{
+		"O16 a reused id counts as a repeat", "ownership.TestRequestIDOfOtherOperationsIsRejected",
+		forceFalse("protocol/ownership/request_id.go", "!first.fingerprint.matches(current.fingerprint)"),
+	},
+	{
+		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
+		forceFalse("protocol/ownership/miss.go", "!l.host.HasLease(l.host.Now())"),
+	},
+	{
+		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		forceFalse("protocol/ownership/batch.go", "completed.ID == forwarded.ID"),
+	},
+	{
+		"O13 a batch runs after its origin's next one", "ownership.TestRaceBatchIsDelayedPastItsSuccessor",
+		forceFalse("protocol/ownership/batch.go", "completed.ID > forwarded.ID"),
+	},
+	{
+		"O13 an unanswered batch is sent under a new id", "ownership.TestForwardIsResolvedAfterOwnersCrash",
+		skipStatement("protocol/ownership/origin.go", "o.forward.hasUnansweredAttempt = true"),
+	},
+	{
+		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
+		forceFalse("protocol/ownership/batch.go", "forwarded.CreatedAt <= m.Floor"),
+	},
+	{
+		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
+		forceFalse("protocol/ownership/batch.go", "forwarded.ConfigNumber <= m.PurgedConfigNumber"),
+	},
+}

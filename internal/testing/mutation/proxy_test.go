@@ -1,0 +1,61 @@
+package mutation
+
+// proxyMutations remove rules R12 to R15, and B4 and B5 for proxied writes.
+var proxyMutations = []mutation{
+	{
+		"R12 every member is a voter", "placement.TestSelectionSize",
+		replaceText("protocol/placement/selection.go", "max(1, int(settings.NodesPerVoter))", "1"),
+	},
+	{
+		"R12 a coordinator is selected like any node", "placement.TestSelectionAvoidsCoordinators",
+		forceFalse("protocol/placement/selection.go", "slices.Contains(input.Coordinators, known.name)"),
+	},
+	{
+		"R13 a partner accepts the write of an expelled owner", "replication.TestRaceProxyPassesOnWriteOfExpelledOwner",
+		forceFalse("protocol/replication/proxy.go", "!v.clusterMap.IsMember(message.Owner)"),
+	},
+	{
+		"R13 a proxy passes on a write that it refused", "replication.TestRaceProxyRefusesWriteThatPartnerWouldAccept",
+		forceFalse("protocol/replication/proxy.go", "!isAccepted"),
+	},
+	{
+		"R13 a proxy acknowledges before its fsync", "replication.TestProxiedWriteAwaitsBothSyncs",
+		replaceText("protocol/replication/proxy.go", "add(proxied.Position,", "add(0,"),
+	},
+	{
+		"R13 a partner acknowledges before its fsync", "replication.TestProxiedWriteAwaitsBothSyncs",
+		replaceText("protocol/replication/proxy.go", "add(position, proxy,", "add(0*position, proxy,"),
+	},
+	{
+		"R14 a late route is used again", "replication.TestLateRouteIsHedgedAndThenAvoided",
+		skipStatement("protocol/replication/client.go", "c.avoidLateRoute(write)"),
+	},
+	{
+		"R14 a refused patch waits for the hedge", "replication.TestProxiedPatchWithoutBaseNeedsNoTimeout",
+		forceFalse("protocol/replication/patch.go", "write.route.proxy != 0"),
+	},
+	{
+		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
+		skipStatement("protocol/placement/layout.go", "holder.successor = best"),
+	},
+	{
+		"R15 the loss of a zone dissolves triples at once", "placement.TestTriplesReturnAfterZoneLoss",
+		skipStatement("protocol/placement/layout.go", "l.hasSplitTriples = true"),
+	},
+	{
+		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",
+		forceFalse("protocol/placement/balance.go", "l.tripleCount > 0"),
+	},
+	{
+		"B4 a queued proxied write is hedged", "replication.TestProxiedWriteIsNotDuplicatedInOverload",
+		forceFalse("protocol/replication/proxy.go", "!drained.isMajority(voters, true)"),
+	},
+	{
+		"B5 a proxy queues writes for a congested voter", "replication.TestProxySkipsCongestedVoter",
+		forceFalse("protocol/replication/proxy.go", "v.host.IsCongested(replica.Incarnation)"),
+	},
+	{
+		"B5 a proxy sends no probes", "core.TestProxiedWritesAreProbed",
+		forceFalse("protocol/core/voter.go", "message.Kind() == replication.KindProxiedWrite"),
+	},
+}

@@ -1,0 +1,21 @@
+package mutation
+
+// recoveryMutations remove the checks that a recovery has enough disks.
+var recoveryMutations = []mutation{
+	{
+		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
+		forceFalse("protocol/replication/recovery.go", "!replica.DiskLost"),
+	},
+	{
+		"R8 a node is ready while its partitions wait", "simulator.TestEmptiedNodeIsNotReadyWhileItsPartitionsWait",
+		replaceText("protocol/core/view.go", "return replica.Name == name", "return len(partition.Next) > 0 && replica.Name == name"),
+	},
+	{
+		"M6 an empty log needs no declaration", "simulator.TestReturningDisksRecoverEveryWrite",
+		forceTrue("protocol/membership/recovery.go", "c.hasEnoughLogs(raftVoters)"),
+	},
+	{
+		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",
+		skipStatement("protocol/membership/removal.go", "l.repeatDeclaration()"),
+	},
+}

@@ -1,0 +1,126 @@
+package mutation
+
+import "slices"
+
+// timeMutations remove rules T1 to T8.
+var timeMutations = []mutation{
+	{
+		"T1 the slew has no limit", "membership.TestRaceMostClocksStep simulator.TestLockLastsItsTimeWhicheverClocksStep",
+		replaceText("protocol/membership/time_leader.go", "limit := elapsed / maxSlewDivisor", "limit := correction.Abs()"),
+	},
+	{
+		"T1 time does not slew", "membership.TestTimeFollowsWallClocksDespiteDriftAndDelay",
+		replaceText("protocol/membership/time_leader.go", "limit := elapsed / maxSlewDivisor", "limit := time.Duration(0)"),
+	},
+	{
+		"T1 time slews without agreement", "membership.TestRaceMedianJumpsToSlowClock",
+		forceTrue("protocol/membership/time_survey.go", "2*countAgreeing(offsets, survey.MedianOffset) > clockCount"),
+	},
+	{
+		"T1 a sole member is a majority", "membership.TestRaceSoleMemberHasWrongClock",
+		replaceText("protocol/membership/time_survey.go", "len(d.coordinator.state.Coordinators.Current)", "0"),
+	},
+	{
+		"T2 an expired grant gives the time", "membership.TestRaceGrantWaitsForPausedNode",
+		forceFalse("protocol/membership/time_member.go", "!isLeaseValid"),
+	},
+	{
+		"T2 a slow grant sets the time back", "membership.TestRaceGrantWaitsForPausedNode",
+		replaceText("protocol/membership/time_member.go", "grant.Time+roundTrip", "grant.Time"),
+	},
+	{
+		"T2 a message's delay counts as an error", "membership.TestMessageDelayAddsNoTimeError",
+		forceFalse("protocol/membership/time_member.go", "local >= received"),
+	},
+	{
+		"T2 an estimate never goes back", "membership.TestNewLeaderOutvotesOneWrongEstimate",
+		replaceText("protocol/membership/time_member.go", "min(estimate, grant.Time+roundTrip)", "estimate"),
+	},
+	{
+		"T2 an older grant gives the time", "membership.TestOperatorStepsTime",
+		forceFalse("protocol/membership/time_member.go", "!e.newestGrant.precedes(grant.ID)"),
+	},
+	{
+		"T3 a jump goes unnoticed", "membership.TestJumpUnsynchronizesUntilNextGrant simulator.TestRaceSuspendedOwnerWakesWithoutGrant",
+		forceTrue("model/clock/clock.go", "max(jump, -jump) <= MaxJump"),
+	},
+	{
+		"T3 a second jump hides the first", "membership.TestJumpUnsynchronizesUntilNextGrant",
+		skipStatement("protocol/membership/time_member.go", "l.member.time.hasJumped = true"),
+	},
+	{
+		"T3 an unsynchronized owner runs jobs", "simulator.TestRaceNodeHasMapButNoGrant",
+		replaceText("protocol/ownership/owner.go", "&& l.now.IsSynchronized()\n}", "\n}"),
+	},
+	{
+		"T3 an unsynchronized owner reads a record with a deadline", "simulator.TestUnsynchronizedOwnerServesNoExpiredRecord",
+		forceFalse("protocol/ownership/entry.go", "!now.IsSynchronized()"),
+	},
+	{
+		"T4 a suspended leader keeps its time", "membership.TestRaceSuspendedCoordinatorLeads",
+		replaceText("protocol/membership/time_leader.go", "wasSynchronized := ", "t.current.Wall = d.layer.now.Wall - d.layer.now.Monotonic + t.current.Monotonic; wasSynchronized := "),
+	},
+	{
+		"T4 the first synchronized estimate decides", "membership.TestNewLeaderOutvotesOneWrongEstimate",
+		forceTrue("protocol/membership/time_leader.go", "len(answers) > missingCount"),
+	},
+	{
+		"T4 a majority of unsynchronized estimates decides", "membership.TestRaceOnlySynchronizedMemberIsPaused",
+		replaceText("protocol/membership/time_leader.go", "case missingCount > 0:", "case missingCount > len(answers):"),
+	},
+	{
+		"T4 unsynchronized estimates yield to wall clocks", "membership.TestRaceMostClocksStep",
+		forceFalse("protocol/membership/time_leader.go", "highest != 0"),
+	},
+	{
+		"T4 the lowest unsynchronized estimate decides", "membership.TestUnsynchronizedMembersContinueFromHighestEstimate",
+		replaceText("protocol/membership/time_leader.go", "highest = max(highest, estimate)", "if highest == 0 || estimate < highest { highest = estimate }"),
+	},
+	{
+		"T4 old renewals count", "membership.TestRaceOldRenewalsReachUnsynchronizedLeader",
+		slices.Concat(
+			forceTrue("protocol/membership/time_leader.go", "grant.SentAt > d.time.pollStartedAt"),
+			forceTrue("protocol/membership/time_leader.go", "maxDelay < d.getLeaseDuration()"),
+		),
+	},
+	{
+		"T5 an estimate ends without grants", "membership.TestTimeContinuesThroughLeaderChangesAndWithoutQuorum",
+		replaceText("model/clock/clock.go", "max(jump, -jump)", "max(jump, -jump, elapsed)"),
+	},
+	{
+		"T6 time starts at the leader's wall clock", "membership.TestRaceFullRestartWithOneWrongClock",
+		replaceText("protocol/membership/time_leader.go", "max(median, c.state", "max(now.Wall, c.state"),
+	},
+	{
+		"T6 the first majority of clocks decides", "membership.TestFullRestartWaitsForClocksThatAgree",
+		replaceText("protocol/membership/time_leader.go", "startTimeoutLeases = 2", "startTimeoutLeases = 0"),
+	},
+	{
+		"T6 time starts before the committed time", "membership.TestFullRestartNeverStartsBeforeCommittedTime",
+		replaceText("protocol/membership/time_leader.go", "median, c.state.CommittedTime,", "median,"),
+	},
+	{
+		"T6 a time below the committed one is granted", "membership.TestOperatorStepsTime",
+		forceTrue("protocol/membership/time_leader.go", "!d.isCommittedTimeAhead()"),
+	},
+	{
+		"T7 deadlines use the wall clock", "simulator.TestClockStepOnOneNodeDeletesNothing simulator.TestLockLastsItsTimeWhicheverClocksStep",
+		replaceText("model/clock/clock.go", "i.Cluster.Milliseconds()", "i.Wall.Milliseconds()"),
+	},
+	{
+		"T7 front ends use the wall clock", "resp.TestCommandsIgnoreWrongWallClock backup.TestBackupAndRestoreUseClusterTime",
+		replaceText("runtime/node/time.go", "int64(now.Cluster)", "int64(now.Wall)"),
+	},
+	{
+		"T7 an absolute expiry is accepted while time is ahead", "resp.TestAbsoluteExpiryIsRefusedWhileClusterTimeIsAhead",
+		forceFalse("protocol/ownership/time.go", "l.now.IsAhead"),
+	},
+	{
+		"T8 the step does not wait for the members", "membership.TestOperatorStepsTime",
+		forceTrue("protocol/membership/time_leader.go", "missingCount == 0"),
+	},
+	{
+		"T8 a request approves any step", "membership.TestRaceDelayedStepRequest",
+		forceTrue("protocol/membership/time_leader.go", "(t.survey.MedianOffset - request.Offset).Abs() <= MaxClockOffset"),
+	},
+}

@@ -1,0 +1,145 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// maxRetainedHandles keeps a few stale handles in use on each process.
+const maxRetainedHandles = 6
+
+var errProcessDied = fmt.Errorf("%w: the process died", clientapi.ErrOutcomeUnknown)
+
+// attempt is one submission of an operation to one process.
+type attempt struct {
+	history   *history
+	operation *operation
+	process   *process
+	request   ownership.Request
+	isDone    bool
+	// then runs after the attempt, outside the core's mutex.
+	then func()
+}
+
+// submit starts an attempt of o on p, which must be running. Like the real
+// node, it tries a lock-free read first.
+func (h *history) submit(p *process, o *operation, timeout time.Duration, then func()) *attempt {
+	h.cluster.tracef("call %s %v", p.node.name, o)
+	a := &attempt{history: h, operation: o, process: p, then: then}
+	if current, isLocal := readLocally(p, o); isLocal {
+		h.cluster.counters["local reads"]++
+		a.finish(parseRecord(current), nil)
+		return a
+	}
+	a.request = o.buildRequest()
+	a.request.Timeout, a.request.Done = timeout, a.handleDone
+	if o.action == actionAcquire {
+		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
+	}
+	if o.process = nil; o.returnIndex == 0 && o.turn == clientapi.NoTurn {
+		o.process = p
+	}
+	p.attempts = append(p.attempts, a)
+	p.runStep(func() { p.core.Submit(&a.request) })
+	return a
+}
+
+func readLocally(p *process, o *operation) (record.Record, bool) {
+	switch {
+	case o.action != actionRead || o.confirmRead || o.turn != clientapi.NoTurn:
+		return "", false
+	case o.token != 0:
+		return p.core.ReadFenced(o.key, o.token)
+	default:
+		return p.core.ReadLocal(o.key)
+	}
+}
+
+func (a *attempt) handleDone(request *ownership.Request) {
+	p := a.process
+	if p.isDead {
+		return
+	}
+	if a.isDone {
+		a.history.cluster.fail("%v completed twice", a.operation)
+	}
+	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute &&
+		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
+			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == clientapi.NotLost
+		}) {
+		a.history.cluster.fail("H7: %v was fenced, but its handle has not ended", a.operation)
+	}
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute && request.Token == 0 {
+		a.history.cluster.fail("O15: %v was fenced, but has no token", a.operation)
+	}
+	if request.Err != nil {
+		a.finish(result{}, request.Err)
+		return
+	}
+	if request.Handle != nil {
+		p.handles = append(p.handles[max(0, len(p.handles)+1-maxRetainedHandles):], request.Handle)
+	}
+	a.finish(a.operation.parseResult(request), nil)
+}
+
+// abandon ends an attempt whose process has died.
+func (a *attempt) abandon() { a.finish(result{}, errProcessDied) }
+
+func (a *attempt) finish(returned result, err error) {
+	c, o := a.history.cluster, a.operation
+	a.isDone = true
+	if o.outcome == outcomeSucceeded {
+		a.checkRepeat(returned, err)
+	} else {
+		o.result, o.err, o.outcome = returned, err, a.classify(err)
+		a.history.recordReturn(o)
+	}
+	if o.condition.Token != 0 && errors.Is(err, clientapi.ErrFenced) {
+		a.history.checkRefusal(o)
+	}
+	if c.trace != nil {
+		c.tracef("return %s #%d %s: %s", a.process.node.name, o.id, o.key, o.describeOutcome())
+	}
+	c.schedule(0, a.then)
+}
+
+// checkRepeat checks an attempt that follows a result of its request id.
+func (a *attempt) checkRepeat(returned result, err error) {
+	c, o := a.history.cluster, a.operation
+	if isConflict := o.action == actionUpdate && !o.result.isApplied; isConflict {
+		if returned.isApplied {
+			c.fail("O15: %v had a conflict, and its repeat with the same revision was applied", o)
+		}
+	} else if err == nil && returned != o.result || errors.Is(err, clientapi.ErrFenced) {
+		c.fail("O14: %v returned %+v, and its repeat returned %+v, %v", o, o.result, returned, err)
+	}
+}
+
+// classify combines err with the outcome of earlier attempts.
+func (a *attempt) classify(err error) outcome {
+	o := a.operation
+	switch {
+	case err == nil:
+		return outcomeSucceeded
+	case errors.Is(err, clientapi.ErrFenced), errors.Is(err, clientapi.ErrStaleGeneration):
+		// This answer covers earlier attempts with the same request id too.
+		return outcomeNotApplied
+	case errors.Is(err, clientapi.ErrUnavailable):
+		return o.outcome
+	case !errors.Is(err, clientapi.ErrOutcomeUnknown):
+		a.history.cluster.fail("%v failed with an error of no class: %v", o, err)
+	}
+	// The specification never requires that a token has ended, so an acquire or
+	// a release that returned nothing has no effect on it.
+	if o.action == actionRead || o.action >= actionAcquire && !o.setsValue {
+		return outcomeNotApplied
+	}
+	return outcomeUnknown
+}

@@ -1,0 +1,39 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
+)
+
+var errDisk = errors.New("simulated disk error")
+
+// disk is a node's data directory.
+type disk struct {
+	replicas   *replicationtest.Store
+	controlLog [][]byte
+}
+
+func newEmptyDisk() *disk { return &disk{replicas: replicationtest.NewStore()} }
+
+// clone returns a copy that has keptCount of the unsynced mutations.
+func (d *disk) clone(keptCount int) *disk {
+	cloned := &disk{d.replicas.Clone(), slices.Clone(d.controlLog)}
+	cloned.replicas.Crash(keptCount)
+	return cloned
+}
+
+// Append implements membership.Log.
+func (d *disk) Append(entries ...[]byte) error {
+	for _, entry := range entries {
+		d.controlLog = append(d.controlLog, slices.Clone(entry))
+	}
+	return nil
+}
+
+// Replace implements membership.Log.
+func (d *disk) Replace(entries ...[]byte) error {
+	d.controlLog = nil
+	return d.Append(entries...)
+}

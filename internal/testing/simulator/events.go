@@ -1,0 +1,136 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file drives and checks notices and events (H11, N1 to N6).
+
+// chooseTokenOptions cycles through the combinations.
+func (w *workload) chooseTokenOptions(generation uint64) clientapi.TokenOptions {
+	options := clientapi.TokenOptions{ReportsExpiry: generation%7 < 3}
+	if generation%3 != 0 {
+		options.ReportsLoss, options.LossData = true, formatInteger(int64(generation))
+	}
+	if generation%5 == 0 {
+		options.GracePeriod = w.settings.leaseDuration
+	}
+	return options
+}
+
+// eventSink subscribes on one process at a time, so that most events must find it (N4).
+type eventSink struct{ *process }
+
+func (s eventSink) HasSubscriber() bool {
+	const leasesPerSubscription = 7
+	processes, turn := s.cluster.listProcesses(), int(s.cluster.now/s.cluster.settings.leaseDuration/leasesPerSubscription)
+	return len(processes) > 0 && processes[turn%len(processes)] == s.process
+}
+
+func (s eventSink) AddEvents(events []clientapi.Event) {
+	for _, event := range events {
+		s.cluster.onEvent(event)
+	}
+}
+
+// receiveEvent asserts that the event was asked for and is not early, and usually
+// acknowledges it. checkReportedTokens later asserts that a loss was final.
+func (w *workload) receiveEvent(event clientapi.Event) {
+	h, held := w.history, keyToken{event.Key, event.ID.Token}
+	w.counters["events of kind "+event.ID.Kind.String()]++
+	if _, isRepeat := h.reportedAt[held]; !isRepeat && event.ID.Kind == clientapi.HolderLost {
+		h.reportedAt[held] = h.lastIndex
+	}
+	for _, acquire := range h.operations[held.key] {
+		if acquire.result.token == held.token && !h.hasCause(acquire, event) {
+			w.fail("H11: the event %+v has no cause: %v", event, acquire)
+		}
+	}
+	w.schedule(0, func() {
+		if p := w.drawProcess(); p != nil && w.drawChance(0.7) {
+			request := &ownership.Request{Key: held.key, Acknowledged: event.ID, Done: func(*ownership.Request) {}}
+			p.runStep(func() { p.core.Submit(request) })
+		}
+	})
+}
+
+func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
+	operations, held := h.operations[event.Key], keyToken{event.Key, event.ID.Token}
+	if event.ID.Kind == clientapi.RecordExpired {
+		return acquire.options.ReportsExpiry && slices.ContainsFunc(operations, func(o *operation) bool {
+			return o.action == actionSetExpiring || o.action == actionSetIdleTimeout
+		})
+	}
+	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool { return o.isAbandoned && o.token == held.token })
+	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired))
+}
+
+// receiveNotice looks at the committed record as soon as the core's mutex is free.
+func (a *attempt) receiveNotice(handle *ownership.Handle) {
+	p := a.process
+	p.cluster.counters["change notices"]++
+	p.cluster.schedule(0, func() {
+		for _, owned := range p.core.ListOwned() {
+			if owned.Key == handle.Key() && owned.Token == handle.Token() {
+				a.operation.notifiedVersion = owned.Committed.Version
+			}
+		}
+	})
+}
+
+// checkMissedNotices asserts that each remaining holder was notified after every
+// acknowledged write by key that followed its acquire (N1, N2).
+func (w *workload) checkMissedNotices() {
+	for _, k := range w.keys {
+		operations := w.history.operations[k.name]
+		index := slices.IndexFunc(operations, func(o *operation) bool { return w.isHeld(keyToken{k.name, o.result.token}) })
+		if index < 0 {
+			continue
+		}
+		acquire := operations[index]
+		for _, o := range operations {
+			isOutsideWrite := o.token == 0 && o.outcome == outcomeSucceeded && (o.action == actionSet || o.action == actionIncrement)
+			// The write's version is above the revision that it replaced.
+			if isOutsideWrite && o.callIndex > acquire.returnIndex && o.returnedAt < w.now && acquire.notifiedVersion.Compare(o.result.revision) <= 0 {
+				w.fail("N1: no notice of %v reached %v", o, acquire)
+			}
+		}
+	}
+}
+
+func (w *workload) isHeld(held keyToken) bool {
+	return held.token != 0 && slices.ContainsFunc(w.listProcesses(), func(p *process) bool { return p.findToken(held.key) == held.token })
+}
+
+// checkReportedTokens asserts that a reported token neither works later nor was released.
+func (h *history) checkReportedTokens(operations []*operation) {
+	for _, o := range operations {
+		reportedAt, isReported := h.reportedAt[keyToken{o.key, max(o.token, o.condition.Token)}]
+		if isReported && o.outcome == outcomeSucceeded && (o.callIndex > reportedAt || o.action == actionAcquire || o.action == actionRelease && !o.isAbandoned) {
+			h.cluster.fail("H11: %v succeeded, although an event names its token", o)
+		}
+	}
+}
+
+// checkMissingEvents runs once no record has an event pending. The last acquire of a
+// key must then have its handle, a release or its event.
+func (w *workload) checkMissingEvents() {
+	for _, k := range w.keys {
+		for _, acquire := range w.history.operations[k.name] {
+			held := keyToken{k.name, acquire.result.token}
+			_, isReported := w.history.reportedAt[held]
+			if !acquire.options.ReportsLoss || held.token == 0 || isReported {
+				continue
+			}
+			isAbandoned := slices.ContainsFunc(w.history.operations[k.name], func(o *operation) bool {
+				return o.isAbandoned && o.token == held.token && o.outcome == outcomeSucceeded
+			})
+			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveEnded(acquire, held, clientapi.TakenOver) {
+				w.fail("H11: no event names %v", acquire)
+			}
+		}
+	}
+}

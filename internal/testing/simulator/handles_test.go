@@ -1,0 +1,64 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+func (s *script) acquireHandle(n *node, key string) *ownership.Handle {
+	acquire := s.startOperation(n, &operation{key: key, action: actionAcquire})
+	require.NoError(s.t, s.awaitResult(acquire))
+	return acquire.request.Handle
+}
+
+// isolateUntilExpelled returns the function that ends the cut.
+func (s *script) isolateUntilExpelled(n *node) func() {
+	incarnation, heal := n.process.core.Self(), s.cutBothWays([]*node{n}, s.nodes)
+	s.await("the expulsion", func() bool { return !s.invariants.newest.IsMember(incarnation) })
+	return heal
+}
+
+func TestRaceNodeIsExpelledWhileDraining(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		drained, successor := s.listOthers()[0], s.listOthers()[1]
+		handle := s.acquireHandle(drained, "first")
+		s.acquireHandle(drained, "second")
+		p := drained.process
+		p.runStep(func() { p.core.Drain(time.Hour) })
+		heal := s.isolateUntilExpelled(drained)
+		require.Equal(t, clientapi.NotLost, handle.LossReason())
+		heal()
+
+		s.await("the end of the handle", func() bool { return handle.LossReason() != clientapi.NotLost })
+		require.Equal(t, clientapi.Drained, handle.LossReason())
+		s.execute(successor.process, &operation{key: "first", action: actionAcquire, condition: clientapi.Condition{Token: handle.Token()}})
+	})
+}
+
+// H10 and H12: no client touches the records, of which one has no contents.
+func TestSessionsOfAbsentNodeExpire(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		absent, other := s.listOthers()[0], s.listOthers()[1]
+		idle, empty := s.acquireHandle(absent, "idle"), s.acquireHandle(absent, "empty")
+		s.execute(absent.process, &operation{key: "idle", action: actionSetIdleTimeout, timeToLive: time.Second})
+		s.execute(absent.process, &operation{key: "idle", action: actionSet})
+		heal := s.isolateUntilExpelled(absent)
+
+		s.runFor(2 * s.settings.config.Ownership.GracePeriod)
+		for _, key := range []string{"idle", "empty"} {
+			require.True(t, s.invariants.commits[key].Tombstone, key)
+			require.Zero(t, s.invariants.commits[key].Holder, key)
+		}
+		heal()
+		s.awaitHealth()
+		s.awaitResumes()
+		require.Equal(t, clientapi.Expired, idle.LossReason())
+		require.Equal(t, clientapi.Expired, empty.LossReason())
+		require.Zero(t, s.readValue(other, "idle"))
+	})
+}

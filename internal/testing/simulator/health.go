@@ -1,0 +1,59 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// fullCopyCount is the number of voters, and of coordinators, that a healthy
+// cluster has at least.
+const fullCopyCount = 3
+
+// awaitHealth runs until the cluster has repaired every fault.
+func (c *cluster) awaitHealth() { c.waitUntil(convergenceTimeout, c.checkHealth) }
+
+// checkHealth returns nil if every node is a ready member, and every partition
+// and the Raft group have their full number of live copies.
+func (c *cluster) checkHealth() error {
+	newest, memberCount := c.invariants.newest, 0
+	for _, n := range c.nodes {
+		if n.isRemoved {
+			continue
+		}
+		memberCount++
+		if p := n.process; p == nil || !p.core.IsReady() || !newest.IsMember(p.core.Self()) {
+			return fmt.Errorf("a node is not ready: %s", n.name)
+		}
+	}
+	if len(newest.Members) != memberCount {
+		return fmt.Errorf("the map has %d members, expected %d", len(newest.Members), memberCount)
+	}
+	for id, partition := range newest.Partitions {
+		isExpelled := func(replica clustermap.Replica) bool { return !newest.IsMember(replica.Incarnation) }
+		if len(partition.Voters) < min(fullCopyCount, memberCount) || slices.ContainsFunc(partition.Voters, isExpelled) {
+			return fmt.Errorf("a partition is degraded: %d is %+v", id, *partition)
+		}
+	}
+	return c.checkCoordinators(memberCount)
+}
+
+func (c *cluster) checkCoordinators(memberCount int) error {
+	leader := c.findLeader()
+	if leader == nil {
+		return errors.New("there is no Raft leader")
+	}
+	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter })
+	if len(voters) < min(fullCopyCount, memberCount) {
+		return fmt.Errorf("there are too few coordinators: %+v", voters)
+	}
+	for _, voter := range voters {
+		n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == voter.Name })]
+		if n.process == nil || n.process.core.Status().RaftID != voter.ID {
+			return fmt.Errorf("a coordinator is not in Raft: %+v", voter)
+		}
+	}
+	return nil
+}

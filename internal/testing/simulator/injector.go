@@ -1,0 +1,230 @@
+package simulator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// injector chooses faults, their targets and their times. Each run enables a
+// random subset of the faults, so that some runs have many of one kind.
+type injector struct {
+	*cluster
+	weights      []int
+	meanInterval time.Duration
+	// maxActiveCount keeps most runs available enough for operations to race
+	// with the faults.
+	maxActiveCount, activeCount int
+	clients                     *workload
+	// canSuspend excludes jumps of the wall clock: a suspend that such a jump
+	// hides is outside the fault model.
+	canSuspend bool
+
+	// round rises with every start and heal, and cancels what was scheduled.
+	round int
+	// mayDamageDisk is set while the fault model allows a bad disk.
+	mayDamageDisk bool
+	drainingCount int
+	// formerAddress is the address that a node last gave up, or empty.
+	formerAddress string
+	// repairs end the active faults. Each does nothing the second time.
+	repairs []func()
+}
+
+func newInjector(clients *workload) *injector {
+	c := clients.cluster
+	j := &injector{
+		cluster:        c,
+		clients:        clients,
+		maxActiveCount: drawOne(c.random, 1, 1, 2, 2, 3, 100),
+		weights:        make([]int, len(faults)),
+		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
+		canSuspend:     c.drawChance(0.5),
+	}
+	for index, kind := range faults {
+		j.weights[index] = drawOne(c.random, 0, 0, 1, 4) * kind.weight
+	}
+	j.weights[c.random.IntN(len(faults))]++
+	return j
+}
+
+// start begins a fault phase. isHealthy says that all data has a second copy.
+func (j *injector) start(isHealthy bool) {
+	j.round++
+	j.mayDamageDisk = isHealthy
+	j.degradeNetwork()
+	for _, n := range j.nodes {
+		if isHealthy && n.backup == nil {
+			n.backup = n.disk.clone(0)
+		}
+	}
+	j.scheduleNextFault()
+}
+
+// heal ends all faults, and starts the nodes that are down.
+func (j *injector) heal() {
+	j.round++
+	j.network.quality, j.network.qualityByKind, j.network.intercept = linkQuality{}, [256]*linkQuality{}, nil
+	j.network.slowSender = nil
+	j.invariants.onMapChange, j.clients.onWrite = nil, nil
+	for _, p := range j.listProcesses() {
+		p.onControlWrite = nil
+	}
+	for _, repair := range j.repairs {
+		repair()
+	}
+	j.repairs = nil
+}
+
+// scheduleInRound runs action after delay, unless the fault phase has ended.
+func (j *injector) scheduleInRound(delay time.Duration, action func()) {
+	round := j.round
+	j.schedule(delay, func() {
+		if j.round == round {
+			action()
+		}
+	})
+}
+
+// drawFaultDuration makes many faults shorter than a lease, and many longer.
+func (j *injector) drawFaultDuration() time.Duration {
+	lease := j.settings.leaseDuration
+	return drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease))
+}
+
+func (j *injector) scheduleRepair(end func()) { j.scheduleRepairAfter(j.drawFaultDuration(), end) }
+
+// scheduleRepairAfter runs end once: after delay, when the fault phase ends, or
+// when the result is called.
+func (j *injector) scheduleRepairAfter(delay time.Duration, end func()) (repair func()) {
+	j.activeCount++
+	repair = sync.OnceFunc(func() {
+		j.activeCount--
+		end()
+	})
+	j.repairs = append(j.repairs, repair)
+	j.schedule(delay, repair)
+	return repair
+}
+
+func (j *injector) scheduleNextFault() {
+	// Two faults often come in quick succession.
+	delay := drawOne(j.random, j.drawDuration(0, 3*j.meanInterval), j.drawDuration(0, 2*j.meanInterval), j.drawSkewedDuration(j.meanInterval))
+	j.scheduleInRound(delay, func() {
+		j.allowNextBadDisk()
+		kind := faults[drawWeighted(j.random, j.weights)]
+		injectSoon := func() {
+			j.scheduleInRound(j.drawSkewedDuration(8*j.settings.maxLatency), func() { j.inject(kind, j.drawTarget()) })
+		}
+		switch j.random.IntN(4) {
+		case 0:
+			j.injectAtNextFrame(kind)
+		case 1:
+			j.invariants.onMapChange = injectSoon
+		case 2:
+			j.clients.onWrite = injectSoon
+		default:
+			injectSoon()
+		}
+		if n := drawOne(j.random, j.nodes...); n.backup != nil && j.drawChance(0.3) {
+			n.backup = n.disk.clone(0)
+		}
+		j.scheduleNextFault()
+	})
+}
+
+// allowNextBadDisk allows another bad disk once the cluster has repaired all faults.
+func (j *injector) allowNextBadDisk() {
+	if !j.mayDamageDisk && j.activeCount == 0 && j.countNodes() > 1 && j.checkHealth() == nil {
+		j.mayDamageDisk = true
+	}
+}
+
+func (j *injector) inject(kind fault, target *node) {
+	if target == nil || target.process == nil || j.activeCount >= j.maxActiveCount {
+		return
+	}
+	j.tracef("fault: %s, target %s", kind.name, target.name)
+	j.counters["fault: "+kind.name]++
+	kind.inject(j, target)
+}
+
+// injectAtNextFrame injects a fault at the sender or receiver of the next frame of
+// a random kind. That hits short phases, such as a handover or a copy.
+func (j *injector) injectAtNextFrame(kind fault) {
+	trigger := j.drawKind()
+	j.network.intercept = func(sent *packet) bool {
+		if sent.getKind() == trigger {
+			j.network.intercept = nil
+			target := drawOne(j.random, sent.source, j.network.listeners[sent.toAddress])
+			j.scheduleInRound(j.drawDuration(0, 2*j.settings.maxLatency), func() { j.inject(kind, target) })
+		}
+		return false
+	}
+}
+
+// drawKind returns a kind of message that has been sent. Rare kinds are as
+// likely as frequent ones.
+func (j *injector) drawKind() wire.Kind {
+	kinds := []wire.Kind{wire.FirstOwnershipKind, wire.FirstReplicationKind}
+	for kind, count := range j.network.sentByKind {
+		if count > 0 {
+			kinds = append(kinds, wire.Kind(kind))
+		}
+	}
+	return drawOne(j.random, kinds...)
+}
+
+// drawTarget prefers the Raft leader, an owner, a home or a voter.
+func (j *injector) drawTarget() *node {
+	if newest := j.invariants.newest; newest != nil {
+		partition := drawOne(j.random, newest.Partitions...)
+		switch replicas := slices.Concat(partition.Voters, partition.Next); j.random.IntN(6) {
+		case 0:
+			return j.findLeader()
+		case 1:
+			return j.findNode(partition.Home)
+		case 2:
+			if last := j.invariants.owners[j.clients.drawKey().name]; last != nil {
+				return last.process.node
+			}
+		case 3:
+			if len(replicas) > 0 {
+				return j.findNode(drawOne(j.random, replicas...).Incarnation)
+			}
+		}
+	}
+	return drawOne(j.random, j.nodes...)
+}
+
+// degradeNetwork draws the quality of all links, and makes a few kinds of
+// message much less reliable than the others.
+func (j *injector) degradeNetwork() {
+	lease := j.settings.leaseDuration
+	j.network.quality = linkQuality{
+		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.03, 0.1),
+		duplicateRate: drawOne(j.random, 0, 0.02, 0.15),
+		delayRate:     drawOne(j.random, 0, 0.02, 0.15),
+		maxDelay:      drawOne(j.random, lease/8, lease, 6*lease),
+	}
+	// Kinds that were never sent, such as those of ownership before the first
+	// operation, are drawn again in the middle of the phase.
+	degradeKinds := func() {
+		for range j.random.IntN(3) {
+			j.network.qualityByKind[j.drawKind()] = &linkQuality{
+				lossRate:      drawOne(j.random, 0, 0.5),
+				duplicateRate: drawOne(j.random, 0, 0.7),
+				delayRate:     drawOne(j.random, 0, 0.5),
+				maxDelay:      drawOne(j.random, lease/2, 6*lease, 20*lease),
+			}
+		}
+	}
+	degradeKinds()
+	j.scheduleInRound(j.settings.faultPhase/4, degradeKinds)
+	// In some runs one node's requests are slow, and so outlive what they refer to.
+	if j.drawChance(0.15) {
+		j.network.slowSender = drawOne(j.random, j.nodes...)
+	}
+}

@@ -1,0 +1,197 @@
+package simulator
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// maxHops is the bound for a denial, or a grant that follows the owner's answer.
+const maxHops = 4
+
+// invariants checks the global state after every step of every process.
+type invariants struct {
+	cluster *cluster
+	// newest is the map of the highest epoch that any process has seen.
+	newest *clustermap.Map
+	// maps has the first map that was seen for each epoch.
+	maps         map[uint64]*clustermap.Map
+	incarnations map[clustermap.Incarnation]*process
+	owners       map[string]*owner
+	// lastHeldAt has when each token last had a current handle on a member.
+	lastHeldAt map[keyToken]time.Duration
+	// leaders has the process that led each Raft term.
+	leaders map[uint64]*process
+	// values has the first value that a voter stored under each version.
+	values map[replication.KeyVersion]string
+	// commits has the highest committed version of each key.
+	commits map[string]versioned.Header
+	// tombstones has the highest tombstone of each key that a voter has stored.
+	tombstones map[string]versioned.Version
+	// removedKeys has the keys whose tombstone a voter has removed.
+	removedKeys map[string]bool
+	// onMapChange, if not nil, runs once when newest changes.
+	onMapChange func()
+	// expulsionCount counts the incarnations that have left the map.
+	expulsionCount uint64
+	time           timeChecker
+}
+
+// owner is the last member that was seen with a record.
+type owner struct {
+	process  *process
+	self     clustermap.Incarnation
+	sequence uint64
+}
+
+func newInvariants(c *cluster) *invariants {
+	return &invariants{
+		cluster:      c,
+		maps:         map[uint64]*clustermap.Map{},
+		incarnations: map[clustermap.Incarnation]*process{},
+		tombstones:   map[string]versioned.Version{},
+		removedKeys:  map[string]bool{},
+		commits:      map[string]versioned.Header{},
+		owners:       map[string]*owner{},
+		lastHeldAt:   map[keyToken]time.Duration{},
+		leaders:      map[uint64]*process{},
+		values:       map[replication.KeyVersion]string{},
+	}
+}
+
+// checkProcess runs after a step of p, which can have changed no other process.
+func (v *invariants) checkProcess(p *process) {
+	if current := p.core.Map(); current != p.checkedMap {
+		v.checkMap(p, current)
+	}
+	self := p.core.Self()
+	if self == 0 {
+		return
+	}
+	if first := v.incarnations[self]; first == nil {
+		v.incarnations[self] = p
+	} else if first != p {
+		v.cluster.fail("M1: two processes, of %s and %s, have incarnation %d", first.node.name, p.node.name, self)
+	}
+	v.checkTime(p, self)
+	isMember := v.newest.IsMember(self)
+	if !isMember {
+		v.checkExpelled(p)
+	}
+	for _, owned := range p.core.ListOwned() {
+		v.recordCommit(owned.Key, owned.Committed)
+		if isMember {
+			v.checkOwner(p, self, owned)
+			v.lastHeldAt[keyToken{owned.Key, owned.Token}] = v.cluster.now
+		}
+	}
+}
+
+// checkMap asserts that each epoch has one map, and that no process goes back.
+func (v *invariants) checkMap(p *process, current *clustermap.Map) {
+	if p.checkedMap != nil && current.Epoch < p.checkedMap.Epoch {
+		v.cluster.fail("M1: %s went back from epoch %d to %d", p.node.name, p.checkedMap.Epoch, current.Epoch)
+	}
+	p.checkedMap = current
+	first := v.maps[current.Epoch]
+	if first == nil {
+		v.maps[current.Epoch] = current
+	} else if !v.cluster.settings.isLarge() && !bytes.Equal(wire.Append(nil, first), wire.Append(nil, current)) {
+		v.cluster.fail("M6: %s has a second map of epoch %d", p.node.name, current.Epoch)
+	}
+	if v.newest == nil || current.Epoch > v.newest.Epoch {
+		v.advanceMap(current)
+	}
+}
+
+func (v *invariants) advanceMap(next *clustermap.Map) {
+	previous := v.newest
+	v.newest = next
+	v.cluster.traceMap(next)
+	v.checkAllReplicas()
+	v.checkSyncMarks(previous)
+	runOnce(&v.onMapChange)
+	if previous == nil {
+		return
+	}
+	for _, member := range next.Members {
+		if before := previous.FindMember(member.Incarnation); member.Demotion != 0 && (before == nil || before.Demotion == 0) {
+			v.cluster.counters["demotions"]++
+		}
+	}
+	for _, member := range previous.Members {
+		if next.IsMember(member.Incarnation) {
+			continue
+		}
+		v.expulsionCount++
+		if p := v.incarnations[member.Incarnation]; p != nil && !p.isDead && p.core.Self() == member.Incarnation {
+			v.checkExpelled(p)
+		}
+	}
+}
+
+// checkLeader asserts that each Raft term has one leader (M6).
+func (v *invariants) checkLeader(p *process) {
+	if p.isDead || v.cluster.settings.isLarge() {
+		return
+	}
+	status := p.core.Status()
+	if !status.IsLeader || status.Leader != p.node.name {
+		return
+	}
+	if first := v.leaders[status.Term]; first != nil && first != p {
+		v.cluster.fail("M6: %s and %s both lead term %d", first.node.name, p.node.name, status.Term)
+	}
+	v.leaders[status.Term] = p
+}
+
+// checkExpelled asserts that an expelled incarnation cannot read locally (M3).
+func (v *invariants) checkExpelled(p *process) {
+	if p.core.HasLease() {
+		v.cluster.fail("M3: incarnation %d of %s has a lease but is not in epoch %d", p.core.Self(), p.node.name, v.newest.Epoch)
+	}
+}
+
+// checkOwner asserts that p is the only member with the record (P2), and that
+// the record's sequence rises with every change of owner (O1).
+func (v *invariants) checkOwner(p *process, self clustermap.Incarnation, owned ownership.OwnedRecord) {
+	last := v.owners[owned.Key]
+	if last != nil && last.self == self && last.sequence == owned.Sequence {
+		return
+	}
+	if last != nil && last.self != self && v.isOwner(last, owned.Key) {
+		v.cluster.fail("P2: %q has two owners: incarnation %d with sequence %#x, and %d with %#x",
+			owned.Key, last.self, last.sequence, self, owned.Sequence)
+	}
+	if last != nil && owned.Sequence <= last.sequence {
+		v.cluster.fail("O1: %q went from incarnation %d with sequence %#x to %d with %#x",
+			owned.Key, last.self, last.sequence, self, owned.Sequence)
+	}
+	v.owners[owned.Key] = &owner{p, self, owned.Sequence}
+}
+
+// isOwner reports whether candidate is a live member that still has the record.
+func (v *invariants) isOwner(candidate *owner, key string) bool {
+	p := candidate.process
+	if p.isDead || p.core.Self() != candidate.self || !v.newest.IsMember(candidate.self) {
+		return false
+	}
+	for _, owned := range p.core.ListOwned() {
+		if owned.Key == key {
+			return true
+		}
+	}
+	return false
+}
+
+// checkHops asserts the hop bound (F3) over the life of p's incarnation.
+func (v *invariants) checkHops(p *process, stats ownership.Stats) {
+	if stats.MaxHops > maxHops {
+		v.cluster.fail("F3: a lookup of %s took %d hops, expected at most %d", p.node.name, stats.MaxHops, maxHops)
+	}
+}

@@ -1,0 +1,163 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
+)
+
+// emptyDiskScenario is a key whose last write is only on two disks that are not mounted.
+type emptyDiskScenario struct {
+	key       string
+	emptied   []*node
+	unmounted []*disk
+	lagging   *node
+}
+
+// runWithTwoEmptyDisks runs steps once the emptied nodes have restarted. In a
+// cluster of three they are coordinators too, and the lagging node may also have
+// missed its own expulsion.
+func runWithTwoEmptyDisks(t *testing.T, steps func(s *script, scenario emptyDiskScenario)) {
+	for _, variant := range []struct {
+		nodeCount  int
+		isExpelled bool
+	}{{3, false}, {3, true}, {8, false}} {
+		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
+			chosen := newQuietSettings(variant.nodeCount)
+			chosen.partitionCount = 32
+			runOnHealthyCluster(t, chosen, func(s *script) { steps(s, s.restartOnTwoEmptyDisks(variant.isExpelled)) })
+		})
+	}
+}
+
+func (s *script) restartOnTwoEmptyDisks(isExpelled bool) (scenario emptyDiskScenario) {
+	lease := s.settings.leaseDuration
+	s.runFor(5 * lease)
+	scenario.key = s.findKeyWhere(func(partition *clustermap.Partition) bool {
+		scenario.emptied = []*node{s.findNode(partition.Voters[0].Incarnation), s.findNode(partition.Voters[1].Incarnation)}
+		scenario.lagging = s.findNode(partition.Voters[2].Incarnation)
+		return len(s.nodes) == 3 || !slices.ContainsFunc(scenario.emptied, s.isCoordinator)
+	})
+	owner := scenario.emptied[0]
+	token := s.acquireAndIncrement(owner, scenario.key)
+	s.runFor(lease)
+	heal := s.cutBothWays([]*node{scenario.lagging}, s.nodes)
+	if isExpelled {
+		s.runFor(10 * lease)
+	}
+	s.execute(owner.process, &operation{key: scenario.key, action: actionIncrement, token: token})
+	for _, n := range s.nodes {
+		s.stopNode(n, false)
+	}
+	heal()
+	clear(s.invariants.commits) // The check of the voters' disks assumes at most one bad one.
+	for _, n := range scenario.emptied {
+		scenario.unmounted, n.disk = append(scenario.unmounted, n.disk), newEmptyDisk()
+	}
+	s.startNodes()
+	s.runFor(20 * lease)
+	for _, n := range scenario.emptied {
+		require.False(s.t, n.process.core.IsReady())
+	}
+	s.requireAwaitedDisks(scenario.lagging, scenario.emptied...)
+	return scenario
+}
+
+func (s *script) requireAwaitedDisks(observer *node, expected ...*node) {
+	names := observer.process.core.Status().EmptyCoordinators
+	if current := observer.process.core.Map(); current != nil {
+		for _, waiting := range placement.Diagnose(current).Waiting {
+			names = append(names, waiting.Node)
+		}
+	}
+	require.Len(s.t, names, len(expected))
+	for _, n := range expected {
+		require.Contains(s.t, names, n.name)
+	}
+}
+
+func (s *script) declareDiskLost(caller, lost *node) error {
+	var results []error
+	caller.process.core.RemoveNode(lost.name, true, func(err error) { results = append(results, err) })
+	s.await("the declaration", func() bool { return len(results) > 0 })
+	return results[0]
+}
+
+func TestReturningDisksRecoverEveryWrite(t *testing.T) {
+	runWithTwoEmptyDisks(t, func(s *script, scenario emptyDiskScenario) {
+		for index, n := range scenario.emptied {
+			s.stopNode(n, false)
+			n.disk = scenario.unmounted[index]
+			s.startNode(n)
+			s.runFor(20 * s.settings.leaseDuration)
+		}
+		s.awaitHealth()
+		require.EqualValues(s.t, 2, s.readValue(scenario.lagging, scenario.key))
+	})
+}
+
+func TestEachEmptyDiskNeedsDeclaration(t *testing.T) {
+	runWithTwoEmptyDisks(t, func(s *script, scenario emptyDiskScenario) {
+		require.Error(s.t, s.declareDiskLost(scenario.emptied[0], scenario.lagging), "its disk is current")
+		require.NoError(s.t, s.declareDiskLost(scenario.lagging, scenario.emptied[0]))
+		s.runFor(20 * s.settings.leaseDuration)
+		s.requireAwaitedDisks(scenario.lagging, scenario.emptied[1])
+
+		if s.findLeader() == nil {
+			s.invariants = newInvariants(s.cluster) // The operator accepts that the map may revert.
+		}
+		require.NoError(s.t, s.declareDiskLost(scenario.emptied[1], scenario.emptied[1]))
+		s.await("every node to be ready", func() bool {
+			return !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.process.core.IsReady() })
+		})
+		require.ErrorIs(s.t, s.declareDiskLost(scenario.lagging, scenario.emptied[0]), clientapi.ErrNodeRunning)
+	})
+}
+
+func TestEmptiedNodeIsNotReadyWhileItsPartitionsWait(t *testing.T) {
+	runOnHealthyCluster(t, newQuietSettings(8), func(s *script) {
+		var emptied, absent *node
+		s.findKeyWhere(func(partition *clustermap.Partition) bool {
+			emptied, absent = s.findNode(partition.Voters[0].Incarnation), s.findNode(partition.Voters[1].Incarnation)
+			return !s.isCoordinator(absent)
+		})
+		s.stopNode(emptied, false)
+		s.stopNode(absent, false)
+		emptied.disk = newEmptyDisk()
+		s.startNode(emptied)
+		s.runFor(20 * s.settings.leaseDuration)
+		require.True(t, emptied.process.core.HasLease())
+		require.False(t, emptied.process.core.IsReady())
+		s.startNode(absent)
+		s.awaitHealth()
+	})
+}
+
+// The leader logs the join of an emptied node just before it notices the loss of its
+// majority. That entry commits only after the declarations.
+func TestRaceJoinIsLoggedBeforeDeclaration(t *testing.T) {
+	runOnHealthyCluster(t, newQuietSettings(3), func(s *script) {
+		lease := s.settings.leaseDuration
+		s.runFor(5 * lease)
+		leader := s.findLeader()
+		emptied := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == leader })
+		s.stopNode(emptied[0], false)
+		s.await("the expulsion", func() bool { return leader.process.core.Map().FindMemberByName(emptied[0].name) == nil })
+		s.stopNode(emptied[1], false)
+		for _, n := range emptied {
+			n.disk = newEmptyDisk()
+			s.startNode(n)
+		}
+		s.runFor(20 * lease)
+		for _, n := range emptied {
+			require.NoError(t, s.declareDiskLost(leader, n))
+		}
+		s.awaitHealth()
+	})
+}

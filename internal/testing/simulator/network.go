@@ -1,0 +1,141 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// packet is a frame in transit. Its receiver is whichever process has the
+// address when it arrives.
+type packet struct {
+	source      *node
+	fromAddress string
+	toAddress   string
+	frame       []byte
+}
+
+// getKind relies on kinds being one-byte varints.
+func (p *packet) getKind() wire.Kind { return wire.Kind(p.frame[0]) }
+
+// linkQuality describes what the network does to each packet.
+type linkQuality struct {
+	lossRate, duplicateRate float64
+	// A packet is delayed with probability delayRate, by up to maxDelay.
+	delayRate float64
+	maxDelay  time.Duration
+}
+
+// cut drops the packets from any of sources to any of targets.
+type cut struct {
+	sources, targets []*node
+	// kind, unless it is 0, limits the cut to one kind of message.
+	kind wire.Kind
+	// isDelay holds the packets until the cut ends, as TCP often does.
+	isDelay bool
+	held    []*packet
+}
+
+func (c *cut) matches(sent *packet, target *node) bool {
+	return (c.kind == 0 || c.kind == sent.getKind()) && slices.Contains(c.sources, sent.source) && slices.Contains(c.targets, target)
+}
+
+// network delivers packets between processes.
+type network struct {
+	cluster    *cluster
+	listeners  map[string]*node
+	maxLatency time.Duration
+	quality    linkQuality
+	// qualityByKind overrides quality for some kinds of message.
+	qualityByKind [256]*linkQuality
+	// slowSender, if not nil, is a node whose data frames take up to several
+	// leases, while its leases are unaffected.
+	slowSender *node
+	cuts       []*cut
+	// intercept, if not nil, sees each packet that is sent, and returns true to
+	// take it off the network.
+	intercept func(*packet) bool
+	// digest covers the content and time of every packet.
+	digest     uint64
+	sentByKind [256]uint64
+}
+
+func (n *network) send(source *node, fromAddress, toAddress string, frame []byte) {
+	c := n.cluster
+	sent := &packet{source, fromAddress, toAddress, slices.Clone(frame)}
+	n.digest = xxh3.HashSeed(frame, n.digest+uint64(c.now))
+	n.sentByKind[sent.getKind()]++
+	if n.intercept != nil && n.intercept(sent) {
+		return
+	}
+	if toAddress == fromAddress {
+		c.schedule(c.drawDuration(0, n.maxLatency/8), func() { n.deliver(sent) })
+		return
+	}
+	quality := n.qualityByKind[sent.getKind()]
+	if quality == nil {
+		quality = &n.quality
+	}
+	if c.drawChance(quality.lossRate) {
+		c.tracePacket("lost", sent)
+		return
+	}
+	n.transmit(sent, quality)
+	if c.drawChance(quality.duplicateRate) {
+		c.schedule(c.drawSkewedDuration(quality.maxDelay), func() { n.deliver(sent) })
+	}
+}
+
+func (n *network) transmit(sent *packet, quality *linkQuality) {
+	c := n.cluster
+	latency := c.drawDuration(n.maxLatency/4, n.maxLatency)
+	if c.drawChance(quality.delayRate) {
+		latency += c.drawSkewedDuration(quality.maxDelay)
+	}
+	if sent.source == n.slowSender && sent.getKind() >= wire.FirstReplicationKind && c.drawChance(0.5) {
+		latency += c.drawSkewedDuration(8 * c.settings.leaseDuration)
+	}
+	if sent.getKind() >= wire.FirstCoreKind {
+		latency += sent.source.getLinkDelay() + n.listeners[sent.toAddress].getLinkDelay()
+	}
+	c.schedule(latency, func() { n.deliver(sent) })
+}
+
+func (n *network) deliver(sent *packet) {
+	target := n.listeners[sent.toAddress]
+	if target == nil || target.process == nil {
+		return
+	}
+	for _, active := range n.cuts {
+		if target != sent.source && active.matches(sent, target) {
+			n.cluster.tracePacket("cut", sent)
+			if active.isDelay {
+				active.held = append(active.held, sent)
+			}
+			return
+		}
+	}
+	target.process.receive(sent)
+}
+
+// addCut returns the function that ends the cut.
+func (n *network) addCut(added *cut) (remove func()) {
+	n.cuts = append(n.cuts, added)
+	return func() {
+		n.cuts = slices.DeleteFunc(n.cuts, func(active *cut) bool { return active == added })
+		for _, sent := range added.held {
+			n.transmit(sent, &linkQuality{})
+		}
+		added.held = nil
+	}
+}
+
+func (n *network) countFrames() (total uint64) {
+	for _, count := range n.sentByKind {
+		total += count
+	}
+	return total
+}

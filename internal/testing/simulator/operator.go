@@ -1,0 +1,142 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file has the faults in which an operator takes part.
+
+// drain leaves at least two nodes to take over. Healing does not cut a drain
+// short, so the cluster converges only if the drain finishes.
+func (j *injector) drain(n *node) {
+	if n.process.core.IsDraining() || n.process.paused.depth > 0 || j.countNodes()-j.drainingCount < fullCopyCount {
+		return
+	}
+	j.drainingCount++
+	p := n.process
+	period := j.drawSkewedDuration(j.settings.leaseDuration)
+	if p.core.Self()%2 == 0 {
+		p.core.Decommission()
+	}
+	p.core.Drain(period)
+	var poll func()
+	poll = func() {
+		switch {
+		case p.isDead:
+			j.drainingCount--
+		case p.core.HasLeft():
+			j.drainingCount--
+			j.finishDrain(n)
+		default:
+			j.schedule(2*tickInterval, poll)
+		}
+	}
+	poll()
+}
+
+func (j *injector) finishDrain(n *node) {
+	j.counters["finished drains"]++
+	isNeeded := j.isNeeded(n)
+	j.stopNode(n, false)
+	if !isNeeded && j.canShrink() && j.drawChance(0.5) {
+		j.tracef("%s stays out", n.name)
+		n.isRemoved = true
+		return
+	}
+	j.schedule(j.drawSkewedDuration(j.settings.leaseDuration), func() { j.startNode(n) })
+}
+
+// isNeeded reports whether a node that has drained still has a duty, as it does
+// if the drain timed out.
+func (j *injector) isNeeded(n *node) bool {
+	newest := j.invariants.newest
+	if newest == nil || newest.FindMemberByName(n.name) != nil || j.isCoordinator(n) {
+		return true
+	}
+	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
+		return len(partition.Voters) == 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return replica.Name == n.name })
+	})
+}
+
+// isCoordinator reports whether any process lists n as a coordinator.
+func (c *cluster) isCoordinator(n *node) bool {
+	return slices.ContainsFunc(c.listProcesses(), func(p *process) bool {
+		return slices.ContainsFunc(p.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return entry.Name == n.name })
+	})
+}
+
+func (j *injector) canShrink() bool { return j.countNodes()-j.drainingCount > fullCopyCount }
+
+func (j *injector) canGrow() bool {
+	return len(j.nodes) < maxSmallNodeCount && j.settings.initialNodeCount > 1
+}
+
+func (j *injector) join(*node) {
+	if j.canGrow() {
+		j.startNode(j.addNode())
+	}
+}
+
+// restoreFirstDisk restarts the bootstrap node on its disk from the creation of the
+// cluster. It then reaches only new nodes, which its seeds name (M7).
+func (j *injector) restoreFirstDisk(*node) {
+	bootstrapNode, formerNodes := j.nodes[0], slices.Clone(j.nodes[1:])
+	if bootstrapNode.process == nil || !j.takeBadDisk() {
+		return
+	}
+	j.stopNode(bootstrapNode, true)
+	j.replaceDisk(bootstrapNode, "old", j.firstDisk.clone(0))
+	side := []*node{bootstrapNode}
+	for j.canGrow() && len(side) < j.settings.initialNodeCount {
+		side = append(side, j.addNode())
+	}
+	j.addCut(side, formerNodes, true)
+	for _, n := range side {
+		j.startNode(n)
+	}
+}
+
+// destroy loses a machine for good, and plays the operator who follows the runbook.
+func (j *injector) destroy(n *node) {
+	if !j.canShrink() || !j.takeBadDisk() {
+		return
+	}
+	j.stopNode(n, true)
+	n.isRemoved, n.disk, n.backup = true, newEmptyDisk(), nil
+	j.schedule(j.drawSkewedDuration(4*j.settings.leaseDuration), func() { j.declareDiskLost(n, j.now) })
+}
+
+// declareDiskLost repeats RemoveNode until it succeeds. If the coordinators
+// cannot recover without n, an empty machine takes its identity (M6).
+func (j *injector) declareDiskLost(n *node, since time.Duration) {
+	lease := j.settings.leaseDuration
+	if j.now-since > j.settings.faultPhase+5*lease && j.findLeader() == nil {
+		j.counters["coordinators replaced by an operator"]++
+		j.startNode(n)
+		return
+	}
+	isRemoved := false
+	if p := drawOne(j.random, j.nodes...).process; p != nil {
+		p.runStep(func() { p.core.RemoveNode(n.name, true, func(err error) { isRemoved = err == nil }) })
+	}
+	j.schedule(2*lease, func() {
+		if !isRemoved {
+			j.declareDiskLost(n, since)
+		}
+	})
+}
+
+// declareLostByMistake races the operator's declaration with the node's return.
+func (j *injector) declareLostByMistake(n *node) {
+	if !j.takeBadDisk() {
+		return
+	}
+	j.stopNode(n, true)
+	if p := drawOne(j.random, j.nodes...).process; p != nil {
+		p.runStep(func() { p.core.RemoveNode(n.name, true, func(error) {}) })
+	}
+	j.scheduleRepair(func() { j.startNode(n) })
+}

@@ -1,0 +1,191 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+const tickInterval = 10 * time.Millisecond
+
+// stall holds the steps of a goroutine, or of a process, that cannot run.
+type stall struct {
+	// depth counts the faults that cause the stall.
+	depth int
+	steps []func()
+}
+
+// process is one run of a node, from its start to its crash. It does for a
+// core what package node does with goroutines, sockets and files.
+type process struct {
+	cluster     *cluster
+	node        *node
+	address     string
+	core        *core.Core
+	disk        *disk
+	connections connections
+	readers     readers
+	watcher     exitWatcher
+
+	isDead bool
+	// paused stops everything, controlStall only membership (as a starved
+	// goroutine does), and syncStall only the fsyncs.
+	paused, controlStall, syncStall stall
+	isSyncing                       bool
+	isControlTickPending            bool
+	// linkDelay is added to each data frame, and syncDelay to each fsync.
+	linkDelay, syncDelay time.Duration
+	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
+	isDiskBroken, isStoreFull bool
+	controlWriteCount         int
+	// onControlWrite, if not nil, crashes the process at its next write to the control log.
+	onControlWrite func()
+
+	// handles has the recent handles of the process's clients, stale ones too.
+	handles []*ownership.Handle
+	// attempts has the requests in progress.
+	attempts []*attempt
+	// checkedMap is the last map that the invariants have seen.
+	checkedMap *clustermap.Map
+}
+
+// Now implements core.Host.
+func (p *process) Now() clock.Instant { return p.node.clock.Now() }
+
+// Send implements core.Host. A process that crashes in the middle of a step
+// finishes the step, but without effects.
+func (p *process) Send(address string, lane wire.Lane, frame []byte) {
+	if p.isDead {
+		return
+	}
+	network := &p.cluster.network
+	if target := network.listeners[address]; target != nil && lane == wire.ControlLane {
+		if delay := p.connect(target.process); delay > 0 {
+			queued := slices.Clone(frame)
+			p.cluster.schedule(delay, func() { p.Send(address, lane, queued) })
+			return
+		}
+	}
+	network.send(p.node, p.address, address, frame)
+}
+
+// StartLogWrite implements membership.LogWriter.
+func (p *process) StartLogWrite(write membership.LogWrite) {
+	p.cluster.schedule(p.drawSyncTime(), func() {
+		p.runBehind(&p.syncStall, func() {
+			p.core.FinishLogWrite(p.writeControlLog(func() error { return write.Run(p.disk) }))
+		})
+	})
+}
+
+// writeControlLog lets a failure or a crash come before or after write.
+func (p *process) writeControlLog(write func() error) error {
+	p.controlWriteCount++
+	if !p.isDiskBroken && p.onControlWrite == nil {
+		return write()
+	}
+	var err error
+	if p.cluster.drawChance(0.5) {
+		err = write()
+	}
+	if p.isDiskBroken {
+		return errDisk
+	}
+	runOnce(&p.onControlWrite)
+	return err
+}
+
+// runStep runs step now or, if the process is paused, when it resumes.
+func (p *process) runStep(step func()) {
+	switch {
+	case p.isDead:
+	case p.paused.depth > 0:
+		p.paused.steps = append(p.paused.steps, func() { p.runStep(step) })
+	default:
+		step()
+		if !p.isDead {
+			p.startSync()
+			p.startReads()
+			p.cluster.invariants.checkProcess(p)
+		}
+	}
+}
+
+// runBehind runs step like runStep, but not during blocker.
+func (p *process) runBehind(blocker *stall, step func()) {
+	if blocker.depth > 0 {
+		blocker.steps = append(blocker.steps, func() { p.runBehind(blocker, step) })
+		return
+	}
+	p.runStep(step)
+}
+
+// beginStall returns the function that ends the stall. The held steps then race.
+func (p *process) beginStall(blocker *stall) (end func()) {
+	blocker.depth++
+	return func() {
+		if blocker.depth--; blocker.depth > 0 {
+			return
+		}
+		for _, step := range blocker.steps {
+			p.cluster.schedule(p.cluster.drawDuration(0, time.Millisecond), step)
+		}
+		blocker.steps = nil
+	}
+}
+
+func (p *process) receive(sent *packet) {
+	step := func() {
+		p.cluster.tracePacket("recv", sent)
+		if err := p.core.Receive(sent.fromAddress, sent.frame); err != nil {
+			p.cluster.fail("%s rejected a frame from %s: %v", p.node.name, sent.fromAddress, err)
+		}
+	}
+	if sent.getKind() < wire.FirstCoreKind {
+		p.runBehind(&p.controlStall, step)
+	} else {
+		p.runStep(step)
+	}
+}
+
+// startTicks runs both tick loops from one timer, which halves the events.
+func (p *process) startTicks() {
+	var tick, runTick func()
+	tickMembership := func() {
+		p.isControlTickPending = false
+		p.core.TickMembership()
+		p.cluster.invariants.checkLeader(p)
+	}
+	tick = func() {
+		p.core.TickData()
+		if !p.isControlTickPending && !p.isDead {
+			p.isControlTickPending = true
+			p.runBehind(&p.controlStall, tickMembership)
+		}
+		p.cluster.schedule(p.cluster.drawDuration(tickInterval*9/10, tickInterval*11/10), runTick)
+	}
+	runTick = func() { p.runStep(tick) }
+	p.cluster.schedule(p.cluster.drawDuration(0, tickInterval), runTick)
+}
+
+// startSync begins an fsync if the store has unsynced mutations.
+func (p *process) startSync() {
+	if p.isSyncing || p.isStoreFull || !p.disk.replicas.IsDirty() {
+		return
+	}
+	p.isSyncing = true
+	position := p.disk.replicas.Position()
+	p.cluster.schedule(p.drawSyncTime(), func() {
+		p.runBehind(&p.syncStall, func() {
+			p.isSyncing = false
+			p.disk.replicas.SyncTo(position)
+			p.core.OnSynced(position)
+		})
+	})
+}

@@ -1,0 +1,128 @@
+package simulator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
+)
+
+// This file checks the voters' stores directly. A client would see a lost or
+// resurrected write only if the record's owner then failed before its next
+// write, which is far rarer than the defect itself.
+
+// observedStore notes the tombstones that reach any voter. One may take effect
+// although its owner failed before it saw the commit.
+type observedStore struct {
+	*replicationtest.Store
+	invariants *invariants
+}
+
+func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
+	s.recordTombstone(key, copied)
+	s.Store.Put(partition, key, copied)
+	s.checkValue(partition, key)
+}
+
+func (s observedStore) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
+	isStored := s.Store.PutPatch(partition, key, copied, patch)
+	if isStored {
+		s.recordTombstone(key, copied)
+	}
+	s.checkValue(partition, key)
+	return isStored
+}
+
+func (s observedStore) recordTombstone(key string, copied versioned.Copy) {
+	if tombstones := s.invariants.tombstones; copied.Tombstone && copied.Version.Compare(tombstones[key]) > 0 {
+		tombstones[key] = copied.Version
+	}
+}
+
+// Remove checks the voters once the step that purges or discards has ended.
+func (s observedStore) Remove(partition uint32, key string) {
+	if held, _ := s.GetHeader(partition, key); held.Tombstone {
+		s.invariants.removedKeys[key] = true
+	}
+	s.Store.Remove(partition, key)
+	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
+}
+
+// checkValue asserts that a version names one value, however a voter obtained it (R1).
+func (s observedStore) checkValue(partition uint32, key string) {
+	held, found, err := s.Get(partition, key)
+	if !found || err != nil {
+		return
+	}
+	value := held.Value + held.Log.Data
+	id := replication.KeyVersion{Key: key, Version: held.Version}
+	if first, isKnown := s.invariants.values[id]; isKnown && first != value {
+		s.invariants.cluster.fail("R1: %+v names two values, %q and %q", id, first, value)
+	}
+	s.invariants.values[id] = value
+}
+
+// recordCommit notes a version that an owner has published.
+func (v *invariants) recordCommit(key string, header versioned.Header) {
+	if header.Version.Compare(v.commits[key].Version) > 0 {
+		v.commits[key] = header
+		v.checkReplicas(key)
+	}
+}
+
+// checkAllReplicas runs after each change of the map.
+func (v *invariants) checkAllReplicas() {
+	for _, key := range slices.Sorted(maps.Keys(v.commits)) {
+		v.checkReplicas(key)
+	}
+}
+
+// checkReplicas asserts that every read quorum of live voters would load the
+// last commit of key or a later write (P1).
+func (v *invariants) checkReplicas(key string) {
+	id := v.newest.HashKey(key)
+	partition, committed := v.newest.Partitions[id], v.commits[key]
+	var outdated []clustermap.Incarnation
+	hasOldValue := false
+	for _, replica := range partition.Voters {
+		p := v.incarnations[replica.Incarnation]
+		if p == nil || p.isDead || !v.newest.IsMember(replica.Incarnation) {
+			continue
+		}
+		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(committed.Version) < 0 {
+			outdated = append(outdated, replica.Incarnation)
+			hasOldValue = hasOldValue || found && !held.Tombstone
+		}
+	}
+	// A tombstone may be purged, unless that uncovers an older value.
+	mayBePurged := v.tombstones[key].Compare(committed.Version) >= 0
+	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) {
+		v.cluster.fail("P1: a read quorum lacks a commit: %q committed %+v, and voters %v of epoch %d are behind",
+			key, committed, outdated, v.newest.Epoch)
+	}
+}
+
+// checkSyncMarks asserts that the voters of each reconfiguration that has
+// committed since previous would keep their copy through a power loss (R5).
+func (v *invariants) checkSyncMarks(previous *clustermap.Map) {
+	if previous == nil || v.cluster.settings.isLarge() {
+		return
+	}
+	for id, partition := range v.newest.Partitions {
+		if partition.CopiedConfigNumber == previous.Partitions[id].CopiedConfigNumber {
+			continue
+		}
+		for _, replica := range partition.Voters {
+			p := v.incarnations[replica.Incarnation]
+			if p == nil || p.isDead {
+				continue
+			}
+			if mark := p.disk.clone(0).replicas.GetSyncMark(uint32(id)); mark < partition.CopiedConfigNumber {
+				v.cluster.fail("R5: %s votes in partition %d with the durable sync mark %d, expected at least %d", replica.Name, id, mark, partition.CopiedConfigNumber)
+			}
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/protocol/core"
+)
+
+// maxSmallNodeCount is the largest cluster of a random schedule.
+const maxSmallNodeCount = 8
+
+// lowMemoryBytes lets a node own about five records.
+const lowMemoryBytes = 3000
+
+// settings is the shape of one run.
+type settings struct {
+	nodeCount, zoneCount int
+	partitionCount       uint32
+	memoryDurability     bool
+	// initialNodeCount members must join before partitions are placed.
+	initialNodeCount int
+	firstHomeTerm    uint64
+	nodesPerVoter    uint32
+	// config lacks only each node's identity.
+	config        core.Config
+	leaseDuration time.Duration
+
+	maxLatency, maxSyncTime, maxReadTime time.Duration
+	// handshakeTime is the CPU time that a new connection costs on each side.
+	handshakeTime time.Duration
+	// maxUnsynced is the number of mutations at which a store is backlogged.
+	maxUnsynced int
+	// maxDrift and maxSkew bound each clock's error of rate and of wall time.
+	maxDrift float64
+	maxSkew  time.Duration
+	// hasWrongClocks lets faults exceed maxSkew by hours.
+	hasWrongClocks bool
+	// promptNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
+	promptNoticeRate float64
+
+	roundCount            int
+	faultPhase            time.Duration
+	faultsDuringFormation bool
+}
+
+// isLarge reports whether checks that are linear in the cluster size would
+// dominate the run.
+func (s *settings) isLarge() bool { return s.nodeCount > maxSmallNodeCount }
+
+// newQuietSettings returns a cluster with short timeouts and exact clocks.
+func newQuietSettings(nodeCount int) settings {
+	s := settings{
+		nodeCount: nodeCount, initialNodeCount: nodeCount, zoneCount: nodeCount, partitionCount: 4, firstHomeTerm: 1,
+		config: core.DefaultConfig(), leaseDuration: 200 * time.Millisecond,
+		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxReadTime: 100 * time.Microsecond, maxUnsynced: 1 << 20,
+	}
+	shrinkTimeouts(&s.config, s.leaseDuration)
+	return s
+}
+
+// drawSettings varies every dimension independently, so that rare
+// combinations of limits and timeouts occur.
+func drawSettings(random *rand.Rand) settings {
+	s := newQuietSettings(drawOne(random, 1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7))
+	s.zoneCount = drawOne(random, maxSmallNodeCount, maxSmallNodeCount, 3, 3, 2)
+	s.partitionCount = drawOne[uint32](random, 1, 1, 2, 3, 6)
+	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, min(s.nodeCount, 2+random.IntN(s.nodeCount)))
+	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
+	s.memoryDurability = random.IntN(5) == 0
+	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
+	s.maxReadTime = drawOne(random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
+	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
+	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
+	s.maxDrift = drawOne(random, 0, 0.48*s.config.Membership.MaxClockDrift)
+	s.maxSkew = drawOne(random, 0, 20*time.Millisecond, time.Second)
+	s.hasWrongClocks = random.IntN(3) > 0
+	s.roundCount = drawOne(random, 1, 1, 1, 1, 1, 1, 2, 3)
+	s.faultPhase = drawOne[time.Duration](random, 5, 8, 14) * s.leaseDuration
+	s.faultsDuringFormation = random.IntN(10) == 0
+	drawLimits(&s.config, random)
+	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
+	s.promptNoticeRate = drawOne(random, 0, 0.5, 1)
+	return s
+}
+
+// shrinkTimeouts scales the production timeouts down to a short lease, because
+// the cost of a run is proportional to its simulated time.
+func shrinkTimeouts(config *core.Config, lease time.Duration) {
+	config.DeferTimeout = lease
+	config.PingInterval, config.PeerTimeout, config.FirstContactTimeout = lease/4, lease, 2*lease
+
+	membership := &config.Membership
+	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
+	membership.RejoinBackoff, membership.RemovalTimeout = lease/4, 5*lease
+	membership.DemotionDelay, membership.DemotionBackoff, membership.SlowSync = lease/2, lease, lease/4
+
+	placement := &membership.Placement
+	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10
+	placement.DrainDelay, placement.RebalanceInterval = 2*lease, lease/4
+
+	replication := &config.Replication
+	replication.RetransmitTimeout, replication.MaxRetransmitTimeout = lease/8, lease/2
+	replication.CopyTimeout, replication.MaxCopyTimeout = lease/4, lease
+	replication.PurgeTimeout, replication.ExpiryInterval = 2*lease, lease/2
+
+	ownership := &config.Ownership
+	ownership.RequestTimeout, ownership.HandoverTimeout, ownership.TurnTimeout = 3*lease, lease, lease/4
+	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
+	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
+	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
+	ownership.EventRetryInterval, ownership.EventRetention = 2*lease, 3*maxWallError
+	ownership.GracePeriod, ownership.HintDelay = 30*lease, 2*lease
+	// The history treats request ids and generations as valid for the whole run.
+	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
+}
+
+// drawLimits makes limits and background work that production reaches rarely
+// occur within a run.
+func drawLimits(config *core.Config, random *rand.Rand) {
+	lease := config.Membership.LeaseDuration
+	config.MaxDeferredBytes = drawOne(random, config.MaxDeferredBytes, 1024)
+
+	membership := &config.Membership
+	membership.MaxLogEntries = drawOne(random, membership.MaxLogEntries, 12, 3)
+	membership.MaxHistoryChanges = drawOne(random, membership.MaxHistoryChanges, 1)
+	membership.MaxRetiredStarts = drawOne(random, membership.MaxRetiredStarts, 0)
+	membership.FanOut = drawOne(random, membership.FanOut, 2, 1)
+	membership.LeaseScalingSize = drawOne(random, membership.LeaseScalingSize, membership.LeaseScalingSize, 4)
+	membership.EpochIntervalPerMember = drawOne(random, membership.EpochIntervalPerMember, membership.EpochIntervalPerMember, lease/20)
+	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, 5)
+
+	placement := &membership.Placement
+	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)
+	placement.RepairInterval = drawOne(random, placement.RepairInterval, 4*lease, 2*lease, lease/2)
+	placement.MaxHomeMoves = drawOne(random, placement.MaxHomeMoves, 1)
+	placement.MinVoterNodeCount = drawOne(random, placement.MinVoterNodeCount, 4, 3, 3)
+	placement.RetirementDelay = drawOne(random, placement.RetirementDelay, 2*lease, lease/4)
+
+	replication := &config.Replication
+	replication.CopyWindow = drawOne(random, replication.CopyWindow, 1)
+	replication.KeysPerDigest = drawOne(random, replication.KeysPerDigest, 1)
+	replication.MaxFetchKeys = drawOne(random, replication.MaxFetchKeys, 1)
+	replication.MaxPageKeys = drawOne(random, replication.MaxPageKeys, 1, 2)
+	replication.MaxPageBytes = drawOne(random, replication.MaxPageBytes, 64)
+	replication.WorkPerTick = drawOne(random, replication.WorkPerTick, replication.WorkPerTick, 64)
+	replication.MaxPurgeBytes = drawOne(random, replication.MaxPurgeBytes, 1)
+	replication.MaxPendingAcknowledgements = drawOne(random, replication.MaxPendingAcknowledgements, replication.MaxPendingAcknowledgements, 4)
+	// The records are so small that only a high cost lets them be patched.
+	replication.MeanChainCost = drawOne(random, replication.MeanChainCost, 100, 1000)
+	replication.DiscardDelay = drawOne(random, replication.DiscardDelay, lease, lease/10)
+	replication.MinProxyMemberCount = drawOne(random, replication.MinProxyMemberCount, 0, 0)
+	replication.MinProxyRequestCount = drawOne(random, replication.MinProxyRequestCount, 0, 0)
+
+	ownership := &config.Ownership
+	ownership.IdleTimeout = drawOne(random, ownership.IdleTimeout, lease, lease/10)
+	ownership.AuditInterval = drawOne(random, ownership.AuditInterval, lease, lease/10)
+	ownership.BatchWindow = drawOne(random, ownership.BatchWindow, lease, lease/10)
+	ownership.HandoverTimeout = drawOne(random, 2*lease, lease/2, lease/8)
+	ownership.GracePeriod = drawOne(random, ownership.GracePeriod, 8*lease, 2*lease)
+	ownership.MaxSweepResumes = drawOne(random, ownership.MaxSweepResumes, 1)
+	ownership.HandoverCost = drawOne(random, ownership.HandoverCost, time.Minute)
+	ownership.MaxHints = drawOne(random, ownership.MaxHints, 1)
+	ownership.MaxKeysPerMessage = drawOne(random, ownership.MaxKeysPerMessage, 1)
+	ownership.MaxBatchCalls = drawOne(random, ownership.MaxBatchCalls, 2)
+	ownership.MaxBatchBytes = drawOne(random, ownership.MaxBatchBytes, ownership.MaxBatchBytes, 128)
+	ownership.MaxLocalWrites = drawOne(random, ownership.MaxLocalWrites, 1)
+	ownership.MaxLookups = drawOne(random, ownership.MaxLookups, 1)
+	ownership.MaxOtherCommits = drawOne(random, ownership.MaxOtherCommits, 1)
+	ownership.MaxBytesPerCommit = drawOne(random, ownership.MaxBytesPerCommit, ownership.MaxBytesPerCommit, 1)
+	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
+	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
+	if random.IntN(5) == 0 {
+		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, 400
+	}
+	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
+	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
+}

@@ -1,0 +1,60 @@
+package simulator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	quickGroupCount    = 8
+	quickSeedsPerGroup = 20
+)
+
+func TestRandomSchedules(t *testing.T) {
+	for group := range uint64(quickGroupCount) {
+		t.Run(fmt.Sprint(group), func(t *testing.T) {
+			t.Parallel()
+			counters := map[string]uint64{}
+			for offset := range uint64(quickSeedsPerGroup) {
+				seed := 1 + group*quickSeedsPerGroup + offset
+				result := Run(seed, nil)
+				require.NoError(t, result.Err, "go run ./internal/testing/simulator/cmd/simulate -seed %d -trace", seed)
+				for name, count := range result.Counters {
+					counters[name] += count
+				}
+			}
+			for _, name := range []string{"handovers", "loads", "forwarded operations", "confirmations", "local reads", "patches", "refused patches", "expulsions"} {
+				require.Positive(t, counters[name], "the schedules did not exercise %s", name)
+			}
+		})
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
+	digests := map[uint64]bool{}
+	for seed := range uint64(20) {
+		first := Run(seed, nil)
+		require.Equal(t, first, Run(seed, nil), "seed %d", seed)
+		digests[first.Digest] = true
+	}
+	require.Len(t, digests, 20)
+}
+
+func TestTracingDoesNotChangeRun(t *testing.T) {
+	t.Parallel()
+	var first, second strings.Builder
+	require.Equal(t, Run(1, nil), Run(1, &first))
+	Run(1, &second)
+	require.Contains(t, first.String(), "verification begins")
+	require.Equal(t, first.Len(), second.Len())
+}
+
+func BenchmarkSchedule(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		require.NoError(b, Run(seed, nil).Err)
+	}
+}

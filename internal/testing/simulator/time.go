@@ -1,0 +1,116 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// maxWallError limits the error of a wrong wall clock.
+const maxWallError = 5 * time.Hour
+
+// timeChecker compares cluster time with the true time. Their difference is the
+// time error.
+type timeChecker struct {
+	// synchronized lists the incarnations that have had cluster time.
+	synchronized []clustermap.Incarnation
+	// lowestError and highestError span the time errors so far.
+	lowestError, highestError time.Duration
+	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
+	allowedLead, allowedLag time.Duration
+}
+
+// getDeadlineError bounds how early or late any deadline can have passed.
+func (t *timeChecker) getDeadlineError() time.Duration {
+	const roundingError = 2 * time.Millisecond
+	return t.highestError - t.lowestError + roundingError
+}
+
+// checkTime asserts that no clock has moved cluster time by more than the slew (T1).
+func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
+	c, t, now := v.cluster, &v.time, p.core.Now()
+	if !now.IsSynchronized() {
+		return
+	}
+	timeError := now.Cluster - wallOrigin - c.now
+	if len(t.synchronized) == 0 {
+		t.lowestError, t.highestError = timeError, timeError
+	}
+	if index, found := slices.BinarySearch(t.synchronized, self); !found {
+		if !slices.ContainsFunc(t.synchronized, v.isRunningMember) {
+			v.allowStepToWallClocks()
+		}
+		t.synchronized = slices.Insert(t.synchronized, index, self)
+	}
+	if timeError > t.lowestError && timeError < t.highestError {
+		return
+	}
+	t.lowestError, t.highestError = min(t.lowestError, timeError), max(t.highestError, timeError)
+
+	tolerance := c.settings.maxSkew + time.Duration(c.settings.maxDrift*float64(c.now)) + c.settings.leaseDuration
+	if c.settings.hasWrongClocks {
+		tolerance += c.now / 20
+	}
+	// A grant, and a renewal from which a leader continues, can each be a scaled lease old.
+	maxLag := tolerance + t.allowedLag + 4*c.settings.leaseDuration
+	if !c.settings.hasWrongClocks && c.settings.maxSkew == 0 && c.settings.maxDrift == 0 {
+		// The history allows for the error seen here, and no delay explains a lead.
+		tolerance = time.Millisecond
+	}
+	if timeError > tolerance+t.allowedLead || timeError < -maxLag && timeError < -maxLag-c.sumSuspends() {
+		c.fail("T1: the cluster time of %s differs from the true time by %v", p.node.name, timeError)
+	}
+}
+
+func (v *invariants) isRunningMember(incarnation clustermap.Incarnation) bool {
+	return v.newest.IsMember(incarnation) && !v.incarnations[incarnation].isDead
+}
+
+// allowStepToWallClocks accepts the lower median of any two clocks, as they are or were.
+func (v *invariants) allowStepToWallClocks() {
+	var leads []time.Duration
+	for _, n := range v.cluster.nodes {
+		leads = append(leads, n.clock.highestSkew)
+		v.time.allowedLag = max(v.time.allowedLag, -n.clock.lowestSkew)
+	}
+	if v.cluster.settings.initialNodeCount > 1 {
+		slices.Sort(leads)
+		leads = leads[:len(leads)-1]
+	}
+	v.time.allowedLead = slices.Max(leads)
+}
+
+// sumSuspends bounds the time that cluster time can have missed (T4).
+func (c *cluster) sumSuspends() (total time.Duration) {
+	for _, n := range c.nodes {
+		total += n.clock.suspendedTime
+	}
+	return total
+}
+
+// stepWallClocks steps the clock of target, and in some runs gives many nodes the
+// same error of hours. The errors outlast the fault phase and restarts.
+func (j *injector) stepWallClocks(target *node) {
+	if j.canSuspend {
+		return
+	}
+	skew, shareRate := j.drawDuration(-j.settings.maxSkew, j.settings.maxSkew), 0.0
+	if j.settings.hasWrongClocks {
+		skew = drawOne(j.random, skew, j.drawDuration(-maxWallError, maxWallError), j.drawDuration(0, maxWallError))
+		shareRate = drawOne(j.random, 0, 0, 0.5, 1)
+	}
+	for _, n := range j.nodes {
+		if n == target || j.drawChance(shareRate) {
+			j.tracef("the wall clock of %s has an error of %v", n.name, skew)
+			n.clock.setSkew(skew)
+		}
+	}
+}
+
+// stepClusterTime acts as an operator who knows that the wall clocks are right (T8).
+func (j *injector) stepClusterTime(n *node) {
+	if p := n.process; !j.settings.hasWrongClocks {
+		p.runStep(func() { p.core.RequestTimeStep(p.core.GetTimeStatus().MedianOffset) })
+	}
+}

@@ -1,0 +1,36 @@
+// Package testcluster adds access to the nodes' internals to package roamkvtest.
+package testcluster
+
+import (
+	"testing"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/roamkvtest"
+)
+
+// The limits of a test's waits.
+const (
+	Timeout      = roamkvtest.Timeout
+	PollInterval = roamkvtest.PollInterval
+)
+
+// Options configure a cluster.
+type Options = roamkvtest.Options
+
+// Cluster is a [roamkvtest.Cluster] with its internals.
+type Cluster struct {
+	*roamkvtest.Cluster
+	t testing.TB
+}
+
+// Start is [roamkvtest.Start].
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	return &Cluster{roamkvtest.Start(t, options), t}
+}
+
+// Internal returns the internal node of the running node at index.
+func (c *Cluster) Internal(index int) *node.Node { return node.From(c.Node(index)) }
+
+// PickAddress is [roamkvtest.PickAddress].
+func PickAddress(t testing.TB) string { return roamkvtest.PickAddress(t) }
