@@ -34,6 +34,10 @@ queueing as a slow clock, so time would run slow in overload and fast afterwards
 under the new time and moved to a node with the old would expire at once. The leader therefore ends every estimate first. It also commits a
 lower time before granting it, or a full restart would undo the step.
 
+**The step is measured again when it ends.** It first added the median offset to the leader's time. Offsets are relative to the members'
+estimates, which lack the latest slew, so that slew was applied twice: 2 of about 80,000 random schedules ended 2.6 and 4.3 ms ahead of exact
+wall clocks. The leader now takes the wall clocks from the answers to the first phase (`TestStepDuringSlewEndsAtWallClocks`).
+
 **Absolute expiry times are refused by the upper median.** With the lower one, a single slow clock of two would refuse them for ever.
 
 **The coordinators' wall clocks travel with Raft messages**, not renewals, because a coordinator need not be a member.

@@ -167,18 +167,31 @@ func (d *leader) slewTime() {
 // handleTimeStepRequest begins a step, which first ends every estimate (T8).
 func (d *leader) handleTimeStepRequest(request *timeStepRequest) {
 	t := &d.time
-	isApproved := (t.survey.MedianOffset - request.Offset).Abs() <= MaxClockOffset
-	if t.current.IsSynchronized() && t.pendingStep == 0 && t.survey.HasAgreement && isApproved {
+	if t.current.IsSynchronized() && t.pendingStep == 0 && t.isStepApproved(t.survey.MedianOffset, request.Offset) {
 		t.pendingStep = t.survey.MedianOffset
 		d.startTimePoll()
 	}
 }
 
+// finishTimeStep sets cluster time from the wall clocks in the members' answers (T8).
+// Adding pendingStep would overshoot: it is relative to their former estimates,
+// which lacked the latest slew.
 func (d *leader) finishTimeStep() {
-	if _, missingCount := d.listPollAnswers(); missingCount == 0 {
-		d.setTime(max(d.time.current.Cluster+d.time.pendingStep, time.Millisecond), "operator")
-		d.time.pendingStep = 0
+	if _, missingCount := d.listPollAnswers(); missingCount != 0 {
+		return
 	}
+	t := &d.time
+	d.surveyClocks()
+	median := correctDelay(t.current.Cluster+t.survey.MedianOffset, t.current.Monotonic-t.pollStartedAt, t.current.Wall)
+	if t.isStepApproved(median-t.current.Cluster, t.pendingStep) {
+		d.setTime(max(median, time.Millisecond), "operator")
+	}
+	t.pendingStep = 0
+}
+
+// isStepApproved reports whether the clocks agree and step is close to requestedStep.
+func (t *timeSource) isStepApproved(step, requestedStep time.Duration) bool {
+	return t.survey.HasAgreement && (step-requestedStep).Abs() <= MaxClockOffset
 }
 
 // isCommittedTimeAhead reports whether a full restart would step the time forward.

@@ -362,6 +362,48 @@ func TestRaceDelayedStepRequest(t *testing.T) {
 	c.runWithTimeError(time.Second, time.Hour, timeTolerance)
 }
 
+// T8: the members' offsets omit the leader's latest slew, and a renewal is behind by its delay.
+func TestStepDuringSlewEndsAtWallClocks(t *testing.T) {
+	for _, timeError := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(timeError.String(), func(t *testing.T) {
+			c := newCluster(t, 1, 3, nil)
+			c.shouldDrop = func(sent *packet) bool {
+				c.deliver(sent, c.now+timeTolerance)
+				return true
+			}
+			setWallErrors(c.nodes, timeError)
+			c.startAll()
+			c.run(5 * time.Second)
+			setWallErrors(c.nodes, 0)
+			c.run(3 * time.Second)
+			c.startTimeStep()
+			c.waitUntil("the step has finished", func() bool { return !c.isTimeStepPending() })
+			c.runWithTimeError(time.Second, 0, 0)
+		})
+	}
+}
+
+// T8: the operator did not approve the clocks that the members answer with.
+func TestRaceClocksMoveDuringStep(t *testing.T) {
+	c := startSynchronizedCluster(t, 3)
+	setWallErrors(c.listFollowers(), time.Hour)
+	c.run(time.Second)
+	c.startTimeStep()
+	setWallErrors(c.listFollowers(), 2*time.Hour)
+	c.runWithTimeError(time.Second, 0, time.Second)
+}
+
+func (c *cluster) startTimeStep() {
+	c.t.Helper()
+	layer := c.findLeader().layer
+	layer.RequestTimeStep(layer.GetTimeStatus().MedianOffset)
+	c.waitUntil("the step is pending", c.isTimeStepPending)
+}
+
+func (c *cluster) isTimeStepPending() bool {
+	return c.findLeader().layer.coordinator.leader.time.pendingStep != 0
+}
+
 // With right wall clocks, slow messages must not move a deadline.
 func TestMessageDelayAddsNoTimeError(t *testing.T) {
 	c := newCluster(t, 1, 5, nil)

@@ -117,10 +117,18 @@ var timeMutations = []mutation{
 	},
 	{
 		"T8 the step does not wait for the members", "membership.TestOperatorStepsTime",
-		forceTrue("protocol/membership/time_leader.go", "missingCount == 0"),
+		forceFalse("protocol/membership/time_leader.go", "missingCount != 0"),
 	},
 	{
 		"T8 a request approves any step", "membership.TestRaceDelayedStepRequest",
-		forceTrue("protocol/membership/time_leader.go", "(t.survey.MedianOffset - request.Offset).Abs() <= MaxClockOffset"),
+		forceTrue("protocol/membership/time_leader.go", "(step-requestedStep).Abs() <= MaxClockOffset"),
+	},
+	{
+		"T8 the step repeats the latest slew", "membership.TestStepDuringSlewEndsAtWallClocks",
+		replaceText("protocol/membership/time_leader.go", "max(median, time.Millisecond)", "max(t.current.Cluster+t.pendingStep, time.Millisecond)"),
+	},
+	{
+		"T8 the step follows clocks that moved after the request", "membership.TestRaceClocksMoveDuringStep",
+		forceTrue("protocol/membership/time_leader.go", "t.isStepApproved(median-t.current.Cluster, t.pendingStep)"),
 	},
 }
