@@ -63,3 +63,7 @@ machine, took 102, 104, 103 and 101 ns in 57e5915, and 107, 113, 108 and 121 ns 
 
 A full restart trusts a majority of the coordinators' clocks, and a cluster of one its only clock: an outage cannot be told from a clock that
 is ahead. Linux's `CLOCK_BOOTTIME` would tell a suspend from a step, but Go's clock does not read it, and a third reading would slow every read.
+
+After a suspend, the slew can put the leader ahead of exact wall clocks by as much as most estimates lag the leader's time. With three nodes,
+the lead was 3.4 ms at most after both followers were suspended for 150 ms. After all three were, on 20 ms links, it settled at 20 ms. The
+simulator still allows a lead of only 1 ms with exact clocks: a wider limit would have hidden the step's overshoot.
