@@ -76,7 +76,7 @@ func (l *Log) flattenChain(partition uint32, key string, segment uint32) (int64,
 		row, _ := l.index.findRow(partition, key)
 		var length int64
 		if row.chain.baseSegment == segment && row.location == readAt {
-			length = l.appendToPending(&entry{kind: copyKind, partition: partition, key: key, copied: copied})
+			length = l.appendToPending(newWholeEntry(partition, key, copied))
 			l.counters.CompactedBytes += uint64(length)
 		}
 		l.mutex.Unlock()

@@ -189,3 +189,21 @@ func TestDiskUseOfChainsStaysWithinThreeTimesTheirResults(t *testing.T) {
 	}
 	require.Greater(t, l.Stats().CompactedSegments, uint64(10))
 }
+
+func TestCompactionKeepsPatchedTombstone(t *testing.T) {
+	base, deleted := makeCounterCopy(1, 3000), makeCounterCopy(2, 8)
+	base.Log = versioned.Log{Data: "first", End: 5}
+	deleted.Log, deleted.Tombstone = versioned.Log{Data: "firstsecond", End: 11}, true
+	fileSystem := newCrashFileSystem(nil)
+	l := mustOpen(t, fileSystem).Replicas()
+	l.Put(patchedKey.partition, patchedKey.key, base)
+	syncLog(t, l)
+	require.NoError(t, l.preallocateSegment())
+	require.True(t, putAsPatch(l, patchedKey, base, deleted))
+	syncLog(t, l)
+
+	require.NoError(t, compactUnthrottled(l))
+
+	requireCopy(t, l, deleted)
+	requireCopy(t, mustOpen(t, fileSystem).Replicas(), deleted)
+}

@@ -57,6 +57,15 @@ type entry struct {
 	previous extent
 }
 
+// newWholeEntry returns the entry that stores copied without a patch.
+func newWholeEntry(partition uint32, key string, copied versioned.Copy) *entry {
+	e := &entry{kind: copyKind, partition: partition, key: key, copied: copied}
+	if copied.Tombstone {
+		e.kind = tombstoneKind
+	}
+	return e
+}
+
 // getContents returns the field that holds the value or its edits.
 func (e *entry) getContents() *string {
 	if e.kind == patchKind {

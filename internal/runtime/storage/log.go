@@ -74,11 +74,7 @@ func (l *Log) GetHeader(partition uint32, key string) (versioned.Header, bool) {
 
 // Put sets the copy of key, whatever its version.
 func (l *Log) Put(partition uint32, key string, copied versioned.Copy) {
-	e := entry{kind: copyKind, partition: partition, key: key, copied: copied}
-	if copied.Tombstone {
-		e.kind = tombstoneKind
-	}
-	l.mutate(&e)
+	l.mutate(newWholeEntry(partition, key, copied))
 }
 
 // Remove deletes the copy of key, leaving no tombstone.

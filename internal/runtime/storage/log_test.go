@@ -44,7 +44,11 @@ func (s *logState) mutateRandomly(random *rand.Rand, l *Log, keyCount int) {
 	case choice > 11 && found:
 		copied := base
 		copied.Version.Counter++
-		copied.Tombstone, copied.Metadata = false, strings.Repeat("p", random.IntN(3))
+		copied.Tombstone, copied.Metadata = choice >= 18, strings.Repeat("p", random.IntN(3))
+		if copied.Log = (versioned.Log{}); choice > 13 {
+			appended := fmt.Sprint(choice)
+			copied.Log = versioned.Log{Data: base.Log.Data[len(base.Log.Data)/4:] + appended, End: base.Log.End + uint64(len(appended))}
+		}
 		start := random.IntN(len(base.Value) + 1)
 		copied.Value = base.Value[:start] + fmt.Sprint(random.IntN(1000)) + base.Value[min(start+random.IntN(5), len(base.Value)):]
 		if s.copies[target] = copied; !putAsPatch(l, target, base, copied) {
