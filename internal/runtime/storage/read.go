@@ -80,7 +80,7 @@ func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.
 	slices.Reverse(chain)
 	slices.Reverse(logChain)
 	var err error
-	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err == nil {
+	if copied.Value, err = versioned.ApplyEdits(e.copied.Value, chain, checksum); err == nil && copied.Log.End != 0 {
 		copied.Log.Data, err = versioned.ApplyLogEdits(e.copied.Log.Data, logChain)
 	}
 	if err != nil {
