@@ -3,6 +3,10 @@ package mutation
 // diskMutations remove the checks that follow a read, and the handling of I/O errors.
 var diskMutations = []mutation{
 	{
+		"R11 compaction turns a patched tombstone into a live copy", "storage.TestCompactionKeepsPatchedTombstone storage.TestCrashKeepsPrefixThatCoversLastSync",
+		replaceText("runtime/storage/chain.go", "newWholeEntry(partition, key, copied)", "&entry{kind: copyKind, partition: partition, key: key, copied: copied}"),
+	},
+	{
 		"R1 a load returns a copy that was replaced during its read", "replication.TestRaceWriteCommitsDuringRead",
 		forceTrue("protocol/replication/load.go", "readCopy.Version == held.Version"),
 	},
