@@ -35,3 +35,11 @@ ranges of three runs on a busy shared machine. It reached 420 to 870 commits/s, 
 
 A full log still triples the bytes, because it is sent whole about every 2,000 writes. Longer chains would cut that, but a load reads each
 patch separately.
+
+## What failed
+
+Log patches made two states possible that the disk's code had never seen. The simulator's store has no chains, and the storage model tests patched neither logs
+nor tombstones, so every test passed. They now patch both.
+
+- A chain could end in a tombstone, and compaction rewrote every chain as a live copy. After a restart, scans would have listed the deleted key, and no purge removed it.
+- A chain whose log had expired was read with the log data of its base.
