@@ -3,9 +3,8 @@ package node
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -25,7 +24,9 @@ const (
 // retries take (B7). Tens of thousands of callers with short deadlines would
 // otherwise keep the node's own goroutines from running, and so fail for ever.
 type failurePacer struct {
-	limiter      *rate.Limiter
+	origin time.Time
+	// refilledAt is the time since origin at which a whole burst is allowed again.
+	refilledAt   atomic.Int64
 	isBacklogged func() bool
 
 	mutex sync.Mutex
@@ -40,17 +41,33 @@ type failureBatch struct {
 }
 
 func newFailurePacer(isBacklogged func() bool) *failurePacer {
-	return &failurePacer{limiter: rate.NewLimiter(promptFailureRate, promptFailureBurst), isBacklogged: isBacklogged}
+	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged}
 }
 
 // wait returns when the caller may report its failure.
 func (p *failurePacer) wait() {
-	if p.limiter.Allow() {
+	if p.takeCredit() {
 		return
 	}
 	batch := p.joinBatch()
 	<-batch.released
 	batch.callers.Done()
+}
+
+// takeCredit is a token bucket. The frames of rate.Limiter doubled the stack of
+// every caller that had failed once (journal/back-pressure.md).
+func (p *failurePacer) takeCredit() bool {
+	const interval = int64(time.Second / promptFailureRate)
+	for now := int64(time.Since(p.origin)); ; {
+		previous := p.refilledAt.Load()
+		next := max(previous, now) + interval
+		if next-now > promptFailureBurst*interval {
+			return false
+		}
+		if p.refilledAt.CompareAndSwap(previous, next) {
+			return true
+		}
+	}
 }
 
 func (p *failurePacer) joinBatch() *failureBatch {

@@ -40,7 +40,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
-		forceTrue("runtime/node/failures.go", "p.limiter.Allow()"),
+		forceTrue("runtime/node/failures.go", "p.takeCredit()"),
 	},
 	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
