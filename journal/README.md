@@ -27,6 +27,7 @@ The [manual](../README.md#documentation) describes the present.
 - [The record stores its token, so a handle outlasts an expulsion](handles.md)
 - [A takeover is one commit](takeovers.md)
 - [How holders and subscribers are informed](notices.md)
+- [One set of changes, and a queue in the record](changes-and-queues.md)
 - [Request ids are a log in the record](request-ids.md)
 - [Operations on a hot record are forwarded](damping.md)
 - [A local read takes no mutex](local-read.md)
@@ -64,6 +65,7 @@ The [manual](../README.md#documentation) describes the present.
 ## Interfaces and tools
 
 - [Pipelines, prefetching and `GOMAXPROCS` in the Redis server](redis-front-end.md)
+- [Tools and third-party clients have modules of their own](modules.md)
 - [Every node shows the whole cluster](status.md)
 - [A generated password by default](default-password.md)
 - [A backup is a scan, and a restore excludes clients](backup-and-restore.md)
@@ -78,3 +80,4 @@ The [manual](../README.md#documentation) describes the present.
 - [Refusals, locks and request ids need a cause in the history](benchmark-can-fail.md)
 - [A fair set-up for Valkey and etcd](peer-setup.md)
 - [The commit that later ones are compared with](baseline.md)
+- [A check of the promises that shares no code with the tests](independent-check.md)

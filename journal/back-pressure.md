@@ -68,3 +68,36 @@ once for each pass over them.
 | **Every retryable failure is paced, in batches that must have run before the next** | 21,000 to 60,000/s | Drained in 8.4 s |
 
 The price is that a failure can return after its deadline, but only beyond 32,768 failures, when the run queue would delay it as much.
+
+## 240 nodes on 120 machines
+
+Four times the load for 20 s, 2 million operations/s offered, with a crash in it. Each row used other machines, whose slowest sets the last column.
+No run left an operation unfinished.
+
+| Build, cumulative | Goodput, million/s | False expulsions | Backlog drained after, s |
+|---|---|---|---|
+| Windows, probes and the first demotions | 1.76 to 1.90 | 2 | About 20 |
+| Groups by peer, proxied writes, longer waits before an expulsion, demotions that move only homes | 1.66 | 0 | 33 |
+| Writes batch for a slow proxy (B9), a spare even if two voters are late, a window of 1,024 that narrows later | 1.76 | 0 | 24 |
+| Writes wait for a congested quorum, and lookups are repeated later | 1.81, 1.82 | 0 | 19, 10 |
+| A voter with a backlog becomes the spare (B10), on the same machines as the row above | 1.83, 1.82, 1.88 | 0 | 8, 18, 7 |
+
+- The first demotions changed 154 times in a minute and copied replicas in the middle of the overload.
+- In the second row a quarter of the CPU was idle. The probable cause is the narrowing: at a median of 130 ms it left 196 slots, or 1,500 commits/s of the 4,200 offered.
+- B10's gain is within the spread of these runs.
+- What remains is the CPU of the slowest machines. Their profile is flat.
+
+## Not solved: a backlog of takeovers
+
+Takeovers share no commit, and each waiting call holds about 10 KB of stack, payload and request. While the generator builds up its 131,072 goroutines
+in a process, page faults and stack scans take the goodput to a third of the peak, and to a tenth with deadlines of 250 ms. It rises again once memory
+stops growing, but some runs at ten times the peak had not drained when the benchmark stopped waiting. `measurements.md` has the figures.
+
+One cause was ours: `rate.Limiter` in the failure path doubled each caller's stack. Three nodes of one core, 210,000 takeovers/s offered for 2 s, single runs:
+
+| Callers | Unfinished after 21 s with `rate.Limiter` | With a counter |
+|---|---|---|
+| No deadline | 45,768 | None; drained in 16.5 s |
+| 250 ms | 72,117 | None; drained in 16.8 s |
+
+Next to try: allocate a waiting acquire's handle and origin only when it starts, and keep a timed-out call's position for its retry.

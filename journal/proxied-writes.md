@@ -72,3 +72,16 @@ and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver tak
 - Regrouping at once after the loss of one of four zones copied 2,816 replicas by the time it had returned. Waiting for the retirement delay copies 768.
 - That wait also stopped a cluster that grew into new zones, which deselects old voters. It no longer applies while a selected node has no replicas.
 - When four voters were lost together, a triple took the only standby node whose zone suited another: 384 copies instead of 256. A successor now comes from the lost node's zone, if the leader knows it.
+
+## 240 nodes on 120 machines
+
+`workloads/fleet.json` with 1.2 million records for 10 s and no locks. Segments are all that the machines sent. An MTU of 1,500 was not tried.
+
+| Build | TCP segments/s, million | Idle share of the machines | Write p99, ms | Takeover p99, ms |
+|---|---|---|---|---|
+| `57e5915`, three runs alternating with the next row | 6.41, 6.43, 6.44 | 39% | 58, 61, 53 | 112, 114, 95 |
+| `a2e86b6` | 4.38, 4.23, 4.44 | 45% | 47, 61, 53 | 66, 81, 74 |
+| `526a5eb`, on other machines | 4.04 | 45% | 48 | 69 |
+| The same with triples but no proxies | 6.58 | 38% | 70 | 125 |
+
+Proxies without triples were worse than neither: with 6 million records, write p99 was 123 ms, and 82 ms with triples.

@@ -88,3 +88,32 @@ scripts/bench-variant ./roamkv workloads/steady-24.json nodes=12 nodes_per_zone=
 - **One pair of nodes appeared to stop talking, once.** After a leader's crash at 24 nodes, 1% of the lookups never finished, and 47,918 records went unread. That count fits one dead data connection.
   Nobody reported an unreachable peer, since pings also use the control lane. The connections' readers have since been replaced by the pollers, and it has not recurred. The cause was not found; the benchmark now logs its stacks when a final read stops.
 - **A leader's crash cost 3.9 s at 1,000 nodes:** 0.7 s for the election and 1.1 s for the lease. The rest was not traced on the machines. The section above has a likely cause and its fix, neither confirmed there.
+
+## Faults at 240 and 1,000 nodes
+
+These were measured on commit `e8c7d84` or shortly before it, on virtual machines of 4 cores, with every node a voter, an older write path and older admission control.
+
+| Event | Workload | Machines | Result |
+|---|---|---|---|
+| 5 minutes of steady load | `fleet` | 120 | All 500,000 operations/s served |
+| 1,000 nodes, at an eighth of the fleet's load per node | `growth-1000` | 200 | Ready in 12 s. 260,371 operations/s; write p99 50 ms. Devices resumed 1.37 s after a crash, and 3.92 s after the leader's. 11 healthy nodes were expelled outside the traffic, and rejoined |
+| 240 nodes, at that load per node | `growth-240` | 48 | 1,977 operations per CPU-second, against 1,915 at 1,000 nodes: the cost of an operation does not grow with the cluster |
+| Storm and burst, with one node on a machine | `fleet-storm` | 240 | 197,558 takeovers/s, then 1.91 of 2 million operations/s. The backlog drained in 21 s, and no node was expelled |
+| A machine loses power | `fleet-power-loss` | 120 | Its 50,000 devices resumed in 1.85 s, and three copies were back in 7.8 s |
+| A 60/40 split for 6 s | `fleet-split` | 240 | Three copies were back 7.6 s after the heal. 2.4 million devices moved to the majority and overloaded it: 4.6% of the operations never finished |
+| 12 zones restart in turn | `fleet-roll` | 120 | No error but `FENCED`. A zone's devices had moved after 2.1 to 4.0 s |
+| Every machine loses power, twice: one disk old, then one empty | `power-loss-24` | 12 | No acknowledged write lost. Three copies were back 4 s after the restart, and the last of 600,000 devices resumed 32 s after their 5 s of reconnects |
+| Three machines lose power in turn, with `memory` durability | 24 nodes, three external kills | 6 of 8 cores | No acknowledged write lost. The 100,000 to 140,000 displaced devices resumed in 3.4 to 6.2 s |
+
+## The share of voters at 240 nodes
+
+Commit `d8d42be`, 240 nodes on 120 machines, 500,000 operations/s, `disk` durability, `--gomaxprocs 1`, 1.2 million records for 8 s.
+
+| Nodes per voter | Operations per CPU-second | Cores of a machine, with its tunnel | Packets/s of the busiest machine | p99 ms |
+|---|---|---|---|---|
+| 1 | 6,767, 6,959 | 2.29, 2.26 | 18,000 | 62, 58 |
+| 2 | 7,432, 7,329 | 2.14, 2.15 | 19,000 | 52, 54 |
+| 4 | 7,309 | 1.94 | 23,000 | 110 |
+| 8 | 8,022 | 1.70 | 34,000 | 202 |
+| Valkey, 60 shards | 5,065 | 1.99 | 18,000 | 1,686 |
+| Valkey, 20 shards (served 430,000/s) | 5,444 | 1.20 | 18,000 | Fell behind |
