@@ -35,8 +35,9 @@ under the new time and moved to a node with the old would expire at once. The le
 lower time before granting it, or a full restart would undo the step.
 
 **The step is measured again when it ends.** It first added the median offset to the leader's time. Offsets are relative to the members'
-estimates, which lack the latest slew, so that slew was applied twice: 2 of about 80,000 random schedules ended 2.6 and 4.3 ms ahead of exact
-wall clocks. The leader now takes the wall clocks from the answers to the first phase (`TestStepDuringSlewEndsAtWallClocks`).
+estimates, which lack the latest slew, so that slew was applied twice: 6 of 172,359 random schedules ended 2.5 to 5 ms ahead of exact
+wall clocks. In a seventh, the step counted the renewals' delay as an offset and set the time 1.3 ms back, and the slew then overshot. The
+leader now corrects for that delay, and takes the wall clocks from the answers to the first phase (`TestStepDuringSlewEndsAtWallClocks`).
 
 **Absolute expiry times are refused by the upper median.** With the lower one, a single slow clock of two would refuse them for ever.
 
