@@ -55,7 +55,8 @@ func (l *Layer) tickDrain() {
 	const maxVisitsPerTick = 1024
 	visitCount := 0
 	var released []claim
-	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
+	// A job can evict other entries.
+	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index = min(index, len(l.entrySet)) - 1 {
 		if remaining > 0 && l.stats.Handles <= keptCount {
 			break
 		}

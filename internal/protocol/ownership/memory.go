@@ -14,6 +14,7 @@ const (
 	evictionPercent       = 80
 	forcedEvictionPercent = 85
 	admissionPercent      = 90
+	growthPercent         = 100
 )
 
 func (l *Layer) isAbove(percent int64) bool {
@@ -22,10 +23,37 @@ func (l *Layer) isAbove(percent int64) bool {
 
 func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
 
-func (l *Layer) isMemoryFull() bool { return l.isAbove(100) }
+// reclaimMemory reports whether the owned bytes are below percent of the limit. It
+// first evicts the newest entries if necessary, since loads can refill the memory
+// after every sweep.
+func (l *Layer) reclaimMemory(percent int64) bool {
+	const maxVisits = 64
+	minIndex := max(0, len(l.entrySet)-maxVisits)
+	for index := len(l.entrySet) - 1; index >= minIndex && l.isAbove(percent); index-- {
+		if e := l.entrySet[index]; e.canRelease() {
+			l.sendDisowns(l.releaseEntry(e))
+		}
+	}
+	return !l.isAbove(percent)
+}
 
 func (l *Layer) newMemoryError() error {
 	return fmt.Errorf("%w: the records of the owner have reached its memory limit", clientapi.ErrUnavailable)
+}
+
+// refuseAcquireAtMemoryLimit reports whether it has failed t. The check is repeated
+// until the first lookup, because the acquires ahead of t may fill the memory. A resume
+// adds no handle, and neither does an acquire that replaces one of this node.
+func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
+	if l.hasRoomForRecord() || t.request.AttemptCount > 0 || t.request.resumed != nil {
+		return false
+	}
+	if e := l.findEntry(t.request.Key); e != nil && e.handle != nil || l.reclaimMemory(admissionPercent) {
+		return false
+	}
+	l.stats.Refusals++
+	l.completeTask(t, l.newMemoryError())
+	return true
 }
 
 // estimateSize returns the heap bytes that e keeps alive.

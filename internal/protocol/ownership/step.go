@@ -36,7 +36,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 		return statusRequestLogFull, false
 	case !isChanged || s.isAcquire && hasFailure(s.results):
 		return statusApplied, false
-	case len(next) > len(p.latest.record) && l.isMemoryFull():
+	case len(next) > len(p.latest.record) && !l.reclaimMemory(growthPercent):
 		l.stats.Refusals++
 		return statusMemoryFull, false
 	}

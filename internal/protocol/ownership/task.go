@@ -72,13 +72,8 @@ func (l *Layer) admit(request *Request) error {
 	switch {
 	case request.Action == clientapi.Release && request.Token == 0:
 		return newFencedError(request)
-	case request.Action != clientapi.Acquire:
-		return nil
-	case l.drain != nil:
+	case request.Action == clientapi.Acquire && l.drain != nil:
 		return fmt.Errorf("%w: the node is draining", clientapi.ErrUnavailable)
-	case !l.hasRoomForRecord():
-		l.stats.Refusals++
-		return l.newMemoryError()
 	}
 	return nil
 }
@@ -128,7 +123,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	request := t.request
 	switch request.Action {
 	case clientapi.Acquire:
-		return false
+		return l.refuseAcquireAtMemoryLimit(t)
 	case clientapi.Locate:
 		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
 		return true

@@ -283,4 +283,12 @@ var ownershipMutations = []mutation{
 		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
 		forceFalse("protocol/ownership/batch.go", "forwarded.ConfigNumber <= m.PurgedConfigNumber"),
 	},
+	{
+		"O6 a full node refuses to replace its own handle", "ownership.TestFullNodeReplacesItsOwnHandle",
+		forceFalse("protocol/ownership/memory.go", "e.handle != nil"),
+	},
+	{
+		"O11 only the sweeper evicts", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
+		skipStatement("protocol/ownership/memory.go", "l.sendDisowns(l.releaseEntry(e))"),
+	},
 }

@@ -1,0 +1,78 @@
+package ownership
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+func TestBacklogOfAcquiresStaysWithinMemoryLimit(t *testing.T) {
+	const limit = 20000
+	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes, config.MaxLookups = limit, 2 })
+	acquires := c.submitAcquires(500, Request{})
+
+	c.runUntilIdle()
+
+	stats := c.nodes[nodeA].Stats()
+	require.LessOrEqual(t, stats.OwnedBytes, int64(limit))
+	require.True(t, stats.IsAtMemoryLimit)
+	for _, refused := range acquires[stats.Handles:] {
+		require.ErrorIs(t, refused.Err, clientapi.ErrUnavailable)
+		require.Zero(t, refused.AttemptCount)
+	}
+	write := makeFencedRequest(acquires[0].Handle, record.Increment(1))
+	write.Key = acquires[0].Key
+	c.requireSuccess(c.call(nodeA, write))
+}
+
+// newClusterWithFullNode fills the memory of nodeA with testKey, and returns its handle.
+func newClusterWithFullNode(t *testing.T) (*testCluster, *Handle) {
+	const limit = 2000
+	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
+	held := c.acquire(nodeA)
+	c.execute(nodeA, record.Set(strings.Repeat("v", limit), 0))
+	require.True(t, c.nodes[nodeA].Stats().IsAtMemoryLimit)
+	return c, held
+}
+
+func TestFullNodeReplacesItsOwnHandle(t *testing.T) {
+	c, replaced := newClusterWithFullNode(t)
+
+	c.acquire(nodeA)
+
+	require.True(t, isLost(replaced))
+}
+
+func TestFullNodeRefusesHandleForRecordThatItHasOnlyRead(t *testing.T) {
+	c, _ := newClusterWithFullNode(t)
+	for range 2 {
+		c.requireSuccess(c.call(nodeA, Request{Key: "other", Operations: []record.Operation{record.Get()}}))
+	}
+	require.Equal(t, 2, c.nodes[nodeA].Stats().OwnedRecords)
+
+	require.ErrorIs(t, c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}).Err, clientapi.ErrUnavailable)
+}
+
+func TestReadsSinceLastSweepCauseNoRefusal(t *testing.T) {
+	for name, request := range map[string]Request{
+		"acquire": {Action: clientapi.Acquire},
+		"growth":  makeRequest(record.Set("value", 0)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			const limit = 2000
+			c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
+			// The second read of an absent key keeps it in memory (O17).
+			for index := range 20 {
+				c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index / 2), Operations: []record.Operation{record.Get()}}))
+			}
+			require.Greater(t, c.nodes[nodeA].Stats().OwnedBytes, int64(limit))
+
+			c.requireSuccess(c.call(nodeA, request))
+		})
+	}
+}
