@@ -109,3 +109,28 @@ The trace shows both writes committed without a deadline. The comment that the s
 | **On a failure, search again with the dropped writes** | Chosen, for keys with an idle timeout. The model is unchanged, and a search that takes 10 s counts as a violation |
 
 The second search runs only after a failure, so no other seed's result changes. `TestSpecification` has the history, with and without the unseen write.
+
+## Stuck at the memory limit
+
+At 6df19c7 about 1 schedule in 20,000 failed P5, among them seeds 40,007,044, 40,011,647, 40,067,791 and 40,083,630. Each had ten keys and a limit of 3,000 bytes.
+The final phase acquired all records at once, which took a node past 100%. Its increments were refused, it kept the handles, and every further acquire was refused too.
+The first guess, that event timers kept the sweeper from evicting, was wrong: the entries had handles.
+
+| Defect | Fix | Test |
+|---|---|---|
+| The limit was checked at submission only, so a backlog of 500 acquires took 121,390 of 20,000 bytes | It is checked until the first lookup. Only the acquires in flight can exceed it | `TestBacklogOfAcquiresStaysWithinMemoryLimit` |
+| A full node refused to replace its own handle, which takes no memory | Such an acquire is exempt | `TestFullNodeReplacesItsOwnHandle` |
+| With no handle at all, reads refilled the node after each sweep, and every acquire was refused | Before a refusal, the newest 64 entries are candidates for eviction | `TestReadsSinceLastSweepCauseNoRefusal` |
+| The simulator expected a node to grow a record while its own handles filled that node | It releases the handle after a failed increment. Every node must still complete every step in the same time | |
+
+A check after the transfer would be exact, but was not built: the refusal would already have ended the former holder's handle.
+
+Seeds 1 to 3,000, forced to one node, ten keys, the low limit and a request id on every write:
+
+| Build | Stuck |
+|---|---|
+| Before | 36 |
+| First two fixes | 8 |
+| First two, and the simulator's | 1, which showed the third defect |
+| All three, without the simulator's | 55: more acquires succeed, and none of the refused writers releases |
+| All four | 0, and 0 in the next 17,000 |

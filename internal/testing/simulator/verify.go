@@ -46,12 +46,16 @@ func (w *workload) releaseHandles() {
 	for _, p := range w.listProcesses() {
 		for _, owned := range p.core.ListOwned() {
 			if owned.Token != 0 {
-				o := &operation{key: owned.Key, action: actionRelease, token: owned.Token}
-				w.history.recordCall(o)
-				w.history.submit(p, o, 0, func() {})
+				w.releaseHandle(p, owned.Key, owned.Token)
 			}
 		}
 	}
+}
+
+func (w *workload) releaseHandle(p *process, key string, token uint64) {
+	o := &operation{key: key, action: actionRelease, token: token}
+	w.history.recordCall(o)
+	w.history.submit(p, o, 0, func() {})
 }
 
 // visit takes one record to each process in turn: a read by key, an acquire,
@@ -77,6 +81,9 @@ func (v *visit) runStep(o *operation) {
 			v.counters["retries in the final phase"]++
 			if !v.isMemoryLow() {
 				v.failureCount++
+			} else if o.action == actionIncrement {
+				// Concurrent acquires can fill the node, and it never evicts a record that has a handle.
+				v.releaseHandle(v.processes[0], v.key, o.token)
 			}
 			if v.failureCount >= maxVerificationFailures {
 				v.fail("P5: an operation fails without faults: %v on %s: %v", o, v.processes[0].node.name, o.err)
