@@ -100,7 +100,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O6 an acquire on the owner keeps the sequence", "ownership.TestAcquireFencesEarlierHandle",
-		replaceText("protocol/ownership/task.go", "case clientapi.Acquire:\n\t\treturn false", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
+		replaceText("protocol/ownership/task.go", "case clientapi.Acquire:\n\t\treturn l.refuseAcquireAtMemoryLimit(t)", "case clientapi.Acquire:\n\t\tif l.findServingEntry(request.Key) == nil { return false }"),
 	},
 	{
 		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
