@@ -65,7 +65,7 @@ func (a *attempt) checkLoss(lost *ownership.Handle) {
 		return
 	}
 	p.cluster.counters["handles lost by "+reason.String()]++
-	if reason == clientapi.Expired && p.cluster.invariants.removedKeys[held.key] &&
+	if reason == clientapi.Expired && p.cluster.invariants.removedSequences[held.key] >= held.token &&
 		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, clientapi.TakenOver)) {
 		return // A purged record no longer has the reason for which its token ended.
 	}

@@ -33,8 +33,8 @@ type invariants struct {
 	commits map[string]versioned.Header
 	// tombstones has the highest tombstone of each key that a voter has stored.
 	tombstones map[string]versioned.Version
-	// removedKeys has the keys whose tombstone a voter has removed.
-	removedKeys map[string]bool
+	// removedSequences has the highest sequence of each key's tombstones that a voter has removed.
+	removedSequences map[string]uint64
 	// onMapChange, if not nil, runs once when newest changes.
 	onMapChange func()
 	// expulsionCount counts the incarnations that have left the map.
@@ -51,16 +51,16 @@ type owner struct {
 
 func newInvariants(c *cluster) *invariants {
 	return &invariants{
-		cluster:      c,
-		maps:         map[uint64]*clustermap.Map{},
-		incarnations: map[clustermap.Incarnation]*process{},
-		tombstones:   map[string]versioned.Version{},
-		removedKeys:  map[string]bool{},
-		commits:      map[string]versioned.Header{},
-		owners:       map[string]*owner{},
-		lastHeldAt:   map[keyToken]time.Duration{},
-		leaders:      map[uint64]*process{},
-		values:       map[replication.KeyVersion]string{},
+		cluster:          c,
+		maps:             map[uint64]*clustermap.Map{},
+		incarnations:     map[clustermap.Incarnation]*process{},
+		tombstones:       map[string]versioned.Version{},
+		removedSequences: map[string]uint64{},
+		commits:          map[string]versioned.Header{},
+		owners:           map[string]*owner{},
+		lastHeldAt:       map[keyToken]time.Duration{},
+		leaders:          map[uint64]*process{},
+		values:           map[replication.KeyVersion]string{},
 	}
 }
 

@@ -45,7 +45,7 @@ func (s observedStore) recordTombstone(key string, copied versioned.Copy) {
 // Remove checks the voters once the step that purges or discards has ended.
 func (s observedStore) Remove(partition uint32, key string) {
 	if held, _ := s.GetHeader(partition, key); held.Tombstone {
-		s.invariants.removedKeys[key] = true
+		s.invariants.removedSequences[key] = max(s.invariants.removedSequences[key], held.Version.Sequence)
 	}
 	s.Store.Remove(partition, key)
 	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
