@@ -78,6 +78,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Real processes are judged by what their clients saw](fault-suite.md)
 - [How the benchmark generates load and checks it](benchmark.md)
 - [Refusals, locks and request ids need a cause in the history](benchmark-can-fail.md)
+- [The targets for one machine, and what was measured](measurements.md)
 - [A fair set-up for Valkey and etcd](peer-setup.md)
 - [The commit that later ones are compared with](baseline.md)
 - [A check of the promises that shares no code with the tests](independent-check.md)

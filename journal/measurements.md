@@ -1,0 +1,165 @@
+# Measurements on one machine
+
+[Performance](../docs/performance.md) has every run. Two of the three were on a contended host, so this table gives both the median and the one quiet run.
+
+| Target | Median | Quiet run | |
+|---|---|---|---|
+| Resume after a voter's crash, 0.25 s | 0.48 | 0.40 | Missed |
+| The leader's, 0.3 s | 0.32 | 0.25 | Only when quiet |
+| One idle device, 0.05 s; the leader's, 0.1 s | 0.028; 0.022 | 0.025; 0.017 | Met |
+| Freeze, 0.6 s (the node was no voter) | 0.68 | 0.56 | Only when quiet |
+| A zone, 1.5 s | 3.8 | 3.4 | Missed |
+| Longest stall in a drain, 0.25 s | 0.51 | 0.41 | Missed |
+| Others' p99 in a crash, twice about 6 ms | 156 ms | 123 ms | Missed |
+| Slow CPU, link, disk: 3 s | 5, 5, 1 | 2, 2, 1 | Only when quiet |
+| `burst-12` drains in half of Valkey's time | 0.27x | 0.15x | Met |
+| Goodput of 90% at 10x, nothing unfinished | | | Missed: 36 to 38% for takeovers, 7 to 11% with deadlines of 250 ms |
+| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 4.6, 10.7 | 2.5, 5.9, 0.21x | Missed |
+| One caller, 0.7 and 1.5 ms or half of Valkey's (approximated by 200 writes/s) | 0.74, 1.2 | 0.74, 1.2 | Met against Valkey |
+| 1.2x Valkey's operations per CPU-second, with kernel threads; 2x at saturation | | 0.87x; 2.2x | Missed; met when quiet |
+| 3x Valkey's peak at a p99 of 100 ms | | About 2.5x; takeovers not determined | Missed |
+| 50 nodes on one record, p99 10 ms | 11.9 | 11.9 | Missed |
+
+Three nodes at 8 processors against 1, `short-pauses-24`, and the faults on 57e5915 were not measured.
+
+In the quiet run, 57e5915 had a write service time of 5.6 and 14.2 ms, 6,195 operations per CPU-second and 9.2 cores of the machine, against 12.7 now. Its write latency includes a lock's unlock, so it overstates the gain.
+
+Running six clusters side by side was a mistake for the sweep: they share one disk, so each peak depends on what the others were doing.
+
+## Commands
+
+```sh
+KILL='"action":"kill","restart_after_s":1'
+scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0.05 duration_s=37 'events=[
+  {"at_s":4,'$KILL',"role":"voter"}, {"at_s":12,'$KILL',"role":"leader"}, {"at_s":20,"action":"pause","nodes":[6],"duration_s":2},
+  {"at_s":27,"action":"drain","nodes":[5],"restart_after_s":1}, {"at_s":34,'$KILL',"nodes":[8,9,10,11,12,13,14,15]}]'
+scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0 records=24 ops_per_s=0 moves_per_s=0 churn_per_s=0 duration_s=8 \
+  'events=[{"at_s":2,'$KILL',"role":"voter"}, {"at_s":7,'$KILL',"role":"leader"}]'
+taskset -c 0-9 scripts/bench-variant ./roamkv workloads/slow-cpu-12.json --gomaxprocs=8 duration_s=12 \
+  'events=[{"at_s":3,"action":"slow","role":"voter","duration_s":8,"cpu_fraction":0.1}]'    # the three limits ran side by side
+scripts/bench-variant ./roamkv workloads/storm-overload-24.json --gomaxprocs=8 duration_s=11
+taskset -c 0-5 scripts/bench-variant ./roamkv workloads/burst-12.json --gomaxprocs=1 duration_s=25
+scripts/bench-variant ./roamkv workloads/burst-12.json --gomaxprocs=8 'events=[]' nodes=3 nodes_per_zone=1 records=1000 duration_s=3 ops_per_s=200 moves_per_s=0 write_fraction=1
+```
+
+## The first release, 57e5915
+
+Its benchmark counted superseded takeovers as completed, and its p99 covers local reads too.
+
+Figures for one machine. [Scaling](../docs/scaling.md) has those for 240 and 1,000 nodes on separate machines.
+
+The machine is an otherwise idle 32-core AMD EPYC guest with one virtual disk, on which a thread wake-up costs about 60 µs of CPU. All processes
+share it, over loopback with TLS. Each of 24 nodes has `GOMAXPROCS=1`; idle processors raise the CPU cost. CPU includes the load
+generators and the peers' servers. Latency runs from the scheduled time. The peers are Valkey 9.1 and etcd 3.7.4, [set up to do the same job](../docs/benchmark.md#peers).
+Where three figures are listed, the stores ran alternately; the others are single runs. The host's other tenants cause the outliers.
+
+### The fleet's load per node
+
+24 nodes, 50,000 operations/s, half of them writes, and 2,000 takeovers/s.
+
+```sh
+scripts/bench-variant ./roamkv workloads/steady-24.json records=240000 duration_s=7 [--durability=memory] [--target=valkey]
+```
+
+| Durability | Store | Operations per CPU-second | Cores of the whole machine | p99 ms |
+|---|---|---|---|---|
+| `disk` | **roamkv** | 9,910, 10,325, 10,156 | 6.1, 5.8, 6.0 | 14.7, 14.3, 14.5 |
+| | with `--target-option=nodes-per-voter=4` | 11,671, 12,374, 11,423 | 4.9, 4.6, 5.1 | 14.9, 14.7, 15.1 |
+| | Valkey | 6,694, 6,804, 6,722 | 8.2, 8.1, 8.2 | 35.1, 31.3, 29.9 |
+| | roamkv at the `baseline` tag | 3,522, 3,575, 3,602 | 15.5, 15.6, 15.1 | 76.5, 65.5, 72.9 |
+| `memory` | **roamkv** | 9,003, 9,206, 9,054 | 5.8, 5.7, 5.8 | 4.6, 4.5, 4.6 |
+| | with `--target-option=nodes-per-voter=4` | 10,396, 10,200, 10,159 | 5.1, 5.2, 5.2 | 4.9, 5.0, 4.9 |
+| | Valkey | 5,370, 5,276, 5,280 | 10.0, 10.0, 10.0 | 8.5, 8.2, 8.9 |
+| | with `--target-option=shards=1` | 7,598, 7,669, 7,434 | 7.2, 7.1, 7.2 | 13.8, 15.3, 14.0 |
+| | roamkv at the `baseline` tag | 5,133, 5,280, 5,325 | 10.1, 9.9, 9.7 | 3.9, 4.3, 4.1 |
+
+roamkv's fsyncs run on kernel threads that no process is charged for, so the whole machine is the fairer measure. roamkv keeps three copies, and Valkey two.
+Four nodes per voter is not the default, because it [resumes later and peaks lower](voter-subset.md).
+
+### Peaks
+
+The same command with `ops_per_s=`, on 24,000 to 120,000 records for 4 s. Valkey has 8 shards from 100,000/s. Each cell is the offered rate, then p99 in ms.
+
+| | roamkv | Valkey | etcd |
+|---|---|---|---|
+| `memory`, near a p99 of 10 ms | 250,000: 10.4, 8.7, 8.7 | 125,000: 15.0, 9.1, 5.1 | 10,000: 10.6, 8.3, 10.0 |
+| | 300,000: 265, 13.4, 13.6 | 175,000: 40.1, 10.5, 10.3 | 20,000: 14.0, 13.4, 18.5 |
+| `disk`, near 10 ms | 10,000: 10.2, 10.3 | 5,000: 33.8, 7.6, 7.9 | 4,000: 8.7, 8.5, 8.5 |
+| `disk`, near 15 ms | 100,000: 2,005\*, 15.6, 15.3 | 10,000: 12.6. 20,000: 19.7 | 10,000: 16.7, 14.0, 12.7 |
+| `disk`, saturated | Serves 593,000 | Serves 318,000, on 12 shards | |
+| `memory`, 240 processes | 100,000: 59, 42 | 100,000: 359, 319, on 4 shards | |
+| | 140,000: 352, and one false expulsion | 140,000: 443, on 2 shards | |
+| Takeovers with their first write, `disk` | 200,000: 3,456 (served 124,000), 642, 95 | 100,000: 1,053, 671, 10,939 (served 35,000) | |
+| The same, `memory` | 200,000: 713, 72, 66 | 200,000: 129, 129, 120 | |
+
+The takeovers use `moves_per_s=`, with 50,000 other operations/s, `records=480000 zipf_exponent=0 stale_writer_fraction=0`.
+
+\* The checker reported 224 violations in that run, and in no other. The probable cause is a suspension of the guest, which the checker then mistook for lost locks.
+That is [unconfirmed](fault-suite.md#one-run-with-violations).
+
+### Targets
+
+| What | Target | Measured | |
+|---|---|---|---|
+| Operations per CPU-second | 2x Valkey | `disk` 1.5x, or 1.4x on the whole machine; `memory` 1.7x, or 1.2x against one shard | Missed |
+| p99 at the fleet's load | Half of Valkey's | `disk` 0.46x; `memory` 0.54x, or 0.33x against one shard | Met with `disk` |
+| Peak with p99 under 10 ms, `memory` | 2x Valkey, 10x etcd | About 1.5x and 25x | Met for etcd |
+| The same, `disk` | | Under 10,000/s for all three. Under 16 ms: 5x to 10x Valkey, about 10x etcd | Missed at 10 ms |
+| 240 processes | 2x Valkey's peak | About equal, at under a third of 500,000/s: the 32 cores are full | Missed |
+| Takeovers/s | 2x Valkey | `disk` 2x; `memory` about equal | Met with `disk` |
+| A bare move | 31 µs of CPU | 20.3, 25.5, 22.8 µs, for three nodes in one process | Met |
+| A local read | No allocation, 2x a sharded map | None; 209 ns by handle and 250 ns by key, against 155 ns | Met |
+| Redis protocol, 1 KB, 64 in a pipeline, three nodes | Valkey's CPU efficiency | `GET` 1.05x. Half writes 0.89x with `disk`, 0.55x with `memory`. `SET` 0.87x and 0.51x | Met for reads |
+| Memory per added 1 KB record | 2 KB | `serve` 1.7 to 1.9 KB; embedded 3.1 to 3.5 KB at Go's default `GOGC`. See [memory](../docs/memory.md) | Met by `serve` |
+| A node with 25,000 records | 128 MB | 112 MB with its load generator | Met |
+| Time to resume | 0.8 s | 0.84, 0.70, 0.69 and 0.82 s | Met in two of four |
+| Disk under load | 3x the live copies | At most 2.6x in 25 minutes | Met |
+
+The other commands are `go test -run '^$' -bench LocalRead`, `GOMAXPROCS=3 go test -run '^$' -bench BareMove`, `GOMAXPROCS=1 scripts/bench-redis ./roamkv --topology disk|memory`
+and `roamkv bench workloads/disk-hour-3.json`. With 100 B values, or without `GOMAXPROCS=1`, the Redis protocol [does worse](redis-front-end.md).
+
+At the fleet's load the cost is wake-ups, packets and cache misses. [journal/write-path.md](write-path.md) has the roofline, the profile and the designs that were tried.
+
+### Faults and contention
+
+`roamkv bench workloads/NAME.json`, shortened. On 24 nodes there are 600,000 records, devices reconnect within 0.25 s, and the steady p99 is 14 ms.
+
+| Workload | Result | Others' p99, ms | Target |
+|---|---|---|---|
+| `crash-24` | 25,000 devices resume in 0.84, 0.70, 0.69 s | 37, 30, 29 | 0.8 s; 2x the steady p99, just missed |
+| `leader-crash-24` | 0.74, 1.06, 0.92 s | 27, 25, 58 | 1.5 s: met |
+| `freeze-24` | 0.73 s | 21 | 1 s: met |
+| `isolation-24` | 0.70 s | 21 | 1 s: met |
+| `zone-loss-24` | 200,000 devices resume in 3.08, 2.82, 2.80 s | 451, 430, 442 | 3 s: met in two; 2x: missed |
+| `permanent-loss-24` | Resume in 0.82 s; three copies in 8.9 s | 42 | 15 s: met |
+| `short-pauses-24` | A pause of 250 ms of each node expels nobody | | Met |
+| `rolling-restart-short-24` | The devices of three drains resume in 0.43, 0.30, 0.62 s | 44, 28, 27 | 250 ms: missed |
+| `storm-24` | 19,990 of 20,000 takeovers/s | 15 | Met |
+| `storm-overload-24` | 143,300 of 144,000 takeovers/s | 29 | Met |
+| `move-churn-24` | 20,000 takeovers/s among 20,000 devices, with a drain; p99 15 ms over all operations | | |
+| `hot-writes-50`, `hot-reads-50` | 5,000/s on one record; p99 18 and 17 ms over all operations | | |
+| `hot-peak-50` | 200,000 increments/s on one record, p99 26 ms | | 100,000/s: met |
+
+### Other shapes
+
+`disk` durability, 120,000 records for 4 s unless stated. Each cell is operations per CPU-second, then p99 in ms.
+
+| Change | roamkv | Valkey |
+|---|---|---|
+| 20% writes | 14,897; 10.6 | 6,810; 18.0 |
+| 70% writes | 9,927; 15.2 | 7,083; 184 |
+| 100 B records | 12,052; 13.7 | 6,748; 42.2 |
+| 24,000 records of 16 KB, 10,000/s | 2,771; 12.0 | 1,651; fell behind, at 7,500/s |
+| 480 records of 1 MiB, 200/s | 137; 28.8 | 144; 61.6 |
+| Through the Redis protocol | 8,142; 17.2 | |
+| 3 nodes of 10 processors, 25,000 records each | 8,326; 12.0 | 3,672; 8.4 |
+| The same, 250,000 records each | 5,037; 14.9, in 700 MB | |
+
+p99.9 over all operations is 19 ms in 20 s of steady load, which includes compaction. It is 44 ms outside the 2 s after a permanent loss, which includes the repair, and 750 ms within them.
+
+| Records of a node (busy machine) | Open a full log | Compact all of it | Scan three such nodes |
+|---|---|---|---|
+| 25,000 | 0.38 s | 1.05 s | 2.9 s |
+| 250,000 | 5.5 s | 10.7 s | 17.5 s |
+
+Those come from `go test ./internal/runtime/storage -run '^$' -bench FullLog` and `go test -run '^$' -bench NodeSize`. `roamkv get` and `set` take 15 to 20 ms, nearly all of it the start of the process.
