@@ -34,6 +34,9 @@ type Config struct {
 	// HandoverTimeout is how long a transfer waits for the owner's writes to
 	// commit before the owner abandons them (O4).
 	HandoverTimeout time.Duration
+	// DeferredTransferTimeout is how long a transfer first waits for the owner's
+	// own load and acquire (O5).
+	DeferredTransferTimeout time.Duration
 	// HandoverCost is the time that a draining node allows for each of its handles.
 	HandoverCost time.Duration
 	// TurnTimeout is how long one turn can hold back other requests.
@@ -113,6 +116,8 @@ func DefaultConfig() Config {
 		Logger:         slog.New(slog.DiscardHandler),
 		MaxMemoryBytes: 1 << 30,
 		IdleTimeout:    time.Minute,
+
+		DeferredTransferTimeout: 5 * time.Second,
 
 		RequestTimeout:    5 * time.Second,
 		RetryInterval:     200 * time.Millisecond,

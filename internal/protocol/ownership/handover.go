@@ -19,7 +19,9 @@ func (l *Layer) handleTransfer(message *transfer) {
 		l.answerTransfer(message, transferRefused)
 	case e.pipeline == nil || e.pipeline.transfer == nil:
 		p := l.startPipeline(e)
-		p.transfer, p.abandonAt = message, l.now.Monotonic+l.config.HandoverTimeout
+		if p.transfer = message; !p.isLeaving {
+			p.abandonAt = l.now.Monotonic + l.config.DeferredTransferTimeout
+		}
 		l.advancePipeline(e)
 	}
 }
@@ -59,10 +61,10 @@ func (p *pipeline) hasAcquirer() bool { return p.acquirer != nil && !p.acquirer.
 // ends its handle. The record leaves once its writes have committed.
 func (l *Layer) stopServing(e *entry) {
 	p := l.startPipeline(e)
-	p.isLeaving, p.turn = true, turnState{}
-	if p.abandonAt == 0 {
+	if !p.isLeaving {
 		p.abandonAt = l.now.Monotonic + l.config.HandoverTimeout
 	}
+	p.isLeaving, p.turn = true, turnState{}
 	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
 	l.revokeHandle(e, clientapi.TakenOver)

@@ -86,6 +86,39 @@ func TestRaceTransferOvertakesGrant(t *testing.T) {
 	require.Less(t, c.requireSuccess(first).Handle.Token(), c.requireSuccess(second).Handle.Token())
 }
 
+// The next owner would need as long for its own commit, and lose the record to a retry (O5).
+func TestTransferWaitsForSlowFirstCommit(t *testing.T) {
+	for name, request := range map[string]Request{"acquire": {Action: clientapi.Acquire}, "load": makeRequest(record.Get())} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.nodes[nodeA].isQuorumBlocked = true
+			first := c.submit(nodeA, request)
+			c.runUntilIdle()
+			second := c.submit(nodeB, Request{Action: clientapi.Acquire})
+			c.runFor(DefaultConfig().HandoverTimeout + time.Second)
+
+			c.nodes[nodeA].isQuorumBlocked = false
+			c.runFor(time.Second)
+
+			c.requireSuccess(first)
+			c.requireSuccess(second)
+		})
+	}
+}
+
+func TestDeferredTransferTimesOut(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[nodeA].isQuorumBlocked = true
+	first := c.submit(nodeA, Request{Action: clientapi.Acquire, Timeout: time.Hour})
+	c.runUntilIdle()
+	second := c.submit(nodeB, Request{Action: clientapi.Acquire, Timeout: time.Hour})
+
+	c.runFor(DefaultConfig().DeferredTransferTimeout + time.Second)
+
+	require.ErrorIs(t, first.Err, clientapi.ErrUnavailable)
+	c.requireSuccess(second)
+}
+
 // The owner must judge the transfer by the generation that it is still committing.
 func TestRaceTransferArrivesDuringAcquire(t *testing.T) {
 	c := newTestCluster(t)

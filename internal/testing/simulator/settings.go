@@ -106,6 +106,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 
 	ownership := &config.Ownership
 	ownership.RequestTimeout, ownership.HandoverTimeout, ownership.TurnTimeout = 3*lease, lease, lease/4
+	ownership.DeferredTransferTimeout = ownership.RequestTimeout
 	ownership.RetryInterval, ownership.MaxRetryInterval = lease/5, lease/2
 	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
