@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -115,9 +116,24 @@ func (h *history) checkReportedTokens(operations []*operation) {
 	}
 }
 
-// checkMissingEvents runs once no record has an event pending. The last acquire of a
-// key must then have its handle, a release or its event.
+// checkMissingEvents runs once every token without a handle has ended. The last acquire of a
+// key must then have its handle, a release or its event. The event may await its next
+// delivery, because awaitExpiries cannot see it in the header of a held record.
 func (w *workload) checkMissingEvents() {
+	const maxDeliveryAttempts = 5
+	unreported := w.listUnreportedAcquires()
+	w.waitUntil(maxDeliveryAttempts*w.settings.config.Ownership.EventRetryInterval, func() error {
+		for _, acquire := range unreported {
+			if _, isReported := w.history.reportedAt[keyToken{acquire.key, acquire.result.token}]; !isReported {
+				return fmt.Errorf("H11: no event names %v", acquire)
+			}
+		}
+		return nil
+	})
+}
+
+// listUnreportedAcquires returns the acquires whose event is due and has not arrived.
+func (w *workload) listUnreportedAcquires() (unreported []*operation) {
 	for _, k := range w.keys {
 		for _, acquire := range w.history.operations[k.name] {
 			held := keyToken{k.name, acquire.result.token}
@@ -129,8 +145,9 @@ func (w *workload) checkMissingEvents() {
 				return o.isAbandoned && o.token == held.token && o.outcome == outcomeSucceeded
 			})
 			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveEnded(acquire, held, clientapi.TakenOver) {
-				w.fail("H11: no event names %v", acquire)
+				unreported = append(unreported, acquire)
 			}
 		}
 	}
+	return unreported
 }

@@ -62,3 +62,22 @@ func TestSessionsOfAbsentNodeExpire(t *testing.T) {
 		require.Zero(t, s.readValue(other, "idle"))
 	})
 }
+
+// H11: the header of a held record does not show its pending event.
+func TestLostEventOfHeldRecordIsRepeated(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(3), func(s *script) {
+		holder, key := s.nodes[0], s.keys[0].name
+		token := s.execute(holder.process, &operation{key: key, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}).token
+		isDropped := false
+		s.onEvent = func(clientapi.Event) { isDropped, s.onEvent = true, s.receiveEvent }
+		s.execute(holder.process, &operation{key: key, action: actionRelease, token: token, isAbandoned: true})
+		s.await("the first delivery", func() bool { return isDropped })
+		s.acquireHandle(holder, key)
+
+		s.awaitExpiries()
+		require.Empty(t, s.history.reportedAt)
+		s.checkMissingEvents()
+
+		require.Contains(t, s.history.reportedAt, keyToken{key, token})
+	})
+}
