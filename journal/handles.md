@@ -61,3 +61,8 @@ On one processor for all four nodes it took 3.5, 3.1 and 3.1 s, with writes of 1
 ## Mutations
 
 The scripted tests catch all 42 mutations of these rules. Random schedules caught 20 of the 41 that were tried, within 600 seeds each.
+
+## A fast clock shortened the grace period
+
+In seed 40,128,058 an unverified handle ended after 1.563 s of a grace period of 1.6 s, because its node's monotonic clock was 2.4% fast. A node outside the
+cluster has no other clock, so the deadline now includes the leases' drift margin. Ending late is harmless, since the record's own deadline decides a resume.

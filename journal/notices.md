@@ -44,3 +44,8 @@ A record's metadata and a handle's size class are unchanged, and no message is a
 |---|---|---|
 | `BenchmarkWrite` | 22.6 to 24.2 µs | 21.3 to 25.2 µs |
 | `BenchmarkTakeover` | 1.2 to 2.8 ms | 1.7 to 3.0 ms |
+
+## A false positive of the simulator
+
+Seeds 40,014,800 and 40,060,463, among others, reported a missing event. The check ran once no header showed a pending event, but the header of a held record shows only its holder.
+The first delivery was lost or still on its way, and the repeat was not yet due. The check now lists the same events, and waits five retry intervals for them.

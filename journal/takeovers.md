@@ -84,3 +84,9 @@ and 16.2 cores for 197,000 with 192. A narrow window thus raised the latency of 
   and a later load could prefer that copy to a committed write.
 - **Fewer allocations.** `BenchmarkMoveAndWrite` makes 40 of them, 4.6 KB in all, of which 2.3 KB is the record. Reusing messages would remove
   about a fifth, which is 2% of the CPU by the profile.
+
+## Contenders that aborted each other
+
+In seed 40,021,405 commits were slower than the handover timeout, which also ran while a transfer waited for the owner's own load (O5). A resume and another node's calls
+took the record from each other in turn, each before its write-back committed. That timeout now starts when the transfer is accepted, and a deferred transfer has its own, of 5 s.
+Retrying the aborted calls would have kept the livelock. Waiting for the acquire's own deadline would let one client's timeout block a record.

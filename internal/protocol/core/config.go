@@ -59,6 +59,7 @@ func (c *Config) validate() error {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.Ownership.Logger, c.Replication.AlignValues = c.Logger, record.AlignQueues
+	c.Ownership.MaxClockDrift = c.Membership.MaxClockDrift
 	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
 		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
 			c.MaxDeferredBytes, c.DeferTimeout)

@@ -29,7 +29,11 @@ func TestHandleWaitsBetweenIncarnations(t *testing.T) {
 	require.ErrorIs(t, write.Err, clientapi.ErrUnavailable)
 	require.Equal(t, clientapi.NotLost, handle.LossReason())
 
-	n.tickOwner(n.Now().Monotonic + n.config.Ownership.GracePeriod)
+	gracePeriod := n.config.Ownership.GracePeriod
+	n.tickOwner(n.Now().Monotonic + gracePeriod*104/100)
+	require.Equal(t, clientapi.NotLost, handle.LossReason(), "the monotonic clock may be 5% fast")
+
+	n.tickOwner(n.Now().Monotonic + gracePeriod*105/100)
 	require.Equal(t, clientapi.Expired, handle.LossReason())
 	require.True(t, n.submit(write).Load())
 	require.ErrorIs(t, write.Err, clientapi.ErrFenced)

@@ -47,6 +47,9 @@ type Config struct {
 	// GracePeriod is how long a detached token stays valid (H9), and how long a
 	// handle may stay unverified (H6).
 	GracePeriod time.Duration
+	// MaxClockDrift is the fraction of GracePeriod that an unverified handle waits
+	// in addition, because it has only the node's monotonic clock.
+	MaxClockDrift float64
 	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
 	HintDelay time.Duration
 	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,

@@ -82,7 +82,8 @@ func (l *Layer) suspendHandle(e *entry) {
 	if e.handle == nil {
 		return
 	}
-	u, h := l.unverified, &unverifiedHandle{Handle: l.takeHandle(e), deadline: l.now.Monotonic + l.config.GracePeriod}
+	driftMargin := time.Duration(float64(l.config.GracePeriod) * l.config.MaxClockDrift)
+	u, h := l.unverified, &unverifiedHandle{Handle: l.takeHandle(e), deadline: l.now.Monotonic + l.config.GracePeriod + driftMargin}
 	if u.byKey == nil {
 		u.byKey = map[string]*unverifiedHandle{}
 	}

@@ -178,4 +178,12 @@ var handleMutations = []mutation{
 		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
 		forceTrue("protocol/ownership/task.go", "l.findAwaitedHandle(t) == nil"),
 	},
+	{
+		"H6 a fast clock shortens the grace period", "core.TestHandleWaitsBetweenIncarnations",
+		replaceText("protocol/ownership/resume.go", "+ driftMargin", "+ 0*driftMargin"),
+	},
+	{
+		"H2 a contender aborts an acquire's slow commit", "ownership.TestTransferWaitsForSlowFirstCommit",
+		replaceText("protocol/ownership/handover.go", "l.config.DeferredTransferTimeout", "l.config.HandoverTimeout"),
+	},
 }
