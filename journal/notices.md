@@ -45,6 +45,17 @@ A record's metadata and a handle's size class are unchanged, and no message is a
 | `BenchmarkWrite` | 22.6 to 24.2 µs | 21.3 to 25.2 µs |
 | `BenchmarkTakeover` | 1.2 to 2.8 ms | 1.7 to 3.0 ms |
 
+The main job, in four alternating runs on a quiet machine. The two commits enclose write notices, the routing of events and queues, but also unrelated changes, and not the events' first step.
+
+```sh
+scripts/bench-variant ./roamkv workloads/steady-24.json records=120000 duration_s=5 --gomaxprocs=8
+```
+
+| | c0a4e1a | 1892953 |
+|---|---|---|
+| Operations per CPU-second | 4,475, 4,515, 4,514, 4,724 | 4,506, 4,533, 4,767, 4,858 |
+| Write p99, ms | 7.4, 7.1, 7.1, 6.4 | 7.6, 7.3, 8.5, 7.5 |
+
 ## A false positive of the simulator
 
 Seeds 40,014,800 and 40,060,463, among others, reported a missing event. The check ran once no header showed a pending event, but the header of a held record shows only its holder.
