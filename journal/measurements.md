@@ -20,7 +20,7 @@
 | 3x Valkey's peak at a p99 of 100 ms | | About 2.5x; takeovers not determined | Missed |
 | 50 nodes on one record, p99 10 ms | 11.9 | 11.9 | Missed |
 
-Three nodes at 8 processors against 1, `short-pauses-24`, and the faults on 57e5915 were not measured.
+One run of `short-pauses-24` at 5319599 expelled nobody. Three nodes at 8 processors against 1, and the faults on 57e5915, were not measured.
 
 In the quiet run, 57e5915 had a write service time of 5.6 and 14.2 ms, 6,195 operations per CPU-second and 9.2 cores of the machine, against 12.7 now. Its write latency includes a lock's unlock, so it overstates the gain.
 
