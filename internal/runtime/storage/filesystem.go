@@ -5,7 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
+
+	"github.com/gofrs/flock"
 )
 
 // FileSystem is the I/O that the package uses. Tests substitute one that
@@ -97,20 +98,18 @@ func (OSFileSystem) SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// Lock implements FileSystem. The lock ends with the process.
+// Lock implements FileSystem. The lock ends with the process, or at Close even
+// if a forked child still shares its descriptor.
 func (OSFileSystem) Lock(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	lock := flock.New(path, flock.SetFlag(os.O_RDWR|os.O_CREATE))
+	isLocked, err := lock.TryLock()
 	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, ErrLocked
-		}
 		return nil, &os.PathError{Op: "flock", Path: path, Err: err}
 	}
-	return file, nil
+	if !isLocked {
+		return nil, ErrLocked
+	}
+	return lock, nil
 }
 
 func writeAndSync(file File, data []byte, offset int64) error {
