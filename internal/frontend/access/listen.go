@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
 
 // ErrInsecure reports a listener that other hosts could reach without a password
@@ -34,11 +36,14 @@ func (p Policy) Validate(address string) error {
 
 // Listen listens on the TCP address, with TLS if the policy has a certificate.
 // An address without a host, such as ":6379", means 127.0.0.1. The logger
-// reports reloads of the certificate.
+// reports reloads of the certificate, and the errors that Accept retries.
 func (p Policy) Listen(address string, logger *slog.Logger) (net.Listener, error) {
 	listener, tlsConfig, err := p.ListenTCP(address, logger)
-	if err != nil || tlsConfig == nil {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	if listener = connlimit.NewRetryingListener(listener, logger); tlsConfig == nil {
+		return listener, nil
 	}
 	return tls.NewListener(listener, tlsConfig), nil
 }

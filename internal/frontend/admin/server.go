@@ -22,7 +22,6 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/runtime/node"
-	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
 
 const (
@@ -89,7 +88,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	s.goroutines.Go(s.watchHistory)
 	go func() {
 		defer close(s.stopped)
-		if err := s.http.Serve(connlimit.NewRetryingListener(listener, config.Logger)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			config.Logger.Error("the HTTP server stopped", "error", err)
 		}
 	}()

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +20,7 @@ type retryingListener struct {
 	net.Listener
 	logger   *slog.Logger
 	warnings rate.Sometimes
+	isClosed atomic.Bool
 }
 
 // NewRetryingListener returns a listener whose Accept fails only once it is closed.
@@ -32,7 +35,23 @@ func (l *retryingListener) Accept() (net.Conn, error) {
 		if err == nil || errors.Is(err, net.ErrClosed) {
 			return accepted, err
 		}
+		if l.isClosed.Load() {
+			return nil, net.ErrClosed
+		}
 		l.warnings.Do(func() { l.logger.Warn("cannot accept connections", "address", l.Addr().String(), "error", err) })
 		time.Sleep(acceptRetryInterval)
 	}
+}
+
+// Close shuts the socket down first. A child process shares it from its fork until
+// its exec, and would otherwise keep the port in use.
+func (l *retryingListener) Close() error {
+	l.isClosed.Store(true)
+	if socket, isSocket := l.Listener.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			// macOS refuses to shut a listener down.
+			_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+		}
+	}
+	return l.Listener.Close()
 }
