@@ -17,7 +17,7 @@ type commandKind uint8
 
 const (
 	noCommand     commandKind = iota // Raft's empty entry, or a change of coordinators
-	markerCommand                    // no body (M6, step 8)
+	markerCommand                    // no body (M6)
 	mapCommand                       // MapChange
 	timeCommand                      // Time (T6)
 )

@@ -82,7 +82,7 @@ func (d *leader) transferLeadership() bool {
 }
 
 // proposeCoordinatorChange proposes the marker of the last change, or else the
-// next change (M6, step 8). A dropped proposal is decided again later.
+// next change (M6). A dropped proposal is decided again later.
 func (d *leader) proposeCoordinatorChange() {
 	l, c := d.layer, d.coordinator
 	set := &c.state.Coordinators

@@ -35,7 +35,7 @@ func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
 	require.Equal(t, longest.Commit, selected.Commit)
 }
 
-// M6, step 8, and M1.
+// M6 and M1.
 func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
 	raftVoters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	set := coordinatorSet{Marked: registry{Index: 1, LastID: 4, Coordinators: raftVoters}, Current: raftVoters}

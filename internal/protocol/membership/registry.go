@@ -38,7 +38,7 @@ func findFunc[T any](elements []T, matches func(T) bool) *T {
 	return nil
 }
 
-// registry lists the coordinators as of a committed marker (M6, step 8).
+// registry lists the coordinators as of a committed marker (M6).
 // Every node stores the newest one that it has seen.
 type registry struct {
 	// Index and Term identify the marker in the Raft log.

@@ -1,5 +1,5 @@
 // Package replication keeps backup copies of records on each partition's
-// voters (rules R1 to R14 of docs/protocol.md).
+// voters (docs/protocol/replication.md).
 //
 // Client is the side of a record's owner: it writes, loads, confirms and scans
 // through quorums. Voter is the side of a replica: it answers those requests
