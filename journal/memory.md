@@ -78,3 +78,21 @@ The cost on an idle machine, with `scripts/bench-memory --records 100000 --rate 
   and 1% at 15. It needs an allocator, and keys that callers keep could no longer alias the table.
 - **Several values in one allocation**, to avoid the 111 bytes of rounding. One live value would keep its dead neighbours in memory.
 - **Collections started by the library.** They would spend the application's CPU on its whole heap, just as changing `GOGC` would.
+
+## The runs behind the manual's ranges
+
+```sh
+[GOGC=15] scripts/bench-memory [--store embedded|serve|valkey]
+```
+
+Three processes hold records of 1,024 bytes, and each overwrites 4,000 a second, on a busy 32-core AMD EPYC guest. Embedded nodes have
+`GOMAXPROCS=2`. Two figures in a cell are two runs.
+
+| Store | MB per node with 25,000 records | Resident bytes per added record, 25,000 to 100,000 per node | 100,000 to 200,000 |
+|---|---|---|---|
+| `roamkv serve` | 114, 113 | 1,732, 1,695 | 1,893 |
+| Embedded, `GOGC=15` | 70, 72 | 2,157, 2,000 | 1,845, 1,932 |
+| Embedded, Go's default `GOGC=100` | 110, 112 | 3,252, 3,070 | 3,227, 3,491 |
+| Valkey, a primary and one replica | | 2,678 | 2,703 |
+
+Bytes per record are summed over all processes, without the page cache. The live heap is 1,600 of them, and the rest is mostly garbage.
