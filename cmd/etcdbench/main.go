@@ -1,5 +1,15 @@
 // Command etcdbench is 'roamkv bench' for etcd, which it runs from PATH with TLS on
 // every connection. It is a separate module, so that roamkv does not require gRPC.
+//
+// A takeover with its first write is one transaction. A fenced write is a put that
+// requires the token key's revision, and a read is a linearizable range. Calls that
+// wait for a connection share a transaction. Memory durability is --unsafe-no-fsync.
+//
+// These are the values of --target-option, with their defaults:
+//
+//	batch        128 calls in a transaction at most
+//	in-flight    1 batch of reads, and 1 of writes, for each worker
+//	leader-only  true; false spreads the workers over the three members
 package main
 
 import (

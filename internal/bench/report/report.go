@@ -1,5 +1,15 @@
 // Package report defines the benchmark's report and builds it from
-// measurements. docs/benchmark.md defines every figure.
+// measurements.
+//
+// An event's window runs from its start until 2 s after its duration. By its
+// scheduled time, an operation belongs to the latest open window, or else to
+// [Steady]. A recovery that outlasts its window therefore shows in Steady.
+//
+// An operation has stalled if it takes over 250 ms. One that has not succeeded
+// 15 s after the traffic ends has failed, and its latency is [Never].
+//
+// CPU and memory include the load generators, the exit watchers and a peer's
+// servers. An MB is 2^20 bytes. A peer's redundancy, expulsions and lookups are 0.
 package report
 
 import (
@@ -42,37 +52,49 @@ type Report struct {
 	Machines      int                `json:"machines"`
 	Workload      *workload.Workload `json:"workload"`
 
+	// CheckedOps includes retries, the initial load and the final reads.
 	CheckedOps        int64                       `json:"checked_ops"`
 	Violations        int64                       `json:"violations"`
 	ViolationsByClass map[history.Violation]int64 `json:"violations_by_class,omitempty"`
 	ViolationExamples []string                    `json:"violation_examples,omitempty"`
-	UnreadableRecords int64                       `json:"unreadable_records"`
-	// UnservedCalls lists the types of call that never succeeded.
+	// UnreadableRecords counts the records without a final read.
+	UnreadableRecords int64 `json:"unreadable_records"`
+	// UnservedCalls lists the types of call that were tried on at least 10 records and never succeeded.
 	UnservedCalls []string `json:"unserved_calls,omitempty"`
-	// EvidenceDirectory is where this machine kept the evidence of a failed check.
+	// EvidenceDirectory has the evidence of a failed check: the report, the logs, and
+	// every call on up to 1,000 of the affected records.
 	EvidenceDirectory string `json:"evidence_directory,omitempty"`
-	// UnfinishedOps and SupersededOps are sums over all windows.
+	// UnfinishedOps and SupersededOps are the sums of FailedOps and SupersededOps over all windows.
 	UnfinishedOps int64 `json:"unfinished_ops"`
 	SupersededOps int64 `json:"superseded_ops"`
-	LostHandles   int64 `json:"lost_handles"`
-	// MissingHistories lists the nodes whose calls could not be checked or timed.
+	// LostHandles were fenced without a takeover, deletion, drain or kill.
+	LostHandles int64 `json:"lost_handles"`
+	// MissingHistories lists the nodes whose calls could not be checked or timed. The check
+	// cannot see their acknowledged writes, duplicates, busy locks or refusals.
 	MissingHistories []int `json:"missing_histories,omitempty"`
-	UnknownWrites    int64 `json:"unknown_writes"`
+	// UnknownWrites counts the writes whose outcome the client never learned.
+	UnknownWrites int64 `json:"unknown_writes"`
 	// CallErrors counts the calls that returned any error but a fenced token or generation.
-	CallErrors  int64 `json:"call_errors"`
-	UntimedOps  int64 `json:"untimed_ops"`
+	CallErrors int64 `json:"call_errors"`
+	// UntimedOps were in flight on a node when it was killed or cut off. They are still checked.
+	UntimedOps int64 `json:"untimed_ops"`
+	// StaleWrites counts the writes through replaced handles.
 	StaleWrites int64 `json:"stale_writes"`
 	// StaleWritesAccepted preceded the takeover, unless they are violations.
 	StaleWritesAccepted int64 `json:"stale_writes_accepted"`
 
-	Expulsions      int    `json:"expulsions"`
-	FalseExpulsions int    `json:"false_expulsions"`
-	SetupExpulsions int    `json:"false_expulsions_before_traffic"`
-	MaxHops         int    `json:"max_hops"`
-	Lookups         uint64 `json:"lookups"`
-	LookupRetries   uint64 `json:"lookup_retries"`
-	DiskMBPerNode   Figure `json:"disk_mb_per_node"`
-	PeakRSSMB       Figure `json:"peak_rss_mb"`
+	Expulsions int `json:"expulsions"`
+	// FalseExpulsions are of nodes without a fault, or with a pause of at most 250 ms.
+	// They include SetupExpulsions.
+	FalseExpulsions int `json:"false_expulsions"`
+	SetupExpulsions int `json:"false_expulsions_before_traffic"`
+	// MaxHops, Lookups and LookupRetries come from the nodes' counters.
+	MaxHops       int    `json:"max_hops"`
+	Lookups       uint64 `json:"lookups"`
+	LookupRetries uint64 `json:"lookup_retries"`
+	// DiskMBPerNode is measured after the traffic. PeakRSSMB is the largest sample of any process.
+	DiskMBPerNode Figure `json:"disk_mb_per_node"`
+	PeakRSSMB     Figure `json:"peak_rss_mb"`
 
 	Steady   Steady     `json:"steady"`
 	Hot      Hot        `json:"hot"`
@@ -117,19 +139,27 @@ type Latencies = ByClass[Latency]
 
 // Traffic describes the operations that were scheduled in one window.
 type Traffic struct {
+	// The offered rates count the scheduled operations. The others count those of them
+	// that completed by 1 s after the end of the traffic.
 	OfferedOpsPerSecond   Figure `json:"offered_ops_per_s"`
 	OpsPerSecond          Figure `json:"ops_per_s"`
 	OfferedMovesPerSecond Figure `json:"offered_moves_per_s"`
 	MovesPerSecond        Figure `json:"moves_per_s"`
-	LocalFraction         Figure `json:"local_fraction"`
-	FailedOps             int64  `json:"failed_ops"`
-	SupersededOps         int64  `json:"superseded_ops"`
-	Retries               int64  `json:"retries"`
+	// LocalFraction is the share that an existing handle served at the first attempt, without hot keys.
+	LocalFraction Figure `json:"local_fraction"`
+	FailedOps     int64  `json:"failed_ops"`
+	// SupersededOps were refused because the device had left. They are not completed,
+	// and count in latencies only if they stalled.
+	SupersededOps int64 `json:"superseded_ops"`
+	// Retries includes an embedded acquire's repeated lookups.
+	Retries int64 `json:"retries"`
 	// OneAttemptTakeoverFraction is the share of takeovers without any retry.
-	OneAttemptTakeoverFraction Figure         `json:"one_attempt_takeover_fraction"`
-	Latency                    Latencies      `json:"latency_us"`
-	ServiceTime                Latencies      `json:"service_time_us"`
-	StalledOps                 ByClass[int64] `json:"stalled_ops"`
+	OneAttemptTakeoverFraction Figure `json:"one_attempt_takeover_fraction"`
+	// Latency runs from the scheduled time, so it includes retries and up to 1 ms in the
+	// generator. ServiceTime runs from the first call.
+	Latency     Latencies      `json:"latency_us"`
+	ServiceTime Latencies      `json:"service_time_us"`
+	StalledOps  ByClass[int64] `json:"stalled_ops"`
 }
 
 // Steady describes the time outside the windows of events.
@@ -137,17 +167,19 @@ type Steady struct {
 	Seconds         Figure `json:"duration_s"`
 	OpsPerCPUSecond Figure `json:"ops_per_cpu_s"`
 	CoresPerNode    Figure `json:"cores_per_node"`
-	LeaderCores     Figure `json:"leader_cores"`
-	CoresPerVoter   Figure `json:"cores_per_voter"`
-	RSSMBPerVoter   Figure `json:"rss_mb_per_voter"`
-	RSSMBPerNode    Figure `json:"rss_mb_per_node"`
+	// The figures of the leader and the voters include those processes' own load.
+	LeaderCores   Figure `json:"leader_cores"`
+	CoresPerVoter Figure `json:"cores_per_voter"`
+	RSSMBPerVoter Figure `json:"rss_mb_per_voter"`
+	RSSMBPerNode  Figure `json:"rss_mb_per_node"`
 	Traffic
 }
 
 // Hot describes the hot keys over the whole run.
 type Hot struct {
-	OfferedOps     int64  `json:"offered_ops"`
-	CompletedOps   int64  `json:"completed_ops"`
+	OfferedOps   int64 `json:"offered_ops"`
+	CompletedOps int64 `json:"completed_ops"`
+	// MovesPerSecond counts the moves that no acquire asked for.
 	MovesPerSecond Figure `json:"moves_per_s"`
 	// OfferedByNode and CompletedByNode show whether any node starved.
 	OfferedByNode   []int64 `json:"offered_ops_by_node"`
@@ -156,26 +188,44 @@ type Hot struct {
 
 // Event describes the effects of one event.
 type Event struct {
-	Action                    workload.Action `json:"action"`
-	Nodes                     []int           `json:"nodes,omitempty"`
-	AtSeconds                 Figure          `json:"at_s"`
-	WindowEndSeconds          Figure          `json:"window_end_s"`
-	HitsLeader                bool            `json:"hits_leader"`
-	HitsVoter                 bool            `json:"hits_voter"`
-	DisplacedDevices          int             `json:"displaced_devices"`
-	ResumeSeconds             Figure          `json:"resume_s"`
-	MaxStallSeconds           Figure          `json:"max_stall_s"`
-	StalledFraction           Figure          `json:"stalled_fraction"`
-	StalledLookupFraction     Figure          `json:"stalled_lookup_fraction"`
-	UnaffectedP99             Figure          `json:"unaffected_p99_us"`
-	RedundancyRestoredSeconds Figure          `json:"redundancy_restored_s"`
+	Action           workload.Action `json:"action"`
+	Nodes            []int           `json:"nodes,omitempty"`
+	AtSeconds        Figure          `json:"at_s"`
+	WindowEndSeconds Figure          `json:"window_end_s"`
+	// HitsLeader and HitsVoter say whether one of Nodes had that role. They are false for
+	// the nodes of an externally killed machine, which loses its samples.
+	HitsLeader bool `json:"hits_leader"`
+	HitsVoter  bool `json:"hits_voter"`
+	// DisplacedDevices were on a node that was killed or drained, or paused or cut off for
+	// over a second. They schedule nothing until they reconnect elsewhere.
+	DisplacedDevices int `json:"displaced_devices"`
+	// ResumeSeconds ends when the last of them has a write acknowledged. After a fault
+	// of every node, it includes the workload's rejoin delay.
+	ResumeSeconds Figure `json:"resume_s"`
+	// MaxStallSeconds is the latency of the slowest operation in the window.
+	MaxStallSeconds Figure `json:"max_stall_s"`
+	// StalledFraction is the share of all records that stalled, with displaced devices except
+	// in a drain. If that gives more, it is extrapolated from the writes of the worst 250 ms.
+	StalledFraction Figure `json:"stalled_fraction"`
+	// StalledLookupFraction is the share that stalled of the other records that were taken
+	// over, created or used by key in the worst 250 ms.
+	StalledLookupFraction Figure `json:"stalled_lookup_fraction"`
+	// UnaffectedP99 covers the records whose owner and home had no fault, without hot keys.
+	// In a storm, it covers those that did not move.
+	UnaffectedP99 Figure `json:"unaffected_p99_us"`
+	// RedundancyRestoredSeconds ends when every partition has three live copies again, for
+	// which the run waits up to 30 s. Of several kills of all machines, only the last has one.
+	RedundancyRestoredSeconds Figure `json:"redundancy_restored_s"`
 	// TakeoversPerSecond counts those that ended during the event's duration.
 	TakeoversPerSecond Figure `json:"takeovers_per_s"`
 	// GoodputPerSecond does the same for all operations that succeeded.
 	GoodputPerSecond Figure `json:"goodput_ops_per_s"`
-	// BacklogDrainedSeconds and LatencyNormalSeconds count from the end of the event's duration.
+	// BacklogDrainedSeconds counts from the end of the event's duration until at most 100 ms
+	// of the load is outstanding. It is Never if part of the backlog never succeeded.
 	BacklogDrainedSeconds Figure `json:"backlog_drained_s"`
-	LatencyNormalSeconds  Figure `json:"latency_normal_s"`
+	// LatencyNormalSeconds counts from the same time until two consecutive seconds have a normal p99,
+	// which is at most twice that before the first event.
+	LatencyNormalSeconds Figure `json:"latency_normal_s"`
 	// Unowned is nil unless the event targets nodes.
 	Unowned *Unowned `json:"unowned,omitempty"`
 	Traffic
@@ -183,7 +233,7 @@ type Event struct {
 
 // Unowned describes the records that the nodes of an event did not own.
 type Unowned struct {
-	// NormalSeconds counts from the start of the event.
+	// NormalSeconds counts from the start of the event until both of their p99s stay normal.
 	NormalSeconds       Figure   `json:"normal_s"`
 	BaselineP99         Figure   `json:"baseline_p99_us"`
 	BaselineTakeoverP99 Figure   `json:"baseline_takeover_p99_us"`

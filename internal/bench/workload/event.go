@@ -55,21 +55,27 @@ const (
 
 // Event is a fault or a change of traffic.
 type Event struct {
-	At             Seconds      `json:"at_s"`
-	Action         Action       `json:"action"`
-	Nodes          []int        `json:"nodes,omitempty"`
-	RestartAfter   *Seconds     `json:"restart_after_s,omitempty"`
-	Disk           Disk         `json:"disk,omitempty"`
-	Watcher        WatcherFault `json:"watcher,omitempty"`
-	Duration       Seconds      `json:"duration_s,omitempty"`
-	OneWay         bool         `json:"one_way,omitempty"`
-	DeviceFraction float64      `json:"device_fraction,omitempty"`
-	Factor         float64      `json:"factor,omitempty"`
-	Count          int          `json:"count,omitempty"`
+	At     Seconds `json:"at_s"`
+	Action Action  `json:"action"`
+	Nodes  []int   `json:"nodes,omitempty"`
+	// RestartAfter is nil if a kill or a drain is permanent.
+	RestartAfter *Seconds     `json:"restart_after_s,omitempty"`
+	Disk         Disk         `json:"disk,omitempty"`
+	Watcher      WatcherFault `json:"watcher,omitempty"`
+	Duration     Seconds      `json:"duration_s,omitempty"`
+	// OneWay makes a partition drop only the frames that Nodes send.
+	OneWay bool `json:"one_way,omitempty"`
+	// DeviceFraction of the devices move once in a reconnect storm.
+	DeviceFraction float64 `json:"device_fraction,omitempty"`
+	// Factor scales the workload's rates, including that of the hot keys.
+	Factor float64 `json:"factor,omitempty"`
+	// Count is the number of nodes to add.
+	Count int `json:"count,omitempty"`
 	// External is set if something other than the benchmark injects the fault.
 	External bool `json:"external,omitempty"`
 
-	// CPUFraction, LinkMegabits and SyncDelay are the limits of Slow. Zero means none.
+	// These are the limits of Slow, or zero for none: the share of each 100 ms in which the
+	// process runs, its bandwidth, and the delay of its syncs.
 	CPUFraction  float64 `json:"cpu_fraction,omitempty"`
 	LinkMegabits float64 `json:"link_mbit_s,omitempty"`
 	SyncDelay    Seconds `json:"sync_delay_s,omitempty"`

@@ -5,7 +5,19 @@
 // A schedule forms a cluster, injects faults under load, heals them, and then
 // requires every node to find and move every record. Invariants are checked
 // after every step (invariants.go), and the clients' history at the end
-// (model.go). docs/testing.md describes the faults and how to read a trace.
+// (model.go). Faults target an owner, a home, a voter or the leader, often just
+// after a given message:
+//
+//	process   crash, power loss, pause, suspend, a slow CPU; a late, lost or false exit notice
+//	network   loss, delay, duplication, reordering; full, one-way and partial partitions;
+//	          a new or reused address
+//	disk      lost unsynced writes; an old, empty, corrupt, slow, hung or full disk; failing reads
+//	clock     rate drift; wall clocks that step by hours; an operator's step of cluster time
+//	operator  drain, join, removal, a change of zone, a disk declared lost that returns
+//
+// The simulator does not run node, storage or transport, and it interleaves only
+// whole calls into a core. It keeps request ids for the whole run, so only the
+// tests of ownership cover their expiry.
 package simulator
 
 import (

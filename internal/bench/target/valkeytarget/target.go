@@ -1,5 +1,3 @@
-// Package valkeytarget benchmarks Valkey Cluster, version 9 or later. It runs
-// valkey-server from PATH, with mutual TLS on every connection.
 package valkeytarget
 
 import (
