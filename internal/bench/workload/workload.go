@@ -12,8 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/roamkv/roamkv/internal/support/textfile"
 )
 
 // Seconds is a time or duration in a workload file.
@@ -98,7 +97,7 @@ func ReadFile(path string) (*Workload, error) {
 
 // Parse reads and validates a workload, and fills in its defaults.
 func Parse(input io.Reader) (*Workload, error) {
-	text, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	text, err := textfile.Decode(input)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +112,9 @@ func Parse(input io.Reader) (*Workload, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(workload); err != nil {
 		return nil, addLineNumber(err, text)
+	}
+	if err := checkIgnoredValues(text); err != nil {
+		return nil, err
 	}
 	if workload.WriteMix == nil {
 		workload.WriteMix = &WriteMix{Update: 0.4, Increment: 0.5, Lock: 0.1}
@@ -130,7 +132,7 @@ func checkRequiredFields(text []byte) error {
 		return err
 	}
 	for _, name := range []string{"name", "nodes", "records", "duration_s", "ops_per_s"} {
-		if value, found := fields[name]; !found || string(value) == "null" {
+		if fields[name] == nil {
 			return fmt.Errorf("the required field %q is missing", name)
 		}
 	}
@@ -138,16 +140,15 @@ func checkRequiredFields(text []byte) error {
 }
 
 func addLineNumber(err error, text []byte) error {
-	findLine := func(offset int64) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: invalid JSON: %w", findLine(syntaxError.Offset), err)
+		return fmt.Errorf("line %d: invalid JSON: %w", findLine(text, syntaxError.Offset), err)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if typeError.Field == "" {
 			return fmt.Errorf("expected a JSON object, found %s", typeError.Value)
 		}
 		return fmt.Errorf("line %d: field %q: expected %s, found %s",
-			findLine(typeError.Offset), typeError.Field, typeError.Type.Kind(), typeError.Value)
+			findLine(text, typeError.Offset), typeError.Field, typeError.Type.Kind(), typeError.Value)
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -35,6 +37,17 @@ func TestParseFillsDefaultsAndSkipsByteOrderMark(t *testing.T) {
 	require.Equal(t, "zone-3", load.GetZone(3))
 }
 
+// A report has its workload in this form.
+func TestEncodedWorkloadIsParsedAgain(t *testing.T) {
+	load, err := parseFields(`"hot_keys": {"holder": null}`)
+	require.NoError(t, err)
+	encoded, err := json.Marshal(load)
+	require.NoError(t, err)
+	parsed, err := Parse(bytes.NewReader(encoded))
+	require.NoError(t, err)
+	require.Equal(t, load, parsed)
+}
+
 func TestParseNamesTheProblem(t *testing.T) {
 	_, err := Parse(strings.NewReader(`{"name": "test"}`))
 	require.ErrorContains(t, err, `"nodes" is missing`)
@@ -46,6 +59,13 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"moves_per_s": 51`:           "moves_per_s (part of ops_per_s) is 51",
 		`"write_mix": {}`:             "write_mix has no positive weight",
 		`"value_bytes": {"max": 100}`: "value_bytes.max is 100",
+
+		`"write_fraction": null`:                                     `line 2: field "write_fraction" is null`,
+		`"write_mix": null`:                                          `field "write_mix" is null`,
+		`"write_mix": {"update": 1, "lock": null}`:                   `field "lock" is null`,
+		`"events": [{"action": "kill", "nodes": [1, null]}]`:         `field "nodes[1]" is null`,
+		`"events": [{"action": "kill", "nodes": [1], "at_s": null}]`: `field "at_s" is null`,
+		`"Nodes": 5`: `line 2: field "nodes" appears twice`,
 
 		`"hot_keys": {"count": 1, "nodes": 1, "holder": 9}`:                         "hot_keys.holder is 9",
 		`"hot_keys": {"count": 1, "nodes": 5}`:                                      "hot_keys.nodes is 5",
