@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"math"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,18 +24,20 @@ func TestFullDiskPassesLivenessProbe(t *testing.T) {
 	requireStatusCode(t, http.StatusOK, server, "GET /healthz")
 }
 
-func TestClusterIsDegradedOnlyByLargeClockOffset(t *testing.T) {
+func TestClusterIsDegradedOnlyIfMostCoordinatorClocksAreWrong(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	client := newClient(t, admin.ClientConfig{Address: startServer(t, cluster, admin.Config{}).Address()})
-	waitForOffset := func(offset time.Duration, expected admin.State) {
-		cluster.Internal(2).SetWallClockOffset(offset)
+	waitForOffset := func(index int, offset time.Duration, expected admin.State) {
+		// The slew changes the offsets while most clocks are wrong.
+		const toleranceSeconds = 5
+		cluster.Internal(index).SetWallClockOffset(offset)
 		waitForStatus(t, client, func(status admin.Status) bool {
 			return status.State == expected && len(status.Nodes) == 3 &&
-				time.Duration(status.Nodes[2].ClockOffsetSeconds*float64(time.Second)).Round(time.Second) == offset
+				math.Abs(status.Nodes[index].ClockOffsetSeconds-offset.Seconds()) < toleranceSeconds &&
+				strings.Contains(strings.Join(status.Health.Warnings, "\n"), "wall clock")
 		})
 	}
-	for _, offset := range []time.Duration{time.Minute, -time.Hour} {
-		waitForOffset(5*time.Second, admin.StateHealthy)
-		waitForOffset(offset, admin.StateDegraded)
-	}
+	waitForOffset(2, -time.Minute, admin.StateHealthy)
+	waitForOffset(2, time.Hour, admin.StateHealthy)
+	waitForOffset(1, time.Hour, admin.StateDegraded)
 }

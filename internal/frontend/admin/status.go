@@ -16,7 +16,7 @@ type State string
 // The states.
 const (
 	// StateHealthy means that no copy or coordinator is missing or moving, that no problem
-	// is critical, and that no clock's offset exceeds maxHealthyClockOffset.
+	// is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -127,7 +127,7 @@ func (s *Server) describeCluster(past history) Status {
 	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
 		status.State = StateUnavailable
 	}
-	if status.State.IsSettled() && status.hasLargeClockOffset() {
+	if status.State.IsSettled() && !status.hasCorrectClockMajority() {
 		status.State = StateDegraded
 	}
 	status.addProblems(s.node.ListClusterProblems(view)...)

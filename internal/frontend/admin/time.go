@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -19,8 +18,8 @@ import (
 // timeStepTimeout covers the expulsion of a member that does not answer (T8).
 const timeStepTimeout = 10 * time.Second
 
-// maxHealthyClockOffset is the largest offset of a healthy cluster. No request depends
-// on one clock, but a full restart takes cluster time from the wall clocks (T6).
+// maxHealthyClockOffset limits the offsets of most coordinators of a healthy cluster. No
+// request depends on a clock, but a full restart takes cluster time from their median (T6).
 const maxHealthyClockOffset = 10 * time.Second
 
 // Clocks compares wall clocks with cluster time. An offset is positive if the wall
@@ -52,8 +51,16 @@ func (s *Status) describeClocks(source *node.Node) {
 	}
 }
 
-func (s *Status) hasLargeClockOffset() bool {
-	return slices.ContainsFunc(s.Nodes, func(member Member) bool { return math.Abs(member.ClockOffsetSeconds) > maxHealthyClockOffset.Seconds() })
+func (s *Status) hasCorrectClockMajority() bool {
+	var coordinatorCount, correctCount int
+	for _, member := range s.Nodes {
+		if member.IsCoordinator {
+			if coordinatorCount++; math.Abs(member.ClockOffsetSeconds) <= maxHealthyClockOffset.Seconds() {
+				correctCount++
+			}
+		}
+	}
+	return 2*correctCount > coordinatorCount
 }
 
 func (m metricSink) addClocks(clocks Clocks) {
