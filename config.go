@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
@@ -32,7 +34,7 @@ type Config struct {
 
 	// Zone is the node's failure domain, such as a rack or an availability
 	// zone. A record's copies go to different zones. If empty, it is the host
-	// name.
+	// name, which suffices for three hosts: a new node on a further one is refused.
 	Zone string
 
 	// DataDir is the directory for the node's copies of records. It is created
@@ -124,7 +126,7 @@ func (c Config) Validate() error {
 		problems = append(problems, checkAddress("AdvertiseAddress", c.AdvertiseAddress))
 	}
 	for _, address := range c.Join {
-		problems = append(problems, checkAddress("Join", address))
+		problems = append(problems, checkAddress("Join", strings.TrimSpace(address)))
 	}
 	return errors.Join(problems...)
 }
@@ -134,15 +136,18 @@ func (c Config) resolve() (node.Config, error) {
 	if err := c.Validate(); err != nil {
 		return node.Config{}, err
 	}
-	if c.Name == "" || c.Zone == "" {
+	if c.Name == "" {
 		hostName, err := os.Hostname()
 		if err != nil {
-			return node.Config{}, fmt.Errorf("config: Name or Zone is empty, and the host name is unknown: %w", err)
+			return node.Config{}, fmt.Errorf("config: Name is empty, and the host name is unknown: %w", err)
 		}
-		c.Name, c.Zone = cmp.Or(c.Name, hostName), cmp.Or(c.Zone, hostName)
+		c.Name = hostName
 	}
 	c.ListenAddress = cmp.Or(c.ListenAddress, DefaultListenAddress)
-	c.Join = slices.Clone(c.Join)
+	c.Zone, c.Join = strings.TrimSpace(c.Zone), slices.Clone(c.Join)
+	for index, address := range c.Join {
+		c.Join[index] = strings.TrimSpace(address)
+	}
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
 	return node.Config(c), nil
 }
@@ -169,7 +174,11 @@ func checkNotNegative[T ~int64](name string, value T) error {
 }
 
 func checkAddress(name, address string) error {
-	if _, _, err := net.SplitHostPort(address); err != nil {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || strings.ContainsFunc(host, unicode.IsSpace) {
 		return fmt.Errorf("config: %s has %q, but must be host:port", name, address)
 	}
 	return nil

@@ -51,16 +51,13 @@ func Start(config Config) (*Node, error) {
 		asynclog.FlushLogger(resolved.Logger)
 		return nil, err
 	}
-	if config.Zone == "" {
-		internal.MarkZoneUnset()
-	}
 	return &Node{reference: node.NewReference(internal), internal: internal, logger: resolved.Logger, updates: newKeyQueue()}, nil
 }
 
 // WaitUntilReady waits until the node is a member and can serve. It fails if
 // ctx ends, if the node is closed, if a running node has the same name, if the
-// cluster was created for a single node, or if two nodes of a new
-// cluster have called [CreateCluster].
+// cluster was created for a single node or requires [Config.Zone], or if two nodes
+// of a new cluster have called [CreateCluster].
 func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.WaitUntilReady(ctx) }
 
 // IsReady suits a readiness probe. It reports whether the node is a member that

@@ -46,4 +46,20 @@ keep the window with two copies. So only `roamkv drain` marks the member as deco
 
 ## An unset zone
 
-No default can know the real zone, and refusing to start would break every deployment that follows the released manual. The status names those nodes, and the manual now sets `zone`.
+No default can know the real zone.
+
+| Option | Verdict |
+|---|---|
+| Name those nodes in the status | Built first, and kept. Alone, it leaves the placement unsafe until somebody reads the warning. |
+| Require `zone` unless the node listens on loopback | Not built. It stops every deployment that follows the released manual, although three hosts have only one possible placement. |
+| Derive the zone from the subnet or a cloud's metadata | Not built. Subnets span zones in some clouds, and neither knows racks. |
+| Refuse a new disk whose host name would be a fourth zone | Chosen. It also catches one forgotten `zone` in a cluster that has three. |
+
+A disk that has been a member is never refused, or a restart after an outage could block partitions. The first draft counted only the members' zones, and so admitted
+a fourth host that joined a new cluster before one of its coordinators (`TestNewClusterWithoutZonesAdmitsOnlyItsCoordinators`).
+An operator who sets `zone` on the refused node alone gets only the warning for the first three.
+
+## A wrong clock
+
+One clock over 10 s off first made the state `degraded`. That held every roll, although no request depends on that clock and a full restart takes the coordinators' median.
+It is now a warning. The state is `degraded` only without a majority of correct coordinator clocks.

@@ -86,7 +86,7 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: roamkv}
-      # Remove this and ROAMKV_ZONE if there are fewer than three zones.
+      # With fewer than three zones, remove this and take ROAMKV_ZONE from spec.nodeName.
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -116,8 +116,8 @@ spec:
           env:
             - name: ROAMKV_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # Kubernetes 1.35 and later copy this label from the host. If it is
-            # empty, each pod, and so each host, is a zone of its own.
+            # Kubernetes 1.35 and later copy this label from the host. Without it a fourth pod
+            # is refused. spec.nodeName then works, but protects only against the loss of a host.
             - name: ROAMKV_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: POD_IP

@@ -45,7 +45,7 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	node, listeners := &s.Node, &s.Server
 
 	flags.StringVar(&node.Name, "name", "", "unique name of the node (default: the host name)")
-	flags.StringVar(&node.Zone, "zone", "", "failure domain of the node (default: the host name)")
+	flags.StringVar(&node.Zone, "zone", "", "rack or availability zone of the node; required beyond three hosts (default: the host name)")
 	definePath(&node.DataDir, "data-dir", "directory for the node's data (required)")
 	definePath(&node.CredentialsDir, "credentials-dir", "directory from 'roamkv credentials create' (required)")
 	flags.StringVar(&node.ListenAddress, "listen-address", roamkv.DefaultListenAddress, "`host:port` on which to accept other nodes")

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 const maxResponseBytes = 64 << 20
@@ -40,7 +41,7 @@ type Client struct {
 func NewClient(config ClientConfig) (*Client, error) {
 	address := config.Address
 	if !strings.Contains(address, "://") {
-		if isLoopbackHost(address) && config.AuthorityFile == "" {
+		if node.IsLoopbackHost(address) && config.AuthorityFile == "" {
 			address = "http://" + address
 		} else {
 			address = "https://" + address
@@ -50,7 +51,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if err != nil || base.Hostname() == "" || base.User != nil || base.Scheme != "http" && base.Scheme != "https" {
 		return nil, errors.New("the address must be host:port, http://host:port or https://host:port")
 	}
-	if base.Scheme == "http" && config.Password != "" && !isLoopbackHost(base.Host) {
+	if base.Scheme == "http" && config.Password != "" && !node.IsLoopbackHost(base.Host) {
 		return nil, fmt.Errorf("address %q would send the password without TLS; use https", config.Address)
 	}
 	authorities, err := access.LoadAuthorities(config.AuthorityFile)

@@ -1,12 +1,11 @@
 package admin
 
 import (
-	"net"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // guardAgainstBrowsers keeps web pages of other sites from using the interface
@@ -21,7 +20,7 @@ func (s *Server) guardAgainstBrowsers(next http.Handler) http.Handler {
 
 		// DNS rebinding gives a page the same origin as this server, but under the
 		// page's host name, for which the browser has no password.
-		if !s.config.Access.RequiresPassword() && !isLoopbackHost(request.Host) {
+		if !s.config.Access.RequiresPassword() && !node.IsLoopbackHost(request.Host) {
 			writeError(writer, newError(CodeForbidden, "without a password, the Host header must be localhost or a loopback address, not %q", request.Host))
 			return
 		}
@@ -31,12 +30,6 @@ func (s *Server) guardAgainstBrowsers(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(writer, request)
 	})
-}
-
-// isLoopbackHost reports, without using DNS, whether host[:port] names this machine.
-func isLoopbackHost(hostPort string) bool {
-	host := (&url.URL{Host: hostPort}).Hostname()
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 // requireRole accepts the password as a bearer token, or by basic authentication

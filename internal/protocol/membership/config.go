@@ -20,6 +20,8 @@ type Config struct {
 	// Name identifies the node across restarts. Zone is its failure domain, and
 	// Address is where its peers reach it.
 	Name, Zone, Address string
+	// HasDefaultZone says that Zone is only the host name, in a cluster that may span hosts (M7).
+	HasDefaultZone bool
 	// ClusterID must match the ID in every cluster map (M7).
 	ClusterID string
 	// Seeds lists addresses of any nodes of the cluster.

@@ -219,9 +219,10 @@ func (l *Layer) adoptRegistry(newer registry) {
 	if l.coordinator != nil {
 		l.coordinator.forgetRetiredPeers()
 	}
+	l.needsZoneCheck = l.needsZoneCheck && newer.Coordinators.findByName(l.config.Name) == nil
 	if mustRewrite {
 		l.rewriteLog()
-	} else {
+	} else if !l.needsZoneCheck {
 		l.appendRecord(registryRecord, &newer)
 	}
 	own := newer.Coordinators.findByName(l.config.Name)

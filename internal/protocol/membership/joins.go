@@ -14,11 +14,15 @@ import (
 // keep renewing before a join under that name fails (M7).
 const nameConflictLeases = 2
 
+// zoneRefusalLeases is for how many lease durations a join without a zone waits for a
+// member on its host before it fails.
+const zoneRefusalLeases = 8
+
 // joiner is a node that waits to be added to the map. Its times are in lease table time.
 type joiner struct {
 	request                   joinRequest
 	firstHeardAt, lastHeardAt time.Duration
-	isDuplicate               bool
+	isDuplicate, lacksZone    bool
 }
 
 func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
@@ -45,6 +49,7 @@ func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
 	}
 	waiting.lastHeardAt = d.getTableTime()
 	reply := &joinReply{Token: request.Token}
+	reply.RequiresZone = waiting.lacksZone && waiting.lastHeardAt-waiting.firstHeardAt > zoneRefusalLeases*d.getLeaseDuration()
 	if holder != nil && d.hasKeptRenewing(holder.Incarnation, waiting.firstHeardAt) {
 		reply.HolderAddress = holder.Address
 		if !waiting.isDuplicate {
@@ -88,13 +93,16 @@ func (d *leader) listJoiners() []placement.Joiner {
 		isHeld[member.Name], isAddressHeld[member.Address] = true, true
 	}
 	var joiners []placement.Joiner
+	zones := d.collectZones()
 	for _, name := range slices.Sorted(maps.Keys(d.joiners)) {
 		waiting := d.joiners[name]
-		isEligible := !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
+		waiting.lacksZone = !zones.admitsJoin(&waiting.request)
+		isEligible := !waiting.lacksZone && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > d.getLeaseDuration() {
 			delete(d.joiners, name)
 		} else if isEligible && now >= d.reachability.backoffs[name].endsAt && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
+			zones.known[waiting.request.Zone] = true
 			joiners = append(joiners, placement.Joiner{
 				Name: name, Zone: waiting.request.Zone, Address: waiting.request.Address,
 				Demotion: d.getJoinerDemotion(&waiting.request),

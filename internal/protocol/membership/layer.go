@@ -45,6 +45,8 @@ type Layer struct {
 	diskFailed bool
 	// fatalError is why the layer has stopped for good.
 	fatalError error
+	// needsZoneCheck is set until a node with a default zone and an empty log is admitted.
+	needsZoneCheck bool
 
 	discovery discovery
 	maps      mapCache
@@ -77,6 +79,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
+	l.needsZoneCheck = config.HasDefaultZone && len(storedEntries) == 0
 	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
 	l.resetMember()
 	if stored.identity.ID != 0 {

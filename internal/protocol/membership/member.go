@@ -74,7 +74,7 @@ func (l *Layer) tickMember() {
 	} else if !l.departure.leaving {
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
-			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits,
+			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck,
 		})
 	}
 }
@@ -89,11 +89,16 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	if reply.HolderAddress != "" {
 		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
 	} else if l.discovery.registry.excludesNode(l.config.Name) {
-		m.joinError = fmt.Errorf("%w: the node at %s admits no other; restore a backup into a new cluster to grow", ErrOneNodeCluster, fromAddress)
+		m.joinError = fmt.Errorf("%w: the node at %s admits no other; to grow, run 'roamkv backup' there and restore the file into a new cluster of three nodes",
+			ErrOneNodeCluster, fromAddress)
+	} else if reply.RequiresZone {
+		m.joinError = fmt.Errorf("%w, or one rack could get all copies of a record; set it on every node to its rack or availability zone, "+
+			"or to its host name if the hosts fail independently", ErrZoneRequired)
 	}
 	if reply.Incarnation == 0 {
 		return
 	}
+	l.endZoneCheck()
 	m.incarnation, m.directContactAt, m.nextRequestAt = reply.Incarnation, l.now.Monotonic, l.now.Monotonic
 	l.tickMember()
 	if l.maps.hasEpoch(reply.Epoch) {

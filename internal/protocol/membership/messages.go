@@ -122,6 +122,8 @@ type joinRequest struct {
 	Limits              clustermap.Parameters
 	// IsRejoin says that this process has been a member before (D5).
 	IsRejoin bool
+	// NeedsZoneCheck says that Zone is a default, and that this disk has never joined (M7).
+	NeedsZoneCheck bool
 }
 
 func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
@@ -134,6 +136,7 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.MaxFormatVersion)
 	m.Limits.Code(c)
 	wire.Bool(c, &m.IsRejoin)
+	wire.Bool(c, &m.NeedsZoneCheck)
 }
 
 // joinReply answers a joinRequest. Incarnation is 0 while the node must wait.
@@ -145,6 +148,7 @@ type joinReply struct {
 	MapSource string
 	// HolderAddress is set if a node with the same name keeps renewing.
 	HolderAddress string
+	RequiresZone  bool
 }
 
 func (*joinReply) Kind() wire.Kind { return joinReplyKind }
@@ -155,6 +159,7 @@ func (m *joinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Epoch)
 	wire.String(c, &m.MapSource)
 	wire.String(c, &m.HolderAddress)
+	wire.Bool(c, &m.RequiresZone)
 }
 
 // syncReport is a member's outcome of one reconfiguration (R5, R8).

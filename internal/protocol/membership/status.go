@@ -42,8 +42,8 @@ type Status struct {
 	// few others have a log. Each needs its disk or a declaration of its loss (M6).
 	EmptyCoordinators []string
 	// JoinError wraps ErrNameInUse while a live node holds this node's name,
-	// ErrOneNodeCluster if the cluster admits nobody, and ErrCreatedTwice while
-	// this coordinator knows of two creations.
+	// ErrOneNodeCluster if the cluster admits nobody, ErrZoneRequired, or ErrCreatedTwice
+	// while this coordinator knows of two creations.
 	JoinError error
 	// FatalError is why the layer has stopped for good, such as wire.ErrNewerFormat.
 	FatalError error

@@ -2,8 +2,13 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/url"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -29,8 +34,8 @@ type Config struct {
 	ExitWatcherFile                 string
 }
 
-func (c Config) buildCoreConfig(clusterID, address string) core.Config {
-	config := core.DefaultConfig()
+func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, err error) {
+	config = core.DefaultConfig()
 	config.Logger = c.Logger
 
 	membership := &config.Membership
@@ -39,6 +44,12 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	membership.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	membership.Limits.MaxKeyBytes, membership.Limits.MaxRecordBytes = c.MaxKeyBytes, c.MaxRecordBytes
 	membership.Logger = c.Logger
+	if c.Zone == "" {
+		if membership.Zone, err = os.Hostname(); err != nil {
+			return config, fmt.Errorf("config: Zone is empty, and the host name is unknown: %w", err)
+		}
+		membership.HasDefaultZone = !IsLoopbackHost(address)
+	}
 
 	const maxDuration = clientapi.MaxDuration
 	ownership := &config.Ownership
@@ -47,5 +58,11 @@ func (c Config) buildCoreConfig(clusterID, address string) core.Config {
 	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
 	ownership.ConfirmReads = c.ConfirmReads
-	return config
+	return config, nil
+}
+
+// IsLoopbackHost reports, without using DNS, whether host[:port] names this machine.
+func IsLoopbackHost(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

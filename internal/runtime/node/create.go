@@ -41,6 +41,9 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 	if len(storedEntries) > 0 || directory.Replicas().Stats().Keys > 0 {
 		return fmt.Errorf("%w: %s", ErrClusterExists, config.DataDir)
 	}
-	coreConfig := config.buildCoreConfig(settings.ClusterID, cmp.Or(config.AdvertiseAddress, config.ListenAddress))
+	coreConfig, err := config.buildCoreConfig(settings.ClusterID, cmp.Or(config.AdvertiseAddress, config.ListenAddress))
+	if err != nil {
+		return err
+	}
 	return membership.CreateCluster(coreConfig.Membership, settings, coordinatorNames, controlLog)
 }

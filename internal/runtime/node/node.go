@@ -151,7 +151,10 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	}
 	n.address = n.transport.Address()
 
-	coreConfig := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
+	coreConfig, err := n.config.buildCoreConfig(loaded.ClusterID(), n.address)
+	if err != nil {
+		return errors.Join(err, n.transport.Close())
+	}
 	n.events = newEventQueue()
 	coreConfig.Ownership.EventSink = n.events
 	n.timeout = coreConfig.Ownership.RequestTimeout

@@ -28,7 +28,6 @@ type monitoring struct {
 	liveness       livenessMonitor
 	readings       singleflight.Group
 	describeServer atomic.Pointer[func() ServerReport]
-	isZoneUnset    atomic.Bool
 }
 
 func (n *Node) startMonitoring(loaded *credentials.Credentials) {
@@ -100,14 +99,11 @@ func (n *Node) SetServerReporter(describe func() ServerReport) {
 	n.monitoring.describeServer.Store(&describe)
 }
 
-// MarkZoneUnset notes that the node's zone is only the default, its host name.
-func (n *Node) MarkZoneUnset() { n.monitoring.isZoneUnset.Store(true) }
-
 // BuildReport takes LoadInterval.
 func (n *Node) BuildReport() *Report {
 	load, loadErr := n.MeasureLoad(ReportedHotKeyCount)
 	report := &Report{
-		Name: n.config.Name, Incarnation: n.core.Self(), IsReady: n.IsReadyForClients(), IsZoneUnset: n.monitoring.isZoneUnset.Load(),
+		Name: n.config.Name, Incarnation: n.core.Self(), IsReady: n.IsReadyForClients(), IsZoneUnset: n.config.Zone == "",
 		Load: load, Certificate: n.monitoring.credentials.GetSummary(), Problems: n.ListOwnProblems(),
 	}
 	if loadErr == nil {

@@ -198,6 +198,22 @@ var membershipMutations = []mutation{
 		),
 	},
 	{
+		"M7 a host name becomes a fourth zone", "membership.TestFourthZoneMustBeConfigured",
+		forceTrue("protocol/membership/zones.go", "!request.NeedsZoneCheck"),
+	},
+	{
+		"M7 a restart avoids the zone check", "membership.TestFourthZoneMustBeConfigured",
+		forceTrue("protocol/membership/discovery.go", "!l.needsZoneCheck"),
+	},
+	{
+		"M7 the zone check ignores first coordinators that have not joined", "membership.TestNewClusterWithoutZonesAdmitsOnlyItsCoordinators",
+		skipStatement("protocol/membership/zones.go", "zones.unknownCount++"),
+	},
+	{
+		"M7 the zone check refuses a former member", "membership.TestFormerMembersRestartWithoutZones",
+		skipStatement("protocol/membership/member.go", "l.endZoneCheck()"),
+	},
+	{
 		"M7 a cluster of one node grows", "membership.TestOneNodeClusterAdmitsNoOtherNode",
 		forceFalse("protocol/membership/joins.go", "d.layer.discovery.registry.excludesNode(request.Name)"),
 	},

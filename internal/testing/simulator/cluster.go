@@ -130,6 +130,7 @@ func (c *cluster) buildConfig(n *node) core.Config {
 	identity.Name, identity.Zone, identity.Address, identity.ClusterID = n.name, n.zone, n.address, clusterID
 	identity.Random = rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
 	identity.Seeds = c.listSeeds()
+	identity.HasDefaultZone = c.settings.zoneCount <= fullCopyCount
 	config.Logger = c.newLogger(n)
 	identity.Logger = config.Logger
 	return config
