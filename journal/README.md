@@ -44,14 +44,19 @@ The [manual](../README.md#documentation) describes the present.
 
 ## Overload
 
+Start with back-pressure, which is the present design. The next two entries led to it: a crash showed that takeovers need a limit, and fixed windows were the first attempt.
+The others cover separate resources: the Go scheduler, clients' buffers and the network.
+
 - [Requests wait by key, before they run](back-pressure.md)
-- [Fixed windows and early refusal, which that replaced](admission-control.md)
 - [A crash's takeovers must not stall other records](recovery-time.md)
+- [Fixed windows and early refusal, since replaced](admission-control.md)
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)
 - [What 240 and 1,000 nodes needed](scaling.md)
 
 ## Disk, network and memory
+
+The [write path](write-path.md) found that syncs and wake-ups dominate the cost of a write. The entries on syncs and on paced polling continue from there.
 
 - [A log with an index in memory, instead of Pebble](storage-engine.md)
 - [Asynchronous syncs, without a timer](group-commit.md)

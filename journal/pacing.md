@@ -1,5 +1,7 @@
 # Fewer socket writes and wake-ups
 
+This entry is about the CPU cost of a steady load. [back-pressure.md](back-pressure.md) covers overload.
+
 ## Problem
 
 After the changes in `write-path.md`, socket writes were still 23% of the CPU at the fleet's load, and socket reads and TLS 16%. `memory` durability
