@@ -26,7 +26,7 @@ const (
 func (n *Node) runControlLoop() {
 	ticker := newAdjustableTicker()
 	defer ticker.Stop()
-	for {
+	for ; ; n.runControlHook() {
 		select {
 		case <-ticker.C:
 			n.controlTickedAt.Store(int64(n.clock.getElapsed()))
@@ -39,6 +39,12 @@ func (n *Node) runControlLoop() {
 		case <-n.closed:
 			return
 		}
+	}
+}
+
+func (n *Node) runControlHook() {
+	if hook := n.controlHook.Load(); hook != nil {
+		(*hook)()
 	}
 }
 

@@ -51,6 +51,7 @@ func (h host) HandleBatchEnd(lane wire.Lane) {
 	case !n.isStarted.Load():
 	case lane == wire.ControlLane:
 		n.flushControl()
+		n.runControlHook()
 	default:
 		n.flushOutput()
 		n.expediteControl()

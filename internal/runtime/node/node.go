@@ -58,6 +58,8 @@ type Node struct {
 	controlTickedAt     atomic.Int64
 	substituteStartedAt atomic.Int64
 	substituteTicks     *semaphore.Weighted
+	// controlHook lets a test block the control loop and the control lane's reader.
+	controlHook atomic.Pointer[func()]
 
 	// mapChanges is notified when publishedEpoch changes.
 	mapChanges     broadcast

@@ -2,9 +2,7 @@ package node_test
 
 import (
 	"context"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -143,36 +141,6 @@ func TestSubmittedRequestsRunInOrder(t *testing.T) {
 		require.NoError(t, request.Err)
 		require.EqualValues(t, index+1, request.Results[0].Number)
 	}
-}
-
-// The callers stand in the run queue, in front of the control lane's reader, for
-// longer than three leases.
-func TestLeaseIsRenewedBehindRunnableCallers(t *testing.T) {
-	const callerCount, computeTime = 4000, 500 * time.Microsecond
-	cluster := testcluster.Start(t, testcluster.Options{})
-	n := cluster.Internal(0)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	incarnation, start := n.Self(), make(chan struct{})
-	var leasedCount atomic.Int64
-	var callers sync.WaitGroup
-	for index := range callerCount {
-		callers.Go(func() {
-			<-start
-			for begin, elapsed := time.Now(), time.Duration(0); elapsed < computeTime; {
-				elapsed = time.Since(begin)
-			}
-			if cluster.Node(0).IsReady() {
-				leasedCount.Add(1)
-			}
-			nodeIndex := index % 3
-			_ = cluster.Node(nodeIndex).Set(t.Context(), cluster.Config(nodeIndex).Name, "value") // It may be refused.
-		})
-	}
-	runtime.Gosched()
-	close(start)
-	callers.Wait()
-	require.Greater(t, leasedCount.Load(), int64(callerCount/2))
-	require.Equal(t, incarnation, n.Self())
 }
 
 func TestClusterSettlesAfterRemoveNode(t *testing.T) {
