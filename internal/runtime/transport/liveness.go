@@ -120,7 +120,10 @@ func (l *silenceLimit) update(hasLateAnswer bool) int {
 }
 
 func (t *Transport) closeSilentConnections(connections []*connection, minSilentChecks int) {
-	silent := slices.DeleteFunc(connections, func(c *connection) bool { return c.liveness.silentChecks < minSilentChecks })
+	// A failed connection stays listed until its poller runs.
+	silent := slices.DeleteFunc(connections, func(c *connection) bool {
+		return c.liveness.silentChecks < minSilentChecks || c.failure.Load() != nil
+	})
 	for _, connection := range silent[:min(len(silent), maxClosuresPerCheck)] {
 		t.counters.silentConnections.Add(1)
 		t.config.Logger.Warn("closed a silent peer connection", "peer", connection.peerAddress, "lane", laneProtocols[connection.link.lane])

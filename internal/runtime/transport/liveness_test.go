@@ -151,3 +151,10 @@ func TestStalledPollerKeepsItsConnections(t *testing.T) {
 	waitUntil(t, func() bool { return sender.Stats().BytesReceived > receivedBytes })
 	require.Zero(t, sender.Stats().SilentConnections+receiver.Stats().SilentConnections)
 }
+
+func TestFailedConnectionIsNotClosedAgain(t *testing.T) {
+	peer, failed := startPeer(t, createCredentials(t)), &connection{link: new(link)}
+	failed.failure.Store(&errSilent)
+	peer.closeSilentConnections([]*connection{failed}, 0)
+	require.Zero(t, peer.Stats().SilentConnections)
+}

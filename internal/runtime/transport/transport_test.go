@@ -15,6 +15,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/support/freeport"
 )
 
 func startPair(t testing.TB) (first, second *testPeer) {
@@ -130,8 +131,12 @@ func TestStalledPeerNeitherBlocksFlushNorGrowsQueue(t *testing.T) {
 
 func TestRestartedPeerIsReachedAgain(t *testing.T) {
 	directory := createCredentials(t)
-	sender, receiver := startPeer(t, directory), startPeer(t, directory)
-	address := receiver.Address()
+	// Another process could take an ephemeral port while the peer is stopped.
+	port, err := freeport.Default.Reserve(1)
+	require.NoError(t, err)
+	address := freeport.FormatAddress(port)
+	withAddress := func(_ *testPeer, config *Config) { config.ListenAddress = address }
+	sender, receiver := startPeer(t, directory), startPeer(t, directory, withAddress)
 	sender.retransmitUntilReceived(t, receiver, "before")
 	require.NoError(t, receiver.Close())
 	waitUntil(t, func() bool {
@@ -142,7 +147,7 @@ func TestRestartedPeerIsReachedAgain(t *testing.T) {
 	})
 	require.ErrorContains(t, sender.GetDialError(address), "refused")
 
-	restarted := startPeer(t, directory, func(_ *testPeer, config *Config) { config.ListenAddress = address })
+	restarted := startPeer(t, directory, withAddress)
 	sender.retransmitUntilReceived(t, restarted, "after")
 	require.NoError(t, sender.GetDialError(address))
 }
