@@ -106,7 +106,9 @@ func (d *leader) synchronizeLeases(extension time.Duration) {
 	})
 	for _, member := range current.Members {
 		if d.leases.members[member.Incarnation] == nil {
-			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + extension, awaitsFirstRenewal: extension > 0}
+			d.leases.members[member.Incarnation] = &lease{
+				renewedAt: d.getTableTime() + extension, awaitsFirstRenewal: extension > 0, isDiskFailed: member.Demotion.Has(clustermap.FailedDisk),
+			}
 		}
 	}
 }

@@ -318,6 +318,21 @@ func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
 	c.waitUntilStable()
 }
 
+func TestNewLeaderKeepsDemotionOfFailedDiskUntilFirstRenewal(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	node.layer.SetDiskFailed(true)
+	c.waitUntil("the node is demoted", func() bool { return len(c.listDemoted()) == 1 })
+	incarnation := node.self
+	c.isolate(node)
+	c.findLeader().crash()
+	c.waitUntil("the node is expelled", func() bool {
+		member := c.latestMap.FindMember(incarnation)
+		require.True(t, member == nil || member.Demotion.Has(clustermap.FailedDisk))
+		return member == nil
+	})
+}
+
 func TestLogErrorStopsCoordinatingUntilWriteSucceeds(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.findLeader()
