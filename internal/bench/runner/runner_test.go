@@ -117,6 +117,18 @@ func TestRunSurvivesKill(t *testing.T) {
 	}
 }
 
+func TestClosedLoopCallersRunInABusyHost(t *testing.T) {
+	config := newConfig(t, "")
+	var err error
+	config.Workload, err = workload.Parse(strings.NewReader(`{"name": "test", "nodes": 3, "records": 30, "duration_s": 2, "ops_per_s": 0,
+		"closed_loop_callers": 4, "host_messages_per_s": 200}`))
+	require.NoError(t, err)
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, result.CheckCorrectness(), result.ViolationExamples)
+	require.Positive(t, result.Steady.OfferedOpsPerSecond)
+}
+
 func TestKillOfWatcherTooWaitsForLease(t *testing.T) {
 	for _, fault := range []string{"kill", "freeze"} {
 		t.Run(fault, func(t *testing.T) {

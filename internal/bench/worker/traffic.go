@@ -59,6 +59,14 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 		isInOutage: w.config.From > 0,
 	}
 	w.sendSample(true)
+	g.startClosedLoopCallers(trafficCtx)
+	if w.load.HostMessagesPerSecond > 0 {
+		go func() {
+			if err := runHostLoad(trafficCtx, w.load.HostMessagesPerSecond); err != nil {
+				w.abort(err)
+			}
+		}()
+	}
 	err = g.issueSchedule(ctx, steps)
 	if w.isDrained.Load() {
 		cancel()

@@ -11,6 +11,7 @@ import (
 const (
 	maxNodeCount   = 10_000
 	maxRecordCount = 1_000_000_000
+	maxCallerCount = 1_000_000
 	maxEventCount  = 4000
 	maxValueBytes  = 1 << 20
 	maxSeconds     = 86_400
@@ -45,6 +46,8 @@ func (w *Workload) validate() error {
 		checkRange("request_id_fraction", w.RequestIDFraction, 0, 1),
 		checkRange("contended_lock_fraction", w.ContendedLockFraction, 0, 1),
 		checkRange("call_deadline_s", w.CallDeadline, 0, maxSeconds),
+		checkRange("closed_loop_callers", w.ClosedLoopCallers, 0, maxCallerCount),
+		checkRange("host_messages_per_s", w.HostMessagesPerSecond, 0, maxRate),
 		checkRange("churn_per_s", w.ChurnPerSecond, 0, maxRate),
 		checkRange("reconnect_spread_s", w.ReconnectSpread, 0, maxSeconds),
 		checkRange("rejoin_delay_s", w.RejoinDelay, 0, maxSeconds),
@@ -55,6 +58,9 @@ func (w *Workload) validate() error {
 	}
 	if *w.WriteMix == (WriteMix{}) {
 		problems = append(problems, errors.New("write_mix has no positive weight"))
+	}
+	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || len(w.Events) > 0) {
+		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s or events"))
 	}
 	if w.HotKeys != (HotKeys{}) {
 		problems = append(problems,

@@ -55,6 +55,11 @@ type Workload struct {
 	// CallDeadline, if positive, is the deadline of each call of the traffic.
 	CallDeadline        Seconds `json:"call_deadline_s,omitempty"`
 	RetryWithoutBackoff bool    `json:"retry_without_backoff,omitempty"`
+	// ClosedLoopCallers are spread over the nodes, in addition to OpsPerSecond.
+	// Each starts an operation as soon as its previous one has ended.
+	ClosedLoopCallers int `json:"closed_loop_callers,omitempty"`
+	// HostMessagesPerSecond is the rate of each node's own network traffic, which does not use the store.
+	HostMessagesPerSecond float64 `json:"host_messages_per_s,omitempty"`
 }
 
 // ByteRange bounds a log-uniform distribution of sizes.
