@@ -27,6 +27,7 @@ func WithRequestID(id string) Option { return Option{requestID: id} }
 // WithConfirmedRead makes a read confirm its ownership with the record's
 // replicas instead of trusting the node's lease. It costs a round trip, and
 // removes the only assumption about clocks: that they run at similar rates.
+// See journal/confirmed-reads.md.
 func WithConfirmedRead() Option { return Option{confirmRead: true} }
 
 // WithLock makes an operation fail with [ErrLockNotHeld] unless lock, which

@@ -241,12 +241,8 @@ func TestRestoreKeepsWhatHasNotExpired(t *testing.T) {
 	require.ErrorIs(t, o.run(Restore("garbage")).Err(), ErrInvalidOperation)
 }
 
-func TestCopyingModifiers(t *testing.T) {
-	hash := NewString("text").WithField("a", "1").WithField("b", "2").WithField("a", "3")
-	require.Equal(t, newHash("a", "3", "b", "2"), hash)
-	require.Equal(t, newHash("b", "2"), hash.WithoutField("a").WithoutField("missing"))
-	require.False(t, hash.WithoutField("a").WithoutField("b").Exists())
-	require.Equal(t, "text", hash.WithValue("text").Value())
+func TestWithValueReplacesHash(t *testing.T) {
+	require.Equal(t, "text", newHash("a", "3", "b", "2").WithValue("text").Value())
 }
 
 func TestWritesAllocateOnceAndReadsNever(t *testing.T) {

@@ -189,30 +189,6 @@ func (r Record) WithValue(value string) Record {
 	return decoded.encode(value)
 }
 
-// WithField returns a copy of the record with one field set. Contents that are
-// not a hash are discarded.
-func (r Record) WithField(name, value string) Record {
-	decoded := r.decode()
-	if decoded.contentType != TypeHash {
-		decoded.contentType, decoded.contents = TypeHash, ""
-	}
-	return decoded.encodeWithField(findField(decoded.contents, name), name, value)
-}
-
-// WithoutField returns a copy of the record without one field. A hash without
-// fields or a queue does not exist.
-func (r Record) WithoutField(name string) Record {
-	if r.Type() != TypeHash {
-		return r
-	}
-	decoded := r.decode()
-	field := findField(decoded.contents, name)
-	if field.before == "" && field.after == "" && !decoded.queue.exists() {
-		decoded.clearContents()
-	}
-	return decoded.encode(field.before, field.after)
-}
-
 // selectEarliest returns the earlier of two times, where 0 means never.
 func selectEarliest(first, second int64) int64 {
 	if first == 0 || (second != 0 && second < first) {
