@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,8 +89,8 @@ func addSummary(rows table, overview *admin.Overview) {
 		rows.addRow("Nodes:", fmt.Sprintf("%d answer, %d down", totals.ReportingNodes, len(status.Absent)))
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
 			status.Partitions, health.UnavailablePartitions, health.DegradedPartitions, health.ReconfiguringPartitions))
-		if status.NodesPerVoter > 1 {
-			rows.addRow("Voters:", fmt.Sprintf("one node in %d", status.NodesPerVoter))
+		if voters := slices.DeleteFunc(slices.Clone(status.Nodes), func(member admin.Member) bool { return member.Replicas == 0 }); len(voters) < len(status.Nodes) {
+			rows.addRow("Voters:", fmt.Sprintf("%d of the nodes store copies", len(voters)))
 		}
 		rows.addRow("Records:", fmt.Sprintf("about %d (%s on all disks), %d in memory (%s), %d with handles",
 			totals.Records, humanize.IBytes(uint64(totals.DiskBytes)), totals.OwnedRecords, humanize.IBytes(uint64(totals.OwnedBytes)), totals.Handles))

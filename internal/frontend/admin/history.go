@@ -41,6 +41,7 @@ type Absence struct {
 
 // history has what one node has seen since it started, oldest first.
 type history struct {
+	StartedAt  time.Time   `json:"started_at"`
 	Departures []Departure `json:"departures"`
 	Absences   []Absence   `json:"absences"`
 	Recoveries []Recovery  `json:"recoveries"`
@@ -48,7 +49,8 @@ type history struct {
 
 // historyLog derives a history from successive views. It is safe for concurrent use.
 type historyLog struct {
-	mutex sync.Mutex
+	mutex     sync.Mutex
+	startedAt time.Time
 	// self is the node's latest incarnation.
 	self       clustermap.Incarnation
 	previous   *clustermap.Map
@@ -78,7 +80,7 @@ func (l *historyLog) getHistory(source *node.Node) history {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return time.Since(absence.Time) > maxAbsenceAge })
-	return history{append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...)}
+	return history{l.startedAt, append([]Departure{}, l.departures...), slices.Clone(l.absences), append([]Recovery{}, l.recoveries.recent...)}
 }
 
 func (l *historyLog) forgetAbsence(name string) {
@@ -91,7 +93,7 @@ func (l *historyLog) observeNode(source *node.Node) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	view, now := source.GetClusterView(), time.Now()
-	if view.Map == nil {
+	if l.startedAt = cmp.Or(l.startedAt, now); view.Map == nil {
 		return
 	}
 	change := mapChange{previous: l.previous, view: view, time: now, isMember: source.Self() != 0}

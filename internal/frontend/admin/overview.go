@@ -76,6 +76,7 @@ func (s *Server) buildOverview() Overview {
 	before := s.describeCluster(s.history.getHistory(s.node))
 	reports := s.collectReports(before)
 	past := s.fetchLongestHistory(before.Nodes, reports)
+	past.addFullOutage(reports, before.Partitions)
 	overview := Overview{s.describeCluster(past), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
 	status := &overview.Status
 	status.Self.Usage = reports[s.node.Name()].Usage

@@ -98,7 +98,7 @@ func TestPageShowsClusterBehindTLSAndPassword(t *testing.T) {
 	trustFlag := "--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(publicKeyDigest[:])
 	document := renderPage(t, "https://user:read@"+c.addresses[0]+"/#key="+url.QueryEscape(markupText), trustFlag)
 	requireTexts(t, document, ">healthy<", `href="https://`+c.addresses[2]+`/"`, "v1.0.2", "base64:/w==",
-		"<code>"+html.EscapeString(markupText)+"</code></td><td>node-1</td>")
+		"<code>"+html.EscapeString(markupText)+"</code></td><td>node-1</td><td>node-1</td>")
 	require.NotContains(t, document, "secret-value")
 }
 
@@ -150,4 +150,12 @@ func TestOverviewListsRecovery(t *testing.T) {
 	require.Equal(t, []string{"node-2"}, recovery.Nodes)
 	require.Positive(t, recovery.PeakDegradedPartitions)
 	require.Zero(t, recovery.PeakUnavailablePartitions)
+}
+
+func TestPageShowsNoFiguresWithoutClusterMap(t *testing.T) {
+	c := startServedCluster(t, testcluster.Options{})
+	c.StopAll()
+	c.StartNodes(0)
+	c.serveNode(0, server.Config{NoPassword: true})
+	requireTexts(t, renderPage(t, "http://"+c.addresses[0]), `<main id="figures" hidden`, "node-0: not ready")
 }

@@ -50,7 +50,3 @@ func (n *Node) syncReplicas() (position uint64, err error) {
 	}
 	return n.replicas.Sync()
 }
-
-// SetSyncHook injects disk faults: hook runs before each fsync of the replica
-// log, and may block it or fail it.
-func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }

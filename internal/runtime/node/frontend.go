@@ -40,3 +40,6 @@ func CountSuccessors(m *clustermap.Map, name string) int { return placement.Coun
 func CountCopiesWithout(m *clustermap.Map, name string) int {
 	return placement.CountCopiesWithout(m, name)
 }
+
+// Prefetch makes the next reads of keys cheaper, and has no other effect.
+func (n *Node) Prefetch(keys []string) { n.core.Prefetch(keys) }

@@ -28,6 +28,7 @@ type monitoring struct {
 	liveness       livenessMonitor
 	readings       singleflight.Group
 	describeServer atomic.Pointer[func() ServerReport]
+	downtime       atomic.Pointer[Downtime]
 }
 
 func (n *Node) startMonitoring(loaded *credentials.Credentials) {
@@ -36,6 +37,7 @@ func (n *Node) startMonitoring(loaded *credentials.Credentials) {
 	n.HandleQueries(livenessTopic, n.answerLiveness)
 	n.HandleQueries(ReportTopic, func(string) any { return n.BuildReport() })
 	n.loops.Go(n.runLivenessLoop)
+	n.loops.Go(n.runLeaseFileLoop)
 }
 
 // Report is what a node says about itself in the status of the cluster.
@@ -46,6 +48,8 @@ type Report struct {
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
 	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
+	// Downtime is nil until the node has a lease, and in the first run on a data directory.
+	Downtime *Downtime `json:"downtime,omitempty"`
 	ServerReport
 	Usage
 	Load
@@ -104,7 +108,7 @@ func (n *Node) BuildReport() *Report {
 	load, loadErr := n.MeasureLoad(ReportedHotKeyCount)
 	report := &Report{
 		Name: n.config.Name, Incarnation: n.core.Self(), IsReady: n.IsReadyForClients(), IsZoneUnset: n.config.Zone == "",
-		Load: load, Certificate: n.monitoring.credentials.GetSummary(), Problems: n.ListOwnProblems(),
+		Downtime: n.monitoring.downtime.Load(), Load: load, Certificate: n.monitoring.credentials.GetSummary(), Problems: n.ListOwnProblems(),
 	}
 	if loadErr == nil {
 		stats := n.ReadStats()

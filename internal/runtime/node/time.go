@@ -106,7 +106,3 @@ func describeOffset(offset time.Duration) string {
 	}
 	return offset.String() + " ahead of"
 }
-
-// SetWallClockOffset adds offset to this node's readings of the wall clock, for
-// fault injection.
-func (n *Node) SetWallClockOffset(offset time.Duration) { n.clock.wallOffset.Store(int64(offset)) }

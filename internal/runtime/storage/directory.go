@@ -3,6 +3,7 @@
 //
 //	identity.json            format version, cluster ID and node name
 //	lock                     held by the process that has the directory open
+//	last-lease               written by package node
 //	control/log              see control.go
 //	replicas/manifest        see manifest.go
 //	replicas/NUMBER.segment  batches (batch.go) of entries (entry.go)

@@ -40,12 +40,12 @@ async function loadContents(key) {
 
 /** @param {string} key */
 async function loadLocation(key) {
-  const { owner, home, replicas, partition, sequence } = await fetchJSON("v1/locate", { key });
+  const { owner, holder, home, replicas, partition, sequence } = await fetchJSON("v1/locate", { key });
   const button = createElement("button", "", "Read the contents");
   const contents = createElement("div", "contents", button, createElement("small", "", "A read may move a record that no handle holds."));
   button.addEventListener("click", () => renderResult(contents, () => loadContents(key)));
-  const row = [createElement("code", "", formatText(key)), owner || "none (in no node's memory)", home, replicas.join(", "), String(partition), sequence];
-  return [createTable(["Key", "Owner", "Home", "Replicas", "Partition", "Sequence"], [row], ""), contents];
+  const row = [createElement("code", "", formatText(key)), owner || "none (in no node's memory)", holder || "none", home, replicas.join(", "), String(partition), sequence];
+  return [createTable(["Key", "Owner", "Handle on", "Home", "Replicas", "Partition", "Sequence"], [row], ""), contents];
 }
 
 function renderLookup() {

@@ -53,7 +53,7 @@ function renderTotals({ status: { nodes, absent, partitions, health }, totals })
     createTotal("Unavailable", health.unavailable_partitions, `of ${formatCount(partitions)} partitions`, "unavailable"),
     createTotal("Degraded", health.degraded_partitions, `${formatCount(health.reconfiguring_partitions)} moving`, "degraded"),
     createTotal("Records", totals.records, "with recent deletions"),
-    createTotal("In memory", totals.owned_records, `${formatBytes(totals.owned_bytes)}, ${formatRate(totals.handles)} handles`),
+    createTotal("In memory", totals.owned_records, `${formatBytes(totals.owned_bytes)}, ${formatRate(totals.handles)} held`),
     createTotal("Failures/s", totals.failures_per_s, "timeouts and refusals", "unavailable"));
 }
 
@@ -88,6 +88,8 @@ function renderOverview(overview) {
   renderState(status.state);
   setChildren("cluster", `Seen from ${status.self.name}`, status.cluster_id && ` · epoch ${status.epoch} · ${status.durability} durability`);
   setChildren("notices", ...status.problems.map(createNotice));
+  // Without a cluster map, every figure would be a false zero.
+  getElement("figures").hidden = status.nodes.length === 0;
   setChildren("charts", ...updateCharts(overview));
   renderTotals(overview);
   renderNodes(status);

@@ -1,0 +1,16 @@
+package node
+
+import "time"
+
+// Tests and the benchmark inject faults with these methods.
+
+// SetBandwidthLimit slows the node's link. See transport.Transport.SetBandwidthLimit.
+func (n *Node) SetBandwidthLimit(bytesPerSecond float64) {
+	n.transport.SetBandwidthLimit(bytesPerSecond)
+}
+
+// SetSyncHook runs hook before each fsync of the replica log. It may block or fail it.
+func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }
+
+// SetWallClockOffset adds offset to this node's readings of the wall clock.
+func (n *Node) SetWallClockOffset(offset time.Duration) { n.clock.wallOffset.Store(int64(offset)) }
