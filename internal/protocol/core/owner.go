@@ -22,7 +22,7 @@ type ownerPlane struct {
 	client *replication.Client
 	// published is layer, for lock-free reads, or nil until the cluster is restored.
 	published atomic.Pointer[ownership.Layer]
-	// isBacklogged and isOverloaded are the layer's answers at the last tick.
+	// isBacklogged and isOverloaded are the layer's latest answers.
 	isBacklogged, isOverloaded atomic.Bool
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
@@ -48,6 +48,12 @@ func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
 	return true
 }
 
+func (p *ownerPlane) publishBacklog() {
+	if isBacklogged := p.layer != nil && p.layer.IsBacklogged(); isBacklogged != p.isBacklogged.Load() {
+		p.isBacklogged.Store(isBacklogged)
+	}
+}
+
 // tickOwner returns the mean latency of the commits in flight, or 0.
 func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 	owner := &c.owner
@@ -62,7 +68,7 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		commitLatency = owner.client.GetMeanLatency()
 	}
 	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
-	owner.isBacklogged.Store(owner.layer != nil && owner.layer.IsBacklogged())
+	owner.publishBacklog()
 	owner.unverified.Expire(now)
 	c.expireWaitingRequests(now)
 	if c.isDraining.Load() {

@@ -33,6 +33,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 	switch {
 	case owner.layer != nil && request.IsRestore == owner.awaitsRestore():
 		owner.layer.Submit(request)
+		owner.publishBacklog()
 	case owner.layer != nil && request.IsRestore:
 		failRequest(request, errRestoreEnded)
 	case owner.isFenced(request):
@@ -109,7 +110,7 @@ func failRequest(request *ownership.Request, err error) {
 	request.Done(request)
 }
 
-// IsBacklogged reports whether requests waited for a slot at the last tick. It takes no lock.
+// IsBacklogged reports whether requests wait for a slot. It takes no lock.
 func (c *Core) IsBacklogged() bool { return c.owner.isBacklogged.Load() }
 
 // ReadLocal returns the record of key without a lock or an allocation. It

@@ -29,7 +29,8 @@ type admission struct {
 	// local covers the requests for records that this node owns.
 	local originQueue
 	// acquires covers a takeover from its lookup to its first commit.
-	acquires originQueue
+	acquires       originQueue
+	acquireBacklog acquireBacklog
 	// forwards covers the other requests for records that are elsewhere.
 	forwards originQueue
 	locates  admissionQueue[*task]
@@ -148,6 +149,7 @@ func (l *Layer) admitWaitingWork() {
 	for _, q := range [...]*originQueue{&a.local, &a.acquires, &a.forwards} {
 		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })
 	}
+	l.dispatchAcquireBacklog()
 	a.locates.startWaiting(func(t *task) bool { return !t.isDone() }, l.startLocate)
 }
 
@@ -176,6 +178,9 @@ func (l *Layer) startWaitingOrigin(o *origin, q *originQueue) {
 		t.isSkipped = t.isDone() || l.wouldTimeOut(t, &q.window)
 		return t.isSkipped
 	})
+	if len(o.queue) > 0 {
+		q.recordTimeout(o.queue[0].getTimeout())
+	}
 	q.hold(&o.slot, l.now.Monotonic)
 	l.advanceOrigin(o)
 }
@@ -186,7 +191,7 @@ func (l *Layer) startWaitingOrigin(o *origin, q *originQueue) {
 // retry sooner.
 func (l *Layer) wouldTimeOut(t *task, w *window) bool {
 	return t.request.Action != clientapi.Release &&
-		t.deadline-l.now.Monotonic < min(latencyMargin*w.medianLatency, (t.deadline-t.submittedAt)/2)
+		t.deadline-l.now.Monotonic < min(latencyMargin*w.medianLatency, t.getTimeout()/2)
 }
 
 func (l *Layer) expireSlots() {

@@ -71,3 +71,40 @@ func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
 	require.ErrorIs(t, cancelled.Err, clientapi.ErrUnavailable)
 	require.EqualValues(t, 1, c.requireSuccess(waiting).Results[0].Number)
 }
+
+func TestFinishTimeoutExtendsOnlyWorkThatHasBegun(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
+	request := Request{Timeout: 50 * time.Millisecond, FinishTimeout: time.Second}
+	sent := c.submitAcquires(1, request)[0]
+	c.congested = homeNode
+	waiting := c.submitAcquires(2, request)[1]
+
+	c.tick(60 * time.Millisecond)
+
+	require.ErrorIs(t, waiting.Err, clientapi.ErrUnavailable)
+	c.runUntilIdle()
+	c.requireSuccess(sent)
+}
+
+func TestRequestFailsAtEndOfFinishTimeout(t *testing.T) {
+	c := newTestCluster(t)
+	sent := c.submitAcquires(1, Request{Timeout: 50 * time.Millisecond, FinishTimeout: time.Second})[0]
+	c.tick(time.Second)
+	require.False(t, sent.isDone)
+
+	c.tick(50 * time.Millisecond)
+
+	require.ErrorIs(t, sent.Err, clientapi.ErrUnavailable)
+}
+
+func TestWindowNarrowsForShortTimeouts(t *testing.T) {
+	w := window{limit: 512, extraRoundTrips: 3}
+	for range 300 {
+		w.recordLatency(200 * time.Millisecond)
+	}
+	require.Equal(t, 512, w.getLimit())
+
+	w.recordTimeout(250 * time.Millisecond)
+
+	require.InEpsilon(t, 128, w.getLimit(), 0.15)
+}

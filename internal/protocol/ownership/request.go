@@ -48,6 +48,8 @@ type Request struct {
 	Turn      clientapi.Turn
 	// Timeout is Config.RequestTimeout if 0.
 	Timeout time.Duration
+	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
+	FinishTimeout time.Duration
 	// Done is called exactly once, under the layer's lock and possibly inside
 	// Submit. It must not block or call the layer.
 	Done func(*Request)

@@ -22,13 +22,23 @@ type task struct {
 	inDoubt bool
 	// hasEndedHandle makes a release that fails a partly applied one (H10).
 	hasEndedHandle bool
-	// isSkipped is set if the task got its slot too late to begin (B3).
+	// isSkipped is set in the acquireBacklog, and if the task got its slot too late to begin (B3).
 	isSkipped bool
 	// locate is the outstanding lookup of a Locate, or nil.
 	locate *locateAttempt
 }
 
 func (t *task) isDone() bool { return t.request == nil }
+
+func (t *task) getTimeout() time.Duration { return t.deadline - t.submittedAt }
+
+// getFailureTime returns the deadline, or a later time if work has been done for t (B3).
+func (t *task) getFailureTime() time.Duration {
+	if t.inDoubt || t.request.AttemptCount > 0 && t.request.Action == clientapi.Acquire {
+		return t.deadline + t.request.FinishTimeout
+	}
+	return t.deadline
+}
 
 // Submit starts a request. Requests for one key run in the order of submission.
 func (l *Layer) Submit(request *Request) {
@@ -38,8 +48,10 @@ func (l *Layer) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
-	l.dispatch(l.addTask(request))
-	l.admitWaitingWork()
+	if t := l.addTask(request); !l.deferAcquire(t) {
+		l.dispatch(t)
+		l.admitWaitingWork()
+	}
 }
 
 func (l *Layer) addTask(request *Request) *task {
@@ -220,9 +232,11 @@ func (l *Layer) tickTasks() {
 			continue
 		}
 		switch t := l.tasks[index]; {
-		case l.now.Monotonic >= t.deadline:
+		case l.now.Monotonic >= t.getFailureTime():
 			l.stats.Timeouts++
 			l.failTask(t, "the request timed out")
+		case t.locate == nil:
+			l.taskTimers[index] = t.getFailureTime()
 		case t.locate.timer.isDue(l.now.Monotonic, l.host, l.findPartition(t.request.Key).Home):
 			l.sendLocate(t)
 		}

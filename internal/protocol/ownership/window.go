@@ -1,18 +1,31 @@
 package ownership
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// slotTimeoutMargin times the median latency passes before a slot expires.
 	slotTimeoutMargin = 8
 	// medianStepDivisor makes each sample move the median by a sixteenth.
 	medianStepDivisor = 16
-	minMedianLatency  = 100 * time.Microsecond
-	// Above targetLatency for each round trip, a window narrows in proportion,
-	// by a factor of up to maxNarrowing.
+	minMedian         = 100 * time.Microsecond
+	// Above targetLatency for each round trip, or its callers' timeout over
+	// timeoutMargin, a window narrows in proportion, by a factor of up to maxNarrowing.
 	targetLatency = 75 * time.Millisecond
+	timeoutMargin = 5
 	maxNarrowing  = 8
 )
+
+// updateMedian moves the estimate of a median one step towards sample.
+func updateMedian(median, sample time.Duration) time.Duration {
+	step := median / medianStepDivisor
+	if sample < median {
+		step = -step
+	}
+	return max(median+step, minMedian)
+}
 
 // slot is the state of one key's lookup, load, write or confirmation in a window.
 type slot struct {
@@ -70,6 +83,8 @@ type window struct {
 	limit, heldWeight int
 	holders           indexedSet[*slot]
 	medianLatency     time.Duration
+	// medianTimeout is that of the tasks that have waited, or 0.
+	medianTimeout time.Duration
 	// extraRoundTrips is how many round trips the work takes besides one commit.
 	extraRoundTrips int
 	// stallTimeout doubles while full windows expire and nothing completes.
@@ -84,6 +99,9 @@ func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 // capacity, a whole window would queue for seconds in its peers' sockets.
 func (w *window) getLimit() int {
 	target := targetLatency * time.Duration(1+w.extraRoundTrips)
+	if w.medianTimeout != 0 {
+		target = min(target, w.medianTimeout/timeoutMargin)
+	}
 	if w.medianLatency <= target {
 		return w.limit
 	}
@@ -100,11 +118,11 @@ func (w *window) hold(s *slot, startedAt time.Duration) {
 
 func (w *window) recordLatency(latency time.Duration) {
 	w.hasPromptCompletion = w.hasPromptCompletion || latency <= targetLatency
-	step := w.medianLatency / medianStepDivisor
-	if latency < w.medianLatency {
-		step = -step
-	}
-	w.medianLatency, w.stallTimeout = max(w.medianLatency+step, minMedianLatency), 0
+	w.medianLatency, w.stallTimeout = updateMedian(w.medianLatency, latency), 0
+}
+
+func (w *window) recordTimeout(timeout time.Duration) {
+	w.medianTimeout = updateMedian(cmp.Or(w.medianTimeout, timeout), timeout)
 }
 
 func (w *window) expireSlots(now time.Duration, config *Config) {

@@ -64,7 +64,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A Timeout of 0 would select the default.
-		request.Timeout = max(time.Until(deadline), time.Nanosecond)
+		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
 	}
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
@@ -77,7 +77,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():
-		// The core times the request out meanwhile, which saves the cancellation.
+		// Meanwhile the core finishes the request or times it out, which saves the cancellation.
 		isPaced = true
 		n.paceFailure(ctx)
 		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {

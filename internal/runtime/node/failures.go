@@ -12,12 +12,15 @@ const (
 	// covers every device of a server.
 	promptFailureRate  = 2000
 	promptFailureBurst = 1 << 15
-	// Beyond that, failuresPerProcessor return after each failureInterval. A failed
-	// call costs about 15 µs with its context and its retry.
+	// Beyond that they return in batches of failuresPerProcessor.
 	failuresPerProcessor = 100
-	failureInterval      = 5 * time.Millisecond
-	// idleFailureInterval applies while no requests wait, so that retries can use the capacity.
-	idleFailureInterval = time.Millisecond
+	// While requests wait for the node, the next batch follows after intervalFactor
+	// times the time that the last one ran, which is about a third of its whole cost.
+	intervalFactor   = 15
+	minBatchInterval = time.Millisecond
+	maxBatchInterval = 100 * time.Millisecond
+	// finishTimeout is how long work that has begun continues while its failure would be paced.
+	finishTimeout = time.Second
 )
 
 // failurePacer limits the share of the processors that failed calls and their
@@ -87,18 +90,27 @@ func (p *failurePacer) joinBatch() *failureBatch {
 
 // releaseBatches waits until each batch has run, so it slows down on a starved host.
 func (p *failurePacer) releaseBatches() {
+	var runTime time.Duration
 	for hasMore := true; hasMore; {
-		if p.isBacklogged() {
-			time.Sleep(failureInterval)
-		} else {
-			time.Sleep(idleFailureInterval)
-		}
+		p.waitForInterval(min(intervalFactor*runTime, maxBatchInterval))
 		p.mutex.Lock()
 		first := p.batches[0]
 		p.batches = p.batches[1:]
 		hasMore = len(p.batches) > 0
 		p.mutex.Unlock()
+		releasedAt := time.Now()
 		close(first.released)
 		first.callers.Wait()
+		runTime = time.Since(releasedAt)
+	}
+}
+
+// waitForInterval returns early once no requests wait, so that retries can use the capacity.
+func (p *failurePacer) waitForInterval(interval time.Duration) {
+	for start := time.Now(); ; {
+		time.Sleep(minBatchInterval)
+		if time.Since(start) >= interval || !p.isBacklogged() {
+			return
+		}
 	}
 }

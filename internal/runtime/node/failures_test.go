@@ -24,6 +24,19 @@ func TestFailuresArePacedAfterABurst(t *testing.T) {
 			callers.Go(pacer.wait)
 		}
 		callers.Wait()
-		require.Equal(t, batchCount*failureInterval, time.Since(start))
+		require.Equal(t, batchCount*minBatchInterval, time.Since(start))
+	})
+}
+
+func TestIntervalBetweenFailuresEndsWithBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		pacer := newFailurePacer(func() bool { return time.Since(start) < 30*time.Millisecond })
+
+		pacer.waitForInterval(20 * time.Millisecond)
+		require.Equal(t, 20*time.Millisecond, time.Since(start))
+
+		pacer.waitForInterval(20 * time.Millisecond)
+		require.Equal(t, 30*time.Millisecond, time.Since(start))
 	})
 }

@@ -1,0 +1,54 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+const backlogLength = 200
+
+func startAcquireBacklog(t *testing.T, request Request) (*testCluster, []*testRequest) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
+	return c, c.submitAcquires(backlogLength, request)
+}
+
+func (c *testCluster) runUntilDone(request *testRequest) {
+	for !request.isDone {
+		require.True(c.t, c.step(0))
+	}
+}
+
+func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
+	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
+	require.Less(t, len(c.nodes[nodeA].origins), backlogLength/4)
+
+	for index, acquire := range acquires {
+		require.False(t, acquire.isDone, "acquire %d overtook an earlier one", index)
+		c.runUntilDone(acquire)
+		c.requireSuccess(acquire)
+	}
+}
+
+func TestNewestAcquireGoesFirstAfterOldestIsAbandoned(t *testing.T) {
+	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
+	oldest := c.nodes[nodeA].admission.acquireBacklog.tasks[0].request
+	c.nodes[nodeA].Cancel(oldest)
+	require.ErrorIs(t, oldest.Err, errOverloaded)
+
+	c.runUntilDone(acquires[backlogLength-1])
+
+	require.False(t, acquires[backlogLength/2].isDone)
+	c.runUntilIdle()
+	c.requireSuccess(acquires[backlogLength/2])
+}
+
+func TestOrderedAcquireIsNotOvertaken(t *testing.T) {
+	c, _ := startAcquireBacklog(t, Request{Unordered: true})
+	c.submit(nodeA, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.Increment(1)}})
+
+	require.EqualValues(t, 2, c.execute(nodeA, record.Increment(1)).Number)
+}
