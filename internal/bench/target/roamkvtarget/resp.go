@@ -33,7 +33,28 @@ const (
 type respClient struct {
 	*embeddedClient
 	server *resp.Server
-	lanes  []rueidis.Client
+	lanes  []pipeline
+}
+
+// pipeline is a connection whose deadlines begin when a command can be sent, like the
+// socket timeouts of other clients. With a full ring, rueidis waits regardless of the
+// deadline and then sends the command, so no reply of any server would be in time.
+type pipeline struct {
+	rueidis.Client
+	slots chan struct{}
+}
+
+func (p pipeline) Do(ctx context.Context, command rueidis.Completed) rueidis.RedisResult {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return p.Client.Do(ctx, command)
+	}
+	timeout := time.Until(deadline)
+	p.slots <- struct{}{}
+	defer func() { <-p.slots }()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return p.Client.Do(ctx, command)
 }
 
 func newRESPClient(embedded *embeddedClient, port int) (*respClient, error) {
@@ -52,7 +73,7 @@ func newRESPClient(embedded *embeddedClient, port int) (*respClient, error) {
 		if err != nil {
 			return nil, errors.Join(err, client.closeConnections())
 		}
-		client.lanes = append(client.lanes, connection)
+		client.lanes = append(client.lanes, pipeline{connection, make(chan struct{}, 1<<rueidis.DefaultRingScale)})
 	}
 	return client, nil
 }
