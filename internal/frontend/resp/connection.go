@@ -103,6 +103,9 @@ func (c *connection) serveClient() {
 	c.cancel()
 
 	c.mutex.Lock()
+	if c.pipeline.count > 0 {
+		c.server.throttle.activateIfBacklogged()
+	}
 	c.waitUntilIdle()
 	c.releaseHandles()
 	c.flushOutput()

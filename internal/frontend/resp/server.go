@@ -14,6 +14,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,7 @@ const warningInterval = 10 * time.Second
 type Server struct {
 	config    Config
 	node      *node.Node
+	throttle  *acceptThrottle
 	listeners []net.Listener
 	startedAt time.Time
 	notices   noticeQueues
@@ -77,6 +79,7 @@ func Listen(config Config, served *node.Node) (*Server, error) {
 	if s.getMaxConnections() < config.MaxConnections {
 		s.logConnectionLimit("the descriptor limit lowers the limit on Redis connections")
 	}
+	s.throttle = &acceptThrottle{origin: time.Now(), callCount: &s.budget.callCount}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Address != "" {
 		listener, tlsConfig, err := config.Access.ListenTCP(config.Address, config.Logger)
@@ -127,7 +130,7 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) startListener(listener net.Listener, tlsConfig *tls.Config) {
-	listener = connlimit.NewRetryingListener(listener, s.config.Logger)
+	listener = &throttledListener{Listener: connlimit.NewRetryingListener(listener, s.config.Logger), socket: listener.(syscall.Conn), throttle: s.throttle}
 	s.listeners = append(s.listeners, listener)
 	s.goroutines.Go(func() {
 		for {

@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B10.
+// backPressureMutations remove rules B1 to B11.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -21,6 +21,22 @@ var backPressureMutations = []mutation{
 	{
 		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
 		forceFalse("protocol/ownership/admission.go", "l.wouldTimeOut(t, &q.window)"),
+	},
+	{
+		"B2 a window ignores short timeouts", "ownership.TestWindowNarrowsForShortTimeouts",
+		forceFalse("protocol/ownership/window.go", "w.medianTimeout != 0"),
+	},
+	{
+		"B2 an ordered acquire joins the backlog", "ownership.TestOrderedAcquireIsNotOvertaken",
+		replaceText("protocol/ownership/acquire_backlog.go", " || !t.request.Unordered", ""),
+	},
+	{
+		"B3 work that has begun fails at its deadline", "ownership.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
+		replaceText("protocol/ownership/task.go", " + t.request.FinishTimeout", ""),
+	},
+	{
+		"B3 the oldest acquire always goes first", "ownership.TestNewestAcquireGoesFirstAfterOldestIsAbandoned",
+		forceFalse("protocol/ownership/acquire_backlog.go", "l.now.Monotonic < b.newestFirstUntil"),
 	},
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
@@ -53,5 +69,9 @@ var backPressureMutations = []mutation{
 	{
 		"B10 an overloaded voter stays a proxy", "replication.TestOverloadedProxyBecomesSpare",
 		forceFalse("protocol/replication/client.go", "message.IsOverloaded"),
+	},
+	{
+		"B11 reconnects are not throttled", "resp.TestConnectionsAreThrottledWhileClientsAbandonBacklog",
+		skipStatement("frontend/resp/connection.go", "c.server.throttle.activateIfBacklogged()"),
 	},
 }
