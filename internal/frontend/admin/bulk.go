@@ -60,16 +60,18 @@ func checkBackupID(backupID, awaitedID string) error {
 	return newError(CodeRefused, "this cluster awaits backup %s; "+advice, awaitedID, backupID)
 }
 
-// getReadyMap returns the map of a node that is a member of a serving cluster.
-func (s *Server) getReadyMap() (*clustermap.Map, error) {
-	if !s.node.IsReady() {
-		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
+// waitForReadyMap returns the map once the node is a member of a serving cluster.
+func (s *Server) waitForReadyMap(request *http.Request) (*clustermap.Map, error) {
+	ctx, cancel := s.node.WithDefaultTimeout(request.Context())
+	defer cancel()
+	if err := s.node.WaitUntilReady(ctx); err != nil {
+		return nil, newError(CodeUnavailable, "%v", err)
 	}
 	return s.node.Map(), nil
 }
 
 func (s *Server) getTerms(request *http.Request) (any, error) {
-	current, err := s.getReadyMap()
+	current, err := s.waitForReadyMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 }
 
 func (s *Server) readPage(request *http.Request) (any, error) {
-	current, err := s.getReadyMap()
+	current, err := s.waitForReadyMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +109,7 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, newError(CodeInvalid, "invalid batch: %v", err)
 	}
-	current, err := s.getReadyMap()
+	current, err := s.waitForReadyMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +124,7 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
 	backupID := request.URL.Query().Get("backup_id")
-	current, err := s.getReadyMap()
+	current, err := s.waitForReadyMap(request)
 	if err != nil || current.Settings.AwaitedBackup == "" {
 		return struct{}{}, err
 	}

@@ -105,9 +105,9 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
 	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
 	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
-	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
-	handle("GET /v1/status", access.RoleReadOnly, endpoint(s.getStatus))
-	handle("GET /v1/safe-to-stop", access.RoleReadOnly, endpoint(s.checkSafeToStop))
+	handle("GET /v1/overview", access.RoleReadOnly, s.afterLateRenewal(s.getOverview))
+	handle("GET /v1/status", access.RoleReadOnly, s.afterLateRenewal(s.getStatus))
+	handle("GET /v1/safe-to-stop", access.RoleReadOnly, s.afterLateRenewal(s.checkSafeToStop))
 	handle("GET /v1/hot-keys", access.RoleReadOnly, endpoint(s.listHotKeys))
 	handle("GET /v1/locate", access.RoleReadOnly, endpoint(s.locateRecord))
 	handle("GET /v1/record", access.RoleReadOnly, endpoint(s.getRecord))
@@ -119,9 +119,9 @@ func (s *Server) newHandler() http.Handler {
 	handle("POST /v1/bulk/records", access.RoleReadWrite, endpoint(s.writeBatch))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, endpoint(s.endRestore))
 	handle("POST /v1/settings", access.RoleReadWrite, endpoint(s.updateSettings))
-	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(endpoint(s.drainNode)))
+	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(s.afterLateRenewal(s.drainNode)))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(endpoint(s.removeNode)))
-	handle("POST /v1/step-time", access.RoleReadWrite, endpoint(s.stepTime))
+	handle("POST /v1/step-time", access.RoleReadWrite, s.afterLateRenewal(s.stepTime))
 	if s.config.EnablePprof {
 		handle("GET /debug/pprof/", access.RoleReadWrite, http.HandlerFunc(pprof.Index))
 		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
@@ -144,6 +144,14 @@ func (s *Server) Close() error {
 	<-s.stopped
 	s.goroutines.Wait()
 	return err
+}
+
+// afterLateRenewal is for the endpoints whose answer depends on the node's lease.
+func (s *Server) afterLateRenewal(serve endpoint) endpoint {
+	return func(request *http.Request) (any, error) {
+		s.node.WaitForLateRenewal(request.Context())
+		return serve(request)
+	}
 }
 
 // serveHealth is the liveness probe. It ignores the rest of the cluster, because

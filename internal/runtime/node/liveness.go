@@ -211,6 +211,13 @@ func (n *Node) HasJustLostLease(view *ClusterView) bool {
 	return n.core.Self() != 0 && view.LeaseLostAt.IsZero() && !n.core.HasLease() && n.isLeaseRecent()
 }
 
+// WaitForLateRenewal waits while HasJustLostLease, for at most baseLivenessInterval.
+func (n *Node) WaitForLateRenewal(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, baseLivenessInterval)
+	defer cancel()
+	_ = n.waitUntil(ctx, func() bool { return !n.HasJustLostLease(n.GetClusterView()) }) // The caller checks the lease.
+}
+
 func (n *Node) isLeaseRecent() bool {
 	return n.getTimeWithoutLease() < leaselessGraceRounds*n.getLivenessInterval()
 }
