@@ -45,6 +45,9 @@ func TestOverloadedCallsAreAppliedAsTheyReport(t *testing.T) {
 	for keyIndex := range keyCount {
 		callers.Go(func() {
 			count, err := node.Increment(ctx, strconv.Itoa(keyIndex), "count", 0)
+			for errors.Is(err, roamkv.ErrOutcomeUnknown) && ctx.Err() == nil { // O13 allows it for a retransmitted batch.
+				count, err = node.Increment(ctx, strconv.Itoa(keyIndex), "count", 0)
+			}
 			assert.NoError(t, err)
 			assert.GreaterOrEqual(t, count, appliedCounts[keyIndex].Load())
 			assert.LessOrEqual(t, count, appliedCounts[keyIndex].Load()+unknownCounts[keyIndex].Load())

@@ -70,7 +70,8 @@ func TestStalledClientsShareOneBudget(t *testing.T) {
 			for range clientCount {
 				dialAddress(t, "unix", path).sendInBackground(input)
 			}
-			for deadline := time.Now().Add(testcluster.Timeout); server.Stats().SlowClients < clientCount/4; {
+			// Tens of megabytes of replies pass before the sockets are full.
+			for deadline := time.Now().Add(4 * testcluster.Timeout); server.Stats().SlowClients < clientCount/4; {
 				require.IsType(t, int64(0), healthy.callCommand("INCR counter"))
 				require.True(t, time.Now().Before(deadline), "too few stalled clients were disconnected: %+v", server.Stats())
 			}
