@@ -58,7 +58,8 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	}
 	next.Partitions = slices.Clone(m.Partitions)
 	changed := newInterner()
-	for _, change := range delta.Partitions {
+	for index := range delta.Partitions {
+		change := &delta.Partitions[index]
 		if int(change.ID) >= len(next.Partitions) {
 			return nil, fmt.Errorf("delta changes partition %d of %d", change.ID, len(next.Partitions))
 		}

@@ -58,34 +58,20 @@ func (s *Replica) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Codable.
-func (p *Partition) Code(c *wire.Codec) {
-	wire.Uint(c, &p.Home)
-	wire.Uint(c, &p.HomeTerm)
-	wire.Uint(c, &p.HomeEpoch)
-	wire.Uint(c, &p.ConfigNumber)
-	wire.Slice(c, &p.Voters, wire.Struct)
-	wire.Slice(c, &p.Next, wire.Struct)
-	wire.Slice(c, &p.RecoverySources, wire.Uint)
-	wire.Uint(c, &p.CopiedConfigNumber)
-	if c.Version() >= 3 {
-		wire.Slice(c, &p.BlockingSources, wire.Uint)
-	}
-}
-
-// Code implements wire.Codable.
 func (m *Map) Code(c *wire.Codec) {
 	m.Settings.Code(c)
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.LastIncarnation)
 	wire.Slice(c, &m.Members, wire.Struct)
+	var lists replicaLists
 	decoded := newInterner()
 	wire.Slice(c, &m.Partitions, func(c *wire.Codec, partition **Partition) {
 		if !c.Decoding() {
-			(*partition).Code(c)
+			lists.codePartition(c, *partition)
 			return
 		}
 		var fields Partition
-		fields.Code(c)
+		lists.codePartition(c, &fields)
 		*partition = decoded.internPartition(&fields)
 	})
 	if len(m.Partitions) == 0 || len(m.Partitions) != int(m.Settings.PartitionCount) {
@@ -94,17 +80,15 @@ func (m *Map) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Codable.
-func (p *PartitionChange) Code(c *wire.Codec) {
-	wire.Uint(c, &p.ID)
-	p.Partition.Code(c)
-}
-
-// Code implements wire.Codable.
 func (d *Delta) Code(c *wire.Codec) {
 	wire.Uint(c, &d.BaseEpoch)
 	wire.Slice(c, &d.Removed, wire.Uint)
 	wire.Slice(c, &d.Members, wire.Struct)
-	wire.Slice(c, &d.Partitions, wire.Struct)
+	var lists replicaLists
+	wire.Slice(c, &d.Partitions, func(c *wire.Codec, change *PartitionChange) {
+		wire.Uint(c, &change.ID)
+		lists.codePartition(c, &change.Partition)
+	})
 	if c.Version() >= 3 {
 		wire.Optional(c, &d.Settings)
 	}
