@@ -115,7 +115,9 @@ func (v *Voter) applyConfigurations(previous *clustermap.Map) {
 			continue
 		}
 		partition := clustermap.PartitionID(index)
-		v.partitions[partition].expiryCheckAt = 0
+		if previous != nil && !v.servesReads(previous.Partitions[index]) {
+			v.partitions[partition].expiryCheckAt = 0
+		}
 		v.resetCopy(partition)
 		v.resolvePurge(partition, now)
 		v.scheduleDiscard(partition, now)
