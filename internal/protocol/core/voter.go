@@ -43,32 +43,35 @@ func storeIfChanged(flag *atomic.Bool, value bool) {
 	}
 }
 
-// HasQueuedRead reports whether TakeRead has a read to return. It takes no lock.
+// HasQueuedRead reports whether ExchangeReads has a read to return. It takes no lock.
 func (c *Core) HasQueuedRead() bool { return c.voter.hasQueuedRead.Load() }
 
-// TakeRead returns the next read of the replica store, or nil. The caller performs
-// it without holding up the Core, and passes the result to OnRead.
-func (c *Core) TakeRead() *replication.Read {
-	if !c.HasQueuedRead() {
-		return nil
-	}
+// FinishedRead has the arguments of [replication.Voter.OnRead].
+type FinishedRead struct {
+	Read  *replication.Read
+	Copy  versioned.Copy
+	Found bool
+	Err   error
+}
+
+// ExchangeReads completes finished, and returns the next reads of the replica store in a
+// prefix of buffer. The caller performs them without holding up the Core.
+func (c *Core) ExchangeReads(finished []FinishedRead, buffer []*replication.Read) []*replication.Read {
 	voter := &c.voter
 	voter.mutex.Lock()
 	defer voter.unlock()
 	if voter.layer == nil {
 		return nil
 	}
-	return voter.layer.TakeRead()
-}
-
-// OnRead completes a read. See [replication.Voter.OnRead].
-func (c *Core) OnRead(read *replication.Read, copied versioned.Copy, found bool, err error) {
-	voter := &c.voter
-	voter.mutex.Lock()
-	defer voter.unlock()
-	if voter.layer != nil {
-		voter.layer.OnRead(read, copied, found, err)
+	for index := range finished {
+		result := &finished[index]
+		voter.layer.OnRead(result.Read, result.Copy, result.Found, result.Err)
 	}
+	count := 0
+	for ; count < len(buffer) && voter.layer.HasQueuedRead(); count++ {
+		buffer[count] = voter.layer.TakeRead()
+	}
+	return buffer[:count]
 }
 
 // AwaitsSync reports whether another node waits for the replica store's next

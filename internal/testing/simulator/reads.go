@@ -1,5 +1,10 @@
 package simulator
 
+import (
+	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
 // readerCount is lower than a real node's, so that reads queue in a small cluster.
 const readerCount = 4
 
@@ -15,7 +20,7 @@ type readers struct {
 // copy at once, so that the result is as old as possible when it arrives.
 func (p *process) startReads() {
 	for p.readers.busyCount < readerCount && p.core.HasQueuedRead() {
-		read := p.core.TakeRead()
+		read := p.core.ExchangeReads(nil, make([]*replication.Read, 1))[0]
 		copied, found, err := p.disk.replicas.Get(read.Partition, read.Key)
 		if p.cluster.drawChance(p.readers.failureRate) {
 			copied.Value, err = "", errDisk
@@ -24,7 +29,7 @@ func (p *process) startReads() {
 		p.cluster.schedule(p.cluster.drawSkewedDuration(p.cluster.settings.maxReadTime), func() {
 			p.runBehind(&p.readers.stall, func() {
 				p.readers.busyCount--
-				p.core.OnRead(read, copied, found, err)
+				p.core.ExchangeReads([]core.FinishedRead{{Read: read, Copy: copied, Found: found, Err: err}}, nil)
 			})
 		})
 	}
