@@ -229,8 +229,13 @@ func (l *Layer) Tick() {
 }
 
 // CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.
+// While acquires wait, most hints would load a record just before its device takes it.
 func (l *Layer) CountFreeHintSlots() int {
-	return max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.hints.waiting))
+	freeCount := max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.hints.waiting))
+	if len(l.admission.acquires.waiting) > 0 {
+		return min(freeCount, 1)
+	}
+	return freeCount
 }
 
 func (l *Layer) allocateID() uint64 {

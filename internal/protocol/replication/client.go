@@ -281,7 +281,7 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	outstanding.timeout, outstanding.retransmissions = c.config.RetransmitTimeout, nil
 	switch outstanding.kind {
 	case writeKind:
-		outstanding.spare = c.chooseSpare(c.getConfiguration(outstanding), now)
+		outstanding.spare = c.chooseSpare(outstanding, now)
 		outstanding.route, outstanding.lateRoute = c.chooseRoute(outstanding), proxyRoute{}
 	case loadKind:
 		c.planLoad(outstanding, now)

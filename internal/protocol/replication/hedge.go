@@ -20,12 +20,14 @@ type slowVoter struct {
 	until       time.Duration
 }
 
-// chooseSpare returns the voter that a write can do without, or 0 if it should
-// ask all. That is a slow voter, or else the newest other than this node. Owners
-// thus agree on a spare, which then seldom syncs.
-func (c *Client) chooseSpare(configuration *clustermap.Partition, now time.Duration) clustermap.Incarnation {
+// chooseSpare returns the voter that a write or load can do without, or 0 if it should
+// ask all. That is a slow or draining voter, or else the newest other than this node.
+// Owners thus agree on a spare, which then seldom syncs.
+func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap.Incarnation {
+	configuration := c.getConfiguration(outstanding)
 	voters := configuration.Voters
-	if c.config.HedgeTimeout == 0 || len(voters) != 3 || len(configuration.Next) > 0 || !isServing(configuration) {
+	needsNextVoters := outstanding.kind == writeKind && len(configuration.Next) > 0
+	if c.config.HedgeTimeout == 0 || len(voters) != 3 || needsNextVoters || !isServing(configuration) {
 		return 0
 	}
 	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })
@@ -51,16 +53,20 @@ type voterDelay uint8
 const (
 	promptVoter voterDelay = iota
 	lateVoter
+	// A drainingVoter is busy giving up its records, just when others load them.
+	drainingVoter
 	congestedVoter
 	unsoundVoter
 )
 
 func (c *Client) classifyVoter(voter clustermap.Incarnation) voterDelay {
-	switch {
-	case !c.clusterMap.IsSoundVoter(voter):
+	switch member := c.clusterMap.FindMember(voter); {
+	case member == nil || member.Demotion.DelaysQuorums():
 		return unsoundVoter
 	case c.sender.IsCongested(voter):
 		return congestedVoter
+	case member.Draining:
+		return drainingVoter
 	case c.isSlow(voter):
 		return lateVoter
 	}

@@ -40,7 +40,7 @@ func (c *Client) planLoad(load *request, now time.Duration) {
 		return
 	}
 	configuration := c.getConfiguration(load)
-	load.spare = c.chooseSpare(configuration, now)
+	load.spare = c.chooseSpare(load, now)
 	var buffer [8]clustermap.Incarnation
 	asked := slices.DeleteFunc(c.appendTargets(buffer[:0], load), func(voter clustermap.Incarnation) bool { return voter == load.spare })
 	if len(asked) != 2 {

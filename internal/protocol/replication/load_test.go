@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -28,6 +29,20 @@ func TestLoadAsksTwoVotersAndTransfersOneValue(t *testing.T) {
 		require.Equal(t, 2, c.sentCounts[KindLoadRequest])
 		require.Less(t, c.sentBytes, 2*len(stored.Value))
 	}
+}
+
+func TestLoadAvoidsDrainingVoterDuringReconfiguration(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	stored := makeCopy(1, 1, "value")
+	c.storeCopy("abc", stored)
+	draining := *c.getMap().FindMemberByName("a")
+	draining.Draining = true
+	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{draining}})
+	c.setNext("bc")
+	c.installEverywhere()
+
+	require.Equal(t, loadResult{stored, true}, c.load("bc", witnessedSequence))
+	require.Equal(t, 2, c.sentCounts[KindLoadRequest])
 }
 
 func TestLoadAsksOneOfTwoVoters(t *testing.T) {
