@@ -9,7 +9,7 @@ import (
 
 // buildReport describes the listeners for the status of the cluster.
 func (s *Server) buildReport(policy access.Policy, version, peerAddress string) node.ServerReport {
-	report := node.ServerReport{Version: version, HasHTTP: s.http != nil}
+	report := node.ServerReport{Version: version, HasHTTP: s.http != nil, IsAtConnectionLimit: s.client != nil && s.client.IsAtConnectionLimit()}
 	if s.http != nil {
 		report.URL = buildURL(s.http.Address(), peerAddress, policy.UsesTLS())
 	}

@@ -58,6 +58,12 @@ func listConfigurationProblems(report *node.Report, memberCount int) (problems [
 	if report.ReloadError != "" {
 		problems = append(problems, node.Problem{Cause: report.ReloadError, Repair: "correct the file before the next restart; its previous contents stay in use"})
 	}
+	if report.IsAtConnectionLimit {
+		problems = append(problems, node.Problem{
+			IsCritical: true, Cause: "it is at its connection limit, so it refuses new Redis clients",
+			Repair: "look for leaked connections with 'ss -tn', or restart it with a higher --max-connections and limit on file descriptors",
+		})
+	}
 	if report.IsZoneUnset && memberCount > 1 {
 		problems = append(problems, node.Problem{
 			Cause:  "no zone is set, so all copies of a record can be in one rack or availability zone",

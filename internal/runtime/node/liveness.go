@@ -42,8 +42,15 @@ type livenessRound struct {
 	self        clustermap.Incarnation
 	startedAt   time.Time
 	silentSince map[clustermap.Incarnation]time.Time
+	// hasFailedDisk has the members that a leader would demote for their disks.
+	hasFailedDisk map[clustermap.Incarnation]bool
 	// leaseLostAt is zero if the node had a lease, and so asked only the silent members.
 	leaseLostAt time.Time
+}
+
+type livenessReply struct {
+	Incarnation   clustermap.Incarnation
+	HasFailedDisk bool
 }
 
 // ClusterView is the node's map, corrected by what it has found out itself. It is immutable.
@@ -75,6 +82,11 @@ func (n *Node) GetClusterView() *ClusterView {
 		view.SilentSince, view.LeaseLostAt = round.silentSince, round.leaseLostAt
 		reachable := *current
 		reachable.Members = slices.DeleteFunc(slices.Clone(current.Members), func(member clustermap.Member) bool { return view.IsSilent(member.Incarnation) })
+		for index, member := range reachable.Members {
+			if round.hasFailedDisk[member.Incarnation] {
+				reachable.Members[index].Demotion |= clustermap.FailedDisk
+			}
+		}
 		health := placement.Diagnose(&reachable)
 		health.Waiting, health.Warnings = view.Health.Waiting, view.Health.Warnings
 		view.Health = health
@@ -154,7 +166,8 @@ func (n *Node) runLivenessRound(previous *livenessRound) *livenessRound {
 	members = slices.DeleteFunc(members, func(member clustermap.Member) bool {
 		return member.Incarnation == self || hadLease && previous.silentSince[member.Incarnation].IsZero()
 	})
-	silent := n.findSilentMembers(self, members, hadLease)
+	round.hasFailedDisk = map[clustermap.Incarnation]bool{self: n.getDiskError() != nil}
+	silent := n.findSilentMembers(round, members, hadLease)
 	if !hadLease && !n.core.HasLease() {
 		round.leaseLostAt = leaseLostAt
 	}
@@ -171,8 +184,9 @@ func (n *Node) runLivenessRound(previous *livenessRound) *livenessRound {
 }
 
 // findSilentMembers returns those of members that are still in the map, and do not
-// confirm both their incarnation and that of this node.
-func (n *Node) findSilentMembers(self clustermap.Incarnation, members []clustermap.Member, hadLease bool) (silent []clustermap.Incarnation) {
+// confirm both their incarnation and that of this node. It adds the others' failed disks to round.
+func (n *Node) findSilentMembers(round *livenessRound, members []clustermap.Member, hadLease bool) (silent []clustermap.Incarnation) {
+	self := round.self
 	ctx, cancel := context.WithTimeout(context.Background(), n.getLivenessInterval())
 	defer cancel()
 	isUnchanged := func() bool { return n.core.Self() == self && n.core.HasLease() == hadLease }
@@ -183,10 +197,12 @@ func (n *Node) findSilentMembers(self clustermap.Incarnation, members []clusterm
 	for _, member := range members {
 		incarnations[member.Address], query.Addresses = member.Incarnation, append(query.Addresses, member.Address)
 	}
-	replies := SendQuery[clustermap.Incarnation](ctx, n, query)
+	replies := SendQuery[livenessReply](ctx, n, query)
 	for _, member := range members {
-		if reply := replies[member.Address]; reply == nil || *reply != member.Incarnation {
+		if reply := replies[member.Address]; reply == nil || reply.Incarnation != member.Incarnation {
 			silent = append(silent, member.Incarnation)
+		} else if reply.HasFailedDisk {
+			round.hasFailedDisk[member.Incarnation] = true
 		}
 	}
 	_ = n.waitUntil(ctx, func() bool { // the timeout is the usual end of a round
@@ -196,13 +212,13 @@ func (n *Node) findSilentMembers(self clustermap.Incarnation, members []clusterm
 	return silent
 }
 
-// answerLiveness returns the node's incarnation, unless it knows the sender's to be expelled.
+// answerLiveness returns a livenessReply, unless it knows the sender's incarnation to be expelled.
 func (n *Node) answerLiveness(sender string) any {
 	incarnation, err := strconv.ParseUint(sender, 10, 64)
 	if current := n.core.Map(); err != nil || current == nil || !current.IsMember(clustermap.Incarnation(incarnation)) {
 		return nil
 	}
-	return n.core.Self()
+	return livenessReply{n.core.Self(), n.getDiskError() != nil}
 }
 
 // HasJustLostLease reports whether the node is a member without a lease, and does

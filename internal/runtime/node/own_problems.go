@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	failedDiskRepair    = "free space on the disk, or replace it and restart the node on an empty data directory"
+	failedDiskRepair    = "free space on the disk, or repair it. Restart the node on an empty one only while no partition is unavailable"
 	stuckDataPathRepair = "end the process with 'kill -QUIT', which logs its goroutines, and start it again"
 )
 

@@ -70,6 +70,7 @@ type ServerReport struct {
 	URL                        string    `json:"url,omitempty"`
 	ClientCertificateExpiresAt time.Time `json:"client_certificate_expires_at,omitzero"`
 	PasswordCount              int       `json:"passwords,omitempty"`
+	IsAtConnectionLimit        bool      `json:"at_connection_limit,omitempty"`
 	// ReloadError is why the previous passwords or certificate stay in use.
 	ReloadError string `json:"reload_error,omitempty"`
 }
