@@ -55,8 +55,7 @@ func (l *Layer) tickDrain() {
 	const maxVisitsPerTick = 1024
 	visitCount := 0
 	var released []claim
-	// A job can evict other entries.
-	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index = min(index, len(l.entrySet)) - 1 {
+	for index := len(l.entrySet) - 1; index >= 0 && visitCount < maxVisitsPerTick; index-- {
 		if remaining > 0 && l.stats.Handles <= keptCount {
 			break
 		}

@@ -58,27 +58,28 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 	l.stats.Operations--
 	l.entries.add(e)
 	l.entrySet.add(e)
-	l.ownedBytes += e.estimateSize()
+	l.countBytes(e, 1)
 	return e
 }
 
 // removeEntry gives up the record and fails the jobs that it still has.
 func (l *Layer) removeEntry(e *entry) {
-	l.ownedBytes -= e.estimateSize()
-	e.readable.clear()
+	e.readable.setVisible(false)
 	l.suspendHandle(e)
 	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
-	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
 	if e.pipeline != nil {
 		l.abortPipeline(e)
 	}
+	l.countBytes(e, -1)
+	e.readable.clear()
+	e.version, e.metadata, e.requests = versioned.Version{}, "", nil
 }
 
 // setCommitted publishes copied to readers.
 func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
-	l.ownedBytes -= e.estimateSize()
+	l.countBytes(e, -1)
 	if e.requests == nil {
 		e.requests = openRequestLog(copied.Log)
 	}
@@ -89,7 +90,19 @@ func (l *Layer) setCommitted(e *entry, copied *versioned.Copy) {
 	}
 	e.version, e.deadline, e.holder, e.metadata = copied.Version, copied.Deadline, copied.Holder, copied.Metadata
 	e.readable.store(record.Record(copied.Value), e.isServing())
-	l.ownedBytes += e.estimateSize()
+	l.countBytes(e, 1)
+}
+
+func (l *Layer) setHandle(e *entry, h *Handle) {
+	l.countBytes(e, -1)
+	e.handle = h
+	l.countBytes(e, 1)
+}
+
+func (l *Layer) setPipeline(e *entry, p *pipeline) {
+	l.countBytes(e, -1)
+	e.pipeline = p
+	l.countBytes(e, 1)
 }
 
 func (e *entry) getCommitted() versioned.Copy {

@@ -68,7 +68,7 @@ func (h *Handle) end(reason clientapi.LossReason) {
 }
 
 func (l *Layer) attachHandle(e *entry, h *Handle) {
-	e.handle = h
+	l.setHandle(e, h)
 	e.token.Store(h.token)
 	h.entry.Store(e)
 	l.stats.Handles++
@@ -78,7 +78,7 @@ func (l *Layer) attachHandle(e *entry, h *Handle) {
 func (l *Layer) takeHandle(e *entry) *Handle {
 	h := e.handle
 	if h != nil {
-		e.handle = nil
+		l.setHandle(e, nil)
 		e.token.Store(0)
 		h.entry.Store(nil)
 		l.stats.Handles--

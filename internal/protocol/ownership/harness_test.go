@@ -77,6 +77,7 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 	for id := homeNode; id <= nodeC; id++ {
 		c.startNode(id, config)
 	}
+	t.Cleanup(c.requireByteCounts)
 	return c
 }
 
@@ -194,6 +195,18 @@ func (c *testCluster) deliver(p packet) {
 		c.nodes[p.to].Receive(p.from, message)
 	}
 	c.requireOneOwner()
+}
+
+// requireByteCounts compares the totals of each node with its entries.
+func (c *testCluster) requireByteCounts() {
+	for _, node := range c.nodes {
+		var expected Layer
+		for _, e := range node.entrySet {
+			expected.countBytes(e, 1)
+		}
+		require.Equal(c.t, expected.ownedBytes, node.ownedBytes)
+		require.Equal(c.t, expected.sweeper.releasableBytes, node.sweeper.releasableBytes)
+	}
 }
 
 func (c *testCluster) requireOneOwner() {

@@ -21,20 +21,22 @@ func (l *Layer) isAbove(percent int64) bool {
 	return l.ownedBytes >= l.config.MaxMemoryBytes/100*percent
 }
 
+// staysAbove is isAbove without the records that the sweep can release. Loads can refill
+// the memory after every sweep, and must not cause refusals.
+func (l *Layer) staysAbove(percent int64) bool {
+	return l.ownedBytes-l.sweeper.releasableBytes >= l.config.MaxMemoryBytes/100*percent
+}
+
 func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
 
-// reclaimMemory reports whether the owned bytes are below percent of the limit. It
-// first evicts the newest entries if necessary, since loads can refill the memory
-// after every sweep.
-func (l *Layer) reclaimMemory(percent int64) bool {
-	const maxVisits = 64
-	minIndex := max(0, len(l.entrySet)-maxVisits)
-	for index := len(l.entrySet) - 1; index >= minIndex && l.isAbove(percent); index-- {
-		if e := l.entrySet[index]; e.canRelease() {
-			l.sendDisowns(l.releaseEntry(e))
-		}
+// countBytes adds e to the totals with a sign of 1, and subtracts it with -1. A pair of
+// calls encloses each change of its size, its handle or its pipeline.
+func (l *Layer) countBytes(e *entry, sign int64) {
+	size := sign * e.estimateSize()
+	l.ownedBytes += size
+	if e.canRelease() {
+		l.sweeper.releasableBytes += size
 	}
-	return !l.isAbove(percent)
 }
 
 func (l *Layer) newMemoryError() error {
@@ -45,10 +47,10 @@ func (l *Layer) newMemoryError() error {
 // until the first lookup, because the acquires ahead of t may fill the memory. A resume
 // adds no handle, and neither does an acquire that replaces one of this node.
 func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
-	if l.hasRoomForRecord() || t.request.AttemptCount > 0 || t.request.resumed != nil {
+	if !l.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.resumed != nil {
 		return false
 	}
-	if e := l.findEntry(t.request.Key); e != nil && e.handle != nil || l.reclaimMemory(admissionPercent) {
+	if e := l.findEntry(t.request.Key); e != nil && e.handle != nil {
 		return false
 	}
 	l.stats.Refusals++
@@ -67,6 +69,8 @@ func (e *entry) estimateSize() int64 {
 type sweeper struct {
 	lastRunAt time.Duration
 	nextIndex int
+	// releasableBytes is the part of Layer.ownedBytes for which canRelease holds.
+	releasableBytes int64
 }
 
 func (l *Layer) sweepEntries() {
@@ -90,6 +94,8 @@ func (l *Layer) sweepEntries() {
 		isReleased := l.visitEntry(e, minIdleTime)
 		if isReleased {
 			released = append(released, l.releaseEntry(e))
+		} else if l.staysAbove(forcedEvictionPercent) {
+			l.dropExpiredResults(e)
 		}
 		// The newest entry fills a released position. An eviction skips it, or it
 		// would evict only new entries and never reach the unused ones.
@@ -117,6 +123,20 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 		}
 	}
 	return time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond >= minIdleTime && e.canRelease()
+}
+
+// dropExpiredResults writes an idle record whose stored results have all expired (O13, O14).
+// A held record would otherwise keep them for as long as its device is silent.
+func (l *Layer) dropExpiredResults(e *entry) {
+	const minTrimmedMetadataBytes = 1 << 10
+	lastExpiry := e.requests.getCommittedExpiry()
+	if len(e.metadata) >= minTrimmedMetadataBytes {
+		lastExpiry = max(lastExpiry, decodeMetadata(e.metadata).getLastExpiry())
+	}
+	if e.pipeline == nil && lastExpiry != 0 && lastExpiry <= l.now.UnixMilli() {
+		l.startPipeline(e).markChanged()
+		l.runJob(e, job{})
+	}
 }
 
 // EvictRecords releases those of keys that are owned, idle and without a handle,

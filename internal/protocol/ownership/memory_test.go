@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +76,41 @@ func TestReadsSinceLastSweepCauseNoRefusal(t *testing.T) {
 			c.requireSuccess(c.call(nodeA, request))
 		})
 	}
+}
+
+// fillMemoryWithRequestIDs writes testKey, without changing its size, until nodeA refuses.
+func fillMemoryWithRequestIDs(t *testing.T) *testCluster {
+	const limit = 4000
+	c := newTestCluster(t, func(config *Config) { config.MaxMemoryBytes = limit })
+	c.acquire(nodeA)
+	for id := 0; c.call(nodeA, makeRequestWithID(strconv.Itoa(id), record.Set(strings.Repeat("v", 200), 0))).Err == nil; id++ {
+		require.Less(t, c.nodes[nodeA].Stats().OwnedBytes, int64(limit+100))
+	}
+	return c
+}
+
+func TestRequestLogStaysWithinMemoryLimit(t *testing.T) {
+	c := fillMemoryWithRequestIDs(t)
+
+	require.ErrorIs(t, c.call(nodeB, makeRequestWithID("read", record.Get())).Err, clientapi.ErrUnavailable)
+	c.requireSuccess(c.call(nodeB, makeRequestWithID("0", record.Set(strings.Repeat("v", 200), 0))))
+	c.requireSuccess(c.call(nodeB, makeRequestWithID("shrink", record.Delete())))
+}
+
+func TestExpiredRequestIDsOfHeldRecordAreFreed(t *testing.T) {
+	c := fillMemoryWithRequestIDs(t)
+
+	c.runFor(DefaultConfig().RetryWindow + time.Second)
+
+	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}))
+}
+
+func TestExpiredBatchResultsOfHeldRecordAreFreed(t *testing.T) {
+	c, _ := newClusterWithFullNode(t)
+	c.execute(nodeB, record.Delete().With(record.ReturnPrevious))
+	require.True(t, c.nodes[nodeA].Stats().IsAtMemoryLimit)
+
+	c.runFor(DefaultConfig().BatchWindow + time.Second)
+
+	c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire, Key: "other"}))
 }

@@ -98,9 +98,10 @@ func (l *Layer) startPipeline(e *entry) *pipeline {
 		return e.pipeline
 	}
 	if last := len(l.freePipelines) - 1; last >= 0 {
-		e.pipeline, l.freePipelines = l.freePipelines[last], l.freePipelines[:last]
+		l.setPipeline(e, l.freePipelines[last])
+		l.freePipelines = l.freePipelines[:last]
 	} else {
-		e.pipeline = new(pipeline)
+		l.setPipeline(e, new(pipeline))
 	}
 	e.pipeline.entry = e
 	if e.hasCommitted() {
@@ -113,7 +114,7 @@ func (l *Layer) startPipeline(e *entry) *pipeline {
 func (l *Layer) endPipeline(e *entry) {
 	const maxFreePipelines, maxFreeJobs = 1024, 4
 	p := e.pipeline
-	e.pipeline = nil
+	l.setPipeline(e, nil)
 	l.pipelines.remove(p)
 	p.slot.complete(l.now.Monotonic)
 	if len(l.freePipelines) < maxFreePipelines && max(cap(p.uncommitted), cap(p.committing)) <= maxFreeJobs {

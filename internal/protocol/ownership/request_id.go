@@ -66,7 +66,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	if results, found := p.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
 		return s.copyResults(results)
 	}
-	s.logBytes = len(e.requests.getLatest().Data)
+	s.hasRequestID = true
 	if result, _ = l.applyOperations(p, s); result != statusApplied || record.HasFailedGuard(s.results) {
 		return result, false // O15
 	}

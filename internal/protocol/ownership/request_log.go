@@ -91,12 +91,22 @@ func (r *requestLog) getCommitted() versioned.Log {
 	return r.committed
 }
 
-// estimateSize returns the heap bytes of the committed log, its spare capacity and its index.
-func (r *requestLog) estimateSize() int { return 2 * len(r.getCommitted().Data) }
+// heapBytesPerLogByte covers a log, its spare capacity and its index.
+const heapBytesPerLogByte = 2
+
+func (r *requestLog) estimateSize() int { return heapBytesPerLogByte * len(r.getCommitted().Data) }
 
 // getLastExpiry returns when the last entry expires, or 0 if there is none.
 func (r *requestLog) getLastExpiry() int64 {
 	if r.isEmpty() {
+		return 0
+	}
+	return r.lastExpiry
+}
+
+// getCommittedExpiry is getLastExpiry for the committed log of an idle record.
+func (r *requestLog) getCommittedExpiry() int64 {
+	if r.getCommitted().Data == "" {
 		return 0
 	}
 	return r.lastExpiry

@@ -11,9 +11,8 @@ type step struct {
 	isFenced   bool
 	usesHandle bool
 	// isAcquire runs the operations as the record's holder, and applies all or none.
-	isAcquire bool
-	// logBytes is the size of the request log to which the results must be added, or 0.
-	logBytes int
+	isAcquire    bool
+	hasRequestID bool
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.
@@ -31,20 +30,36 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
 	next, isChanged := record.Apply(p.latest.record, s.operations, context, s.results)
-	switch {
-	case s.logBytes > 0 && s.logBytes+record.MeasureResults(s.results) > l.config.MaxRequestLogBytes && !record.HasFailedGuard(s.results):
-		return statusRequestLogFull, false
-	case !isChanged || s.isAcquire && hasFailure(s.results):
-		return statusApplied, false
-	case len(next) > len(p.latest.record) && !l.reclaimMemory(growthPercent):
-		l.stats.Refusals++
-		return statusMemoryFull, false
+	if s.isAcquire && hasFailure(s.results) {
+		next, isChanged = p.latest.record, false
+	}
+	if result = l.checkGrowth(p, &s, next); result != statusApplied || !isChanged {
+		return result, false
 	}
 	if !s.usesHandle && !s.isAcquire {
 		p.outsideChanges.inLatest = true
 	}
 	l.setRecord(p, next)
 	return statusApplied, true
+}
+
+// checkGrowth applies the limits to next, and to the results that s will log.
+func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
+	addedBytes := len(next) - len(p.latest.record)
+	if s.hasRequestID && !record.HasFailedGuard(s.results) {
+		requests := p.entry.requests
+		logBytes, resultBytes := len(requests.getLatest().Data), record.MeasureResults(s.results)
+		if logBytes > 0 && logBytes+resultBytes > l.config.MaxRequestLogBytes {
+			return statusRequestLogFull
+		}
+		expiredBytes := max(0, len(requests.getCommitted().Data)-logBytes)
+		addedBytes += heapBytesPerLogByte * (resultBytes - expiredBytes)
+	}
+	if addedBytes > 0 && l.staysAbove(growthPercent) {
+		l.stats.Refusals++
+		return statusMemoryFull
+	}
+	return statusApplied
 }
 
 func hasFailure(results []record.Result) bool {

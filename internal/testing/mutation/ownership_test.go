@@ -38,6 +38,7 @@ var ownershipMutations = []mutation{
 	{
 		"O2 a former owner still reads from memory", "ownership.TestReadThatBeganBeforeHandoverFindsNothing",
 		slices.Concat(
+			replaceText("protocol/ownership/entry.go", "e.readable.setVisible(false)", ""),
 			replaceText("protocol/ownership/entry.go", "e.readable.clear()", ""),
 			replaceText("protocol/ownership/handover.go", "e.readable.setVisible(false)", ""),
 		),
@@ -288,7 +289,11 @@ var ownershipMutations = []mutation{
 		forceFalse("protocol/ownership/memory.go", "e.handle != nil"),
 	},
 	{
-		"O11 only the sweeper evicts", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
-		skipStatement("protocol/ownership/memory.go", "l.sendDisowns(l.releaseEntry(e))"),
+		"O11 records that the sweep will release cause refusals", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
+		replaceText("protocol/ownership/memory.go", "l.ownedBytes-l.sweeper.releasableBytes", "l.ownedBytes"),
+	},
+	{
+		"O14 expired results of a held record fill the memory", "ownership.TestExpiredRequestIDsOfHeldRecordAreFreed",
+		skipStatement("protocol/ownership/memory.go", "l.dropExpiredResults(e)"),
 	},
 }
