@@ -32,7 +32,9 @@ func (l *Layer) makeContext(p *pipeline) record.Context {
 	}
 }
 
+// setRecord is the only way to change the latest record.
 func (l *Layer) setRecord(p *pipeline, next record.Record) {
+	l.logUndo(p, next)
 	p.latest.record = next
 	p.markChanged()
 }

@@ -57,16 +57,22 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	e := p.entry
 	e.requests.dropExpired(l.now.UnixMilli())
 	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations)}
-	if first, found := e.requests.findRequest(current.id); found {
+	if first, following, found := e.requests.findRequest(current.id); found {
 		if !first.fingerprint.matches(current.fingerprint) {
 			return s.getReuseStatus(), false
 		}
-		return s.copyResults(mustDecodeOutcome(first.outcome).Results)
+		results := mustDecodeOutcome(first.outcome).Results
+		if index := s.findRead(); index >= 0 && index < len(results) {
+			results[index].Value = restoreRead(results[index].Value, following, p.latest.record)
+		}
+		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
+		return s.copyResults(results)
 	}
 	if results, found := p.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
 		return s.copyResults(results)
 	}
 	s.hasRequestID = true
+	previous := p.latest.record
 	if result, _ = l.applyOperations(p, s); result != statusApplied || record.HasFailedGuard(s.results) {
 		return result, false // O15
 	}
@@ -74,8 +80,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	if e.requests == nil {
 		e.requests = new(requestLog)
 	}
-	current.expiresAt, current.outcome = l.addMilliseconds(l.config.RetryWindow), l.encodeString(&outcome{Results: s.results})
-	e.requests.appendRequest(current)
+	l.logRequest(p, current, &s, previous)
 	p.markChanged()
 	return statusApplied, true
 }

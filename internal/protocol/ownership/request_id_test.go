@@ -73,7 +73,7 @@ func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {
 		}
 		for age := range min(now+1, 2*window) {
 			id = strconv.FormatInt(now-age, 10)
-			logged, found := log.findRequest(computeIDDigest(id))
+			logged, _, found := log.findRequest(computeIDDigest(id))
 			require.Equal(t, age < window, found)
 			require.Equal(t, found, logged.outcome == id)
 		}

@@ -17,7 +17,7 @@ import (
 //	| id digest | shape | arguments | expires at | outcome length | outcome |
 //	+-----------+-------+-----------+------------+----------------+---------+
 //
-// The expiry, in Unix milliseconds, and the length are unsigned varints.
+// The expiry, in Unix milliseconds, and the length are unsigned varints. undo.go adds entries without an id.
 type requestLog struct {
 	// committed belongs to the entry's committed copy, and the rest to its latest state.
 	committed versioned.Log
@@ -27,6 +27,7 @@ type requestLog struct {
 	lastExpiry int64
 	// offsets maps each id to its entry's offset in the stream. It is nil for a short log.
 	offsets map[idDigest]uint32
+	undo    undoChain
 }
 
 // minIndexedLogBytes is the length from which a map is faster than a search.
@@ -68,9 +69,9 @@ func openRequestLog(stored versioned.Log) *requestLog {
 	}
 	r := &requestLog{data: []byte(stored.Data), end: stored.End}
 	for rest := r.data; len(rest) > 0; {
-		var logged loggedRequest
-		logged, rest = cutLoggedRequest(rest)
-		r.lastExpiry = logged.expiresAt
+		logged, following := cutLoggedRequest(rest)
+		r.undo.countEntry(&logged, r.end-uint64(len(rest)))
+		r.lastExpiry, rest = logged.expiresAt, following
 	}
 	return r
 }
@@ -112,25 +113,25 @@ func (r *requestLog) getCommittedExpiry() int64 {
 	return r.lastExpiry
 }
 
-func (r *requestLog) findRequest(id idDigest) (logged loggedRequest, found bool) {
+// findRequest also returns the entries that follow.
+func (r *requestLog) findRequest(id idDigest) (logged loggedRequest, rest []byte, found bool) {
 	if r.isEmpty() {
-		return loggedRequest{}, false
+		return loggedRequest{}, nil, false
 	}
 	if r.offsets == nil && len(r.data) >= minIndexedLogBytes {
 		r.buildIndex()
 	}
-	rest := r.data
 	if offset, isIndexed := r.offsets[id]; isIndexed {
-		rest = rest[len(rest)-int(uint32(r.end)-offset):]
-	} else if r.offsets != nil {
-		return loggedRequest{}, false
+		rest = r.data[len(r.data)-int(uint32(r.end)-offset):]
+	} else if r.offsets == nil {
+		rest = r.data
 	}
 	for len(rest) > 0 {
 		if logged, rest = cutLoggedRequest(rest); logged.id == id {
-			return logged, true
+			return logged, rest, true
 		}
 	}
-	return loggedRequest{}, false
+	return loggedRequest{}, nil, false
 }
 
 func (r *requestLog) buildIndex() {
@@ -145,6 +146,7 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 	if r.offsets != nil {
 		r.offsets[logged.id] = uint32(r.end)
 	}
+	r.undo.countEntry(&logged, r.end)
 	r.lastExpiry = max(r.getLastExpiry(), logged.expiresAt)
 	previousBytes := len(r.data)
 	r.data = append(r.data, logged.id[:]...)

@@ -49,7 +49,11 @@ func (l *Layer) checkGrowth(p *pipeline, s *step, next record.Record) status {
 	if s.hasRequestID && !record.HasFailedGuard(s.results) {
 		requests := p.entry.requests
 		logBytes, resultBytes := len(requests.getLatest().Data), record.MeasureResults(s.results)
-		if logBytes > 0 && logBytes+resultBytes > l.config.MaxRequestLogBytes {
+		maxLogBytes := l.config.MaxRequestLogBytes
+		if requests.needsUndo() {
+			maxLogBytes -= max(len(p.latest.record), len(next)) // room for a lastUndo
+		}
+		if logBytes > 0 && logBytes+resultBytes > maxLogBytes {
 			return statusRequestLogFull
 		}
 		expiredBytes := max(0, len(requests.getCommitted().Data)-logBytes)

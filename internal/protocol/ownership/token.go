@@ -114,7 +114,7 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	if reason != clientapi.Released {
 		l.reportHolderLoss(p)
 	}
-	p.latest.record = p.latest.record.TrimIdleTimeout()
+	l.setRecord(p, p.latest.record.TrimIdleTimeout())
 	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
 }
 

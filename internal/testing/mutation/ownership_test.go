@@ -261,6 +261,14 @@ var ownershipMutations = []mutation{
 		forceFalse("protocol/ownership/request_id.go", "!first.fingerprint.matches(current.fingerprint)"),
 	},
 	{
+		"O18 a later change logs no undo entry", "ownership.TestRepeatReturnsRecordThatFirstRunRead",
+		skipStatement("protocol/ownership/execute.go", "l.logUndo(p, next)"),
+	},
+	{
+		"O18 a repeated acquire causes no notice", "ownership.TestRepeatedAcquireNotifiesOfEarlierWrite",
+		forceFalse("protocol/ownership/request_id.go", "s.isAcquire"),
+	},
+	{
 		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
 		forceFalse("protocol/ownership/miss.go", "!l.host.HasLease(l.host.Now())"),
 	},
