@@ -19,6 +19,9 @@ const (
 	WholeValueCost = 32
 	// CostScale is the number of units of Patch.ComputeCost in a cost of 1.
 	CostScale = 64
+	// MinLongLogBytes is the size of a log from which each store flattens the chain
+	// itself, so that the owner sends each byte of the log only once.
+	MinLongLogBytes = 1 << 10
 	// patchOverheadBytes approximates a stored patch's key and fixed fields.
 	patchOverheadBytes = 64
 )

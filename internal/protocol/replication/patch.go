@@ -20,6 +20,9 @@ func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
 		return versioned.Patch{}
 	}
 	allowedCost := drawAllowedCost(copied.Version, c.config.MeanChainCost*versioned.CostScale)
+	if keptLogBytes >= versioned.MinLongLogBytes {
+		allowedCost = max(allowedCost, versioned.CostScale)
+	}
 	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
 	var baseOffset, valueOffset int
 	if c.config.AlignValues != nil {
@@ -63,7 +66,7 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	} else if write.kind == writeKind {
 		whole.Copy, whole.IsSpare = write.copied, from == write.spare
 	}
-	if whole.Copy.Version != refusal.Version {
+	if whole.Copy.Version != refusal.Version && !isRepairDue(&whole.Copy, refusal.Version) {
 		return
 	}
 	if whole.IsSpare {
@@ -77,6 +80,14 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 		c.transmit(write, c.sender.Now().Monotonic)
 		heap.Fix(&c.queue, write.queueIndex)
 	}
+}
+
+// isRepairDue selects a few of the late refusals of a copy with a long log. No later
+// write of it is whole, so its spare would otherwise lag for as long as the key is busy.
+func isRepairDue(latest *versioned.Copy, refused versioned.Version) bool {
+	const sentBytesPerRefusal = 512
+	logBytes := len(latest.Log.Data)
+	return logBytes >= versioned.MinLongLogBytes && drawAllowedCost(refused, (len(latest.Value)+logBytes)/sentBytesPerRefusal) == 0
 }
 
 // storeWrite stores the copy of message, or else asks for its whole value.

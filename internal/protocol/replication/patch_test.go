@@ -98,3 +98,37 @@ func TestOwnerEndsChainsBeforeStoresRefuseThem(t *testing.T) {
 		require.Less(t, len(costs), 700)
 	}
 }
+
+// makeLogCopy returns a copy whose log has gained and lost one entry with each write.
+func makeLogCopy(counter uint64) versioned.Copy {
+	const entryBytes, entryCount = 32, 500
+	copied := makeCopy(1, counter, fmt.Sprint(counter))
+	var data []byte
+	for entry := counter; entry < counter+entryCount; entry++ {
+		data = fmt.Appendf(data, "%*d", entryBytes, entry)
+	}
+	copied.Log = versioned.Log{Data: string(data), End: (counter + entryCount) * entryBytes}
+	return copied
+}
+
+func TestOwnerDoesNotResendLongLog(t *testing.T) {
+	client := newCluster(t, DefaultConfig()).getNode("o").client
+	for counter := uint64(1); counter < 500; counter++ {
+		require.NotZero(t, client.makePatch(new(makeLogCopy(counter)), new(makeLogCopy(counter+1))))
+	}
+}
+
+func TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate(t *testing.T) {
+	const lastCounter = 100
+	c := newHedgingCluster(t, DefaultConfig())
+	c.write("ab", "key", makeLogCopy(1))
+	for counter := uint64(2); counter <= lastCounter; counter++ {
+		refusals := c.takePackets()
+		c.getNode("o").overwrite("key", makeLogCopy(counter-1), makeLogCopy(counter))
+		c.packets = append(refusals, c.packets...)
+		c.deliver(func(p packet) bool { return p.kind == KindBaseMissing })
+		c.runUntilIdle(func(p packet) bool { return p.kind != KindBaseMissing })
+	}
+	require.Positive(t, c.getNode("o").client.Stats().RefusedPatches)
+	c.requireHeld("abc", "key", makeLogCopy(lastCounter))
+}

@@ -10,6 +10,9 @@ import "github.com/roamkv/roamkv/internal/model/versioned"
 // Adding a patch reads nothing. A read follows the chain, and compaction
 // replaces the chain with its result before it retires the base's segment.
 
+// longChainCost leaves half of the limit to the patches that precede the flattening.
+const longChainCost = versioned.MaxChainCost / 2 * versioned.CostScale
+
 // extent is where an entry is.
 type extent struct {
 	location location
@@ -56,27 +59,63 @@ func (l *Log) PutPatch(partition uint32, key string, copied versioned.Copy, patc
 	// The version alone identifies the base (R1). The checksum keeps a value that
 	// was damaged in its owner's memory from making every replica unreadable.
 	isBase := found && row.header.Version == patch.Base && row.valueChecksum == uint16(patch.BaseChecksum)
-	if !isBase || copied.Tombstone && patch.KeptLogBytes == 0 || row.chain.cost+patch.ComputeCost(&copied) > versioned.MaxChainCost*versioned.CostScale {
+	cost := row.chain.cost + patch.ComputeCost(&copied)
+	if !isBase || copied.Tombstone && patch.KeptLogBytes == 0 || cost > versioned.MaxChainCost*versioned.CostScale {
 		return false
 	}
 	l.appendMutation(&entry{kind: patchKind, partition: partition, key: key, copied: copied, patch: patch, previous: row.extent})
+	if patch.KeptLogBytes >= versioned.MinLongLogBytes && cost >= longChainCost {
+		l.addLongChain(partitionKey{partition, key})
+	}
 	return true
 }
 
-// flattenChain appends the result of key's chain if its base is in segment, and
-// returns the bytes added. It reads without the mutex, so it starts again if a
-// patch arrives meanwhile. MaxChainCost limits the attempts.
-func (l *Log) flattenChain(partition uint32, key string, segment uint32) (int64, error) {
-	for {
-		copied, readAt, err := l.readCopy(partition, key)
+func (l *Log) addLongChain(target partitionKey) {
+	if l.longChains == nil {
+		l.longChains = map[partitionKey]struct{}{}
+		l.maintenanceSignal.Raise()
+	}
+	l.longChains[target] = struct{}{}
+}
+
+// flattenLongChains ends the chains that no owner will end with a whole value.
+func (l *Log) flattenLongChains() error {
+	l.mutex.Lock()
+	targets := l.longChains
+	l.longChains = nil
+	l.mutex.Unlock()
+	for target := range targets {
+		l.mutex.Lock()
+		row, _ := l.index.findRow(target.partition, target.key)
+		unsyncedBytes := l.countUnsyncedBytes()
+		l.mutex.Unlock()
+		if row.chain.cost < longChainCost {
+			continue
+		}
+		// The results wait for the next Sync, unless they could make the log backlogged.
+		addedBytes, err := l.flattenChain(target.partition, target.key, row.chain.baseSegment)
+		if err == nil && unsyncedBytes+addedBytes > l.options.MaxUnsyncedBytes/4 {
+			_, err = l.commitPending()
+		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flattenChain appends the result of key's chain if its base is in segment, and
+// returns the bytes added. It reads without the mutex, and then adds the patches
+// that have arrived meanwhile. MaxChainCost limits the attempts.
+func (l *Log) flattenChain(partition uint32, key string, segment uint32) (length int64, err error) {
+	for read := (storedCopy{}); ; {
+		if read, err = l.readCopy(partition, key, read); err != nil {
 			return 0, err
 		}
 		l.mutex.Lock()
 		row, _ := l.index.findRow(partition, key)
-		var length int64
-		if row.chain.baseSegment == segment && row.location == readAt {
-			length = l.appendToPending(newWholeEntry(partition, key, copied))
+		if row.chain.baseSegment == segment && row.location == read.location {
+			length = l.appendToPending(newWholeEntry(partition, key, read.Copy))
 			l.counters.CompactedBytes += uint64(length)
 		}
 		l.mutex.Unlock()

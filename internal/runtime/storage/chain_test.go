@@ -72,24 +72,61 @@ func TestChainLimitSurvivesRestart(t *testing.T) {
 	}
 }
 
+// makeLogCopies returns successive copies whose logs have logBytes of one stream.
+func makeLogCopies(count, logBytes int) []versioned.Copy {
+	const appendedBytes = 30
+	random := make([]byte, logBytes+count*appendedBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	copies, stream := make([]versioned.Copy, count), string(random)
+	for counter := range copies {
+		copied, end := makeCounterCopy(uint64(counter), 100), logBytes+counter*appendedBytes
+		copied.Log, copied.Tombstone = versioned.Log{Data: stream[end-logBytes : end], End: uint64(end)}, counter%2 == 0
+		copies[counter] = copied
+	}
+	return copies
+}
+
+// putPatches stores each of copies but the first as a patch.
+func putPatches(t *testing.T, l *Log, copies []versioned.Copy) {
+	for index, copied := range copies[1:] {
+		require.True(t, putAsPatch(l, patchedKey, copies[index], copied))
+	}
+}
+
 func TestLongChainOfLogPatchesSurvivesRestart(t *testing.T) {
-	const patchCount, logBytes, appendedBytes = 500, 500_000, 30
-	stream := make([]byte, logBytes+patchCount*appendedBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(stream)
-	makeLogCopy := func(counter uint64) versioned.Copy {
-		copied, end := makeCounterCopy(counter, 100), logBytes+counter*appendedBytes
-		copied.Log, copied.Tombstone = versioned.Log{Data: string(stream[end-logBytes : end]), End: end}, counter%2 == 0
-		return copied
-	}
-	fileSystem := newCrashFileSystem(nil)
+	fileSystem, copies := newCrashFileSystem(nil), makeLogCopies(501, 500_000)
 	l := mustOpen(t, fileSystem).Replicas()
-	l.Put(patchedKey.partition, patchedKey.key, makeLogCopy(0))
-	for counter := range uint64(patchCount) {
-		require.True(t, putAsPatch(l, patchedKey, makeLogCopy(counter), makeLogCopy(counter+1)))
-	}
+	l.Put(patchedKey.partition, patchedKey.key, copies[0])
+	putPatches(t, l, copies)
 	syncLog(t, l)
 
-	requireCopy(t, mustOpen(t, fileSystem).Replicas(), makeLogCopy(patchCount))
+	requireCopy(t, mustOpen(t, fileSystem).Replicas(), copies[500])
+}
+
+func TestMaintenanceKeepsChainOfLongLogWithinLimit(t *testing.T) {
+	fileSystem, copies := newCrashFileSystem(nil), makeLogCopies(501, 4*versioned.MinLongLogBytes)
+	l := mustOpen(t, fileSystem).Replicas()
+	l.Put(patchedKey.partition, patchedKey.key, copies[0])
+	for start := 0; start < 500; start += 10 {
+		putPatches(t, l, copies[start:start+11])
+		require.NoError(t, l.runMaintenance())
+		syncLog(t, l)
+	}
+
+	requireCopy(t, mustOpen(t, fileSystem).Replicas(), copies[500])
+}
+
+func TestConcurrentPatchDoesNotRestartFlattening(t *testing.T) {
+	l, copies := mustOpen(t, newCrashFileSystem(nil)).Replicas(), makeLogCopies(50, 4*versioned.MinLongLogBytes)
+	l.Put(patchedKey.partition, patchedKey.key, copies[0])
+	putPatches(t, l, copies[:48])
+	syncLog(t, l)
+	l.segments[0].file = &interceptedFile{l.segments[0].file, func() { putPatches(t, l, copies[47:]) }}
+
+	require.NoError(t, l.flattenLongChains())
+
+	requireCopy(t, l, copies[49])
+	require.EqualValues(t, len(copies)+1, l.Stats().ReadRequests)
 }
 
 func compactUnthrottled(l *Log) error {

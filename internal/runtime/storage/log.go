@@ -21,6 +21,8 @@ type Log struct {
 	mutex       sync.Mutex
 
 	index logIndex
+	// longChains has the keys that wait for flattenLongChains.
+	longChains map[partitionKey]struct{}
 	// segments are consecutive: the sealed ones, the active one, then the preallocated ones.
 	segments []*segment
 	active   *segment

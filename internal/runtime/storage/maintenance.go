@@ -102,5 +102,8 @@ func (l *Log) serveUrgentWork() error {
 	if needsPreallocation && l.preallocationErr == nil {
 		l.preallocationErr = l.preallocateSegment()
 	}
+	if err := l.flattenLongChains(); err != nil {
+		return err
+	}
 	return l.repeatFailedRead()
 }

@@ -8,10 +8,16 @@ import (
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
+// storedCopy is a copy and the location of its newest entry, which is 0 if there is none.
+type storedCopy struct {
+	versioned.Copy
+	location location
+}
+
 // Get returns a copy that key had during the call. It waits for the disk, but
 // nothing else waits for it. An error also sets Err.
 func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
-	copied, at, err := l.readCopy(partition, key)
+	read, err := l.readCopy(partition, key, storedCopy{})
 	if err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -19,7 +25,7 @@ func (l *Log) Get(partition uint32, key string) (versioned.Copy, bool, error) {
 		err = l.recordResultLocked(reading, err)
 		l.maintenanceSignal.Raise()
 	}
-	return copied, at != 0, err
+	return read.Copy, read.location != 0, err
 }
 
 // repeatFailedRead clears the failure of the last failed Get once its key is readable.
@@ -30,16 +36,15 @@ func (l *Log) repeatFailedRead() error {
 	if failure == nil {
 		return nil
 	}
-	if _, _, err := l.readCopy(target.partition, target.key); err != nil {
+	if _, err := l.readCopy(target.partition, target.key, storedCopy{}); err != nil {
 		return err
 	}
 	return l.recordResult(reading, nil)
 }
 
-// readCopy returns the copy of key, and the location of its newest entry or 0 if
-// there is none. It does not keep compaction from recycling the segments that it
-// reads. If that has happened, the copy has moved, and it starts again.
-func (l *Log) readCopy(partition uint32, key string) (versioned.Copy, location, error) {
+// readCopy returns the copy of key. It does not keep compaction from recycling the
+// segments that it reads. If that has happened, the copy has moved, and it starts again.
+func (l *Log) readCopy(partition uint32, key string, earlier storedCopy) (storedCopy, error) {
 	for {
 		l.mutex.Lock()
 		row, found := l.index.findRow(partition, key)
@@ -47,20 +52,20 @@ func (l *Log) readCopy(partition uint32, key string) (versioned.Copy, location, 
 		oldest := l.findSegment(cmp.Or(row.chain.baseSegment, row.location.getSegment()))
 		l.mutex.Unlock()
 		if !found {
-			return versioned.Copy{}, 0, nil
+			return storedCopy{}, nil
 		}
-		switch copied, err := l.readChain(partition, key, row.extent); {
+		switch copied, err := l.readChain(partition, key, row.extent, &earlier); {
 		case oldest != nil && oldest.isRetired.Load():
 		case err != nil:
-			return versioned.Copy{}, 0, fmt.Errorf("read the copy in segment %d at offset %d: %w", row.location.getSegment(), row.location.getOffset(), err)
+			return storedCopy{}, fmt.Errorf("read the copy in segment %d at offset %d: %w", row.location.getSegment(), row.location.getOffset(), err)
 		default:
-			return copied, row.location, nil
+			return storedCopy{copied, row.location}, nil
 		}
 	}
 }
 
-// readChain returns the copy whose newest entry is at newest.
-func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.Copy, error) {
+// readChain returns the copy whose newest entry is at newest. It reads no entry that earlier covers.
+func (l *Log) readChain(partition uint32, key string, newest extent, earlier *storedCopy) (versioned.Copy, error) {
 	e := entry{partition: partition, key: key}
 	if err := l.readEntry(newest, &e); err != nil || e.kind != patchKind {
 		return e.copied, err
@@ -73,7 +78,9 @@ func (l *Log) readChain(partition uint32, key string, newest extent) (versioned.
 			logChain = append(logChain, versioned.LogEdit{KeptBytes: e.patch.KeptLogBytes, Appended: e.copied.Log.Data})
 		}
 		chain = append(chain, e.patch.Edits)
-		if err := l.readEntry(e.previous, &e); err != nil {
+		if e.previous.location == earlier.location {
+			e = *newWholeEntry(partition, key, earlier.Copy)
+		} else if err := l.readEntry(e.previous, &e); err != nil {
 			return versioned.Copy{}, err
 		}
 	}

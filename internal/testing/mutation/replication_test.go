@@ -280,6 +280,10 @@ var replicationMutations = []mutation{
 		skipStatement("protocol/replication/patch.go", "whole.Copy = c.listener.GetCommitted(refusal.Key)"),
 	},
 	{
+		"R11 the spare of a busy long log is never repaired", "replication.TestSpareOfLongLogCatchesUpAlthoughEachRefusalIsLate",
+		forceFalse("protocol/replication/patch.go", "isRepairDue(&whole.Copy, refusal.Version)"),
+	},
+	{
 		"R11 a chain has no limit", "storage.TestChainLimitSurvivesRestart",
 		replaceText("runtime/storage/chain.go", "> versioned.MaxChainCost*", "> 1<<30*"),
 	},
@@ -289,7 +293,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R11 compaction undoes a concurrent patch", "storage.TestRaceMutationWhileCompactionReadsChain",
-		forceTrue("runtime/storage/chain.go", "row.location == readAt"),
+		forceTrue("runtime/storage/chain.go", "row.location == read.location"),
 	},
 	{
 		"R11 the log accepts a patch without its base at start", "storage.TestPatchWithoutBaseIsCorruption",
