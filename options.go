@@ -93,8 +93,8 @@ func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
 
 // WithAcquireRequestID is [WithRequestID] for the changes of [Node.AcquireAndApply].
 // A repeat acquires the record again, applies nothing, and returns the record as it was
-// before the first call. If that acquire is refused, it returns [ErrAlreadyApplied].
-// Acquire ignores the option.
+// before the first call. That lacks any later writes, so [OnChange] runs. If the acquire
+// is refused, the repeat returns [ErrAlreadyApplied]. Acquire ignores the option.
 func WithAcquireRequestID(id string) AcquireOption {
 	return AcquireOption{kind: requestIDOption, text: id}
 }

@@ -33,8 +33,27 @@ ranges of three runs on a busy shared machine. It reached 420 to 870 commits/s, 
 | After, 4,000 ids | 414-619 | 563-597 | 697-698 |
 | After, 45,000 ids | 467-574 | 1,161-1,238 | 1,538-1,630 |
 
-A full log still triples the bytes, because it is sent whole about every 2,000 writes. Longer chains would cut that, but a load reads each
-patch separately.
+A full log still tripled the bytes, because it was sent whole about every 2,000 writes. Longer chains would cut that, but a load reads each
+patch separately. So each store now flattens the chain of a log of 1 KiB or more by itself. Its entries are recent, and so in the page cache.
+One run each with `45000x`, at 1,000 commits/s, side by side:
+
+| | CPU, µs | Bytes sent | Bytes stored |
+|---|---|---|---|
+| No ids | 429, 442 | 400 | 459 |
+| The owner ends the chain | 406 | 1,271 | 1,697 |
+| The store ends the chain | 453 | 380 | 1,497 |
+
+The disk still rewrites the log. The whole copies had also repaired a lagging spare, so a few of its late refusals now cause one.
+
+## The previous record
+
+`AcquireAndApply` returns the previous record, and so logged it. Eight reconnects of a 512 KiB session within 40 s filled the log, and the next was refused.
+
+| Option | Outcome |
+|---|---|
+| A repeat returns the current record | Rejected: a call that trims a queue and takes its entries would lose them after an unknown outcome |
+| Log the undo edits of the call only | Rejected: the same loss once another write intervenes |
+| Log the undo edits of later changes too (O18) | Chosen: exact, and under 200 bytes for each of 20 such reconnects |
 
 ## What failed
 
