@@ -4,7 +4,7 @@ package mutation
 var diskMutations = []mutation{
 	{
 		"R11 compaction turns a patched tombstone into a live copy", "storage.TestCompactionKeepsPatchedTombstone storage.TestCrashKeepsPrefixThatCoversLastSync",
-		replaceText("runtime/storage/chain.go", "newWholeEntry(partition, key, copied)", "&entry{kind: copyKind, partition: partition, key: key, copied: copied}"),
+		replaceText("runtime/storage/chain.go", "newWholeEntry(partition, key, read.Copy)", "&entry{kind: copyKind, partition: partition, key: key, copied: read.Copy}"),
 	},
 	{
 		"R1 a load returns a copy that was replaced during its read", "replication.TestRaceWriteCommitsDuringRead",
