@@ -68,6 +68,8 @@ type OwnedRecord struct {
 	Sequence uint64
 	// IsServing is false while the record loads or is about to leave.
 	IsServing bool
+	// IsIdle is set if it has no request, write or transfer in progress.
+	IsIdle bool
 	// Token is that of the current handle, or 0.
 	Token uint64
 	// Committed is zero until a load has been written back.
@@ -80,7 +82,7 @@ func (l *Layer) ListOwned() []OwnedRecord {
 	for index, e := range l.entrySet {
 		_, isServing := e.readable.load()
 		owned[index] = OwnedRecord{
-			Key: e.key, Sequence: e.sequence, IsServing: isServing, Token: e.token.Load(), Committed: e.getCommitted().Header,
+			Key: e.key, Sequence: e.sequence, IsServing: isServing, IsIdle: e.pipeline == nil, Token: e.token.Load(), Committed: e.getCommitted().Header,
 		}
 	}
 	return owned

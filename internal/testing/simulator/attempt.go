@@ -14,7 +14,10 @@ import (
 // maxRetainedHandles keeps a few stale handles in use on each process.
 const maxRetainedHandles = 6
 
-var errProcessDied = fmt.Errorf("%w: the process died", clientapi.ErrOutcomeUnknown)
+var (
+	errProcessDied = fmt.Errorf("%w: the process died", clientapi.ErrOutcomeUnknown)
+	errFailedWrite = fmt.Errorf("%w: an operation of the acquire failed", clientapi.ErrUnavailable)
+)
 
 // attempt is one submission of an operation to one process.
 type attempt struct {
@@ -22,6 +25,8 @@ type attempt struct {
 	operation *operation
 	process   *process
 	request   ownership.Request
+	// firstStep is no later than the step that submitted the request.
+	firstStep int
 	isDone    bool
 	// then runs after the attempt, outside the core's mutex.
 	then func()
@@ -31,9 +36,10 @@ type attempt struct {
 // node, it tries a lock-free read first.
 func (h *history) submit(p *process, o *operation, timeout time.Duration, then func()) *attempt {
 	h.cluster.tracef("call %s %v", p.node.name, o)
-	a := &attempt{history: h, operation: o, process: p, then: then}
+	a := &attempt{history: h, operation: o, process: p, firstStep: p.step.index, then: then}
 	if current, isLocal := readLocally(p, o); isLocal {
 		h.cluster.counters["local reads"]++
+		checkLocalRead(p, o, current)
 		a.finish(parseRecord(current), nil)
 		return a
 	}
@@ -46,7 +52,10 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 		o.process = p
 	}
 	p.attempts = append(p.attempts, a)
-	p.runStep(func() { p.core.Submit(&a.request) })
+	p.runStep(func() {
+		p.step.submitted = a
+		p.core.Submit(&a.request)
+	})
 	return a
 }
 
@@ -61,6 +70,15 @@ func readLocally(p *process, o *operation) (record.Record, bool) {
 	}
 }
 
+func checkLocalRead(p *process, o *operation, current record.Record) {
+	if p.cluster.needsConfirmation(o) {
+		p.failRule("O7", "answered %v without a confirmation", o)
+	}
+	if current.NextExpiry() != 0 && !p.core.Now().IsSynchronized() {
+		p.failRule("T3", "answered %v, whose record has a deadline, without cluster time", o)
+	}
+}
+
 func (a *attempt) handleDone(request *ownership.Request) {
 	p := a.process
 	if p.isDead {
@@ -70,6 +88,7 @@ func (a *attempt) handleDone(request *ownership.Request) {
 		a.history.cluster.fail("%v completed twice", a.operation)
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
+	p.step.completed = append(p.step.completed, a)
 	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute &&
 		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
 			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == clientapi.NotLost
@@ -81,6 +100,10 @@ func (a *attempt) handleDone(request *ownership.Request) {
 	}
 	if request.Err != nil {
 		a.finish(result{}, request.Err)
+		return
+	}
+	if a.operation.hasFailingWrite {
+		a.finish(result{}, errFailedWrite)
 		return
 	}
 	if request.Handle != nil {

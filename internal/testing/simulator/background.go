@@ -27,6 +27,7 @@ func (w *workload) startScan(p *process) {
 		if err != nil || p.isDead {
 			return
 		}
+		p.step.scanPageCount++
 		for _, entry := range page.Entries {
 			listed[entry.Key] = entry.Copy.Version
 		}
@@ -57,25 +58,67 @@ func (w *workload) checkScan(expected map[string]versioned.Header, listed map[st
 	}
 }
 
-// awaitExpiries asserts that records expire although no client touches them,
-// and that a token stays attached only while it has a handle (H9, H10, H12).
-func (w *workload) awaitExpiries() {
+// awaitCopies runs until, for each key, isSettled is true of the header on some voter that has the last commit.
+func (w *workload) awaitCopies(problem string, isSettled func(key string, held versioned.Header) bool) {
 	w.waitUntil(verificationTimeout, func() error {
 		newest := w.invariants.newest
 		for _, k := range w.keys {
 			id := newest.HashKey(k.name)
 			if !slices.ContainsFunc(newest.Partitions[id].Voters, func(replica clustermap.Replica) bool {
 				held, isStored := w.findNode(replica.Incarnation).disk.replicas.GetHeader(uint32(id), k.name)
-				holder := w.invariants.incarnations[clustermap.Incarnation(held.Holder)]
-				hasHandle := holder != nil && !holder.isDead && holder.findToken(k.name) != 0
 				if !isStored {
 					held.Version = w.invariants.tombstones[k.name]
 				}
-				isCurrent := held.Version.Compare(w.invariants.commits[k.name].Version) >= 0
-				return isCurrent && (held.Tombstone || held.Deadline == 0) && (held.Holder == 0 || hasHandle)
+				return held.Version.Compare(w.invariants.commits[k.name].Version) >= 0 && isSettled(k.name, held)
 			}) {
-				return fmt.Errorf("a record has not expired: %q", k.name)
+				return fmt.Errorf("%s: %q", problem, k.name)
 			}
+		}
+		return nil
+	})
+}
+
+func (w *workload) hasHandle(key string, holder uint64) bool {
+	p := w.invariants.incarnations[clustermap.Incarnation(holder)]
+	return p != nil && !p.isDead && p.findToken(key) != 0
+}
+
+// awaitDetaches asserts that a token stays attached only while it has a handle (H9, H12).
+func (w *workload) awaitDetaches() {
+	w.awaitCopies("H12: a token without a handle stays attached", func(key string, held versioned.Header) bool {
+		holder, _ := versioned.DecodeHolder(held.Holder)
+		return holder == 0 || w.hasHandle(key, holder)
+	})
+}
+
+// awaitExpiries asserts that records and tokens expire although no client touches them (H10, H12).
+func (w *workload) awaitExpiries() {
+	w.awaitCopies("a record has not expired", func(key string, held versioned.Header) bool {
+		return (held.Tombstone || held.Deadline == 0) && (held.Holder == 0 || w.hasHandle(key, held.Holder))
+	})
+}
+
+// awaitEventDeliveries asserts that every stored event reaches the subscriber, which acknowledges it (H11, N4).
+func (w *workload) awaitEventDeliveries() {
+	w.awaitCopies("N4: an event has not been delivered", func(key string, held versioned.Header) bool {
+		stored := w.invariants.findVersion(key, held.Version)
+		return held.Holder == 0 || stored == nil || len(stored.listEventIDs()) == 0
+	})
+}
+
+// awaitAudits asserts that frequent audits leave only the directory entries of owned records (O11).
+func (w *workload) awaitAudits() {
+	if w.settings.config.Ownership.AuditInterval > w.settings.leaseDuration {
+		return
+	}
+	w.waitUntil(verificationTimeout, func() error {
+		staleCount := 0
+		for _, p := range w.listProcesses() {
+			stats := p.core.Stats().Ownership
+			staleCount += stats.DirectoryEntries - stats.OwnedRecords
+		}
+		if staleCount > 0 {
+			return fmt.Errorf("O11: %d directory entries name no owner", staleCount)
 		}
 		return nil
 	})

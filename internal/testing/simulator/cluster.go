@@ -40,7 +40,9 @@ type cluster struct {
 	nodes      []*node
 	network    network
 	invariants *invariants
-	onEvent    func(clientapi.Event)
+	// clients is nil while the cluster forms.
+	clients *workload
+	onEvent func(clientapi.Event)
 	// firstDisk is the disk of the first node as of the creation of the cluster.
 	firstDisk    *disk
 	addressCount int
@@ -51,7 +53,7 @@ type cluster struct {
 func newCluster(seed uint64, trace io.Writer) *cluster {
 	c := &cluster{trace: trace, counters: map[string]uint64{}}
 	c.random = rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))
-	c.network = network{cluster: c, listeners: map[string]*node{}}
+	c.network = network{cluster: c, listeners: map[string]*node{}, replayable: map[stream][]*packet{}}
 	c.invariants = newInvariants(c)
 	return c
 }
@@ -63,11 +65,19 @@ func (c *cluster) configure(chosen settings) {
 	for range chosen.nodeCount {
 		c.addNode()
 	}
-	bootstrapNode := c.nodes[0]
-	var coordinatorNames []string
-	for _, n := range c.nodes[:membership.CountFirstCoordinators(chosen.initialNodeCount)] {
-		coordinatorNames = append(coordinatorNames, n.name)
+	c.createCluster(c.nodes[0])
+	c.firstDisk = c.nodes[0].disk.clone(0)
+}
+
+// createCluster gives bootstrapNode a new disk with the first log of the cluster.
+func (c *cluster) createCluster(bootstrapNode *node) {
+	chosen, coordinatorNames := &c.settings, []string{bootstrapNode.name}
+	for _, n := range c.nodes {
+		if n.name != bootstrapNode.name && len(coordinatorNames) < membership.CountFirstCoordinators(chosen.initialNodeCount) {
+			coordinatorNames = append(coordinatorNames, n.name)
+		}
 	}
+	bootstrapNode.disk = newEmptyDisk()
 	err := membership.CreateCluster(c.buildConfig(bootstrapNode).Membership, clustermap.Settings{
 		ClusterID: clusterID, PartitionCount: chosen.partitionCount, InitialNodeCount: uint32(chosen.initialNodeCount),
 		MemoryDurability: chosen.memoryDurability, FirstHomeTerm: chosen.firstHomeTerm, NodesPerVoter: chosen.nodesPerVoter,
@@ -75,7 +85,6 @@ func (c *cluster) configure(chosen settings) {
 	if err != nil {
 		c.fail("create the cluster: %v", err)
 	}
-	c.firstDisk = bootstrapNode.disk.clone(0)
 }
 
 func (c *cluster) addNode() *node {
@@ -156,9 +165,12 @@ func (c *cluster) startNode(n *node) {
 	config := c.buildConfig(n)
 	config.ExitWatcher, config.Ownership.EventSink = &p.watcher, eventSink{p}
 	var err error
-	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants}, p, n.disk.controlLog)
+	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants, &p.step}, p, n.disk.controlLog)
 	if err != nil {
 		c.fail("start %s: %v", n.name, err)
+	}
+	if p.step.index = 1; c.settings.checksRules() {
+		p.ruleCheckers = newRuleCheckers(p)
 	}
 	n.process, n.isRemoved = p, false
 	p.startTicks()

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,11 +24,13 @@ func (w *workload) chooseTokenOptions(generation uint64) clientapi.TokenOptions 
 }
 
 // eventSink subscribes on one process at a time, so that most events must find it (N4).
+// It stops moving in the final phase.
 type eventSink struct{ *process }
 
 func (s eventSink) HasSubscriber() bool {
 	const leasesPerSubscription = 7
-	processes, turn := s.cluster.listProcesses(), int(s.cluster.now/s.cluster.settings.leaseDuration/leasesPerSubscription)
+	c := s.cluster
+	processes, turn := c.listProcesses(), int(cmp.Or(c.clients.verifiedSince, c.now)/c.settings.leaseDuration/leasesPerSubscription)
 	return len(processes) > 0 && processes[turn%len(processes)] == s.process
 }
 
@@ -51,7 +54,8 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 		}
 	}
 	w.schedule(0, func() {
-		if p := w.drawProcess(); p != nil && w.drawChance(0.7) {
+		if p := w.drawProcess(); p != nil && (w.verifiedSince != 0 || w.drawChance(0.7)) {
+			h.acknowledged[clientapi.Event{Key: event.Key, ID: event.ID}] = true
 			request := &ownership.Request{Key: held.key, Acknowledged: event.ID, Done: func(*ownership.Request) {}}
 			p.runStep(func() { p.core.Submit(request) })
 		}
@@ -65,7 +69,9 @@ func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 			return o.action == actionSetExpiring || o.action == actionSetIdleTimeout
 		})
 	}
-	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool { return o.isAbandoned && o.token == held.token })
+	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool {
+		return o.isAbandoned && o.token == held.token || o.hasFailingWrite && o.mayReplace(acquire, held.token)
+	})
 	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired))
 }
 
@@ -73,6 +79,7 @@ func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 func (a *attempt) receiveNotice(handle *ownership.Handle) {
 	p := a.process
 	p.cluster.counters["change notices"]++
+	p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key())
 	p.cluster.schedule(0, func() {
 		for _, owned := range p.core.ListOwned() {
 			if owned.Key == handle.Key() && owned.Token == handle.Token() {

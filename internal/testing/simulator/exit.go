@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -52,6 +53,12 @@ func (j *injector) reportFalseExit(n *node) {
 	}
 }
 
+// reportForeignExit sends the notice of a cluster that had the same credentials and incarnations.
+func (j *injector) reportForeignExit(n *node) {
+	notice := &membership.ExitNotice{Incarnation: n.process.core.Self(), Token: j.random.Uint64()}
+	n.process.sendFromWatcher(wire.AppendFrame(nil, wire.Header{Version: wire.Version}, notice))
+}
+
 // reportStarvation repeats the watcher's notice while only membership is stalled (M14).
 func (p *process) reportStarvation() {
 	if p.isDead || p.controlStall.depth == 0 || p.paused.depth > 0 {
@@ -64,6 +71,6 @@ func (p *process) reportStarvation() {
 
 func (p *process) sendFromWatcher(frame []byte) {
 	for _, address := range p.watcher.plan.Coordinators {
-		p.cluster.network.send(p.node, "watcher-of-"+p.address, address, frame)
+		p.cluster.network.send(p.cluster.newPacket(p.node, "watcher-of-"+p.address, address, frame))
 	}
 }

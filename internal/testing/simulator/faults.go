@@ -19,7 +19,7 @@ var faults = []fault{
 	{"crash during a write of the membership log", 2, (*injector).crashAtControlWrite},
 	{"power loss of a zone", 2, (*injector).crashZone},
 	{"power loss of all nodes", 1, (*injector).crashAll},
-	{"false exit notice", 2, (*injector).reportFalseExit},
+	{"false exit notice", 5, (*injector).reportFalseExit},
 	{"pause or suspend", 4, (*injector).pause},
 	{"slow membership log", 2, (*injector).stallControl},
 	{"slow processor, link or disk", 4, (*injector).slowDown},
@@ -42,6 +42,10 @@ var faults = []fault{
 	{"first disk among new nodes", 1, (*injector).restoreFirstDisk},
 	{"permanent loss", 1, (*injector).destroy},
 	{"return of a disk declared lost", 1, (*injector).declareLostByMistake},
+	{"new node at the address of a member", 1, (*injector).takeOverAddress},
+	{"exit notice of an earlier cluster", 1, (*injector).reportForeignExit},
+	{"change of settings", 3, (*injector).changeSettings},
+	{"burst", 4, (*injector).sendBurst},
 	{"wall clock jump", 4, (*injector).stepWallClocks},
 	{"step of cluster time", 1, (*injector).stepClusterTime},
 }
@@ -145,6 +149,21 @@ func (j *injector) pause(n *node) {
 	})
 }
 
+// sendBurst overloads n with requests, which wait for its windows until their
+// deadlines, or overloads the voters with scans.
+func (j *injector) sendBurst(n *node) {
+	const operationCount, scanCount = 30, 100
+	if j.drawChance(0.1) {
+		for range scanCount {
+			j.clients.startScan(n.process)
+		}
+		return
+	}
+	for range operationCount {
+		j.clients.startBurst(n.process, drawOne(j.random, j.clients.activeKeys...), 1)
+	}
+}
+
 func (j *injector) stallControl(n *node) {
 	j.scheduleRepair(n.process.beginStall(&n.process.controlStall))
 	if j.settings.promptNoticeRate > 0 {
@@ -187,8 +206,7 @@ func (j *injector) cutKind(n *node) {
 func (j *injector) isolate(n *node) { j.addCut([]*node{n}, j.nodes, true) }
 
 func (j *injector) split(*node) {
-	shuffled := slices.Clone(j.nodes)
-	j.random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
+	shuffled := j.shuffleNodes(func(*node) bool { return false })
 	j.addCut(shuffled[:len(shuffled)/2], shuffled[len(shuffled)/2:], true)
 }
 

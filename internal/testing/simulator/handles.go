@@ -26,23 +26,24 @@ func (w *workload) drawCondition(k *key, o *operation) {
 	}
 	o.condition.Token = k.tokens[max(0, len(k.tokens)-drawOne(w.random, 1, 1, 1, 2))]
 	if w.drawChance(0.5) {
-		o.condition.ClientID, o.condition.Attempt = formatInteger(w.history.lastID+1), 1
+		// If it starts with the last attempt, the earlier ones arrive after that.
+		o.condition.ClientID, o.condition.Attempt = formatInteger(w.history.lastID+1), drawOne[uint64](w.random, 1, 1, maxAttempts)
 	}
 }
 
 // runAcquire retries a conditional acquire that failed, or whose reply is taken as lost (H5).
-func (w *workload) runAcquire(p *process, k *key, o *operation) {
+func (w *workload) runAcquire(p *process, k *key, o *operation, attemptCount int) {
 	retry := *o
-	retry.condition.Attempt++
+	retry.condition.Attempt = o.condition.Attempt%maxAttempts + 1
 	w.run(p, k, o, func() {
 		if o.outcome == outcomeSucceeded {
 			k.tokens = append(k.tokens, o.result.token)
 			w.drawDetach(p, keyToken{o.key, o.result.token})
 		}
-		isFinal := o.condition.ClientID == "" || o.condition.Attempt == maxAttempts || o.err == nil && w.drawChance(0.7)
+		isFinal := o.condition.ClientID == "" || attemptCount == maxAttempts || o.err == nil && w.drawChance(0.7)
 		if next := w.drawProcess(); !isFinal && !errors.Is(o.err, clientapi.ErrFenced) && next != nil {
 			w.counters["retries of conditional acquires"]++
-			w.runAcquire(next, k, &retry)
+			w.runAcquire(next, k, &retry, attemptCount+1)
 		}
 	})
 }
@@ -65,12 +66,39 @@ func (a *attempt) checkLoss(lost *ownership.Handle) {
 		return
 	}
 	p.cluster.counters["handles lost by "+reason.String()]++
+	select {
+	case <-lost.Lost():
+	default:
+		p.failRule("O2", "ended the handle of %v without closing its channel", a.operation)
+	}
+	if reason == clientapi.Expired && p.core.Self() == 0 {
+		p.checkUnverifiedTime(held)
+	}
 	if reason == clientapi.Expired && p.cluster.invariants.removedSequences[held.key] >= held.token &&
 		(a.history.hasRelease(held) || a.history.mayHaveEnded(a.operation, held, clientapi.TakenOver)) {
 		return // A purged record no longer has the reason for which its token ended.
 	}
 	if !a.history.mayHaveEnded(a.operation, held, reason) && (reason != clientapi.Drained || !p.core.IsDraining()) {
 		p.cluster.fail("H6: a handle ended by %v without that cause: %v", reason, a.operation)
+	}
+}
+
+// checkUnverifiedTime asserts that a handle waited for its node to rejoin for the grace
+// period and the margin for drift (H6).
+func (p *process) checkUnverifiedTime(held keyToken) {
+	c, config := p.cluster, &p.cluster.settings.config
+	measured := time.Duration(float64(c.now-c.invariants.lastHeldAt[held]) * (1 + p.node.clock.drift))
+	if expected := time.Duration(float64(config.Ownership.GracePeriod) * (1 + config.Membership.MaxClockDrift)); measured < expected-time.Microsecond {
+		p.failRule("H6", "ended %+v after %v, expected %v", held, measured, expected)
+	}
+}
+
+// useHandles runs operations through the handles of p, whose incarnation has just changed (H7).
+func (w *workload) useHandles(p *process) {
+	for _, k := range w.keys {
+		if p.holdsKey(k.name) && w.drawChance(0.5) {
+			w.startBurst(p, k, 1+w.random.IntN(4))
+		}
 	}
 }
 
@@ -156,6 +184,11 @@ func (w *workload) awaitResumes() {
 		}
 		return nil
 	})
+}
+
+// holdsKey reports whether p has a current or unverified handle of key.
+func (p *process) holdsKey(key string) bool {
+	return slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool { return h.Key() == key && h.LossReason() == clientapi.NotLost })
 }
 
 // findToken returns the token of the current handle that p has for key, or 0.

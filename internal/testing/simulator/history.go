@@ -19,6 +19,10 @@ type history struct {
 	cluster    *cluster
 	operations map[string][]*operation
 	detached   map[keyToken]bool
+	// isHash has the keys whose records are hashes with a queue.
+	isHash map[string]bool
+	// acknowledged has the events, without their data, whose acknowledgement was submitted.
+	acknowledged map[clientapi.Event]bool
 	// reportedAt has lastIndex at the first event of each token.
 	reportedAt map[keyToken]int64
 	lastID     int64
@@ -29,6 +33,7 @@ func (h *history) recordCall(o *operation) {
 	h.lastID++
 	h.lastIndex++
 	o.id, o.callIndex, o.calledAt = h.lastID, h.lastIndex, h.cluster.now
+	o.isHash = h.isHash[o.key]
 	h.operations[o.key] = append(h.operations[o.key], o)
 }
 

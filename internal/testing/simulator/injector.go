@@ -17,7 +17,6 @@ type injector struct {
 	// maxActiveCount keeps most runs available enough for operations to race
 	// with the faults.
 	maxActiveCount, activeCount int
-	clients                     *workload
 	// canSuspend excludes jumps of the wall clock: a suspend that such a jump
 	// hides is outside the fault model.
 	canSuspend bool
@@ -27,6 +26,7 @@ type injector struct {
 	// mayDamageDisk is set while the fault model allows a bad disk.
 	mayDamageDisk bool
 	drainingCount int
+	lastTarget    *node
 	// formerAddress is the address that a node last gave up, or empty.
 	formerAddress string
 	// repairs end the active faults. Each does nothing the second time.
@@ -37,7 +37,6 @@ func newInjector(clients *workload) *injector {
 	c := clients.cluster
 	j := &injector{
 		cluster:        c,
-		clients:        clients,
 		maxActiveCount: drawOne(c.random, 1, 1, 2, 2, 3, 100),
 		weights:        make([]int, len(faults)),
 		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
@@ -68,7 +67,7 @@ func (j *injector) heal() {
 	j.round++
 	j.network.quality, j.network.qualityByKind, j.network.intercept = linkQuality{}, [256]*linkQuality{}, nil
 	j.network.slowSender = nil
-	j.invariants.onMapChange, j.clients.onWrite = nil, nil
+	j.invariants.onMapChange, j.invariants.onIncarnationChange, j.clients.onWrite = nil, nil, nil
 	for _, p := range j.listProcesses() {
 		p.onControlWrite = nil
 	}
@@ -91,7 +90,7 @@ func (j *injector) scheduleInRound(delay time.Duration, action func()) {
 // drawFaultDuration makes many faults shorter than a lease, and many longer.
 func (j *injector) drawFaultDuration() time.Duration {
 	lease := j.settings.leaseDuration
-	return drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 5*lease))
+	return drawOne(j.random, j.drawSkewedDuration(lease), j.drawDuration(lease, 2*lease), j.drawDuration(lease, 7*lease))
 }
 
 func (j *injector) scheduleRepair(end func()) { j.scheduleRepairAfter(j.drawFaultDuration(), end) }
@@ -128,6 +127,11 @@ func (j *injector) scheduleNextFault() {
 		default:
 			injectSoon()
 		}
+		if j.drawChance(0.3) {
+			j.invariants.onIncarnationChange = func(n *node) {
+				j.scheduleInRound(j.drawSkewedDuration(4*j.settings.maxLatency), func() { j.inject(kind, n) })
+			}
+		}
 		if n := drawOne(j.random, j.nodes...); n.backup != nil && j.drawChance(0.3) {
 			n.backup = n.disk.clone(0)
 		}
@@ -148,6 +152,12 @@ func (j *injector) inject(kind fault, target *node) {
 	}
 	j.tracef("fault: %s, target %s", kind.name, target.name)
 	j.counters["fault: "+kind.name]++
+	for _, k := range slices.Clone(j.clients.activeKeys) {
+		if j.findOwner(k) == target.process {
+			j.scheduleInRound(j.drawSkewedDuration(j.settings.leaseDuration), func() { j.clients.drawRetirement(k) })
+		}
+	}
+	j.lastTarget = target
 	kind.inject(j, target)
 }
 
@@ -177,11 +187,11 @@ func (j *injector) drawKind() wire.Kind {
 	return drawOne(j.random, kinds...)
 }
 
-// drawTarget prefers the Raft leader, an owner, a home or a voter.
+// drawTarget prefers the Raft leader, an owner, a home, a voter or the last target.
 func (j *injector) drawTarget() *node {
 	if newest := j.invariants.newest; newest != nil {
 		partition := drawOne(j.random, newest.Partitions...)
-		switch replicas := slices.Concat(partition.Voters, partition.Next); j.random.IntN(6) {
+		switch replicas := slices.Concat(partition.Voters, partition.Next); j.random.IntN(7) {
 		case 0:
 			return j.findLeader()
 		case 1:
@@ -191,6 +201,10 @@ func (j *injector) drawTarget() *node {
 				return last.process.node
 			}
 		case 3:
+			if j.lastTarget != nil {
+				return j.lastTarget
+			}
+		case 4:
 			if len(replicas) > 0 {
 				return j.findNode(drawOne(j.random, replicas...).Incarnation)
 			}
@@ -206,6 +220,7 @@ func (j *injector) degradeNetwork() {
 	j.network.quality = linkQuality{
 		lossRate:      drawOne(j.random, 0, 0, 0.01, 0.03, 0.1),
 		duplicateRate: drawOne(j.random, 0, 0.02, 0.15),
+		replayRate:    drawOne(j.random, 0, 0, 0.05, 0.3),
 		delayRate:     drawOne(j.random, 0, 0.02, 0.15),
 		maxDelay:      drawOne(j.random, lease/8, lease, 6*lease),
 	}
@@ -216,6 +231,7 @@ func (j *injector) degradeNetwork() {
 			j.network.qualityByKind[j.drawKind()] = &linkQuality{
 				lossRate:      drawOne(j.random, 0, 0.5),
 				duplicateRate: drawOne(j.random, 0, 0.7),
+				replayRate:    drawOne(j.random, 0, 0.7),
 				delayRate:     drawOne(j.random, 0, 0.5),
 				maxDelay:      drawOne(j.random, lease/2, 6*lease, 20*lease),
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -27,8 +28,18 @@ type invariants struct {
 	lastHeldAt map[keyToken]time.Duration
 	// leaders has the process that led each Raft term.
 	leaders map[uint64]*process
-	// values has the first value that a voter stored under each version.
-	values map[replication.KeyVersion]string
+	// starts has the process that used each start number.
+	starts         map[membership.Start]*process
+	configurations map[configurationID]*clustermap.Partition
+	// protectedUntil has the earliest time at which each member's leases allow its expulsion.
+	protectedUntil map[clustermap.Incarnation]time.Duration
+	// departedAt has the time at which the first incarnation learned that the second had left.
+	departedAt map[[2]clustermap.Incarnation]time.Duration
+	// settingsEpochs has the epoch of each request for settings, by its unique MaxRecordBytes.
+	settingsEpochs map[int]uint64
+	// versions has the first copy that a voter stored under each version.
+	versions map[replication.KeyVersion]*recordVersion
+	sessions map[keyToken]session
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
 	// tombstones has the highest tombstone of each key that a voter has stored.
@@ -37,6 +48,10 @@ type invariants struct {
 	removedSequences map[string]uint64
 	// onMapChange, if not nil, runs once when newest changes.
 	onMapChange func()
+	// onIncarnationChange does the same when a process joins or learns of its expulsion.
+	onIncarnationChange func(*node)
+	// checkExperiment, if not nil, runs with every change of newest.
+	checkExperiment func(previous, next *clustermap.Map)
 	// expulsionCount counts the incarnations that have left the map.
 	expulsionCount uint64
 	time           timeChecker
@@ -60,7 +75,13 @@ func newInvariants(c *cluster) *invariants {
 		owners:           map[string]*owner{},
 		lastHeldAt:       map[keyToken]time.Duration{},
 		leaders:          map[uint64]*process{},
-		values:           map[replication.KeyVersion]string{},
+		starts:           map[membership.Start]*process{},
+		configurations:   map[configurationID]*clustermap.Partition{},
+		protectedUntil:   map[clustermap.Incarnation]time.Duration{},
+		departedAt:       map[[2]clustermap.Incarnation]time.Duration{},
+		settingsEpochs:   map[int]uint64{},
+		versions:         map[replication.KeyVersion]*recordVersion{},
+		sessions:         map[keyToken]session{},
 	}
 }
 
@@ -69,7 +90,15 @@ func (v *invariants) checkProcess(p *process) {
 	if current := p.core.Map(); current != p.checkedMap {
 		v.checkMap(p, current)
 	}
-	self := p.core.Self()
+	v.checkLeader(p)
+	self := p.step.after.self
+	if clients := v.cluster.clients; self != p.step.before.self && clients != nil {
+		v.cluster.schedule(0, func() { clients.useHandles(p) })
+		if inject := v.onIncarnationChange; inject != nil {
+			v.onIncarnationChange = nil
+			inject(p.node)
+		}
+	}
 	if self == 0 {
 		return
 	}
@@ -83,8 +112,13 @@ func (v *invariants) checkProcess(p *process) {
 	if !isMember {
 		v.checkExpelled(p)
 	}
-	for _, owned := range p.core.ListOwned() {
-		v.recordCommit(owned.Key, owned.Committed)
+	if v.cluster.settings.checksRules() {
+		v.recordDepartures(&p.step)
+		v.checkEventTimers(p)
+		p.checkReadiness()
+	}
+	for _, owned := range p.step.after.owned {
+		v.recordCommit(p, owned.Key, owned.Committed)
 		if isMember {
 			v.checkOwner(p, self, owned)
 			v.lastHeldAt[keyToken{owned.Key, owned.Token}] = v.cluster.now
@@ -100,7 +134,9 @@ func (v *invariants) checkMap(p *process, current *clustermap.Map) {
 	p.checkedMap = current
 	first := v.maps[current.Epoch]
 	if first == nil {
-		v.maps[current.Epoch] = current
+		if v.maps[current.Epoch] = current; v.cluster.settings.checksRules() {
+			v.checkMapRules(p, current)
+		}
 	} else if !v.cluster.settings.isLarge() && !bytes.Equal(wire.Append(nil, first), wire.Append(nil, current)) {
 		v.cluster.fail("M6: %s has a second map of epoch %d", p.node.name, current.Epoch)
 	}
@@ -118,6 +154,9 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 	runOnce(&v.onMapChange)
 	if previous == nil {
 		return
+	}
+	if v.checkExperiment != nil {
+		v.checkExperiment(previous, next)
 	}
 	for _, member := range next.Members {
 		if before := previous.FindMember(member.Incarnation); member.Demotion != 0 && (before == nil || before.Demotion == 0) {
@@ -137,17 +176,9 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 
 // checkLeader asserts that each Raft term has one leader (M6).
 func (v *invariants) checkLeader(p *process) {
-	if p.isDead || v.cluster.settings.isLarge() {
-		return
+	if term := p.getLeaderTerm(p.step.tickStatus); term != 0 && storeIfAbsent(v.leaders, term, p) != p {
+		v.cluster.fail("M6: %s and %s both lead term %d", v.leaders[term].node.name, p.node.name, term)
 	}
-	status := p.core.Status()
-	if !status.IsLeader || status.Leader != p.node.name {
-		return
-	}
-	if first := v.leaders[status.Term]; first != nil && first != p {
-		v.cluster.fail("M6: %s and %s both lead term %d", first.node.name, p.node.name, status.Term)
-	}
-	v.leaders[status.Term] = p
 }
 
 // checkExpelled asserts that an expelled incarnation cannot read locally (M3).

@@ -12,6 +12,7 @@ import (
 // no code with package record.
 type recordState struct {
 	value int64
+	queue queueState
 	// expiry, idleTimeout and lock are the operations that set them, or nil.
 	expiry, idleTimeout, lock *operation
 	lockVersion               versioned.Version
@@ -90,7 +91,7 @@ func (s specification) mustHaveExpired(setter, o *operation) bool {
 
 // deleteContents keeps the idle timeout if the record may have a session.
 func (r recordState) deleteContents(o *operation) recordState {
-	if r.value, r.expiry = 0, nil; !o.followsAcquire {
+	if r.value, r.queue, r.expiry = 0, (queueState{}), nil; !o.followsAcquire {
 		r.idleTimeout = nil
 	}
 	return r
@@ -103,9 +104,9 @@ func (r recordState) holdsCondition(o *operation) bool {
 
 func (r recordState) getSnapshot() snapshot {
 	if r.lock == nil {
-		return snapshot{value: r.value}
+		return snapshot{value: r.value, queue: r.queue}
 	}
-	return snapshot{r.value, r.lock.id}
+	return snapshot{r.value, r.lock.id, r.queue}
 }
 
 // apply returns the state after o, and whether o can have run in state r.
@@ -150,7 +151,13 @@ func (r recordState) applyWrite(o *operation) (recordState, bool) {
 	exists := r.value != 0
 	switch {
 	case o.action == actionSet, o.setsValue:
-		r.value, r.expiry = o.getValue(), nil
+		if r.value = o.getValue(); !o.isHash {
+			r.expiry = nil
+		}
+	case o.action == actionEnqueue:
+		r.value, r.queue = o.getValue(), r.queue.enqueue(o.getValue())
+	case o.action == actionTrimQueue && r.queue.trim(o.getTrimmedSequence()) != r.queue:
+		r.queue = r.queue.trim(o.getTrimmedSequence())
 	case o.action == actionSetExpiring:
 		r.value, r.expiry = o.getValue(), o
 	case o.action == actionIncrement:

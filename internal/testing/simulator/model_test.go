@@ -36,6 +36,11 @@ func TestSpecification(t *testing.T) {
 	setExpiring := write(actionSetExpiring, 0, 0, 2*time.Second)
 	setIdleTimeout := write(actionSetIdleTimeout, 1, 0, time.Millisecond)
 	fencedRead := operation{token: 5}
+	observeQueue := func(chosen action, lastSequence uint64, entries string) operation {
+		observed := snapshot{value: valueSpacing, queue: queueState{lastSequence, entries}}
+		return operation{action: chosen, expected: observed, result: result{observed: observed, isApplied: chosen != actionRead}}
+	}
+	enqueue, readEntry := write(actionEnqueue, 0, 0, 0), observeQueue(actionRead, 1, "1:1000,")
 	// The fifth operation sets a value after the expiry of the first. The idle timeout
 	// outlasts that only if the third has removed the expiry.
 	outlastExpiry := func(third operation) []operation {
@@ -64,6 +69,11 @@ func TestSpecification(t *testing.T) {
 		"late expiry":             {[]operation{setExpiring, read(valueSpacing), read(valueSpacing), read(valueSpacing)}, false},
 		"idle expiry":             {[]operation{acquire(5, 0), increment, setIdleTimeout, read(0)}, true},
 		"idle expiry with handle": {[]operation{acquire(5, 0), increment, setIdleTimeout, fencedRead}, false},
+
+		"enqueue and trim":        {[]operation{enqueue, readEntry, observeQueue(actionTrimQueue, 1, "1:1000,"), observeQueue(actionRead, 1, "")}, true},
+		"lost entry":              {[]operation{enqueue, observeQueue(actionRead, 1, "")}, false},
+		"duplicated entry":        {[]operation{enqueue, observeQueue(actionRead, 2, "1:1000,2:1000,")}, false},
+		"field without its entry": {[]operation{enqueue, observeQueue(actionRead, 0, "")}, false},
 
 		"unseen write removes an expiry": {outlastExpiry(operation{action: actionSet, outcome: outcomeUnknown}), true},
 		"idle timeout outlasts expiry":   {outlastExpiry(operation{action: actionLocate}), false},

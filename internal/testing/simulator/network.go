@@ -6,7 +6,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
 // packet is a frame in transit. Its receiver is whichever process has the
@@ -16,7 +18,21 @@ type packet struct {
 	fromAddress string
 	toAddress   string
 	frame       []byte
+	// header and message are decoded only if the run checks rules.
+	header  wire.Header
+	message wire.Message
 }
+
+func (c *cluster) newPacket(source *node, fromAddress, toAddress string, frame []byte) *packet {
+	created := &packet{source: source, fromAddress: fromAddress, toAddress: toAddress, frame: slices.Clone(frame)}
+	if c.settings.checksRules() {
+		created.header, created.message, _ = core.DecodeFrame(frame) // Its receiver reports an invalid one.
+	}
+	return created
+}
+
+func (p *packet) getSender() clustermap.Incarnation    { return clustermap.Incarnation(p.header.From) }
+func (p *packet) getRecipient() clustermap.Incarnation { return clustermap.Incarnation(p.header.To) }
 
 // getKind relies on kinds being one-byte varints.
 func (p *packet) getKind() wire.Kind { return wire.Kind(p.frame[0]) }
@@ -24,6 +40,8 @@ func (p *packet) getKind() wire.Kind { return wire.Kind(p.frame[0]) }
 // linkQuality describes what the network does to each packet.
 type linkQuality struct {
 	lossRate, duplicateRate float64
+	// replayRate is the share of packets that a copy of an earlier one of their kind precedes.
+	replayRate float64
 	// A packet is delayed with probability delayRate, by up to maxDelay.
 	delayRate float64
 	maxDelay  time.Duration
@@ -43,12 +61,19 @@ func (c *cut) matches(sent *packet, target *node) bool {
 	return (c.kind == 0 || c.kind == sent.getKind()) && slices.Contains(c.sources, sent.source) && slices.Contains(c.targets, target)
 }
 
+// stream is the packets of one kind to one address.
+type stream struct {
+	toAddress string
+	kind      wire.Kind
+}
+
 // network delivers packets between processes.
 type network struct {
-	cluster    *cluster
-	listeners  map[string]*node
-	maxLatency time.Duration
-	quality    linkQuality
+	cluster   *cluster
+	listeners map[string]*node
+	// A packet takes at least minLatency, and at least a quarter of maxLatency.
+	minLatency, maxLatency time.Duration
+	quality                linkQuality
 	// qualityByKind overrides quality for some kinds of message.
 	qualityByKind [256]*linkQuality
 	// slowSender, if not nil, is a node whose data frames take up to several
@@ -58,26 +83,30 @@ type network struct {
 	// intercept, if not nil, sees each packet that is sent, and returns true to
 	// take it off the network.
 	intercept func(*packet) bool
+	// replayable has some of the earlier packets of each stream.
+	replayable map[stream][]*packet
 	// digest covers the content and time of every packet.
 	digest     uint64
 	sentByKind [256]uint64
 }
 
-func (n *network) send(source *node, fromAddress, toAddress string, frame []byte) {
+func (n *network) send(sent *packet) {
 	c := n.cluster
-	sent := &packet{source, fromAddress, toAddress, slices.Clone(frame)}
-	n.digest = xxh3.HashSeed(frame, n.digest+uint64(c.now))
+	n.digest = xxh3.HashSeed(sent.frame, n.digest+uint64(c.now))
 	n.sentByKind[sent.getKind()]++
 	if n.intercept != nil && n.intercept(sent) {
 		return
 	}
-	if toAddress == fromAddress {
+	if sent.toAddress == sent.fromAddress {
 		c.schedule(c.drawDuration(0, n.maxLatency/8), func() { n.deliver(sent) })
 		return
 	}
 	quality := n.qualityByKind[sent.getKind()]
 	if quality == nil {
 		quality = &n.quality
+	}
+	if quality.replayRate > 0 {
+		n.replayStream(sent, quality.replayRate)
 	}
 	if c.drawChance(quality.lossRate) {
 		c.tracePacket("lost", sent)
@@ -89,9 +118,26 @@ func (n *network) send(source *node, fromAddress, toAddress string, frame []byte
 	}
 }
 
+// replayStream delivers a duplicate just when its receiver awaits such a message,
+// which a random delay seldom does.
+func (n *network) replayStream(sent *packet, replayRate float64) {
+	const maxReplayableCount = 6
+	c, id := n.cluster, stream{sent.toAddress, sent.getKind()}
+	earlier := n.replayable[id]
+	if len(earlier) > 0 && c.drawChance(replayRate) {
+		replayed := drawOne(c.random, drawOne(c.random, earlier...), earlier[len(earlier)-1])
+		c.schedule(c.drawSkewedDuration(4*n.maxLatency), func() { n.deliver(replayed) })
+	}
+	if len(earlier) == maxReplayableCount {
+		index := c.random.IntN(maxReplayableCount)
+		earlier = slices.Delete(earlier, index, index+1)
+	}
+	n.replayable[id] = append(earlier, sent)
+}
+
 func (n *network) transmit(sent *packet, quality *linkQuality) {
 	c := n.cluster
-	latency := c.drawDuration(n.maxLatency/4, n.maxLatency)
+	latency := c.drawDuration(max(n.minLatency, n.maxLatency/4), n.maxLatency)
 	if c.drawChance(quality.delayRate) {
 		latency += c.drawSkewedDuration(quality.maxDelay)
 	}

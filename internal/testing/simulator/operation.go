@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
-// action is what an operation does to a record that holds an integer and has
-// one lock.
+// action is what an operation does to a record that holds an integer, and has
+// one lock and perhaps a queue.
 type action int
 
 const (
@@ -26,6 +27,8 @@ const (
 	actionSetIdleTimeout
 	actionLock
 	actionUnlock
+	actionEnqueue
+	actionTrimQueue
 	actionAcquire
 	actionRelease
 	actionLocate
@@ -34,7 +37,7 @@ const (
 
 var actionNames = [actionCount]string{
 	"read", "set", "set expiring", "increment", "compare-and-swap", "update", "delete",
-	"set idle timeout", "lock", "unlock", "acquire", "release", "locate",
+	"set idle timeout", "lock", "unlock", "enqueue", "trim queue", "acquire", "release", "locate",
 }
 
 const (
@@ -58,6 +61,7 @@ type snapshot struct {
 	value int64
 	// lockHolder is the id of the operation that holds the lock, or 0.
 	lockHolder int64
+	queue      queueState
 }
 
 // operation is one entry of the history. With a request id it may span attempts
@@ -75,8 +79,11 @@ type operation struct {
 	// notifiedVersion is the newest version that an acquire's holder has found after a notice.
 	notifiedVersion versioned.Version
 	// setsValue makes an acquire carry the read and the write of an actionSet.
-	setsValue  bool
-	timeToLive time.Duration
+	setsValue bool
+	// hasFailingWrite makes it carry that write and one that fails.
+	hasFailingWrite bool
+	isHash          bool
+	timeToLive      time.Duration
 	// holderWidth pads the holder of a lock, which makes a record large enough for patches.
 	holderWidth int
 	hasID       bool
@@ -144,8 +151,12 @@ func (o *operation) buildRequest() ownership.Request {
 	switch o.action {
 	case actionAcquire:
 		request.Action, request.Condition, request.Options = clientapi.Acquire, o.condition, o.options
-		if o.setsValue {
-			request.Operations = []record.Operation{record.Read(), record.Set(formatInteger(o.getValue()), 0)}
+		if o.setsValue || o.hasFailingWrite {
+			set := operation{id: o.id, action: actionSet, isHash: o.isHash}
+			request.Operations = append([]record.Operation{record.Read()}, set.buildWrite()...)
+		}
+		if o.hasFailingWrite {
+			request.Operations = append(request.Operations, record.Increment(math.MaxInt64))
 		}
 	case actionRelease:
 		request.Action, request.IsAbandoned = clientapi.Release, o.isAbandoned
@@ -161,6 +172,11 @@ func (o *operation) buildRequest() ownership.Request {
 }
 
 func (o *operation) buildWrite() []record.Operation {
+	if o.isHash {
+		if operations := o.buildHashWrite(); operations != nil {
+			return operations
+		}
+	}
 	value := formatInteger(o.getValue())
 	switch o.action {
 	case actionSet, actionSetExpiring:
@@ -203,7 +219,11 @@ func (o *operation) parseResult(request *ownership.Request) result {
 
 func parseRecord(current record.Record) result {
 	lock, _ := current.Lock(lockName)
-	return result{observed: snapshot{parseInteger(current.Value()), parseInteger(lock.Holder)}, revision: current.Revision()}
+	value, isHash := current.Field(fieldName)
+	if !isHash {
+		value = current.Value()
+	}
+	return result{observed: snapshot{parseInteger(value), parseInteger(lock.Holder), parseQueue(current.Queue())}, revision: current.Revision()}
 }
 
 func (o *operation) formatHolder(id int64) string { return fmt.Sprintf("%0*d", o.holderWidth, id) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
 // This file has the faults in which an operator takes part.
@@ -17,7 +18,7 @@ func (j *injector) drain(n *node) {
 	}
 	j.drainingCount++
 	p := n.process
-	period := j.drawSkewedDuration(j.settings.leaseDuration)
+	period := j.drawSkewedDuration(4 * j.settings.leaseDuration)
 	if p.core.Self()%2 == 0 {
 		p.core.Decommission()
 	}
@@ -77,6 +78,39 @@ func (j *injector) canGrow() bool {
 func (j *injector) join(*node) {
 	if j.canGrow() {
 		j.startNode(j.addNode())
+	}
+}
+
+// takeOverAddress restarts n at a new address, and starts a new node at its former one.
+func (j *injector) takeOverAddress(n *node) {
+	if !j.canGrow() {
+		return
+	}
+	address, added := n.address, j.addNode()
+	j.stopNode(n, false)
+	j.assignAddress(n)
+	j.moveNode(added, address)
+	j.startNode(added)
+	j.scheduleRepair(func() { j.startNode(n) })
+}
+
+// changeSettings raises or lowers the lease and the key limit, of which the last must not fall (M11).
+func (j *injector) changeSettings(n *node) {
+	j.requestSettings(n.process, clustermap.Parameters{
+		LeaseDuration: drawOne[time.Duration](j.random, 0, 1, 1, 2, 3) * j.settings.leaseDuration,
+		MaxKeyBytes:   drawOne(j.random, 0, 0, 0, 1<<9, 1<<11),
+	})
+}
+
+// requestSettings adds a MaxRecordBytes that identifies the request.
+func (c *cluster) requestSettings(p *process, parameters clustermap.Parameters) {
+	if current := p.core.Map(); current != nil {
+		parameters.MaxRecordBytes = clustermap.DefaultParameters.MaxRecordBytes + len(c.invariants.settingsEpochs)
+		c.invariants.settingsEpochs[parameters.MaxRecordBytes] = current.Epoch
+		c.invariants.time.maxLease = max(c.invariants.time.maxLease, parameters.LeaseDuration)
+		p.runStep(func() {
+			p.core.RequestSettings(membership.SettingsRequest{Parameters: parameters, Epoch: current.Epoch})
+		})
 	}
 }
 

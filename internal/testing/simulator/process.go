@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
@@ -53,6 +52,11 @@ type process struct {
 	attempts []*attempt
 	// checkedMap is the last map that the invariants have seen.
 	checkedMap *clustermap.Map
+	// hasReplacedReplicas is set from the first map in which no earlier process of the node is a voter.
+	hasReplacedReplicas bool
+	// step collects the effects of the current step.
+	step         step
+	ruleCheckers []ruleChecker
 }
 
 // Now implements core.Host.
@@ -61,22 +65,30 @@ func (p *process) Now() clock.Instant { return p.node.clock.Now() }
 // Send implements core.Host. A process that crashes in the middle of a step
 // finishes the step, but without effects.
 func (p *process) Send(address string, lane wire.Lane, frame []byte) {
+	if !p.isDead {
+		sent := p.cluster.newPacket(p.node, p.address, address, frame)
+		p.step.sent = append(p.step.sent, sent)
+		p.sendPacket(sent, lane)
+	}
+}
+
+func (p *process) sendPacket(sent *packet, lane wire.Lane) {
 	if p.isDead {
 		return
 	}
 	network := &p.cluster.network
-	if target := network.listeners[address]; target != nil && lane == wire.ControlLane {
+	if target := network.listeners[sent.toAddress]; target != nil && lane == wire.ControlLane {
 		if delay := p.connect(target.process); delay > 0 {
-			queued := slices.Clone(frame)
-			p.cluster.schedule(delay, func() { p.Send(address, lane, queued) })
+			p.cluster.schedule(delay, func() { p.sendPacket(sent, lane) })
 			return
 		}
 	}
-	network.send(p.node, p.address, address, frame)
+	network.send(sent)
 }
 
 // StartLogWrite implements membership.LogWriter.
 func (p *process) StartLogWrite(write membership.LogWrite) {
+	p.step.logWrite = &write
 	p.cluster.schedule(p.drawSyncTime(), func() {
 		p.runBehind(&p.syncStall, func() {
 			p.core.FinishLogWrite(p.writeControlLog(func() error { return write.Run(p.disk) }))
@@ -112,7 +124,7 @@ func (p *process) runStep(step func()) {
 		if !p.isDead {
 			p.startSync()
 			p.startReads()
-			p.cluster.invariants.checkProcess(p)
+			p.finishStep()
 		}
 	}
 }
@@ -143,6 +155,7 @@ func (p *process) beginStall(blocker *stall) (end func()) {
 func (p *process) receive(sent *packet) {
 	step := func() {
 		p.cluster.tracePacket("recv", sent)
+		p.step.received, p.step.startedAt = sent, p.core.Now()
 		if err := p.core.Receive(sent.fromAddress, sent.frame); err != nil {
 			p.cluster.fail("%s rejected a frame from %s: %v", p.node.name, sent.fromAddress, err)
 		}
@@ -156,22 +169,33 @@ func (p *process) receive(sent *packet) {
 
 // startTicks runs both tick loops from one timer, which halves the events.
 func (p *process) startTicks() {
-	var tick, runTick func()
+	var tick func()
 	tickMembership := func() {
 		p.isControlTickPending = false
 		p.core.TickMembership()
-		p.cluster.invariants.checkLeader(p)
+		if !p.cluster.settings.isLarge() {
+			p.step.tickStatus = new(p.core.Status())
+		}
+	}
+	tickData := func() {
+		p.step.isDataTick = true
+		p.core.TickData()
 	}
 	tick = func() {
-		p.core.TickData()
-		if !p.isControlTickPending && !p.isDead {
+		if p.paused.depth > 0 {
+			p.paused.steps = append(p.paused.steps, tick)
+			return
+		}
+		if p.runStep(tickData); p.isDead {
+			return
+		}
+		if !p.isControlTickPending {
 			p.isControlTickPending = true
 			p.runBehind(&p.controlStall, tickMembership)
 		}
-		p.cluster.schedule(p.cluster.drawDuration(tickInterval*9/10, tickInterval*11/10), runTick)
+		p.cluster.schedule(p.cluster.drawDuration(tickInterval*9/10, tickInterval*11/10), tick)
 	}
-	runTick = func() { p.runStep(tick) }
-	p.cluster.schedule(p.cluster.drawDuration(0, tickInterval), runTick)
+	p.cluster.schedule(p.cluster.drawDuration(0, tickInterval), tick)
 }
 
 // startSync begins an fsync if the store has unsynced mutations.

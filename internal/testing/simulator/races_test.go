@@ -52,7 +52,7 @@ func TestRaceDrainMovesHome(t *testing.T) {
 		s.await("a new home", func() bool { return s.getHome(key) != home })
 		// The old home serves until the nodes have installed the map.
 		s.runFor(2 * tickInterval)
-		require.Zero(t, s.invariants.expulsionCount)
+		require.Len(t, s.invariants.maps[s.getPartition(key).HomeEpoch].Members, len(s.nodes), "no expulsion moved the home")
 		acquire := s.startOperation(others[1], &operation{key: key, action: actionAcquire})
 		s.runFor(s.settings.leaseDuration)
 		require.False(t, acquire.isDone, "the acquire must wait for the owner's report")

@@ -19,24 +19,37 @@ import (
 type observedStore struct {
 	*replicationtest.Store
 	invariants *invariants
+	step       *step
+}
+
+func (s observedStore) recordMutation(partition uint32, mutation storeMutation) {
+	mutation.partition, mutation.position = clustermap.PartitionID(partition), s.Position()
+	s.step.mutations = append(s.step.mutations, mutation)
+}
+
+func (s observedStore) SetSyncMark(partition uint32, number uint64) {
+	previous := s.GetSyncMark(partition)
+	s.Store.SetSyncMark(partition, number)
+	s.recordMutation(partition, storeMutation{previousSyncMark: previous, syncMark: number})
 }
 
 func (s observedStore) Put(partition uint32, key string, copied versioned.Copy) {
-	s.recordTombstone(key, copied)
 	s.Store.Put(partition, key, copied)
+	s.recordCopy(partition, key, copied)
 	s.checkValue(partition, key)
 }
 
 func (s observedStore) PutPatch(partition uint32, key string, copied versioned.Copy, patch versioned.Patch) bool {
 	isStored := s.Store.PutPatch(partition, key, copied, patch)
 	if isStored {
-		s.recordTombstone(key, copied)
+		s.recordCopy(partition, key, copied)
 	}
 	s.checkValue(partition, key)
 	return isStored
 }
 
-func (s observedStore) recordTombstone(key string, copied versioned.Copy) {
+func (s observedStore) recordCopy(partition uint32, key string, copied versioned.Copy) {
+	s.recordMutation(partition, storeMutation{key: key, header: copied.Header})
 	if tombstones := s.invariants.tombstones; copied.Tombstone && copied.Version.Compare(tombstones[key]) > 0 {
 		tombstones[key] = copied.Version
 	}
@@ -44,10 +57,12 @@ func (s observedStore) recordTombstone(key string, copied versioned.Copy) {
 
 // Remove checks the voters once the step that purges or discards has ended.
 func (s observedStore) Remove(partition uint32, key string) {
-	if held, _ := s.GetHeader(partition, key); held.Tombstone {
+	held, _ := s.GetHeader(partition, key)
+	if held.Tombstone {
 		s.invariants.removedSequences[key] = max(s.invariants.removedSequences[key], held.Version.Sequence)
 	}
 	s.Store.Remove(partition, key)
+	s.recordMutation(partition, storeMutation{key: key, header: held, isRemoval: true})
 	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
 }
 
@@ -57,19 +72,26 @@ func (s observedStore) checkValue(partition uint32, key string) {
 	if !found || err != nil {
 		return
 	}
-	value := held.Value + held.Log.Data
-	id := replication.KeyVersion{Key: key, Version: held.Version}
-	if first, isKnown := s.invariants.values[id]; isKnown && first != value {
-		s.invariants.cluster.fail("R1: %+v names two values, %q and %q", id, first, value)
+	v, stored := s.invariants, &recordVersion{Copy: held}
+	first := storeIfAbsent(v.versions, replication.KeyVersion{Key: key, Version: held.Version}, stored)
+	if first.Copy != held {
+		v.cluster.fail("R1: a version of %q names two copies, %+v and %+v", key, first.Copy, held)
 	}
-	s.invariants.values[id] = value
+	if first == stored && held.Holder != 0 && v.cluster.settings.checksRules() {
+		v.checkGraceDeadline(key, stored)
+	}
 }
 
-// recordCommit notes a version that an owner has published.
-func (v *invariants) recordCommit(key string, header versioned.Header) {
-	if header.Version.Compare(v.commits[key].Version) > 0 {
-		v.commits[key] = header
-		v.checkReplicas(key)
+// recordCommit notes a version that p has published.
+func (v *invariants) recordCommit(p *process, key string, header versioned.Header) {
+	previous := v.commits[key].Version
+	if header.Version.Compare(previous) <= 0 {
+		return
+	}
+	v.commits[key] = header
+	v.checkReplicas(key)
+	if committed := v.findVersion(key, header.Version); committed != nil && v.cluster.settings.checksRules() {
+		v.cluster.clients.history.checkCommit(p, key, v.findVersion(key, previous), committed)
 	}
 }
 

@@ -110,9 +110,9 @@ func (j *injector) moveCoordinatorAcrossSplit(target *node) {
 }
 
 // listCoordinators returns the nodes that p knows as Raft voters.
-func (j *injector) listCoordinators(p *process) []*node {
+func (c *cluster) listCoordinators(p *process) []*node {
 	known := p.core.Status().Coordinators
-	return slices.DeleteFunc(slices.Clone(j.nodes), func(n *node) bool {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
 		return !slices.ContainsFunc(known, func(entry clustermap.Coordinator) bool { return entry.IsRaftVoter && entry.Name == n.name })
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
-// maxSmallNodeCount is the largest cluster of a random schedule.
+// maxSmallNodeCount is the largest cluster under overlapping faults.
 const maxSmallNodeCount = 8
 
 // lowMemoryBytes lets a node own about five records.
@@ -39,6 +39,9 @@ type settings struct {
 	// promptNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
 	promptNoticeRate float64
 
+	// skipsRules saves about a quarter of the time of a long script.
+	skipsRules bool
+
 	roundCount            int
 	faultPhase            time.Duration
 	faultsDuringFormation bool
@@ -46,7 +49,9 @@ type settings struct {
 
 // isLarge reports whether checks that are linear in the cluster size would
 // dominate the run.
-func (s *settings) isLarge() bool { return s.nodeCount > maxSmallNodeCount }
+func (s *settings) isLarge() bool { return s.nodeCount > 2*maxSmallNodeCount }
+
+func (s *settings) checksRules() bool { return !s.skipsRules && !s.isLarge() }
 
 // newQuietSettings returns a cluster with short timeouts and exact clocks.
 func newQuietSettings(nodeCount int) settings {
@@ -175,5 +180,6 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, 400
 	}
 	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
+	ownership.ConfirmReads = random.IntN(10) == 0
 	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
 }

@@ -3,17 +3,20 @@
 // cluster's shape, its settings, the workload, the faults and every delay.
 //
 // A schedule forms a cluster, injects faults under load, heals them, and then
-// requires every node to find and move every record. Invariants are checked
-// after every step (invariants.go), and the clients' history at the end
-// (model.go). Faults target an owner, a home, a voter or the leader, often just
-// after a given message:
+// requires every node to find and move every record. The global invariants
+// (invariants.go) and the protocol's rules (step.go) are checked after every step, and
+// the clients' history at the end (model.go). A third of the schedules have one kind of
+// fault, and also check availability (experiment.go). In the others, faults overlap.
+// They target an owner, a home, a voter or the leader, often just after a given
+// message or a change of incarnation:
 //
 //	process   crash, power loss, pause, suspend, a slow CPU; a late, lost or false exit notice
-//	network   loss, delay, duplication, reordering; full, one-way and partial partitions;
+//	network   loss, delay, replay, reordering; full, one-way and partial partitions;
 //	          a new or reused address
 //	disk      lost unsynced writes; an old, empty, corrupt, slow, hung or full disk; failing reads
 //	clock     rate drift; wall clocks that step by hours; an operator's step of cluster time
-//	operator  drain, join, removal, a change of zone, a disk declared lost that returns
+//	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns
+//	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
 // whole calls into a core. It keeps request ids for the whole run, so only the
@@ -33,6 +36,8 @@ const (
 	convergenceTimeout = 20 * time.Second
 	// verificationTimeout limits the final phase.
 	verificationTimeout = 20 * time.Second
+	// experimentRate is the share of the schedules that have one kind of fault.
+	experimentRate = 0.35
 )
 
 // Result is the outcome of one schedule.
@@ -50,8 +55,11 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
 	err := c.catchFailure(func() {
-		c.configure(drawSettings(c.random))
-		runSchedule(c)
+		if c.drawChance(experimentRate) {
+			runExperiment(c, drawOne(c.random, experimentKinds...))
+		} else {
+			runFaultRounds(c)
+		}
 	})
 	c.counters["simulated milliseconds"] = uint64(c.now.Milliseconds())
 	c.counters["frames"] = c.network.countFrames()
@@ -59,7 +67,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: c.network.digest, Counters: c.counters}
 }
 
-func runSchedule(c *cluster) {
+func runFaultRounds(c *cluster) {
+	c.configure(drawSettings(c.random))
 	c.startNodes()
 	if !c.settings.faultsDuringFormation {
 		c.awaitHealth()
@@ -78,19 +87,7 @@ func runSchedule(c *cluster) {
 		clients.stop()
 		c.awaitHealth()
 	}
-	c.tracef("verification begins")
-	c.invariants.checkAllReplicas()
-	clients.awaitResumes()
-	clients.checkMissedNotices()
-	if c.drawChance(0.15) {
-		clients.awaitExpiries()
-		clients.checkMissingEvents()
-	}
-	clients.verifyEveryRecord()
-	for _, p := range c.listProcesses() {
-		c.collectStats(p)
-	}
-	clients.history.check()
+	clients.verify()
 }
 
 // violation is the panic value that ends a run at its first failed check.

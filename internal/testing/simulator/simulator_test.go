@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -12,6 +13,20 @@ const (
 	quickGroupCount    = 8
 	quickSeedsPerGroup = 20
 )
+
+// TestMain collects garbage less often, because a run keeps little memory alive.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
+func TestEveryExperiment(t *testing.T) {
+	t.Parallel()
+	for _, kind := range experimentKinds {
+		c := newCluster(1, nil)
+		require.NoError(t, c.catchFailure(func() { runExperiment(c, kind) }), kind.name)
+	}
+}
 
 func TestRandomSchedules(t *testing.T) {
 	for group := range uint64(quickGroupCount) {

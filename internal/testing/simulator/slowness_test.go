@@ -24,7 +24,7 @@ func runOnBalancedCluster(t *testing.T, nodeCount int, steps func(s *script)) {
 		t.Skip("takes about a minute under the race detector")
 	}
 	chosen := newProductionSettings(nodeCount)
-	chosen.partitionCount = 32
+	chosen.partitionCount, chosen.skipsRules = 32, true
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		s.runTakeovers(s.nodes, 3*time.Second)
 		steps(s)
@@ -48,10 +48,6 @@ func (s *script) runTakeovers(nodes []*node, duration time.Duration) (longest ti
 		}
 	}
 	return longest
-}
-
-func (s *script) getDemotion(n *node) clustermap.Demotion {
-	return s.invariants.newest.FindMemberByName(n.name).Demotion
 }
 
 func (s *script) hasHomes(n *node) bool {

@@ -19,6 +19,8 @@ type timeChecker struct {
 	lowestError, highestError time.Duration
 	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
 	allowedLead, allowedLag time.Duration
+	// maxLease is the longest lease that an operator has requested.
+	maxLease time.Duration
 }
 
 // getDeadlineError bounds how early or late any deadline can have passed.
@@ -27,13 +29,21 @@ func (t *timeChecker) getDeadlineError() time.Duration {
 	return t.highestError - t.lowestError + roundingError
 }
 
+// getTimeError returns 0 and false while p is unsynchronized.
+func (p *process) getTimeError() (timeError time.Duration, isKnown bool) {
+	if now := p.core.Now(); now.IsSynchronized() {
+		return now.Cluster - wallOrigin - p.cluster.now, true
+	}
+	return 0, false
+}
+
 // checkTime asserts that no clock has moved cluster time by more than the slew (T1).
 func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
-	c, t, now := v.cluster, &v.time, p.core.Now()
-	if !now.IsSynchronized() {
+	c, t := v.cluster, &v.time
+	timeError, isKnown := p.getTimeError()
+	if !isKnown {
 		return
 	}
-	timeError := now.Cluster - wallOrigin - c.now
 	if len(t.synchronized) == 0 {
 		t.lowestError, t.highestError = timeError, timeError
 	}
@@ -53,7 +63,7 @@ func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 		tolerance += c.now / 20
 	}
 	// A grant, and a renewal from which a leader continues, can each be a scaled lease old.
-	maxLag := tolerance + t.allowedLag + 4*c.settings.leaseDuration
+	maxLag := tolerance + t.allowedLag + 4*max(c.settings.leaseDuration, t.maxLease)
 	if !c.settings.hasWrongClocks && c.settings.maxSkew == 0 && c.settings.maxDrift == 0 {
 		// The history allows for the error seen here, and no delay explains a lead.
 		tolerance = time.Millisecond
@@ -90,7 +100,7 @@ func (c *cluster) sumSuspends() (total time.Duration) {
 }
 
 // stepWallClocks steps the clock of target, and in some runs gives many nodes the
-// same error of hours. The errors outlast the fault phase and restarts.
+// same error of hours. Most errors outlast the fault phase and restarts.
 func (j *injector) stepWallClocks(target *node) {
 	if j.canSuspend {
 		return
@@ -103,6 +113,9 @@ func (j *injector) stepWallClocks(target *node) {
 	for _, n := range j.nodes {
 		if n == target || j.drawChance(shareRate) {
 			j.tracef("the wall clock of %s has an error of %v", n.name, skew)
+			if previous := n.clock.wallSkew; j.drawChance(0.2) {
+				j.schedule(j.drawSkewedDuration(j.settings.leaseDuration/2), func() { n.clock.setSkew(previous) })
+			}
 			n.clock.setSkew(skew)
 		}
 	}

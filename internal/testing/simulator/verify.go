@@ -5,6 +5,30 @@ import (
 	"slices"
 )
 
+// verify is the final phase, on a healthy cluster. The checks that need long waits
+// run in only some schedules.
+func (w *workload) verify() {
+	w.tracef("verification begins")
+	w.verifiedSince = w.now
+	w.invariants.checkAllReplicas()
+	w.awaitResumes()
+	w.checkMissedNotices()
+	w.awaitDetaches()
+	w.awaitAudits()
+	if w.drawChance(0.5) {
+		w.awaitEventDeliveries()
+	}
+	if w.drawChance(0.1) {
+		w.awaitExpiries()
+		w.checkMissingEvents()
+	}
+	w.verifyEveryRecord()
+	for _, p := range w.listProcesses() {
+		w.collectStats(p)
+	}
+	w.history.check()
+}
+
 // verifyEveryRecord makes every node find, move and write every record (P5).
 // The history then shows whether a write was lost.
 func (w *workload) verifyEveryRecord() {
@@ -24,6 +48,9 @@ func (w *workload) verifyEveryRecord() {
 			processes := visits[index].processes
 			processes[a], processes[b] = processes[b], processes[a]
 		})
+		if k.isRetired {
+			visits[index].processes = visits[index].processes[:1]
+		}
 		visits[index].runStep(&operation{action: actionRead})
 	}
 	w.waitUntil(verificationTimeout, func() error {

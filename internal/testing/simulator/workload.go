@@ -28,10 +28,14 @@ type key struct {
 	// The rates are the shares of operations that use a request id or a handle.
 	requestIDRate, handleRate float64
 	holderWidth               int
+	// keepsHolder allows an acquire only while no handle exists, so that handles outlast expulsions.
+	keepsHolder bool
 
 	lastSeen                     snapshot
 	generation                   uint64
 	ambiguousCount, pendingCount int
+	// isRetired is set once the key gets no more operations.
+	isRetired bool
 	// tokens has the results of the acquires, in order of their return.
 	tokens []uint64
 }
@@ -40,9 +44,14 @@ type key struct {
 type workload struct {
 	*cluster
 	history *history
-	keys    []*key
+	// keys has activeKeys and the retired ones.
+	keys, activeKeys []*key
+	retirementRate   float64
+	// verifiedSince is the start of the final phase, or 0.
+	verifiedSince time.Duration
 	// round rises with every start and stop.
-	round int
+	round     int
+	isRunning bool
 	// onWrite, if not nil, runs once when a write has been acknowledged.
 	onWrite func()
 }
@@ -50,32 +59,56 @@ type workload struct {
 func newWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, history: &history{
 		cluster: c, operations: map[string][]*operation{}, detached: map[keyToken]bool{}, reportedAt: map[keyToken]int64{},
+		acknowledged: map[clientapi.Event]bool{}, isHash: map[string]bool{},
 	}}
-	c.onEvent = w.receiveEvent
-	for index := range drawOne(c.random, 1, 2, 3, 4, 10) {
-		k := &key{
-			name:          fmt.Sprintf("k%d", index),
-			requestIDRate: drawOne(c.random, 0, 0, 0.5, 1),
-			handleRate:    drawOne(c.random, 0.3, 0.8),
-		}
-		if !w.isMemoryLow() {
-			k.holderWidth = drawOne(c.random, 0, 250)
-		}
-		for chosen := range k.weights {
-			k.weights[chosen] = drawOne(c.random, 0, 0, 1, 3)
-		}
-		k.weights[actionRead] += 3
-		k.weights[actionIncrement]++
-		k.weights[actionAcquire] = drawOne(c.random, 0, 2, 6)
-		k.weights[actionDelete] = drawOne(c.random, 0, 1, 6)
-		k.weights[actionLocate] /= 3
-		w.keys = append(w.keys, k)
+	c.clients, c.onEvent = w, w.receiveEvent
+	w.retirementRate = drawOne(c.random, 0, 0.2, 0.7)
+	for range drawOne(c.random, 1, 2, 3, 4, 10) {
+		w.activeKeys = append(w.activeKeys, w.addKey())
 	}
 	return w
 }
 
+func (w *workload) addKey() *key {
+	k := &key{
+		name:          fmt.Sprintf("k%d", len(w.keys)),
+		requestIDRate: drawOne(w.random, 0, 0, 0.5, 1),
+		handleRate:    drawOne(w.random, 0.3, 0.8),
+		keepsHolder:   w.drawChance(0.3),
+	}
+	if !w.isMemoryLow() {
+		k.holderWidth, w.history.isHash[k.name] = drawOne(w.random, 0, 250), w.drawChance(0.3)
+	}
+	for chosen := range k.weights {
+		k.weights[chosen] = drawOne(w.random, 0, 0, 1, 3)
+	}
+	k.weights[actionRead] += 3
+	k.weights[actionIncrement]++
+	k.weights[actionAcquire] = drawOne(w.random, 0, 2, 6)
+	k.weights[actionDelete] = drawOne(w.random, 0, 1, 6)
+	k.weights[actionLocate] /= 3
+	if k.weights[actionEnqueue], k.weights[actionTrimQueue] = 0, 0; w.history.isHash[k.name] {
+		k.weights[actionEnqueue], k.weights[actionTrimQueue] = drawOne(w.random, 2, 8), drawOne(w.random, 1, 2)
+	}
+	if k.keepsHolder {
+		k.weights[actionAcquire], k.weights[actionRelease] = 3, k.weights[actionRelease]/3
+	}
+	w.keys = append(w.keys, k)
+	return k
+}
+
+// drawRetirement sometimes replaces k with a new key just after a failure, so that only
+// background work can repair k, and no later write hides its damage.
+func (w *workload) drawRetirement(k *key) {
+	const maxRetiredKeyCount = 6
+	if !k.isRetired && w.isRunning && len(w.keys)-len(w.activeKeys) < maxRetiredKeyCount && w.drawChance(w.retirementRate) {
+		w.tracef("%s is retired", k.name)
+		k.isRetired, w.activeKeys[slices.Index(w.activeKeys, k)] = true, w.addKey()
+	}
+}
+
 func (w *workload) start() {
-	w.round++
+	w.round, w.isRunning = w.round+1, true
 	round := w.round
 	var arrive func()
 	arrive = func() {
@@ -88,12 +121,15 @@ func (w *workload) start() {
 		if p != nil && w.drawChance(0.04) {
 			w.startScan(p)
 		}
+		if p != nil && w.drawChance(0.005) {
+			w.repeatRestore(p, k.name)
+		}
 		for range burstSize {
 			if w.drawChance(0.4) {
 				p = w.drawProcess()
 			}
 			if p != nil && k.pendingCount < maxPendingPerKey {
-				w.startOperation(p, k)
+				w.startOperation(p, k, 0.6)
 			}
 		}
 		w.schedule(w.drawDuration(0, 2*time.Duration(burstSize)*w.settings.faultPhase/operationsPerRound), arrive)
@@ -101,13 +137,13 @@ func (w *workload) start() {
 	arrive()
 }
 
-func (w *workload) stop() { w.round++ }
+func (w *workload) stop() { w.round, w.isRunning = w.round+1, false }
 
 // drawKey makes the last keys cold, so that their tombstones are purged and
 // their damage is not overwritten.
 func (w *workload) drawKey() *key {
 	share := w.random.Float64()
-	return w.keys[int(share*share*share*float64(len(w.keys)))]
+	return w.activeKeys[int(share*share*share*float64(len(w.activeKeys)))]
 }
 
 // drawProcess returns a process that can run a client's step, or nil.
@@ -118,13 +154,17 @@ func (w *workload) drawProcess() *process {
 	return nil
 }
 
-func (w *workload) startOperation(p *process, k *key) {
+// startOperation runs on p. ownerRate is the share of the uses of a handle that go to the owner instead.
+func (w *workload) startOperation(p *process, k *key, ownerRate float64) {
 	o := &operation{key: k.name, action: action(drawWeighted(w.random, k.weights[:])), expected: k.lastSeen, holderWidth: k.holderWidth}
+	if o.action == actionAcquire && k.keepsHolder && slices.ContainsFunc(w.listProcesses(), func(other *process) bool { return other.holdsKey(k.name) }) {
+		o.action = actionRead
+	}
 	if o.isAmbiguous() && k.ambiguousCount >= maxAmbiguousPerKey {
 		o.action = drawOne(w.random, actionRead, actionSet, actionCompareAndSwap)
 	}
 	if o.action == actionRelease || o.action < actionAcquire && w.drawChance(k.handleRate) {
-		p, o.token = w.drawHandle(p, k)
+		p, o.token = w.drawHandle(p, k, ownerRate)
 	}
 	switch o.action {
 	case actionRead:
@@ -137,8 +177,10 @@ func (w *workload) startOperation(p *process, k *key) {
 		}
 		o.setsValue = k.generation%2 == 0
 		o.options = w.chooseTokenOptions(k.generation)
-		w.drawCondition(k, o)
-		w.runAcquire(p, k, o)
+		if w.drawCondition(k, o); o.condition.ClientID == "" && w.drawChance(0.05) {
+			o.setsValue, o.hasFailingWrite = false, true
+		}
+		w.runAcquire(p, k, o, 1)
 		return
 	case actionRelease:
 		if o.isAbandoned = w.history.lastID%3 == 0; o.token == 0 {
@@ -155,9 +197,9 @@ func (w *workload) startOperation(p *process, k *key) {
 
 // drawHandle returns a process with a handle of k, which may be stale, and its
 // token. If it finds none, it returns fallback and 0.
-func (w *workload) drawHandle(fallback *process, k *key) (*process, uint64) {
+func (w *workload) drawHandle(fallback *process, k *key, ownerRate float64) (*process, uint64) {
 	p := fallback
-	if last := w.invariants.owners[k.name]; last != nil && !last.process.isDead && last.process.paused.depth == 0 && w.drawChance(0.6) {
+	if last := w.invariants.owners[k.name]; last != nil && !last.process.isDead && last.process.paused.depth == 0 && w.drawChance(ownerRate) {
 		p = last.process
 	}
 	for _, handle := range slices.Backward(p.handles) {
@@ -204,12 +246,18 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 			runOnce(&w.onWrite)
 			w.probeFormerOwners(k)
 		}
+		if o.err != nil && o.action >= actionAcquire && !errors.Is(o.err, clientapi.ErrFenced) && !errors.Is(o.err, clientapi.ErrStaleGeneration) {
+			w.drawRetirement(k)
+		}
+		if o.hasID && o.outcome == outcomeSucceeded && w.drawChance(0.05) {
+			w.reuseRequestID(p, o)
+		}
 		then()
 	})
 }
 
 // probeFormerOwners reads k after a write, on every other process that still
-// has it in memory.
+// has it in memory. Some also continue the newest session there (H4).
 func (w *workload) probeFormerOwners(k *key) {
 	hasKey := func(owned ownership.OwnedRecord) bool { return owned.Key == k.name }
 	last := w.invariants.owners[k.name]
@@ -217,6 +265,9 @@ func (w *workload) probeFormerOwners(k *key) {
 		if last != nil && p != last.process && p.paused.depth == 0 && slices.ContainsFunc(p.core.ListOwned(), hasKey) {
 			w.counters["reads at a former owner"]++
 			w.run(p, k, &operation{key: k.name}, func() {})
+			if len(k.tokens) > 0 && w.drawChance(0.2) {
+				w.runAcquire(p, k, &operation{key: k.name, action: actionAcquire, condition: clientapi.Condition{Token: k.tokens[len(k.tokens)-1]}}, 1)
+			}
 		}
 	}
 }
@@ -244,5 +295,14 @@ func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then 
 		w.schedule(w.drawSkewedDuration(8*w.settings.maxLatency), func() {
 			p.runStep(func() { p.core.Cancel(&pending.request) })
 		})
+	}
+}
+
+// startBurst starts up to operationCount operations on k at p.
+func (w *workload) startBurst(p *process, k *key, operationCount int) {
+	for range operationCount {
+		if w.isRunning && !k.isRetired && !p.isDead && p.paused.depth == 0 && k.pendingCount < maxPendingPerKey {
+			w.startOperation(p, k, 0)
+		}
 	}
 }

@@ -1,0 +1,27 @@
+package ownership
+
+// This file exports what the simulator's rule checks read.
+
+// Lookup and the other aliases name the messages and the stored state that the checks decode.
+type (
+	Lookup         = lookup
+	Transfer       = transfer
+	Handover       = handover
+	TransferAnswer = transferAnswer
+	Answer         = answer
+	ReportAck      = reportAck
+	Metadata       = recordMetadata
+)
+
+// The values of their fields.
+const (
+	PurposeAcquire   = purposeAcquire
+	TransferReleased = transferReleased
+	TransferRefused  = transferRefused
+	RefusedForToken  = refusedForToken
+	VerdictExecuted  = verdictExecuted
+	VerdictOffered   = verdictOffered
+)
+
+// DecodeMetadata decodes versioned.Copy.Metadata, and panics if it is invalid.
+func DecodeMetadata(metadata string) *Metadata { return decodeMetadata(metadata) }

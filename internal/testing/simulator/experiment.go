@@ -1,0 +1,171 @@
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// Under overlapping faults, any node may be expelled and anything may be late. So the
+// rules about availability have experiments instead: one kind of fault, with random
+// targets and times, in a cluster that is otherwise sound. Only the nodes that an
+// experiment names may be expelled or demoted.
+
+// experimentKind is one kind of fault, and what must follow from it.
+type experimentKind struct {
+	name                       string
+	minNodeCount, maxNodeCount int
+	run                        func(e *experiment)
+}
+
+var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, timeExperiments)
+
+type experiment struct {
+	*workload
+	lease                 time.Duration
+	expellable, demotable []*node
+}
+
+// drawExperimentSettings keeps the network and the disks fast.
+func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
+	s := newQuietSettings(kind.minNodeCount + random.IntN(kind.maxNodeCount-kind.minNodeCount+1))
+	s.zoneCount = drawOne(random, maxSmallNodeCount, fullCopyCount)
+	s.partitionCount = drawOne[uint32](random, 4, 8, 16)
+	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond)
+	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
+	s.faultPhase = 20 * s.leaseDuration
+	membership := &s.config.Membership
+	membership.StarvationTimeout, membership.FormatRaiseDelay = 4*s.leaseDuration, 2*s.leaseDuration
+	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
+	s.config.Ownership.MaxLookups = 4
+	return s
+}
+
+func runExperiment(c *cluster, kind experimentKind) {
+	c.configure(drawExperimentSettings(c.random, kind))
+	c.startNodes()
+	c.awaitHealth()
+	e := &experiment{workload: newWorkload(c), lease: c.settings.leaseDuration}
+	c.invariants.checkExperiment = e.checkMapChange
+	e.start()
+	c.runFor(c.drawDuration(e.lease, 2*e.lease))
+	c.tracef("experiment: %s", kind.name)
+	c.counters["experiment: "+kind.name]++
+	kind.run(e)
+	e.stop()
+	c.awaitHealth()
+	e.verify()
+}
+
+func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
+	hasNode := func(nodes []*node, name string) bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool { return n.name == name })
+	}
+	for _, member := range previous.Members {
+		if !next.IsMember(member.Incarnation) && !hasNode(e.expellable, member.Name) {
+			e.fail("M3: %s was expelled without a cause", member.Name)
+		}
+	}
+	slowCount := 0
+	for _, member := range next.Members {
+		if member.Demotion != 0 && !hasNode(e.demotable, member.Name) {
+			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
+		}
+		if member.Demotion.Has(clustermap.Slow | clustermap.SlowDisk) {
+			slowCount++
+		}
+	}
+	if slowCount > 1 {
+		e.fail("D4: %d of %d members are demoted as slow", slowCount, len(next.Members))
+	}
+}
+
+// expectWithin runs until holds returns true, which must take no longer than timeout.
+func (e *experiment) expectWithin(timeout time.Duration, description string, holds func() bool) {
+	for deadline := e.now + timeout; !holds(); e.runFor(tickInterval / 2) {
+		if e.now >= deadline {
+			e.fail("%s: not within %v", description, timeout)
+		}
+	}
+}
+
+// expectThroughout runs for duration, during which holds must return true.
+func (e *experiment) expectThroughout(duration time.Duration, description string, holds func() bool) {
+	for startedAt := e.now; e.now < startedAt+duration; e.runFor(tickInterval) {
+		if !holds() {
+			e.fail("%s: only for %v, expected %v", description, e.now-startedAt, duration)
+		}
+	}
+}
+
+// watchLeader returns a function that reports whether there has been no election since.
+func (e *experiment) watchLeader() func() bool {
+	termCount := len(e.invariants.leaders)
+	return func() bool { return len(e.invariants.leaders) == termCount }
+}
+
+// drawNode returns the leader in a third of the calls.
+func (e *experiment) drawNode() *node {
+	return drawOne(e.random, e.findLeader(), drawOne(e.random, e.nodes...), drawOne(e.random, e.nodes...))
+}
+
+// shuffleNodes returns the nodes for which isExcluded is false, in random order.
+func (c *cluster) shuffleNodes(isExcluded func(*node) bool) []*node {
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), isExcluded)
+	c.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes
+}
+
+func (e *experiment) shuffleFollowers() []*node {
+	leader := e.findLeader()
+	return e.shuffleNodes(func(n *node) bool { return n == leader })
+}
+
+// watchExpulsion returns a function that reports whether the present incarnation of n has left the map.
+func (e *experiment) watchExpulsion(n *node) func() bool {
+	self := n.process.core.Self()
+	return func() bool { return !e.invariants.newest.IsMember(self) }
+}
+
+// getDemotion returns 0 if n is no member.
+func (c *cluster) getDemotion(n *node) clustermap.Demotion {
+	if member := c.invariants.newest.FindMemberByName(n.name); member != nil {
+		return member.Demotion
+	}
+	return 0
+}
+
+// startTraffic makes every node write a record of its own, so that all measure their
+// peers and their disks (D2).
+func (e *experiment) startTraffic() {
+	if !e.isRunning {
+		return
+	}
+	for _, p := range e.listProcesses() {
+		if p.paused.depth == 0 {
+			p.submitUnchecked(ownership.Request{Key: "traffic-" + p.node.name, Operations: []record.Operation{record.Increment(1)}}, func(error) {})
+		}
+	}
+	e.schedule(2*tickInterval, e.startTraffic)
+}
+
+// beginOverload keeps the window of p's lookups full, with reads of absent keys.
+func (e *experiment) beginOverload(p *process) (end func()) {
+	isActive := true
+	var read func(error)
+	read = func(error) {
+		if isActive {
+			e.counters["reads of an overload"]++
+			p.submitUnchecked(ownership.Request{Key: fmt.Sprint("absent-", e.counters["reads of an overload"]), Operations: []record.Operation{record.Read()}}, read)
+		}
+	}
+	for range 4 * e.settings.config.Ownership.MaxLookups {
+		read(nil)
+	}
+	return func() { isActive = false }
+}

@@ -1,0 +1,162 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/core"
+)
+
+// This file has the experiments in which nodes, disks or links are slow or partly broken.
+
+var demotionExperiments = []experimentKind{
+	{"slow node", 3, 5, (*experiment).slowDownNode},
+	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
+	{"slowness of all nodes", 4, 5, (*experiment).slowDownAllNodes},
+	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
+	{"election over slow links", 3, 3, (*experiment).electOverSlowLinks},
+	{"failed disk", 3, 5, (*experiment).failDisk},
+	{"broken link", 4, 6, (*experiment).breakLink},
+	{"unreachable node", 4, 6, (*experiment).cutOffNode},
+}
+
+func (e *experiment) expectDemotion(reason clustermap.Demotion, nodes ...*node) {
+	e.demotable = nodes
+	e.expectWithin(10*e.lease, "D2: a demotion as "+reason.String(), func() bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool { return e.getDemotion(n).Has(reason) })
+	})
+}
+
+// slowDownNode expects a demotion of that node alone, which costs no coordinator (D1, D2).
+func (e *experiment) slowDownNode() {
+	n := e.shuffleFollowers()[0]
+	e.startTraffic()
+	if e.drawChance(0.7) || e.countVoters() < len(e.nodes) {
+		defer n.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
+		e.expectDemotion(clustermap.Slow, n)
+	} else {
+		defer n.process.beginSlowSyncs(e.drawDuration(e.lease/3, e.lease/2))()
+		e.expectDemotion(clustermap.SlowDisk, n)
+	}
+	e.expectThroughout(e.lease, "D1: three coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= fullCopyCount })
+}
+
+// slowDownTwoNodes expects at most one demotion (D4). Together they can make a third seem slow.
+func (e *experiment) slowDownTwoNodes() {
+	for _, n := range e.shuffleFollowers()[:2] {
+		defer n.process.beginSlowLink(e.lease / 10)()
+	}
+	e.demotable = e.nodes
+	e.startTraffic()
+	e.runFor(3 * e.lease)
+}
+
+// beginCongestion slows all links so much that the cluster counts as overloaded (D4).
+func (e *experiment) beginCongestion(delay time.Duration) {
+	e.startTraffic()
+	for _, p := range e.listProcesses() {
+		p.beginSlowLink(delay)
+	}
+	e.runFor(3 * e.lease)
+}
+
+// slowDownAllNodes expects that only an extreme outlier is demoted, and keeps its replicas (D4).
+func (e *experiment) slowDownAllNodes() {
+	config, n := &e.settings.config.Membership, e.shuffleFollowers()[0]
+	switch e.random.IntN(3) {
+	case 0:
+		e.beginCongestion(config.SlowRoundTrip / 2)
+	case 1:
+		e.beginCongestion(config.SlowRoundTrip / 6)
+		defer n.process.beginSlowLink(2 * config.SlowRoundTrip)()
+		e.runFor(3 * e.lease)
+	default:
+		e.beginCongestion(config.SlowRoundTrip / 6)
+		e.demotable = []*node{n}
+		defer n.process.beginSlowSyncs(2 * e.lease)()
+		e.expectThroughout(13*config.DemotionBackoff, "D4: no replica moves in an overload", func() bool { return !e.getDemotion(n).Has(clustermap.Persistent) })
+	}
+}
+
+// hangLeaderDisk expects another leader before the disk counts as hung (M6).
+func (e *experiment) hangLeaderDisk() {
+	leader, hasSameLeader := e.findLeader(), e.watchLeader()
+	e.demotable = []*node{leader}
+	defer leader.process.beginStall(&leader.process.syncStall)()
+	e.requestSettings(leader.process, clustermap.Parameters{})
+	e.expectWithin(5*e.lease, "M6: the replacement of a leader whose disk hangs", func() bool { return !hasSameLeader() })
+}
+
+// electOverSlowLinks expects a leader although a round trip exceeds the election timeout (M6).
+func (e *experiment) electOverSlowLinks() {
+	leader, latency, hasSameLeader := e.findLeader(), e.network.maxLatency, e.watchLeader()
+	e.stop()
+	e.expellable, e.demotable = e.nodes, e.nodes
+	e.network.minLatency = e.drawDuration(e.lease/3, e.lease/2)
+	e.network.maxLatency += e.network.minLatency
+	e.stopNode(leader, true)
+	e.expectWithin(convergenceTimeout, "M6: an election over slow links", func() bool { return !hasSameLeader() })
+	e.network.minLatency, e.network.maxLatency = 0, latency
+	e.startNode(leader)
+}
+
+// failDisk expects a demotion only if the failure lasts (D2, D3).
+func (e *experiment) failDisk() {
+	n := e.drawNode()
+	n.process.core.SetDiskFailed(true)
+	e.runFor(e.drawDuration(0, e.settings.config.Membership.DemotionDelay/3))
+	n.process.core.SetDiskFailed(false)
+	e.runFor(e.lease)
+	n.process.core.SetDiskFailed(true)
+	e.expectDemotion(clustermap.FailedDisk, n)
+	n.process.core.SetDiskFailed(false)
+}
+
+// dropDataFrames leaves only membership between n and peers, and the pings of the
+// control lane if keepsControlLane is set, until the clients stop.
+func (e *experiment) dropDataFrames(n *node, peers []*node, keepsControlLane bool) {
+	e.network.intercept = func(sent *packet) bool {
+		source, target := sent.source, e.network.listeners[sent.toAddress]
+		isOnLink := source != target && (source == n && slices.Contains(peers, target) || target == n && slices.Contains(peers, source))
+		ping, isPing := sent.message.(*core.Ping)
+		isKept := sent.getKind() < wire.FirstCoreKind || keepsControlLane && isPing && ping.Lane == wire.ControlLane
+		return e.isRunning && isOnLink && !isKept
+	}
+}
+
+// breakLink expects a demotion of its ends, before one of them may be expelled (D2, M8).
+func (e *experiment) breakLink() {
+	ends := e.shuffleFollowers()[:2]
+	e.expellable = ends
+	e.dropDataFrames(ends[0], ends[1:], false)
+	e.sendToEveryHome(ends[0].process)
+	if slices.ContainsFunc(e.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return e.findNode(partition.Home) == ends[1] }) {
+		e.expectDemotion(clustermap.BrokenLink, ends...)
+	}
+	e.demotable = ends
+}
+
+// cutOffNode expects the expulsion of a node that renews but that no peer reaches, and of
+// no other. In an overload that must wait (M8).
+func (e *experiment) cutOffNode() {
+	n, variant := e.shuffleFollowers()[0], e.random.IntN(4)
+	e.demotable = e.nodes
+	if variant == 0 {
+		e.beginCongestion(e.settings.config.Membership.SlowRoundTrip / 4)
+		e.dropDataFrames(n, e.nodes, false)
+		e.runFor(5 * e.lease)
+		return
+	}
+	e.expellable = []*node{n}
+	if variant == 2 {
+		// The first report then names a sound peer too.
+		e.dropDataFrames(n, e.nodes[len(e.nodes)-1:], false)
+		e.sendToEveryHome(n.process)
+		e.runFor(e.drawDuration(0, e.lease/2))
+	}
+	e.dropDataFrames(n, e.nodes, variant == 1)
+	e.sendToEveryHome(n.process)
+	e.expectWithin(40*e.lease, "M8: the expulsion of an unreachable member", e.watchExpulsion(n))
+}

@@ -1,0 +1,203 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file has the experiments in which an operator changes the cluster, or makes a mistake.
+
+var operatorExperiments = []experimentKind{
+	{"second process of a node", 3, 4, (*experiment).duplicateNode},
+	{"second creation", 3, 4, (*experiment).createAgain},
+	{"growth of a cluster of one", 1, 1, (*experiment).growSoleNode},
+	{"node in a new zone", 3, 4, (*experiment).addZone},
+	{"rolling upgrade", 3, 4, (*experiment).upgradeNodes},
+	{"decommission", 4, 7, (*experiment).decommissionNode},
+	{"loss of voters", 7, 12, (*experiment).loseVoters},
+	{"two unmounted disks", 3, 6, (*experiment).unmountTwoDisks},
+}
+
+// startExtraNode starts a node that must not become a member. Without contents, it creates the cluster again.
+func (e *experiment) startExtraNode(name, zone string, contents *disk) *node {
+	extra := &node{name: name, zone: zone, disk: contents, clock: machineClock{scheduler: &e.scheduler}}
+	if e.assignAddress(extra); contents == nil {
+		e.createCluster(extra)
+	}
+	e.startNode(extra)
+	return extra
+}
+
+// duplicateNode starts a running node again from a copy, an empty disk or a second creation (M7).
+func (e *experiment) duplicateNode() {
+	original := e.drawNode()
+	contents := drawOne(e.random, original.disk.clone(0), original.disk.clone(0), newEmptyDisk(), nil)
+	defer e.stopNode(e.startExtraNode(original.name, original.zone, contents), false)
+	e.expectThroughout(4*e.lease, "M7: the leader outlasts a second process", e.watchLeader())
+}
+
+// createAgain expects a node on which the cluster is created again to join the existing one (M7).
+func (e *experiment) createAgain() {
+	n := e.shuffleFollowers()[0]
+	e.expellable = []*node{n}
+	e.stopNode(n, false)
+	e.createCluster(n)
+	e.startNode(n)
+	e.awaitHealth()
+	e.expectWithin(5*e.lease, "M7: the end of a second bootstrap node's recovery", func() bool { return len(n.process.core.Status().AwaitedCoordinators) == 0 })
+}
+
+// growSoleNode expects a cluster of one to admit nobody, and its node not to start among others (M7).
+func (e *experiment) growSoleNode() {
+	sole := e.nodes[0]
+	joiner := e.startExtraNode("joiner", sole.zone, newEmptyDisk())
+	e.expectThroughout(2*e.lease, "M7: a cluster of one admits nobody", func() bool { return len(e.invariants.newest.Members) == 1 })
+	e.stopNode(joiner, false)
+	e.expellable = []*node{sole}
+	e.stopNode(sole, false)
+	e.addNode()
+	e.startNode(sole)
+	e.expectThroughout(2*e.lease, "M7: a sole node with seeds does not lead", func() bool { return e.findLeader() == nil })
+	e.stopNode(sole, false)
+	e.nodes = e.nodes[:1]
+	e.startNode(sole)
+}
+
+// addZone expects a fourth unconfigured zone to be refused for a new node, but not for a former member (M7).
+func (e *experiment) addZone() {
+	e.settings.zoneCount = fullCopyCount
+	contents := newEmptyDisk()
+	for range 2 {
+		joiner := e.startExtraNode("joiner", "unconfigured", contents)
+		e.expectThroughout(e.lease, "M7: the refusal of a fourth zone", func() bool { return joiner.process.core.Self() == 0 })
+		e.stopNode(joiner, false)
+		contents = joiner.disk
+	}
+	n := e.drawNode()
+	n.zone = "unconfigured"
+	e.restartAfterExpulsion(n)
+}
+
+// upgradeNodes expects the new format after the last node, and the former release then to stop (M12).
+func (e *experiment) upgradeNodes() {
+	config := &e.settings.config.Membership
+	config.MaxFormatVersion++
+	e.settings.promptNoticeRate = 1
+	for _, n := range e.nodes {
+		e.restartAfterExpulsion(n)
+		e.awaitHealth()
+		e.runFor(e.drawDuration(0, 2*config.FormatRaiseDelay))
+	}
+	e.expectWithin(5*config.FormatRaiseDelay, "M12: the new format", func() bool { return e.invariants.newest.GetFormatVersion() == config.MaxFormatVersion })
+	n := e.shuffleFollowers()[0]
+	e.demotable = []*node{n}
+	e.stopNode(n, false)
+	n.disk = newEmptyDisk()
+	config.MaxFormatVersion--
+	e.startNode(n)
+	e.expectWithin(5*e.lease, "M12: the refusal of the former release", func() bool { return errors.Is(n.process.core.Status().FatalError, wire.ErrNewerFormat) })
+	e.settings.promptNoticeRate = 0 // It has no notice.
+	e.stopNode(n, false)
+	config.MaxFormatVersion++
+	e.startNode(n)
+}
+
+func (e *experiment) decommissionNode() {
+	n := e.drawNode()
+	e.expellable = []*node{n}
+	n.process.core.Decommission()
+	n.process.core.Drain(e.drawSkewedDuration(e.lease))
+	e.expectWithin(convergenceTimeout, "M9: the end of a drain", func() bool {
+		if slices.ContainsFunc(e.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return len(partition.Voters) < fullCopyCount }) {
+			e.fail("M9: a partition has lost a copy to a decommission")
+		}
+		return n.process.core.HasLeft()
+	})
+	e.stopNode(n, false)
+	n.isRemoved = true
+}
+
+// loseVoters stops one or two nodes for longer than their replicas are reserved.
+func (e *experiment) loseVoters() {
+	if hasChoice := len(e.nodes) <= e.settings.zoneCount && e.countExpectedVoters() <= len(e.nodes)-fullCopyCount; hasChoice {
+		for _, voter := range slices.Concat(e.listVoterSets()...) {
+			if n := e.findNode(voter); e.isCoordinator(n) {
+				e.fail("R12: the coordinator %s is a voter, although other nodes suffice", n.name)
+			}
+		}
+	}
+	e.expellable, e.settings.promptNoticeRate = e.shuffleNodes(e.isCoordinator)[:1+e.random.IntN(2)], 1
+	for _, n := range e.expellable {
+		e.stopNode(n, true)
+	}
+	e.runFor(3 * e.settings.config.Membership.Placement.ReplacementDelay)
+	e.stop()
+	e.startNodes()
+	e.awaitHealth()
+	e.waitUntil(convergenceTimeout, e.checkPlacement)
+}
+
+// listVoterSets returns the distinct sets of voters, each in ascending order.
+func (c *cluster) listVoterSets() (sets [][]clustermap.Incarnation) {
+	for _, partition := range c.invariants.newest.Partitions {
+		var voters []clustermap.Incarnation
+		for _, voter := range partition.Voters {
+			voters = append(voters, voter.Incarnation)
+		}
+		slices.Sort(voters)
+		sets = append(sets, voters)
+	}
+	slices.SortFunc(sets, slices.Compare)
+	return slices.CompactFunc(sets, slices.Equal)
+}
+
+func (c *cluster) countVoters() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.listVoterSets()...)))))
+}
+
+func (c *cluster) countExpectedVoters() int {
+	nodesPerTriple := fullCopyCount * int(c.settings.nodesPerVoter)
+	return max(c.settings.config.Membership.Placement.MinVoterNodeCount, (len(c.nodes)+nodesPerTriple-1)/nodesPerTriple*fullCopyCount)
+}
+
+// checkPlacement returns nil if a healthy cluster has its final placement (R10, R12, R15).
+func (e *experiment) checkPlacement() error {
+	for id, partition := range e.invariants.newest.Partitions {
+		if countZones(partition.Voters) < fullCopyCount {
+			return fmt.Errorf("R10: the voters of partition %d share a zone: %+v", id, partition.Voters)
+		}
+	}
+	expectedCount := e.countExpectedVoters()
+	if sets := e.listVoterSets(); expectedCount < len(e.nodes) && (e.countVoters() > expectedCount || e.countVoters() != fullCopyCount*len(sets)) {
+		return fmt.Errorf("R15: the voters are %v, expected disjoint triples of %d nodes", sets, expectedCount)
+	}
+	return nil
+}
+
+// unmountTwoDisks restarts the cluster while two voters of a partition have empty disks. It
+// must recover nothing until the disks are back or declared lost (R8, M6).
+func (e *experiment) unmountTwoDisks() {
+	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
+	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
+	blocksElection := e.isCoordinator(emptied[0]) && e.isCoordinator(emptied[1])
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range e.nodes {
+		e.stopNode(n, false)
+	}
+	for _, n := range emptied {
+		n.backup, n.disk = n.disk, newEmptyDisk()
+	}
+	e.startNodes()
+	e.expectThroughout(6*e.lease, "R8: the wait for two empty disks", func() bool {
+		return !emptied[0].process.core.IsReady() && (!blocksElection || hasSameLeader())
+	})
+	for _, n := range emptied {
+		e.stopNode(n, false)
+		n.disk = n.backup
+		e.startNode(n)
+	}
+}

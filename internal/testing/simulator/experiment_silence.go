@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file has the experiments in which nodes stop answering.
+
+var silenceExperiments = []experimentKind{
+	{"short pause", 3, 6, (*experiment).pauseBriefly},
+	{"long pause", 3, 6, (*experiment).pauseUntilExpelled},
+	{"pause of two nodes", 5, 7, (*experiment).pauseTwoNodes},
+	{"pause of all nodes", 2, 5, (*experiment).pauseAllNodes},
+	{"pause in an overload", 4, 5, (*experiment).pauseInOverload},
+	{"starvation", 4, 5, (*experiment).starveNode},
+	{"exit with a notice", 3, 6, (*experiment).exitWithNotice},
+	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
+	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
+}
+
+func (e *experiment) pauseFor(n *node, duration time.Duration) {
+	e.tracef("%s pauses for %v", n.name, duration)
+	if duration > e.lease/4 {
+		e.demotable = append(e.demotable, n)
+	}
+	e.schedule(duration, n.process.beginStall(&n.process.paused))
+}
+
+// expelByPause pauses n until it is expelled, which must take no longer than timeout.
+func (e *experiment) expelByPause(n *node, timeout time.Duration) {
+	e.tracef("%s pauses", n.name)
+	e.expellable, e.demotable = []*node{n}, []*node{n}
+	defer n.process.beginStall(&n.process.paused)()
+	e.expectWithin(timeout, "M3: the expulsion of a silent member", e.watchExpulsion(n))
+}
+
+func (e *experiment) pauseBriefly() {
+	e.pauseFor(e.drawNode(), e.drawSkewedDuration(e.lease/4))
+	e.runFor(2 * e.lease)
+}
+
+func (e *experiment) pauseUntilExpelled() { e.expelByPause(e.drawNode(), 10*e.lease) }
+
+// pauseTwoNodes expects another lease of waiting, also for the last node to return (M3).
+func (e *experiment) pauseTwoNodes() {
+	for _, n := range e.shuffleNodes(e.isCoordinator)[:2] {
+		e.pauseFor(n, e.drawDuration(e.lease*3/4, e.lease*8/5))
+	}
+	e.runFor(3 * e.lease)
+}
+
+// pauseAllNodes expects that the leader's own stall expels nobody (M3).
+func (e *experiment) pauseAllNodes() {
+	duration, leader := e.drawDuration(e.lease, 5*e.lease), e.findLeader()
+	for _, n := range e.shuffleFollowers() {
+		e.pauseFor(n, duration+e.drawSkewedDuration(e.lease/10))
+	}
+	e.pauseFor(leader, duration)
+	e.runFor(duration + 2*e.lease)
+}
+
+// pauseInOverload expects a longer wait if the backlog precedes the silence, and only then (M3).
+func (e *experiment) pauseInOverload() {
+	paused, overloaded := e.shuffleNodes(e.isCoordinator)[0], e.findLeader().process
+	if e.drawChance(0.5) {
+		defer e.beginOverload(drawOne(e.random, overloaded, paused.process))()
+		e.runFor(e.lease)
+		e.pauseFor(paused, e.drawDuration(e.lease, e.lease*3/2))
+		e.runFor(e.lease * 8 / 5)
+		return
+	}
+	e.stop()
+	e.runFor(e.lease)
+	endOverload := func() {}
+	e.schedule(tickInterval, func() { endOverload = e.beginOverload(overloaded) })
+	e.expelByPause(paused, e.lease*3/2)
+	endOverload()
+}
+
+// starveNode expects an expulsion only after the starvation timeout (M14).
+func (e *experiment) starveNode() {
+	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.StarvationTimeout
+	defer n.process.beginStall(&n.process.controlStall)()
+	n.process.reportStarvation()
+	e.runFor(timeout)
+	e.expellable = []*node{n}
+	e.expectWithin(timeout, "M14: the expulsion of a starved member", e.watchExpulsion(n))
+}
+
+// exitWithNotice expects an expulsion without any timeout, although the notice may reach
+// only one coordinator, and frames of the process may follow it (M13).
+func (e *experiment) exitWithNotice() {
+	n, hasSameLeader := e.drawNode(), e.watchLeader()
+	p, wasLeader, isExpelled := n.process, n == e.findLeader(), e.watchExpulsion(n)
+	var lastFrames []*packet
+	e.network.intercept = func(sent *packet) bool {
+		if sent.source == n {
+			lastFrames = append(lastFrames, sent)
+		}
+		return false
+	}
+	e.runFor(e.drawDuration(0, e.lease/4))
+	e.network.intercept = nil
+	if plan := &p.watcher.plan; e.drawChance(0.5) {
+		plan.Coordinators = []string{drawOne(e.random, plan.Coordinators...)}
+	}
+	e.expellable, e.settings.promptNoticeRate = []*node{n}, 1
+	e.stopNode(n, true)
+	for _, duplicate := range lastFrames {
+		e.schedule(e.drawSkewedDuration(8*e.settings.maxLatency), func() { e.network.deliver(duplicate) })
+	}
+	e.expectWithin(e.settings.config.Membership.ElectionTimeout*3/5, "M13: the expulsion of an exited member", isExpelled)
+	e.expectThroughout(e.lease/2, "M13: the leader outlasts the exit of another node", func() bool { return wasLeader || hasSameLeader() })
+	e.startNode(n)
+}
+
+// expelRepeatedly expects a demotion from the second expulsion on, whose back-off
+// grows, and which a restart ends (D3, D5).
+func (e *experiment) expelRepeatedly() {
+	n, backoff := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.DemotionBackoff
+	isFlapping := func() bool { return e.getDemotion(n).Has(clustermap.Flapping) }
+	for index := range 2 + e.random.IntN(2) {
+		if e.expelByPause(n, 5*e.lease); index > 0 {
+			e.expectWithin(2*e.lease, "D5: the demotion of a flapping node", isFlapping)
+			e.expectThroughout(backoff<<(index-1)-e.lease/4, "D3: the demotion of a flapping node", isFlapping)
+			e.expectWithin(4*backoff, "D3: the end of a demotion", func() bool { return !isFlapping() })
+		}
+		e.awaitHealth()
+	}
+	e.demotable = nil
+	e.restartAfterExpulsion(n)
+}
+
+func (e *experiment) restartAfterExpulsion(n *node) {
+	isExpelled := e.watchExpulsion(n)
+	if !slices.Contains(e.expellable, n) {
+		e.expellable = append(e.expellable, n)
+	}
+	e.stopNode(n, true)
+	e.expectWithin(10*e.lease, "M3: the expulsion of a stopped member", isExpelled)
+	e.startNode(n)
+}
+
+// crashRepeatedly expects a demotion at the third restart (D5).
+func (e *experiment) crashRepeatedly() {
+	n := e.shuffleNodes(e.isCoordinator)[0]
+	e.settings.promptNoticeRate = drawOne(e.random, 0.0, 1)
+	for range 2 {
+		e.restartAfterExpulsion(n)
+		e.awaitHealth()
+	}
+	e.demotable = []*node{n}
+	e.restartAfterExpulsion(n)
+	e.expectWithin(2*e.lease, "D5: the demotion of a crash loop", func() bool { return e.getDemotion(n).Has(clustermap.Flapping) })
+}

@@ -1,0 +1,126 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the experiments in which clocks are wrong. Each begins with exact
+// clocks, and so without a time error.
+
+var timeExperiments = []experimentKind{
+	{"common error of the wall clocks", 2, 5, (*experiment).shiftAllClocks},
+	{"operator's step", 2, 5, (*experiment).stepToClocks},
+	{"disagreement of the wall clocks", 2, 5, (*experiment).scatterClocks},
+	{"suspend of all nodes", 2, 4, (*experiment).suspendAllNodes},
+	{"full restart with wrong clocks", 3, 3, (*experiment).restartWithWrongClocks},
+}
+
+// expectTimeError runs for duration, during which each synchronized node must have about that error.
+func (e *experiment) expectTimeError(duration time.Duration, description string, lowest, highest time.Duration) {
+	tolerance := 3 * e.settings.maxLatency
+	e.expectThroughout(duration, description, func() bool {
+		for _, p := range e.listProcesses() {
+			if timeError, isKnown := p.getTimeError(); isKnown && (timeError < lowest-tolerance || timeError > highest+tolerance) {
+				e.tracef("the time error of %s is %v, expected %v to %v", p.node.name, timeError, lowest, highest)
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (e *experiment) setSkews(skew time.Duration, nodes ...*node) {
+	e.settings.hasWrongClocks = true
+	for _, n := range nodes {
+		e.tracef("the wall clock of %s has an error of %v", n.name, skew)
+		n.clock.setSkew(skew)
+	}
+}
+
+// shiftAllClocks expects a slew (T1), a refusal of absolute expiries while cluster time
+// is ahead (T7), and no step that an operator has not approved (T8).
+func (e *experiment) shiftAllClocks() {
+	direction, p := drawOne[time.Duration](e.random, -1, 1), e.drawNode().process
+	e.setSkews(direction*time.Hour, e.nodes...)
+	e.expectWithin(5*e.lease, "T1: a slew toward the wall clocks", func() bool {
+		timeError, _ := p.getTimeError()
+		return timeError*direction > e.lease/40
+	})
+	absoluteExpiry := record.Set("1", e.nodes[0].clock.Now().Wall.Milliseconds()+time.Minute.Milliseconds())
+	absoluteExpiry.Flags |= record.AbsoluteTime
+	p.submitUnchecked(ownership.Request{Key: "absolute", Operations: []record.Operation{absoluteExpiry}}, func(err error) {
+		if err == nil && direction < 0 {
+			e.fail("T7: an absolute expiry was accepted while cluster time is an hour ahead")
+		}
+	})
+	p.runStep(func() { p.core.RequestTimeStep(direction * time.Minute) })
+	e.expectTimeError(2*e.lease, "T8: no step without its approval", -e.lease, e.lease)
+}
+
+// stepToClocks expects an operator's step to end at the wall clocks, unless they move meanwhile (T8).
+func (e *experiment) stepToClocks() {
+	skew, leader := e.drawDuration(2*time.Second, time.Minute), e.findLeader().process
+	e.setSkews(skew, e.nodes...)
+	e.invariants.time.allowedLead = skew
+	e.runFor(e.drawDuration(2*e.lease, 3*e.lease))
+	leader.runStep(func() { leader.core.RequestTimeStep(leader.core.GetTimeStatus().MedianOffset) })
+	if len(e.nodes) > 2 && e.drawChance(0.3) {
+		e.runFor(e.settings.maxLatency)
+		e.setSkews(time.Hour, e.shuffleFollowers()...)
+		e.expectTimeError(2*e.lease, "T8: no step to clocks that have moved", 0, e.lease)
+		return
+	}
+	e.runFor(e.lease / 2)
+	e.expectTimeError(2*e.lease, "T8: cluster time at the wall clocks", skew, skew)
+}
+
+// scatterClocks expects no slew while no majority agrees (T1).
+func (e *experiment) scatterClocks() {
+	for index, n := range e.nodes {
+		e.setSkews(time.Duration(index+1)*time.Minute, n)
+	}
+	e.expectTimeError(3*e.lease, "T1: no slew without agreement", 0, 0)
+}
+
+// suspendAllNodes expects cluster time to miss only the shortest suspend (T4).
+func (e *experiment) suspendAllNodes() {
+	const spread = 20 * time.Millisecond
+	resumeAt, shortest := e.now+2*clock.MaxJump, time.Duration(0)
+	for _, n := range e.shuffleNodes(func(*node) bool { return false }) {
+		e.runFor(e.drawDuration(0, spread))
+		shortest = resumeAt - e.now
+		n.clock.suspend()
+		e.schedule(shortest, n.clock.resume)
+		e.pauseFor(n, shortest)
+	}
+	e.runFor(shortest)
+	e.expectTimeError(2*e.lease, "T4: the highest estimate", -shortest, 0)
+}
+
+// restartWithWrongClocks expects that one wrong coordinator moves cluster time by nothing,
+// and that no majority takes it below the committed time (T6).
+func (e *experiment) restartWithWrongClocks() {
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range e.nodes {
+		e.stopNode(n, true)
+	}
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	if e.drawChance(0.25) {
+		e.setSkews(-time.Hour, nodes...)
+		e.startNodes()
+		e.expectTimeError(6*e.lease, "T6: a start at the committed time", -time.Minute, 0)
+		return
+	}
+	e.setSkews(drawOne(e.random, -time.Hour, time.Hour), nodes[0])
+	if e.drawChance(0.5) {
+		// The node with the wrong clock may then be the only member for a while (T1).
+		e.schedule(6*e.lease, e.network.addCut(&cut{sources: nodes[1:], targets: nodes, kind: new(membership.JoinRequest).Kind()}))
+	}
+	e.startNodes()
+	e.expectTimeError(6*e.lease, "T6: a start at the correct clocks", 0, 0)
+}

@@ -1,0 +1,51 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the requests that change no record of the history.
+
+// submitUnchecked runs then after request, unless p dies first.
+func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
+	request.Done = func(*ownership.Request) { p.cluster.schedule(0, func() { then(request.Err) }) }
+	p.runStep(func() { p.core.Submit(&request) })
+}
+
+// reuseRequestID sends other operations under the id of o, which has succeeded. The id must
+// be in use (O16), unless a guard refused o (O15).
+func (w *workload) reuseRequestID(p *process, o *operation) {
+	isUsed := o.action != actionUpdate || o.result.isApplied
+	request := ownership.Request{Key: o.key, RequestID: formatInteger(o.id), Operations: []record.Operation{record.Read(), record.GetType()}}
+	p.submitUnchecked(request, func(err error) {
+		if isUsed && err == nil || !isUsed && errors.Is(err, clientapi.ErrRequestIDReused) {
+			w.fail("O16: another request with the id of %v returned %v", o, err)
+		}
+	})
+}
+
+// repeatRestore asserts that a cluster that serves clients refuses the requests of a restore (M10).
+func (w *workload) repeatRestore(p *process, key string) {
+	p.submitUnchecked(ownership.Request{Key: key, IsRestore: true, Operations: []record.Operation{record.Read()}}, func(err error) {
+		if err == nil {
+			w.fail("M10: %s ran the request of a restore", p.node.name)
+		}
+	})
+}
+
+// sendToEveryHome makes p await an answer from the home of each partition.
+func (w *workload) sendToEveryHome(p *process) {
+	newest, isSent := w.invariants.newest, map[clustermap.PartitionID]bool{}
+	for index := 0; len(isSent) < len(newest.Partitions); index++ {
+		if key := fmt.Sprint("absent-", index); !isSent[newest.HashKey(key)] {
+			isSent[newest.HashKey(key)] = true
+			p.submitUnchecked(ownership.Request{Action: clientapi.Locate, Key: key}, func(error) {})
+		}
+	}
+}

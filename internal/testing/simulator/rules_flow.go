@@ -1,0 +1,155 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// flowRules checks when a process repeats a message, and when it holds one back
+// (B4, B5, B8, R11, R14).
+type flowRules struct {
+	*process
+	links map[clustermap.Incarnation]*link
+	// firstSteps has the step that first sent each request, by the hash of its frame.
+	firstSteps map[uint64]int
+	// proxied has the writes that were sent only to a proxy so far.
+	proxied map[numberedVersion]proxiedWrite
+	// scanCount counts the scans that were served on arrival since the last tick.
+	scanCount int
+}
+
+// link is the state of the pings to one peer. Its times are monotonic.
+type link struct {
+	lastPingAt, lastAnsweredPingAt time.Duration
+	lastReplyStep                  int
+	// probedAt is when the first probe since the last reply was sent, or 0.
+	probedAt time.Duration
+}
+
+type proxiedWrite struct {
+	stepIndex      int
+	proxy, partner clustermap.Incarnation
+}
+
+func newFlowRules(p *process) *flowRules {
+	return &flowRules{process: p, links: map[clustermap.Incarnation]*link{}, firstSteps: map[uint64]int{}, proxied: map[numberedVersion]proxiedWrite{}}
+}
+
+func (r *flowRules) getLink(peer clustermap.Incarnation) *link {
+	if r.links[peer] == nil {
+		r.links[peer] = new(link)
+	}
+	return r.links[peer]
+}
+
+func (r *flowRules) checkStep(s *step) {
+	if s.after.self != s.before.self {
+		clear(r.links)
+	}
+	if reply, isPing := s.getReceived().(*core.Ping); isPing && reply.IsReply && reply.SentAt != 0 {
+		state := r.getLink(s.received.getSender())
+		state.lastAnsweredPingAt, state.lastReplyStep, state.probedAt = max(state.lastAnsweredPingAt, reply.SentAt), s.index, 0
+	}
+	if refusal, isRefusal := s.getHandled().(*replication.BaseMissing); isRefusal {
+		r.checkRefusedPatch(s, refusal)
+	}
+	for _, sent := range s.sent {
+		r.checkFrame(s, sent)
+	}
+	r.checkScanBudget(s)
+}
+
+func (r *flowRules) checkFrame(s *step, sent *packet) {
+	switch message := sent.message.(type) {
+	case *core.Ping:
+		if state := r.getLink(sent.getRecipient()); !message.IsReply && message.SentAt != 0 {
+			// A tick also sends pings that are no probes (D2).
+			if state.lastPingAt = message.SentAt; state.probedAt == 0 && !s.isDataTick {
+				state.probedAt = message.SentAt
+			}
+		}
+	case *replication.ProxyRequest:
+		r.proxied[getNumberedVersion(message.ConfigNumber, &message.Entry)] = proxiedWrite{s.index, sent.getRecipient(), message.Partner}
+	case *replication.ProxiedWrite:
+		r.checkCongestion(s, sent)
+	case *replication.WriteRequest:
+		if message.IsSpare {
+			r.checkCongestion(s, sent)
+		} else {
+			r.checkRetransmission(s, sent)
+			r.checkHedge(s, message)
+		}
+	case *replication.ConfirmRequest, *ownership.Transfer:
+		r.checkRetransmission(s, sent)
+	}
+}
+
+func (r *flowRules) checkCongestion(s *step, sent *packet) {
+	if probedAt := r.getLink(sent.getRecipient()).probedAt; probedAt != 0 && s.now.Monotonic-probedAt >= r.cluster.settings.config.PingInterval {
+		r.failRule("B5", "sent %s to the congested %s", getMessageName(sent.message), sent.toAddress)
+	}
+}
+
+func (r *flowRules) checkRetransmission(s *step, sent *packet) {
+	firstStep := storeIfAbsent(r.firstSteps, xxh3.Hash(sent.frame), s.index)
+	if s.isDataTick && firstStep < s.index && r.getLink(sent.getRecipient()).lastReplyStep < firstStep {
+		r.failRule("B4", "repeated %s before %s answered a probe", getMessageName(sent.message), sent.toAddress)
+	}
+}
+
+// checkHedge asserts that a late proxied write waits for a majority to answer probes (R14).
+func (r *flowRules) checkHedge(s *step, direct *replication.WriteRequest) {
+	id := getNumberedVersion(direct.ConfigNumber, &direct.Entry)
+	write, wasProxied := r.proxied[id]
+	if delete(r.proxied, id); !wasProxied || !s.isDataTick || s.installsMap() {
+		return
+	}
+	voters, answeredCount := s.after.getPartition(direct.Key).Voters, 0
+	for _, voter := range voters {
+		if r.getLink(voter.Incarnation).lastReplyStep > write.stepIndex || !s.after.installed.IsMember(voter.Incarnation) {
+			answeredCount++
+		}
+	}
+	if 2*answeredCount <= len(voters) {
+		r.failRule("R14", "hedged %+v after %d voters answered probes", id, answeredCount)
+	}
+}
+
+// checkRefusedPatch asserts that the whole value follows at once (R11), and that the
+// refusal of a proxy or its partner ends their route (R14).
+func (r *flowRules) checkRefusedPatch(s *step, refusal *replication.BaseMissing) {
+	voter, expectedCount := s.received.getSender(), 0
+	owned, _ := s.before.findOwned(refusal.Key)
+	write, state := r.proxied[numberedVersion{refusal.ConfigNumber, refusal.KeyVersion}], r.getLink(voter)
+	switch order := owned.Committed.Version.Compare(refusal.Version); {
+	case owned.Sequence != refusal.Version.Sequence || s.before.getPartition(refusal.Key).ConfigNumber != refusal.ConfigNumber:
+	case order == 0 && owned.IsIdle && state.lastAnsweredPingAt == state.lastPingAt:
+		expectedCount = 1
+	case order < 0 && (voter == write.proxy || voter == write.partner):
+		expectedCount = 2
+	}
+	if len(s.sent) < expectedCount {
+		r.failRule("R11", "answered %+v with %d writes, expected at least %d", *refusal, len(s.sent), expectedCount)
+	}
+}
+
+// checkScanBudget relies on each scan costing at least one unit of work (B8).
+func (r *flowRules) checkScanBudget(s *step) {
+	if s.isDataTick || s.installsMap() {
+		r.scanCount = 0
+	}
+	if _, isScan := s.getHandled().(*replication.ScanRequest); !isScan {
+		return
+	}
+	for _, reply := range listSent[*replication.ScanReply](s) {
+		if r.scanCount += min(1, len(reply.Entries)); r.scanCount > r.cluster.settings.config.Replication.WorkPerTick {
+			r.failRule("B8", "served %d scans in one tick", r.scanCount)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file checks the rules that hold for each map, and between successive ones.
+
+// configurationID names one configuration of a partition.
+type configurationID struct {
+	partition clustermap.PartitionID
+	number    uint64
+}
+
+// checkMapRules runs once for each epoch, of which p has seen the first map.
+func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
+	hasPreferredHome := false
+	for index, member := range current.Members {
+		hasPreferredHome = hasPreferredHome || isPreferredHome(&member)
+		if slices.ContainsFunc(current.Members[:index], func(other clustermap.Member) bool { return other.Address == member.Address }) {
+			p.failRule("M7", "has a map with two members at %s", member.Address)
+		}
+		if member.MaxFormatVersion < current.GetFormatVersion() {
+			p.failRule("M12", "has a map of format %d with the member %+v", current.GetFormatVersion(), member)
+		}
+	}
+	for id, partition := range current.Partitions {
+		first := storeIfAbsent(v.configurations, configurationID{clustermap.PartitionID(id), partition.ConfigNumber}, partition)
+		if !slices.Equal(first.Voters, partition.Voters) || !slices.Equal(first.Next, partition.Next) {
+			p.failRule("R5", "has %+v, although that number was given to %+v", *partition, *first)
+		}
+		if home := current.FindMember(partition.Home); home != nil && hasPreferredHome && !isPreferredHome(home) {
+			p.failRule("D1", "has a map in which %+v is a home", *home)
+		}
+	}
+	if previous := v.newest; previous != nil && previous.Epoch < current.Epoch {
+		v.checkMapChange(p, previous, current)
+	}
+}
+
+func isPreferredHome(member *clustermap.Member) bool {
+	return !member.Draining && !member.Demotion.ExcludesHomes()
+}
+
+func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) {
+	v.checkExpulsionTimes(p, previous.Epoch)
+	for id, partition := range next.Partitions {
+		if len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
+			p.failRule("R7", "has a map in which partition %d fell to %+v", id, partition.Voters)
+		}
+	}
+	before, after := &previous.Settings, &next.Settings
+	if after.GetParameters().MaxKeyBytes < before.GetParameters().MaxKeyBytes {
+		p.failRule("M11", "has a map in which the key limit fell to %d", after.GetParameters().MaxKeyBytes)
+	}
+	if epoch, isKnown := v.settingsEpochs[after.Configured.MaxRecordBytes]; isKnown && after.ConfiguredEpoch != before.ConfiguredEpoch && epoch < before.ConfiguredEpoch {
+		p.failRule("M11", "applied settings from epoch %d over those of epoch %d", epoch, before.ConfiguredEpoch)
+	}
+}
+
+// checkReadiness asserts that a restarted node is not ready while its earlier process is a voter (R8).
+func (p *process) checkReadiness() {
+	state := &p.step.after
+	isFormer := func(voter clustermap.Replica) bool {
+		return voter.Name == p.node.name && voter.Incarnation != state.self
+	}
+	p.hasReplacedReplicas = p.hasReplacedReplicas ||
+		!slices.ContainsFunc(state.installed.Partitions, func(partition *clustermap.Partition) bool { return slices.ContainsFunc(partition.Voters, isFormer) })
+	if !p.hasReplacedReplicas && p.core.IsReady() {
+		p.failRule("R8", "is ready, although its earlier process is a voter in epoch %d", state.installed.Epoch)
+	}
+}

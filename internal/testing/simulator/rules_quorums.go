@@ -1,0 +1,170 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// quorumRules counts the replies that an owner receives, and asserts that they justify
+// its commits (R2, R3), its results (O7, O17) and its scans.
+type quorumRules struct {
+	*process
+	requests map[quorumRequestID]*quorumRequest
+	// confirmedStep has, for each key, the latest step that sent a request to which a write
+	// quorum replied. forwardedStep has the latest that received another owner's results.
+	confirmedStep, forwardedStep map[string]int
+	// unusedScanCount counts the scans that have a quorum, less the pages returned.
+	unusedScanCount int
+}
+
+// quorumRequestID names a write, a confirmation or a scan.
+type quorumRequestID struct {
+	owner   clustermap.Incarnation
+	key     string
+	version versioned.Version
+	id      uint64
+}
+
+type quorumRequest struct {
+	partition clustermap.PartitionID
+	firstStep int
+	replies   []quorumReply
+	hasQuorum bool
+}
+
+type quorumReply struct {
+	voter        clustermap.Incarnation
+	configNumber uint64
+}
+
+func newQuorumRules(p *process) *quorumRules {
+	return &quorumRules{process: p, requests: map[quorumRequestID]*quorumRequest{}, confirmedStep: map[string]int{}, forwardedStep: map[string]int{}}
+}
+
+// findWrite returns the write that message carries, or nil.
+func findWrite(message wire.Message) *replication.WriteRequest {
+	switch message := message.(type) {
+	case *replication.WriteRequest:
+		return message
+	case *replication.ProxyRequest:
+		return &message.WriteRequest
+	case *replication.ProxiedWrite:
+		return &message.WriteRequest
+	}
+	return nil
+}
+
+func (r *quorumRules) checkStep(s *step) {
+	if s.received != nil {
+		r.recordReplies(s.received)
+	}
+	for _, sent := range s.sent {
+		r.recordRequest(s, sent)
+	}
+	for _, owned := range s.after.owned {
+		version := owned.Committed.Version
+		if previous, _ := s.before.findOwned(owned.Key); version == previous.Committed.Version || version.Sequence != owned.Sequence {
+			continue
+		}
+		if write := r.requests[quorumRequestID{owner: s.after.self, key: owned.Key, version: version}]; write == nil || !write.hasQuorum {
+			r.failRule("R3", "committed %+v of %q without a write quorum under one number", version, owned.Key)
+		}
+	}
+	for _, completed := range s.completed {
+		o := completed.operation
+		needsQuorum := completed.request.Err == nil && o.action != actionLocate && (r.cluster.needsConfirmation(o) || !r.core.HasLease())
+		if needsQuorum && max(r.confirmedStep[o.key], r.forwardedStep[o.key]) < completed.firstStep {
+			r.failRule("O7", "answered %v without a lease that it may trust, or a later quorum", o)
+		}
+	}
+	if r.unusedScanCount -= s.scanPageCount; r.unusedScanCount < 0 {
+		r.failRule("R2", "returned a page of a scan without a write quorum")
+	}
+}
+
+func (c *cluster) needsConfirmation(o *operation) bool {
+	return o.confirmRead || c.settings.config.Ownership.ConfirmReads
+}
+
+func (r *quorumRules) recordRequest(s *step, sent *packet) {
+	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index}
+	switch message := sent.message.(type) {
+	case *replication.WriteRequest, *replication.ProxyRequest:
+		write := findWrite(message)
+		id.key, id.version = write.Key, write.Copy.Version
+	case *replication.ConfirmRequest:
+		id.key, id.id = message.Key, message.ID
+	case *replication.ScanRequest:
+		id.id, request.partition = message.ID, message.Partition
+	default:
+		return
+	}
+	if id.key != "" {
+		request.partition = s.after.installed.HashKey(id.key)
+	}
+	if first := r.requests[id]; first == nil {
+		r.requests[id] = new(request)
+	} else if _, isOwned := s.before.findOwned(id.key); !isOwned && id.key != "" && first.firstStep < s.index {
+		r.failRule("R2", "retransmitted %+v for a record that it no longer owns", id)
+	}
+}
+
+func (r *quorumRules) recordReplies(received *packet) {
+	owner, voter := received.getRecipient(), received.getSender()
+	switch message := received.message.(type) {
+	case *replication.WriteReply:
+		for _, acknowledgement := range message.Acknowledgements {
+			id := quorumRequestID{owner: owner, key: acknowledgement.Key, version: acknowledgement.Version}
+			r.addReplies(id, quorumReply{voter, acknowledgement.ConfigNumber}, quorumReply{acknowledgement.Partner, acknowledgement.ConfigNumber})
+		}
+	case *replication.ConfirmReply:
+		r.addReplies(quorumRequestID{owner: owner, key: message.Key, id: message.ID}, quorumReply{voter, message.ConfigNumber})
+	case *replication.ScanReply:
+		r.addReplies(quorumRequestID{owner: owner, id: message.ID}, quorumReply{voter, message.ConfigNumber})
+	case *ownership.Answer:
+		if message.Verdict == ownership.VerdictExecuted {
+			r.forwardedStep[message.Key] = r.step.index
+		}
+	}
+}
+
+// addReplies counts replies, which have one configuration number.
+func (r *quorumRules) addReplies(id quorumRequestID, replies ...quorumReply) {
+	request := r.requests[id]
+	if request == nil || request.hasQuorum {
+		return
+	}
+	request.replies = append(request.replies, replies...)
+	number, isWrite := replies[0].configNumber, id.id == 0
+	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
+	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
+		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite))
+	switch {
+	case !request.hasQuorum:
+	case id.key == "":
+		r.unusedScanCount++
+	default:
+		r.confirmedStep[id.key] = max(r.confirmedStep[id.key], request.firstStep)
+	}
+}
+
+func (q *quorumRequest) hasMajority(replicas []clustermap.Replica, number uint64, needsTwoZones bool) bool {
+	replied := slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool {
+		return !slices.Contains(q.replies, quorumReply{replica.Incarnation, number})
+	})
+	return 2*len(replied) > len(replicas) && (!needsTwoZones || countZones(replied) >= min(2, countZones(replicas)))
+}
+
+func countZones(replicas []clustermap.Replica) (count int) {
+	for index, replica := range replicas {
+		if !slices.ContainsFunc(replicas[:index], func(earlier clustermap.Replica) bool { return earlier.Zone == replica.Zone }) {
+			count++
+		}
+	}
+	return count
+}

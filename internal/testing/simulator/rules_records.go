@@ -1,0 +1,184 @@
+package simulator
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// This file checks the token and the events in successive versions of a record.
+
+// recordVersion is a copy that a voter has stored.
+type recordVersion struct {
+	versioned.Copy
+	// metadata is decoded on first use.
+	metadata *ownership.Metadata
+}
+
+// findVersion returns nil unless a voter whose reads work has stored version.
+func (v *invariants) findVersion(key string, version versioned.Version) *recordVersion {
+	return v.versions[replication.KeyVersion{Key: key, Version: version}]
+}
+
+func getRecord(copied *versioned.Copy) record.Record { return record.Record(copied.Value) }
+
+func (r *recordVersion) getMetadata() *ownership.Metadata {
+	if r.metadata == nil {
+		r.metadata = ownership.DecodeMetadata(r.Metadata)
+	}
+	return r.metadata
+}
+
+// getLiveToken returns the token if it is attached or detached, or else 0.
+func (r *recordVersion) getLiveToken() uint64 {
+	if token := &r.getMetadata().Token; token.EndReason == clientapi.NotLost {
+		return token.Token
+	}
+	return 0
+}
+
+// getHolder returns the incarnation to which the token is attached, or 0.
+func (r *recordVersion) getHolder() clustermap.Incarnation {
+	holder, _ := versioned.DecodeHolder(r.Holder)
+	return clustermap.Incarnation(holder)
+}
+
+func (r *recordVersion) listEventIDs() (ids []clientapi.EventID) {
+	for _, event := range r.getMetadata().Events.List {
+		ids = append(ids, event.ID)
+	}
+	return ids
+}
+
+// checkCommit runs after the step in which p committed next. previous may be nil.
+func (h *history) checkCommit(p *process, key string, previous, next *recordVersion) {
+	token, contents := &next.getMetadata().Token, getRecord(&next.Copy)
+	if contents.IdleTimeout() != 0 && (contents.IdleExpiresAt() == 0) != (next.getHolder() != 0) {
+		p.failRule("H9", "committed %q with the holder %d and the idle expiry %d", key, next.getHolder(), contents.IdleExpiresAt())
+	}
+	if len(next.listEventIDs()) > 0 && next.Holder == 0 {
+		p.failRule("H11", "committed an event of %q that its header does not show", key)
+	}
+	if next.Tombstone && next.Log.Data != "" && next.Deadline < (wallOrigin+p.cluster.settings.config.Ownership.RetryWindow/2).Milliseconds() {
+		p.failRule("O14", "committed a tombstone of %q that may be purged before its request log expires", key)
+	}
+	for _, acquire := range h.operations[key] {
+		switch {
+		case acquire.condition.ClientID == "":
+		case acquire.condition == token.Retried && errors.Is(acquire.err, clientapi.ErrUnavailable):
+			p.failRule("H3", "committed the token of %v, which was reported as not applied", acquire)
+		case acquire.condition != token.Retried && acquire.result.token != 0 && acquire.result.token == next.getLiveToken():
+			p.failRule("H5", "committed the token of %v with the retry fields %+v", acquire, token.Retried)
+		}
+	}
+	if previous != nil {
+		expected := previous.listEventIDs()
+		if before := &previous.getMetadata().Token; before.Token == token.Token && before.Options.ReportsExpiry && !token.Options.ReportsExpiry {
+			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.Token})
+		}
+		h.checkEvents(p, key, expected, next.listEventIDs())
+		h.checkExpiry(p, key, previous, next)
+	}
+}
+
+// checkEvents asserts that each expected event is stored or acknowledged (H11, N3).
+func (h *history) checkEvents(p *process, key string, expected, stored []clientapi.EventID) {
+	// A longer list may have reached its limit in between.
+	const maxCheckedEventCount = 6
+	for _, id := range expected {
+		if max(len(expected), len(stored)) <= maxCheckedEventCount && !slices.Contains(stored, id) && !h.acknowledged[clientapi.Event{Key: key, ID: id}] {
+			p.failRule("H11", "committed %q without the event %+v, which no client has acknowledged", key, id)
+		}
+	}
+}
+
+func (h *history) checkExpiry(p *process, key string, previous, next *recordVersion) {
+	token, before, after := &next.getMetadata().Token, getRecord(&previous.Copy), getRecord(&next.Copy)
+	if token.Token == 0 || token.Token != previous.getMetadata().Token.Token {
+		return
+	}
+	if next.getLiveToken() != 0 && before.IdleTimeout() != 0 && after.IdleTimeout() == 0 {
+		p.failRule("H1", "removed the idle timeout of %q during a session", key)
+	}
+	if !before.Exists() || after.Exists() || slices.ContainsFunc(h.operations[key], func(o *operation) bool { return o.action == actionDelete }) {
+		return
+	}
+	if token.Options.ReportsExpiry {
+		p.failRule("N3", "committed the expiry of %q without its event", key)
+	}
+	if owned, _ := p.step.after.findOwned(key); owned.Token != 0 && !slices.Contains(p.step.notifiedKeys, key) {
+		p.failRule("N1", "committed the expiry of %q without a notice", key)
+	}
+}
+
+// session is what the voters have stored about one token.
+type session struct {
+	// holder is the last incarnation to which the token was attached.
+	holder        clustermap.Incarnation
+	graceDeadline int64
+}
+
+// checkGraceDeadline asserts that a grace period counts from when the writer of stored
+// learned that the holder had left, if that was recent (N6).
+func (v *invariants) checkGraceDeadline(key string, stored *recordVersion) {
+	const maxDetachDelay = 9 * time.Second
+	c, token := v.cluster, &stored.getMetadata().Token
+	id := keyToken{key, token.Token}
+	previous := v.sessions[id]
+	v.sessions[id] = session{max(previous.holder, stored.getHolder()), cmp.Or(token.GraceDeadline, previous.graceDeadline)}
+	holder, writer := v.incarnations[previous.holder], v.owners[key]
+	// A holder that is alive, or had another incarnation, may have resumed the token.
+	if token.GraceDeadline == 0 || previous.graceDeadline != 0 || holder == nil || !holder.isDead || holder.step.before.self != previous.holder ||
+		writer.sequence != stored.Version.Sequence {
+		return
+	}
+	departedAt, isKnown := v.departedAt[[2]clustermap.Incarnation{writer.self, previous.holder}]
+	drift := time.Duration(c.settings.maxDrift * float64(c.now-departedAt))
+	latest := wallOrigin + departedAt + v.time.highestError + drift + cmp.Or(token.Options.GracePeriod, c.settings.config.Ownership.GracePeriod)
+	if isKnown && c.now-departedAt < maxDetachDelay && token.GraceDeadline > latest.Milliseconds()+1 {
+		writer.process.failRule("N6", "set the grace deadline of %q to %d, expected at most %d", key, token.GraceDeadline, latest.Milliseconds())
+	}
+}
+
+// recordDepartures notes the members that the map that s has installed lacks.
+func (v *invariants) recordDepartures(s *step) {
+	if s.before.installed == s.after.installed || s.before.self != s.after.self {
+		return
+	}
+	for _, member := range s.before.installed.Members {
+		if !s.after.installed.IsMember(member.Incarnation) {
+			v.departedAt[[2]clustermap.Incarnation{s.after.self, member.Incarnation}] = v.cluster.now
+		}
+	}
+}
+
+// checkEventTimers asserts that the tick of an idle owner leaves no event overdue (N5).
+func (v *invariants) checkEventTimers(p *process) {
+	s, interval := &p.step, v.cluster.settings.config.Ownership.EventRetryInterval
+	isBusy := func(owned ownership.OwnedRecord) bool { return !owned.IsIdle }
+	if !s.isDataTick || v.time.getDeadlineError() > interval/2 || slices.ContainsFunc(s.after.owned, isBusy) {
+		return
+	}
+	for _, owned := range s.after.owned {
+		if owned.Committed.Holder == 0 || owned.Committed.Version.Sequence != owned.Sequence {
+			continue
+		}
+		committed := v.findVersion(owned.Key, owned.Committed.Version)
+		if committed == nil {
+			continue
+		}
+		token, events, now := &committed.getMetadata().Token, &committed.getMetadata().Events, s.now.UnixMilli()
+		hasNearLoss := token.Options.ReportsLoss && token.GraceDeadline != 0 && 0 < token.Options.GracePeriod && token.Options.GracePeriod <= interval/2
+		if len(events.List) > 0 && events.DueAt <= now || hasNearLoss && token.GraceDeadline <= now {
+			p.failRule("N5", "is idle, although an event of %q is due", owned.Key)
+		}
+	}
+}

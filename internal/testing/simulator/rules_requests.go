@@ -1,0 +1,150 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// requestRules checks how a process treats its own clients' requests and handles.
+type requestRules struct {
+	*process
+	// membershipSeenAt is the monotonic time of the last lease or voter's reply (H8).
+	membershipSeenAt time.Duration
+	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
+	acquireCount int
+}
+
+func newRequestRules(p *process) *requestRules { return &requestRules{process: p} }
+
+func (r *requestRules) checkStep(s *step) {
+	if s.received != nil && (s.received.getKind() == replication.KindWriteReply || s.received.getKind() == replication.KindConfirmReply) ||
+		s.installsMap() || r.core.HasLease() {
+		r.membershipSeenAt = s.now.Monotonic
+	}
+	if s.submitted == nil {
+		r.acquireCount = 0
+	} else {
+		r.checkSubmission(s, s.submitted.operation)
+	}
+	for _, completed := range s.completed {
+		r.checkFailure(s, completed)
+	}
+	if _, isReply := s.getHandled().(*replication.WriteReply); isReply {
+		r.checkCommittedWrites(s)
+	}
+	r.checkHandles(s)
+}
+
+func (r *requestRules) checkSubmission(s *step, o *operation) {
+	config := &r.cluster.settings.config.Ownership
+	for _, lookup := range listSent[*ownership.Lookup](s) {
+		if lookup.Key == o.key && lookup.Purpose == ownership.PurposeAcquire && o.action == actionAcquire {
+			r.acquireCount++
+		}
+	}
+	if r.acquireCount > config.MaxLookups {
+		r.failRule("B2", "has %d acquires in flight, expected at most %d", r.acquireCount, config.MaxLookups)
+	}
+
+	owned, _ := s.before.findOwned(o.key)
+	if !owned.IsIdle || s.now.Monotonic-r.membershipSeenAt <= config.RetryInterval {
+		return
+	}
+	sendsWrite := slices.ContainsFunc(s.sent, func(sent *packet) bool {
+		write := findWrite(sent.message)
+		return write != nil && write.Key == o.key && parseRecord(getRecord(&write.Copy)).observed.value == o.getValue()
+	})
+	if sendsWrite {
+		r.failRule("H8", "sent %v without a lease or a confirmation", o)
+	}
+}
+
+func (r *requestRules) checkFailure(s *step, completed *attempt) {
+	o, err := completed.operation, completed.request.Err
+	before, _ := s.before.findOwned(o.key)
+	after, isOwned := s.after.findOwned(o.key)
+	_, followsLoad := s.getHandled().(*replication.LoadReply)
+	switch {
+	case err == nil:
+		if committed := r.cluster.invariants.findVersion(o.key, after.Committed.Version); o.hasFailingWrite && committed != nil && committed.getLiveToken() != 0 {
+			r.failRule("H2", "left a live token after the failure of %v", o)
+		}
+	case o.action == actionRelease && !errors.Is(err, clientapi.ErrFenced):
+		r.checkFailedRelease(completed)
+	case o.action != actionAcquire:
+	case errors.Is(err, clientapi.ErrFenced) || errors.Is(err, clientapi.ErrStaleGeneration):
+		if followsLoad && isOwned && after.Committed.Version.Sequence == 0 {
+			r.failRule("H4", "refused %v before the write-back", o)
+		}
+	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
+		canEvict := slices.ContainsFunc(s.after.owned, func(owned ownership.OwnedRecord) bool { return owned.IsIdle && owned.Token == 0 })
+		if canEvict || before.Token != 0 && after.Token != 0 {
+			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
+		}
+	}
+}
+
+// checkFailedRelease asserts that the handle has ended, and that the outcome is unknown
+// if the release ended it (H10).
+func (r *requestRules) checkFailedRelease(release *attempt) {
+	o, h := release.operation, release.history
+	hasOtherCause := h.detached[keyToken{o.key, o.token}] || slices.ContainsFunc(h.operations[o.key], func(other *operation) bool {
+		return other != o && other.action == actionRelease && other.token == o.token
+	})
+	for _, handle := range r.handles {
+		switch reason := handle.LossReason(); {
+		case handle.Key() != o.key || handle.Token() != o.token:
+		case reason == clientapi.NotLost:
+			r.failRule("H10", "keeps the handle after %v failed", o)
+		case reason == clientapi.Released && o.outcome == outcomeNotApplied && errors.Is(o.err, clientapi.ErrUnavailable) && !hasOtherCause:
+			r.failRule("H10", "reported %v as not applied, although it ended the handle", o)
+		}
+	}
+}
+
+// checkCommittedWrites checks the local writes that a reply has committed (N1, B6).
+func (r *requestRules) checkCommittedWrites(s *step) {
+	var writtenKeys []string
+	for _, completed := range s.completed {
+		o := completed.operation
+		if completed.request.Err != nil || !o.result.isApplied || o.hasID || o.action >= actionAcquire {
+			continue
+		}
+		if owned, _ := s.after.findOwned(o.key); o.token == 0 && owned.Token != 0 && !slices.Contains(s.notifiedKeys, o.key) {
+			r.failRule("N1", "committed %v without a notice", o)
+		}
+		if o.turn != clientapi.NoTurn {
+			continue
+		}
+		if r.cluster.settings.config.Ownership.MaxBytesPerCommit == 1 && slices.Contains(writtenKeys, o.key) {
+			r.failRule("B6", "committed %v in a commit that was full", o)
+		}
+		writtenKeys = append(writtenKeys, o.key)
+	}
+}
+
+// checkHandles asserts that a resume notifies its handle (N2), and that a draining node has none to resume (H6).
+func (r *requestRules) checkHandles(s *step) {
+	for _, owned := range s.after.owned {
+		if owned.Token == 0 || owned.Token == owned.Sequence {
+			continue
+		}
+		if before, _ := s.before.findOwned(owned.Key); before.Token != owned.Token && !slices.Contains(s.notifiedKeys, owned.Key) {
+			r.failRule("N2", "resumed %#x of %q without a notice", owned.Token, owned.Key)
+		}
+	}
+	if s.after.self != 0 || !r.core.IsDraining() {
+		return
+	}
+	for _, handle := range r.handles {
+		if handle.LossReason() == clientapi.NotLost {
+			r.failRule("H6", "drains and is no member, but keeps %#x of %q", handle.Token(), handle.Key())
+		}
+	}
+}
