@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,10 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var (
-	runsMutations = flag.Bool("mutations", false, "compile every mutation and run the tests that must catch it")
-	seedCount     = flag.Int("seeds", 0, "run up to this many simulator seeds on every mutation, and log the first that fails")
-)
+var runsMutations = flag.Bool("mutations", false, "compile every mutation and run the tests that must catch it")
 
 // runTimeout limits one test or simulation. A mutation can cause an endless loop.
 const runTimeout = 5 * time.Minute
@@ -162,26 +157,6 @@ func TestMutationsAreCaught(t *testing.T) {
 					t.Logf("%s failed:\n%.800s", test, output)
 				}
 			}
-		})
-	}
-}
-
-// TestSimulatorOnMutations measures the random schedules. Many mutations need a
-// script, so one that no seed catches is logged and is not a failure.
-func TestSimulatorOnMutations(t *testing.T) {
-	if *seedCount == 0 {
-		t.Skip("needs -seeds")
-	}
-	for _, m := range allMutations {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			executablePath := buildExecutable(t, m.patches, "testing/simulator/cmd/simulate", "build")
-			output, hasFailed := runExecutable(t, "", executablePath, "-count", strconv.Itoa(*seedCount), "-workers", "1", "-max-failures", "1")
-			if !hasFailed {
-				output = fmt.Sprintf("not caught by %d seeds", *seedCount)
-			}
-			firstLine, _, _ := strings.Cut(output, "\n")
-			t.Logf("%s: %.200s", m.name, firstLine)
 		})
 	}
 }
