@@ -137,7 +137,7 @@ func (p Policy) ListenUnix(path string) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("unix socket %s: %w", path, err), listener.Close())
 	}
-	return &unixListener{Listener: listener, path: path}, nil
+	return &unixListener{UnixListener: listener, path: path}, nil
 }
 
 func removeStaleSocket(path string) error {
@@ -160,14 +160,14 @@ func removeStaleSocket(path string) error {
 
 // unixListener removes its socket when it is closed.
 type unixListener struct {
-	net.Listener
+	*net.UnixListener
 	path string
 }
 
 func (l *unixListener) Addr() net.Addr { return &net.UnixAddr{Net: "unix", Name: l.path} }
 
 func (l *unixListener) Close() error {
-	if err := l.Listener.Close(); err != nil {
+	if err := l.UnixListener.Close(); err != nil {
 		return err
 	}
 	return os.Remove(l.path)
