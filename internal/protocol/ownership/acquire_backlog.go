@@ -1,21 +1,18 @@
 package ownership
 
-import (
-	"time"
+import "github.com/roamkv/roamkv/internal/model/clientapi"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
-)
-
-// newestFirstTime is how long the newest acquires go first after the oldest was abandoned.
-const newestFirstTime = 100 * time.Millisecond
+// Each acquire that is abandoned in the backlog lets creditsPerAbandonment of the
+// newest go first. After maxCredits of them in a row, the oldest goes.
+const creditsPerAbandonment, maxCredits = 4, 32
 
 // acquireBacklog holds the acquires behind those that will fill the window next (B2).
 // Acquires share no commit, so until then they need no origin, which is most of
 // what a waiting request costs under the layer's lock.
 type acquireBacklog struct {
 	tasks []*task
-	// newestFirstUntil keeps a node from serving only callers that are about to give up (B3).
-	newestFirstUntil time.Duration
+	// newestFirstCredits keeps a node from serving only callers that are about to give up (B3).
+	newestFirstCredits int
 }
 
 // hasEnoughAcquires reports whether the keys that wait fill a window, and a group for every home.
@@ -39,12 +36,12 @@ func (l *Layer) dispatchAcquireBacklog() {
 		switch oldest := b.tasks[0]; {
 		case oldest.isDone() || l.wouldTimeOut(oldest, &l.admission.acquires.window):
 			b.take(false)
-			b.newestFirstUntil = l.now.Monotonic + newestFirstTime
+			b.newestFirstCredits = min(b.newestFirstCredits+creditsPerAbandonment, maxCredits)
 		case l.hasEnoughAcquires():
 			return
 		default:
-			if t := b.take(l.now.Monotonic < b.newestFirstUntil); !t.isDone() {
-				t.isSkipped = false
+			if t := b.take(b.newestFirstCredits > 0); !t.isDone() {
+				t.isSkipped, b.newestFirstCredits = false, max(b.newestFirstCredits-1, 0)
 				l.dispatch(t)
 			}
 		}

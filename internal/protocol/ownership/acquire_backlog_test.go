@@ -42,8 +42,8 @@ func TestNewestAcquireGoesFirstAfterOldestIsAbandoned(t *testing.T) {
 	c.runUntilDone(acquires[backlogLength-1])
 
 	require.False(t, acquires[backlogLength/2].isDone)
-	c.runUntilIdle()
-	c.requireSuccess(acquires[backlogLength/2])
+	c.runUntilDone(acquires[backlogLength/2])
+	require.False(t, acquires[backlogLength-1-creditsPerAbandonment].isDone, "one abandonment reversed the whole backlog")
 }
 
 func TestOrderedAcquireIsNotOvertaken(t *testing.T) {

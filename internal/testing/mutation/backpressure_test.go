@@ -36,7 +36,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B3 the oldest acquire always goes first", "ownership.TestNewestAcquireGoesFirstAfterOldestIsAbandoned",
-		forceFalse("protocol/ownership/acquire_backlog.go", "l.now.Monotonic < b.newestFirstUntil"),
+		forceFalse("protocol/ownership/acquire_backlog.go", "b.newestFirstCredits > 0"),
 	},
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
