@@ -33,7 +33,8 @@ const (
 	// MemoryDurability acknowledges a write once two zones have it in memory,
 	// and syncs it about 50 ms later. It survives the loss of any one zone.
 	// If two zones crash or lose power together, the latest writes can be lost.
-	// A cluster of one node syncs before it acknowledges.
+	// A cluster of one node syncs before it acknowledges. It takes the fsync out of a
+	// write's latency, so choose it for slow disks; see journal/group-commit.md.
 	MemoryDurability Durability = "memory"
 )
 

@@ -44,6 +44,22 @@ requests fail whatever the probe says; the state is then `unavailable`. The same
 Replacing every draining voter at once would end the property that a roll copies only differences (`TestRollingRestartCopiesNothing`). Waiting after the exit would report the truth but
 keep the window with two copies. So only `roamkv drain` marks the member as decommissioning. SIGTERM and `Node.Drain` keep the reservation, and with it two copies for up to 6 s after the exit.
 
+## Other outages
+
+A second trial, with other faults than the first, found four more false statements.
+
+| Trial | Before | After |
+|---|---|---|
+| Kill all nodes, and restart them after 10 s or more | An outage of 600 ms | 13 s, from the kill |
+| Restart two of three nodes after a full outage | The page showed 0 records and 0 unavailable | It shows only the problems |
+| Exceed `max_connections` | `healthy` | `degraded`, with the node and the repair |
+| Fill every disk, which also stops the leader | 0 unavailable and ready; advice to empty each disk | Failed disks count without a leader |
+
+A history lives in memory, so none survives a full outage. The cluster time in Raft is up to a minute old, and only coordinators have it. Each node therefore sets the modification time of
+`last-lease` once a second, without a sync. The outage runs from the latest of those times to the first new lease. After a power cut it can be too long by the file system's commit interval.
+
+A limit's repair is a restart, but the Kubernetes roll waited for `healthy`. It now requires that state only once it has seen it, and `safe-to-stop` always.
+
 ## An unset zone
 
 No default can know the real zone.

@@ -4,6 +4,11 @@ import "time"
 
 // Tests and the benchmark inject faults with these methods.
 
+// SetFilter drops frames to and from other nodes. See transport.Transport.SetFilter.
+func (n *Node) SetFilter(filter func(address string, outbound bool) bool) {
+	n.transport.SetFilter(filter)
+}
+
 // SetBandwidthLimit slows the node's link. See transport.Transport.SetBandwidthLimit.
 func (n *Node) SetBandwidthLimit(bytesPerSecond float64) {
 	n.transport.SetBandwidthLimit(bytesPerSecond)

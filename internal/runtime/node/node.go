@@ -9,6 +9,7 @@
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
 //   - the liveness loop asks the members directly while there is no leader;
+//   - the lease file loop records when the node last had a lease;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -212,9 +213,3 @@ func (n *Node) Address() string { return n.address }
 
 // Timeout returns the timeout of operations whose context has no deadline.
 func (n *Node) Timeout() time.Duration { return n.timeout }
-
-// SetFilter installs a filter of frames to and from other nodes, for fault
-// injection. See [transport.Transport.SetFilter].
-func (n *Node) SetFilter(filter func(address string, outbound bool) bool) {
-	n.transport.SetFilter(filter)
-}
