@@ -108,19 +108,33 @@ func (l *Layer) Close() []*Request {
 	unapplied := l.takeUnappliedRequests()
 	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
 
-	// A short idle timeout ends a token before its grace period does.
-	urgent := slices.DeleteFunc(slices.Clone(l.entrySet), func(e *entry) bool {
-		timeout := e.readable.get().IdleTimeout()
-		return timeout == 0 || timeout >= l.config.GracePeriod.Milliseconds()
-	})
-	slices.SortFunc(urgent, func(a, b *entry) int {
-		return cmp.Compare(a.readable.get().IdleTimeout(), b.readable.get().IdleTimeout())
-	})
-	for _, e := range urgent {
-		l.suspendHandle(e)
-	}
+	l.suspendUrgentHandles()
 	l.entrySet.visitAll(l.removeEntry)
 	return unapplied
+}
+
+// suspendUrgentHandles puts first in the sweep the handles whose idle timeout or own
+// grace period ends their token early.
+func (l *Layer) suspendUrgentHandles() {
+	type urgentEntry struct {
+		*entry
+		milliseconds int64
+	}
+	var urgent []urgentEntry
+	usual := l.config.GracePeriod.Milliseconds()
+	for _, e := range l.entrySet {
+		if e.handle == nil {
+			continue
+		}
+		gracePeriod := cmp.Or(decodeMetadata(e.metadata).Token.Options.GracePeriod, l.config.GracePeriod)
+		if milliseconds := min(gracePeriod.Milliseconds(), cmp.Or(e.readable.get().IdleTimeout(), usual)); milliseconds < usual {
+			urgent = append(urgent, urgentEntry{e, milliseconds})
+		}
+	}
+	slices.SortFunc(urgent, func(a, b urgentEntry) int { return cmp.Compare(a.milliseconds, b.milliseconds) })
+	for _, e := range urgent {
+		l.suspendHandle(e.entry)
+	}
 }
 
 // takeUnappliedRequests leaves out those that a later request for their key has

@@ -120,6 +120,18 @@ func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
 	require.Equal(t, handleCount, node.Stats().Handles)
 }
 
+func TestSweepTakesShortGracePeriodsFirst(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 1 })
+	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "earlier"})
+	c.call(nodeA, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{GracePeriod: 2 * time.Second}})
+	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "later"})
+	node := c.nodes[c.rejoin(nodeA)]
+
+	c.tick(time.Millisecond)
+
+	require.Contains(t, node.origins, testKey)
+}
+
 func TestRaceRequestIDWithUnverifiedToken(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
 	request := makeFencedRequest(c.acquire(nodeA), record.Increment(1))
