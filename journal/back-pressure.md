@@ -87,17 +87,59 @@ No run left an operation unfinished.
 - B10's gain is within the spread of these runs.
 - What remains is the CPU of the slowest machines. Their profile is flat.
 
-## Not solved: a backlog of takeovers
+## A backlog of takeovers
 
-Takeovers share no commit, and each waiting call holds about 10 KB of stack, payload and request. While the generator builds up its 131,072 goroutines
-in a process, page faults and stack scans take the goodput to a third of the peak, and to a tenth with deadlines of 250 ms. It rises again once memory
-stops growing, but some runs at ten times the peak had not drained when the benchmark stopped waiting. `measurements.md` has the figures.
+Takeovers share no commit, and the generator keeps up to 131,072 of them waiting in each process. With the design above, ten times the peak left
+36% of the goodput, and 7% with deadlines of 250 ms. On 8-core guests, goodput stayed near zero for ten seconds and the backlog did not drain.
 
-One cause was ours: `rate.Limiter` in the failure path doubled each caller's stack. Three nodes of one core, 210,000 takeovers/s offered for 2 s, single runs:
+Three nodes on such a guest, 240,000 to 320,000 takeovers/s offered for 2 s, deadlines of 250 ms. The guests' speed varies by a third, and each figure is one run.
 
-| Callers | Unfinished after 21 s with `rate.Limiter` | With a counter |
+| Change | Goodput in the backlog, thousands/s | Kept |
 |---|---|---|
-| No deadline | 45,768 | None; drained in 16.5 s |
-| 250 ms | 72,117 | None; drained in 16.8 s |
+| None | 0 to 5 | |
+| No paced polling in a backlog | 0 to 9 | No |
+| A window of 1,024 acquires | 0 to 6: an acquire in flight outlasts its deadline | No |
+| Failures paced by their CPU time, and acquires that wait without an origin | 15, against 20 without deadlines | Yes |
+| Both, with a window of 1,024 | 0 to 2 | No |
+| A smaller share for failures, windows that narrow to fit timeouts, and begun work that finishes; every acquire has an origin | 23; 2 during the burst | Yes |
+| The same, and acquires wait without an origin | 28; 9 during the burst | Yes |
 
-Next to try: allocate a waiting acquire's handle and origin only when it starts, and keep a timed-out call's position for its retry.
+- **A fixed rate of failures was wrong.** It assumed 15 µs for a failure and its retry, and a takeover's costs more. The pacer now measures how long a batch runs.
+- **Failing work that has begun is pure loss** while its caller would be held by the pacer anyway. Such work now continues for up to a second.
+- **Narrowing alone covers few callers.** 500 callers with deadlines of 250 ms never reach the pacer, yet on a node that completes 900 takeovers/s
+  a full window takes 284 ms (reasoned, not run).
+- **Without an origin, a retry loses its position**, and a first-in, first-out queue then serves only callers that are about to give up. So abandonments
+  let the newest go first. A first version did that for 100 ms after each one, which would have starved callers with long deadlines.
+- **The burst of 32,768 prompt failures** cost half of the goodput of a 2 s overload: 25,000 and 35,000 writes/s, against 60,000 and 46,000 with a burst of 1,024, and
+  59,000 and 65,000 without deadlines. An outage keeps the large burst, since it has no useful work to displace.
+- `rate.Limiter` in the failure path doubled each caller's stack, and left 45,768 operations unfinished where a counter left none.
+
+### What remains
+
+During the burst itself, the callers take the CPU. Each waiting call holds about 8 KB, most of it the goroutine's stack and the payload, and the collector
+then lets the heap double. In a profile of that phase the store's goroutines had a quarter of the CPU, and page faults in the callers most of the rest.
+Go has no priorities. Two attempts to imitate them gained too little for their complexity:
+
+| Attempt | With | Without |
+|---|---|---|
+| An arriving caller starts a goroutine that polls the sockets, which the scheduler runs next: writes/s in the burst | 27,700; 32,100 | 20,200; 30,000 |
+| The same, takeovers/s | 22,600; 34,400 | 23,100; 30,300 |
+| The window of acquires narrows above twice its idle latency: connected devices' median write in a storm, ms | 9.2, 7.6, 12.1 | 11.3, 11.9, 24.8 |
+| The same, takeovers/s | 34,800; 40,800; 27,600 | 42,400; 42,700; 27,200 |
+
+## Redis clients with timeouts
+
+The server does not know a client's deadline. 8,000 connections each sent one `ROAM.ACQUIRE` at a time to a node of one processor, and reconnected after
+250 ms without a reply. Without that timeout the node served 30,000 a second.
+
+| Design | Goodput per second |
+|---|---|
+| None: the node accepts, serves and refuses connections whose clients have left | 0, for as long as the clients retried |
+| A listen queue of 511, as Valkey has | 0 |
+| **While clients abandon a backlog: a queue of 16, and 1,000 connections a second (B11)** | 30,000 from the fourth second |
+
+With `INCR` and a timeout of 100 ms, goodput was 4,000 to 17,000 a second, against under 600 before. Valkey served 46,000 to 70,000 there.
+A queue that is always short would delay a large pool's first connections by seconds of retransmitted SYNs.
+
+The benchmark's own client also collapsed, for a reason that no server can see: rueidis waits for room in its ring regardless of the deadline, and then sends
+the expired command. The benchmark now begins that deadline when the command can be sent.

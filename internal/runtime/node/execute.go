@@ -88,6 +88,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	completions.Put(waiter)
 	countRetries(ctx, request)
 	if request.Err == nil {
+		n.failures.recordSuccess()
 		return nil
 	}
 	return n.reportFailure(ctx, request.Err, isPaced)

@@ -12,6 +12,10 @@ const (
 	// covers every device of a server.
 	promptFailureRate  = 2000
 	promptFailureBurst = 1 << 15
+	// For overloadTime after a call has succeeded in a backlog, the cause is overload and
+	// not an outage. Such a burst would then displace useful work, so it is smaller.
+	overloadFailureBurst = 1 << 11
+	overloadTime         = time.Second
 	// Beyond that they return in batches of failuresPerProcessor.
 	failuresPerProcessor = 100
 	// While requests wait for the node, the next batch follows after intervalFactor
@@ -29,8 +33,10 @@ const (
 type failurePacer struct {
 	origin time.Time
 	// refilledAt is the time since origin at which a whole burst is allowed again.
-	refilledAt   atomic.Int64
-	isBacklogged func() bool
+	refilledAt atomic.Int64
+	// overloadedUntil is a time since origin too.
+	overloadedUntil atomic.Int64
+	isBacklogged    func() bool
 
 	mutex sync.Mutex
 	// batches is not empty while releaseBatches runs.
@@ -47,6 +53,16 @@ func newFailurePacer(isBacklogged func() bool) *failurePacer {
 	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged}
 }
 
+func (p *failurePacer) recordSuccess() {
+	if !p.isBacklogged() {
+		return
+	}
+	// Truncation keeps concurrent callers from writing one cache line.
+	if until := int64(time.Since(p.origin).Truncate(tickInterval) + overloadTime); until > p.overloadedUntil.Load() {
+		p.overloadedUntil.Store(until)
+	}
+}
+
 // wait returns when the caller may report its failure.
 func (p *failurePacer) wait() {
 	if p.takeCredit() {
@@ -61,10 +77,14 @@ func (p *failurePacer) wait() {
 // every caller that had failed once (journal/back-pressure.md).
 func (p *failurePacer) takeCredit() bool {
 	const interval = int64(time.Second / promptFailureRate)
-	for now := int64(time.Since(p.origin)); ; {
+	now, burst := int64(time.Since(p.origin)), int64(promptFailureBurst)
+	if now < p.overloadedUntil.Load() {
+		burst = overloadFailureBurst
+	}
+	for {
 		previous := p.refilledAt.Load()
 		next := max(previous, now) + interval
-		if next-now > promptFailureBurst*interval {
+		if next-now > burst*interval {
 			return false
 		}
 		if p.refilledAt.CompareAndSwap(previous, next) {

@@ -40,3 +40,20 @@ func TestIntervalBetweenFailuresEndsWithBacklog(t *testing.T) {
 		require.Equal(t, 30*time.Millisecond, time.Since(start))
 	})
 }
+
+func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newFailurePacer(func() bool { return true })
+		pacer.recordSuccess()
+		for range overloadFailureBurst {
+			require.True(t, pacer.takeCredit())
+		}
+		require.False(t, pacer.takeCredit())
+
+		time.Sleep(overloadTime)
+
+		for range promptFailureBurst - overloadFailureBurst {
+			require.True(t, pacer.takeCredit())
+		}
+	})
+}
