@@ -29,6 +29,8 @@ func describeEvent(planned workload.Event, result Event) string {
 	addPhrase(planned.CPUFraction > 0, ", %.3g%% CPU", 100*planned.CPUFraction)
 	addPhrase(planned.LinkMegabits > 0, ", %g Mbit/s", planned.LinkMegabits)
 	addPhrase(planned.SyncDelay > 0, ", syncs delayed by %g s", float64(planned.SyncDelay))
+	addPhrase(planned.FullDisk, ", disk full")
+	addPhrase(planned.DevicesWait, ", devices wait")
 	if planned.RestartAfter != nil {
 		fmt.Fprintf(&text, ", restart after %g s", float64(*planned.RestartAfter))
 	}

@@ -64,9 +64,8 @@ type Client interface {
 	// true with outbound set, and the traffic from those for which it does
 	// without. Nil heals the partition.
 	SetPartition(shouldDrop func(node int, outbound bool) bool)
-	// SetLimits caps the traffic to and from other nodes, each way, and delays
-	// each sync of the disk. Zero removes a limit.
-	SetLimits(bytesPerSecond float64, syncDelay time.Duration)
+	// SetLimits replaces the limits of the node.
+	SetLimits(Limits)
 	// Drain leaves the cluster gracefully.
 	Drain(ctx context.Context) error
 	// GetHealth is called ten times a second, from one goroutine.
@@ -175,4 +174,13 @@ type Counters struct {
 	LookupRetries uint64
 	// ImplicitMoves counts the records that operations by key moved here.
 	ImplicitMoves uint64
+}
+
+// Limits slow a node down. A zero field limits nothing.
+type Limits struct {
+	// BytesPerSecond caps the traffic to and from other nodes, each way.
+	BytesPerSecond float64
+	// SyncDelay precedes each sync, which then fails if IsDiskFull is set.
+	SyncDelay  time.Duration
+	IsDiskFull bool
 }

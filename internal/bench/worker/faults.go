@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
@@ -54,14 +55,15 @@ func (w *worker) listActiveEvents(action workload.Action, at time.Duration) []*w
 	return active
 }
 
-// getLimits returns the arguments of SetLimits at the given time. Where events
+// getLimits returns the limits at the given time. Where events
 // overlap, the one that is listed last decides.
-func (w *worker) getLimits(at time.Duration) (bytesPerSecond float64, syncDelay time.Duration) {
+func (w *worker) getLimits(at time.Duration) (limits target.Limits) {
 	const bytesPerMegabit = 1e6 / 8
 	for _, event := range w.listActiveEvents(workload.Slow, at) {
-		bytesPerSecond, syncDelay = cmp.Or(event.LinkMegabits*bytesPerMegabit, bytesPerSecond), cmp.Or(event.SyncDelay.Duration(), syncDelay)
+		limits.BytesPerSecond = cmp.Or(event.LinkMegabits*bytesPerMegabit, limits.BytesPerSecond)
+		limits.SyncDelay, limits.IsDiskFull = cmp.Or(event.SyncDelay.Duration(), limits.SyncDelay), limits.IsDiskFull || event.FullDisk
 	}
-	return bytesPerSecond, syncDelay
+	return limits
 }
 
 // buildFilter returns the filter of the partitions that are active at the given time, or nil.

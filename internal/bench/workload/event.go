@@ -65,6 +65,8 @@ type Event struct {
 	Duration     Seconds      `json:"duration_s,omitempty"`
 	// OneWay makes a partition drop only the frames that Nodes send.
 	OneWay bool `json:"one_way,omitempty"`
+	// DevicesWait keeps the devices of a paused or partitioned node from reconnecting elsewhere.
+	DevicesWait bool `json:"devices_wait,omitempty"`
 	// DeviceFraction of the devices move once in a reconnect storm.
 	DeviceFraction float64 `json:"device_fraction,omitempty"`
 	// Factor scales the workload's rates, including that of the hot keys.
@@ -79,6 +81,8 @@ type Event struct {
 	CPUFraction  float64 `json:"cpu_fraction,omitempty"`
 	LinkMegabits float64 `json:"link_mbit_s,omitempty"`
 	SyncDelay    Seconds `json:"sync_delay_s,omitempty"`
+	// FullDisk makes the syncs of a Slow node's replica log fail with ENOSPC.
+	FullDisk bool `json:"full_disk,omitempty"`
 
 	// Role replaces Nodes with one node that is selected just before the event.
 	Role Role `json:"role,omitempty"`
@@ -97,7 +101,7 @@ func (e *Event) StopsProcess() bool { return e.Action == Kill || e.Action == Dra
 
 // DisplacesDevices reports whether the devices of the event's nodes reconnect elsewhere.
 func (e *Event) DisplacesDevices() bool {
-	return e.StopsProcess() || (e.IsFault() && e.Action != Slow && e.Duration.Duration() > reconnectTimeout)
+	return e.StopsProcess() || (e.IsFault() && e.Action != Slow && !e.DevicesWait && e.Duration.Duration() > reconnectTimeout)
 }
 
 // JustifiesExpulsion reports whether the store may expel the event's nodes.

@@ -92,14 +92,14 @@ func (w *Workload) validateEvents() error {
 // These name groups of fields, of which an event may need one.
 const (
 	targetFields = "nodes or role"
-	limitFields  = "cpu_fraction, link_mbit_s or sync_delay_s"
+	limitFields  = "cpu_fraction, link_mbit_s, sync_delay_s or full_disk"
 )
 
 // actionFields lists the fields that each action requires and allows.
 var actionFields = map[Action]struct{ required, optional []string }{
 	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "watcher", "external"}},
-	Pause:          {[]string{targetFields, "duration_s"}, []string{"external"}},
-	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "external"}},
+	Pause:          {[]string{targetFields, "duration_s"}, []string{"devices_wait", "external"}},
+	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "devices_wait", "external"}},
 	Drain:          {[]string{targetFields}, []string{"restart_after_s", "disk"}},
 	ReconnectStorm: {[]string{"device_fraction"}, []string{"duration_s"}},
 	Rate:           {[]string{"duration_s", "factor"}, nil},
@@ -117,7 +117,7 @@ func (w *Workload) validateEventFields(index int) error {
 		name  string
 		isSet bool
 	}{
-		{limitFields, event.CPUFraction != 0 || event.LinkMegabits != 0 || event.SyncDelay != 0},
+		{limitFields, event.CPUFraction != 0 || event.LinkMegabits != 0 || event.SyncDelay != 0 || event.FullDisk}, {"devices_wait", event.DevicesWait},
 		{targetFields, event.IsFault()}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
 		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
 		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External}, {"watcher", event.Watcher != ""},

@@ -82,7 +82,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "kill", "role": "Leader"}]`:                           `role is "Leader"`,
 		`"events": [{"action": "kill", "role": "voter", "nodes": [1]}]`:              "role cannot be combined",
 		`"events": [{"action": "kill", "role": "voter", "external": true}]`:          "role cannot be combined",
-		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s or sync_delay_s",
+		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s, sync_delay_s or full_disk",
 		`"events": [{"action":"slow","nodes":[1],"duration_s":1,"cpu_fraction":10}]`: "cpu_fraction is 10",
 	} {
 		_, err := parseFields(fields)

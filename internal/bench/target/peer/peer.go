@@ -88,7 +88,7 @@ type NonMember struct{}
 func (NonMember) SetPartition(func(node int, outbound bool) bool) {}
 
 // SetLimits does nothing.
-func (NonMember) SetLimits(float64, time.Duration) {}
+func (NonMember) SetLimits(target.Limits) {}
 
 // Drain returns errors.ErrUnsupported.
 func (NonMember) Drain(context.Context) error { return errors.ErrUnsupported }

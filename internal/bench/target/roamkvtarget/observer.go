@@ -2,6 +2,7 @@ package roamkvtarget
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
@@ -39,10 +40,13 @@ func (o *observer) SetPartition(shouldDrop func(node int, outbound bool) bool) {
 	})
 }
 
-func (o *observer) SetLimits(bytesPerSecond float64, syncDelay time.Duration) {
-	o.internal.SetBandwidthLimit(bytesPerSecond)
+func (o *observer) SetLimits(limits target.Limits) {
+	o.internal.SetBandwidthLimit(limits.BytesPerSecond)
 	o.internal.SetSyncHook(func() error {
-		time.Sleep(syncDelay)
+		time.Sleep(limits.SyncDelay)
+		if limits.IsDiskFull {
+			return syscall.ENOSPC
+		}
 		return nil
 	})
 }
