@@ -13,7 +13,7 @@ type Config struct {
 	// doubles with each attempt, up to MaxRetransmitTimeout.
 	RetransmitTimeout    time.Duration
 	MaxRetransmitTimeout time.Duration
-	// HedgeTimeout is how long a write waits for its second acknowledgement
+	// HedgeTimeout is the least that a write waits for its second acknowledgement
 	// before it asks the third voter. The voter that was late then stays the
 	// third for SlowVoterPenalty. A HedgeTimeout of 0 asks all three at once,
 	// which lets a test choose the quorum, and costs about a fifth more CPU

@@ -94,10 +94,11 @@ func (c *Client) sendSpareCopy(spare clustermap.Incarnation, write *WriteRequest
 	c.sender.Send(spare, wire.BackgroundLane, write)
 }
 
-// scheduleHedge starts the hedge timer of a request that has had a reply.
+// scheduleHedge starts the hedge timer of a request that has had a reply. While all
+// voters have queues, their replies are further apart, and a hedge only adds to the queues.
 func (c *Client) scheduleHedge(outstanding *request) {
 	if outstanding.spare != 0 {
-		outstanding.retransmitAt = min(outstanding.retransmitAt, c.sender.Now().Monotonic+c.config.HedgeTimeout)
+		outstanding.retransmitAt = min(outstanding.retransmitAt, c.sender.Now().Monotonic+max(c.config.HedgeTimeout, c.meanLatency))
 		heap.Fix(&c.queue, outstanding.queueIndex)
 	}
 }

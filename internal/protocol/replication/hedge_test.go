@@ -34,6 +34,19 @@ func TestLateVoterIsHedgedAndThenAvoided(t *testing.T) {
 	require.Equal(t, uint64(1), owner.client.Stats().Hedges)
 }
 
+func TestHedgeWaitsForMeanLatency(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	owner, timeout := c.getNode("o"), DefaultConfig().HedgeTimeout
+	owner.client.meanLatency = 5 * timeout
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.runUntilIdle(matchNodes("obc"))
+
+	c.runFor(4*timeout, matchNodes("obc"))
+	require.Zero(t, owner.client.Stats().Hedges)
+	c.runFor(timeout, matchNodes("obc"))
+	require.Contains(t, owner.committed, "key")
+}
+
 func TestWriteWithoutAnyAnswerIsNotHedged(t *testing.T) {
 	c := newHedgingCluster(t, DefaultConfig())
 	owner := c.getNode("o")
