@@ -200,6 +200,14 @@ func TestHungCreateIsDetected(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+func TestBlockedReadsAddReaders(t *testing.T) {
+	c := startFaultyCluster(t, 3)
+	c.writeKeys("value")
+	c.faults.readMutex.Lock()
+	defer c.faults.readMutex.Unlock()
+	c.scanUntil(func() bool { return c.faults.pendingReadCount.Load() >= 3 })
+}
+
 func TestHungReadBlocksNothingElse(t *testing.T) {
 	t.Parallel()
 	c := startFaultyCluster(t, 4)

@@ -27,7 +27,8 @@ type readerPool struct {
 	isWaking atomic.Bool
 	// nextWakeAt is the elapsed time from which a waiting read needs another reader.
 	nextWakeAt atomic.Int64
-	hasWaiting atomic.Bool
+	// hasWork is set unless waiting and finished are empty.
+	hasWork atomic.Bool
 
 	mutex    sync.Mutex
 	buffer   [readerCount]*replication.Read
@@ -38,7 +39,7 @@ type readerPool struct {
 // requestReader wakes a reader if a read is waiting, unless one is making progress.
 func (n *Node) requestReader() {
 	pool := &n.readers
-	if (pool.hasWaiting.Load() || n.core.HasQueuedRead()) && int64(n.clock.getElapsed()) >= pool.nextWakeAt.Load() && pool.isWaking.CompareAndSwap(false, true) {
+	if (pool.hasWork.Load() || n.core.HasQueuedRead()) && int64(n.clock.getElapsed()) >= pool.nextWakeAt.Load() && pool.isWaking.CompareAndSwap(false, true) {
 		pool.signal.Raise()
 	}
 }
@@ -86,7 +87,7 @@ func (n *Node) takeRead(previous *core.FinishedRead, wasSlow bool) (next *replic
 	}
 	if len(pool.waiting) == 0 {
 		pool.waiting = n.exchangeReads(pool.buffer[:])
-	} else if wasSlow {
+	} else if wasSlow || previous.Read == nil { // A new reader follows one that is blocked.
 		n.exchangeReads(nil)
 	}
 	if len(pool.waiting) > 0 {
@@ -94,7 +95,7 @@ func (n *Node) takeRead(previous *core.FinishedRead, wasSlow bool) (next *replic
 	} else {
 		pool.nextWakeAt.Store(0)
 	}
-	pool.hasWaiting.Store(len(pool.waiting) > 0)
+	pool.hasWork.Store(len(pool.waiting)+len(pool.finished) > 0)
 	return next
 }
 
