@@ -174,8 +174,12 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	startedAt := time.Now()
 	drained.beginDrain()
 	drained.waitForExit()
-	c.waitUntilExpelled(drained)
-	departures := observer.getStatus().Departures
+	var departures []admin.Departure
+	c.waitUntil(observer.name+" sees the departure", func() bool {
+		status := observer.getStatus()
+		departures = status.Departures
+		return status.Self.IsReady && getIncarnation(status, drained) == 0
+	})
 	c.requireUnlessStalled(len(departures) > 0 && departures[len(departures)-1].Reason == "left",
 		fmt.Sprintf("%s leaves without an expulsion, but the departures are %v", drained, departures))
 	c.repairAll()

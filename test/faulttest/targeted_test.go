@@ -112,7 +112,9 @@ func (c *cluster) interruptHandover(f fault, target faultTarget) {
 // The first fault kills the home, and the second comes while the members report to its successor.
 func TestFaultDuringRebuild(t *testing.T) {
 	t.Parallel()
-	runInterruptions(t, "ownership.report", []faultTarget{ownerTarget, recipientTarget, voterTarget, leaderTarget}, func(r roles) {
+	targets := []faultTarget{ownerTarget, recipientTarget, voterTarget, leaderTarget}
+	runInterruptions(t, "ownership.report", targets, func(r roles, armTrigger func(isBegun func() bool)) {
+		armTrigger(func() bool { return !r.home.isRunning() })
 		r.home.kill()
 	})
 }
@@ -121,28 +123,31 @@ func TestFaultDuringRebuild(t *testing.T) {
 func TestFaultDuringCopy(t *testing.T) {
 	t.Parallel()
 	targets := []faultTarget{senderTarget, recipientTarget, ownerTarget, homeTarget, leaderTarget}
-	runInterruptions(t, "replication.FetchReply", targets, func(r roles) {
+	runInterruptions(t, "replication.FetchReply", targets, func(r roles, armTrigger func(isBegun func() bool)) {
 		c := r.voter.cluster
 		r.voter.kill()
 		r.voter.wipeDisk()
 		c.waitUntilExpelled(r.voter)
+		armTrigger(r.voter.isRunning)
 		r.voter.start()
 	})
 }
 
-// runInterruptions injects each fault at each target, at the first message of messageType after begin.
-func runInterruptions(t *testing.T, messageType string, targets []faultTarget, begin func(roles)) {
+// runInterruptions injects each fault at each target, at the first message of messageType
+// once isBegun. begin arms the trigger before its last step, which may cause all of
+// those messages within milliseconds.
+func runInterruptions(t *testing.T, messageType string, targets []faultTarget, begin func(r roles, armTrigger func(isBegun func() bool))) {
 	for _, f := range faults {
 		for _, target := range targets {
 			t.Run(f.name+"/"+target.name, func(t *testing.T) {
 				runScenario(t, clusterOptions{}, func(c *cluster) {
 					r := c.assignRoles()
-					isBegun := make(chan struct{})
-					hasFired := c.network.armTrigger(
-						func(m message) bool { return isClosed(isBegun) && m.hasType(messageType) },
-						func(m message) { f.inject(target.selectNode(r, m)) })
-					begin(r)
-					close(isBegun)
+					var hasFired func() bool
+					begin(r, func(isBegun func() bool) {
+						hasFired = c.network.armTrigger(
+							func(m message) bool { return isBegun() && m.hasType(messageType) },
+							func(m message) { f.inject(target.selectNode(r, m)) })
+					})
 					c.waitUntil("a node sends a "+messageType, hasFired)
 					r.probeRecord()
 					time.Sleep(faultDuration)
