@@ -66,7 +66,7 @@ func TestFullDisksAreCountedWithoutLeader(t *testing.T) {
 	for _, index := range append(others, coordinators[2]) {
 		c.Internal(index).SetSyncHook(func() error { return syscall.ENOSPC })
 	}
-	repeatCall(t, time.Millisecond, func() {
+	repeatCall(t, testcluster.PollInterval, func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
 		_ = c.Node(others[0]).Set(ctx, rand.Text(), "a disk fails at its next write")

@@ -86,12 +86,13 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	}
 	l.noteLeaderContact()
 	m.joinError = nil
-	if reply.HolderAddress != "" {
+	switch {
+	case reply.HolderAddress != "":
 		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
-	} else if l.discovery.registry.excludesNode(l.config.Name) {
+	case l.discovery.registry.excludesNode(l.config.Name):
 		m.joinError = fmt.Errorf("%w: the node at %s admits no other; to grow, run 'roamkv backup' there and restore the file into a new cluster of three nodes",
 			ErrOneNodeCluster, fromAddress)
-	} else if reply.RequiresZone {
+	case reply.RequiresZone:
 		m.joinError = fmt.Errorf("%w, or one rack could get all copies of a record; set it on every node to its rack or availability zone, "+
 			"or to its host name if the hosts fail independently", ErrZoneRequired)
 	}
