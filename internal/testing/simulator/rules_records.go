@@ -141,8 +141,8 @@ func (v *invariants) checkGraceDeadline(key string, stored *recordVersion) {
 		return
 	}
 	departedAt, isKnown := v.departedAt[[2]clustermap.Incarnation{writer.self, previous.holder}]
-	drift := time.Duration(c.settings.maxDrift * float64(c.now-departedAt))
-	latest := wallOrigin + departedAt + v.time.highestError + drift + cmp.Or(token.Options.GracePeriod, c.settings.config.Ownership.GracePeriod)
+	clockError := time.Duration(c.settings.maxDrift*float64(c.now-departedAt)) + writer.process.node.clock.suspendedTime
+	latest := wallOrigin + departedAt + v.time.highestError + clockError + cmp.Or(token.Options.GracePeriod, c.settings.config.Ownership.GracePeriod)
 	if isKnown && c.now-departedAt < maxDetachDelay && token.GraceDeadline > latest.Milliseconds()+1 {
 		writer.process.failRule("N6", "set the grace deadline of %q to %d, expected at most %d", key, token.GraceDeadline, latest.Milliseconds())
 	}

@@ -83,8 +83,8 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 			r.failRule("H4", "refused %v before the write-back", o)
 		}
 	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
-		canEvict := slices.ContainsFunc(s.after.owned, func(owned ownership.OwnedRecord) bool { return owned.IsIdle && owned.Token == 0 })
-		if canEvict || before.Token != 0 && after.Token != 0 {
+		canEvictAll := !slices.ContainsFunc(s.before.owned, func(owned ownership.OwnedRecord) bool { return !owned.IsIdle || owned.Token != 0 })
+		if canEvictAll || before.Token != 0 && after.Token != 0 {
 			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
 		}
 	}
