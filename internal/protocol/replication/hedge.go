@@ -97,7 +97,7 @@ func (c *Client) sendSpareCopy(spare clustermap.Incarnation, write *WriteRequest
 // scheduleHedge starts the hedge timer of a request that has had a reply. While all
 // voters have queues, their replies are further apart, and a hedge only adds to the queues.
 func (c *Client) scheduleHedge(outstanding *request) {
-	if outstanding.spare != 0 {
+	if c.clusterMap.IsMember(outstanding.spare) {
 		outstanding.retransmitAt = min(outstanding.retransmitAt, c.sender.Now().Monotonic+max(c.config.HedgeTimeout, c.meanLatency))
 		heap.Fix(&c.queue, outstanding.queueIndex)
 	}
