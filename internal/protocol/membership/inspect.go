@@ -9,7 +9,7 @@ import (
 
 // This file exports what the simulator's rule checks read.
 
-// JoinRequest and the other aliases name the messages that the checks decode, and their parts.
+//nolint:revive // Each is documented under its unexported name.
 type (
 	JoinRequest        = joinRequest
 	LeaseRequest       = leaseRequest

@@ -2,7 +2,7 @@ package ownership
 
 // This file exports what the simulator's rule checks read.
 
-// Lookup and the other aliases name the messages and the stored state that the checks decode.
+//nolint:revive // Each is documented under its unexported name.
 type (
 	Lookup         = lookup
 	Transfer       = transfer
