@@ -77,6 +77,7 @@ func (s *Server) buildOverview() Overview {
 	reports := s.collectReports(before)
 	past := s.fetchLongestHistory(before.Nodes, reports)
 	past.addFullOutage(reports, before.Partitions)
+	s.node.WaitForLateRenewal(context.Background())
 	overview := Overview{s.describeCluster(past), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
 	status := &overview.Status
 	status.Self.Usage = reports[s.node.Name()].Usage

@@ -105,7 +105,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
 	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
 	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
-	handle("GET /v1/overview", access.RoleReadOnly, s.afterLateRenewal(s.getOverview))
+	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
 	handle("GET /v1/status", access.RoleReadOnly, s.afterLateRenewal(s.getStatus))
 	handle("GET /v1/safe-to-stop", access.RoleReadOnly, s.afterLateRenewal(s.checkSafeToStop))
 	handle("GET /v1/hot-keys", access.RoleReadOnly, endpoint(s.listHotKeys))
