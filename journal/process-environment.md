@@ -12,3 +12,13 @@ An old answer can name an address that another node has since received, and a li
 advertises the name that was dialled.
 
 The runtime writes a panic to standard error itself. If that is blocked too, the process hangs until its liveness probe fails. Records still in the queue at a crash are lost.
+
+## Running the deployment files
+
+| File | Trial | Result |
+|---|---|---|
+| The systemd unit | The manual's five steps on three emulated Debian 12 machines, with a lease of 3 s | The node and its watcher run under the unit's restrictions. It restarts after SIGKILL and SIGQUIT. On one machine, it stayed stopped after exit codes 0 and 2. |
+| The manifests | kube-apiserver and kube-controller-manager 1.34.3, without a kubelet | Strict validation passes, and all pods are admitted under the `restricted` profile. |
+| Their commands, the Dockerfile's build and `roll` | As plain processes, in `test/deploy` | They pass. No container engine was available. |
+
+The emulated machines shared overloaded cores. Recoveries there took up to three minutes, and two later attempts formed no cluster before they were stopped. The cause was not isolated.

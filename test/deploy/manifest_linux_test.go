@@ -111,6 +111,8 @@ func createSecrets(t *testing.T, addresses []string) map[string][]string {
 	directory := t.TempDir()
 	script := extractText(t, "docs/operations.md", "(?s)```sh\n(.*?)```")
 	runScript(t, directory, strings.ReplaceAll(script, "DNS:localhost", "IP:"+strings.Join(addresses, ",IP:")))
+	// Python verifies strictly from 3.13 on.
+	runScript(t, directory, "openssl verify -x509_strict -CAfile server-ca.crt bundle/server.crt")
 	secrets := map[string][]string{}
 	for _, name := range []string{"roamkv-credentials", "roamkv-clients"} {
 		for flag := range strings.FieldsSeq(extractText(t, "docs/operations.md", "kubectl create secret generic "+name+" (.*)")) {
