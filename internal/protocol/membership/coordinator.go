@@ -46,7 +46,7 @@ type coordinator struct {
 	barrierCount int
 	// unsyncedBallotCount is positive while a new term or vote is being stored.
 	unsyncedBallotCount int
-	// leaderlessTermCount counts the terms since the last one that had a leader.
+	// leaderlessTermCount counts the terms since the last one whose leader committed an entry.
 	leaderlessTermCount int
 	// isYielding is set from a pre-vote for another candidate of yieldedTerm until
 	// the next campaign.

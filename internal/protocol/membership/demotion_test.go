@@ -170,3 +170,14 @@ func TestCrashLoopRegainsDutiesOnlyAfterBackoff(t *testing.T) {
 		})
 	}
 }
+
+func TestSoleMemberWithTwoObserversIsComparedWithTheOthers(t *testing.T) {
+	for otherDelay, expectedCount := range map[time.Duration]int{time.Second: 0, time.Millisecond: 1} {
+		c := startCluster(t, 5)
+		for index, observer := range c.nodes[:2] {
+			observer.layer.SetHealth(HealthReport{RoundTrips: []RoundTrip{{c.nodes[4].self, time.Second}, {c.nodes[2+index].self, otherDelay}}})
+		}
+		c.run(3 * time.Second)
+		require.Len(t, c.listDemoted(), expectedCount, "the others take %v", otherDelay)
+	}
+}

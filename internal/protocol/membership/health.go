@@ -84,6 +84,9 @@ func (d *leader) findSymptoms() symptoms {
 	}
 	config, factor := &d.layer.config, time.Duration(slowDelayFactor)
 	usualRoundTrip := computeUpperQuartile(roundTrips)
+	if len(roundTrips) == 1 {
+		usualRoundTrip = findLowestSoleObservation(observations)
+	}
 	if usualRoundTrip > config.SlowRoundTrip/2 {
 		d.demotions.overloadedUntil = d.getTableTime() + overloadMemoryLeases*d.getLeaseDuration()
 	}
@@ -107,6 +110,17 @@ func computeUpperQuartile(delays map[clustermap.Incarnation]time.Duration) time.
 		return 0
 	}
 	return slices.Sorted(maps.Values(delays))[len(delays)-1-max(1, len(delays)/4)]
+}
+
+// findLowestSoleObservation returns the lowest round trip of the members that have too few
+// observers, or 0. The higher ones may come from a slow observer.
+func findLowestSoleObservation(observations map[clustermap.Incarnation][]time.Duration) (lowest time.Duration) {
+	for _, delays := range observations {
+		if len(delays) < minObserverCount {
+			lowest = min(cmp.Or(lowest, delays[0]), delays[0])
+		}
+	}
+	return lowest
 }
 
 func (s symptoms) addOutliers(delays map[clustermap.Incarnation]time.Duration, limit time.Duration, reason clustermap.Demotion) {

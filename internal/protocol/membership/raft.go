@@ -122,7 +122,9 @@ func (c *coordinator) stepRaft(from uint64, payload []byte) {
 	if c.leader != nil {
 		c.leader.noteCoordinator(from)
 	} else if c.role.Lead == from && c.log.Term == message.GetTerm() {
-		c.leaderlessTermCount = 0
+		if c.log.getTerm(c.log.Commit) == c.log.Term {
+			c.leaderlessTermCount = 0
+		}
 		c.resetElectionTimer()
 		c.layer.learnLeader(leaderInfo{Term: c.log.Term, Name: c.peers[from].name, Address: c.peers[from].address})
 		c.layer.noteLeaderContact()

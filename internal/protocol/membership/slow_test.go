@@ -2,10 +2,12 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 )
 
 // forEachSeed runs test on placed clusters of five nodes.
@@ -97,4 +99,27 @@ func TestOneSlowDiskCostsNoLease(t *testing.T) {
 			require.NotSame(t, slow, c.findLeader(), role)
 		})
 	}
+}
+
+// A leader whose first round trip outlasts its election timeout steps down. If its
+// followers forgot their back-off, one of them would win next and fail alike, for ever.
+func TestLeaderThatCommitsNothingResetsNoBackoff(t *testing.T) {
+	t.Parallel()
+	forEachSeed(t, func(t *testing.T, c *cluster) {
+		former := c.findLeader()
+		lastTerm := former.layer.coordinator.log.Term + promptCampaignCount + 2
+		survivors := c.listFollowers()
+		former.crash()
+		c.shouldDrop = func(sent *packet) bool {
+			return slices.Contains(survivors, sent.to) && sent.to.layer.coordinator.role.RaftState == raft.StateLeader
+		}
+		c.waitUntil("several leaders have failed", func() bool {
+			return !slices.ContainsFunc(survivors, func(node *testNode) bool {
+				return node.layer.coordinator.log.Term < lastTerm || !node.layer.coordinator.hasLeader()
+			})
+		})
+		for _, node := range survivors {
+			require.Greater(t, node.layer.coordinator.getElectionTimeout(), node.layer.config.ElectionTimeout)
+		}
+	})
 }

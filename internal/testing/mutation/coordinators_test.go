@@ -39,6 +39,10 @@ var coordinatorMutations = []mutation{
 		skipStatement("protocol/membership/election.go", "c.leaderlessTermCount++"),
 	},
 	{
+		"M6 a leader that commits nothing ends the back-off", "membership.TestLeaderThatCommitsNothingResetsNoBackoff",
+		forceTrue("protocol/membership/raft.go", "c.log.getTerm(c.log.Commit) == c.log.Term"),
+	},
+	{
 		"M6 a leader with a slow disk stays", "membership.TestOneSlowDiskCostsNoLease",
 		skipStatement("protocol/membership/raft.go", "c.transferIfDiskLags()"),
 	},

@@ -23,6 +23,10 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/health.go", "usualRoundTrip > config.SlowRoundTrip/2"),
 	},
 	{
+		"D2 the only member with two observers is compared with nobody", "membership.TestSoleMemberWithTwoObserversIsComparedWithTheOthers",
+		forceFalse("protocol/membership/health.go", "len(roundTrips) == 1"),
+	},
+	{
 		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
 		replaceText("protocol/membership/health.go", "minObserverCount = 2", "minObserverCount = 1"),
 	},
