@@ -5,17 +5,45 @@ package storage
 import (
 	"errors"
 	"os"
+	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // Sync uses fdatasync, which skips the file system's journal when only
 // existing blocks were overwritten. Other systems use (*os.File).Sync.
+//
+// While the runtime has idle processors it leaves a blocked thread its own, and a
+// blocking call is the cheapest. Otherwise it would wake two threads to take over
+// the processor, and the goroutine would return to the end of the run queue.
+// See journal/group-commit.md.
 func (f osFile) Sync() error {
-	isSubmitted, err := syncAsynchronously(f.Fd())
+	schedulerSamples.Do(func() { isBlockingCheap.Store(hasIdleProcessors()) })
+	return f.syncData(isBlockingCheap.Load())
+}
+
+var (
+	schedulerSamples = rate.Sometimes{Interval: 10 * time.Millisecond}
+	isBlockingCheap  atomic.Bool
+)
+
+// hasIdleProcessors reports whether at least two processors run no goroutine.
+func hasIdleProcessors() bool {
+	samples := []metrics.Sample{{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/running:goroutines"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() >= samples[1].Value.Uint64()+2
+}
+
+func (f osFile) syncData(mayBlock bool) (err error) {
+	isSubmitted := false
+	if !mayBlock {
+		isSubmitted, err = syncAsynchronously(f.Fd())
+	}
 	for isPending := !isSubmitted; isPending; isPending = errors.Is(err, syscall.EINTR) {
 		err = syscall.Fdatasync(int(f.Fd()))
 	}
@@ -26,9 +54,7 @@ func (f osFile) Sync() error {
 }
 
 // asyncSyncer runs one fdatasync at a time through the kernel's asynchronous I/O
-// interface. A goroutine then waits in the runtime's poller. In a blocking call
-// it would make the runtime wake two more threads to take over its processor,
-// which costs more than the sync. See journal/group-commit.md.
+// interface. A goroutine then waits in the runtime's poller.
 type asyncSyncer struct {
 	context uintptr
 	// completion is an eventfd that the kernel signals.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -18,14 +20,23 @@ func TestSyncCompletesRepeatedlyAndReportsErrors(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	for offset := range int64(100) {
-		require.NoError(t, writeAndSync(file, []byte{1}, offset))
+		_, err := file.WriteAt([]byte{1}, offset)
+		require.NoError(t, errors.Join(err, file.(osFile).syncData(offset%2 == 0)))
 	}
 
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
 	defer writer.Close()
-	require.ErrorIs(t, osFile{writer}.Sync(), syscall.EINVAL)
+	require.ErrorIs(t, osFile{writer}.syncData(false), syscall.EINVAL)
+	require.ErrorIs(t, osFile{writer}.syncData(true), syscall.EINVAL)
+}
+
+func TestIdleProcessorsExcludeThatOfTheCaller(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	require.False(t, hasIdleProcessors())
+	runtime.GOMAXPROCS(8)
+	require.Eventually(t, hasIdleProcessors, time.Minute, time.Millisecond)
 }
 
 func TestFailedSyncerIsNotReused(t *testing.T) {
@@ -41,7 +52,7 @@ func TestFailedSyncerIsNotReused(t *testing.T) {
 	file, err := OSFileSystem{}.Create(filepath.Join(t.TempDir(), "file"))
 	require.NoError(t, err)
 	defer file.Close()
-	require.NoError(t, writeAndSync(file, []byte{1}, 0), "the blocking call takes over")
+	require.NoError(t, file.(osFile).syncData(false), "the blocking call takes over")
 	require.Empty(t, idleSyncers)
 }
 
@@ -63,10 +74,10 @@ func TestSyncLeavesNoUnwrittenPages(t *testing.T) {
 	if countUnwrittenPages() > 0 {
 		t.Skip("even a blocking fsync writes no pages on this file system")
 	}
-	for range 4 {
+	for _, mayBlock := range []bool{false, false, false, false, true} {
 		_, err := file.WriteAt(make([]byte, 8<<20), 0)
 		require.NoError(t, err)
-		require.NoError(t, osFile{file}.Sync())
+		require.NoError(t, osFile{file}.syncData(mayBlock))
 		require.Zero(t, countUnwrittenPages())
 	}
 }
