@@ -169,7 +169,7 @@ func decodeEntry(input []byte, e *entry) (int, error) {
 	default:
 		reader.isMalformed = true
 	}
-	if reader.isMalformed || len(reader.input) > 0 {
+	if reader.isMalformed || len(reader.input) > 0 || e.partition >= maxPartitionCount {
 		return 0, fmt.Errorf("%w: malformed entry of kind %d", ErrCorrupt, e.kind)
 	}
 	return int(length), nil

@@ -5,6 +5,9 @@ import (
 	"github.com/roamkv/roamkv/internal/support/keytable"
 )
 
+// maxPartitionCount bounds the size of the index. No cluster has more partitions.
+const maxPartitionCount = 1 << 16
+
 // indexRow describes the current copy of one key.
 type indexRow struct {
 	header versioned.Header
@@ -61,27 +64,35 @@ func (p *partitionIndex) findRow(key string) (indexRow, bool) {
 
 // logIndex locates the entries that make up the current state of the log.
 type logIndex struct {
-	partitions map[uint32]*partitionIndex
+	// partitions is indexed by number, which saves a lookup two cache misses against a map.
+	partitions []partitionIndex
 	keyCount   int
 	liveBytes  int64
 	// brokenChainCount is 0 except during replay.
 	brokenChainCount int
 }
 
-func (x *logIndex) findRow(partition uint32, key string) (indexRow, bool) {
-	if table := x.partitions[partition]; table != nil {
-		return table.findRow(key)
+// emptyPartition is never changed.
+var emptyPartition partitionIndex
+
+// findPartition returns an index that is valid, for reading, until the next applyEntry.
+func (x *logIndex) findPartition(partition uint32) *partitionIndex {
+	if int(partition) >= len(x.partitions) {
+		return &emptyPartition
 	}
-	return indexRow{}, false
+	return &x.partitions[partition]
+}
+
+func (x *logIndex) findRow(partition uint32, key string) (indexRow, bool) {
+	return x.findPartition(partition).findRow(key)
 }
 
 // applyEntry makes e, which has the given location and length, take effect.
 func (x *logIndex) applyEntry(e *entry, at location, length int64) {
-	table := x.partitions[e.partition]
-	if table == nil {
-		table = &partitionIndex{}
-		x.partitions[e.partition] = table
+	if missingCount := int(e.partition) + 1 - len(x.partitions); missingCount > 0 {
+		x.partitions = append(x.partitions, make([]partitionIndex, missingCount)...)
 	}
+	table := &x.partitions[e.partition]
 	switch e.kind {
 	case copyKind, tombstoneKind, patchKind:
 		row := indexRow{header: e.copied.Header, extent: extent{at, length}, valueChecksum: uint16(e.computeValueChecksum())}
@@ -105,9 +116,6 @@ func (x *logIndex) applyEntry(e *entry, at location, length int64) {
 		}
 		x.liveBytes += length - table.syncMarkLength
 		table.syncMark, table.syncMarkLocation, table.syncMarkLength = e.syncMark, at, length
-	}
-	if table.rows.Len() == 0 && table.syncMark == 0 {
-		delete(x.partitions, e.partition)
 	}
 }
 
@@ -137,7 +145,7 @@ func (x *logIndex) findUse(e *entry, at location) entryUse {
 		return unused // Its base came earlier, and accounts for the whole chain.
 	}
 	if e.kind == syncMarkKind {
-		if table := x.partitions[e.partition]; table != nil && table.syncMarkLocation == at {
+		if x.findPartition(e.partition).syncMarkLocation == at {
 			return usedAlone
 		}
 		return unused

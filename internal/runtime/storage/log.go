@@ -115,10 +115,7 @@ func (l *Log) appendToPending(e *entry) int64 {
 func (l *Log) GetSyncMark(partition uint32) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if table := l.index.partitions[partition]; table != nil {
-		return table.syncMark
-	}
-	return 0
+	return l.index.findPartition(partition).syncMark
 }
 
 // Range calls visit for each key of the partition until it returns false.
@@ -127,11 +124,7 @@ func (l *Log) GetSyncMark(partition uint32) uint64 {
 func (l *Log) Range(partition uint32, visit func(key string, header versioned.Header) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	table := l.index.partitions[partition]
-	if table == nil {
-		return
-	}
-	for key, encoded := range table.rows.All() {
+	for key, encoded := range l.index.findPartition(partition).rows.All() {
 		if !visit(key, decodeRow(encoded).header) {
 			return
 		}

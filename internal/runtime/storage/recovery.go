@@ -15,7 +15,6 @@ import (
 func openLog(path string, options Options) (*Log, error) {
 	l := &Log{
 		path: path, options: options,
-		index:             logIndex{partitions: map[uint32]*partitionIndex{}},
 		maintenanceSignal: wakeup.NewSignal(),
 	}
 	if err := l.recoverState(); err != nil {

@@ -33,7 +33,8 @@ const MaxFieldCount = (deletedBit - rowAlignment) / binary.MaxVarintLen64
 // table. It is not safe for concurrent use.
 type Table struct {
 	// slots is probed linearly, and its length is a power of two. A slot is 0,
-	// or one more than the offset of a row in units of rowAlignment.
+	// or one more than the offset of a row in units of rowAlignment. The bits that
+	// no offset needs are from the key's hash, so a probe seldom reads another row.
 	slots []uint32
 	// The bytes of a key in rows never change, so strings may alias them.
 	rows         []byte
@@ -138,15 +139,25 @@ func parseRow(rows []byte) (key string, tail []byte, size int) {
 	return unsafe.String(&rows[keyStart], keyLength), rows[keyEnd:size], size
 }
 
-func (t *Table) getRowsFrom(slot int) []byte { return t.rows[int(t.slots[slot]-1)*rowAlignment:] }
+func (t *Table) getOffsetMask() uint32 { return 1<<bits.Len(uint(cap(t.rows)/rowAlignment)) - 1 }
 
-func (t *Table) hashKey(key string) int {
-	return int(maphash.String(hashSeed, key) & uint64(len(t.slots)-1))
+func (t *Table) getRowsFrom(slot int) []byte {
+	return t.rows[int(t.slots[slot]&t.getOffsetMask()-1)*rowAlignment:]
+}
+
+// hashKey returns the first slot to probe, and the bits of the hash that a slot holds.
+func (t *Table) hashKey(key string) (slot int, tag uint32) {
+	hash := maphash.String(hashSeed, key)
+	return int(hash & uint64(len(t.slots)-1)), uint32(hash>>32) &^ t.getOffsetMask()
 }
 
 // findSlot returns the slot of key and the tail of its row, or else an empty slot and nil.
 func (t *Table) findSlot(key string) (slot int, tail []byte) {
-	for slot = t.hashKey(key); t.slots[slot] != 0; slot = (slot + 1) & (len(t.slots) - 1) {
+	slot, tag := t.hashKey(key)
+	for offsetMask := t.getOffsetMask(); t.slots[slot] != 0; slot = (slot + 1) & (len(t.slots) - 1) {
+		if t.slots[slot]&^offsetMask != tag {
+			continue
+		}
 		if candidate, tail, _ := parseRow(t.getRowsFrom(slot)); candidate == key {
 			return slot, tail
 		}
@@ -156,11 +167,11 @@ func (t *Table) findSlot(key string) (slot int, tail []byte) {
 
 // fillSlot indexes the row at offset, whose key has no slot yet.
 func (t *Table) fillSlot(key string, offset int) {
-	slot := t.hashKey(key)
+	slot, tag := t.hashKey(key)
 	for t.slots[slot] != 0 {
 		slot = (slot + 1) & (len(t.slots) - 1)
 	}
-	t.slots[slot] = uint32(offset/rowAlignment + 1)
+	t.slots[slot] = tag | uint32(offset/rowAlignment+1)
 }
 
 // clearSlot empties a slot, and moves back the later ones whose probes crossed it.
@@ -168,7 +179,7 @@ func (t *Table) clearSlot(empty int) {
 	mask := len(t.slots) - 1
 	for slot := (empty + 1) & mask; t.slots[slot] != 0; slot = (slot + 1) & mask {
 		key, _, _ := parseRow(t.getRowsFrom(slot))
-		if (slot-t.hashKey(key))&mask >= (slot-empty)&mask {
+		if firstSlot, _ := t.hashKey(key); (slot-firstSlot)&mask >= (slot-empty)&mask {
 			t.slots[empty], empty = t.slots[slot], slot
 		}
 	}
