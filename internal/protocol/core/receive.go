@@ -70,6 +70,20 @@ func getLane(kind wire.Kind) wire.Lane {
 	}
 }
 
+// IsVoterInput reports whether frame is one of the data lane for the voter, or a
+// probe, which must stay behind them (B4). Other frames may overtake these.
+func IsVoterInput(frame []byte) bool {
+	if len(frame) == 0 {
+		return false
+	}
+	if kind := wire.Kind(frame[0]); kind != pingKind {
+		return replication.IsVoterKind(kind) && getLane(kind) == wire.DataLane
+	}
+	_, message, _ := DecodeFrame(frame)
+	probe, isValid := message.(*ping)
+	return isValid && probe.Lane == wire.DataLane && !probe.IsReply
+}
+
 // Receive handles one frame and does not retain it. It fails only if the frame
 // is malformed.
 func (c *Core) Receive(fromAddress string, frame []byte) error {

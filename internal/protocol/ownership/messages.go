@@ -29,6 +29,9 @@ const (
 	KindCommitReport
 )
 
+// IsRelayKind reports whether a message of kind carries forwarded calls from a home to an owner.
+func IsRelayKind(kind wire.Kind) bool { return kind == kindRelay }
+
 // NewMessage returns an empty message of the given kind, or nil if the kind is
 // not this layer's.
 func NewMessage(kind wire.Kind) wire.Message {

@@ -14,6 +14,7 @@ func (h host) Send(address string, lane wire.Lane, frame []byte) {
 	n := h.node
 	if lane != wire.ControlLane {
 		n.markActive()
+		n.countRelay(frame)
 	}
 	switch {
 	case address != n.address:
@@ -36,10 +37,14 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	if isQueryFrame(frame) {
 		return n.receiveQueryFrame(fromAddress, frame)
 	}
+	if n.queueForVoter(fromAddress, frame) {
+		return nil
+	}
 	if isControlFrame(frame) {
 		return n.core.Receive(fromAddress, frame)
 	}
 	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
+	n.countRelay(frame)
 	err := n.core.Receive(fromAddress, frame)
 	n.deliverDataLoopback()
 	return err
@@ -65,8 +70,14 @@ func isControlFrame(frame []byte) bool {
 }
 
 func (n *Node) receiveFromSelf(frame []byte) {
-	if err := n.core.Receive(n.address, frame); err != nil {
-		n.logger.Error("dropped a malformed frame that the node sent to itself", "error", err)
+	if !n.queueForVoter(n.address, frame) {
+		n.receiveOrLog(n.address, frame)
+	}
+}
+
+func (n *Node) receiveOrLog(fromAddress string, frame []byte) {
+	if err := n.core.Receive(fromAddress, frame); err != nil {
+		n.logger.Error("dropped a malformed frame", "peer", fromAddress, "error", err)
 	}
 }
 

@@ -34,8 +34,7 @@ func (l *loopback) push(frame []byte) {
 	if len(l.frames)+len(frame) > maxLoopbackBytes {
 		return
 	}
-	l.frames = binary.LittleEndian.AppendUint32(l.frames, uint32(len(frame)))
-	l.frames = append(l.frames, frame...)
+	l.frames = appendFrame(l.frames, frame)
 	l.hasFrames.Store(true)
 }
 
@@ -68,6 +67,10 @@ func (l *loopback) deliver(maxRounds int, receive func(frame []byte)) (hasMore b
 	hasMore = len(l.frames) > 0
 	l.mutex.Unlock()
 	return hasMore
+}
+
+func appendFrame(batch, frame []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(batch, uint32(len(frame))), frame...)
 }
 
 func visitFrames(batch []byte, visit func(frame []byte)) {

@@ -10,6 +10,7 @@
 //   - the data loop ticks ownership and replication;
 //   - the liveness loop asks the members directly while there is no leader;
 //   - the lease file loop records when the node last had a lease;
+//   - the voter loop handles the voter's frames while they are many;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -51,6 +52,10 @@ type Node struct {
 
 	intake   intake
 	failures *failurePacer
+
+	voterQueue voterQueue
+	// relayCount is reset by each tick.
+	relayCount atomic.Int32
 
 	controlLoopback, dataLoopback         loopback
 	controlSignal, dataSignal, syncSignal wakeup.Signal
@@ -109,6 +114,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		directory:       directory,
 		replicas:        directory.Replicas(),
 		intake:          intake{signal: wakeup.NewSignal()},
+		voterQueue:      voterQueue{signal: wakeup.NewSignal()},
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		syncSignal:      wakeup.NewSignal(),
@@ -128,6 +134,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	n.loops.Go(n.runIntakeLoop)
 	n.loops.Go(n.runControlLoop)
 	n.loops.Go(n.runDataLoop)
+	n.loops.Go(n.runVoterLoop)
 	n.loops.Go(n.runSyncLoop)
 	for range readerCount {
 		n.loops.Go(n.runReader)

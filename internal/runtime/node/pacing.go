@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/runtime/transport"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // This file holds the decisions that trade latency for fewer wake-ups, system
@@ -17,6 +18,14 @@ const (
 	// maxLoopbackRounds limits the chain of messages to itself that a node
 	// delivers on a caller's goroutine. An acquire of a new key takes six.
 	maxLoopbackRounds = 16
+
+	// A write that waits for a disk hardly notices a millisecond, but memory
+	// durability is chosen for its latency.
+	diskPollPeriod   = 1200 * time.Microsecond
+	memoryPollPeriod = 750 * time.Microsecond
+	// maxPacedRelaysPerTick exempts the home and the owner of a hot key. Its calls wait
+	// for the previous batch and the previous commit, so each delay counts several times.
+	maxPacedRelaysPerTick = 20
 
 	// backgroundSyncTicks is the number of ticks between fsyncs that no
 	// acknowledgement waits for: those of spare copies and of memory durability.
@@ -60,23 +69,29 @@ func (n *Node) requestDiskIO() {
 
 // tickBackground starts the I/O that nobody waits for.
 func (n *Node) tickBackground(tickCount int) {
-	n.transport.AllowPacing(choosePacing(n.core.Map()))
+	n.transport.AllowPacing(choosePollPeriod(n.core.Map(), n.relayCount.Swap(0)))
+	n.voterQueue.measureRate()
 	n.transport.TickBackground()
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.Raise()
 	}
 }
 
-// choosePacing follows the durability: a write that waits for a disk hardly
-// notices a millisecond, but memory durability is chosen for its latency. See
-// journal/pacing.md.
-func choosePacing(current *clustermap.Map) transport.Pacing {
+// countRelay counts a frame that the node sends as a home or receives as an owner.
+func (n *Node) countRelay(frame []byte) {
+	if len(frame) > 0 && ownership.IsRelayKind(wire.Kind(frame[0])) {
+		n.relayCount.Add(1)
+	}
+}
+
+// choosePollPeriod returns 0 if the node must not pace. See journal/pacing.md.
+func choosePollPeriod(current *clustermap.Map, relaysPerTick int32) time.Duration {
 	switch {
-	case current == nil:
-		return transport.NoPacing
+	case current == nil || relaysPerTick > maxPacedRelaysPerTick:
+		return 0
 	case current.Settings.MemoryDurability:
-		return transport.PaceForLatency
+		return memoryPollPeriod
 	default:
-		return transport.PaceForCPU
+		return diskPollPeriod
 	}
 }

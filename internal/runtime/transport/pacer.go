@@ -9,15 +9,9 @@ import (
 )
 
 const (
-	// pacingInterval is the least time between two polls. An idle runtime sleeps
-	// in whole milliseconds, so a short interval costs no extra wake-ups: it lets
-	// the poll share whichever wake-up comes first.
-	pacingInterval = 100 * time.Microsecond
-	// denseInterval is the time between two polls under PaceForLatency from
-	// minDenseRate frames per second, at which so short a round finds several. A
-	// voter's reply then reaches a quieter owner before that owner's next poll.
-	denseInterval = 400 * time.Microsecond
-	minDenseRate  = 6000
+	// minPollPause follows even a round that outlasts its period, so that the sync
+	// loop and the callers get a turn on a busy processor.
+	minPollPause = 100 * time.Microsecond
 	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
 	// write at once.
 	maxPromptFlushes = 4
@@ -35,29 +29,17 @@ const (
 	maxTrialDelay = 4 * time.Second
 )
 
-// Pacing is how much latency a node may trade for CPU.
-type Pacing int32
-
-const (
-	// NoPacing handles each packet as it arrives.
-	NoPacing Pacing = iota
-	// PaceForLatency polls on a timer, which is short on a busy node.
-	PaceForLatency
-	// PaceForCPU polls about once a millisecond.
-	PaceForCPU
-)
-
 // pacer decides whether the data lane is polled on a timer instead of on every
 // packet, as a network card moderates its interrupts. A wake-up costs several
 // times as much CPU as the frame that causes it.
 //
-// Pacing adds up to a millisecond to each hop. Traffic from many independent
+// Pacing adds up to one period to each hop. Traffic from many independent
 // devices does not notice, but clients that wait for each reply would slow down.
 // So the pacer tries it, and keeps it only while the frame rate holds.
 // See journal/write-path.md and journal/pacing.md.
 type pacer struct {
 	origin   time.Time
-	allowed  atomic.Int32 // a Pacing
+	period   atomic.Int64 // a time.Duration
 	isPacing atomic.Bool
 	// isFlushPending is set while a caller of FlushSoon is about to flush.
 	isFlushPending atomic.Bool
@@ -68,7 +50,6 @@ type pacer struct {
 	windowStart time.Duration
 	frameCount  uint64
 	unpacedRate float64
-	isDense     bool
 	isTrial     bool
 	// switchAt is the earliest start of pacing or, while pacing, its latest end.
 	switchAt   time.Duration
@@ -83,7 +64,6 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 		rate := float64(p.frameCount) / elapsed.Seconds()
 		isPacing := p.decidePacing(rate, now)
 		p.isTrial = !p.isPacing.Swap(isPacing) && isPacing
-		p.isDense = rate >= minDenseRate && p.getAllowed() == PaceForLatency
 		p.windowStart, p.frameCount = now, 0
 	}
 	p.flushCount.Store(0)
@@ -92,7 +72,7 @@ func (p *pacer) recordRound(frameCount uint64, now time.Duration) bool {
 
 func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 	switch {
-	case p.getAllowed() == NoPacing:
+	case p.getPeriod() == 0:
 		return false
 	case !p.isPacing.Load():
 		if rate < minPacedRate || now < p.switchAt {
@@ -112,10 +92,11 @@ func (p *pacer) decidePacing(rate float64, now time.Duration) (isPacing bool) {
 	}
 }
 
-func (p *pacer) getAllowed() Pacing { return Pacing(p.allowed.Load()) }
+func (p *pacer) getPeriod() time.Duration { return time.Duration(p.period.Load()) }
 
-// AllowPacing sets how the node may trade latency for CPU. At first it may not.
-func (t *Transport) AllowPacing(pacing Pacing) { t.pacer.allowed.Store(int32(pacing)) }
+// AllowPacing lets a busy data lane be polled only once in each period. With 0,
+// the initial value, each packet is handled as it arrives.
+func (t *Transport) AllowPacing(period time.Duration) { t.pacer.period.Store(int64(period)) }
 
 // FlushSoon is Flush for callers that each send little. The first few calls
 // between two polls write at once. Later ones share a write: the next poll's

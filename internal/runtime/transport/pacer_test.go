@@ -13,7 +13,7 @@ import (
 // millisecond, and returns the share of that time in which the pacer paced.
 func measurePacedShare(unpacedFrames, pacedFrames uint64) float64 {
 	var p pacer
-	p.allowed.Store(int32(PaceForCPU))
+	p.period.Store(int64(time.Millisecond))
 	var pacedTime time.Duration
 	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
 		frameCount := unpacedFrames

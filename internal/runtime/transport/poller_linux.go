@@ -119,12 +119,9 @@ func (p *poller) run() {
 		// that the runtime has seen.
 		err = outerEpoll.Read(pollRound)
 		p.setWakeupsEnabled(false)
-		for isPacing := true; isPacing && err == nil; err = t.ctx.Err() {
-			if t.pacer.isDense {
-				p.timer.sleep(denseInterval)
-			} else {
-				time.Sleep(pacingInterval)
-			}
+		for isPacing, polledAt := true, time.Now(); isPacing && err == nil; err = t.ctx.Err() {
+			p.timer.sleep(max(t.pacer.getPeriod()-time.Since(polledAt), minPollPause))
+			polledAt = time.Now()
 			isPacing = pollRound(0)
 			t.Flush()
 		}
