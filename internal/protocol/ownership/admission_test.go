@@ -330,3 +330,14 @@ func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
 	require.EqualValues(t, 1, c.requireSuccess(long).Results[0].Number)
 }
+
+func TestWaitingAcquiresSlowHints(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
+	for _, key := range []string{"first", "second"} {
+		c.submit(nodeB, Request{Action: clientapi.Acquire, Key: key})
+	}
+	require.Equal(t, 1, c.nodes[nodeB].CountFreeHintSlots())
+
+	c.runUntilIdle()
+	require.Equal(t, DefaultConfig().MaxHints, c.nodes[nodeB].CountFreeHintSlots())
+}

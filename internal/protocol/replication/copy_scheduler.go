@@ -7,6 +7,14 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// Copies get a fraction of their budget during a burst of loads, because devices wait for
+// those. A crash starts both on the same voters. See journal/recovery-time.md.
+const (
+	minBurstLoadsPerTick = 16
+	maxBurstTickCount    = 200
+	burstBudgetDivisor   = 32
+)
+
 // copyScheduler throttles the copies of a Voter (R5).
 type copyScheduler struct {
 	// active holds at most CopyWindow tasks, and waiting the others.
@@ -15,6 +23,8 @@ type copyScheduler struct {
 	unsynced       []unsyncedMark
 	budget         workBudget
 	lastExchangeID uint64
+	// loadCount counts the values read for loads since the last tick.
+	loadCount, burstTickCount int
 }
 
 type unsyncedMark struct {
@@ -59,6 +69,23 @@ func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
 		}
 	}
 	return liveCount >= clustermap.WriteQuorumSize(len(configuration.Voters))
+}
+
+// refillCopyBudget slows the present copies for at most maxBurstTickCount ticks, and not
+// while one of them blocks writes.
+func (v *Voter) refillCopyBudget() {
+	copies, work := &v.copies, v.config.WorkPerTick
+	blocksWrites := func(task *copyTask) bool { return !v.hasLiveMajority(task.configuration) }
+	switch {
+	case len(copies.waiting) == 0:
+		copies.burstTickCount = 0
+	case blocksWrites(copies.waiting[0]) || slices.ContainsFunc(copies.active, blocksWrites):
+	case copies.loadCount >= minBurstLoadsPerTick && copies.burstTickCount < maxBurstTickCount:
+		copies.burstTickCount++
+		work = max(work/burstBudgetDivisor, 1)
+	}
+	copies.loadCount = 0
+	copies.budget.refill(work)
 }
 
 // advanceCopies steps tasks until all in the window await a reply, the budget

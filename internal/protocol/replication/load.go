@@ -102,6 +102,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	case readCopy != nil && readCopy.Version == held.Version:
 		v.host.Send(from, wire.DataLane, &LoadReply{LoadRequest: *message, Found: true, Copy: *readCopy})
 	default:
+		v.copies.loadCount++
 		v.queueRead(&Read{
 			Partition: uint32(partition), Key: message.Key,
 			request: requestID{from: from, kind: KindLoadRequest, claim: message.Claim},

@@ -128,7 +128,7 @@ func (v *Voter) applyConfigurations(previous *clustermap.Map) {
 // Tick retries copies and does a bounded amount of background work.
 func (v *Voter) Tick() {
 	now := v.host.Now()
-	v.copies.budget.refill(v.config.WorkPerTick)
+	v.refillCopyBudget()
 	v.requeueOverdueCopies(now.Monotonic)
 	v.advanceCopies()
 	v.scans.budget.refill(v.config.WorkPerTick)

@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B11.
+// backPressureMutations remove rules B1 to B12.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -73,5 +73,17 @@ var backPressureMutations = []mutation{
 	{
 		"B11 reconnects are not throttled", "resp.TestConnectionsAreThrottledWhileClientsAbandonBacklog",
 		skipStatement("frontend/resp/connection.go", "c.server.throttle.activateIfBacklogged()"),
+	},
+	{
+		"B12 copies ignore a burst of loads", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
+		skipStatement("protocol/replication/load.go", "v.copies.loadCount++"),
+	},
+	{
+		"B12 loads slow copies for ever", "replication.TestBurstOfLoadsSlowsCopiesForLimitedTime",
+		skipStatement("protocol/replication/copy_scheduler.go", "copies.burstTickCount++"),
+	},
+	{
+		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
+		forceFalse("protocol/ownership/layer.go", "len(l.admission.acquires.waiting) > 0"),
 	},
 }
