@@ -38,7 +38,7 @@ func runTransfer(t *testing.T, expectedCode int, flags []string, arguments ...st
 	t.Helper()
 	var stdout, stderr strings.Builder
 	code := runCommand(t.Context(), append(arguments, flags...), strings.NewReader(""), &stdout, &stderr)
-	require.Equal(t, expectedCode, code, stderr.String())
+	require.Equal(t, expectedCode, code, "%s%s", &stdout, &stderr)
 	return stdout.String() + stderr.String()
 }
 

@@ -27,3 +27,13 @@ func TestReadinessProbeFailsUntilRestoreEnds(t *testing.T) {
 	restoreBackup(t, file, target)
 	require.Eventually(t, func() bool { return probeReadiness() == http.StatusOK }, testcluster.Timeout, testcluster.PollInterval)
 }
+
+func TestNodeStaysReadyForRestoreThroughLateRenewal(t *testing.T) {
+	t.Parallel()
+	file := createBackup(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), backuptest.IgnoreProgress)
+	cluster := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
+	cluster.Isolate(0)
+	isolated := cluster.Internal(0)
+	require.Eventually(t, func() bool { return !isolated.HasLease() }, testcluster.Timeout, testcluster.PollInterval)
+	require.True(t, isolated.IsReadyForRestore() || !isolated.HasJustLostLease(isolated.GetClusterView()))
+}

@@ -12,8 +12,10 @@ func (n *Node) IsReady() bool { return n.core.IsReady() }
 
 // IsReadyForClients is the readiness probe. Unlike IsReady, it needs no lease while most
 // members answer, and is false while most partitions are unavailable or a restore is awaited.
-func (n *Node) IsReadyForClients() bool {
-	if !n.core.IsReadyExceptForLease() || !n.core.ServesClients() || n.getDataPathError() != nil {
+func (n *Node) IsReadyForClients() bool { return n.core.ServesClients() && n.canServe() }
+
+func (n *Node) canServe() bool {
+	if !n.core.IsReadyExceptForLease() || n.getDataPathError() != nil {
 		return false
 	}
 	view := n.GetClusterView()

@@ -8,7 +8,7 @@ import (
 )
 
 // IsReadyForRestore reports whether the node waits for nothing but the restore of a backup.
-func (n *Node) IsReadyForRestore() bool { return n.IsReady() && n.Map().Settings.AwaitedBackup != "" }
+func (n *Node) IsReadyForRestore() bool { return n.canServe() && n.Map().Settings.AwaitedBackup != "" }
 
 // EndRestore lets clients in, and returns once this node serves them (M10).
 // Every record of the awaited backup must have committed.
