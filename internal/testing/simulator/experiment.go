@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,7 +22,7 @@ type experimentKind struct {
 	run                        func(e *experiment)
 }
 
-var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, timeExperiments)
+var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments)
 
 type experiment struct {
 	*workload
@@ -42,7 +41,7 @@ func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
 	membership := &s.config.Membership
 	membership.StarvationTimeout, membership.FormatRaiseDelay = 4*s.leaseDuration, 2*s.leaseDuration
 	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
-	s.config.Ownership.MaxLookups = 4
+	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites = 4, 4
 	return s
 }
 
@@ -52,6 +51,7 @@ func runExperiment(c *cluster, kind experimentKind) {
 	c.awaitHealth()
 	e := &experiment{workload: newWorkload(c), lease: c.settings.leaseDuration}
 	c.invariants.checkExperiment = e.checkMapChange
+	e.checkFirstVoters()
 	e.start()
 	c.runFor(c.drawDuration(e.lease, 2*e.lease))
 	c.tracef("experiment: %s", kind.name)
@@ -152,20 +152,4 @@ func (e *experiment) startTraffic() {
 		}
 	}
 	e.schedule(2*tickInterval, e.startTraffic)
-}
-
-// beginOverload keeps the window of p's lookups full, with reads of absent keys.
-func (e *experiment) beginOverload(p *process) (end func()) {
-	isActive := true
-	var read func(error)
-	read = func(error) {
-		if isActive {
-			e.counters["reads of an overload"]++
-			p.submitUnchecked(ownership.Request{Key: fmt.Sprint("absent-", e.counters["reads of an overload"]), Operations: []record.Operation{record.Read()}}, read)
-		}
-	}
-	for range 4 * e.settings.config.Ownership.MaxLookups {
-		read(nil)
-	}
-	return func() { isActive = false }
 }

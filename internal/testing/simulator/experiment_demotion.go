@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 var demotionExperiments = []experimentKind{
 	{"slow node", 3, 5, (*experiment).slowDownNode},
 	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
-	{"slowness of all nodes", 4, 5, (*experiment).slowDownAllNodes},
+	{"slowness of all nodes", 4, 6, (*experiment).slowDownAllNodes},
 	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
 	{"election over slow links", 3, 3, (*experiment).electOverSlowLinks},
 	{"failed disk", 3, 5, (*experiment).failDisk},
@@ -67,7 +68,11 @@ func (e *experiment) slowDownAllNodes() {
 	config, n := &e.settings.config.Membership, e.shuffleFollowers()[0]
 	switch e.random.IntN(3) {
 	case 0:
-		e.beginCongestion(config.SlowRoundTrip / 2)
+		// With little traffic, few members have a measurement.
+		for _, p := range e.listProcesses() {
+			p.beginSlowLink(config.SlowRoundTrip / 2)
+		}
+		e.runFor(10 * e.lease)
 	case 1:
 		e.beginCongestion(config.SlowRoundTrip / 6)
 		defer n.process.beginSlowLink(2 * config.SlowRoundTrip)()
@@ -91,13 +96,19 @@ func (e *experiment) hangLeaderDisk() {
 
 // electOverSlowLinks expects a leader although a round trip exceeds the election timeout (M6).
 func (e *experiment) electOverSlowLinks() {
+	// maxTermCount is several more than the doublings of the election timeout.
+	const maxTermCount = 10
 	leader, latency, hasSameLeader := e.findLeader(), e.network.maxLatency, e.watchLeader()
+	formerTerm := leader.process.core.Status().Term
 	e.stop()
 	e.expellable, e.demotable = e.nodes, e.nodes
-	e.network.minLatency = e.drawDuration(e.lease/3, e.lease/2)
+	e.network.minLatency = e.drawDuration(e.lease/3, e.lease*3/5)
 	e.network.maxLatency += e.network.minLatency
 	e.stopNode(leader, true)
 	e.expectWithin(convergenceTimeout, "M6: an election over slow links", func() bool { return !hasSameLeader() })
+	if termCount := slices.Max(slices.Collect(maps.Keys(e.invariants.leaders))) - formerTerm; termCount > maxTermCount {
+		e.fail("M6: an election over slow links took %d terms, expected at most %d", termCount, maxTermCount)
+	}
 	e.network.minLatency, e.network.maxLatency = 0, latency
 	e.startNode(leader)
 }

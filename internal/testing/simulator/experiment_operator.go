@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // This file has the experiments in which an operator changes the cluster, or makes a mistake.
@@ -106,8 +109,18 @@ func (e *experiment) upgradeNodes() {
 	e.startNode(n)
 }
 
+// decommissionNode expects three copies throughout (M9), also if the disks read slowly (R5).
 func (e *experiment) decommissionNode() {
 	n := e.drawNode()
+	if e.drawChance(0.5) {
+		const keyCount = 40
+		n, e.settings.maxReadTime = e.findNode(e.invariants.newest.Partitions[0].Voters[0].Incarnation), e.lease/3
+		defer func() { e.settings.maxReadTime = time.Millisecond }()
+		keys := e.listKeysOf(0, keyCount)
+		e.submitBurst(n.process, keyCount, func(index int) ownership.Request {
+			return ownership.Request{Key: keys[index], Operations: []record.Operation{record.Increment(1)}}
+		})()
+	}
 	e.expellable = []*node{n}
 	n.process.core.Decommission()
 	n.process.core.Drain(e.drawSkewedDuration(e.lease))
@@ -123,13 +136,6 @@ func (e *experiment) decommissionNode() {
 
 // loseVoters stops one or two nodes for longer than their replicas are reserved.
 func (e *experiment) loseVoters() {
-	if hasChoice := len(e.nodes) <= e.settings.zoneCount && e.countExpectedVoters() <= len(e.nodes)-fullCopyCount; hasChoice {
-		for _, voter := range slices.Concat(e.listVoterSets()...) {
-			if n := e.findNode(voter); e.isCoordinator(n) {
-				e.fail("R12: the coordinator %s is a voter, although other nodes suffice", n.name)
-			}
-		}
-	}
 	e.expellable, e.settings.promptNoticeRate = e.shuffleNodes(e.isCoordinator)[:1+e.random.IntN(2)], 1
 	for _, n := range e.expellable {
 		e.stopNode(n, true)
@@ -162,6 +168,18 @@ func (c *cluster) countVoters() int {
 func (c *cluster) countExpectedVoters() int {
 	nodesPerTriple := fullCopyCount * int(c.settings.nodesPerVoter)
 	return max(c.settings.config.Membership.Placement.MinVoterNodeCount, (len(c.nodes)+nodesPerTriple-1)/nodesPerTriple*fullCopyCount)
+}
+
+// checkFirstVoters asserts that no coordinator is selected while nodes of other zones suffice (R12).
+func (e *experiment) checkFirstVoters() {
+	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-fullCopyCount {
+		return
+	}
+	for _, voter := range slices.Concat(e.listVoterSets()...) {
+		if n := e.findNode(voter); e.isCoordinator(n) {
+			e.fail("R12: the coordinator %s is a voter, although other nodes suffice", n.name)
+		}
+	}
 }
 
 // checkPlacement returns nil if a healthy cluster has its final placement (R10, R12, R15).

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
@@ -18,6 +19,7 @@ var silenceExperiments = []experimentKind{
 	{"starvation", 4, 5, (*experiment).starveNode},
 	{"exit with a notice", 3, 6, (*experiment).exitWithNotice},
 	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
+	{"crash before an outage", 4, 4, (*experiment).crashBeforeOutage},
 	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
 }
 
@@ -42,7 +44,31 @@ func (e *experiment) pauseBriefly() {
 	e.runFor(2 * e.lease)
 }
 
-func (e *experiment) pauseUntilExpelled() { e.expelByPause(e.drawNode(), 10*e.lease) }
+// pauseUntilExpelled may lower the lease meanwhile, which must not shorten the wait (M11).
+func (e *experiment) pauseUntilExpelled() {
+	if leader := e.findLeader().process; e.drawChance(0.5) {
+		e.requestSettings(leader, clustermap.Parameters{LeaseDuration: 2 * e.lease})
+		e.runFor(e.lease)
+		e.requestSettings(leader, clustermap.Parameters{LeaseDuration: e.lease})
+	}
+	e.expelByPause(e.drawNode(), 20*e.lease)
+}
+
+// crashBeforeOutage expects that a long outage does not use up a token's grace period (N6).
+func (e *experiment) crashBeforeOutage() {
+	const key, outageDuration = "session", 11 * time.Second
+	holder := e.shuffleNodes(e.isCoordinator)[0]
+	token := e.execute(holder.process, &operation{key: key, action: actionAcquire, setsValue: true}).token
+	e.stop()
+	for _, p := range e.listProcesses() {
+		e.schedule(outageDuration, p.beginStall(&p.readers.stall))
+	}
+	e.expellable = []*node{holder}
+	e.stopNode(holder, true)
+	e.runFor(outageDuration)
+	e.execute(e.findLeader().process, &operation{key: key, action: actionAcquire, condition: clientapi.Condition{Token: token}})
+	e.startNode(holder)
+}
 
 // pauseTwoNodes expects another lease of waiting, also for the last node to return (M3).
 func (e *experiment) pauseTwoNodes() {

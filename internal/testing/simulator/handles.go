@@ -119,7 +119,7 @@ func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason clienta
 				timeout = min(timeout, other.timeToLive)
 			}
 		}
-		return c.now-max(acquire.calledAt, c.invariants.lastHeldAt[held]) >= timeout-c.invariants.time.getDeadlineError()
+		return c.now-cmp.Or(c.invariants.lastHeldAt[held], acquire.calledAt) >= timeout-c.invariants.time.getDeadlineError()
 	}
 	return false
 }

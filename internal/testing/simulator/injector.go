@@ -12,6 +12,8 @@ import (
 // random subset of the faults, so that some runs have many of one kind.
 type injector struct {
 	*cluster
+	// faults is the table of that name, whose functions cannot refer to it.
+	faults       []fault
 	weights      []int
 	meanInterval time.Duration
 	// maxActiveCount keeps most runs available enough for operations to race
@@ -38,6 +40,7 @@ func newInjector(clients *workload) *injector {
 	j := &injector{
 		cluster:        c,
 		maxActiveCount: drawOne(c.random, 1, 1, 2, 2, 3, 100),
+		faults:         faults,
 		weights:        make([]int, len(faults)),
 		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
 		canSuspend:     c.drawChance(0.5),
@@ -113,17 +116,19 @@ func (j *injector) scheduleNextFault() {
 	delay := drawOne(j.random, j.drawDuration(0, 3*j.meanInterval), j.drawDuration(0, 2*j.meanInterval), j.drawSkewedDuration(j.meanInterval))
 	j.scheduleInRound(delay, func() {
 		j.allowNextBadDisk()
-		kind := faults[drawWeighted(j.random, j.weights)]
+		kind := j.drawFault()
 		injectSoon := func() {
 			j.scheduleInRound(j.drawSkewedDuration(8*j.settings.maxLatency), func() { j.inject(kind, j.drawTarget()) })
 		}
-		switch j.random.IntN(4) {
+		switch j.random.IntN(5) {
 		case 0:
 			j.injectAtNextFrame(kind)
 		case 1:
 			j.invariants.onMapChange = injectSoon
 		case 2:
 			j.clients.onWrite = injectSoon
+		case 3:
+			j.injectAtHolder(kind)
 		default:
 			injectSoon()
 		}
@@ -138,6 +143,8 @@ func (j *injector) scheduleNextFault() {
 		j.scheduleNextFault()
 	})
 }
+
+func (j *injector) drawFault() fault { return j.faults[drawWeighted(j.random, j.weights)] }
 
 // allowNextBadDisk allows another bad disk once the cluster has repaired all faults.
 func (j *injector) allowNextBadDisk() {
@@ -159,6 +166,31 @@ func (j *injector) inject(kind fault, target *node) {
 	}
 	j.lastTarget = target
 	kind.inject(j, target)
+}
+
+// injectAtHolder first gives its target handles, and uses them around the fault.
+func (j *injector) injectAtHolder(kind fault) {
+	w, p, lease := j.clients, j.clients.drawProcess(), j.settings.leaseDuration
+	if p == nil || j.activeCount >= j.maxActiveCount {
+		return
+	}
+	for _, k := range w.activeKeys[max(0, len(w.activeKeys)-maxRetainedHandles/2):] {
+		if k.pendingCount < maxPendingPerKey {
+			w.runAcquire(p, k, &operation{key: k.name, action: actionAcquire}, 1)
+		}
+	}
+	j.scheduleInRound(j.drawDuration(lease/10, lease/2), func() {
+		w.useHandles(p)
+		j.inject(kind, p.node)
+		j.scheduleInRound(j.drawSkewedDuration(2*lease), func() { w.useHandles(p) })
+	})
+}
+
+// injectSecondFault sometimes adds a fault at target while a change of duration is under way.
+func (j *injector) injectSecondFault(target *node, duration time.Duration) {
+	if j.drawChance(0.5) {
+		j.scheduleInRound(j.drawSkewedDuration(duration), func() { j.inject(j.drawFault(), target) })
+	}
 }
 
 // injectAtNextFrame injects a fault at the sender or receiver of the next frame of

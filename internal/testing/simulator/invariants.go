@@ -24,7 +24,8 @@ type invariants struct {
 	maps         map[uint64]*clustermap.Map
 	incarnations map[clustermap.Incarnation]*process
 	owners       map[string]*owner
-	// lastHeldAt has when each token last had a current handle on a member.
+	// lastHeldAt has when each token last had a current handle on a member. For one that an
+	// expelled node acquired, it has when that node was last a member (N6).
 	lastHeldAt map[keyToken]time.Duration
 	// leaders has the process that led each Raft term.
 	leaders map[uint64]*process
@@ -109,7 +110,9 @@ func (v *invariants) checkProcess(p *process) {
 	}
 	v.checkTime(p, self)
 	isMember := v.newest.IsMember(self)
-	if !isMember {
+	if isMember {
+		p.lastMemberAt = v.cluster.now
+	} else {
 		v.checkExpelled(p)
 	}
 	if v.cluster.settings.checksRules() {
@@ -122,6 +125,8 @@ func (v *invariants) checkProcess(p *process) {
 		if isMember {
 			v.checkOwner(p, self, owned)
 			v.lastHeldAt[keyToken{owned.Key, owned.Token}] = v.cluster.now
+		} else {
+			storeIfAbsent(v.lastHeldAt, keyToken{owned.Key, owned.Token}, p.lastMemberAt)
 		}
 	}
 }

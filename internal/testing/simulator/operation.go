@@ -125,9 +125,16 @@ func (o *operation) isIdentifiable() bool {
 	return o.setsValue || o.action == actionSet || o.action == actionCompareAndSwap || o.action == actionUpdate || o.action == actionLock
 }
 
-// isAmbiguous reports whether an unknown outcome of o doubles the checker's search.
-func (o *operation) isAmbiguous() bool {
-	return o.action > actionRead && o.action < actionAcquire && !o.isIdentifiable()
+// getAmbiguity returns about how often an unknown outcome of o doubles the checker's
+// search. Every order of enqueues is another state.
+func (o *operation) getAmbiguity() int {
+	switch {
+	case o.action == actionEnqueue:
+		return 2
+	case o.action > actionRead && o.action < actionAcquire && !o.isIdentifiable():
+		return 1
+	}
+	return 0
 }
 
 func (o *operation) String() string {

@@ -23,6 +23,7 @@ func (j *injector) drain(n *node) {
 		p.core.Decommission()
 	}
 	p.core.Drain(period)
+	j.injectSecondFault(n, period)
 	var poll func()
 	poll = func() {
 		switch {
@@ -94,11 +95,17 @@ func (j *injector) takeOverAddress(n *node) {
 	j.scheduleRepair(func() { j.startNode(n) })
 }
 
-// changeSettings raises or lowers the lease and the key limit, of which the last must not fall (M11).
+// changeSettings raises the lease for a while, and tries to raise or lower the key limit (M11).
 func (j *injector) changeSettings(n *node) {
 	j.requestSettings(n.process, clustermap.Parameters{
 		LeaseDuration: drawOne[time.Duration](j.random, 0, 1, 1, 2, 3) * j.settings.leaseDuration,
 		MaxKeyBytes:   drawOne(j.random, 0, 0, 0, 1<<9, 1<<11),
+	})
+	j.scheduleInRound(j.drawDuration(0, 2*j.settings.leaseDuration), func() {
+		if p := j.clients.drawProcess(); p != nil {
+			j.requestSettings(p, clustermap.Parameters{LeaseDuration: j.settings.leaseDuration})
+			j.injectSecondFault(n, j.settings.leaseDuration)
+		}
 	})
 }
 

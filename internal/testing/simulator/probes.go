@@ -41,11 +41,17 @@ func (w *workload) repeatRestore(p *process, key string) {
 
 // sendToEveryHome makes p await an answer from the home of each partition.
 func (w *workload) sendToEveryHome(p *process) {
-	newest, isSent := w.invariants.newest, map[clustermap.PartitionID]bool{}
-	for index := 0; len(isSent) < len(newest.Partitions); index++ {
-		if key := fmt.Sprint("absent-", index); !isSent[newest.HashKey(key)] {
-			isSent[newest.HashKey(key)] = true
-			p.submitUnchecked(ownership.Request{Action: clientapi.Locate, Key: key}, func(error) {})
+	for id := range w.invariants.newest.Partitions {
+		p.submitUnchecked(ownership.Request{Action: clientapi.Locate, Key: w.listKeysOf(clustermap.PartitionID(id), 1)[0]}, func(error) {})
+	}
+}
+
+// listKeysOf returns keyCount keys of partition that the history does not use.
+func (w *workload) listKeysOf(partition clustermap.PartitionID, keyCount int) (keys []string) {
+	for index := 0; len(keys) < keyCount; index++ {
+		if key := fmt.Sprint("unchecked-", index); w.invariants.newest.HashKey(key) == partition {
+			keys = append(keys, key)
 		}
 	}
+	return keys
 }

@@ -51,7 +51,8 @@ type process struct {
 	// attempts has the requests in progress.
 	attempts []*attempt
 	// checkedMap is the last map that the invariants have seen.
-	checkedMap *clustermap.Map
+	checkedMap   *clustermap.Map
+	lastMemberAt time.Duration
 	// hasReplacedReplicas is set from the first map in which no earlier process of the node is a voter.
 	hasReplacedReplicas bool
 	// step collects the effects of the current step.

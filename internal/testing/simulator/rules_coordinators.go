@@ -56,7 +56,8 @@ func (r *coordinatorRules) checkStart(start membership.Start) {
 	if stored := r.requireSummary(membership.SummarizeLog(r.disk.controlLog)); stored.Start != start {
 		r.failRule("M6", "uses the start number %+v, but has stored %+v", start, stored.Start)
 	}
-	if storeIfAbsent(r.cluster.invariants.starts, start, r.process) != r.process {
+	// The counter is 0 for a new coordinator, and for one whose ID a vector has pruned.
+	if start.Counter > 0 && storeIfAbsent(r.cluster.invariants.starts, start, r.process) != r.process {
 		r.failRule("M6", "uses the start number %+v of an earlier process", start)
 	}
 }

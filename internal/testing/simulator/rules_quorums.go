@@ -66,7 +66,10 @@ func (r *quorumRules) checkStep(s *step) {
 	for _, sent := range s.sent {
 		r.recordRequest(s, sent)
 	}
-	for _, owned := range s.after.owned {
+	for index, owned := range s.after.owned {
+		if index < len(s.before.owned) && owned == s.before.owned[index] {
+			continue
+		}
 		version := owned.Committed.Version
 		if previous, _ := s.before.findOwned(owned.Key); version == previous.Committed.Version || version.Sequence != owned.Sequence {
 			continue

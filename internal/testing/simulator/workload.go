@@ -160,7 +160,7 @@ func (w *workload) startOperation(p *process, k *key, ownerRate float64) {
 	if o.action == actionAcquire && k.keepsHolder && slices.ContainsFunc(w.listProcesses(), func(other *process) bool { return other.holdsKey(k.name) }) {
 		o.action = actionRead
 	}
-	if o.isAmbiguous() && k.ambiguousCount >= maxAmbiguousPerKey {
+	if o.getAmbiguity() > 0 && k.ambiguousCount >= maxAmbiguousPerKey {
 		o.action = drawOne(w.random, actionRead, actionSet, actionCompareAndSwap)
 	}
 	if o.action == actionRelease || o.action < actionAcquire && w.drawChance(k.handleRate) {
@@ -230,14 +230,12 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	o.isUnordered = w.drawChance(0.3)
 	w.history.recordCall(o)
 	k.pendingCount++
-	if o.isAmbiguous() {
-		k.ambiguousCount++
-	}
+	k.ambiguousCount += o.getAmbiguity()
 	w.runAttempt(p, o, 1, func() {
 		k.pendingCount--
 		w.counters[outcomeCounters[o.outcome]]++
-		if o.isAmbiguous() && o.outcome != outcomeUnknown {
-			k.ambiguousCount--
+		if o.outcome != outcomeUnknown {
+			k.ambiguousCount -= o.getAmbiguity()
 		}
 		if o.outcome == outcomeSucceeded && o.action < actionAcquire {
 			k.lastSeen = o.result.observed

@@ -1,0 +1,130 @@
+package simulator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the experiments in which a node gets more requests than its windows admit.
+
+var overloadExperiments = []experimentKind{
+	{"storm of acquires", 3, 4, (*experiment).overloadWithAcquires},
+	{"bursts of writes", 3, 4, (*experiment).overloadWithWrites},
+}
+
+// overloadSyncDelay makes a commit take between one and three times as long.
+const overloadSyncDelay = tickInterval
+
+// completion is the end of a request of a burst.
+type completion struct {
+	err     error
+	latency time.Duration
+	isDone  bool
+}
+
+func getBurstKey(index int) string { return fmt.Sprint("burst-", index) }
+
+// submitBurst submits requestCount requests at once. The function that it returns waits for them.
+func (e *experiment) submitBurst(p *process, requestCount int, buildRequest func(index int) ownership.Request) (await func() []completion) {
+	completions, startedAt := make([]completion, requestCount), e.now
+	for index := range completions {
+		p.submitUnchecked(buildRequest(index), func(err error) { completions[index] = completion{err, e.now - startedAt, true} })
+	}
+	return func() []completion {
+		e.expectWithin(verificationTimeout, "the end of a burst", func() bool {
+			return !slices.ContainsFunc(completions, func(request completion) bool { return !request.isDone })
+		})
+		return completions
+	}
+}
+
+// prepareOverload stops the other clients, slows all disks, and returns the process to overload.
+func (e *experiment) prepareOverload() *process {
+	e.stop()
+	for _, p := range e.listProcesses() {
+		p.beginSlowSyncs(overloadSyncDelay)
+	}
+	return e.drawNode().process
+}
+
+// overloadWithAcquires expects that a backlog keeps the order of one key's requests (B2), and
+// serves the newest acquires first once the oldest have timed out (B3).
+func (e *experiment) overloadWithAcquires() {
+	const abandonedCount, awaitedCount = 55, 24
+	p, abandonedTimeout := e.prepareOverload(), drawOne(e.random, time.Millisecond, verificationTimeout)
+	await := e.submitBurst(p, abandonedCount+awaitedCount, func(index int) ownership.Request {
+		request := ownership.Request{Action: clientapi.Acquire, Key: getBurstKey(index), Unordered: true, Timeout: verificationTimeout}
+		if index < abandonedCount {
+			request.Timeout = abandonedTimeout
+		}
+		return request
+	})
+	acquire := &operation{key: "ordered", action: actionAcquire, setsValue: true}
+	e.history.recordCall(acquire)
+	e.history.submit(p, acquire, verificationTimeout, func() {})
+	if e.execute(p, &operation{key: acquire.key}).observed.value != acquire.getValue() {
+		e.fail("B2: a read overtook %v", acquire)
+	}
+	awaited := await()[abandonedCount:]
+	first := slices.MinFunc(awaited, func(a, b completion) int { return cmp.Compare(a.latency, b.latency) })
+	if abandonedTimeout < tickInterval && slices.Index(awaited, first) < awaitedCount/2 {
+		e.fail("B3: an old acquire went first, although those before it had timed out")
+	}
+}
+
+// overloadWithWrites expects that the waiting writes of a key share a commit, that the
+// window narrows for short timeouts (B2), and that no write begins too late to finish (B3).
+func (e *experiment) overloadWithWrites() {
+	const keyCount, writesPerKey, shortTimeout = 16, 2, 4 * overloadSyncDelay
+	// The first bursts let the median latency of the window converge.
+	const uncheckedBurstCount, checkedBurstCount = 14, 4
+	p := e.prepareOverload()
+	submitWrites := func(timeout time.Duration) func() []completion {
+		return e.submitBurst(p, keyCount*writesPerKey, func(index int) ownership.Request {
+			increment := []record.Operation{record.Increment(1)}
+			return ownership.Request{Key: getBurstKey(index / writesPerKey), Operations: increment, Timeout: timeout, FinishTimeout: e.lease}
+		})
+	}
+	submitWrites(verificationTimeout)()
+	for range uncheckedBurstCount {
+		submitWrites(shortTimeout)()
+	}
+	for range checkedBurstCount {
+		before := p.core.Stats().Ownership.Commits
+		await := submitWrites(shortTimeout)
+		if commitCount := int(p.core.Stats().Ownership.Commits - before); commitCount >= e.settings.config.Ownership.MaxLocalWrites {
+			e.fail("B2: a window of slow writes admitted %d at once", commitCount)
+		}
+		for _, write := range await() {
+			if errors.Is(write.err, clientapi.ErrOutcomeUnknown) || write.err == nil && write.latency > shortTimeout/2+3*overloadSyncDelay {
+				e.fail("B3: a write with a timeout of %v returned %v after %v", shortTimeout, write.err, write.latency)
+			}
+		}
+	}
+	if last := submitWrites(verificationTimeout)()[(keyCount-1)*writesPerKey:]; last[0] != last[1] {
+		e.fail("B2: the waiting writes of one key ended with %+v", last)
+	}
+}
+
+// beginOverload keeps the window of p's lookups full, with reads of absent keys.
+func (e *experiment) beginOverload(p *process) (end func()) {
+	isActive := true
+	var read func(error)
+	read = func(error) {
+		if isActive {
+			e.counters["reads of an overload"]++
+			p.submitUnchecked(ownership.Request{Key: fmt.Sprint("absent-", e.counters["reads of an overload"]), Operations: []record.Operation{record.Read()}}, read)
+		}
+	}
+	for range 4 * e.settings.config.Ownership.MaxLookups {
+		read(nil)
+	}
+	return func() { isActive = false }
+}
