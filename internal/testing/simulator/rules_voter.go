@@ -25,9 +25,10 @@ func (r *voterRules) checkStep(s *step) {
 		r.wasRequested[request.Claim] = true
 	}
 	for _, mutation := range s.mutations {
-		if mutation.key != "" && !mutation.isRemoval {
-			storeIfAbsent(r.positions, replication.KeyVersion{Key: mutation.key, Version: mutation.header.Version}, mutation.position)
+		if mutation.isRemoval {
+			mutation.position = 0 // Unless this process stored the copy, it was durable at the start.
 		}
+		storeIfAbsent(r.positions, replication.KeyVersion{Key: mutation.key, Version: mutation.header.Version}, mutation.position)
 		r.checkAcceptedWrite(s, mutation.key)
 	}
 	for _, sent := range s.sent {
