@@ -311,6 +311,7 @@ func (c *Client) transmit(outstanding *request, now time.Duration) {
 		}
 	}
 	if outstanding.spare != 0 && outstanding.kind == writeKind {
+		c.writeRequest = outstanding.makeWriteRequest()
 		c.writeRequest.IsSpare = true
 		c.sendSpareCopy(outstanding.spare, &c.writeRequest)
 	}

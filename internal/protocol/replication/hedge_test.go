@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 func TestWriteReachesThreeVotersAndTwoAcknowledge(t *testing.T) {
@@ -57,4 +59,21 @@ func TestWriteWithoutAnyAnswerIsNotHedged(t *testing.T) {
 	c.runFor(10*time.Millisecond, matchNodes("obc"))
 	require.Contains(t, owner.committed, "key")
 	require.Zero(t, owner.client.Stats().Hedges)
+}
+
+func TestSpareGetsItsOwnWriteIfNoOtherVoterIsMember(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	owner, written := c.getNode("o"), makeCopy(1, 1, "value")
+	owner.client.Write("first", written)
+	c.runUntilIdle(allPackets)
+	demoted := *c.getMap().FindMemberByName("c")
+	demoted.Demotion = clustermap.Slow
+	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{demoted}})
+	c.expel("a")
+	c.expel("b")
+	c.install("oc")
+
+	owner.client.Write("second", written)
+	c.runUntilIdle(allPackets)
+	c.requireHeld("c", "second", written)
 }
