@@ -21,7 +21,7 @@ const (
 
 	// A write that waits for a disk hardly notices a millisecond, but memory
 	// durability is chosen for its latency.
-	diskPollPeriod   = 1200 * time.Microsecond
+	diskPollPeriod   = time.Millisecond
 	memoryPollPeriod = 750 * time.Microsecond
 	// maxPacedRelaysPerTick exempts the home and the owner of a hot key. Its calls wait
 	// for the previous batch and the previous commit, so each delay counts several times.
