@@ -68,6 +68,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"Nodes": 5`: `line 2: field "nodes" appears twice`,
 
 		`"hot_keys": {"count": 1, "nodes": 1, "holder": 9}`:                         "hot_keys.holder is 9",
+		`"closed_loop_callers": 1, "churn_per_s": 1`:                                "closed_loop_callers cannot be combined",
 		`"hot_keys": {"count": 1, "nodes": 5}`:                                      "hot_keys.nodes is 5",
 		`"events": [{"action": "reboot"}]`:                                          `events[0]: action is "reboot"`,
 		`"events": [{"action": "pause", "nodes": [1]}]`:                             "requires duration_s",
