@@ -95,7 +95,7 @@ func TestIsolatedOwnerIsFencedAndRejoins(t *testing.T) {
 }
 
 func TestWriteWithoutQuorumHasUnknownOutcome(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
 	handle := acquireHandle(t, cluster.Node(0), "key")
 	cluster.Stop(1, 2)
 	err := handle.Set(withShortTimeout(t), "value")

@@ -40,6 +40,7 @@ type Options struct {
 	Nodes      int
 	Partitions int
 	Durability roamkv.Durability
+	Settings   roamkv.ClusterSettings
 	// Configure, if not nil, modifies the configuration of each node.
 	Configure func(*roamkv.Config)
 }
@@ -74,6 +75,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		Coordinators: c.ListFirstCoordinators(),
 		Partitions:   cmp.Or(options.Partitions, defaultPartitionCount),
 		Durability:   options.Durability,
+		Settings:     options.Settings,
 	}))
 	c.RestartAll()
 	c.WaitUntilSettled()

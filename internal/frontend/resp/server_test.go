@@ -49,7 +49,9 @@ func TestSlowRecordDoesNotDelayOtherKeys(t *testing.T) {
 }
 
 func TestFailuresHaveTheirErrorClass(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.Timeout = 2 * time.Second }})
+	cluster := testcluster.Start(t, testcluster.Options{
+		Settings: testcluster.LongLease, Configure: func(config *roamkv.Config) { config.Timeout = 2 * time.Second },
+	})
 	client := connectClient(t, startServer(t, cluster, 0, Config{}))
 	client.waitForReply("SET owned 1", okReply)
 	cluster.Stop(1, 2)

@@ -3,7 +3,9 @@ package testcluster
 
 import (
 	"testing"
+	"time"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/roamkvtest"
 )
@@ -13,6 +15,9 @@ const (
 	Timeout      = roamkvtest.Timeout
 	PollInterval = roamkvtest.PollInterval
 )
+
+// LongLease is for a test in which a node must keep its lease after it has lost the leader.
+var LongLease = roamkv.ClusterSettings{LeaseDuration: 5 * time.Second}
 
 // Options configure a cluster.
 type Options = roamkvtest.Options
