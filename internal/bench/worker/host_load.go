@@ -16,6 +16,22 @@ const (
 	hostMessageBytes    = 128
 )
 
+// startHostLoad runs host_messages_per_s until the end of the traffic.
+func (g *generator) startHostLoad(ctx context.Context) {
+	if g.load.HostMessagesPerSecond == 0 {
+		return
+	}
+	g.pool.goroutines.Go(func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// With a deadline, a dial could fail before ctx reports its end.
+		defer time.AfterFunc(g.start+g.load.Duration.Duration()-g.clock.Now(), cancel).Stop()
+		if err := runHostLoad(ctx, g.load.HostMessagesPerSecond); err != nil {
+			g.abort(err)
+		}
+	})
+}
+
 // runHostLoad imitates the work of the embedding server: its own loopback
 // connections echo messagesPerSecond messages until ctx ends.
 func runHostLoad(ctx context.Context, messagesPerSecond float64) error {

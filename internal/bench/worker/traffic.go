@@ -60,13 +60,7 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	}
 	w.sendSample(true)
 	g.startClosedLoopCallers(trafficCtx)
-	if w.load.HostMessagesPerSecond > 0 {
-		go func() {
-			if err := runHostLoad(trafficCtx, w.load.HostMessagesPerSecond); err != nil {
-				w.abort(err)
-			}
-		}()
-	}
+	g.startHostLoad(trafficCtx)
 	err = g.issueSchedule(ctx, steps)
 	if w.isDrained.Load() {
 		cancel()
