@@ -52,6 +52,45 @@ survives another term, R4 a reply to an earlier load) had failed at seeds 194, 3
 The gain is small. Eleven of the 17 mutations of M6 still survive, as do two of R6, two of R9 and three of O7. Most of those of M6 seem to need a second rule to fail as well: a forgotten vote, for example,
 is also voided by the start vector. "ConfirmRead trusts the lease" needs clocks outside the fault model. The scripted tests remain the only guard of these rules. The tables below keep the seeds of the first run.
 
+## Checking rules, not only promises
+
+The list then doubled, with many rules about availability and load, which the simulator did not check at all. 150 seeds caught 125 of 355 mutations.
+The denominator is now mechanical: every mutation of a package that the simulator links, whether or not a schedule can reach it.
+
+The guess was that the survivors needed rarer schedules. A build with a counter at each patched line showed the opposite: most of them ran in most schedules.
+"A voter accepts any number" changed a decision in 97 of 150, and no promise broke. So the oracle was weak, and the steps below begin with it.
+
+| Step | Caught |
+|---|---|
+| Before, 150 seeds | 125 of 355 |
+| Checks of each step's frames, store and results (`rules_*.go`), together with replayed packets, bursts and keys that go idle after a failure | 232 of 359 |
+| Schedules with one kind of fault, in which only its targets may be expelled or demoted, and by a deadline (`experiment_*.go`) | 284 of 359 |
+| Further checks of both kinds, faults at a change of incarnation, and more seeds | 309 of 359 |
+| Faults at a node that has just acquired records, second faults during a drain, and overloads | 325 of 369 |
+
+Those rows are cumulative, since only survivors ran again, and they used the seeds that guided the work. The result below is one run at 7440e9f on unused seeds:
+`go test ./internal/testing/mutation -timeout 2h -v -run Simulator -seeds 1500 -first-seed 71000000`. It took 105 minutes of CPU.
+
+| Seeds | 15 | 150 | 500 | 1,000 | 1,500 |
+|---|---|---|---|---|---|
+| Caught, of 375 | 188 | 284 | 320 | 325 | 329 (88%) |
+
+The old simulator was not run at 1,500 seeds on this list. A schedule costs about 45 ms, as before.
+
+The figure has two limits. The checks and experiments were written with the survivors in view, so it overstates the chance of finding an unknown defect. And a rule check shows that the code
+follows a rule, not that the rules suffice: only the history and the invariants test that. The experiments are close to scripts with random parameters.
+
+Of the 46 survivors, by reading:
+
+| Why | Count | Examples |
+|---|---|---|
+| Another check covers the rule, or it guards against input that no correct node sends, or against threads | 11 | M1 an incarnation is reused; O2 a former owner still reads from memory |
+| It costs only time, memory or packets, and nothing checks that | 14 | B9, B10, B12, R14, R15 |
+| No schedule has its set-up | 8 | Two creations at once; a declaration without a leader; a repeated acquire with a request id |
+| A check exists, but the race is too rare | 13 | Three of H7; two of O13; M3 a lease table survives another leader's term |
+
+A build for each mutation was too slow for trials. A throwaway generator put all of them into one binary behind a switch, and ran each only on the seeds that reached its line.
+
 ## What went wrong
 
 - **Rules without a script.** 29 tests were added, 17 of them in `internal/protocol/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.

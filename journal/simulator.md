@@ -134,3 +134,27 @@ Seeds 1 to 3,000, forced to one node, ten keys, the low limit and a request id o
 | First two, and the simulator's | 1, which showed the third defect |
 | All three, without the simulator's | 55: more acquires succeed, and none of the refused writers releases |
 | All four | 0, and 0 in the next 17,000 |
+
+## Defects that the rule checks and experiments found
+
+[Mutations](mutations.md#checking-rules-not-only-promises) describes both. None of these gave a wrong answer.
+
+| Defect | Fix | Test |
+|---|---|---|
+| No leader for 20 s, with a round trip above the election timeout. Each winner stepped down before its first acknowledgement. Its follower had reset its back-off, so it won next and failed alike | A follower resets it only when an entry of that term commits | `TestLeaderThatCommitsNothingResetsNoBackoff` |
+| All links were equally slow and traffic was sparse. The only member with two observers was compared with nobody, and demoted | It is compared with the others' single observations | `TestSoleMemberWithTwoObserversIsComparedWithTheOthers` |
+| With the other two voters expelled, a spare got the owner's previous request from a reused buffer. It showed as a retransmission by a former owner | The request is built for the spare too | `TestSpareGetsItsOwnWriteIfNoOtherVoterIsMember` |
+
+The checks' false positives each came about once in 5,000 to 30,000 schedules:
+
+| Check | What it overlooked |
+|---|---|
+| N6, the grace deadline | A suspended owner undercounts the time since a departure |
+| H6, the cause of a handle's end | An expelled node can still acquire through expelled voters, and its grace period counts from the expulsion |
+| M6, one process for each start number | A pruned ID has the start number 0 again |
+| R1, the sync before an acknowledgement | A tombstone from before a restart was purged and stored again |
+| T4, the poll after a jump | A leader whose only member has left has nobody to poll |
+
+One more, at 1 in 130, restated that a refusal first evicts records, just as eviction moved into the sweep. A check that repeats the implementation changes with it.
+
+Queues are hashes whose enqueue also sets a field. Five enqueues of unknown outcome took the checker 5 s, because each order is another state, so each counts twice towards the limit on unknown writes.

@@ -114,16 +114,16 @@ func (r *leaderTimeRules) checkStep(s *step) {
 
 // checkPoll runs before each grant with a time.
 func (r *leaderTimeRules) checkPoll(s *step) {
+	isSame := func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }
+	if r.pollMap == nil || !slices.EqualFunc(r.pollMap.Members, r.core.Map().Members, isSame) {
+		return // It is not known which members had to answer.
+	}
 	// Smaller jumps can add up between two grants without exceeding clock.MaxJump.
 	const certainJump = time.Minute
 	if !r.isPolling {
 		if jump := s.now.Wall - r.grantedAt.Wall - (s.now.Monotonic - r.grantedAt.Monotonic); jump.Abs() > certainJump {
 			r.failRule("T4", "keeps granting the time after a jump of %v", jump)
 		}
-		return
-	}
-	isSame := func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }
-	if r.pollMap == nil || !slices.EqualFunc(r.pollMap.Members, r.core.Map().Members, isSame) {
 		return
 	}
 	expectedCount := len(r.pollMap.Members)
