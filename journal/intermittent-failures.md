@@ -1,0 +1,42 @@
+# Intermittent test failures
+
+One run of CI failed because a data directory's lock outlived `Close` in a forked child. Where are the other failures of one run in a hundred?
+
+## What found them
+
+| Method | Result |
+|---|---|
+| Repeating the suites on oversubscribed cores, with `GOMAXPROCS` from 2 to 32 | Tests that depended on the scheduler or on speed |
+| Pausing the test binary for 50 to 250 ms about once a second, through `go test -exec` | Nothing, as the lease promises |
+| The same with pauses of up to 1.25 s, or of up to 0.5 s twice a second | Most of the product's faults below |
+| Blocking every fsync for 0.8 s in each 3.7 s, through `-overlay` | Nothing. The shared disk had been the first suspect |
+| Reading, and then widening the suspected window with a sleep | The listener and the trigger below |
+| 32 fault scenarios at once on a share of eight cores | Useless: no cluster became healthy. A scenario needs half a core |
+
+The simulator's traces are identical across processes, so its fixed seeds cannot fail by chance.
+
+## Faults in the product
+
+| Fault | Fix |
+|---|---|
+| A forked child kept a closed listener's port until its exec | `shutdown` before `close` |
+| A new leader ended a `failed_disk` demotion before the member's first renewal. A demoted leader hands over, so this was the usual course for its own disk | The lease table starts from the map's demotions |
+| One late renewal failed a backup, a restore or `step-time`, and made the status `degraded` | The HTTP endpoints wait for the renewal |
+| Readiness for a restore needed a lease, although readiness for clients did not | One definition. Under pauses, the test of the commands went from 12 failures in 32 runs to 1, which needed a pause of over 1 s |
+| A starved poller made every check close the same silent connection again | Failed connections are skipped |
+
+The first fix for the status waited before the overview's reports. They take a second, so the lease could lapse again; the wait now follows them.
+
+## Faults in tests
+
+- The test of substitute ticks queued 4,000 callers on one processor. It failed whenever the kernel descheduled a tick, for the reason in [overload](overload.md).
+  Skipping it after such a stall would have skipped it on any busy machine. It now blocks the control goroutines through a hook, and no longer checks the order of Go's run queue.
+- A scenario enabled its trigger after killing a home. With exit notices, all reports can pass before that.
+- Two tests expected an unknown outcome without a quorum, which needs a lease that was about to lapse.
+- One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
+
+## Left
+
+- Each new leader restarts the delay before a lost voter is replaced. With an election every 3 s, a cluster stayed at two copies.
+- A change of leader during `step-time` set cluster time back by 2 s, after which the planned step timed out. The operator must repeat it.
+- etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.
