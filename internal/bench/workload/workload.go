@@ -52,8 +52,8 @@ type Workload struct {
 	ContendedLockFraction float64 `json:"contended_lock_fraction"`
 	// GoroutinePerDevice runs the operations of each connection one at a time.
 	GoroutinePerDevice bool `json:"goroutine_per_device,omitempty"`
-	// CallDeadline, if positive, is the deadline of each call of the traffic. Through
-	// the Redis protocol, it begins when the client can send the command.
+	// CallDeadline, if positive, is the deadline of each call of the traffic. For a
+	// network client, of any store, it begins when the client's queue has room.
 	CallDeadline        Seconds `json:"call_deadline_s,omitempty"`
 	RetryWithoutBackoff bool    `json:"retry_without_backoff,omitempty"`
 	// ClosedLoopCallers are spread over the nodes, in addition to OpsPerSecond.

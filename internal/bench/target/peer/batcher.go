@@ -80,10 +80,10 @@ func (b *Batcher[Request, Reply]) appendQueuedCalls(batch []*Call[Request, Reply
 // Execute waits for the outcome of request, or for the end of ctx.
 func (b *Batcher[Request, Reply]) Execute(ctx context.Context, request Request) (reply Reply, err error) {
 	call := &Call[Request, Reply]{Request: request, done: make(chan struct{})}
-	select {
-	case b.queue <- call:
-	case <-ctx.Done():
-		return reply, fmt.Errorf("%w: %w", target.ErrUnavailable, ctx.Err())
+	ctx, cancel, err := target.Enqueue(ctx, b.queue, call)
+	defer cancel()
+	if err != nil {
+		return reply, fmt.Errorf("%w: %w", target.ErrUnavailable, err)
 	}
 	select {
 	case <-call.done:

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,4 +80,24 @@ func TestStartServersReportsAMissingProgram(t *testing.T) {
 	t.Setenv("PATH", t.TempDir())
 	_, err := StartServers(t.Context(), "valkey-server", nil, nil)
 	require.ErrorIs(t, err, exec.ErrNotFound)
+}
+
+func TestDeadlineBeginsOnceBatcherHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batcher := NewBatcher[int, int](0)
+		defer batcher.Close()
+		for range queueCapacity {
+			go func() { _, _ = batcher.Execute(t.Context(), 0) }()
+		}
+		synctest.Wait()
+		time.AfterFunc(time.Minute, func() { batcher.StartSender(queueCapacity, func([]*Call[int, int]) { time.Sleep(time.Hour) }) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		calledAt := time.Now()
+
+		_, err := batcher.Execute(ctx, 0)
+
+		require.ErrorIs(t, err, target.ErrOutcomeUnknown)
+		require.Equal(t, time.Minute+time.Second, time.Since(calledAt))
+	})
 }

@@ -45,15 +45,12 @@ type pipeline struct {
 }
 
 func (p pipeline) Do(ctx context.Context, command rueidis.Completed) rueidis.RedisResult {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		return p.Client.Do(ctx, command)
 	}
-	timeout := time.Until(deadline)
-	p.slots <- struct{}{}
-	defer func() { <-p.slots }()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	ctx, cancel, _ := target.Enqueue(ctx, p.slots, struct{}{}) // It cannot fail with a deadline.
 	defer cancel()
+	defer func() { <-p.slots }()
 	return p.Client.Do(ctx, command)
 }
 
