@@ -86,6 +86,20 @@ func makeLogCopies(count, logBytes int) []versioned.Copy {
 	return copies
 }
 
+// appendToLongLog is mutateRandomly for the chains that flattenLongChains ends.
+func (s *logState) appendToLongLog(random *rand.Rand, l *Log) {
+	target := partitionKey{random.Uint32N(2), "key"}
+	base := s.copies[target]
+	copied := makeCounterCopy(base.Version.Counter+1, 100)
+	appended := strings.Repeat(fmt.Sprint(random.Int()), random.IntN(16))
+	kept := base.Log.Data[max(0, len(base.Log.Data)-versioned.MinLongLogBytes-random.IntN(500)):]
+	copied.Log = versioned.Log{Data: kept + appended, End: base.Log.End + uint64(len(appended))}
+	copied.Tombstone = random.IntN(4) == 0
+	if s.copies[target] = copied; !putAsPatch(l, target, base, copied) {
+		l.Put(target.partition, target.key, copied)
+	}
+}
+
 // putPatches stores each of copies but the first as a patch.
 func putPatches(t *testing.T, l *Log, copies []versioned.Copy) {
 	for index, copied := range copies[1:] {

@@ -41,6 +41,8 @@ type crashTest struct {
 	controlStates [][]string
 	// log is nil until the directory is open.
 	log *Log
+	// hasLongLogs selects appendToLongLog instead of mutateRandomly.
+	hasLongLogs bool
 }
 
 func newCrashTest(t *testing.T, random *rand.Rand) *crashTest {
@@ -49,7 +51,11 @@ func newCrashTest(t *testing.T, random *rand.Rand) *crashTest {
 
 func (c *crashTest) mutateLog() {
 	state := c.logStates[len(c.logStates)-1].clone()
-	state.mutateRandomly(c.random, c.log, 12)
+	if c.hasLongLogs {
+		state.appendToLongLog(c.random, c.log)
+	} else {
+		state.mutateRandomly(c.random, c.log, 12)
+	}
 	c.logStates = append(c.logStates, state)
 }
 
@@ -149,10 +155,11 @@ func (c *crashTest) runStep(d *Directory, choice int) error {
 func TestCrashKeepsPrefixThatCoversLastSync(t *testing.T) {
 	t.Parallel()
 	var compactedSegments uint64
-	for seed := range uint64(60) {
+	for seed := range uint64(75) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := newCrashTest(t, random)
+			c.hasLongLogs = seed >= 60
 			for range 30 {
 				if c.runUntilCrash(); c.log != nil {
 					compactedSegments += c.log.Stats().CompactedSegments
