@@ -74,6 +74,8 @@ type OwnedRecord struct {
 	Token uint64
 	// Committed is zero until a load has been written back.
 	Committed versioned.Header
+	// MemoryBytes is the record's part of Stats.OwnedBytes.
+	MemoryBytes int64
 }
 
 // ListOwned returns the records that the node owns, loads or is about to hand over.
@@ -83,6 +85,7 @@ func (l *Layer) ListOwned() []OwnedRecord {
 		_, isServing := e.readable.load()
 		owned[index] = OwnedRecord{
 			Key: e.key, Sequence: e.sequence, IsServing: isServing, IsIdle: e.pipeline == nil, Token: e.token.Load(), Committed: e.getCommitted().Header,
+			MemoryBytes: e.estimateSize(),
 		}
 	}
 	return owned

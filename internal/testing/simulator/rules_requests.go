@@ -83,11 +83,22 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 			r.failRule("H4", "refused %v before the write-back", o)
 		}
 	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
-		canEvictAll := !slices.ContainsFunc(s.before.owned, func(owned ownership.OwnedRecord) bool { return !owned.IsIdle || owned.Token != 0 })
-		if canEvictAll || before.Token != 0 && after.Token != 0 {
+		const admissionPercent = 90
+		retainedBytes := max(sumRetainedBytes(s.before.owned), sumRetainedBytes(s.after.owned))
+		if retainedBytes < r.cluster.settings.config.Ownership.MaxMemoryBytes/100*admissionPercent || before.Token != 0 && after.Token != 0 {
 			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
 		}
 	}
+}
+
+// sumRetainedBytes returns the memory of the records that cannot be evicted.
+func sumRetainedBytes(records []ownership.OwnedRecord) (total int64) {
+	for _, owned := range records {
+		if !owned.IsIdle || owned.Token != 0 {
+			total += owned.MemoryBytes
+		}
+	}
+	return total
 }
 
 // checkFailedRelease asserts that the handle has ended, and that the outcome is unknown

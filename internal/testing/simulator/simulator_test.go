@@ -11,7 +11,7 @@ import (
 
 const (
 	quickGroupCount    = 8
-	quickSeedsPerGroup = 20
+	quickSeedsPerGroup = 31
 )
 
 // TestMain collects garbage less often, because a run keeps little memory alive.

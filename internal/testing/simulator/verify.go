@@ -18,7 +18,7 @@ func (w *workload) verify() {
 	if w.drawChance(0.5) {
 		w.awaitEventDeliveries()
 	}
-	if w.drawChance(0.1) {
+	if w.drawChance(0.15) {
 		w.awaitExpiries()
 		w.checkMissingEvents()
 	}
