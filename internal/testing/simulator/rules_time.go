@@ -114,9 +114,9 @@ func (r *leaderTimeRules) checkStep(s *step) {
 
 // checkPoll runs before each grant with a time.
 func (r *leaderTimeRules) checkPoll(s *step) {
-	isSame := func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }
-	if r.pollMap == nil || !slices.EqualFunc(r.pollMap.Members, r.core.Map().Members, isSame) {
-		return // It is not known which members had to answer.
+	isStillMember := func(member clustermap.Member) bool { return r.core.Map().IsMember(member.Incarnation) }
+	if r.pollMap == nil || !slices.ContainsFunc(r.pollMap.Members, isStillMember) {
+		return // The leader may have had nobody to poll.
 	}
 	// Smaller jumps can add up between two grants without exceeding clock.MaxJump.
 	const certainJump = time.Minute
@@ -125,6 +125,10 @@ func (r *leaderTimeRules) checkPoll(s *step) {
 			r.failRule("T4", "keeps granting the time after a jump of %v", jump)
 		}
 		return
+	}
+	isSame := func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }
+	if !slices.EqualFunc(r.pollMap.Members, r.core.Map().Members, isSame) {
+		return // It is not known which members had to answer.
 	}
 	expectedCount := len(r.pollMap.Members)
 	for _, isSynchronized := range r.answers {
