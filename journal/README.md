@@ -59,11 +59,12 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 The [write path](write-path.md) found that syncs and wake-ups dominate the cost of a write. The entries on syncs and on paced polling continue from there.
 
 - [A log with an index in memory, instead of Pebble](storage-engine.md)
-- [Asynchronous syncs, without a timer](group-commit.md)
+- [Syncs without a timer, asynchronous in a busy process](group-commit.md)
 - [A pool of goroutines reads the disk](disk-reads.md)
 - [Every I/O error is retried](io-errors.md)
 - [TLS over memory, with raw system calls](transport.md)
 - [Paced polling, and no datagrams](pacing.md)
+- [What a write costs with many processors](many-processors.md)
 - [Compact tables, and a `GOGC` that follows the load](memory.md)
 - [Blocked logs, descriptor limits and slow name servers](process-environment.md)
 

@@ -84,3 +84,11 @@ A prototype removed each timer. It ran 12 nodes at the fleet's rate per node, on
 
 Commit `9bc86c1` removed both, so a batch is now whatever arrived during the previous sync. With several processors, which an embedding server has, that halves the latency
 for a tenth more CPU in the process. With one, it costs 30% and does not improve p99.
+
+## Blocking while processors are idle
+
+The asynchronous sync was chosen with one processor. While others are idle, the runtime leaves a blocked thread its own. A blocking call then wakes one thread, where the asynchronous one
+wakes a kernel thread, the runtime's poller and a timer. Blocking saved 5% of the machine at 24 nodes ([many-processors.md](many-processors.md)).
+
+In a saturated process, a goroutine returns from a long system call to the end of the run queue: write p99 was 36 ms against 31. A threshold on `GOMAXPROCS` would not see that, so a sync
+blocks only if the runtime's metrics showed two idle processors within the last 10 ms.

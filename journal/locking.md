@@ -31,7 +31,22 @@ Each failure was a wait under a mutex, or a queue in front of it.
 | Callers queued on the owner's, in front of acknowledgements | An overload outlasted its cause | [One caller at a time](back-pressure.md) |
 | The runtime preempts the holder of membership's | One tick took 1 s | [The leader tolerates lateness](overload.md#false-expulsions) |
 
-## Limit
+## Scaling with processors
 
-One mutex covers all writes and lookups of an owner, so that work cannot use more than one core. On one processor, mutexes were 1% of the profile of pipelined writes
-([redis-front-end.md](redis-front-end.md)). The fleet needs about 2,100 operations/s from a node. Contention on many cores was not compared with shards.
+The target is four times the writes with 8 processors as with 1. `workloads/write-peak-3.json` on an idle 32-core guest, one run each:
+
+| | Thousand writes/s | Cores |
+|---|---|---|
+| Three nodes, 1 processor | 82 | 3.0 |
+| 8 processors | 118 | 7.2 |
+| **The same, with a goroutine for a busy voter** | 179 | 11.2 |
+| Twelve nodes of 2 processors: an upper bound for four shards, since they share nothing | 279 | 19.5 |
+
+The first limit was no mutex. The poller's goroutine ran both the voter and the owner's acknowledgements, a third of all work. From 40,000 frames a second it now passes the voter's frames to
+another goroutine. Probes take the same queue, so they still prove that earlier frames were handled.
+
+The owner's mutex is the limit now. It covers 29% of the CPU, 18% for submissions and 10% for acknowledgements, and is held about 85% of the time. Spinning on mutexes is 3%.
+By Amdahl's law that allows 3.4 times one processor. Cache lines that move between cores make a write 60% more expensive, which leaves 2.2.
+
+Prefetching the records of a batch before taking the mutex gained nothing (175 against 187). Shards were not built: their upper bound is 3.4 times, still short of the target,
+and the fleet needs 1,200 writes/s from a node that does 60,000.

@@ -56,8 +56,28 @@ always takes one. Go's idle runtime cannot sleep for less than a millisecond, so
 | **400 µs** | 11,291; 4.8 | 12,176; 12.0 |
 | 250 µs | 10,796; 4.6 | |
 
-It is on for `memory` only. At 200,000 operations/s on 24 voters, pacing gave 15,078; 8.0 against 12,049; 4.5 without. So it still costs `memory`
+It was on for `memory` only. At 200,000 operations/s on 24 voters, pacing gave 15,078; 8.0 against 12,049; 4.5 without. So it still costs `memory`
 some of its peak under a latency bound.
+
+## One period
+
+With `disk`, the poller slept 100 µs on the runtime's timer, which an idle runtime stretches to its next wake-up. With 8 processors a voter polled 1,465 times a second, and a busy host
+would poll even more often. The timerfd now serves both durabilities, with a period that counts from the start of a round. [many-processors.md](many-processors.md) has the method and the other options.
+
+| 12 nodes, 8 processors | CPU | Write p50 ms |
+|---|---|---|
+| `disk`, the runtime's timer | 1 | 2.2 |
+| **1 ms** | 0.94 to 0.98 | 2.2 to 2.3 |
+| 1.2 ms | 0.97 | 2.6 |
+| 0.8 ms, and 1.4 ms on voters | 0.98 | 2.8 |
+| 1.4 ms, and 0.8 ms on voters | 1.01 | 2.5 |
+| `memory`, the two former timers | 1 | 1.5 |
+| 0.6 ms; 0.9 ms. **0.75 ms** lies between | 1.04; 0.95 | 1.4; 1.8 |
+
+With one processor the period costs 3% and 0.5 ms. In a host that saturates its cores, write p99 rose from 25 to 31 ms.
+
+A call on a hot key waits for its origin's previous batch and its owner's previous commit, so each paced hop counts several times. A node that relays over 2,000 batches a second
+therefore does not pace. With 50 nodes on one record, that took p99 from 10.8 to 9.6 ms by itself on a busy guest, and from 12.1 to 8.1 ms with blocking syncs on an idle one.
 
 ## Wrong guesses
 

@@ -85,3 +85,15 @@ and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver tak
 | The same with triples but no proxies | 6.58 | 38% | 70 | 125 |
 
 Proxies without triples were worse than neither: with 6 million records, write p99 was 123 ms, and 82 ms with triples.
+
+## The remaining packets
+
+On one machine, with 48 nodes whose links carry the rates of 240, a fifth of the packets were TCP acknowledgements without data. Linux sends one when a read empties a socket that had two small segments.
+None of these prototypes was adopted.
+
+| Prototype | Packets | Objection |
+|---|---|---|
+| Reads with `MSG_PEEK`, consumed at the next read | -10% to -13% | Saves no CPU on loopback, and a one-way flow could fill its congestion window and wait 40 ms |
+| `TCP_QUICKACK` off before each read | 0% to -2% | |
+| One proxy for each triple | -8% | Doubles the packets of the node that has the most |
+| The partner's reply waits for its next poll | -5% | Adds 0.2 ms |
