@@ -33,6 +33,7 @@ The first fix for the status waited before the overview's reports. They take a s
   Skipping it after such a stall would have skipped it on any busy machine. It now blocks the control goroutines through a hook, and no longer checks the order of Go's run queue.
 - A scenario enabled its trigger after killing a home. With exit notices, all reports can pass before that.
 - Two tests expected an unknown outcome without a quorum, which needs a lease that was about to lapse.
+- A host exited before its watcher had connected, which left 0.5 s for the handshake.
 - One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
 
 ## Left

@@ -136,6 +136,8 @@ func startHost(t *testing.T, c *coordinator, inherited ...*os.File) host {
 	t.Cleanup(func() { _ = h.Wait() }) // It fails, as the test asked.
 	_, err = fmt.Fscan(output, &h.watcherPID)
 	require.NoError(t, err)
+	// After the exit, a handshake would have only noticeTimeout.
+	require.Eventually(t, func() bool { return c.listener.Stats().Handshakes > 0 }, testTimeout, time.Millisecond)
 	return h
 }
 
