@@ -49,6 +49,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 
 - [Requests wait by key, before they run](back-pressure.md)
 - [A crash's takeovers must not stall other records](recovery-time.md)
+- [Where the time to resume goes](resume-trace.md)
 - [Fixed windows and early refusal, since replaced](admission-control.md)
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)

@@ -26,6 +26,8 @@ and R2 need no second argument.
 A page also ends after 100 ms. At 100 ms for each key, a fetch of 64 keys outlasts the longest copy timeout, and the copy never finishes
 (`TestCopyFinishesFromSlowDisks`). The count of 32 readers was not tuned.
 
+One reader now serves cached reads in batches, and each read of over 100 µs wakes another ([resume-trace.md](resume-trace.md)).
+
 ## Measurements
 
 Commits d08c247 (old) and 2edfa29 (new), three nodes in one process, on a 32-core EPYC virtual machine that other builds and tests kept at a load of 10 to 25.

@@ -71,7 +71,7 @@ The expulsion commits 11 to 37 ms after the kill. The rest is about 100 µs of C
 The profile is flat: reading the log 10 to 15%, garbage collection 10%, socket writes 10%, growing the callers' stacks 7%. No change lowered that cost measurably.
 
 **240 nodes on 120 machines** resumed in 0.37 to 0.46 s, where the steady takeover p99 was 100 ms and the maximum 507 ms. After a voter's crash, the last node had the map at 102 and 119 ms,
-and the last rebuild ended at 156 and 165 ms. The tail is the slowest member: in each crash one node was the last reporter to at least 14 of the 17 or 18 new homes. An earlier run,
+and the last rebuild ended at 156 and 165 ms. The rebuild's tail is the slowest member: in each crash one node was the last reporter to at least 14 of the 17 or 18 new homes. An earlier run,
 with a steady maximum of 887 ms, took 0.76 to 1.5 s although its rebuilds had ended by 0.25 to 0.46 s. So the last of 25,000 takeovers follows the network's own tail.
 The protocol's timers add nothing: `simulate -fleet 240` writes the record after 12 ms, or 14 ms for the leader.
 

@@ -58,6 +58,25 @@ On one processor for all four nodes it took 3.5, 3.1 and 3.1 s, with writes of 1
 `BenchmarkMemory` rose from 1,516 to 1,641 live bytes per record, in one run each, with other changes in between. The handle accounts for
 64 of them, and the token for about 24.
 
+## Scripted races
+
+The tests are in `ownership`, unless stated, and a name without `Test` follows `TestRace`.
+
+| Rule | Tests |
+|---|---|
+| H1 | `LockIsTakenDuringExpulsion` |
+| H2 | `ChangeOfAcquireFails`, `RefusedAcquireLoadsIdleRecord` |
+| H3 | `ReleaseCommitsBetweenTransferAndHandover` |
+| H4 | `LoadSeesUncommittedTokenAndIsAbandoned`, `OwnerWithoutLeaseSeesNewerToken` |
+| H5 | `ConditionalAcquireLosesItsReply`, `FirstAttemptArrivesAfterRetry` |
+| H6 | `SweepAndFirstUseCoincide`, `SecondExpulsionDuringResume` |
+| H7, H8 | `RequestIDWithUnverifiedToken`, `WriteIsOnOneVoterAtExpulsion` |
+| H9 | `ConditionalAcquireFollowsDrain`, the simulator's `NodeIsExpelledWhileDraining`, `resp.TestFailoverWithIfToken` |
+| H10 | `ConditionalAcquireFollowsRelease`, `IdleExpiryPrecedesResume` |
+| H11 | `EventMissesQuorumBeforeResume`, `EventPrecedesDeletionAcquireAndCrash` |
+| H12 | `AcquirerCrashesAfterHandover`, `OwnerAbandonsUncommittedRelease`, `replication.TestOtherVotersHintIfFirstMissedWrite` |
+| H13 | `HeldRecordWithoutContentsPassesPurge`, `OldTokenMeetsRestoredRecord` |
+
 ## Mutations
 
 The scripted tests catch all 42 mutations of these rules. Random schedules caught 20 of the 41 that were tried, within 600 seeds each.

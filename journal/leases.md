@@ -91,6 +91,10 @@ node was expelled, on a busy machine:
 One of the last two was expelled as unreachable, which starvation now excuses too. The other presumably met the limit of 10 s. That limit stays: a node that
 answers nothing blocks the takeovers of its records and every directory rebuild, while an expulsion costs it no handle.
 
+Three later runs of 25,000 handshakes took 31 to 34 s. Two met that limit, after about 23 s, and none lost a handle. A prototype then kept 16 timers in reserve, whose goroutines
+the scheduler runs next, to renew the lease and answer peers. The node was still expelled in 4 of 8 runs. In the traced ones a tick blocked for 15 and 28 s, presumably behind a goroutine
+that was preempted with membership's mutex. The prototype was dropped.
+
 Not built: a thread that renews without a processor needs the runtime's private functions and TLS records encrypted in advance. An open TCP connection cannot
 tell a busy process from a frozen one.
 

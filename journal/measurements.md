@@ -4,13 +4,6 @@
 
 | Target | Median | Quiet run | |
 |---|---|---|---|
-| Resume after a voter's crash, 0.25 s | 0.48 | 0.40 | Missed |
-| The leader's, 0.3 s | 0.32 | 0.25 | Only when quiet |
-| One idle device, 0.05 s; the leader's, 0.1 s | 0.028; 0.022 | 0.025; 0.017 | Met |
-| Freeze, 0.6 s (the node was no voter) | 0.68 | 0.56 | Only when quiet |
-| A zone, 1.5 s | 3.8 | 3.4 | Missed |
-| Longest stall in a drain, 0.25 s | 0.51 | 0.41 | Missed |
-| Others' p99 in a crash, twice about 6 ms | 156 ms | 123 ms | Missed |
 | Slow CPU, link, disk: 3 s | 5, 5, 1 | 2, 2, 1 | Only when quiet |
 | `burst-12` drains in half of Valkey's time | 0.27x | 0.15x | Met |
 | Goodput of 90% at 10x, nothing unfinished | | | Missed: 36 to 38% for takeovers, 7 to 11% with deadlines of 250 ms |
@@ -26,13 +19,33 @@ In the quiet run, 57e5915 had a write service time of 5.6 and 14.2 ms, 6,195 ope
 
 Running six clusters side by side was a mistake for the sweep: they share one disk, so each peak depends on what the others were doing.
 
+## Faults
+
+Commit 0761ec0, one event in each run, alternating between 8 processors a node and 1. [resume-trace.md](resume-trace.md) has the causes of the misses.
+The guest waited for up to 0.6 of its host's cores during the single faults, and for about 2 in two of the zone's runs. The last, with 1 processor, has no figure of its own.
+
+| Target | Median with 8 | Runs that met it | Median with 1 | Runs that met it |
+|---|---|---|---|---|
+| Resume after a voter's crash, 0.25 s | 0.22 | 3 | 0.25 | 2 |
+| The leader's, 0.3 s | 0.21 | 3 | 0.25 | 3 |
+| One idle device, 0.05 s; the leader's, 0.1 s | 0.013; 0.019 | 3 | 0.016; 0.016 | 3 |
+| A voter's freeze, 0.6 s | 0.52 | 2 | 0.55 | 2 |
+| A zone, 1.5 s | 1.66 | 0 | 2.32 | 0 |
+| Longest stall in a drain, 0.25 s | 0.245 | 2 | 0.26 | 0 |
+| Others' p99 in a voter's crash, twice the steady one | 5x | 0 | 8x | 0 |
+
+`stalls-12` ran with seeds 1 to 3 and `--gomaxprocs=2`, on 9 shared cores and a memory file system, at three commits shortly before that one.
+
 ## Commands
 
 ```sh
 KILL='"action":"kill","restart_after_s":1'
-scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0.05 duration_s=37 'events=[
-  {"at_s":4,'$KILL',"role":"voter"}, {"at_s":12,'$KILL',"role":"leader"}, {"at_s":20,"action":"pause","nodes":[6],"duration_s":2},
-  {"at_s":27,"action":"drain","nodes":[5],"restart_after_s":1}, {"at_s":34,'$KILL',"nodes":[8,9,10,11,12,13,14,15]}]'
+for EVENT in $KILL',"role":"voter"' $KILL',"role":"leader"' '"action":"pause","role":"voter","duration_s":2' '"action":"drain","role":"voter","restart_after_s":1'; do
+  scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0.05 duration_s=5 'events=[{"at_s":3,'$EVENT'}]'
+done
+scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0.05 duration_s=7.1 \
+  'events=[{"at_s":3,"action":"kill","nodes":[8,9,10,11,12,13,14,15],"restart_after_s":4}]'
+scripts/bench-variant ./roamkv workloads/stalls-12.json --gomaxprocs=2
 scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0 records=24 ops_per_s=0 moves_per_s=0 churn_per_s=0 duration_s=8 \
   'events=[{"at_s":2,'$KILL',"role":"voter"}, {"at_s":7,'$KILL',"role":"leader"}]'
 taskset -c 0-9 scripts/bench-variant ./roamkv workloads/slow-cpu-12.json --gomaxprocs=8 duration_s=12 \
