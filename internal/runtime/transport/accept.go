@@ -95,6 +95,9 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 			for lane, protocol := range laneProtocols {
 				if slices.Contains(info.SupportedProtos, protocol) {
 					c.socket.setLane(wire.Lane(lane))
+					if waitTime := time.Since(c.socket.createdAt); waitTime > maxHandshakeWait {
+						return nil, fmt.Errorf("the handshake could begin only after %v, too late to finish within %v", waitTime, handshakeTimeout)
+					}
 					return t.newTLSConfig(protocol), nil
 				}
 			}

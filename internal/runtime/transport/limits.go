@@ -17,6 +17,8 @@ const (
 	// maxRunningHandshakes limits the handshakes that use a processor at once.
 	maxRunningHandshakes = 4
 	handshakeTimeout     = 10 * time.Second
+	// An acceptor begins no handshake after maxHandshakeWait (journal/back-pressure.md).
+	maxHandshakeWait = handshakeTimeout * 3 / 4
 
 	// maxConcurrentDials is the size of the dialWindow. A dial leaves it after
 	// connectSlotTimeout without a connection, or after handshakeSlotTimeout with one.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -20,7 +21,9 @@ func newHandshakeScheduler(slotCount int) *handshakeScheduler {
 	return &handshakeScheduler{freeSlots: slotCount}
 }
 
-func (s *handshakeScheduler) acquireSlot(lane wire.Lane) {
+// acquireSlot puts a handshake that has begun before the others of its lane. If each
+// step waited for a whole backlog, all would time out after most of their work.
+func (s *handshakeScheduler) acquireSlot(lane wire.Lane, hasBegun bool) {
 	s.mutex.Lock()
 	if s.freeSlots > 0 {
 		s.freeSlots--
@@ -28,7 +31,11 @@ func (s *handshakeScheduler) acquireSlot(lane wire.Lane) {
 		return
 	}
 	granted := make(chan struct{})
-	s.waiters[lane] = append(s.waiters[lane], granted)
+	if hasBegun {
+		s.waiters[lane] = slices.Insert(s.waiters[lane], 0, granted)
+	} else {
+		s.waiters[lane] = append(s.waiters[lane], granted)
+	}
 	s.mutex.Unlock()
 	<-granted
 	// A woken goroutine runs next, so a chain of handshakes would starve one that

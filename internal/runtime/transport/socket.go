@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
@@ -30,6 +31,7 @@ type socket struct {
 
 	// scheduler is nil after the handshake.
 	scheduler *handshakeScheduler
+	createdAt time.Time
 	lane      wire.Lane
 
 	// input is ciphertext that crypto/tls has not consumed. Only the reader uses it.
@@ -59,9 +61,9 @@ func (t *Transport) newSocket(conn *net.TCPConn, lane wire.Lane) (*socket, error
 	if err = errors.Join(err, optionError); err != nil {
 		return nil, fmt.Errorf("set TCP retransmission timeout: %w", err)
 	}
-	s := &socket{Conn: conn, raw: raw, counters: &t.counters, bandwidthLimit: &t.bandwidthLimit, scheduler: t.scheduler, lane: lane}
+	s := &socket{Conn: conn, raw: raw, counters: &t.counters, bandwidthLimit: &t.bandwidthLimit, scheduler: t.scheduler, createdAt: time.Now(), lane: lane}
 	s.tryWriteFunc = s.writeUnsent
-	s.scheduler.acquireSlot(lane)
+	s.scheduler.acquireSlot(lane, false)
 	return s, nil
 }
 
@@ -69,7 +71,7 @@ func (t *Transport) newSocket(conn *net.TCPConn, lane wire.Lane) (*socket, error
 func (s *socket) setLane(lane wire.Lane) {
 	s.lane = lane
 	s.scheduler.releaseSlot()
-	s.scheduler.acquireSlot(lane)
+	s.scheduler.acquireSlot(lane, false)
 }
 
 func (s *socket) endHandshake() {
@@ -82,7 +84,7 @@ func (s *socket) Read(output []byte) (int, error) {
 	if s.scheduler != nil {
 		// A slow or paused peer must not hold a slot.
 		s.scheduler.releaseSlot()
-		defer s.scheduler.acquireSlot(s.lane)
+		defer s.scheduler.acquireSlot(s.lane, true)
 		return s.Conn.Read(output)
 	}
 	if len(s.input) == 0 {

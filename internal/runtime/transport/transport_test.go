@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -217,11 +218,11 @@ func TestSilentClientsHoldNoHandshakeSlot(t *testing.T) {
 
 func TestSchedulerServesControlLaneFirst(t *testing.T) {
 	scheduler := newHandshakeScheduler(1)
-	scheduler.acquireSlot(wire.BulkLane)
+	scheduler.acquireSlot(wire.BulkLane, false)
 	order := make(chan wire.Lane)
 	for _, lane := range []wire.Lane{wire.BulkLane, wire.DataLane, wire.ControlLane} {
 		go func() {
-			scheduler.acquireSlot(lane)
+			scheduler.acquireSlot(lane, false)
 			order <- lane
 		}()
 		waitUntil(t, func() bool {
@@ -234,6 +235,24 @@ func TestSchedulerServesControlLaneFirst(t *testing.T) {
 		scheduler.releaseSlot()
 		require.Equal(t, expected, <-order)
 	}
+}
+
+func TestSchedulerFinishesHandshakesBeforeItBeginsOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newHandshakeScheduler(0)
+		order := make(chan bool)
+		for _, hasBegun := range []bool{false, true} {
+			go func() {
+				scheduler.acquireSlot(wire.DataLane, hasBegun)
+				order <- hasBegun
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []bool{true, false} {
+			scheduler.releaseSlot()
+			require.Equal(t, expected, <-order)
+		}
+	})
 }
 
 func TestMalformedFrameClosesConnection(t *testing.T) {
