@@ -7,17 +7,40 @@
 | Slow CPU, link, disk: 3 s | 5, 5, 1 | 2, 2, 1 | Only when quiet |
 | `burst-12` drains in half of Valkey's time | 0.27x | 0.15x | Met |
 | Goodput of 90% at 10x, nothing unfinished | | | Missed: 36 to 38% for takeovers, 7 to 11% with deadlines of 250 ms |
-| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 4.6, 10.7 | 2.5, 5.9, 0.21x | Missed |
-| One caller, 0.7 and 1.5 ms or half of Valkey's (approximated by 200 writes/s) | 0.74, 1.2 | 0.74, 1.2 | Met against Valkey |
-| 1.2x Valkey's operations per CPU-second, with kernel threads; 2x at saturation | | 0.87x; 2.2x | Missed; met when quiet |
-| 3x Valkey's peak at a p99 of 100 ms | | About 2.5x; takeovers not determined | Missed |
-| 50 nodes on one record, p99 10 ms | 11.9 | 11.9 | Missed |
 
-One run of `short-pauses-24` at 5319599 expelled nobody. Three nodes at 8 processors against 1, and the faults on 57e5915, were not measured.
-
-In the quiet run, 57e5915 had a write service time of 5.6 and 14.2 ms, 6,195 operations per CPU-second and 9.2 cores of the machine, against 12.7 now. Its write latency includes a lock's unlock, so it overstates the gain.
+One run of `short-pauses-24` at 5319599 expelled nobody.
 
 Running six clusters side by side was a mistake for the sweep: they share one disk, so each peak depends on what the others were doing.
+
+## The write path
+
+[many-processors.md](many-processors.md) has the options that were tried. The rooflines are estimates from the measured costs of this guest.
+
+| Target | Median | Roofline | |
+|---|---|---|---|
+| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 2.4, 4.5, 0.15x | p50 1.7: no pacing, on a disk that all voters share | Met in two of three runs, and in three of ten with the series below |
+| One caller, 0.7 and 1.5 ms | 0.46, 0.91; Redis protocol 0.61, 1.26 | About 0.4: one sync and four wake-ups | Met |
+| 1.2x Valkey's operations per CPU-second at the fleet's load | 0.96x | About 1.25x, if only the generator woke threads | Missed: it would take a p50 of about 5 ms |
+| 2x at saturation | 2.6x | Cache misses; no function has over 4% | Met |
+| 3x Valkey's peak at a p99 of 100 ms | 3.3x; takeovers 3.0x | 32 cores at 44 µs: 730,000/s, against 290,000 | Met at the rates tried. The steps allow 2.5x to 4x, and 2.4x to 3.8x |
+| Three nodes, 8 processors against 1: 4x | 2.3x | 3.4x, [with the owner's mutex or with shards](locking.md#scaling-with-processors) | Missed |
+| 50 nodes on one record, p99 10 ms | 7.4 | About 6: two batches of two commits each, and the generator's tick | Met; 57e5915 has 17.8, 17.4, 15.4 |
+
+Two earlier series at the fleet's load are worse than the one in the manual. The runs marked \* lost about 15 cores to the host, which makes their CPU figures meaningless.
+
+| | Write p50, ms | p99 | Cores |
+|---|---|---|---|
+| 22a3909 | 3.0, 2.3, 3.2 | 6.4, 4.4, 6.4 | 12.3, 11.1, 12.2 |
+| 57e5915, alternating with it | 5.8, 5.6, 5.8 | 14.5, 14.2, 14.6 | 10.2, 9.6, 10.5 |
+| Valkey, likewise | 21, 16, 16 | 35, 28, 29 | 11.5, 10.9, 11.3 |
+| c193f5d | 2.9, 12\*, 9.0\* | 5.5, 38\*, 24\* | 11.9 |
+| 87238d7, before the fixed period and the blocking sync | 2.8, 2.9, 11\* | 7.4, 7.5, 29\* | 13.6, 13.7 |
+| Valkey | 16, 16, 1,661\* | 31, 29, 3,406\* | 11.3, 11.2 |
+
+In that second series, 400,000 operations/s had a p99 of 73, 1,762\* and 940\* ms, and 500,000 of 289, 1,695\* and 1,770\*. Valkey at 150,000 had 104, 94 and 2,785\*.
+On an earlier guest, Valkey passed 200,000 once, with 92 ms.
+
+Valkey has no fair figure for one sequential caller. The benchmark's `WAITAOF` took 0.7 s each, probably because an idle replica reports its sync only once a second.
 
 ## Faults
 
