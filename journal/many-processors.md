@@ -55,7 +55,7 @@ Each row is one change by itself. Latency is a write's service time at the media
 | Segments prewritten in pages of 4 KB, for smaller folios | Shared | 0% | 0 | |
 
 Every change of timing lies near one curve: a millisecond of latency buys about 13% of the CPU. The target for CPU would need about 5 ms, twice the target for latency.
-The two adopted changes took 13.2-13.7 cores to 10.9-12.3, and p99 from 7.0-7.5 ms to 4.4-6.4.
+The two adopted changes took 13.2-13.7 cores to 10.9-12.3, and p99 from 5.8-7.5 ms to 4.4-6.4.
 
 The index of the log now keeps partitions in an array, and spare bits of the hash in each slot. Its lookups had been 12% of the CPU at the peak of three nodes.
 The gain was within the noise: 59,000 and 70,000 writes/s on one processor each, against 62,000 and 63,000.

@@ -18,7 +18,7 @@ Running six clusters side by side was a mistake for the sweep: they share one di
 
 | Target | Median | Roofline | |
 |---|---|---|---|
-| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 2.4, 4.5, 0.15x | p50 1.7: no pacing, on a disk that all voters share | Met in two of three runs, and in three of ten with the series below |
+| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 2.4, 4.5, 0.15x | p50 1.7: no pacing, on a disk that all voters share | Met in two of three runs, and in three of nine with the series below |
 | One caller, 0.7 and 1.5 ms | 0.46, 0.91; Redis protocol 0.61, 1.26 | About 0.4: one sync and four wake-ups | Met |
 | 1.2x Valkey's operations per CPU-second at the fleet's load | 0.96x | About 1.25x, if only the generator woke threads | Missed: it would take a p50 of about 5 ms |
 | 2x at saturation | 2.6x | Cache misses; no function has over 4% | Met |
