@@ -118,7 +118,7 @@ Three nodes on such a guest, 240,000 to 320,000 takeovers/s offered for 2 s, dea
 
 During the burst itself, the callers take the CPU. Each waiting call holds about 8 KB, most of it the goroutine's stack and the payload, and the collector
 then lets the heap double. In a profile of that phase the store's goroutines had a quarter of the CPU, and page faults in the callers most of the rest.
-Go has no priorities. Two attempts to imitate them gained too little for their complexity:
+Go has no priorities. Two attempts to imitate them gained too little for their complexity. Commit 670329c has the second as a patch.
 
 | Attempt | With | Without |
 |---|---|---|
@@ -143,3 +143,19 @@ A queue that is always short would delay a large pool's first connections by sec
 
 The benchmark's own client also collapsed, for a reason that no server can see: rueidis waits for room in its ring regardless of the deadline, and then sends
 the expired command. The benchmark now begins that deadline when the command can be sent.
+
+## Handshakes
+
+1,000 nodes ran three times on only 120 machines, up to nine to a machine. In two runs the final read of every record overloaded the slowest machine, whose nodes were
+expelled, and in one of them 6,329 records were left unread because reads got no answer for a minute. Peers open a control connection to a node that answers late,
+so each of those nodes faced up to 1,000 handshakes, and 7,000 of them timed out. Each step of a handshake waited behind all the others.
+
+A test gave one acceptor 30 ms of work for each handshake, and 1,000 dialers that retry:
+
+| Order | Connected after 10, 20, 30 and 40 s |
+|---|---|
+| Each step joins the end of the queue | 159, 159, 159, 159 |
+| **A handshake that has begun goes first, and none begins near its timeout** | 303, 594, 897, 1,000 |
+
+The 120 machines were not tried again. Three runs on 200 were clean. The three crowded runs resumed in 0.80, 1.28 and 1.01 s, and the first
+expelled three nodes of a machine whose host took half of its CPU for a second.

@@ -83,3 +83,5 @@ The handshake's yield was not measured again.
 
 - That syncs were the regression. With `memory` durability the same load took 10.7 cores.
 - That a stricter trial in the pacer would help callers that wait for each reply. 48 of them completed 19,000 to 20,000 writes/s with it, and 17,000 to 20,000 without.
+
+Commit 670329c has the prototypes, as patches under `journal/prototypes`.

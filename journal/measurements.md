@@ -1,16 +1,44 @@
 # Measurements on one machine
 
-[Performance](../docs/performance.md) has every run. Two of the three were on a contended host, so this table gives both the median and the one quiet run.
+[Performance](../docs/performance.md) has the current figures. This entry compares them with their targets, and keeps further runs.
 
-| Target | Median | Quiet run | |
-|---|---|---|---|
-| Slow CPU, link, disk: 3 s | 5, 5, 1 | 2, 2, 1 | Only when quiet |
-| `burst-12` drains in half of Valkey's time | 0.27x | 0.15x | Met |
-| Goodput of 90% at 10x, nothing unfinished | | | Missed: 36 to 38% for takeovers, 7 to 11% with deadlines of 250 ms |
+## Overload
 
-One run of `short-pauses-24` at 5319599 expelled nobody.
+| Target | Result | |
+|---|---|---|
+| Nothing unfinished and nobody expelled, from 1x to 10x | 162 of 162 runs | Met |
+| Goodput of 90% of the peak, or 75% with deadlines of 250 ms | Below | Met at 1x, and mostly missed at 10x ([why](back-pressure.md#what-remains)) |
+| Latency is normal within 1 s of the earliest possible drain | Within 1 s of the actual drain in 153 runs. With 250 ms that drain was up to 18 s late | Missed with short deadlines |
+| `burst-12` drains in half of Valkey's time | 0.34x | Met |
+| Slow CPU, link, disk: 3 s | 2, 2, 2; 2, 2, never; 1, 0, 0 | Met, except in a run beside the test suite |
 
-Running six clusters side by side was a mistake for the sweep: they share one disk, so each peak depends on what the others were doing.
+After one burst, p99 stayed at 10 to 15 ms for the remaining 14 s, against 4 ms before it. The cause is not known.
+The second slow link's report says 11 s, because p99 reached 20 ms in the second after the link recovered. The last two slow disks had disturbed baselines.
+
+The whole sweep, with goodput during the burst as a percentage of the peak. An earlier sweep ran six clusters on one disk, which made each peak depend on the others.
+
+| Kind | Store | Callers | Peak, thousands/s | 1x | 3x | 10x | Drained after 10x, s |
+|---|---|---|---|---|---|---|---|
+| takeovers | roamkv | default | 73 | 100, 100, 100 | 100, 99, 93 | 54, 64, 84 | 20, 20, 20 |
+| takeovers | roamkv | device-1s-backoff | 26 | 99, 99, 96 | 65, 88, 122 | 47, 59, 58 | 24, 22, 24 |
+| takeovers | roamkv | device-1s-immediate | 21 | 99, 99, 100 | 153, 160, 140 | 63, 54, 62 | 20, 22, 20 |
+| takeovers | roamkv | device-250ms-backoff | 35 | 99, 99, 95 | 54, 69, 82 | 28, 29, 30 | 32, 31, 32 |
+| takeovers | roamkv | device-250ms-immediate | 29 | 99, 99, 100 | 40, 90, 85 | 19, 33, 50 | 35, 32, 30 |
+| takeovers | roamkv | device-none-backoff | 34 | 99, 99, 99 | 50, 127, 88 | 36, 63, 77 | 29, 18, 16 |
+| takeovers | roamkv | device-none-immediate | 30 | 99, 99, 100 | 46, 97, 102 | 41, 45, 63 | 30, 31, 27 |
+| takeovers | roamkv-resp | default | 21 | 98, 98, 99 | 125, 110, 119 | 62, 69, 63 | 17, 17, 21 |
+| takeovers | roamkv-resp | device-250ms-immediate | 27 | 96, 93, 99 | 64, 44, 46 | 54, 17, 19 | 19, 38, 24 |
+| takeovers | valkey | default | 21 | Not run | 84 | 87, 123, 117 | 15, 11, 10 |
+| writes | roamkv | default | 64 | 99, 100, 98 | 77, 80, 96 | 112, 118, 124 | 13, 9, 10 |
+| writes | roamkv | device-1s-backoff | 32 | 100, 100, 101 | 229, 266, 263 | 130, 196, 211 | 8, 8, 7 |
+| writes | roamkv | device-1s-immediate | 79 | 99, 99, 99 | 87, 83, 85 | 69, 52, 51 | 21, 20, 22 |
+| writes | roamkv | device-250ms-backoff | 79 | 99, 99, 99 | 51, 53, 56 | 49, 39, 44 | 26, 27, 26 |
+| writes | roamkv | device-250ms-immediate | 46 | 100, 100, 100 | 124, 81, 88 | 64, 53, 89 | 17, 17, 15 |
+| writes | roamkv | device-none-backoff | 64 | 100, 100, 100 | 88, 86, 87 | 78, 69, 79 | 19, 18, 19 |
+| writes | roamkv | device-none-immediate | 32 | 100, 100, 101 | 265, 219, 247 | 71, 176, 173 | 14, 9, 8 |
+| writes | roamkv-resp | default | 49 | 100, 100, 100 | 145, 124, 140 | 78, 98, 97 | 17, 15, 13 |
+| writes | roamkv-resp | device-250ms-immediate | 49 | 99, 100, 100 | 154, 133, 140 | 111, 114, 117 | 11, 11, 11 |
+| writes | valkey | default | 38 | 100, 84, 100 | 178, 121, 131 | 100, 111, 107 | 17, 15, 12 |
 
 ## The write path
 
@@ -59,6 +87,15 @@ The guest waited for up to 0.6 of its host's cores during the single faults, and
 
 `stalls-12` ran with seeds 1 to 3 and `--gomaxprocs=2`, on 9 shared cores and a memory file system, at three commits shortly before that one.
 
+### 240 processes on one machine
+
+`fleet.json` at a tenth of its records and load, with one crash, fills the 32 cores. This build needs a fifth more CPU there than the first release, and falls behind. Alternating runs:
+
+| | Operations per CPU-second | Write p99, ms | Resume, s |
+|---|---|---|---|
+| 57e5915 | 2,548; 2,641; 2,822 | 1,359; 48; 1,493 | 1.0, 1.2, 5.5 |
+| 41ebf55, whose first run was stopped after 75 s | 2,154; 2,119 | 3,624; 3,523 | 7.6, 6.9 |
+
 ## Commands
 
 ```sh
@@ -71,10 +108,7 @@ scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_
 scripts/bench-variant ./roamkv workloads/stalls-12.json --gomaxprocs=2
 scripts/bench-variant ./roamkv workloads/crash-24.json --gomaxprocs=8 reconnect_spread_s=0 records=24 ops_per_s=0 moves_per_s=0 churn_per_s=0 duration_s=8 \
   'events=[{"at_s":2,'$KILL',"role":"voter"}, {"at_s":7,'$KILL',"role":"leader"}]'
-taskset -c 0-9 scripts/bench-variant ./roamkv workloads/slow-cpu-12.json --gomaxprocs=8 duration_s=12 \
-  'events=[{"at_s":3,"action":"slow","role":"voter","duration_s":8,"cpu_fraction":0.1}]'    # the three limits ran side by side
 scripts/bench-variant ./roamkv workloads/storm-overload-24.json --gomaxprocs=8 duration_s=11
-taskset -c 0-5 scripts/bench-variant ./roamkv workloads/burst-12.json --gomaxprocs=1 duration_s=25
 scripts/bench-variant ./roamkv workloads/burst-12.json --gomaxprocs=8 'events=[]' nodes=3 nodes_per_zone=1 records=1000 duration_s=3 ops_per_s=200 moves_per_s=0 write_fraction=1
 ```
 

@@ -75,7 +75,7 @@ and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver tak
 
 ## 240 nodes on 120 machines
 
-`workloads/fleet.json` with 1.2 million records for 10 s and no locks. Segments are all that the machines sent. An MTU of 1,500 was not tried.
+`workloads/fleet.json` with 1.2 million records for 10 s and no locks. Segments are all that the machines sent.
 
 | Build | TCP segments/s, million | Idle share of the machines | Write p99, ms | Takeover p99, ms |
 |---|---|---|---|---|
@@ -83,6 +83,8 @@ and 8.4, 8.5 and 8.6 s without; 6 s of each is the reservation. One receiver tak
 | `a2e86b6` | 4.38, 4.23, 4.44 | 45% | 47, 61, 53 | 66, 81, 74 |
 | `526a5eb`, on other machines | 4.04 | 45% | 48 | 69 |
 | The same with triples but no proxies | 6.58 | 38% | 70 | 125 |
+| `57e5915` on a third set of machines, two runs of 12 s alternating with the next row | 6.34, 6.25 | 40% | 63, 68 | 141, 129 |
+| `fe7bf0a` | 4.36, 4.35 | 45% | 60, 65 | 80, 91 |
 
 Proxies without triples were worse than neither: with 6 million records, write p99 was 123 ms, and 82 ms with triples.
 
@@ -97,3 +99,14 @@ None of these prototypes was adopted.
 | `TCP_QUICKACK` off before each read | 0% to -2% | |
 | One proxy for each triple | -8% | Doubles the packets of the node that has the most |
 | The partner's reply waits for its next poll | -5% | Adds 0.2 ms |
+
+## An MTU of 1,500
+
+96 nodes on 48 machines, with the same load for each node, alternating. No run had a violation or fell behind.
+
+| Build | TCP segments/s, million | Idle share | Write p99, ms | Takeover p99, ms |
+|---|---|---|---|---|
+| `57e5915` | 2.10, 2.11, 2.13 | 42% | 31, 32, 33 | 48, 50, 51 |
+| `9ad33ce` | 1.57, 1.40, 1.57 | 47% | 41, 37, 40 | 53, 48, 52 |
+
+So at the threshold of 96 nodes, this build saves a quarter of the packets and costs a quarter more write latency. At 240 nodes it costs none.

@@ -62,3 +62,12 @@ A standby home adds a hop to moves instead. Either helps only those 104 devices,
 - **240 processes on one machine** still cannot carry a tenth of the fleet's load. One run, on a host that withheld 5 cores on average, completed 28,000 of 50,000 operations/s and left 68,880 unfinished,
   with no violation or false expulsion. Its 57,000 directed links are too quiet to batch, and each process has its own timers. System calls took 43% of the profile, socket writes alone 28%,
   and the check of the connections' liveness 6%. Handling requests and frames took 17%.
+
+## The result at 240 nodes
+
+These changes did not shorten the time at 240 nodes on 120 machines. A voter's crash took 0.51, 0.54 and 0.57 s, each as the first crash of its run.
+Before them, on other machines, three crashes of one run took 0.60, 0.41 and 0.39 s.
+
+In the second run, every node had the new map 72 ms after the first report of the exit, and the last rebuild ended at 257 ms. The cluster completed 54,000, 144,000
+and 111,000 takeovers/s in the second to fourth tenths of a second. Those machines serve about 215,000 in a long storm, which needs no loads, so 25,000 devices
+take at least 0.12 s. With the map and a takeover's steady p99 of 0.1 s, that alone is 0.29 s.

@@ -117,3 +117,18 @@ Commit `d8d42be`, 240 nodes on 120 machines, 500,000 operations/s, `disk` durabi
 | 8 | 8,022 | 1.70 | 34,000 | 202 |
 | Valkey, 60 shards | 5,065 | 1.99 | 18,000 | 1,686 |
 | Valkey, 20 shards (served 430,000/s) | 5,444 | 1.20 | 18,000 | Fell behind |
+
+## What would limit 10,000 nodes
+
+These are estimates. Nothing above 1,000 nodes has been run.
+
+| Limit | At 10,000 nodes | What would lift it |
+|---|---|---|
+| Lease renewals at one leader | 50,000 a second, about 1.5 cores | One renewal for each zone, which a member of the zone collects |
+| The mesh: any node can be a key's home | 10,000 connections and 150 MB for each node, and 50 million handshakes after a full restart | Close idle connections and resume TLS sessions, or give homes to a few hundred nodes |
+| Rebuild reports from every member | 10,000 for each new home, and the slowest member delays the keys that nobody owns | Collect empty reports through the tree that forwards map changes |
+| 4,096 partitions | Most nodes would be home to none | Create the cluster with 65,536, at a map of several MB; or split partitions online |
+| Map changes at most every 200 µs per member | 2 s for each step of a repair | A deeper forwarding tree, and placement changes sent only to the nodes concerned |
+| Two failures at once in one partition (R8) | Routine | Five voters, or letting an expelled process that never restarted keep its replicas |
+
+Several independent clusters, with devices assigned by hash, avoid all of these.
