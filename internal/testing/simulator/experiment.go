@@ -73,7 +73,10 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 	}
 	slowCount := 0
 	for _, member := range next.Members {
-		if member.Demotion != 0 && !hasNode(e.demotable, member.Name) {
+		// Until its expulsion, a dead member cannot be told from a slow one.
+		p := e.invariants.incarnations[member.Incarnation]
+		isDeadAndSlow := p != nil && p.isDead && member.Demotion == clustermap.Slow
+		if member.Demotion != 0 && !isDeadAndSlow && !hasNode(e.demotable, member.Name) {
 			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
 		}
 		if member.Demotion.Has(clustermap.Slow | clustermap.SlowDisk) {

@@ -78,7 +78,8 @@ func (e *experiment) addZone() {
 		joiner := e.startExtraNode("joiner", "unconfigured", contents)
 		e.expectThroughout(e.lease, "M7: the refusal of a fourth zone", func() bool { return joiner.process.core.Self() == 0 })
 		e.stopNode(joiner, false)
-		contents = joiner.disk
+		// Its last request may still be pending when the zone appears.
+		contents, e.expellable = joiner.disk, []*node{joiner}
 	}
 	n := e.drawNode()
 	n.zone = "unconfigured"
