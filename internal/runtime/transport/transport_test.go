@@ -255,6 +255,24 @@ func TestSchedulerFinishesHandshakesBeforeItBeginsOthers(t *testing.T) {
 	})
 }
 
+func TestHandshakeNearItsTimeoutDoesNotBegin(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialer.sendAndFlush(listener.Addr().String(), "frame")
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+
+	_, err = acceptor.runHandshake(conn, wire.ControlLane, func(c *connection) error {
+		c.socket.createdAt = c.socket.createdAt.Add(-maxHandshakeWait)
+		_, err := acceptor.exchangeAsAcceptor(c)
+		return err
+	})
+
+	require.ErrorContains(t, err, "too late to finish")
+}
+
 func TestMalformedFrameClosesConnection(t *testing.T) {
 	directory := createCredentials(t)
 	sender := startPeer(t, directory)
