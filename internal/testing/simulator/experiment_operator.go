@@ -73,6 +73,13 @@ func (e *experiment) growSoleNode() {
 // addZone expects a fourth unconfigured zone to be refused for a new node, but not for a former member (M7).
 func (e *experiment) addZone() {
 	e.settings.zoneCount = fullCopyCount
+	e.invariants.checkExperiment = func(previous, next *clustermap.Map) {
+		e.checkMapChange(previous, next)
+		firstIndex := slices.IndexFunc(next.Members, func(member clustermap.Member) bool { return member.Zone == "unconfigured" })
+		if firstIndex >= 0 && next.Members[firstIndex].Name == "joiner" {
+			e.fail("M7: a new node is the first member of a fourth unconfigured zone")
+		}
+	}
 	contents := newEmptyDisk()
 	for range 2 {
 		joiner := e.startExtraNode("joiner", "unconfigured", contents)
