@@ -85,3 +85,15 @@ The scripted tests catch all 42 mutations of these rules. Random schedules caugh
 
 In seed 40,128,058 an unverified handle ended after 1.563 s of a grace period of 1.6 s, because its node's monotonic clock was 2.4% fast. A node outside the
 cluster has no other clock, so the deadline now includes the leases' drift margin. Ending late is harmless, since the record's own deadline decides a resume.
+
+## An acquire that took effect twice
+
+`TestFaultDuringCopy` failed once with a history that was not linearizable. An acquire with generation 21 committed, and its node was cut off before the
+acknowledgements arrived. Others were then refused for generation 16, and acquired the record three times. The node rejoined 1.6 s later, ran the same call again,
+and returned the newest token. No single moment explains both the early refusal and the late token.
+
+One flag, `inDoubt`, had decided two things: the class of a failure, and whether a request may move to the next incarnation. An acquire without changes or a condition
+fails as `ErrUnavailable` although it may have been stored, which the guarantees state. So it had no flag, and was replayed against H8.
+
+Setting the flag for every acquire would have changed the error that released programs retry. An acquire now records separately that it has run, and fails at the expulsion
+with the same class as before. The other requests without the flag only read.

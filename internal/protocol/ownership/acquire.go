@@ -108,6 +108,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}
+	t.hasReplacedToken = true
 	if metadata := p.latest.getMetadata(); request.Generation > metadata.Generation {
 		metadata.Generation = request.Generation
 		p.markChanged()

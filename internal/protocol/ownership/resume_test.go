@@ -221,6 +221,43 @@ func TestRaceWriteIsOnOneVoterAtExpulsion(t *testing.T) {
 	}
 }
 
+// A replay would take effect a second time, and fence a holder that came after the first.
+func TestAcquireInFlightIsNotReplayed(t *testing.T) {
+	for name, request := range map[string]Request{
+		"plain":         makeAcquire(0),
+		"generation":    makeAcquire(21),
+		"read":          makeAcquire(21, record.Get()),
+		"failed change": makeAcquire(21, record.Increment(1)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.execute(nodeC, record.Append("text"))
+			first := c.submit(nodeA, request)
+			c.stored[testKey] = c.loseWrite(nodeA)
+			c.expel(nodeA)
+			later := c.acquire(nodeB)
+
+			c.rejoin(nodeA)
+			c.runUntilIdle()
+
+			require.ErrorIs(t, first.Err, clientapi.ErrUnavailable)
+			require.False(t, isLost(later))
+		})
+	}
+}
+
+func TestAcquireThatHasNotRunWaitsForNextIncarnation(t *testing.T) {
+	c := newTestCluster(t)
+	c.expel(nodeA)
+	acquire := c.submit(nodeA, makeAcquire(21))
+	c.runUntilIdle()
+
+	c.rejoin(nodeA)
+	c.runUntilIdle()
+
+	require.False(t, isLost(c.requireSuccess(acquire).Handle))
+}
+
 func TestWriteAfterPauseWaitsForNextIncarnation(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)

@@ -22,7 +22,9 @@ type task struct {
 	inDoubt bool
 	// hasEndedHandle makes a release that fails a partly applied one (H10).
 	hasEndedHandle bool
-	// isSkipped is set in the acquireBacklog, and if the task got its slot too late to begin (B3).
+	// hasReplacedToken is set once an acquire has run. Even if it may fail as not applied, it must not run again (H8).
+	hasReplacedToken bool
+	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
 	// locate is the outstanding lookup of a Locate, or nil.
 	locate *locateAttempt

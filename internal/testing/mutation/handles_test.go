@@ -103,6 +103,10 @@ var handleMutations = []mutation{
 		forceFalse("protocol/ownership/resume.go", "t.inDoubt"),
 	},
 	{
+		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
+		forceFalse("protocol/ownership/resume.go", "t.hasReplacedToken"),
+	},
+	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
 		skipStatement("protocol/ownership/owner.go", "l.holdWriteWithoutLease(p, j.task)"),
 	},
