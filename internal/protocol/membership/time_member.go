@@ -103,6 +103,24 @@ func (l *Layer) RequestTimeStep(offset time.Duration) {
 	}
 }
 
+// TimeStep follows a step that an operator has approved (T8).
+type TimeStep struct {
+	Offset time.Duration
+	// startedAt is the first synchronized argument of GetRemainingOffset.
+	startedAt clock.Instant
+}
+
+// GetRemainingOffset returns the argument for the next RequestTimeStep. If the leader
+// changes after all estimates were discarded, T6 makes only a part of a step back.
+func (s *TimeStep) GetRemainingOffset(now clock.Instant) (offset time.Duration, isKnown bool) {
+	if !now.IsSynchronized() {
+		return 0, false
+	}
+	s.startedAt = cmp.Or(s.startedAt, now)
+	appliedOffset := (now.Cluster - s.startedAt.Cluster) - (now.Monotonic - s.startedAt.Monotonic)
+	return s.Offset - appliedOffset, true
+}
+
 // TimeStatus compares wall clocks with cluster time. An offset is positive if the
 // wall clock is ahead. All fields are zero while the node is unsynchronized.
 type TimeStatus struct {

@@ -393,6 +393,29 @@ func TestRaceClocksMoveDuringStep(t *testing.T) {
 	c.runWithTimeError(time.Second, 0, time.Second)
 }
 
+// T8: the next leader finds no estimate, and starts from the committed time.
+func TestRaceLeaderFailsDuringStep(t *testing.T) {
+	c := startSynchronizedCluster(t, 4)
+	c.restartWithTimeError(time.Hour)
+	c.run(timeCommitInterval / 2)
+	leader, requester := c.findLeader(), c.listPlainMembers()[0]
+	step := TimeStep{Offset: requester.layer.GetTimeStatus().MedianOffset}
+	requestUntil := func(description string, condition func() bool) {
+		c.waitUntil(description, func() bool {
+			if offset, isKnown := step.GetRemainingOffset(requester.readClusterTime()); isKnown {
+				requester.layer.RequestTimeStep(offset)
+			}
+			return condition()
+		})
+	}
+	requestUntil("every estimate is discarded", func() bool { return len(c.filterNodes((*testNode).isSynchronized)) == 0 })
+	leader.crash()
+	requestUntil("the requester has a time", requester.isSynchronized)
+	require.InDelta(t, time.Hour-timeCommitInterval/2, requester.getTimeError(), float64(timeCommitInterval/4))
+	requestUntil("the step has finished", func() bool { return requester.isSynchronized() && requester.getTimeError() < time.Minute })
+	c.runWithTimeError(time.Second, 0, timeTolerance)
+}
+
 func (c *cluster) startTimeStep() {
 	c.t.Helper()
 	layer := c.findLeader().layer

@@ -57,12 +57,15 @@ func (n *Node) PlanTimeStep() (time.Duration, error) {
 // StepClusterTime applies the result of PlanTimeStep, and returns once this node has
 // the new time (T8).
 func (n *Node) StepClusterTime(ctx context.Context, step time.Duration) error {
+	approved := membership.TimeStep{Offset: step}
 	return n.waitUntil(ctx, func() bool {
 		if remaining, err := n.PlanTimeStep(); err == nil && remaining == 0 {
 			return true
 		}
-		n.core.RequestTimeStep(step)
-		n.flushOutput()
+		if offset, isKnown := approved.GetRemainingOffset(n.core.Now()); isKnown {
+			n.core.RequestTimeStep(offset)
+			n.flushOutput()
+		}
 		return false
 	})
 }

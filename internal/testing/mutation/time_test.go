@@ -124,6 +124,10 @@ var timeMutations = []mutation{
 		forceTrue("protocol/membership/time_leader.go", "(step-requestedStep).Abs() <= MaxClockOffset"),
 	},
 	{
+		"T8 a partial step is requested again in full", "membership.TestRaceLeaderFailsDuringStep",
+		replaceText("protocol/membership/time_member.go", "s.Offset - appliedOffset", "s.Offset - 0*appliedOffset"),
+	},
+	{
 		"T8 the step repeats the latest slew", "membership.TestStepDuringSlewEndsAtWallClocks",
 		replaceText("protocol/membership/time_leader.go", "max(median, time.Millisecond)", "max(t.current.Cluster+t.pendingStep, time.Millisecond)"),
 	},
