@@ -24,6 +24,8 @@ The simulator's traces are identical across processes, so its fixed seeds cannot
 | One late renewal failed a backup, a restore or `step-time`, and made the status `degraded` | The HTTP endpoints wait for the renewal |
 | Readiness for a restore needed a lease, although readiness for clients did not | One definition. Under pauses, the test of the commands went from 12 failures in 32 runs to 1, which needed a pause of over 1 s |
 | A starved poller made every check close the same silent connection again | Failed connections are skipped |
+| Each new leader restarted the delay before a lost voter is replaced. With an election every 3 s, a cluster stayed at two copies | Every coordinator measures for how long a partition has lacked a replica. Measuring from the last expulsion would fail if each election expels a leader |
+| After a change of leader during `step-time`, T6 made a part of the step back. The request then no longer matched, and timed out | Each request subtracts what was applied. Keeping the discarded estimates instead could restore the old time after the new one was used |
 
 The first fix for the status waited before the overview's reports. They take a second, so the lease could lapse again; the wait now follows them.
 
@@ -38,6 +40,4 @@ The first fix for the status waited before the overview's reports. They take a s
 
 ## Left
 
-- Each new leader restarts the delay before a lost voter is replaced. With an election every 3 s, a cluster stayed at two copies.
-- A change of leader during `step-time` set cluster time back by 2 s, after which the planned step timed out. The operator must repeat it.
 - etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.

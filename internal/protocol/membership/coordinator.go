@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // coordinator is the state of a node that has a Raft ID. It is either in
@@ -38,6 +39,8 @@ type coordinator struct {
 	leader *leader
 	// formerLeases is the lease table of this node's last term as leader.
 	formerLeases *leaseTable
+	// replacementTimer also runs while another coordinator leads (R7).
+	replacementTimer placement.ReplacementTimer
 
 	// pendingReads holds the confirmed ReadIndex rounds whose index is not yet applied.
 	pendingReads []raft.ReadState
@@ -90,6 +93,7 @@ func (c *coordinator) storeIdentity() {
 }
 
 func (c *coordinator) tick() {
+	c.replacementTimer.Advance(c.state.Map, c.layer.now.Monotonic, c.hasLeader())
 	if c.barrierCount > 0 {
 		return
 	}

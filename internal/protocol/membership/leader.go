@@ -116,7 +116,7 @@ func (d *leader) tick() {
 
 func (d *leader) proposeMapChange() {
 	l, current := d.layer, d.getMap()
-	input := placement.Input{Now: l.now.Monotonic}
+	input := placement.Input{Now: l.now.Monotonic, ElapsedReplacementDelay: d.coordinator.replacementTimer.GetElapsed()}
 	input.Removed, input.Draining, input.Decommissioning = d.listDepartures()
 	if len(input.Removed) == 0 && l.now.Monotonic < d.nextEpochAt {
 		return

@@ -107,12 +107,13 @@ type layout struct {
 }
 
 // newLayout adopts the placement of draft.
-func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout {
+func newLayout(config Config, draft *clustermap.Map, input Input) *layout {
+	reservedUntil := input.Now + config.ReplacementDelay
 	l := &layout{
 		config:      config,
 		assignments: make([]assignment, len(draft.Partitions)),
 		nodes:       map[string]*node{},
-		unknown:     &node{reservedUntil: now + config.ReplacementDelay},
+		unknown:     &node{reservedUntil: reservedUntil - input.ElapsedReplacementDelay},
 		retireAt:    never,
 	}
 	for id, partition := range draft.Partitions {
@@ -129,7 +130,7 @@ func newLayout(config Config, draft *clustermap.Map, now time.Duration) *layout 
 			slots[slot] = l.unknown
 			if slot < len(replicas) {
 				slots[slot] = l.registerNode(replicas[slot].Name, replicas[slot].Zone)
-				slots[slot].isNew, slots[slot].reservedUntil = false, l.unknown.reservedUntil
+				slots[slot].isNew, slots[slot].reservedUntil = false, reservedUntil
 			}
 		}
 	}

@@ -89,6 +89,9 @@ type Input struct {
 	LostDisks []string
 	// Coordinators names the nodes that are the last choice for replicas (R12).
 	Coordinators []string
+	// ElapsedReplacementDelay comes from a ReplacementTimer. It shortens the
+	// reservation of the replicas that were lost under an earlier leader.
+	ElapsedReplacementDelay time.Duration
 }
 
 // Planner computes the changes of the map during one leader term. It is not
@@ -223,7 +226,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 		return
 	}
 	if p.layout == nil {
-		p.layout = newLayout(p.config, draft, now)
+		p.layout = newLayout(p.config, draft, input)
 		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
 		p.repairStep = int(draft.Epoch % repairStepCount)
 		p.scheduleRepair(now)

@@ -200,6 +200,14 @@ var replicationMutations = []mutation{
 		replaceText("protocol/placement/reconfigure.go", "\treturn minVoterCount", "\treturn 1"),
 	},
 	{
+		"R7 each leader restarts the replacement delay", "membership.TestNewLeaderContinuesReplacementDelay",
+		replaceText("protocol/placement/layout.go", "reservedUntil - input.ElapsedReplacementDelay", "reservedUntil"),
+	},
+	{
+		"R7 the replacement delay passes without a leader", "membership.TestReplacementDelayExcludesTimeWithoutLeader",
+		replaceText("protocol/placement/replacement_timer.go", " && hasLeader {", " {"),
+	},
+	{
 		"R7 the survivors do not first become the voters", "placement.TestTwoFailuresInSuccession",
 		replaceText("protocol/placement/reconfigure.go", "case !areAllLive(draft, partition.Voters):", "case needsShrink(draft, partition): return nil, nil; case !areAllLive(draft, partition.Voters):"),
 	},
