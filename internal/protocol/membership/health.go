@@ -132,8 +132,8 @@ func (s symptoms) addOutliers(delays map[clustermap.Incarnation]time.Duration, l
 }
 
 // addBrokenLinks marks both ends of each silent link, because nothing shows which
-// one is at fault. A stopped or slow end explains the silence by itself. So does
-// an overload, in which a silent link only prolongs a demotion for flapping.
+// one is at fault. A stopped, just resumed or slow end explains the silence by itself.
+// So does an overload, in which a silent link only prolongs a demotion for flapping.
 func (d *leader) addBrokenLinks(found symptoms) {
 	isSound := func(incarnation clustermap.Incarnation) bool {
 		return d.isRenewing(incarnation) && !found[incarnation].Has(clustermap.Slow)
@@ -141,7 +141,7 @@ func (d *leader) addBrokenLinks(found symptoms) {
 	isEnd := map[clustermap.Incarnation]bool{}
 	for incarnation, entry := range d.leases.members {
 		for _, peer := range entry.health.SilentPeers {
-			if isSound(incarnation) && isSound(peer) {
+			if isSound(incarnation) && isSound(peer) && !d.hasJustResumed(d.leases.members[peer]) {
 				isEnd[incarnation], isEnd[peer] = true, true
 			}
 		}

@@ -41,6 +41,8 @@ type lease struct {
 	// renewedAt is no earlier than the start of any lease that the member holds.
 	renewedAt  time.Duration
 	hasRenewed bool
+	// lastGap is the latest interval between renewals in which it did not count as renewing.
+	lastGap renewalGap
 	// starvedAt is when its watcher last reported it as starved (M14).
 	starvedAt       time.Duration
 	draining        bool
@@ -60,6 +62,9 @@ type lease struct {
 	isDiskFailed          bool
 	time                  timeSample
 }
+
+// renewalGap is the time from one renewal to the next, or zero.
+type renewalGap struct{ startedAt, endedAt time.Duration }
 
 // newLeaseTable returns an empty table, or former if no other leader can have
 // granted a lease since. The restart of another coordinator thus does not delay
@@ -119,6 +124,14 @@ func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
 	return entry != nil && entry.hasRenewed && entry.removalReason == 0 && d.getTableTime()-entry.renewedAt < d.getLeaseDuration()/2
 }
 
+// hasJustResumed reports whether peers may still be reporting a member's last gap as silence.
+// They withdraw a report only at their next check, which is rarer in a large cluster, and
+// send that with their next renewal.
+func (d *leader) hasJustResumed(entry *lease) bool {
+	maxReportAge := d.layer.config.DemotionDelay*time.Duration(d.getMap().GetSizeFactor()) + d.getLeaseDuration()
+	return entry.lastGap.endedAt != 0 && d.getTableTime()-entry.lastGap.endedAt < maxReportAge
+}
+
 // isPrompt reports whether others may depend on a member to pass on a map quickly.
 func (d *leader) isPrompt(member *clustermap.Member) bool {
 	return d.isRenewing(member.Incarnation) && !member.Demotion.ExcludesHomes()
@@ -136,6 +149,9 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		return
 	}
 	d.resetExtension(entry, request)
+	if entry.hasRenewed && !d.isRenewing(request.Incarnation) {
+		entry.lastGap = renewalGap{entry.renewedAt, d.getTableTime()}
+	}
 	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning

@@ -57,13 +57,20 @@ func (d *leader) countUnreachabilityReports(minAge time.Duration) map[clustermap
 	for incarnation, entry := range d.leases.members {
 		for _, report := range entry.unreachabilityReports {
 			if report.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(report.target) &&
-				!d.isExplainedByStarvation(entry, report) {
+				!d.isExplainedByGap(report) && !d.isExplainedByStarvation(entry, report) {
 				counts[incarnation]++
 				counts[report.target]++
 			}
 		}
 	}
 	return counts
+}
+
+// isExplainedByGap reports whether report began while its target had stopped, and its
+// sender may not have withdrawn it yet.
+func (d *leader) isExplainedByGap(report unreachabilityReport) bool {
+	target := d.leases.members[report.target]
+	return d.hasJustResumed(target) && report.since > target.lastGap.startedAt
 }
 
 // countActionableReports is countUnreachabilityReports for the members whose reports

@@ -74,4 +74,16 @@ var demotionMutations = []mutation{
 		"D5 a crash loop regains its duties at once", "membership.TestCrashLoopRegainsDutiesOnlyAfterBackoff",
 		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
 	},
+	{
+		"D3 a peer's pause counts as a broken link", "membership.TestPausesOfPeersAreNoBrokenLink",
+		forceFalse("protocol/membership/health.go", "d.hasJustResumed(d.leases.members[peer])"),
+	},
+	{
+		"M8 a report from a pause expels the resumed member", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
+		forceFalse("protocol/membership/reachability.go", "d.hasJustResumed(target)"),
+	},
+	{
+		"M8 later pauses excuse a report", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
+		forceTrue("protocol/membership/reachability.go", "report.since > target.lastGap.startedAt"),
+	},
 }

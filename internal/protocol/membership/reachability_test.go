@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// reportDelay is how long core takes to withdraw a report after the peer has answered.
+const reportDelay = 350 * time.Millisecond
+
+func TestPausesOfPeersAreNoBrokenLink(t *testing.T) {
+	c := startCluster(t, 8)
+	members := c.listPlainMembers()
+	observer, paused := members[0], members[1:4]
+	var silentPeers []clustermap.Incarnation
+	for index, node := range paused {
+		node.pause(800*time.Millisecond + time.Duration(index)*reportDelay)
+		silentPeers = append(silentPeers, node.self)
+	}
+	c.run(800 * time.Millisecond)
+	for index := range len(paused) + 1 {
+		observer.layer.SetHealth(HealthReport{SilentPeers: silentPeers[index:]})
+		c.run(reportDelay)
+	}
+	require.Zero(t, c.latestMap.FindMember(observer.self).Demotion)
+
+	observer.layer.SetHealth(HealthReport{SilentPeers: silentPeers[2:]})
+	c.run(2 * time.Second)
+	require.Equal(t, clustermap.BrokenLink, c.latestMap.FindMember(observer.self).Demotion)
+}
+
+func TestReportFromPauseExpelsOnlyIfItOutlastsThePause(t *testing.T) {
+	for _, isWithdrawn := range []bool{true, false} {
+		c := startCluster(t, 8)
+		observer, paused := c.listPlainMembers()[0], c.listPlainMembers()[1]
+		incarnations := c.listIncarnations()
+		paused.layer.SetBacklogged(true)
+		c.run(2 * time.Second)
+		paused.pause(3 * time.Second)
+		c.run(1500 * time.Millisecond)
+		observer.layer.SetUnreachable([]clustermap.Incarnation{paused.self})
+		c.run(1500*time.Millisecond + reportDelay)
+		if isWithdrawn {
+			observer.layer.SetUnreachable(nil)
+		}
+		// These pauses begin after the report, and so do not explain it.
+		for range 4 {
+			paused.pause(600 * time.Millisecond)
+			c.run(900 * time.Millisecond)
+		}
+		require.Equal(t, isWithdrawn, slices.Equal(incarnations, c.listIncarnations()))
+	}
+}
