@@ -14,6 +14,8 @@ import (
 var (
 	// ErrUnavailable means that this call was certainly not applied, and may succeed
 	// if it is retried. It says nothing about earlier calls with its request id.
+	// An acquire is the exception: it may still end another handle and raise the
+	// generation, even later, unless the record has a higher generation by then.
 	ErrUnavailable = clientapi.ErrUnavailable
 
 	// ErrOutcomeUnknown means that the operation may have been applied. The
