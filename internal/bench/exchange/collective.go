@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -57,6 +58,26 @@ func Gather[Value any](ctx context.Context, e *Exchange, machines []int, name st
 	}
 	group.Wait()
 	return contributions
+}
+
+// reduceFanIn limits the values that one machine decodes and holds at once.
+const reduceFanIn = 12
+
+// Reduce merges the values of machines along a tree, so that the value of the first
+// ends up with all of them. Each of machines must call it.
+func Reduce[Value interface{ Merge(Value) }](ctx context.Context, e *Exchange, machines []int, name string, value Value) error {
+	position := slices.Index(machines, e.index)
+	children := machines[min(1+position*reduceFanIn, len(machines)):min(1+(position+1)*reduceFanIn, len(machines))]
+	for _, child := range Gather[Value](ctx, e, children, name) {
+		if child.Err != nil {
+			return child.Err
+		}
+		value.Merge(child.Value)
+	}
+	if position == 0 {
+		return nil
+	}
+	return e.PublishValue(name, value)
 }
 
 const clockItem = "clock"

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/exchange"
-	"github.com/roamkv/roamkv/internal/bench/measure"
 	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/worker"
@@ -124,9 +123,12 @@ func (r *runner) agreeOnStart(ctx context.Context) (err error) {
 	return err
 }
 
-// withAbsenceTimeout limits a wait for other machines if an external event may have destroyed one.
-func (r *runner) withAbsenceTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if slices.ContainsFunc(r.load.Events, func(event workload.Event) bool { return event.External }) {
+// withAbsenceTimeout limits a wait for other machines if an external event may have
+// destroyed one, or cut it off, between the times from and until.
+func (r *runner) withAbsenceTimeout(ctx context.Context, timeout, from, until time.Duration) (context.Context, context.CancelFunc) {
+	if slices.ContainsFunc(r.load.Events, func(event workload.Event) bool {
+		return event.External && event.At.Duration() <= until && from <= event.GetEnd()
+	}) {
 		return context.WithTimeout(ctx, timeout)
 	}
 	return context.WithCancel(ctx)
@@ -146,7 +148,7 @@ func (r *runner) agreeOnFinalState(ctx context.Context) (err error) {
 	}
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2))
+	gatherCtx, cancel := r.withAbsenceTimeout(ctx, min(absenceTimeout, r.config.Timeout/2), 0, workload.Forever)
 	defer cancel()
 	r.finalState, err = runBarrier(ctx, gatherCtx, r, "finished", own, r.combineFinalStates)
 	return err
@@ -180,15 +182,11 @@ func (r *runner) combineFinalStates(parts []exchange.Contribution[finalState]) (
 func (r *runner) shareReport(ctx context.Context) (err error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	r.report, err = runBarrier(ctx, ctx, r, "totals", r.totals, func(parts []exchange.Contribution[*measure.Totals]) (*report.Report, error) {
-		if err := joinErrors(parts); err != nil {
-			return nil, err
-		}
-		totals := measure.NewTotals(r.load)
-		for _, part := range parts {
-			totals.Merge(part.Value)
-		}
-		built := report.Build(r.plan, r.schedule, totals)
+	if err := exchange.Reduce(ctx, r.exchange, r.finalState.Machines, "totals", r.totals); err != nil {
+		return err
+	}
+	r.report, err = runBarrier(ctx, ctx, r, "merged", true, func([]exchange.Contribution[bool]) (*report.Report, error) {
+		built := report.Build(r.plan, r.schedule, r.totals)
 		built.MissingHistories = r.finalState.MissingNodes
 		return built, nil
 	})

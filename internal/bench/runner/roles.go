@@ -17,6 +17,8 @@ const (
 	// selectionLeadTime is how long before an event the machines select the node
 	// with its role. They then have to generate the steps that follow from it.
 	selectionLeadTime = 500 * time.Millisecond
+	// returnMargin is how long after an external event a selection does not wait for every machine.
+	returnMargin = 20 * time.Second
 	// generationSpeed limits the generator to that multiple of real time during
 	// the traffic, so that it does not take a core just when a fault begins.
 	generationSpeed = 2
@@ -86,7 +88,7 @@ func (r *runner) selectNode(ctx context.Context, eventIndex int) error {
 			own = append(own, candidate{Node: s.node, Epoch: health.Epoch})
 		}
 	}
-	gatherCtx, cancel := r.withAbsenceTimeout(ctx, selectionLeadTime/2)
+	gatherCtx, cancel := r.withAbsenceTimeout(ctx, selectionLeadTime/2, event.At.Duration()-returnMargin, event.At.Duration())
 	defer cancel()
 	decision, err := runBarrier(ctx, gatherCtx, r, fmt.Sprint("role-", eventIndex), own, func(parts []exchange.Contribution[[]candidate]) (roleDecision, error) {
 		var candidates []candidate
