@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	testTimeout = time.Minute
 	// hostArgument makes the test binary run runHost.
 	hostArgument = "run-host"
+	// starvationNotice is sent whenever a host uses the CPU, because none records ticks.
+	starvationNotice = "starved"
 )
 
 func TestMain(m *testing.M) {
@@ -53,6 +57,10 @@ func runHost(c *coordinator) {
 	switch ending, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(ending) {
 	case "panic":
 		panic(strings.Repeat("This message fills the pipe of standard error. ", 1<<16))
+	case "kill while starved":
+		for {
+			runtime.Gosched()
+		}
 	case "out of memory":
 		const limitBytes = 1 << 30
 		_ = unix.Setrlimit(unix.RLIMIT_AS, &unix.Rlimit{Cur: limitBytes, Max: limitBytes})
@@ -65,6 +73,7 @@ func runHost(c *coordinator) {
 type coordinator struct {
 	credentialsDirectory, address string
 	frames                        chan string
+	starvationNoticeCount         atomic.Int64
 	listener                      *transport.Transport
 }
 
@@ -82,7 +91,11 @@ func startCoordinator(t *testing.T) *coordinator {
 }
 
 func (c *coordinator) HandleFrame(_ string, frame []byte) error {
-	c.frames <- string(frame)
+	if string(frame) == starvationNotice {
+		c.starvationNoticeCount.Add(1)
+	} else {
+		c.frames <- string(frame)
+	}
 	return nil
 }
 
@@ -93,7 +106,10 @@ func (c *coordinator) openLink(sharedFile string) (*Link, error) {
 }
 
 func (c *coordinator) buildPlan(incarnation clustermap.Incarnation) membership.ExitPlan {
-	return membership.ExitPlan{Incarnation: incarnation, Notice: fmt.Append(nil, "exit ", incarnation), Coordinators: []string{c.address}}
+	return membership.ExitPlan{
+		Incarnation: incarnation, Coordinators: []string{c.address},
+		Notice: fmt.Append(nil, "exit ", incarnation), StarvationNotice: []byte(starvationNotice),
+	}
 }
 
 func (c *coordinator) requireNotice(t *testing.T, incarnation clustermap.Incarnation) {
@@ -142,16 +158,22 @@ func startHost(t *testing.T, c *coordinator, inherited ...*os.File) host {
 }
 
 func TestWatcherReportsEveryKindOfExitAndEnds(t *testing.T) {
-	for _, ending := range []string{"kill", "exit", "panic", "out of memory"} {
+	for _, ending := range []string{"kill", "kill while starved", "exit", "panic", "out of memory"} {
 		t.Run(ending, func(t *testing.T) {
 			c := startCoordinator(t)
 			h := startHost(t, c)
-			if ending == "kill" {
+			switch ending {
+			case "kill":
 				require.NoError(t, h.Process.Kill())
-			} else {
+			case "kill while starved":
+				fmt.Fprintln(h.input, ending)
+				require.Eventually(t, func() bool { return c.starvationNoticeCount.Load() > 0 }, testTimeout, time.Millisecond)
+				require.NoError(t, h.Process.Kill())
+			default:
 				fmt.Fprintln(h.input, ending)
 			}
 			c.requireNotice(t, 1)
+			require.Zero(t, c.listener.Stats().MalformedFrames)
 			waitUntilEnded(t, h.watcherPID)
 		})
 	}
@@ -240,11 +262,12 @@ func TestSeparateWatcherReportsSuccessiveNodes(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- WatchFile(ctx, path) }()
 	for incarnation := clustermap.Incarnation(1); incarnation <= 2; incarnation++ {
+		// The watcher may connect before SetPlan, by the predecessor's plan.
+		handshakeCount := c.listener.Stats().Handshakes
 		link, err := c.openLink(path)
 		require.NoError(t, err)
 		_, err = c.openLink(path)
 		require.ErrorContains(t, err, "only one node")
-		handshakeCount := c.listener.Stats().Handshakes
 		link.SetPlan(c.buildPlan(incarnation))
 		require.Eventually(t, func() bool { return c.listener.Stats().Handshakes > handshakeCount }, testTimeout, time.Millisecond)
 		require.NoError(t, link.Close())
