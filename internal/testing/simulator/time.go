@@ -7,8 +7,12 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// maxWallError limits the error of a wrong wall clock.
-const maxWallError = 5 * time.Hour
+const (
+	// maxWallError limits the error of a wrong wall clock.
+	maxWallError = 5 * time.Hour
+	// maxSlewDivisor limits the slew to 5% of the elapsed time (T1).
+	maxSlewDivisor = 20
+)
 
 // timeChecker compares cluster time with the true time. Their difference is the
 // time error.
@@ -19,6 +23,8 @@ type timeChecker struct {
 	lowestError, highestError time.Duration
 	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
 	allowedLead, allowedLag time.Duration
+	// slewLead is the highest lead over exact wall clocks that slewRules has accepted.
+	slewLead time.Duration
 	// maxLease is the longest lease that an operator has requested.
 	maxLease time.Duration
 }
@@ -60,13 +66,13 @@ func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 
 	tolerance := c.settings.maxSkew + time.Duration(c.settings.maxDrift*float64(c.now)) + c.settings.leaseDuration
 	if c.settings.hasWrongClocks {
-		tolerance += c.now / 20
+		tolerance += c.now / maxSlewDivisor
 	}
 	// A grant, and a renewal from which a leader continues, can each be a scaled lease old.
 	maxLag := tolerance + t.allowedLag + 4*max(c.settings.leaseDuration, t.maxLease)
 	if !c.settings.hasWrongClocks && c.settings.maxSkew == 0 && c.settings.maxDrift == 0 {
-		// The history allows for the error seen here, and no delay explains a lead.
-		tolerance = time.Millisecond
+		// The history allows for the error seen here, and only a slew explains a lead.
+		tolerance = min(tolerance, max(time.Millisecond, t.slewLead))
 	}
 	if timeError > tolerance+t.allowedLead || timeError < -maxLag && timeError < -maxLag-c.sumSuspends() {
 		c.fail("T1: the cluster time of %s differs from the true time by %v", p.node.name, timeError)
