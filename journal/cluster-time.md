@@ -67,4 +67,4 @@ is ahead. Linux's `CLOCK_BOOTTIME` would tell a suspend from a step, but Go's cl
 
 After a suspend, the slew can put the leader ahead of exact wall clocks by as much as most estimates lag the leader's time. With three nodes,
 the lead was 3.4 ms at most after both followers were suspended for 150 ms. After all three were, on 20 ms links, it settled at 20 ms. The
-simulator still allows a lead of only 1 ms with exact clocks: a wider limit would have hidden the step's overshoot.
+simulator [accepts that lead](simulator.md#stale-reports-and-the-slews-lead), but only 1 ms of any other: a wider limit would have hidden the step's overshoot.

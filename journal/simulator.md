@@ -158,3 +158,25 @@ The checks' false positives each came about once in 5,000 to 30,000 schedules:
 One more, at 1 in 130, restated that a refusal first evicts records, just as eviction moved into the sweep. A check that repeats the implementation changes with it.
 
 Queues are hashes whose enqueue also sets a field. Five enqueues of unknown outcome took the checker 5 s, because each order is another state, so each counts twice towards the limit on unknown writes.
+
+## Stale reports and the slew's lead
+
+At c8ed32f, seeds 80,000,000 to 80,179,999 gave five failures of two kinds.
+
+**A sound node was demoted for a broken link** after two of its peers had paused (seed 80,028,938, and also 3,761 and 52,052,217). A node withdraws a report of silence only at its next check of its peers,
+and sends that with its next renewal. The leader ignored the report while the peer was paused, but counted it from the peer's first renewal on. Two pauses that ended 95 ms apart added up to `DemotionDelay`.
+M8 had the same defect, which no seed showed: after a long pause in an overload, the report was already old enough to expel one end at once.
+
+| Option | Verdict |
+|---|---|
+| The sender withdraws its report sooner | Not built: the report is still a renewal old |
+| Ignore reports about a member for a lease after it resumes | Too short, and the scripted test failed. The lease is 400 ms, and a report can be 450 ms old |
+| **Ignore them for a lease plus `DemotionDelay`, which is scaled like the interval of the checks** | Chosen. M8 still counts a report that preceded the pause, so a member that is always late can be expelled |
+
+The tests are `TestPausesOfPeersAreNoBrokenLink` and `TestReportFromPauseExpelsOnlyIfItOutlastsThePause`.
+
+**Cluster time was 1.0 to 2.4 ms ahead of exact clocks** in the other four. That is a false positive: the leader measures wall clocks against the members' estimates, and slewed forward because most of those lagged.
+In three seeds they lagged by less than a grant's delay, so no grant moved them (T2). In 80,042,623 they lagged by 42 to 490 ms after suspends, and a new leader had the exact time.
+The check now accepts the lead of a grant only if a lagging renewal preceded it and a slew of 5% can have caused it. Random seeds still catch all eight mutations of T1 and T8 from c8ed32f.
+
+The profile is flat, at about 60 ms of CPU a schedule with 32 workers. Profile-guided optimization gained 7%, and smaller heaps lost 13% or more. Neither is used.
