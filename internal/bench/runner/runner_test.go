@@ -27,7 +27,7 @@ import (
 const workerArgument = "worker"
 
 var testTargets = map[string]target.Target{
-	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "valkey": valkeytarget.Target{},
+	"roamkv": roamkvtarget.Target{}, "unfenced": unfencedTarget{}, "slow-drain": slowDrainTarget{}, "valkey": valkeytarget.Target{},
 }
 
 func TestMain(m *testing.M) {

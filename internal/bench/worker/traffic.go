@@ -50,6 +50,7 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	trafficCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(start+w.load.Duration.Duration()+GracePeriod-w.clock.Now(), cancel).Stop()
+	defer context.AfterFunc(w.drained, cancel)()
 	w.injectFaults(ctx, start)
 
 	g := &generator{
@@ -62,9 +63,6 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	g.startClosedLoopCallers(trafficCtx)
 	g.startHostLoad(trafficCtx)
 	err = g.issueSchedule(ctx, steps)
-	if w.isDrained.Load() {
-		cancel()
-	}
 	g.pool.close()
 	if w.sampler.wasExpelled.Load() {
 		w.probeHandles(trafficCtx)
@@ -153,7 +151,7 @@ func (g *generator) issueArrivals(ctx context.Context, limit time.Duration) erro
 
 func (g *generator) waitUntil(ctx context.Context, at time.Duration) error {
 	for g.elapsed < at {
-		if ctx.Err() != nil || g.isDrained.Load() {
+		if ctx.Err() != nil || g.drained.Err() != nil {
 			return errStopped
 		}
 		time.Sleep(min(max(at-g.elapsed, tickInterval), maxSleep))

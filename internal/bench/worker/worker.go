@@ -35,7 +35,9 @@ type worker struct {
 	nextWriteID atomic.Uint64
 	// outageCount rises whenever all of the node's devices are displaced.
 	outageCount atomic.Uint32
-	isDrained   atomic.Bool
+	// drained ends once the node has left.
+	drained     context.Context
+	markDrained context.CancelFunc
 	// start is the cluster time at which the traffic begins, or 0.
 	start                atomic.Int64
 	loadedKeys, readKeys atomic.Int64
@@ -77,6 +79,7 @@ func Serve(input io.Reader, output io.Writer, targets map[string]target.Target) 
 func newWorker(config Config, store target.Target) (w *worker, err error) {
 	load := config.Plan.Workload
 	w = &worker{config: config, load: load, payloads: payloadCodec{load.ValueBytes}, connected: newPopulation(load)}
+	w.drained, w.markDrained = context.WithCancel(context.Background())
 	load.PrepareSelections()
 	w.until.Store(int64(config.Until))
 	w.nextWriteID.Store(history.MakeFirstWriteID(config.Node, config.StartNumber))
@@ -123,7 +126,7 @@ func (w *worker) runCommand(ctx context.Context, command Command, answer *Messag
 		w.start.Store(int64(command.Start))
 		return w.runProfiled(func() error { return w.runTraffic(ctx, command.Start) })
 	case Drain:
-		defer w.isDrained.Store(true)
+		defer w.markDrained()
 		return w.client.Drain(ctx)
 	case ReadKeys:
 		w.readFinalValues(ctx, command.FirstKey, command.EndKey)
