@@ -129,7 +129,7 @@ func (h *history) checkReportedTokens(operations []*operation) {
 func (w *workload) checkMissingEvents() {
 	const maxDeliveryAttempts = 5
 	unreported := w.listUnreportedAcquires()
-	w.waitUntil(maxDeliveryAttempts*w.settings.config.Ownership.EventRetryInterval, func() error {
+	w.waitUntil(w.getTimeSetback()+maxDeliveryAttempts*w.settings.config.Ownership.EventRetryInterval, func() error {
 		for _, acquire := range unreported {
 			if _, isReported := w.history.reportedAt[keyToken{acquire.key, acquire.result.token}]; !isReported {
 				return fmt.Errorf("H11: no event names %v", acquire)

@@ -21,6 +21,8 @@ type timeChecker struct {
 	synchronized []clustermap.Incarnation
 	// lowestError and highestError span the time errors so far.
 	lowestError, highestError time.Duration
+	// highestTime is the latest cluster time that any node has had.
+	highestTime time.Duration
 	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
 	allowedLead, allowedLag time.Duration
 	// slewLead is the highest lead over exact wall clocks that slewRules has accepted.
@@ -43,6 +45,17 @@ func (p *process) getTimeError() (timeError time.Duration, isKnown bool) {
 	return 0, false
 }
 
+// getTimeSetback returns how far cluster time is below its earlier maximum, as after a
+// full restart with slow clocks (T6). Stored deadlines pass that much later.
+func (c *cluster) getTimeSetback() (setback time.Duration) {
+	for _, p := range c.listProcesses() {
+		if now := p.core.Now(); now.IsSynchronized() {
+			setback = max(setback, c.invariants.time.highestTime-now.Cluster)
+		}
+	}
+	return setback
+}
+
 // checkTime asserts that no clock has moved cluster time by more than the slew (T1).
 func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 	c, t := v.cluster, &v.time
@@ -50,6 +63,7 @@ func (v *invariants) checkTime(p *process, self clustermap.Incarnation) {
 	if !isKnown {
 		return
 	}
+	t.highestTime = max(t.highestTime, wallOrigin+c.now+timeError)
 	if len(t.synchronized) == 0 {
 		t.lowestError, t.highestError = timeError, timeError
 	}
