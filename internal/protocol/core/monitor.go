@@ -60,9 +60,11 @@ type peer struct {
 		unansweredCount atomic.Int64
 	}
 	// wasHeard is set by the first frame from the peer.
-	wasHeard   atomic.Bool
-	flow       flow
-	roundTrips roundTrips
+	wasHeard atomic.Bool
+	// wasContacted is set by connectToPeers, under the monitor's mutex.
+	wasContacted bool
+	flow         flow
+	roundTrips   roundTrips
 }
 
 // expectFrame counts a frame that needs an answer. In a large cluster a pair
@@ -90,8 +92,6 @@ type peerMonitor struct {
 	mutex       sync.Mutex
 	nextCheckAt time.Duration
 	writer      frameWriter
-	// lastContacted is the highest incarnation that connectToPeers has visited.
-	lastContacted clustermap.Incarnation
 	// silent peers have owed an answer for half as long as unreachable ones, or longer.
 	silent, unreachable []clustermap.Incarnation
 	sampler             healthSampler
@@ -191,8 +191,8 @@ func (c *Core) connectToPeers(current *view) {
 		if incarnation >= current.self || pingCount == maxPingCount {
 			return
 		}
-		if incarnation > c.monitor.lastContacted && !current.peers[incarnation].wasHeard.Load() {
-			c.monitor.lastContacted = incarnation
+		if target := current.peers[incarnation]; !target.wasContacted && !target.wasHeard.Load() {
+			target.wasContacted = true
 			c.sendPing(current, incarnation, &ping{Lane: wire.DataLane})
 			pingCount++
 		}

@@ -23,3 +23,24 @@ func TestLargeClusterProbesOnlyAfterSeveralUnansweredFrames(t *testing.T) {
 		}
 	}
 }
+
+// The connections of an expelled node are usually gone, and no older member opens them.
+func TestEachIncarnationConnectsToOlderMembersOnce(t *testing.T) {
+	n := newTestNode(t)
+	current := n.installed.Load()
+	for _, self := range []clustermap.Incarnation{4, 5} {
+		members := []clustermap.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}, {Incarnation: self}, {Incarnation: 6}}
+		current = newView(&announcement{&clustermap.Map{Members: members}, self}, current)
+		for range members {
+			n.connectToPeers(current)
+		}
+
+		var receivers []uint64
+		for _, frame := range n.frames.takeAll() {
+			header, _, err := DecodeFrame(frame)
+			require.NoError(t, err)
+			receivers = append(receivers, header.To)
+		}
+		require.Equal(t, []uint64{1, 2, 3}, receivers, "incarnation %d", self)
+	}
+}
