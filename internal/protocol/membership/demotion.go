@@ -82,8 +82,10 @@ func (d *leader) reviewDemotions() {
 			d.reviewMember(d.getDemotionRecord(&member), shown, interval)
 		}
 	}
-	maps.DeleteFunc(table.records, func(_ string, record *demotionRecord) bool {
-		return len(record.evidence) == 0 && now > record.confirmedAt+record.backoff+demotionMemoryFactor*d.layer.config.DemotionBackoff
+	maps.DeleteFunc(table.records, func(name string, record *demotionRecord) bool {
+		isExpired := now > record.confirmedAt+record.backoff+demotionMemoryFactor*d.layer.config.DemotionBackoff
+		// Evidence falls only while its node is a member.
+		return isExpired && (len(record.evidence) == 0 || d.getMap().FindMemberByName(name) == nil)
 	})
 }
 

@@ -181,3 +181,15 @@ func TestSoleMemberWithTwoObserversIsComparedWithTheOthers(t *testing.T) {
 		require.Len(t, c.listDemoted(), expectedCount, "the others take %v", otherDelay)
 	}
 }
+
+func TestLeaderForgetsSlowNodeThatHasGone(t *testing.T) {
+	c := startCluster(t, 5)
+	slow := c.listPlainMembers()[0]
+	c.reportRoundTrips(c.nodes, slow)
+	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
+	slow.crashWithWatcher()()
+
+	c.run((2 + demotionMemoryFactor) * DefaultConfig().DemotionBackoff)
+
+	require.Empty(t, c.findLeader().layer.coordinator.leader.demotions.records)
+}
