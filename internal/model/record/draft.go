@@ -35,6 +35,8 @@ func (d *Draft) Apply(current Record, operation Operation, maxBytes int) (next R
 		return current, result
 	case KindPersist:
 		d.expiry = ""
+	case KindDelete:
+		d.deferred = append(d.deferred, SetIdleTimeout(0).With(asDeletion).encode())
 	}
 	if operation.isDeferred() {
 		d.deferred = append(d.deferred, operation.encode())

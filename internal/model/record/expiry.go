@@ -95,6 +95,9 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
+	if operation.hasFlag(asDeletion) && (e.context.HasSession || e.idleTimeout == 0) {
+		return Result{Found: e.exists()}
+	}
 	if e.exists() || e.context.HasSession || e.idleTimeout != 0 {
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)

@@ -86,6 +86,8 @@ const (
 	MustSucceed
 	// keepIdleTimeout makes Persist remove only the expiry.
 	keepIdleTimeout
+	// asDeletion makes SetIdleTimeout apply only where Delete would remove an idle timeout.
+	asDeletion
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
