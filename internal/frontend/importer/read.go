@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -158,7 +159,7 @@ func (it *item) buildRecord(write record.Operation, now, timeToLive int64) error
 	}
 	operations := []record.Operation{write}
 	if timeToLive != noExpiry {
-		operations = append(operations, record.SetExpiry(timeToLive))
+		operations = append(operations, record.SetExpiry(min(timeToLive, math.MaxInt64-now)))
 	}
 	results := make([]record.Result, len(operations))
 	it.record, _ = record.Apply("", operations, record.Context{Now: now, MaxBytes: maxRecordBytes}, results)
