@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -73,12 +74,17 @@ func (s *Server) getOverview(*http.Request) (any, error) {
 }
 
 func (s *Server) buildOverview() Overview {
-	before := s.describeCluster(s.history.getHistory(s.node))
+	firstView := s.node.GetClusterView()
+	before := s.describeCluster(s.history.getHistory(s.node), firstView)
 	reports := s.collectReports(before)
 	past := s.fetchLongestHistory(before.Nodes, reports)
 	past.addFullOutage(reports, before.Partitions)
 	s.node.WaitForLateRenewal(context.Background())
-	overview := Overview{s.describeCluster(past), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
+	view := s.node.GetClusterView()
+	if s.node.Self() == 0 && view.Map != nil && view.Map == firstView.Map {
+		view = excludeUnreportedMembers(view, reports)
+	}
+	overview := Overview{s.describeCluster(past, view), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
 	status := &overview.Status
 	status.Self.Usage = reports[s.node.Name()].Usage
 	for index := range status.Absent {
@@ -86,7 +92,22 @@ func (s *Server) buildOverview() Overview {
 	}
 	status.addProblems(slices.Concat(listNodeProblems(before, status, reports), listRotationProblems(reports))...)
 	overview.addReports(reports, before.Epoch)
+	if view.Map != nil {
+		overview.Totals.Records = estimateRecordCount(view.Map, reports)
+	}
 	return overview
+}
+
+// excludeUnreportedMembers corrects the view of a node that is not a member, and so
+// does not track which members are silent.
+func excludeUnreportedMembers(view *node.ClusterView, reports map[string]*node.Report) *node.ClusterView {
+	silentSince := map[clustermap.Incarnation]time.Time{}
+	for _, member := range view.Map.Members {
+		if report := reports[member.Name]; report == nil || report.Incarnation != member.Incarnation {
+			silentSince[member.Incarnation] = time.Time{}
+		}
+	}
+	return view.WithFailures(silentSince, nil)
 }
 
 // collectReports returns the reports by node name. This node's is always present.
@@ -174,7 +195,6 @@ func (s *Server) describeContact(absence Absence, reports map[string]*node.Repor
 
 func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64) {
 	totals, load := &o.Totals, node.Load{}
-	var copyCount, replicaCount int
 	for index := range o.Status.Nodes {
 		member := &o.Status.Nodes[index]
 		report := findMemberReport(*member, reports)
@@ -184,16 +204,30 @@ func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64
 		totals.ReportingNodes++
 		totals.Add(report.Usage)
 		load.Add(&report.Load)
-		if member.Replicas > 0 {
-			copyCount, replicaCount = copyCount+report.ReplicaRecords, replicaCount+member.Replicas
-		}
 		o.HotKeys = append(o.HotKeys, convertHotKeys(member.Name, report.HotKeys)...)
 		member.Report = &MemberReport{*report, computeLatency(report.ExecuteLatency), firstEpoch - min(firstEpoch, report.Epoch)}
 		member.Report.Load, member.Report.Problems = node.Load{Rates: report.Rates}, nil
 	}
-	totals.Records = int(math.Round(float64(copyCount) * float64(o.Status.Partitions) / float64(max(1, replicaCount))))
 	totals.Rates, totals.Latency, totals.AcquireLatency = load.Rates, computeLatency(load.ExecuteLatency), computeLatency(load.AcquireLatency)
 	o.HotKeys = mergeHotKeys(o.HotKeys)
+}
+
+// estimateRecordCount matches voters by name, because the disk of a restarted node also
+// has the partitions that still list its previous incarnation.
+func estimateRecordCount(current *clustermap.Map, reports map[string]*node.Report) int {
+	replicaCounts := map[string]int{}
+	for _, partition := range current.Partitions {
+		for _, voter := range partition.Voters {
+			replicaCounts[voter.Name]++
+		}
+	}
+	var copyCount, replicaCount int
+	for name, report := range reports {
+		if replicaCounts[name] > 0 && current.IsMember(report.Incarnation) {
+			copyCount, replicaCount = copyCount+report.ReplicaRecords, replicaCount+replicaCounts[name]
+		}
+	}
+	return int(math.Round(float64(copyCount) * float64(len(current.Partitions)) / float64(max(1, replicaCount))))
 }
 
 // mergeHotKeys adds up the rates of a key that has moved, and omits idle keys.

@@ -95,7 +95,7 @@ func (s *Server) getStatus(*http.Request) (any, error) { return s.buildStatus(s.
 
 // buildStatus asks no other node.
 func (s *Server) buildStatus(stats node.Stats) Status {
-	status := s.describeCluster(s.history.getHistory(s.node))
+	status := s.describeCluster(s.history.getHistory(s.node), s.node.GetClusterView())
 	status.Self.Usage = stats.GetUsage()
 	var own node.ProblemSet
 	own.Add(s.node.Name(), append(s.node.ListOwnProblems(), stats.ListProblems()...)...)
@@ -104,8 +104,8 @@ func (s *Server) buildStatus(stats node.Stats) Status {
 }
 
 // describeCluster leaves out what only each node knows about itself.
-func (s *Server) describeCluster(past history) Status {
-	local, view := s.node.Status(), s.node.GetClusterView()
+func (s *Server) describeCluster(past history, view *node.ClusterView) Status {
+	local := s.node.Status()
 	status := Status{
 		State: StateUnknown, Leader: local.Leader, Health: view.Health,
 		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.node.IsReadyForClients(), IsReadyForRestore: s.node.IsReadyForRestore()},
@@ -131,8 +131,9 @@ func (s *Server) describeCluster(past history) Status {
 		status.State = StateDegraded
 	}
 	status.addProblems(s.node.ListClusterProblems(view)...)
-	if len(status.Absent) > 0 && view.LeaseLostAt.IsZero() {
-		status.addProblems(describeAbsences(status.Absent))
+	otherAbsences := slices.DeleteFunc(slices.Clone(status.Absent), func(absence Absence) bool { return absence.Name == s.node.Name() })
+	if len(otherAbsences) > 0 && view.LeaseLostAt.IsZero() {
+		status.addProblems(describeAbsences(otherAbsences))
 	}
 	return status
 }

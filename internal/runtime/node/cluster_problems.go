@@ -84,10 +84,11 @@ func listPartitionProblems(view *ClusterView) []Problem {
 	health := &view.Health
 	problems := describeWaits(health.Waiting)
 	if len(problems) == 0 && health.IsPlaced && health.UnavailablePartitions > 0 && view.LeaseLostAt.IsZero() {
-		problems = append(problems, Problem{
-			IsCritical: true, Cause: fmt.Sprintf("%d partitions have no write quorum", health.UnavailablePartitions),
-			Repair: "they recover once they are copied to two working disks, so stop no node",
-		})
+		repair := "they recover once they are copied to two working disks, so stop no node"
+		if len(view.SilentSince) > 0 {
+			repair = "start the nodes that are not running, or repair the network to them"
+		}
+		problems = append(problems, Problem{IsCritical: true, Cause: fmt.Sprintf("%d partitions have no write quorum", health.UnavailablePartitions), Repair: repair})
 	}
 	if count := health.DegradedPartitions - health.UnavailablePartitions; count > 0 && view.LeaseLostAt.IsZero() {
 		problems = append(problems, Problem{Cause: fmt.Sprintf("%d partitions lack a copy, and still serve", count), Repair: "stop no node until the cluster has restored the copies"})

@@ -60,6 +60,7 @@ type ClusterView struct {
 	// Health counts the partitions as if the silent members had been expelled.
 	Health placement.Health
 	// SilentSince has the members that do not answer, and that no leader has expelled.
+	// A time is zero if it is unknown.
 	SilentSince map[clustermap.Incarnation]time.Time
 	// LeaseLostAt is zero unless the node has lacked a lease for longer than an election takes.
 	LeaseLostAt time.Time
@@ -79,25 +80,32 @@ func (n *Node) GetClusterView() *ClusterView {
 		view.Health = placement.Diagnose(current)
 	}
 	if round != nil && current.IsMember(round.self) {
-		view.SilentSince, view.LeaseLostAt = round.silentSince, round.leaseLostAt
-		reachable := *current
-		reachable.Members = slices.DeleteFunc(slices.Clone(current.Members), func(member clustermap.Member) bool { return view.IsSilent(member.Incarnation) })
-		for index, member := range reachable.Members {
-			if round.hasFailedDisk[member.Incarnation] {
-				reachable.Members[index].Demotion |= clustermap.FailedDisk
-			}
-		}
-		health := placement.Diagnose(&reachable)
-		health.Waiting, health.Warnings = view.Health.Waiting, view.Health.Warnings
-		view.Health = health
+		view.LeaseLostAt = round.leaseLostAt
+		view = view.WithFailures(round.silentSince, round.hasFailedDisk)
 	}
 	monitor.view.Store(view)
 	return view
 }
 
+// WithFailures returns a copy of v whose Health accounts for failures that its Map lacks.
+func (v *ClusterView) WithFailures(silentSince map[clustermap.Incarnation]time.Time, hasFailedDisk map[clustermap.Incarnation]bool) *ClusterView {
+	view, reachable := *v, *v.Map
+	view.SilentSince = silentSince
+	reachable.Members = slices.DeleteFunc(slices.Clone(v.Map.Members), func(member clustermap.Member) bool { return view.IsSilent(member.Incarnation) })
+	for index, member := range reachable.Members {
+		if hasFailedDisk[member.Incarnation] {
+			reachable.Members[index].Demotion |= clustermap.FailedDisk
+		}
+	}
+	view.Health = placement.Diagnose(&reachable)
+	view.Health.Waiting, view.Health.Warnings = v.Health.Waiting, v.Health.Warnings
+	return &view
+}
+
 // IsSilent reports whether SilentSince has incarnation.
 func (v *ClusterView) IsSilent(incarnation clustermap.Incarnation) bool {
-	return !v.SilentSince[incarnation].IsZero()
+	_, isSilent := v.SilentSince[incarnation]
+	return isSilent
 }
 
 // ListSilentNames names the members that IsSilent reports.
