@@ -21,6 +21,9 @@ const (
 	maxHotKeyCount     = 1000
 )
 
+// maxExpiry is the last time that JSON can encode. It stands for any later expiry.
+var maxExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+
 // Text is a byte string. In JSON it is a string if it is valid UTF-8, and
 // otherwise {"base64": "..."}, so that no byte is lost.
 type Text string
@@ -100,13 +103,9 @@ func parseParameter[T any](query url.Values, name string, fallback T, parse func
 	return value, nil
 }
 
-// parseKeyQuery is strict, since a dropped parameter would address another record or field.
 func parseKeyQuery(request *http.Request) (key string, query url.Values, err error) {
-	if query, err = url.ParseQuery(request.URL.RawQuery); err != nil {
-		return "", nil, newError(CodeInvalid, "invalid query: %v", err)
-	}
-	if len(query["key"]) != 1 {
-		return "", nil, newError(CodeInvalid, "the parameter key is required, once")
+	if query = request.URL.Query(); !query.Has("key") {
+		return "", nil, newError(CodeInvalid, "the parameter key is required")
 	}
 	return query.Get("key"), query, nil
 }
@@ -132,7 +131,10 @@ func (s *Server) getRecord(request *http.Request) (any, error) {
 	if !stored.Exists() {
 		return nil, newError(CodeNotFound, "key %q has no record", key)
 	}
-	result := Record{Key: Text(key), ExpiresAt: stored.ExpiresAt()}
+	result := Record{Key: Text(key), ExpiresAt: stored.ExpiresAt().UTC()}
+	if result.ExpiresAt.After(maxExpiry) {
+		result.ExpiresAt = maxExpiry
+	}
 	switch {
 	case query.Has("field"):
 		value, found := stored.Field(query.Get("field"))

@@ -1,0 +1,30 @@
+package admin_test
+
+import (
+	"math"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+func TestRecordThatExpiresAfterYear9999IsReadable(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	client := newClient(t, admin.ClientConfig{Address: startServer(t, cluster, admin.Config{}).Address()})
+
+	// The first results from an EXPIREAT that is given milliseconds.
+	for _, expiresAt := range []int64{1000 * time.Now().UnixMilli(), math.MaxInt64} {
+		request := node.Request{Key: "key", Operations: []record.Operation{record.Set("value", expiresAt).With(record.AbsoluteTime)}}
+		require.NoError(t, node.From(cluster.Node(0)).Execute(t.Context(), &request))
+		stored, err := client.GetRecord(t.Context(), url.Values{"key": {"key"}})
+		require.NoError(t, err)
+		require.EqualValues(t, "value", *stored.Value)
+		require.Equal(t, 9999, stored.ExpiresAt.Year())
+	}
+}
