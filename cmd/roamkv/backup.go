@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,13 +95,11 @@ With --key or --prefix, write only those records, to any cluster that serves cli
 overwrites no record, so delete a damaged one first, and it restores no locks.`,
 	}
 	isCheck := command.Flags().Bool("check", false, "verify FILE and print its summary, without contacting a cluster")
-	keys := command.Flags().StringArray("key", nil, "restore only this `key`, to a running cluster (repeatable)")
-	prefixes := command.Flags().StringArray("prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
-	isSelected := func(key string) bool {
-		return slices.Contains(*keys, key) || slices.ContainsFunc(*prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-	}
+	selection := newKeySelection()
+	command.Flags().StringArrayVar(&selection.keys, "key", nil, "restore only this `key`, to a running cluster (repeatable)")
+	command.Flags().StringArrayVar(&selection.prefixes, "prefix", nil, "restore only the keys that start with this `text`, to a running cluster (repeatable)")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, path string) error {
-		if slices.Contains(*prefixes, "") {
+		if slices.Contains(selection.prefixes, "") {
 			return withExitCode(exitUsage, errors.New("--prefix is empty, which would bring back every deleted key"))
 		}
 		file, err := backup.Open(command.Context(), path, display.showProgress)
@@ -115,8 +112,8 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 			return printSummary(command, file.Summary)
 		}
 		var report backup.Report
-		if len(*keys)+len(*prefixes) > 0 {
-			report, err = file.RestoreKeys(command.Context(), target, isSelected, display.showProgress)
+		if len(selection.keys)+len(selection.prefixes) > 0 {
+			report, err = file.RestoreKeys(command.Context(), target, selection.matchKey, display.showProgress)
 		} else {
 			report, err = file.Restore(command.Context(), target, display.showProgress)
 		}
@@ -131,7 +128,7 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 			return withExitCode(exitNegative, fmt.Errorf("%d records exceed the cluster's size limits, such as %q, so the restore is unfinished; "+
 				"raise --max-key-bytes or --max-record-bytes with 'roamkv configure', and repeat the restore", report.TooLarge.Count, report.TooLarge.ExampleKeys))
 		}
-		return nil
+		return withExitCode(exitNegative, selection.checkAllMatched())
 	})
 	command.ValidArgsFunction = nil // complete file names
 	return command

@@ -102,6 +102,10 @@ func TestOperatorScansDeletesAndRestoresKeys(t *testing.T) {
 	require.Equal(t, "old\n", runTransfer(t, exitSuccess, reader, "get", "device:99"))
 	require.Equal(t, "new\n", runTransfer(t, exitSuccess, reader, "get", "device:999"))
 	runTransfer(t, exitNegative, reader, "get", "device:1")
+
+	output := runTransfer(t, exitNegative, writer, "restore", path, "--key", "device:1", "--key", "device:", "--prefix", "device:1", "--prefix", "absent")
+	require.Contains(t, output, `no record for --key "device:", --prefix "absent"`)
+	require.Equal(t, "old\n", runTransfer(t, exitSuccess, reader, "get", "device:1"))
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

@@ -33,6 +33,9 @@ import, and then exits with code 3.`,
 	flags.StringVar(&config.ServerName, "source-server-name", "", "`name` to expect in the source's certificates, instead of each server's host")
 	command.MarkFlagsRequiredTogether("source-cert-file", "source-key-file")
 	addTransferFlags(command, func(target backup.Connection, display *progressDisplay, url string) (err error) {
+		if *pattern == "" {
+			return withExitCode(exitUsage, errors.New("--match is empty; omit it to import every key"))
+		}
 		config.URL, config.Timeout = url, target.Timeout
 		if config.Password, err = access.ReadPassword(*passwordFile); err != nil {
 			return withExitCode(exitUsage, err)

@@ -50,6 +50,13 @@ func TestUsageErrorsHaveTheirOwnExitCode(t *testing.T) {
 	}
 }
 
+// An unset shell variable must not select another node, or every key.
+func TestEmptySelectionIsUsageError(t *testing.T) {
+	address := testcluster.PickAddress(t)
+	require.Contains(t, requireExitCode(t, exitUsage, "drain", "", "--address", address), "NODE is empty")
+	require.Contains(t, requireExitCode(t, exitUsage, "import", "redis://"+address, "--match", "", "--address", address), "--match is empty")
+}
+
 func TestCredentialsCommandsRotateAuthority(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	requireExitCode(t, exitFailure, "credentials", "show", directory)
@@ -72,8 +79,8 @@ func TestRecordCommands(t *testing.T) {
 	exitCode, _ := captureCommand(t, value, "set", key, "-", "--request-id", "first")
 	require.Equal(t, exitSuccess, exitCode)
 	requireExitCode(t, exitSuccess, "set", key, value, "--request-id", "first")
-	exitCode, _ = captureCommand(t, "", "set", key, "other", "--request-id", "first")
-	require.NotEqual(t, exitSuccess, exitCode)
+	requireExitCode(t, exitNegative, "set", key, "other", "--request-id", "first")
+	requireExitCode(t, exitNegative, "del", key, "--request-id", "first")
 	require.Equal(t, value, requireExitCode(t, exitSuccess, "get", key, "--raw"))
 	require.Equal(t, `"line\n\xff\u202e"`+"\n", requireExitCode(t, exitSuccess, "get", key))
 	require.Contains(t, requireExitCode(t, exitSuccess, "hot-keys"), `"device\x1b[2J"`)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,9 @@ Interrupting this command does not stop the drain. For a restart, SIGTERM copies
 	}
 	isForced := command.Flags().Bool("force", false, "drain even if only two copies remain")
 	flags := addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		if slices.Contains(arguments, "") {
+			return withExitCode(exitUsage, errors.New("NODE is empty; omit it to drain whichever node is at --address"))
+		}
 		action, err := client.DrainNode(ctx, strings.Join(arguments, ""), *isForced)
 		if err != nil {
 			return err
