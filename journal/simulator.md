@@ -179,7 +179,11 @@ The tests are `TestPausesOfPeersAreNoBrokenLink` and `TestReportFromPauseExpelsO
 In three seeds they lagged by less than a grant's delay, so no grant moved them (T2). In 80,042,623 they lagged by 42 to 490 ms after suspends, and a new leader had the exact time.
 The check now accepts the lead of a grant only if a lagging renewal preceded it and a slew of 5% can have caused it. Random seeds still catch all eight mutations of T1 and T8 from c8ed32f.
 
-A later seed, 80,345,203 at 9358dc5, was a false positive too. An event's first delivery was lost, and the next was due at 4.2 s of cluster time. A full restart with slow clocks then set that time back by 5.4 s, as T6 allows,
-and the check gave up at 2.5 s. Its timeout now begins when cluster time has regained its maximum.
+Later seeds gave more false positives:
+
+| Seed | Check | Evidence | Correction |
+|---|---|---|---|
+| 80,345,203 | H11, a missing event | Its first delivery was lost. A full restart with slow clocks then set cluster time back by 5.4 s (T6), so the next was not yet due | The timeout begins when cluster time has regained its maximum |
+| 80,401,473 | N6, the grace deadline | A resume reached one voter and never committed. The next owner loaded the former holder, whose departure it had not seen | The check is skipped if the last commit gives the token another holder |
 
 The profile is flat, at about 60 ms of CPU a schedule with 32 workers. Profile-guided optimization gained 7%, and smaller heaps lost 13% or more. Neither is used.

@@ -140,6 +140,10 @@ func (v *invariants) checkGraceDeadline(key string, stored *recordVersion) {
 		writer.sequence != stored.Version.Sequence {
 		return
 	}
+	// The writer need not have seen a resume that never committed.
+	if last := v.findVersion(key, v.commits[key].Version); last != nil && last.getLiveToken() == token.Token && last.getHolder() != previous.holder {
+		return
+	}
 	departedAt, isKnown := v.departedAt[[2]clustermap.Incarnation{writer.self, previous.holder}]
 	clockError := time.Duration(c.settings.maxDrift*float64(c.now-departedAt)) + writer.process.node.clock.suspendedTime
 	latest := wallOrigin + departedAt + v.time.highestError + clockError + cmp.Or(token.Options.GracePeriod, c.settings.config.Ownership.GracePeriod)
