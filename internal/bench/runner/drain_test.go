@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/bench/report"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/target/roamkvtarget"
 )
@@ -29,9 +28,10 @@ func (s slowDrainTarget) Connect(plan *target.Plan, node int) (target.Client, er
 
 type slowDrainClient struct{ target.Client }
 
-func (c slowDrainClient) Drain(ctx context.Context) error {
+// Drain outlasts restart_after_s, at which the node's schedule ends.
+func (slowDrainClient) Drain(context.Context) error {
 	time.Sleep(300 * time.Millisecond)
-	return c.Client.Drain(ctx)
+	return nil
 }
 
 func (c slowDrainClient) SelectKey(key string) target.Record {
@@ -40,17 +40,20 @@ func (c slowDrainClient) SelectKey(key string) target.Record {
 
 type unreadableRecord struct{ target.Record }
 
+// Read fails the run if only the timeout of the whole traffic ends it.
 func (unreadableRecord) Read(ctx context.Context) (target.Contents, error) {
 	<-ctx.Done()
+	if cause := context.Cause(ctx); errors.Is(cause, context.DeadlineExceeded) {
+		return target.Contents{}, cause
+	}
 	return target.Contents{}, target.ErrUnavailable
 }
 
 func TestPendingOperationDoesNotDelayRestartAfterSlowDrain(t *testing.T) {
 	config := newConfig(t, `{"at_s": 1, "action": "drain", "nodes": [3], "restart_after_s": 0.01}`)
 	config.TargetName = "slow-drain"
-	config.Workload.Duration, config.Workload.RejoinDelay, config.Workload.RemoteOpFraction = 3, 0.1, 0.5
+	config.Workload.RemoteOpFraction = 0.5
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.Positive(t, result.UnfinishedOps, "the reads by key")
-	require.NotEqual(t, report.Never, result.Events[0].Latency.Takeover.Max)
 }

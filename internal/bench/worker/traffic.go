@@ -47,10 +47,10 @@ func (w *worker) runTraffic(ctx context.Context, start time.Duration) error {
 	}
 	defer steps.Close()
 	// A deadline on the context would replace the store's default timeout.
-	trafficCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(start+w.load.Duration.Duration()+GracePeriod-w.clock.Now(), cancel).Stop()
-	defer context.AfterFunc(w.drained, cancel)()
+	trafficCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(start+w.load.Duration.Duration()+GracePeriod-w.clock.Now(), func() { cancel(context.DeadlineExceeded) }).Stop()
+	defer context.AfterFunc(w.drained, func() { cancel(errStopped) })()
 	w.injectFaults(ctx, start)
 
 	g := &generator{
