@@ -101,6 +101,12 @@ func (s *Settings) Resolve() error {
 		check("advertise-address", err)
 	}
 	problems = append(problems, renameFields(s.Server.Validate()))
+	addresses := []string{s.Node.ListenAddress, s.Server.ClientAddress, s.Server.HTTPAddress}
+	for index, setting := range []string{"listen-address", "client-address", "http-address"} {
+		if address := addresses[index]; address != "" && !strings.HasSuffix(address, ":0") && slices.Contains(addresses[:index], address) {
+			check(setting, fmt.Errorf("%q is already the address of another listener", address))
+		}
+	}
 	if s.DrainTimeout <= s.Node.DrainPeriod {
 		check("drain-timeout", fmt.Errorf("%v must exceed drain-period, %v", s.DrainTimeout, s.Node.DrainPeriod))
 	}

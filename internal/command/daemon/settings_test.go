@@ -100,6 +100,7 @@ func TestResolveNamesSettings(t *testing.T) {
 		"--max-record-bytes=1GiB":                        "max-record-bytes is 1073741824",
 		"--listen-address=0.0.0.0:7400":                  "advertise-address: peers cannot dial",
 		"--client-address=0.0.0.0:7401":                  "requires a password and a TLS certificate",
+		"--http-address=127.0.0.1:7400":                  `http-address: "127.0.0.1:7400" is already`,
 		"--http-address=0.0.0.0:7402":                    "requires a password and a TLS certificate",
 		"--password-file=" + writeTestFile(t, "\n"):      "one or two lines",
 		"--password-file=" + writeTestFile(t, "a\nb\nc"): "one or two lines",
