@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // verify is the final phase, on a healthy cluster. The checks that need long waits
@@ -15,10 +16,12 @@ func (w *workload) verify() {
 	w.checkMissedNotices()
 	w.awaitDetaches()
 	w.awaitAudits()
-	if w.drawChance(0.5) {
+	// Only a full restart before the first commit of cluster time sets it back further (T6).
+	canAwaitDeadlines := w.getTimeSetback() < time.Minute
+	if w.drawChance(0.5) && canAwaitDeadlines {
 		w.awaitEventDeliveries()
 	}
-	if w.drawChance(0.15) {
+	if w.drawChance(0.15) && canAwaitDeadlines {
 		w.awaitExpiries()
 		w.checkMissingEvents()
 	}
