@@ -34,6 +34,8 @@ The first fix for the status waited before the overview's reports. They take a s
 - The test of substitute ticks queued 4,000 callers on one processor. It failed whenever the kernel descheduled a tick, for the reason in [overload](overload.md).
   Skipping it after such a stall would have skipped it on any busy machine. It now blocks the control goroutines through a hook, and no longer checks the order of Go's run queue.
 - A scenario enabled its trigger after killing a home. With exit notices, all reports can pass before that.
+- A scenario expected an unchanged map after it killed two coordinators. With `-memory` the kills are 250 ms apart, and the exit notice removed the first in 32 ms.
+  The second now cannot reach the third meanwhile.
 - Two tests expected an unknown outcome without a quorum, which needs a lease that was about to lapse.
 - A host exited before its watcher had connected, which left 0.5 s for the handshake.
 - The same tests gave the watcher an empty starvation notice. A slow host made it send that, and the coordinator closed the connection just before the exit notice.

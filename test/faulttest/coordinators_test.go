@@ -110,8 +110,11 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 			opened := owner.openSession(newKey("targeted"))
 			locations[opened] = c.locateKey(opened.key)
 		}
+		// Between the two kills, a majority would remove dead[0] upon its exit notice (M13).
+		c.network.setLinks(dead[1:], coordinators[2:], linkDropping)
 		dead[0].kill()
 		dead[1].kill()
+		c.network.healLinks()
 		time.Sleep(faultDuration)
 		// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
 		if !slices.Equal(owner.getStatus().Nodes, before.Nodes) {
