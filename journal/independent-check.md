@@ -41,3 +41,53 @@ Thirteen were run on the first release too, and twelve of those failed there.
   Pausing that voter instead made the first release fail, and exposed the truncation.
 - Four kinds of reported violation were the checker's errors. It expected a record to be gone at its holder loss event, although `Abandon` or the grace
   period can precede the idle timeout. It lost a change notice with a timed-out reply. It awaited `healthy` while a clock was still wrong.
+
+## The finished code
+
+The fault suite later found an acquire that took effect twice, because its node replayed it after an expulsion. This check had missed it: it used no generations, and few
+commits were in flight when it cut off a node. It gained a fault that delays acknowledgements before the cut, and checks of generations, queues, `Apply`, `WATCH`, deletions,
+pipelines and scans. It then found four such acquires in 25 s before the fix, and none after it.
+
+Ten runs on 91cf2ba recorded 10.4 million calls during 329 fault episodes, 45% through Go and the rest through the Redis protocol. One run lowered the member count for proxied writes.
+Nine passed. The one with the race detector failed for the first finding below.
+
+| Promise | Recorded calls | Violations |
+|---|---|---|
+| P1, no lost write | 2,638,973 acknowledged writes | 0 |
+| P2, one owner; rising tokens | 944,189 acquires, and 808,842 fenced reads and writes | 0 |
+| P3 and P4, linearizable and never stale | 3,317,472 reads | 0 |
+| An error says whether a write was applied | 540,680 retryable refusals, 447,595 of them in bursts | 0 |
+| P5, every record moves afterwards | 494,786 keys | 0 |
+| Conditional acquires | 49,955 granted, 49,801 refused | 0 |
+| Generations | 215,157 granted, 134,479 refused | 0 |
+| Request ids | 255,821 repeats, 50,979 rejected reuses | 0 |
+| Locks | 14,177 grants | 0 |
+| Deadlines, with 71 wrong or stepped clocks | 8,117 expiries | 0 |
+| A handle ends only for a listed cause | 2,983 handles used after their node's absence | **116** fenced calls |
+| Idle timeouts | 35,208 expiries | **37** early |
+| Events | 74,554 deliveries | **47** without a cause, none missing |
+| Change notices | 191,886 polls | 0 |
+| Queues, deletions and transactions | 223,610 enqueues, 45,175 trims, 80,089 deletions, 38,346 commits of `WATCH` or `Update` | 0 |
+| Order in a pipeline | 485,964 commands | 0 |
+| Scans | 1,642 scans, with 1,606,946 keys that had to be present or absent | 0 |
+| A pause of 250 ms expels nobody | 36 pauses without other faults | 0 |
+| A drain causes no error on other nodes | 52 drains without other faults, during 2.1 million calls | **1** unknown outcome, and **1** timeout on shared cores |
+
+The runs cut no power, and were too short for the retention of generations and events.
+
+| Finding | Outcome |
+|---|---|
+| In an overload, a node was expelled for under 1 s, and some of its handles had not resumed 10 s later. Their grace period and idle timeouts passed. Resumes wait in the queue of new acquires. In a scripted cluster with default settings and twice the acquires that it can complete, 1,424 of 2,000 handles had not resumed after 45 s | Open, and in the guarantees. A longer timeout for resumes changed nothing. With a window of their own, all 2,000 resumed as fast as without overload |
+| An acquire timed out, and its delayed lookup then ended a handle that was acquired after it. `IfToken` could continue that token | Open, and in the guarantees |
+| A drain can change a partition's home and voters while a write to a new key is on its way. The owner cannot tell that key from a purged one, so the outcome is unknown (O13). A scripted test shows this; the run did not keep the key | Open, and in the guarantees |
+| One of three nodes was demoted as flapping, and so was ready but no coordinator. An 8 s pause of the leader then failed 4,000 calls on the other two | Left, and in D1 |
+| A write that a restarted node forwards before it is ready can have an unknown outcome, probably because it has no creation time | Left: the answer is permitted |
+
+The checker rejected 15 builds that were broken on purpose. The endless lease passed once on overloaded cores, where the expulsions came only as the short cuts ended, so its cuts are now longer.
+The 22 scripted scenarios passed again.
+
+Clusters of three, five and nine nodes of the first release were drained, stopped and killed, and then upgraded by the changelog. Each held 10,509 records of every kind. All 16,508 reads were right after the upgrade,
+a crash, a second restart, and a restore of the old backup. That release's examples ran with the current library, and the README's commands and `scripts/check-install` worked in a fresh clone.
+
+The review of the benchmark and the fault tests found no check that cannot fail. One new benchmark test depended on speed; its replacement fails without its fix. Several simulator checks were
+narrowed after false positives. The one for cluster time still rejects a slew that aims 100 ms ahead as often as before, and none of 1,500 seeds skipped the waits for deadlines.
