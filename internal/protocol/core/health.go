@@ -31,15 +31,25 @@ type roundTripSample struct{ sentAt, answeredAt time.Duration }
 type roundTrips struct {
 	mutex   sync.Mutex
 	samples []roundTripSample
+	// lastPingAt includes the pings that got no sample.
+	lastPingAt time.Duration
 }
 
-func (r *roundTrips) recordPing(now time.Duration) {
+// recordPing never replaces an outstanding sample, or no delay could exceed the span of
+// the window. It discards all if no ping has followed since.
+func (r *roundTrips) recordPing(since, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.samples) == roundTripWindow {
+	if r.lastPingAt < since {
+		r.samples = r.samples[:0]
+	}
+	r.lastPingAt = now
+	if len(r.samples) == roundTripWindow && r.samples[0].answeredAt != 0 {
 		r.samples = slices.Delete(r.samples, 0, 1)
 	}
-	r.samples = append(r.samples, roundTripSample{sentAt: now})
+	if len(r.samples) < roundTripWindow {
+		r.samples = append(r.samples, roundTripSample{sentAt: now})
+	}
 }
 
 // recordReply also ends the earlier samples, whose pings were lost.
@@ -53,12 +63,12 @@ func (r *roundTrips) recordReply(sentAt, now time.Duration) {
 	}
 }
 
-// computeMedian needs a whole window that began after since. An outstanding ping
+// computeMedian needs a whole window without an answer before since. An outstanding ping
 // counts with its age.
 func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.samples) < roundTripWindow || r.samples[0].sentAt < since {
+	if len(r.samples) < roundTripWindow || cmp.Or(r.samples[0].answeredAt, r.lastPingAt) < since {
 		return 0, false
 	}
 	var delays [roundTripWindow]time.Duration
@@ -100,14 +110,14 @@ func (c *Core) sampleHealth(syncDelay time.Duration) {
 	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(c.config.PingInterval/5))
 
 	report := &membership.HealthReport{SyncDelay: syncDelay, SilentPeers: monitor.silent}
-	hasTraffic := sampler.hasTraffic.Swap(false)
+	hasTraffic, since := sampler.hasTraffic.Swap(false), now-sampleLifetimeIntervals*c.config.PingInterval
 	for _, incarnation := range current.observedPeers {
 		target := current.peers[incarnation]
-		if median, isKnown := target.roundTrips.computeMedian(now-sampleLifetimeIntervals*c.config.PingInterval, now); isKnown {
+		if median, isKnown := target.roundTrips.computeMedian(since, now); isKnown {
 			report.RoundTrips = append(report.RoundTrips, membership.RoundTrip{Peer: incarnation, Delay: median})
 		}
 		if hasTraffic {
-			target.roundTrips.recordPing(now)
+			target.roundTrips.recordPing(since, now)
 			c.sendPing(current, incarnation, &ping{Lane: wire.DataLane, SentAt: now})
 		}
 	}

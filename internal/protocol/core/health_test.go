@@ -1,0 +1,47 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testPingInterval, testSampleLifetime = 75 * time.Millisecond, 2 * time.Second
+
+// sampleRoundTrips pings a peer that answers after delay, and returns each median that is known.
+func sampleRoundTrips(r *roundTrips, from, until, delay time.Duration) (medians []time.Duration) {
+	for now := from; now < until; now += testPingInterval {
+		if median, isKnown := r.computeMedian(now-testSampleLifetime, now); isKnown {
+			medians = append(medians, median)
+		}
+		r.recordPing(now-testSampleLifetime, now)
+		if now-delay >= from {
+			r.recordReply(now-delay, now)
+		}
+	}
+	return medians
+}
+
+// In an overload only a delay of seconds is a symptom, and it must show for most of the time (D3, D4).
+func TestRoundTripLongerThanWindowIsMeasured(t *testing.T) {
+	medians := sampleRoundTrips(new(roundTrips), time.Second, time.Minute, 6*time.Second)
+	slowCount := 0
+	for _, median := range medians {
+		require.LessOrEqual(t, median, 6*time.Second)
+		if median > 2*time.Second {
+			slowCount++
+		}
+	}
+	require.Greater(t, slowCount, len(medians)/2)
+}
+
+func TestPingsLostBeforeIdlePeriodAreForgotten(t *testing.T) {
+	var samples roundTrips
+	sampleRoundTrips(&samples, time.Second, 2*time.Second, time.Hour)
+	medians := sampleRoundTrips(&samples, time.Minute, time.Minute+time.Second, testPingInterval)
+	require.NotEmpty(t, medians)
+	for _, median := range medians {
+		require.Equal(t, testPingInterval, median)
+	}
+}
