@@ -43,6 +43,8 @@ type lease struct {
 	hasRenewed bool
 	// lastGap is the latest interval between renewals in which it did not count as renewing.
 	lastGap renewalGap
+	// congestedUntil follows the withdrawal of an unreachability report by or about it (M8).
+	congestedUntil time.Duration
 	// starvedAt is when its watcher last reported it as starved (M14).
 	starvedAt       time.Duration
 	draining        bool

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -17,6 +18,9 @@ const (
 	// stays until they have lasted sparseUnreachabilityLeases lease durations.
 	promptUnreachabilityDivisor = 8
 	sparseUnreachabilityLeases  = 20
+	// congestedUnreachabilityLeases replaces that for a member whose other reports keep
+	// being withdrawn. It outlasts the replacement of a connection in an overload.
+	congestedUnreachabilityLeases = 100
 )
 
 // unreachabilityReport says that a member has listed target as unreachable since a table time.
@@ -46,6 +50,14 @@ func (d *leader) recordUnreachablePeers(entry *lease, targets []clustermap.Incar
 		}
 		entry.unreachabilityReports = append(entry.unreachabilityReports, unreachabilityReport{target: target, since: since})
 	}
+	for _, report := range previous {
+		// A full list may only have been truncated.
+		isWithdrawn := len(targets) < maxUnreachablePeers && !slices.Contains(targets, report.target)
+		if isWithdrawn && d.isRenewing(report.target) && !d.isExplainedByGap(report) {
+			entry.congestedUntil = d.getTableTime() + sparseUnreachabilityLeases*d.getLeaseDuration()
+			d.leases.members[report.target].congestedUntil = entry.congestedUntil
+		}
+	}
 }
 
 // countUnreachabilityReports returns in how many reports each member appears, on either
@@ -57,7 +69,7 @@ func (d *leader) countUnreachabilityReports(minAge time.Duration) map[clustermap
 	for incarnation, entry := range d.leases.members {
 		for _, report := range entry.unreachabilityReports {
 			if report.since <= cutoff && d.isRenewing(incarnation) && d.isRenewing(report.target) &&
-				!d.isExplainedByGap(report) && !d.isExplainedByStarvation(entry, report) {
+				!d.isExplainedByGap(report) && !d.isExplainedByStarvation(entry, report) && !d.isExplainedByCongestion(entry, report) {
 				counts[incarnation]++
 				counts[report.target]++
 			}
@@ -71,6 +83,13 @@ func (d *leader) countUnreachabilityReports(minAge time.Duration) map[clustermap
 func (d *leader) isExplainedByGap(report unreachabilityReport) bool {
 	target := d.leases.members[report.target]
 	return d.hasJustResumed(target) && report.since > target.lastGap.startedAt
+}
+
+// isExplainedByCongestion reports whether another silence of either member has recently
+// ended by itself, so that this one probably will.
+func (d *leader) isExplainedByCongestion(sender *lease, report unreachabilityReport) bool {
+	congestedUntil := max(sender.congestedUntil, d.leases.members[report.target].congestedUntil)
+	return d.getTableTime() < min(congestedUntil, report.since+congestedUnreachabilityLeases*d.getLeaseDuration())
 }
 
 // countActionableReports is countUnreachabilityReports for the members whose reports

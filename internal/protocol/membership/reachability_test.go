@@ -56,3 +56,33 @@ func TestReportFromPauseExpelsOnlyIfItOutlastsThePause(t *testing.T) {
 		require.Equal(t, isWithdrawn, slices.Equal(incarnations, c.listIncarnations()))
 	}
 }
+
+// An overloaded member hears from each peer in the end, but from some only after many seconds.
+func TestReportsOfMemberWhoseSilencesEndExpelOnlyMuchLater(t *testing.T) {
+	for _, isReporter := range []bool{true, false} {
+		c := startCluster(t, 8)
+		members, incarnations := c.listPlainMembers(), c.listIncarnations()
+		setReports := func(peers ...*testNode) {
+			var reported []clustermap.Incarnation
+			for _, peer := range members[1:3] {
+				peer.layer.SetUnreachable(nil)
+			}
+			for _, peer := range peers {
+				if isReporter {
+					reported = append(reported, peer.self)
+				} else {
+					peer.layer.SetUnreachable([]clustermap.Incarnation{members[0].self})
+				}
+			}
+			members[0].layer.SetUnreachable(reported)
+			c.run(300 * time.Millisecond)
+		}
+		setReports(members[2])
+		startedAt := c.now
+		for slices.Equal(incarnations, c.listIncarnations()) && c.now < startedAt+time.Minute {
+			setReports(members[1])
+			setReports(members[1], members[2])
+		}
+		require.InDelta(t, 40, (c.now - startedAt).Seconds(), 5)
+	}
+}

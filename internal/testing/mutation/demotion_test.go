@@ -83,6 +83,14 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/reachability.go", "d.hasJustResumed(target)"),
 	},
 	{
+		"M8 an overloaded member gets sound peers expelled", "membership.TestReportsOfMemberWhoseSilencesEndExpelOnlyMuchLater",
+		forceTrue("protocol/membership/reachability.go", "!d.isExplainedByCongestion(entry, report)"),
+	},
+	{
+		"D4 no round trip is measured as extreme", "core.TestRoundTripLongerThanWindowIsMeasured",
+		forceTrue("protocol/core/health.go", "r.samples[0].answeredAt != 0"),
+	},
+	{
 		"M8 later pauses excuse a report", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
 		forceTrue("protocol/membership/reachability.go", "report.since > target.lastGap.startedAt"),
 	},
