@@ -188,3 +188,18 @@ Later seeds gave more false positives:
 | 80,423,624 | P5, an expiry | All nodes lost power 102 ms after cluster time was first set, and before its commit. It restarted at a clock that was 23 minutes slow (T6) | No deadline is awaited after a setback of a minute |
 
 The profile is flat, at about 60 ms of CPU a schedule with 32 workers. Profile-guided optimization gained 7%, and smaller heaps lost 13% or more. Neither is used.
+
+Seeds 90,000,000 to 90,435,690 then ran without a failure at 9708c93.
+
+## An overload that one node reported
+
+Once outstanding pings were kept (ff66785), seed 85,156,044 did not expel a cut-off node within 40 leases. It was the only member with two observers, so it was compared with the single observations, which were all its own.
+The leader took those for an overload, in which M8 waits. Now only members with two observers can show one (`TestRoundTripsOfCutOffMemberShowNoOverload`).
+
+The one failure hid a frequent delay. With every seed forced to that experiment:
+
+| Build | Expulsions | Later than 10 leases |
+|---|---|---|
+| 9708c93 | 2,239 | 0 |
+| 96854f3 | 2,239 | 96 |
+| With the fix | 4,482 | 0 |

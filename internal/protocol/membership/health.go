@@ -84,11 +84,12 @@ func (d *leader) findSymptoms() symptoms {
 	}
 	config, factor := &d.layer.config, time.Duration(slowDelayFactor)
 	usualRoundTrip := computeUpperQuartile(roundTrips)
-	if len(roundTrips) == 1 {
-		usualRoundTrip = findLowestSoleObservation(observations)
-	}
 	if usualRoundTrip > config.SlowRoundTrip/2 {
 		d.demotions.overloadedUntil = d.getTableTime() + overloadMemoryLeases*d.getLeaseDuration()
+	}
+	// Sole observations show no overload, because they may all come from a cut-off member.
+	if len(roundTrips) == 1 {
+		usualRoundTrip = findLowestSoleObservation(observations)
 	}
 	if d.isOverloaded() {
 		factor = overloadDelayFactor

@@ -86,3 +86,15 @@ func TestReportsOfMemberWhoseSilencesEndExpelOnlyMuchLater(t *testing.T) {
 		require.InDelta(t, 40, (c.now - startedAt).Seconds(), 5)
 	}
 }
+
+func TestRoundTripsOfCutOffMemberShowNoOverload(t *testing.T) {
+	c := startCluster(t, 5)
+	cutOff, observers := c.nodes[4], c.nodes[:2]
+	incarnation := cutOff.self
+	cutOff.layer.SetHealth(HealthReport{RoundTrips: []RoundTrip{{observers[0].self, time.Second}}})
+	for _, observer := range observers {
+		observer.layer.SetHealth(HealthReport{RoundTrips: []RoundTrip{{incarnation, time.Second}}})
+		observer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
+	}
+	require.Less(t, c.waitUntilExpelled(incarnation), 4*DefaultConfig().LeaseDuration)
+}

@@ -27,6 +27,10 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/health.go", "len(roundTrips) == 1"),
 	},
 	{
+		"D4 one member's round trips show an overload", "membership.TestRoundTripsOfCutOffMemberShowNoOverload",
+		replaceText("protocol/membership/health.go", "if usualRoundTrip >", "if cmp.Or(usualRoundTrip, findLowestSoleObservation(observations)) >"),
+	},
+	{
 		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
 		replaceText("protocol/membership/health.go", "minObserverCount = 2", "minObserverCount = 1"),
 	},
