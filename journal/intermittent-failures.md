@@ -40,6 +40,7 @@ The first fix for the status waited before the overview's reports. They take a s
 - A host exited before its watcher had connected, which left 0.5 s for the handshake.
 - The same tests gave the watcher an empty starvation notice. A slow host made it send that, and the coordinator closed the connection just before the exit notice.
   With 32 test processes on five cores, 12 of 16 failed within 15 repetitions before the fix, and none after it.
+- One test had 30 s for a `DBSIZE` of 150,000 expiring records. That scan takes 2.3 s, but over 30 s under the race detector. Each page now has that timeout.
 - One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
 
 ## Left

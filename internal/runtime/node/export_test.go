@@ -5,3 +5,12 @@ var StartOnFileSystem = startOnFileSystem
 
 // SetControlHook sets Node.controlHook.
 func (n *Node) SetControlHook(hook func()) { n.controlHook.Store(&hook) }
+
+// SetDataLoopbackBusy acts as a goroutine that starts or stops delivering the data
+// lane's frames. It returns false if the loopback was already in that state.
+func (n *Node) SetDataLoopbackBusy(isBusy bool) (hasChanged bool) {
+	n.dataLoopback.mutex.Lock()
+	defer n.dataLoopback.mutex.Unlock()
+	hasChanged, n.dataLoopback.delivering = n.dataLoopback.delivering != isBusy, isBusy
+	return hasChanged
+}

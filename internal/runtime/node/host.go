@@ -22,6 +22,9 @@ func (h host) Send(address string, lane wire.Lane, frame []byte) {
 	case lane == wire.ControlLane:
 		n.controlLoopback.push(frame)
 		n.controlSignal.Raise()
+	case lane == wire.BulkLane:
+		n.bulkLoopback.push(frame)
+		n.bulkSignal.Raise()
 	default:
 		n.dataLoopback.push(frame)
 	}
@@ -84,6 +87,21 @@ func (n *Node) receiveOrLog(fromAddress string, frame []byte) {
 func (n *Node) deliverDataLoopback() {
 	if n.dataLoopback.deliver(maxLoopbackRounds, n.receiveFromSelf) {
 		n.dataSignal.Raise()
+	}
+}
+
+// runBulkLoop is the reader of the bulk lane from the node to itself. A scan queues
+// its next pages while others are served, so it would occupy the data lane's reader
+// or an application's goroutine for many pages (B8).
+func (n *Node) runBulkLoop() {
+	for {
+		select {
+		case <-n.bulkSignal:
+			n.bulkLoopback.deliver(1, n.receiveFromSelf) // Each further frame raises the signal.
+			n.Flush()
+		case <-n.closed:
+			return
+		}
 	}
 }
 

@@ -8,6 +8,7 @@
 //   - the control loop ticks membership and runs the watchdog;
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
+//   - the bulk loop handles the scans and copies that the node requests from itself;
 //   - the liveness loop asks the members directly while there is no leader;
 //   - the lease file loop records when the node last had a lease;
 //   - the voter loop handles the voter's frames while they are many;
@@ -57,8 +58,8 @@ type Node struct {
 	// relayCount is reset by each tick.
 	relayCount atomic.Int32
 
-	controlLoopback, dataLoopback         loopback
-	controlSignal, dataSignal, syncSignal wakeup.Signal
+	controlLoopback, dataLoopback, bulkLoopback       loopback
+	controlSignal, dataSignal, bulkSignal, syncSignal wakeup.Signal
 
 	// controlTickedAt is the clock's elapsed time at the last tick of membership.
 	controlTickedAt     atomic.Int64
@@ -117,6 +118,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		voterQueue:      voterQueue{signal: wakeup.NewSignal()},
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
+		bulkSignal:      wakeup.NewSignal(),
 		syncSignal:      wakeup.NewSignal(),
 		readers:         readerPool{signal: wakeup.NewSignal()},
 		watchdog:        health,
@@ -134,6 +136,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	n.loops.Go(n.runIntakeLoop)
 	n.loops.Go(n.runControlLoop)
 	n.loops.Go(n.runDataLoop)
+	n.loops.Go(n.runBulkLoop)
 	n.loops.Go(n.runVoterLoop)
 	n.loops.Go(n.runSyncLoop)
 	for range readerCount {

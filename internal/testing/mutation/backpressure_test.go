@@ -59,6 +59,10 @@ var backPressureMutations = []mutation{
 		forceTrue("runtime/node/failures.go", "p.takeCredit()"),
 	},
 	{
+		"B8 a node scans its own voter on the data lane", "node.TestScanOfOwnVoterBypassesDataLane",
+		forceFalse("runtime/node/host.go", "lane == wire.BulkLane"),
+	},
+	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
 		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
 	},
