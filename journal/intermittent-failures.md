@@ -26,6 +26,7 @@ The simulator's traces are identical across processes, so its fixed seeds cannot
 | A starved poller made every check close the same silent connection again | Failed connections are skipped |
 | Each new leader restarted the delay before a lost voter is replaced. With an election every 3 s, a cluster stayed at two copies | Every coordinator measures for how long a partition has lacked a replica. Measuring from the last expulsion would fail if each election expels a leader |
 | After a change of leader during `step-time`, T6 made a part of the step back. The request then no longer matched, and timed out | Each request subtracts what was applied. Keeping the discarded estimates instead could restore the old time after the new one was used |
+| A node's scan of its own voter shared the data lane's loopback. Under the race detector, stack dumps showed the data reader in it for 14 s, and the watchdog ended the node's lease | The bulk lane has its own loopback and goroutine |
 
 The first fix for the status waited before the overview's reports. They take a second, so the lease could lapse again; the wait now follows them.
 
@@ -40,9 +41,11 @@ The first fix for the status waited before the overview's reports. They take a s
 - A host exited before its watcher had connected, which left 0.5 s for the handshake.
 - The same tests gave the watcher an empty starvation notice. A slow host made it send that, and the coordinator closed the connection just before the exit notice.
   With 32 test processes on five cores, 12 of 16 failed within 15 repetitions before the fix, and none after it.
-- One test had 30 s for a `DBSIZE` of 150,000 expiring records. That scan takes 2.3 s, but over 30 s under the race detector. Each page now has that timeout.
 - One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
 
 ## Left
 
+- `TestAutoReleaseEndsEveryHandle` does not pass with `-race` unless `-short` is given. Its `DBSIZE` of 150,000 records takes 2.3 s, but about 30 s under the race detector.
+  Peers then report each other as unreachable, and two of five runs expelled one. The probable cause is that B8's budget counts keys and not time, so it does not limit a processor that slow.
+  A timeout per page did not help, since repeated scans kept the test running for over 11 minutes. Polling a sample of the keys first passed two of three runs. The test is unchanged.
 - etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.
