@@ -77,10 +77,10 @@ The runs cut no power, and were too short for the retention of generations and e
 
 | Finding | Outcome |
 |---|---|
-| In an overload, a node was expelled for under 1 s, and some of its handles had not resumed 10 s later. Their grace period and idle timeouts passed. Resumes wait in the queue of new acquires. In a scripted cluster with default settings and twice the acquires that it can complete, 1,424 of 2,000 handles had not resumed after 45 s | Open, and in the guarantees. A longer timeout for resumes changed nothing. With a window of their own, all 2,000 resumed as fast as without overload |
+| In an overload, a node was expelled for under 1 s, and some of its handles had not resumed 10 s later. Their grace period and idle timeouts passed. Resumes waited in the queue of new acquires. In a scripted cluster with default settings and twice the acquires that it can complete, 1,424 of 2,000 handles had not resumed after 45 s | Fixed in part; see below |
 | An acquire timed out, and its delayed lookup then ended a handle that was acquired after it. `IfToken` could continue that token | Open, and in the guarantees |
 | A drain can change a partition's home and voters while a write to a new key is on its way. The owner cannot tell that key from a purged one, so the outcome is unknown (O13). A scripted test shows this; the run did not keep the key | Open, and in the guarantees |
-| One of three nodes was demoted as flapping, and so was ready but no coordinator. An 8 s pause of the leader then failed 4,000 calls on the other two | Left, and in D1 |
+| One of three nodes was demoted as flapping, and so was ready but no coordinator. An 8 s pause of the leader then failed thousands of calls on the other two | Left, and in D1 |
 | A write that a restarted node forwards before it is ready can have an unknown outcome, probably because it has no creation time | Left: the answer is permitted |
 
 The checker rejected 15 builds that were broken on purpose. The endless lease passed once on overloaded cores, where the expulsions came only as the short cuts ended, so its cuts are now longer.
@@ -91,3 +91,23 @@ a crash, a second restart, and a restore of the old backup. That release's examp
 
 The review of the benchmark and the fault tests found no check that cannot fail. One new benchmark test depended on speed; its replacement fails without its fix. Several simulator checks were
 narrowed after false positives. The one for cluster time still rejects a slew that aims 100 ms ahead as often as before, and none of 1,500 seeds skipped the waits for deadlines.
+
+## Resumes in overload
+
+| Change | Effect |
+|---|---|
+| A window for resumes alone | All 2,000 scripted handles resumed as fast as without overload |
+| A resume lasts until its handle's deadline | None on that script by itself. It keeps a slow resume from losing its position and its handover |
+| The sweep's call ends with the resume | The sweep no longer waits for the window of writes |
+| The two windows do not narrow | The sweep's had narrowed to 16 slots |
+
+The benchmark then paused one of eight nodes, each with 50,000 handles and 3,000 operations/s, for 3 s, and throttled it for 47 s. The cluster shared four cores. Each figure is from one run.
+
+| Throttled node | `cpu_fraction` | Lost handles before | After |
+|---|---|---|---|
+| No voter | 0.4 | 0 | 0 |
+| No voter | 0.25 | 36,980 | 29,851 |
+| A voter | 0.12 | 49,326 | 49,051 |
+
+So a node that is starved of CPU still loses handles. At 0.25 it made 63,000 commits in 45 s, a third of them resumes. The voter had under a tenth of a core, and made under 500.
+Holding back writes for resumes was not tried: it would also stop them when disks are merely slow.

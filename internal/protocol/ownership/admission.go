@@ -31,6 +31,8 @@ type admission struct {
 	// acquires covers a takeover from its lookup to its first commit.
 	acquires       originQueue
 	acquireBacklog acquireBacklog
+	// resumes covers the same for an unverified handle, which ends if it waits too long (H6).
+	resumes originQueue
 	// forwards covers the other requests for records that are elsewhere.
 	forwards originQueue
 	locates  admissionQueue[*task]
@@ -47,13 +49,14 @@ func newAdmission(config *Config) (a admission) {
 	a.congested.limit = config.MaxLookups * groupsPerWindow
 	// The lookup takes two, and a load a third.
 	a.acquires.extraRoundTrips, a.forwards.extraRoundTrips = 3, 3
+	a.resumes.window = window{limit: config.MaxLookups, isFixed: true}
 	return a
 }
 
 // IsBacklogged reports whether requests wait for a slot.
 func (l *Layer) IsBacklogged() bool {
 	a := &l.admission
-	return len(a.local.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting)+len(a.congested.waiting) > 0
+	return len(a.local.waiting)+len(a.resumes.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting)+len(a.congested.waiting) > 0
 }
 
 // IsOverloaded reports whether more than two windows of requests are pending.
@@ -146,7 +149,7 @@ func (l *Layer) admitWaitingWork() {
 	l.advanceResumes()
 	l.startWaitingHints()
 	l.fireEventTimers()
-	for _, q := range [...]*originQueue{&a.local, &a.acquires, &a.forwards} {
+	for _, q := range [...]*originQueue{&a.local, &a.resumes, &a.acquires, &a.forwards} {
 		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })
 	}
 	l.dispatchAcquireBacklog()
@@ -200,7 +203,7 @@ func (l *Layer) expireSlots() {
 		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
 		a.acquires.stallTimeout = 0
 	}
-	for _, w := range [...]*window{&a.local.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
+	for _, w := range [...]*window{&a.local.window, &a.resumes.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
 		w.expireSlots(l.now.Monotonic, &l.config)
 	}
 	l.resumeSweep.expireSlots(l.now.Monotonic, &l.config)

@@ -115,7 +115,8 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		eventTimers:     eventTimers{dueAt: map[string]int64{}},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
-	l.unverified, l.resumeSweep.waiting, l.resumeSweep.limit = unverified, slices.Clone(unverified.queue), config.MaxSweepResumes
+	l.unverified, l.resumeSweep.waiting = unverified, slices.Clone(unverified.queue)
+	l.resumeSweep.window = window{limit: config.MaxSweepResumes, isFixed: true}
 	l.hints.unreported, l.hints.limit = map[string]uint64{}, config.MaxHints
 	l.home = newHome(&l.nodeState)
 	l.InstallMap(clusterMap)

@@ -86,7 +86,11 @@ func (l *Layer) advanceOrigin(o *origin) {
 		// Nothing is sent, so a request that times out was certainly not applied.
 		o.slot.release()
 	case o.queue[0].request.Action == clientapi.Acquire:
-		if l.admitLookup(o, &l.admission.acquires) {
+		q := &l.admission.acquires
+		if o.queue[0].request.resumed != nil {
+			q = &l.admission.resumes
+		}
+		if l.admitLookup(o, q) {
 			o.acquirer = o.queue[0]
 			request := o.acquirer.request
 			request.AttemptCount++

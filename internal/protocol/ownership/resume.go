@@ -175,6 +175,8 @@ func (l *Layer) awaitResume(o *origin) bool {
 	}
 	h.isResuming = true
 	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, resumed: h, isInternal: true}
+	// After a shorter timeout, the resume would lose its position and its work (B3).
+	request.Timeout = max(h.deadline-l.now.Monotonic, l.config.RequestTimeout)
 	request.Done = func(*Request) {
 		h.isResuming = false
 		if fenced, isFenced := errors.AsType[*fencedError](request.Err); isFenced {
@@ -193,6 +195,7 @@ func (l *Layer) advanceResumes() {
 	for len(l.resumedKeys) > 0 {
 		o := l.origins[l.resumedKeys[0]]
 		if l.resumedKeys = l.resumedKeys[1:]; o != nil {
+			l.endSweepCall(o)
 			l.advanceOrigin(o)
 		}
 	}
@@ -202,6 +205,16 @@ func (l *Layer) advanceResumes() {
 				l.startEmptyCall(&sweep.window, h.key, h.token, func() { sweep.waiting = append(sweep.waiting, h) })
 			}
 		})
+	}
+}
+
+// endSweepCall completes the sweep's call on a handle that is no longer unverified.
+// It would otherwise hold its slot while it waits behind the node's writes.
+func (l *Layer) endSweepCall(o *origin) {
+	for _, t := range o.queue {
+		if !t.isDone() && t.request.isInternal && t.request.Token != 0 && l.findAwaitedHandle(t) == nil {
+			l.completeTask(t, nil)
+		}
 	}
 }
 

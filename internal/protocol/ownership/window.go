@@ -87,6 +87,8 @@ type window struct {
 	medianTimeout time.Duration
 	// extraRoundTrips is how many round trips the work takes besides one commit.
 	extraRoundTrips int
+	// isFixed keeps the window from narrowing, so that its work gains on the rest in overload.
+	isFixed bool
 	// stallTimeout doubles while full windows expire and nothing completes.
 	stallTimeout time.Duration
 	// hasPromptCompletion is set if work took at most targetLatency since the last tick.
@@ -98,6 +100,9 @@ func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 // getLimit narrows the window while its work is slow. On a node with little
 // capacity, a whole window would queue for seconds in its peers' sockets.
 func (w *window) getLimit() int {
+	if w.isFixed {
+		return w.limit
+	}
 	target := targetLatency * time.Duration(1+w.extraRoundTrips)
 	if w.medianTimeout != 0 {
 		target = min(target, w.medianTimeout/timeoutMargin)

@@ -79,7 +79,7 @@ var handleMutations = []mutation{
 		replaceText("protocol/ownership/acquire.go", "token.GraceDeadline = 0", "token = tokenState{Token: token.Token}"),
 	},
 	{
-		"H6 the sweep gives up after a timeout", "ownership.TestSweepIsPacedAndTakesShortIdleTimeoutsFirst",
+		"H6 the sweep gives up after a timeout", "ownership.TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut",
 		skipStatement("protocol/ownership/resume.go", "sweep.waiting = append(sweep.waiting, h)"),
 	},
 	{

@@ -1,0 +1,90 @@
+package ownership
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// rejoinWithHandles returns the next incarnation of a node that held the keys "0" to count-1.
+func (c *testCluster) rejoinWithHandles(count int) *testNode {
+	c.acquireKeys(count)
+	return c.nodes[c.rejoin(nodeB)]
+}
+
+// B2: a handle that waited behind other work could outlast its grace period.
+func TestHandlesResumeWhileOtherWindowsAreFull(t *testing.T) {
+	const handleCount = 4
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 1 })
+	node := c.rejoinWithHandles(handleCount)
+	for _, q := range []*originQueue{&node.admission.local, &node.admission.acquires, &node.admission.forwards} {
+		for range q.limit {
+			q.hold(new(slot), c.now.Monotonic)
+		}
+	}
+
+	c.tick(time.Millisecond)
+	c.runUntilIdle()
+
+	require.Equal(t, handleCount, node.Stats().Handles)
+}
+
+// Narrowed windows would take longer than the grace period.
+func TestSlowResumesKeepTheirWindows(t *testing.T) {
+	const handleCount, windowSize, roundTripTime = 400, 16, 500 * time.Millisecond
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes, config.MaxLookups = windowSize, windowSize })
+	node := c.rejoinWithHandles(handleCount)
+	node.admission.resumes.medianLatency, node.resumeSweep.medianLatency = 3*roundTripTime, 3*roundTripTime
+
+	for range DefaultConfig().GracePeriod / roundTripTime {
+		c.tick(roundTripTime)
+		c.completeRoundTrip(node)
+	}
+
+	require.Equal(t, handleCount, node.Stats().Handles)
+}
+
+// completeRoundTrip answers the lookups and quorum calls of node, but not those that the answers cause.
+func (c *testCluster) completeRoundTrip(node *testNode) {
+	calls := node.quorumCalls
+	node.quorumCalls, node.isQuorumBlocked = nil, true
+	c.runUntilIdle()
+	for _, complete := range calls {
+		complete()
+	}
+}
+
+func TestResumeOutlastsTheCallThatBeganIt(t *testing.T) {
+	const handleCount = 4
+	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
+	node := c.rejoinWithHandles(handleCount)
+	node.isQuorumBlocked = true
+	for index := range handleCount {
+		request := makeFencedRequest(node.unverified.byKey[strconv.Itoa(index)].Handle, record.Get())
+		request.Key = strconv.Itoa(index)
+		c.submit(node.self, request)
+	}
+	c.runFor(2 * DefaultConfig().RequestTimeout)
+
+	node.isQuorumBlocked = false
+	c.runUntilIdle()
+
+	require.Equal(t, handleCount, node.Stats().Handles)
+}
+
+func TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut(t *testing.T) {
+	c := newTestCluster(t)
+	node := c.rejoinWithHandles(1)
+	node.isQuorumBlocked = true
+	c.runFor(2 * DefaultConfig().RequestTimeout)
+
+	node.isQuorumBlocked, node.quorumCalls = false, nil
+	node.OnSuperseded("0", node.findEntry("0").sequence)
+	c.runFor(time.Second)
+
+	require.Equal(t, 1, node.Stats().Handles)
+}
