@@ -17,9 +17,10 @@ const Server = -1
 
 // ProcessMeter adds the samples of one process to Totals.
 type ProcessMeter struct {
-	load   *workload.Workload
-	totals *Totals
-	node   int
+	load      *workload.Workload
+	totals    *Totals
+	node      int
+	startedAt time.Duration
 
 	previous worker.Sample
 	counters *target.Counters
@@ -30,7 +31,7 @@ type ProcessMeter struct {
 // NewProcessMeter returns a meter for a process of node, or for a Server, whose
 // samples begin at the given time.
 func NewProcessMeter(load *workload.Workload, totals *Totals, node int, at time.Duration) *ProcessMeter {
-	return &ProcessMeter{load: load, totals: totals, node: node, nextIndex: int(max(at, 0) / worker.SampleInterval)}
+	return &ProcessMeter{load: load, totals: totals, node: node, startedAt: at, nextIndex: int(max(at, 0) / worker.SampleInterval)}
 }
 
 // AddSample adds the next sample, whose time must count from the start of the
@@ -102,8 +103,9 @@ func (m *ProcessMeter) addExpulsion(at time.Duration) {
 		m.totals.Cluster.SetupExpulsions++
 	}
 	isJustified := slices.ContainsFunc(m.load.Events, func(event workload.Event) bool {
+		isDraining := event.Action == workload.Drain && m.startedAt <= event.At.Duration()
+		isDue := event.At.Duration() <= at && (isDraining || at-expulsionDelay < event.GetEnd())
 		// A killed process cannot report, and its successor has had no fault.
-		isDue := event.At.Duration() <= at && at-expulsionDelay < event.GetEnd()
 		return isDue && event.HasNode(m.node) && event.JustifiesExpulsion() && event.Action != workload.Kill
 	})
 	if !isJustified {
