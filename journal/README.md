@@ -54,6 +54,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)
 - [What 240 and 1,000 nodes needed](scaling.md)
+- [A quarter of an hour of faults, and a saturated node](fleet-faults.md)
 
 ## Disk, network and memory
 

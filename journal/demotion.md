@@ -40,6 +40,7 @@ The single late seconds were not traced. Demotion gains nothing measurable for a
 - **Moving replicas at once.** On 120 saturated machines the weakest tenth were demoted and restored in turn: 154 changes in a minute, and goodput fell from 1.90 to 1.76 million operations/s. Replicas now wait 32 s.
 - **The slow node's report waited behind its own writes.** New keys in the moved partitions stalled for 5 and 8 s on a 1 Mbit/s link. On the bulk lane they stalled for 4, 4 and 5 s.
 - **Pings in an overload** opened control connections whose handshakes timed out, and two healthy members were expelled. M8 now follows the overload state.
+- **No round trip could be extreme.** The measurement ended below the limit for an overload, so [a saturated node kept its homes](fleet-faults.md#what-failed-in-the-roll).
 - **A disk with nothing to compare.** In an idle cluster only the demoted node syncs, so it stayed demoted, and a cluster of three kept two coordinators. One simulator seed in 10,000 found it.
 
 ## Limits

@@ -14,6 +14,7 @@
 
 After one burst, p99 stayed at 10 to 15 ms for the remaining 14 s, against 4 ms before it. The cause is not known.
 The second slow link's report says 11 s, because p99 reached 20 ms in the second after the link recovered. The last two slow disks had disturbed baselines.
+Commit 96854f3 gave 2, 2 and 2 s for the CPU, and 2, 11 and 11 s for the link. 11 s means that the second after the link's recovery was late; the seconds before it were not kept.
 
 The whole sweep, with goodput during the burst as a percentage of the peak. An earlier sweep ran six clusters on one disk, which made each peak depend on the others.
 
@@ -46,13 +47,24 @@ The whole sweep, with goodput during the burst as a percentage of the peak. An e
 
 | Target | Median | Roofline | |
 |---|---|---|---|
-| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 2.4, 4.5, 0.15x | p50 1.7: no pacing, on a disk that all voters share | Met in two of three runs, and in three of nine with the series below |
+| Write p50 2.5 ms, p99 5 ms, a sixth of Valkey's | 2.3, 4.5, 0.15x | p50 1.7: no pacing, on a disk that all voters share | Met in two of three runs, and in six of fifteen with the series below |
 | One caller, 0.7 and 1.5 ms | 0.46, 0.91; Redis protocol 0.61, 1.26 | About 0.4: one sync and four wake-ups | Met |
-| 1.2x Valkey's operations per CPU-second at the fleet's load | 0.96x | About 1.25x, if only the generator woke threads | Missed: it would take a p50 of about 5 ms |
+| 1.2x Valkey's operations per CPU-second at the fleet's load | 1.07x; 0.96x in an earlier series | About 1.25x, if only the generator woke threads | Missed: it would take a p50 of about 5 ms |
 | 2x at saturation | 2.6x | Cache misses; no function has over 4% | Met |
 | 3x Valkey's peak at a p99 of 100 ms | 3.3x; takeovers 3.0x | 32 cores at 44 µs: 730,000/s, against 290,000 | Met at the rates tried. The steps allow 2.5x to 4x, and 2.4x to 3.8x |
-| Three nodes, 8 processors against 1: 4x | 2.3x | 3.4x, [with the owner's mutex or with shards](locking.md#scaling-with-processors) | Missed |
+| Three nodes, 8 processors against 1: 4x | 2.5x | 3.4x, [with the owner's mutex or with shards](locking.md#scaling-with-processors) | Missed |
 | 50 nodes on one record, p99 10 ms | 7.4 | About 6: two batches of two commits each, and the generator's tick | Met; 57e5915 has 17.8, 17.4, 15.4 |
+
+Alternating with the baseline, 91cf2ba had a p50 of 2.8, 2.8 and 2.4 ms and a p99 of 5.7, 5.3 and 4.7 ms, on 11.5, 11.8 and 11.4 cores. At 500,000 operations/s its write p99 was 108, 63 and 49 ms.
+Commit c193f5d gave:
+
+| | roamkv | Valkey | The first release, 57e5915 |
+|---|---|---|---|
+| A write's service time, p50 ms | 2.9, 2.3, 2.4 | 21, 17, 17 | 5.8, 5.7, 5.8 |
+| The same, p99 | 5.5, 4.5, 4.5 | 40, 31, 31 | 14.5, 14.3, 14.4 |
+| A write from its scheduled time, p99 ms | 6.5, 5.6, 5.6 | 41, 31, 32 | 15.4, 15.2, 15.3 |
+| A takeover, likewise | 9.3, 8.3, 8.2 | 42, 32, 32 | 12.8, 12.6, 12.7 |
+| Cores of the whole machine, with kernel threads | 11.9, 10.9, 11.2 | 10.8, 10.7, 11.1 | 10.2, 10.1, 9.4 |
 
 Two earlier series at the fleet's load are worse than the one in the manual. The runs marked \* lost about 15 cores to the host, which makes their CPU figures meaningless.
 
@@ -70,9 +82,19 @@ On an earlier guest, Valkey passed 200,000 once, with 92 ms.
 
 Valkey has no fair figure for one sequential caller. The benchmark's `WAITAOF` took 0.7 s each, probably because an idle replica reports its sync only once a second.
 
+### A busy host
+
+In a busy host, a node adds more CPU than Valkey's clients and servers do. With `host_messages_per_s=5000 records=24000`, each process also serves 256 connections of its own:
+
+| | No operations | roamkv | Valkey |
+|---|---|---|---|
+| Cores of the whole machine | 13.4\*, 13.9, 14.5 | 15.3\*, 24.4, 23.1\* | 16.1\*, 21.1, 20.0\* |
+| A write's service time, p99 ms | | 24\*, 6.1, 7.5\* | 70\*, 29, 48\* |
+
 ## Faults
 
-Commit 0761ec0, one event in each run, alternating between 8 processors a node and 1. [resume-trace.md](resume-trace.md) has the causes of the misses.
+On 91cf2ba the medians meet every target below except others' p99, which is 4x the steady one. Only one run of the zone missed.
+The rest of this section is of commit 0761ec0, one event in each run, alternating between 8 processors a node and 1. [resume-trace.md](resume-trace.md) has the causes of the misses.
 The guest waited for up to 0.6 of its host's cores during the single faults, and for about 2 in two of the zone's runs. The last, with 1 processor, has no figure of its own.
 
 | Target | Median with 8 | Runs that met it | Median with 1 | Runs that met it |
@@ -84,6 +106,17 @@ The guest waited for up to 0.6 of its host's cores during the single faults, and
 | A zone, 1.5 s | 1.66 | 0 | 2.32 | 0 |
 | Longest stall in a drain, 0.25 s | 0.245 | 2 | 0.26 | 0 |
 | Others' p99 in a voter's crash, twice the steady one | 5x | 0 | 8x | 0 |
+
+| Event | Devices | All write again, s | Others' p99, ms | With `--gomaxprocs=1`, s | Others' p99, ms |
+|---|---|---|---|---|---|
+| A voter is killed | 25,000 | 0.24, 0.19, 0.22 | 48, 28, 33 | 0.25, 0.20, 0.29 | 59, 50, 85 |
+| The leader is killed | 25,000 | 0.21, 0.20, 0.24 | 29, 30, 25 | 0.27, 0.22, 0.25 | 64, 49, 65 |
+| A voter freezes | 25,000 | 0.52, 0.51, 0.63 | 52, 50, 62 | 0.61, 0.53, 0.55 | 76, 78, 72 |
+| A voter drains | 25,000 | 0.28, 0.30, 0.26 | 36, 36, 31 | 0.30, 0.28, 0.32 | 62, 91, 52 |
+| The longest stall in that drain | | 0.25, 0.26, 0.23 | | 0.26, 0.26, 0.31 | |
+| A zone of 8 is killed | 200,000 | 2.20, 1.59, 1.66 | 1,577, 1,036, 1,141 | 2.32, 2.26, 2.58 | 1,653, 1,611, 1,879 |
+| A voter of an idle cluster is killed | 1 | 0.019, 0.013, 0.003 | | 0.015, 0.020, 0.016 | |
+| Its leader | 1 | 0.014, 0.019, 0.021 | | 0.015, 0.023, 0.016 | |
 
 `stalls-12` ran with seeds 1 to 3 and `--gomaxprocs=2`, on 9 shared cores and a memory file system, at three commits shortly before that one.
 
