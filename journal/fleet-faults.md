@@ -48,7 +48,7 @@ That overload was the machine's. Three faults of the store made it everyone's:
    An outstanding ping now keeps its sample.
 2. **It got sound peers expelled.** It heard from some peers only after 10 s, and M8 expels the newer end of a link. Its other reports were withdrawn all the time, which a broken link does not cause.
    The leader now waits up to 100 leases while that continues. Ignoring the reports of a backlogged member was rejected, because a broken link causes a backlog too.
-3. **Its handles did not resume.** It was expelled three times, and resumes waited behind new acquires. The [independent check](independent-check.md) found the same fault.
+3. **Its handles did not resume.** It was expelled three times, and resumes waited behind new acquires. The [independent check](independent-check.md) found the same fault. They now have a window of their own, but a node that is starved of CPU [still loses handles](independent-check.md#resumes-in-overload).
    The report does not name the nodes of lost handles, so their attribution is an inference.
 
 ## The first two, reproduced
