@@ -186,6 +186,7 @@ Later seeds gave more false positives:
 | 80,345,203 | H11, a missing event | Its first delivery was lost. A full restart with slow clocks then set cluster time back by 5.4 s (T6), so the next was not yet due | The timeout begins when cluster time has regained its maximum |
 | 80,401,473 | N6, the grace deadline | A resume reached one voter and never committed. The next owner loaded the former holder, whose departure it had not seen | The check is skipped if the last commit gives the token another holder |
 | 80,423,624 | P5, an expiry | All nodes lost power 102 ms after cluster time was first set, and before its commit. It restarted at a clock that was 23 minutes slow (T6) | No deadline is awaited after a setback of a minute |
+| 91,179,549 | B2, the window of acquires | One of two lookups was a resume, and resumes had just got their own window | Resumes do not count |
 
 The profile is flat, at about 60 ms of CPU a schedule with 32 workers. Profile-guided optimization gained 7%, and smaller heaps lost 13% or more. Neither is used.
 

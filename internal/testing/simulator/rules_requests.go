@@ -44,7 +44,9 @@ func (r *requestRules) checkStep(s *step) {
 func (r *requestRules) checkSubmission(s *step, o *operation) {
 	config := &r.cluster.settings.config.Ownership
 	for _, lookup := range listSent[*ownership.Lookup](s) {
-		if lookup.Key == o.key && lookup.Purpose == ownership.PurposeAcquire && o.action == actionAcquire {
+		// A submission can send the resume that precedes it, which has its own window.
+		mayBeResume := lookup.Condition.Token != 0 && (lookup.Condition != o.condition || r.holdsKey(o.key))
+		if lookup.Key == o.key && lookup.Purpose == ownership.PurposeAcquire && o.action == actionAcquire && !mayBeResume {
 			r.acquireCount++
 		}
 	}
