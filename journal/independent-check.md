@@ -111,3 +111,6 @@ The benchmark then paused one of eight nodes, each with 50,000 handles and 3,000
 
 So a node that is starved of CPU still loses handles. At 0.25 it made 63,000 commits in 45 s, a third of them resumes. The voter had under a tenth of a core, and made under 500.
 Holding back writes for resumes was not tried: it would also stop them when disks are merely slow.
+
+Four runs on 3c4cfe3, which has these changes, passed with 3.5 million calls during 97 fault episodes. One repeated the failed run's faults under the race detector. The upgrades and installations passed again.
+The changes have the same author as the check.
