@@ -10,8 +10,12 @@ import (
 // A scan waits only for a quorum, so nothing slows the requests to the slowest
 // voter. It serves them within a budget, or they would keep out its writes (B8).
 
-// scannedKeyCost is the cost of sorting and sending one key of a page.
-const scannedKeyCost = 3
+const (
+	// scannedKeyCost is the cost of sorting and sending one key of a page.
+	scannedKeyCost = 3
+	// maxScanTimePerTick is more than the budget of one tick takes on a normal processor.
+	maxScanTimePerTick = 20 * time.Millisecond
+)
 
 type waitingScan struct {
 	from       clustermap.Incarnation
@@ -23,6 +27,20 @@ type waitingScan struct {
 type scanQueue struct {
 	budget  workBudget
 	waiting []waitingScan
+	// busyTime is the time that scans have taken since the last tick.
+	busyTime, nextRefillAt time.Duration
+}
+
+// refillBudget first waits for as long as slow scans have taken. On a slow processor the
+// next tick is due when they end, so they would otherwise hold the Voter's lock all the time.
+func (q *scanQueue) refillBudget(workPerTick int, now time.Duration) {
+	if q.busyTime > maxScanTimePerTick {
+		q.nextRefillAt = now + q.busyTime
+	}
+	q.busyTime = 0
+	if now >= q.nextRefillAt {
+		q.budget.refill(workPerTick)
+	}
 }
 
 // enqueueScan lets a retransmission keep the position of its request.
@@ -45,7 +63,9 @@ func (v *Voter) advanceScans(now time.Duration) {
 		next := queue.waiting[0]
 		queue.waiting[0], queue.waiting = waitingScan{}, queue.waiting[1:]
 		if now-next.receivedAt < 2*v.config.MaxRetransmitTimeout {
+			startedAt := v.host.Now().Monotonic
 			v.handleScan(next.from, next.message)
+			queue.busyTime += v.host.Now().Monotonic - startedAt
 		}
 	}
 }

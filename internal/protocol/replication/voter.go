@@ -131,7 +131,7 @@ func (v *Voter) Tick() {
 	v.refillCopyBudget()
 	v.requeueOverdueCopies(now.Monotonic)
 	v.advanceCopies()
-	v.scans.budget.refill(v.config.WorkPerTick)
+	v.scans.refillBudget(v.config.WorkPerTick, v.host.Now().Monotonic)
 	v.advanceScans(now.Monotonic)
 	v.advancePurges(now.Monotonic)
 	v.advanceDiscards(now.Monotonic)

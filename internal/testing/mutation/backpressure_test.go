@@ -63,6 +63,10 @@ var backPressureMutations = []mutation{
 		forceFalse("runtime/node/host.go", "lane == wire.BulkLane"),
 	},
 	{
+		"B8 slow scans follow each other without a pause", "replication.TestSlowScansTakeHalfOfVoterTime",
+		forceTrue("protocol/replication/scan_queue.go", "now >= q.nextRefillAt"),
+	},
+	{
 		"B8 a voter serves every scan at once", "replication.TestVoterServesScansWithinItsBudget",
 		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
 	},
