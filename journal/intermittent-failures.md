@@ -30,6 +30,21 @@ The simulator's traces are identical across processes, so its fixed seeds cannot
 
 The first fix for the status waited before the overview's reports. They take a second, so the lease could lapse again; the wait now follows them.
 
+## Scans on a slow processor
+
+Even with the bulk loopback, a `DBSIZE` of 150,000 records under the race detector expelled a node as unreachable in two of five runs. Changes to the test did not help.
+B8's budget counted keys per tick, and the next tick was due as soon as a scan ended. Stack dumps showed the readers waiting for the voter's lock.
+Scans that take over 20 ms are now followed by a pause of the same length, and the unchanged test passed three of three runs.
+
+Three nodes on four shared cores counted 48,600 records repeatedly, beside 600 writers:
+
+| | Before | After |
+|---|---|---|
+| With `-race`: median write, two runs | 1.8, 1.9 s | 0.11, 0.11 s |
+| With `-race`: one scan | 5 to 9 s | 2.5 to 3.6 s |
+| Without: median write, three runs | 15, 32, 33 ms | 15, 20, 13 ms |
+| Without: scans in 6 s | 38, 36, 36 | 38, 32, 30 |
+
 ## Faults in tests
 
 - The test of substitute ticks queued 4,000 callers on one processor. It failed whenever the kernel descheduled a tick, for the reason in [overload](overload.md).
@@ -45,7 +60,4 @@ The first fix for the status waited before the overview's reports. They take a s
 
 ## Left
 
-- `TestAutoReleaseEndsEveryHandle` does not pass with `-race` unless `-short` is given. Its `DBSIZE` of 150,000 records takes 2.3 s, but about 30 s under the race detector.
-  Peers then report each other as unreachable, and two of five runs expelled one. The probable cause is that B8's budget counts keys and not time, so it does not limit a processor that slow.
-  A timeout per page did not help, since repeated scans kept the test running for over 11 minutes. Polling a sample of the keys first passed two of three runs. The test is unchanged.
 - etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.
