@@ -40,11 +40,18 @@ func runBarrier[Value, Decision any](
 	if err := r.exchange.PublishValue(name, value); err != nil {
 		return decision, err
 	}
+	return broadcastDecision(ctx, r, name, func() (Decision, error) {
+		return combine(exchange.Gather[Value](gatherCtx, r.exchange, r.finalState.Machines, name))
+	})
+}
+
+// broadcastDecision returns, on every machine, the result of the leader's call of decide.
+func broadcastDecision[Decision any](ctx context.Context, r *runner, name string, decide func() (Decision, error)) (decision Decision, err error) {
 	if r.plan.MachineIndex != exchange.Leader {
 		err = r.exchange.ReadValue(ctx, exchange.Leader, name+"-decision", &decision)
 		return decision, err
 	}
-	if decision, err = combine(exchange.Gather[Value](gatherCtx, r.exchange, r.finalState.Machines, name)); err != nil {
+	if decision, err = decide(); err != nil {
 		return decision, err
 	}
 	return decision, r.exchange.PublishValue(name+"-decision", decision)
@@ -185,7 +192,7 @@ func (r *runner) shareReport(ctx context.Context) (err error) {
 	if err := exchange.Reduce(ctx, r.exchange, r.finalState.Machines, "totals", r.totals); err != nil {
 		return err
 	}
-	r.report, err = runBarrier(ctx, ctx, r, "merged", true, func([]exchange.Contribution[bool]) (*report.Report, error) {
+	r.report, err = broadcastDecision(ctx, r, "report", func() (*report.Report, error) {
 		built := report.Build(r.plan, r.schedule, r.totals)
 		built.MissingHistories = r.finalState.MissingNodes
 		return built, nil
