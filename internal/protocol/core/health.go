@@ -36,7 +36,7 @@ type roundTrips struct {
 }
 
 // recordPing never replaces an outstanding sample, or no delay could exceed the span of
-// the window. It discards all if no ping has followed since.
+// the window. It discards all samples if the previous ping was sent before since.
 func (r *roundTrips) recordPing(since, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
