@@ -15,7 +15,8 @@
 //	          a new or reused address
 //	disk      lost unsynced writes; an old, empty, corrupt, slow, hung or full disk; failing reads
 //	clock     rate drift; wall clocks that step by hours; an operator's step of cluster time
-//	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns
+//	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns;
+//	          an upgrade from the former format
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
@@ -68,7 +69,12 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func runFaultRounds(c *cluster) {
-	c.configure(drawSettings(c.random))
+	var outdated []*process
+	if chosen := drawSettings(c.random); c.drawChance(upgradeRate) {
+		outdated = c.configureForUpgrade(chosen)
+	} else {
+		c.configure(chosen)
+	}
 	c.startNodes()
 	if !c.settings.faultsDuringFormation {
 		c.awaitHealth()
@@ -79,8 +85,13 @@ func runFaultRounds(c *cluster) {
 		c.tracef("round %d begins", round)
 		// The fault model allows one bad disk until the cluster has repaired it.
 		injector.start(c.countNodes() > 1 && (round > 0 || !c.settings.faultsDuringFormation))
+		injector.scheduleUpgrades(outdated)
 		clients.start()
+		formatVersion := c.invariants.newest.GetFormatVersion()
 		c.runFor(c.settings.faultPhase)
+		if c.invariants.newest.GetFormatVersion() > formatVersion && !c.settings.faultsDuringFormation {
+			c.counters["format raised among faults"]++
+		}
 		c.tracef("faults end")
 		injector.heal()
 		c.runFor(c.drawSkewedDuration(2 * c.settings.leaseDuration))
