@@ -47,6 +47,9 @@ func (m *Member) Code(c *wire.Codec) {
 		wire.Uint(c, &m.Demotion)
 		wire.Bool(c, &m.Decommissioning)
 	}
+	if c.Version() >= 4 {
+		wire.Uint(c, &m.Process)
+	}
 }
 
 // Code implements wire.Codable.

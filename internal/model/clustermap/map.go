@@ -3,6 +3,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -51,9 +52,11 @@ type Settings struct {
 // Member is one incarnation of a node.
 type Member struct {
 	Incarnation Incarnation
-	Name        string
-	Zone        string
-	Address     string
+	// Process is read with GetProcess. It is 0 unless the process has rejoined.
+	Process Incarnation
+	Name    string
+	Zone    string
+	Address string
 	// JoinEpoch is the epoch of the first map that lists this incarnation.
 	JoinEpoch uint64
 	// MaxFormatVersion is the newest format that its release supports (M12).
@@ -64,6 +67,10 @@ type Member struct {
 	Decommissioning bool
 	Demotion        Demotion
 }
+
+// GetProcess returns the id of the member's process, which outlasts its rejoins: its
+// first incarnation, or the one that it had when the format was raised to 4 (H14).
+func (m *Member) GetProcess() Incarnation { return cmp.Or(m.Process, m.Incarnation) }
 
 // Replica is one voter of a partition's configuration. It keeps the node's name
 // and zone because the disk outlives the incarnation (R8).
@@ -147,6 +154,19 @@ func (m *Map) FindMember(incarnation Incarnation) *Member {
 func (m *Map) FindMemberByName(name string) *Member {
 	for index := range m.Members {
 		if m.Members[index].Name == name {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// FindMemberByProcess returns the member with the given process id, or nil.
+func (m *Map) FindMemberByProcess(process Incarnation) *Member {
+	if member := m.FindMember(process); member != nil {
+		return member
+	}
+	for index := len(m.Members) - 1; index >= 0 && m.Members[index].Incarnation > process; index-- {
+		if m.Members[index].GetProcess() == process {
 			return &m.Members[index]
 		}
 	}

@@ -15,6 +15,8 @@ const maxUnreachablePeers = 64
 
 // member is the state of one join and of the incarnation that it yields.
 type member struct {
+	// process is the process id of the last membership that this node has seen (H14).
+	process   clustermap.Incarnation
 	token     uint64
 	joinError error
 	// isDiskLost is set if an operator has declared so before this join (M6).
@@ -59,7 +61,7 @@ const leaveTimeoutLeases = 4
 
 // resetMember prepares a join as a new incarnation.
 func (l *Layer) resetMember() {
-	l.member = member{token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic}
+	l.member = member{process: l.member.process, token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic}
 }
 
 func (l *Layer) tickMember() {
@@ -74,7 +76,7 @@ func (l *Layer) tickMember() {
 	} else if !l.departure.leaving {
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
-			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck,
+			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,
 		})
 	}
 }
@@ -192,6 +194,7 @@ func (l *Layer) updateSelf(current *clustermap.Map) clustermap.Incarnation {
 		l.resetMember()
 		return 0
 	}
+	m.process = current.FindMember(m.incarnation).GetProcess()
 	m.reports = slices.DeleteFunc(m.reports, func(report syncReport) bool {
 		return current.Partitions[report.Partition].ConfigNumber > report.ConfigNumber
 	})

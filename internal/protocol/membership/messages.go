@@ -124,6 +124,8 @@ type joinRequest struct {
 	IsRejoin bool
 	// NeedsZoneCheck says that Zone is a default, and that this disk has never joined (M7).
 	NeedsZoneCheck bool
+	// Process is the process id of the sender's last membership, or 0 (H14).
+	Process clustermap.Incarnation
 }
 
 func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
@@ -137,6 +139,9 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	m.Limits.Code(c)
 	wire.Bool(c, &m.IsRejoin)
 	wire.Bool(c, &m.NeedsZoneCheck)
+	if c.Version() >= 4 {
+		wire.Uint(c, &m.Process)
+	}
 }
 
 // joinReply answers a joinRequest. Incarnation is 0 while the node must wait.

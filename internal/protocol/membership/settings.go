@@ -67,7 +67,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 	for index := range delta.Members {
 		if member := &delta.Members[index]; member.Incarnation > current.LastIncarnation {
 			request := &d.joiners[member.Name].request
-			member.MaxFormatVersion = request.MaxFormatVersion
+			member.MaxFormatVersion, member.Process = request.MaxFormatVersion, request.Process
 			inheritLimits(&next.Inherited, request.Limits)
 		}
 	}
