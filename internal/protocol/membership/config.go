@@ -122,6 +122,10 @@ func DefaultConfig() Config {
 	}
 }
 
+// flappingVoterLeases is for how many lease durations a silent Raft voter that is flapping
+// may stay. Meanwhile another coordinator cannot finish a restart without it (M6).
+const flappingVoterLeases = 10
+
 // renewalsPerLease is how many times a member renews within one lease duration.
 const renewalsPerLease = 5
 

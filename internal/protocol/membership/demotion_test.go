@@ -84,6 +84,25 @@ func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
 	c.waitUntilStable()
 }
 
+func TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode(t *testing.T) {
+	for name, timing := range map[string]struct{ pause, crashDelay time.Duration }{
+		"crash during a pause":     {time.Second, 800 * time.Millisecond},
+		"crash after a pause":      {time.Second, 2 * time.Second},
+		"crash after a long pause": {6 * time.Second, 7 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			flapping, crashed := c.listFollowers()[0], c.listFollowers()[1]
+			flapping.pause(time.Second)
+			c.run(2 * time.Second)
+			flapping.pause(timing.pause)
+			c.run(timing.crashDelay)
+			crashed.crash()
+			c.waitUntilStable()
+		})
+	}
+}
+
 func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
 	c := startCluster(t, 5)
 	node, leader := c.listPlainMembers()[0], c.findLeader()

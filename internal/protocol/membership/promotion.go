@@ -111,7 +111,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	set := &d.coordinator.state.Coordinators
 	raftVoters := set.Current.listRaftVoters()
 	// A dead Raft voter goes first, because every restart needs the others' reports (M6).
-	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount {
+	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount && !d.awaitsReturn(*dead, raftVoters) {
 		return &coordinatorChange{Coordinator: *dead, Remove: true}
 	}
 	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
@@ -151,6 +151,15 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
 	return d.planRelocation(raftVoters)
+}
+
+// awaitsReturn reports whether a dead Raft voter stays for now, because it is flapping and
+// no member can replace it. After its removal, the crash of another Raft voter would
+// leave no quorum even when it has returned (D1).
+func (d *leader) awaitsReturn(dead clustermap.Coordinator, raftVoters coordinatorList) bool {
+	record := d.demotions.records[dead.Name]
+	return record != nil && record.reasons.Has(clustermap.Flapping) && d.getCoordinatorSilence(dead.ID) < flappingVoterLeases*d.getLeaseDuration() &&
+		len(raftVoters) == defaultRaftVoterCount && len(d.coordinator.state.Coordinators.Current) == len(raftVoters) && d.findCandidate(nil, true) == nil
 }
 
 // planLearnerChange promotes a learner that has caught up, or removes one that has failed.
@@ -197,7 +206,8 @@ func (d *leader) getTargetRaftVoterCount() int {
 }
 
 // findCandidate returns the oldest healthy member of a zone with the fewest Raft voters, or nil.
-func (d *leader) findCandidate(zoneCounts map[string]int, acceptsSlow bool) *clustermap.Member {
+// With acceptsDemoted, any working disk qualifies: a third Raft voter cannot delay a quorum of two.
+func (d *leader) findCandidate(zoneCounts map[string]int, acceptsDemoted bool) *clustermap.Member {
 	var best *clustermap.Member
 	members := d.getMap().Members
 	for index := range members {
@@ -206,7 +216,7 @@ func (d *leader) findCandidate(zoneCounts map[string]int, acceptsSlow bool) *clu
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
-		isEligible := !member.Demotion.DelaysQuorums() || acceptsSlow && !member.Demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
+		isEligible := !member.Demotion.DelaysQuorums() || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
 		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			best = member
 		}

@@ -60,6 +60,22 @@ func TestSlowMemberKeepsReplicasThatNoOtherCanTake(t *testing.T) {
 	}
 }
 
+func TestDemotedMemberOfThreeRegainsItsReplicas(t *testing.T) {
+	for _, demotion := range []clustermap.Demotion{clustermap.Flapping, clustermap.Slow, persistentlySlow} {
+		for _, changesLeader := range []bool{false, true} {
+			c := newSettledCluster(t, 3, 1, 8)
+			c.expel("n2")
+			c.run(time.Second)
+			if changesLeader {
+				c.changeLeader()
+			}
+			c.apply(Input{Joiners: []Joiner{{Name: "n2", Zone: "z2", Demotion: demotion}}})
+			c.runUntilStable()
+			require.Equal(t, 8, c.countReplicasByName()["n2"], "%v, new leader: %t", demotion, changesLeader)
+		}
+	}
+}
+
 func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
 	c := newSettledCluster(t, 4, 1, 1)
 	voters := listReplicaNames(c.current.Partitions[0].Voters)

@@ -43,10 +43,10 @@ type node struct {
 
 func (n *node) isAvailable() bool { return n.canHoldReplicas() && !n.demotion.ExcludesReplicas() }
 
-// canHoldReplicas is also true of a persistently slow node, which keeps the slots
-// that no other node can take: a slow third copy is better than none (D1).
+// canHoldReplicas is also true of a persistently slow or flapping node, which has the
+// slots that no other node can take: an unreliable third copy is better than none (D1).
 func (n *node) canHoldReplicas() bool {
-	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk|clustermap.Flapping)
+	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk)
 }
 
 func (n *node) isSound() bool    { return n.isAvailable() && !n.demotion.DelaysQuorums() }
@@ -98,10 +98,10 @@ type layout struct {
 	retireAt time.Duration
 
 	// update derives the remaining fields. receivers lists the nodes that are
-	// available and selected.
-	receivers []*node
-	groups    []group
-	groupSize int
+	// available and selected, and demotedNodes those that get a slot if no receiver can.
+	receivers, demotedNodes []*node
+	groups                  []group
+	groupSize               int
 	// tripleCount is 0 unless the selection is to form disjoint triples (R15).
 	tripleCount int
 }
@@ -240,7 +240,9 @@ func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 		switch {
 		case holder.isAvailable():
 		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isSound) < 2:
-			replacement = l.chooseSuccessor(g, slot)
+			if replacement = l.chooseSuccessor(g, slot); replacement == nil && !holder.canHoldReplicas() {
+				replacement = l.chooseDemotedNode(g)
+			}
 		case holder == l.unknown:
 			replacement = l.chooseNewNode(g, slot)
 		}
@@ -304,6 +306,16 @@ func (l *layout) chooseNode(g *group, slot int) *node {
 		}
 	}
 	return best
+}
+
+// chooseDemotedNode returns a demoted node that g lacks and that can hold replicas, or nil.
+func (l *layout) chooseDemotedNode(g *group) *node {
+	for _, candidate := range l.demotedNodes {
+		if !slices.Contains(g.slots[:], candidate) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // chooseNewNode returns a node that may be the unknown holder of the slot

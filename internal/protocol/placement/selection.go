@@ -54,11 +54,13 @@ func (l *layout) selectNodes(draft *clustermap.Map, input Input) (isChanged bool
 	}
 
 	previous, hasSurplus := l.receivers, false
-	l.receivers = nil
+	l.receivers, l.demotedNodes = nil, nil
 	for _, member := range draft.Members {
 		known := l.nodes[member.Name]
 		if known.canReceive() {
 			l.receivers = append(l.receivers, known)
+		} else if known.canHoldReplicas() && known.demotion.DelaysQuorums() {
+			l.demotedNodes = append(l.demotedNodes, known)
 		}
 		hasSurplus = hasSurplus || known.isSurplus()
 	}

@@ -98,4 +98,16 @@ var demotionMutations = []mutation{
 		"M8 later pauses excuse a report", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
 		forceTrue("protocol/membership/reachability.go", "report.since > target.lastGap.startedAt"),
 	},
+	{
+		"D1 a flapping node is no third Raft voter", "membership.TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode",
+		replaceText("protocol/membership/promotion.go", "Has(clustermap.FailedDisk)", "Has(clustermap.FailedDisk|clustermap.Flapping)"),
+	},
+	{
+		"D1 a flapping third Raft voter is removed in each pause", "membership.TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode",
+		forceFalse("protocol/membership/promotion.go", "d.awaitsReturn(*dead, raftVoters)"),
+	},
+	{
+		"D1 a demoted node fills no empty slot", "placement.TestDemotedMemberOfThreeRegainsItsReplicas",
+		skipStatement("protocol/placement/layout.go", "replacement = l.chooseDemotedNode(g)"),
+	},
 }

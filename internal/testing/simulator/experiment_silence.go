@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // This file has the experiments in which nodes stop answering.
@@ -19,6 +20,7 @@ var silenceExperiments = []experimentKind{
 	{"starvation", 4, 5, (*experiment).starveNode},
 	{"exit with a notice", 3, 6, (*experiment).exitWithNotice},
 	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
+	{"crash beside a flapping node", 3, 3, (*experiment).crashBesideFlappingNode},
 	{"crash before an outage", 4, 4, (*experiment).crashBeforeOutage},
 	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
 }
@@ -158,6 +160,29 @@ func (e *experiment) expelRepeatedly() {
 	}
 	e.demotable = nil
 	e.restartAfterExpulsion(n)
+}
+
+// crashBesideFlappingNode expects the other two nodes of three to serve every partition,
+// whether the crash falls into a pause of the flapping node or follows it (D1).
+func (e *experiment) crashBesideFlappingNode() {
+	flapping := e.shuffleFollowers()[0]
+	crashed := e.shuffleNodes(func(n *node) bool { return n == flapping })[0]
+	e.expelByPause(flapping, 5*e.lease)
+	e.awaitHealth()
+	e.pauseFor(flapping, e.lease*7/4)
+	e.runFor(e.drawDuration(e.lease*3/2, e.lease*5/2))
+	e.expellable, e.demotable = e.nodes, e.nodes
+	e.stopNode(crashed, true)
+	e.expectServiceWithout(crashed, "D1: two of three nodes serve although one is flapping")
+	e.startNode(crashed)
+}
+
+// expectServiceWithout waits until crashed has no duty, and every partition has a write quorum.
+func (e *experiment) expectServiceWithout(crashed *node, description string) {
+	e.expectWithin(20*e.lease, description, func() bool {
+		newest := e.invariants.newest
+		return newest.FindMemberByName(crashed.name) == nil && len(newest.Members) == len(e.nodes)-1 && placement.Diagnose(newest).UnavailablePartitions == 0
+	})
 }
 
 func (e *experiment) restartAfterExpulsion(n *node) {
