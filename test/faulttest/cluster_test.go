@@ -129,6 +129,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 		t.Parallel()
 	}
 	options.nodeCount, options.timeout = cmp.Or(options.nodeCount, 5), cmp.Or(options.timeout, 2*time.Second)
+	options.binaryDirectory = cmp.Or(options.binaryDirectory, binaryDirectory)
 	if options.durability == "" && *prefersMemory {
 		options.durability, options.crashInterval = roamkv.MemoryDurability, memoryCrashInterval
 	}
@@ -165,7 +166,7 @@ func (c *cluster) runInit(extraFlags ...string) {
 	if c.options.nodesPerVoter != 0 {
 		extraFlags = append(extraFlags, "--nodes-per-voter", strconv.Itoa(c.options.nodesPerVoter))
 	}
-	require.NoError(c.t, runBinary(slices.Concat([]string{
+	require.NoError(c.t, runBinaryFrom(c.options.binaryDirectory, slices.Concat([]string{
 		"init", "--nodes", strconv.Itoa(c.options.nodeCount), "--coordinators", strings.Join(coordinatorNames, ","),
 		"--partitions", strconv.Itoa(cmp.Or(c.options.partitionCount, 64)),
 		"--durability", string(cmp.Or(c.options.durability, roamkv.DiskDurability)),
@@ -192,8 +193,10 @@ func (c *cluster) stopAll() {
 func (c *cluster) getCredentialsDirectory() string { return filepath.Join(c.directory, "credentials") }
 
 // runBinary runs one roamkv command.
-func runBinary(arguments ...string) error {
-	command := exec.Command(filepath.Join(binaryDirectory, "roamkv"), arguments...)
+func runBinary(arguments ...string) error { return runBinaryFrom(binaryDirectory, arguments...) }
+
+func runBinaryFrom(directory string, arguments ...string) error {
+	command := exec.Command(filepath.Join(directory, "roamkv"), arguments...)
 	command.Env = []string{}
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("roamkv %q: %w: %s", arguments, err, output)

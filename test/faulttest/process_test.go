@@ -60,6 +60,8 @@ type node struct {
 	scalesProcessors bool
 	// address is that of the node's proxy, which the node advertises.
 	address string
+	// binaryDirectory, if set, replaces that of the cluster's options.
+	binaryDirectory string
 	// isRetired keeps repairAll from starting the node.
 	isRetired bool
 	process   atomic.Pointer[process]
@@ -109,7 +111,7 @@ func (n *node) start() {
 		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,
 		"--join", strings.Join(c.listSeeds(), ","), "--timeout", c.options.timeout.String(),
 		"--drain-period", "300ms", "--idle-release", "2s", "--no-password")
-	directory := cmp.Or(c.options.binaryDirectory, binaryDirectory)
+	directory := cmp.Or(n.binaryDirectory, c.options.binaryDirectory)
 	p.command = exec.Command(filepath.Join(directory, "roamkv"), append([]string{"serve"}, arguments...)...)
 	if n.isEmbedded {
 		p.command = exec.Command(filepath.Join(directory, "embeddednode"), arguments...)

@@ -1,7 +1,6 @@
 package faulttest
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -23,74 +22,80 @@ type queueChecker struct {
 	acknowledgedSequence, cursor atomic.Int64
 }
 
-func (k *queueChecker) isAnswered(err error) bool {
-	assert.True(k.t, err == nil || call.Reply{Outcome: classifyRedisError(err)}.IsRetryable(), err)
-	return err == nil
+// isAnswered fails the test on an error that is not retryable.
+func isAnswered(t *testing.T, reply call.Reply) bool {
+	assert.True(t, reply.Outcome == call.Succeeded || reply.IsRetryable(), reply.Error)
+	return reply.Outcome == call.Succeeded
 }
 
 // newProducer repeats each value, under one request id, until it is acknowledged.
-func (k *queueChecker) newProducer() func(*redis.Client) {
-	ctx, value := context.Background(), fmt.Sprintf("%0100d", newID())
-	return func(client *redis.Client) {
-		transaction := client.TxPipeline()
-		enqueue := transaction.Do(ctx, "ROAM.ONCE", value, "ROAM.ENQUEUE", k.key, value)
-		count := transaction.HIncrBy(ctx, k.key, "count", 1)
-		if _, err := transaction.Exec(ctx); k.isAnswered(err) {
-			assert.Equal(k.t, count.Val(), enqueue.Val(), "the field and the queue must share a commit")
-			k.acknowledged.Store(value, count.Val())
-			k.acknowledgedSequence.Store(count.Val())
+func (k *queueChecker) newProducer() func(messenger) {
+	value := fmt.Sprintf("%0100d", newID())
+	return func(client messenger) {
+		if reply := client.enqueue(call.QueueEntry{Key: k.key, Value: value}); isAnswered(k.t, reply.Reply) {
+			assert.Equal(k.t, reply.Value, reply.Entries[0].Sequence, "the field and the queue must share a commit")
+			k.acknowledged.Store(value, reply.Value)
+			k.acknowledgedSequence.Store(reply.Value)
 			value = fmt.Sprintf("%0100d", newID())
 		}
 	}
 }
 
 // consumeEntries leaves some entries behind, so that the writes replicate as patches.
-func (k *queueChecker) consumeEntries(client *redis.Client) {
-	const keptCount = 100
-	ctx, acknowledgedSequence := context.Background(), k.acknowledgedSequence.Load()
-	entries, err := client.Do(ctx, "ROAM.READQUEUE", k.key, k.cursor.Load(), "COUNT", keptCount).Slice()
-	if !k.isAnswered(err) {
+func (k *queueChecker) consumeEntries(client messenger) {
+	acknowledgedSequence := k.acknowledgedSequence.Load()
+	reply := client.readQueue(call.QueueEntry{Key: k.key, Sequence: k.cursor.Load()})
+	if !isAnswered(k.t, reply.Reply) {
 		return
 	}
-	for _, fields := range entries {
-		entry := fields.([]any)
-		assert.Equal(k.t, k.cursor.Add(1), entry[0], "the sequence numbers must have no gap")
-		_, isRepeated := k.consumed.LoadOrStore(entry[1], entry[0])
+	for _, entry := range reply.Entries {
+		assert.Equal(k.t, k.cursor.Add(1), entry.Sequence, "the sequence numbers must have no gap")
+		_, isRepeated := k.consumed.LoadOrStore(entry.Value, entry.Sequence)
 		assert.False(k.t, isRepeated, "entry %v was enqueued twice", entry)
 	}
-	assert.True(k.t, len(entries) == keptCount || k.cursor.Load() >= acknowledgedSequence, "the read misses entry %d", acknowledgedSequence)
-	k.isAnswered(client.Do(ctx, "ROAM.TRIMQUEUE", k.key, max(0, k.cursor.Load()-keptCount)).Err())
+	assert.True(k.t, len(reply.Entries) == queuePageSize || k.cursor.Load() >= acknowledgedSequence, "the read misses entry %d", acknowledgedSequence)
+	isAnswered(k.t, client.trimQueue(call.QueueEntry{Key: k.key, Sequence: max(0, k.cursor.Load()-queuePageSize)}).Reply)
+}
+
+func (k *queueChecker) waitForEntries(c *cluster) {
+	expected := k.acknowledgedSequence.Load() + 20
+	c.waitUntil("further entries are consumed", func() bool { return k.cursor.Load() >= expected })
+}
+
+// requireAllEntries consumes the rest of the queue on reader, which serves the Redis protocol.
+func (k *queueChecker) requireAllEntries(c *cluster, reader *node) {
+	c.waitUntil("the queue is consumed", func() bool {
+		k.consumeEntries(reader.getMessenger())
+		return fmt.Sprint(k.cursor.Load()) == reader.runCommand("HGET", k.key, call.CountFieldName)
+	})
+	for value, expected := range k.acknowledged.Range {
+		sequence, _ := k.consumed.Load(value)
+		require.Equal(k.t, expected, sequence, "sequence number of %s", value)
+	}
+	c.logEvent("consumed %d entries", k.cursor.Load())
 }
 
 func TestQueueKeepsEachEntryOnceAndInOrder(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
 		k, holder := &queueChecker{t: t, key: newKey("queue")}, c.listRedisNodes()[0]
-		stop := sync.OnceFunc(c.repeatSteps(k.newProducer(), k.newProducer(), k.newProducer(), k.consumeEntries))
-		defer stop()
-		waitForEntries := func() {
-			expected := k.acknowledgedSequence.Load() + 20
-			c.waitUntil("further entries are consumed", func() bool { return k.cursor.Load() >= expected })
+		var steps []func(*redis.Client)
+		for _, step := range []func(messenger){k.newProducer(), k.newProducer(), k.newProducer(), k.consumeEntries} {
+			steps = append(steps, func(client *redis.Client) { step(redisConnection{client}) })
 		}
+		stop := sync.OnceFunc(c.repeatSteps(steps...))
+		defer stop()
 		isolate := func(n *node) { c.network.isolateNodes(linkDropping, n) }
 		for _, inject := range []func(*node){(*node).kill, isolate, (*node).pause, func(*node) { c.killAll() }} {
 			holder.runCommand("ROAM.ACQUIRE", k.key)
-			waitForEntries()
+			k.waitForEntries(c)
 			if inject(holder); len(c.listRunning()) > 0 {
 				c.waitUntilExpelled(holder)
 			}
 			c.repairAll()
 			holder = pickOne(c.listRedisNodes())
-			waitForEntries()
+			k.waitForEntries(c)
 		}
 		stop()
-		c.waitUntil("the queue is consumed", func() bool {
-			k.consumeEntries(holder.getRedisClient())
-			return fmt.Sprint(k.cursor.Load()) == holder.runCommand("HGET", k.key, "count")
-		})
-		for value, expected := range k.acknowledged.Range {
-			sequence, _ := k.consumed.Load(value)
-			require.Equal(t, expected, sequence, "sequence number of %s", value)
-		}
-		c.logEvent("consumed %d entries", k.cursor.Load())
+		k.requireAllEntries(c, holder)
 	})
 }

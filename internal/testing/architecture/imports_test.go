@@ -27,7 +27,7 @@ const (
 var layers = [][]string{
 	{"cmd/roamkv", "cmd/etcdbench", "examples", "test/faulttest"},
 	{"internal/testing/architecture", "internal/testing/compatibility", "internal/testing/mutation", "internal/testing/simulator"},
-	{"internal/bench", "internal/command/devcluster"},
+	{"internal/bench", "internal/command/devcluster", "internal/testing/release"},
 	{"internal/command/daemon", "internal/command/terminal", "internal/frontend/importer"},
 	{"internal/frontend/backup"},
 	{"server", "internal/testing/testcluster"},
