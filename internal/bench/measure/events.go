@@ -97,17 +97,17 @@ func LosesOwner(event *workload.Event) bool {
 func (m *Meter) addResumption(entries []history.Entry, eventIndex int) {
 	event, totals := &m.run.Workload.Events[eventIndex], &m.totals.Events[eventIndex]
 	displacedAt := m.run.Start + event.At.Duration()
-	resumeTime := Infinite
+	resumeTime, node := Infinite, 0
 	for index := range entries {
 		entry := &entries[index]
 		isDeviceWrite := entry.Kind.IsWrite() && entry.Token != 0 && entry.Class != history.ClassStale
-		if isDeviceWrite && entry.Outcome == history.OutcomeOK && entry.ScheduledAt() >= displacedAt {
-			resumeTime = min(resumeTime, entry.Returned-displacedAt)
+		if isDeviceWrite && entry.Outcome == history.OutcomeOK && entry.ScheduledAt() >= displacedAt && entry.Returned-displacedAt < resumeTime {
+			resumeTime, node = entry.Returned-displacedAt, int(entry.Node)
 		}
 	}
 	if resumeTime != Infinite {
-		totals.ResumedCount++
-		totals.ResumeTime = max(totals.ResumeTime, resumeTime)
+		totals.ResumeTimes.addLatency(resumeTime, fineDigits)
+		growTo(&totals.Resumptions, node).merge(Resumption{DeviceCount: 1, MaxTime: resumeTime})
 	}
 	if resumeTime > StallThreshold && LosesOwner(event) {
 		totals.StalledDisplaced++

@@ -65,7 +65,7 @@ func NewMeter(run *Run, totals *Totals) *Meter {
 	cutoffs := make([][]*workload.Event, run.Workload.CountAllNodes())
 	for index := range run.Workload.Events {
 		event := &run.Workload.Events[index]
-		if event.Action == workload.Partition || LosesOwner(event) {
+		if event.IsolatesNodes() || LosesOwner(event) {
 			for _, node := range event.Nodes {
 				cutoffs[node] = append(cutoffs[node], event)
 			}
@@ -203,7 +203,7 @@ func (m *Meter) AddLostHandles(fencedCalls []*history.Entry) {
 			return event.Action == workload.Drain && event.HasNode(int(fenced.Node)) && isOldProcess && fenced.Returned-m.run.Start >= event.At.Duration()
 		})
 		if !isDrained {
-			m.totals.LostHandleCount++
+			*growTo(&m.totals.LostHandleCounts, int(fenced.Node))++
 		}
 	}
 }

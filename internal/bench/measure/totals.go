@@ -26,10 +26,10 @@ type Totals struct {
 	ErrorCount int64
 	// StaleWrites counts the writes through replaced handles; Completed are those accepted.
 	StaleWrites Counts
-	// LostHandleCount counts the handles that ended without a takeover, a deletion or a drain.
-	LostHandleCount int64
-	Service         Service
-	Cluster         Cluster
+	// LostHandleCounts counts, by node, the handles that ended without a takeover, a deletion or a drain.
+	LostHandleCounts []int64
+	Service          Service
+	Cluster          Cluster
 }
 
 // Counts holds the numbers of scheduled and completed operations.
@@ -92,10 +92,10 @@ func (w *Window) merge(other *Window) {
 type Event struct {
 	Window     Window
 	Unaffected Histogram
-	// ResumedCount counts the displaced devices that had a write acknowledged,
-	// and ResumeTime is the longest that one of them took.
-	ResumedCount int64
-	ResumeTime   time.Duration
+	// ResumeTimes covers the displaced devices that had a write acknowledged.
+	ResumeTimes Histogram
+	// Resumptions has the same devices by the node of that write.
+	Resumptions []Resumption
 	// StalledDisplaced and StalledOthers count the records that were seen to stall.
 	StalledDisplaced, StalledOthers int64
 	// WriteSlices and LookupSlices divide the window into periods of StallThreshold.
@@ -108,6 +108,16 @@ type Event struct {
 	HitsLeader, HitsVoter bool
 }
 
+// Resumption holds the number of devices that resumed on one node, and the longest time that one took.
+type Resumption struct {
+	DeviceCount int64
+	MaxTime     time.Duration
+}
+
+func (r *Resumption) merge(other Resumption) {
+	r.DeviceCount, r.MaxTime = r.DeviceCount+other.DeviceCount, max(r.MaxTime, other.MaxTime)
+}
+
 // UnownedSecond holds the latencies of the operations that were scheduled in one second.
 type UnownedSecond struct{ All, Takeovers Histogram }
 
@@ -118,8 +128,10 @@ type Slice struct{ UsedCount, StalledCount int64 }
 func (e *Event) merge(other *Event) {
 	e.Window.merge(&other.Window)
 	e.Unaffected.Merge(&other.Unaffected)
-	e.ResumedCount += other.ResumedCount
-	e.ResumeTime = max(e.ResumeTime, other.ResumeTime)
+	e.ResumeTimes.Merge(&other.ResumeTimes)
+	for node, resumption := range other.Resumptions {
+		growTo(&e.Resumptions, node).merge(resumption)
+	}
 	e.StalledDisplaced += other.StalledDisplaced
 	e.StalledOthers += other.StalledOthers
 	addSlices(&e.WriteSlices, other.WriteSlices)
@@ -158,6 +170,9 @@ type Interval struct {
 	VoterCPU           time.Duration
 	VoterResidentBytes int64
 	VoterCount         int
+	// MachineCPU is the busy time of MachineCount whole machines, and StolenCPU what their hypervisors withheld.
+	MachineCPU, StolenCPU time.Duration
+	MachineCount          int
 	// IsDegraded is the view of the highest Epoch that any node had.
 	Epoch      uint64
 	IsDegraded bool
@@ -172,6 +187,9 @@ func (i *Interval) AddResources(other *Interval) {
 	i.VoterCPU += other.VoterCPU
 	i.VoterResidentBytes += other.VoterResidentBytes
 	i.VoterCount += other.VoterCount
+	i.MachineCPU += other.MachineCPU
+	i.StolenCPU += other.StolenCPU
+	i.MachineCount += other.MachineCount
 }
 
 // Merge adds other, which covers other records, processes or times.
@@ -221,7 +239,9 @@ func (t *Totals) Merge(other *Totals) {
 	t.UntimedCount += other.UntimedCount
 	t.ErrorCount += other.ErrorCount
 	t.StaleWrites.merge(other.StaleWrites)
-	t.LostHandleCount += other.LostHandleCount
+	for node, count := range other.LostHandleCounts {
+		*growTo(&t.LostHandleCounts, node) += count
+	}
 	t.Service.merge(&other.Service)
 
 	t.Cluster.Expulsions += other.Cluster.Expulsions

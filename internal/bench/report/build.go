@@ -33,7 +33,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		UnreadableRecords: int64(summary.KeyCount) - verdict.FinalReads,
 		UnknownWrites:     verdict.UnknownWrites, UntimedOps: totals.UntimedCount, CallErrors: totals.ErrorCount,
 		StaleWrites: totals.StaleWrites.Offered, StaleWritesAccepted: totals.StaleWrites.Completed,
-		UnservedCalls: totals.Service.ListUnserved(), LostHandles: totals.LostHandleCount,
+		UnservedCalls: totals.Service.ListUnserved(), LostHandlesByNode: map[int]int64{},
 
 		Expulsions: cluster.Expulsions, FalseExpulsions: cluster.FalseExpulsions, SetupExpulsions: cluster.SetupExpulsions,
 		MaxHops: cluster.MaxHops, Lookups: cluster.Lookups, LookupRetries: cluster.LookupRetries,
@@ -41,6 +41,11 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
+	}
+	for node, count := range totals.LostHandleCounts {
+		if report.LostHandles += count; count > 0 {
+			report.LostHandlesByNode[node] = count
+		}
 	}
 	report.UnfinishedOps, report.SupersededOps = report.Steady.FailedOps, report.Steady.SupersededOps
 	for index := range report.Events {
@@ -61,6 +66,11 @@ func computeRatio[Numerator, Denominator number](numerator Numerator, denominato
 		return 0
 	}
 	return Figure(float64(numerator) / float64(denominator))
+}
+
+// computeCores returns the mean number of busy cores in sampleCount intervals.
+func computeCores(cpu time.Duration, sampleCount int) Figure {
+	return computeRatio(cpu, time.Duration(sampleCount)*worker.SampleInterval)
 }
 
 func convertDuration(duration, unit time.Duration) Figure {
@@ -102,12 +112,15 @@ func (b *builder) buildSteady() Steady {
 	return Steady{
 		Seconds:         Figure(length.Seconds()),
 		OpsPerCPUSecond: computeRatio(sum.Completed, sum.CPU.Seconds()),
-		LeaderCores:     computeRatio(sum.LeaderCPU, time.Duration(intervalCount)*worker.SampleInterval),
-		CoresPerNode:    computeRatio(sum.CPU, time.Duration(sum.WorkerCount)*worker.SampleInterval),
+		LeaderCores:     computeCores(sum.LeaderCPU, intervalCount),
+		CoresPerNode:    computeCores(sum.CPU, sum.WorkerCount),
 		RSSMBPerNode:    computeRatio(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
-		CoresPerVoter:   computeRatio(sum.VoterCPU, time.Duration(sum.VoterCount)*worker.SampleInterval),
+		CoresPerVoter:   computeCores(sum.VoterCPU, sum.VoterCount),
 		RSSMBPerVoter:   computeRatio(sum.VoterResidentBytes, sum.VoterCount) / bytesPerMB,
 		Traffic:         buildTraffic(&b.totals.Steady, length),
+
+		BusyCoresPerMachine:   computeCores(sum.MachineCPU, sum.MachineCount),
+		StolenCoresPerMachine: computeCores(sum.StolenCPU, sum.MachineCount),
 	}
 }
 
@@ -177,10 +190,12 @@ func (b *builder) buildTimeline() []Interval {
 			P50:                 latency.P50, P99: latency.P99, Max: latency.Max,
 			TakeoverP99:  getP99(&interval.TakeoverLatency),
 			BacklogOps:   backlog,
-			Cores:        computeRatio(interval.CPU, worker.SampleInterval),
+			Cores:        computeCores(interval.CPU, 1),
 			RSSMBPerNode: computeRatio(interval.ResidentBytes, interval.WorkerCount) / bytesPerMB,
 			Nodes:        interval.WorkerCount,
 			IsDegraded:   interval.IsDegraded,
+
+			BusyCoresPerMachine: computeCores(interval.MachineCPU, interval.MachineCount),
 		}
 	}
 	return timeline

@@ -74,6 +74,45 @@ func TestOperationsBelongToTheWindowOfTheirScheduledTime(t *testing.T) {
 	require.EqualValues(t, 10, report.Timeline[47].MovesPerSecond)
 }
 
+func TestTailNamesItsNodes(t *testing.T) {
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 200, "duration_s": 10, "ops_per_s": 1,
+		"events": [{"at_s": 4, "action": "kill", "nodes": [1]}]}`))
+	require.NoError(t, err)
+	summary, merged := &schedule.Summary{EventKeys: make([][]uint32, 1)}, measure.NewTotals(load)
+	for key := range uint32(200) {
+		summary.EventKeys[0] = append(summary.EventKeys[0], key)
+		totals := measure.NewTotals(load)
+		meter := measure.NewMeter(&measure.Run{Workload: load, Schedule: summary, Homes: []target.Homes{nil}}, totals)
+		takeover := newOperation(key, uint16(2+key/150), history.ClassTakeover, 4000, time.Duration(4010+10*key))
+		if meter.AddRecord([]history.Entry{takeover}); key < 2 {
+			meter.AddLostHandles([]*history.Entry{&takeover})
+		}
+		merged.Merge(totals)
+	}
+	report := Build(&target.Plan{Workload: load}, summary, merged)
+	event := report.Events[0]
+	require.InEpsilon(t, 1, float64(event.ResumeP50Seconds), 0.01)
+	require.InEpsilon(t, 1.98, float64(event.ResumeP99Seconds), 0.01)
+	require.EqualValues(t, 2, event.ResumeSeconds)
+	require.Equal(t, []NodeResumption{{Node: 3, Devices: 50, ResumeSeconds: 2}, {Node: 2, Devices: 150, ResumeSeconds: 1.5}}, event.SlowestNodes)
+	require.Equal(t, map[int]int64{2: 2}, report.LostHandlesByNode)
+}
+
+func TestMachineSamplesGiveMeanOfBusyCores(t *testing.T) {
+	report := buildReport(t, nil, func(_ *workload.Workload, totals *measure.Totals) {
+		// The second machine misses four of five samples.
+		for busyCores, interval := range map[time.Duration]time.Duration{1: worker.SampleInterval, 3: 5 * worker.SampleInterval} {
+			meter := measure.NewMachineMeter(totals)
+			for at := time.Duration(0); at <= 10*time.Second; at += interval {
+				meter.AddSample(at, time.Hour+busyCores*at, time.Minute+at/2)
+			}
+		}
+	})
+	require.EqualValues(t, 2, report.Steady.BusyCoresPerMachine)
+	require.EqualValues(t, 0.5, report.Steady.StolenCoresPerMachine)
+	require.EqualValues(t, 2, report.Timeline[0].BusyCoresPerMachine)
+}
+
 func TestOperationThatNeverSucceedsIsNull(t *testing.T) {
 	failed := newOperation(1, 2, history.ClassTakeover, 4200, 25_000)
 	failed.Kind, failed.Completion = history.KindNone, history.Failed

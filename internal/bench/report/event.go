@@ -1,6 +1,8 @@
 package report
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/measure"
@@ -8,8 +10,12 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-// minSliceSize is the fewest used records from which stalls are extrapolated.
-const minSliceSize = 100
+const (
+	// minSliceSize is the fewest used records from which stalls are extrapolated.
+	minSliceSize = 100
+	// slowestNodeCount shows whether a tail lies on a few machines or on all.
+	slowestNodeCount = 10
+)
 
 func (b *builder) buildEvent(index int) Event {
 	event, totals := &b.load.Events[index], &b.totals.Events[index]
@@ -20,7 +26,7 @@ func (b *builder) buildEvent(index int) Event {
 		WindowEndSeconds:          Figure(event.GetWindowEnd().Seconds()),
 		HitsLeader:                totals.HitsLeader,
 		HitsVoter:                 totals.HitsVoter,
-		ResumeSeconds:             Figure(totals.ResumeTime.Seconds()),
+		SlowestNodes:              listSlowestNodes(totals.Resumptions),
 		UnaffectedP99:             buildLatency(&totals.Unaffected).P99,
 		RedundancyRestoredSeconds: b.measureRestoration(event),
 		BacklogDrainedSeconds:     b.measureBacklogDrain(event),
@@ -33,9 +39,10 @@ func (b *builder) buildEvent(index int) Event {
 	if event.DisplacesDevices() {
 		built.DisplacedDevices = len(b.schedule.EventKeys[index])
 	}
-	if totals.ResumedCount < int64(built.DisplacedDevices) {
-		built.ResumeSeconds = Never
-	}
+	resumeTimes := totals.ResumeTimes
+	resumeTimes.InfiniteCount = int64(built.DisplacedDevices) - resumeTimes.CountAll()
+	getResumeTime := func(quantile float64) Figure { return convertDuration(resumeTimes.GetQuantile(quantile), time.Second) }
+	built.ResumeP50Seconds, built.ResumeP99Seconds, built.ResumeSeconds = getResumeTime(0.5), getResumeTime(0.99), getResumeTime(1)
 	otherCount := b.load.Records
 	if measure.LosesOwner(event) {
 		otherCount -= built.DisplacedDevices
@@ -45,6 +52,16 @@ func (b *builder) buildEvent(index int) Event {
 	built.StalledFraction = min(1, computeRatio(Figure(totals.StalledDisplaced)+stalledOthers, b.load.Records))
 	built.StalledLookupFraction = findWorstSlice(totals.LookupSlices)
 	return built
+}
+
+func listSlowestNodes(resumptions []measure.Resumption) (nodes []NodeResumption) {
+	for node, resumption := range resumptions {
+		if resumption.DeviceCount > 0 {
+			nodes = append(nodes, NodeResumption{Node: node, Devices: resumption.DeviceCount, ResumeSeconds: Figure(resumption.MaxTime.Seconds())})
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b NodeResumption) int { return cmp.Compare(b.ResumeSeconds, a.ResumeSeconds) })
+	return nodes[:min(len(nodes), slowestNodeCount)]
 }
 
 // findWorstSlice returns the highest share of stalled records in any of slices.

@@ -68,7 +68,8 @@ type Report struct {
 	UnfinishedOps int64 `json:"unfinished_ops"`
 	SupersededOps int64 `json:"superseded_ops"`
 	// LostHandles were fenced without a takeover, deletion, drain or kill.
-	LostHandles int64 `json:"lost_handles"`
+	LostHandles       int64         `json:"lost_handles"`
+	LostHandlesByNode map[int]int64 `json:"lost_handles_by_node,omitempty"`
 	// MissingHistories lists the nodes whose calls could not be checked or timed. The check
 	// cannot see their acknowledged writes, duplicates, busy locks or refusals.
 	MissingHistories []int `json:"missing_histories,omitempty"`
@@ -167,6 +168,10 @@ type Steady struct {
 	Seconds         Figure `json:"duration_s"`
 	OpsPerCPUSecond Figure `json:"ops_per_cpu_s"`
 	CoresPerNode    Figure `json:"cores_per_node"`
+	// BusyCoresPerMachine is the mean over the machines that run nodes. It includes the kernel and all
+	// other programs. StolenCoresPerMachine is what their hypervisors withheld. Both are 0 on macOS.
+	BusyCoresPerMachine   Figure `json:"busy_cores_per_machine"`
+	StolenCoresPerMachine Figure `json:"stolen_cores_per_machine"`
 	// The figures of the leader and the voters include those processes' own load.
 	LeaderCores   Figure `json:"leader_cores"`
 	CoresPerVoter Figure `json:"cores_per_voter"`
@@ -204,6 +209,11 @@ type Event struct {
 	ResumeSeconds Figure `json:"resume_s"`
 	// MaxStallSeconds is the latency of the slowest operation in the window.
 	MaxStallSeconds Figure `json:"max_stall_s"`
+	// ResumeP50Seconds and ResumeP99Seconds are quantiles of the times whose maximum is ResumeSeconds.
+	ResumeP50Seconds Figure `json:"resume_p50_s"`
+	ResumeP99Seconds Figure `json:"resume_p99_s"`
+	// SlowestNodes are the ten nodes on which a displaced device resumed last, the latest first.
+	SlowestNodes []NodeResumption `json:"slowest_nodes,omitempty"`
 	// StalledFraction is the share of all records that stalled, with displaced devices except
 	// in a drain. If that gives more, it is extrapolated from the writes of the worst 250 ms.
 	StalledFraction Figure `json:"stalled_fraction"`
@@ -231,6 +241,13 @@ type Event struct {
 	Traffic
 }
 
+// NodeResumption describes the displaced devices whose first acknowledged write was on one node.
+type NodeResumption struct {
+	Node          int    `json:"node"`
+	Devices       int64  `json:"devices"`
+	ResumeSeconds Figure `json:"resume_s"`
+}
+
 // Unowned describes the records that the nodes of an event did not own.
 type Unowned struct {
 	// NormalSeconds counts from the start of the event until both of their p99s stay normal.
@@ -255,6 +272,7 @@ type Interval struct {
 	TakeoverP99         Figure `json:"takeover_p99_us"`
 	BacklogOps          int64  `json:"backlog_ops"`
 	Cores               Figure `json:"cores"`
+	BusyCoresPerMachine Figure `json:"busy_cores_per_machine"`
 	RSSMBPerNode        Figure `json:"rss_mb_per_node"`
 	Nodes               int    `json:"nodes"`
 	IsDegraded          bool   `json:"degraded"`

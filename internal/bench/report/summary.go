@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -42,8 +43,8 @@ func (r *Report) writeSteady(text *strings.Builder) {
 	steady := &r.Steady
 	fmt.Fprintf(text, "Steady state (%.1f s): %.0f of %.0f offered ops/s, %.0f moves/s, %.1f%% local, %d failed, %d retries\n",
 		steady.Seconds, steady.OpsPerSecond, steady.OfferedOpsPerSecond, steady.MovesPerSecond, 100*steady.LocalFraction, steady.FailedOps, steady.Retries)
-	fmt.Fprintf(text, "Cost: %.0f ops per CPU-second; per node %.3f cores (leader %.3f), %.0f MB of memory, %.0f MB of disk\n\n",
-		steady.OpsPerCPUSecond, steady.CoresPerNode, steady.LeaderCores, steady.RSSMBPerNode, r.DiskMBPerNode)
+	fmt.Fprintf(text, "Cost: %.0f ops per CPU-second; per node %.3f cores (leader %.3f), %.0f MB of memory, %.0f MB of disk; per machine %.2f busy cores\n\n",
+		steady.OpsPerCPUSecond, steady.CoresPerNode, steady.LeaderCores, steady.RSSMBPerNode, r.DiskMBPerNode, steady.BusyCoresPerMachine)
 
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax\tservice p50\tservice p99\t")
@@ -97,6 +98,10 @@ func (r *Report) writeEvents(text *strings.Builder) {
 }
 
 func (e *Event) writeRecovery(text *strings.Builder) {
+	if len(e.SlowestNodes) > 0 {
+		fmt.Fprintf(text, "%s at %v s: half of the devices resumed after %s s and 99%% after %s s; the last one on node %d\n",
+			e.Action, e.AtSeconds, formatFigure(e.ResumeP50Seconds, 2), formatFigure(e.ResumeP99Seconds, 2), e.SlowestNodes[0].Node)
+	}
 	switch e.Action {
 	case workload.Rate, workload.ReconnectStorm:
 		fmt.Fprintf(text, "%s at %v s: goodput %.0f ops/s; seconds from its end until the backlog drained: %s, until latency was normal: %s\n",
@@ -112,6 +117,9 @@ func (r *Report) writeChecks(text *strings.Builder) {
 		r.CheckedOps, r.Violations, r.FalseExpulsions, r.CallErrors, r.MaxHops)
 	fmt.Fprintf(text, "Whole run: %d unfinished and %d superseded operations, %d lost handles, at most %.0f MB in one process\n",
 		r.UnfinishedOps, r.SupersededOps, r.LostHandles, r.PeakRSSMB)
+	if r.LostHandles > 0 {
+		fmt.Fprintf(text, "The handles were lost on %s\n", formatNodeNumbers(slices.Sorted(maps.Keys(r.LostHandlesByNode))))
+	}
 	if len(r.MissingHistories) > 0 {
 		fmt.Fprintf(text, "The calls of nodes %v are missing, so the check is partial\n", r.MissingHistories)
 	}

@@ -110,6 +110,9 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	defer observers.Wait()
 	defer cancel()
 	observers.Go(func() { r.monitor.sampleServers(ctx, r.deployment, r.start) })
+	if len(r.supervisors) > 0 {
+		observers.Go(func() { r.monitor.sampleMachine(ctx, r.start) })
+	}
 	for index := range r.load.Events {
 		observers.Go(func() { r.recordHomes(ctx, index) })
 	}

@@ -126,7 +126,8 @@ func chooseCandidate(load *workload.Workload, eventIndex int, candidates []candi
 	for _, next := range candidates {
 		// A node that is paused or cut off has an old view of its role.
 		hasFault := slices.ContainsFunc(load.Events, func(other workload.Event) bool {
-			return other.HasNode(next.Node) && other.Action != workload.Slow && other.At <= event.At && event.At.Duration() < other.GetEnd()
+			return other.HasNode(next.Node) && other.Action != workload.Slow && (other.Action != workload.Partition || other.IsolatesNodes()) &&
+				other.At <= event.At && event.At.Duration() < other.GetEnd()
 		})
 		if hasFault {
 			continue

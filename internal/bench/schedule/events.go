@@ -57,9 +57,7 @@ func (g *generator) announceRate(timer) {
 func (g *generator) updateAvailability(timer) {
 	g.availableNodes = g.availableNodes[:0]
 	for node, outages := range g.outages {
-		isAvailable := !slices.ContainsFunc(outages, func(outage workload.Outage) bool {
-			return outage.Start <= g.now && g.now < outage.End
-		})
+		isAvailable := !slices.ContainsFunc(outages, func(outage workload.Outage) bool { return outage.Contains(g.now) })
 		if isAvailable {
 			g.availableNodes = append(g.availableNodes, uint16(node))
 		}
@@ -116,7 +114,7 @@ func (g *generator) planReconnect(rank uint32, earliest time.Duration) {
 
 func (g *generator) reconnectDevice(due timer) {
 	if len(g.availableNodes) > 0 {
-		g.connectDevice(due.rank, g.drawOtherNode(g.devices[due.rank].node))
+		g.connectDevice(due.rank, g.selectDestination(g.devices[due.rank].node))
 	} else if earliest, found := g.findAvailableTime(); found {
 		g.planReconnect(due.rank, earliest)
 	}

@@ -47,6 +47,8 @@ type generator struct {
 	zipf    workload.Zipf
 	outages [][]workload.Outage
 	summary Summary
+	// balancer is nil if devices connect to random nodes.
+	balancer *leastConnections
 
 	now        time.Duration
 	devices    []device
@@ -85,6 +87,7 @@ func newGenerator(load *workload.Workload, emit func(node int, step Step)) *gene
 	g.updateAvailability(timer{})
 	g.planEvents()
 	g.planChurn()
+	g.planBalancer()
 	return g
 }
 
@@ -168,8 +171,8 @@ func (g *generator) moveDevice(rank uint32) {
 		return
 	}
 	destination := moved.previousNode
-	if g.random.Float64() >= g.load.MoveBackFraction || destination == moved.node || !g.isAvailable[destination] {
-		destination = g.drawOtherNode(moved.node)
+	if g.balancer != nil || g.random.Float64() >= g.load.MoveBackFraction || destination == moved.node || !g.isAvailable[destination] {
+		destination = g.selectDestination(moved.node)
 	}
 	g.connectDevice(rank, destination)
 }
@@ -236,7 +239,7 @@ func (g *generator) replaceDevice(due timer) {
 	g.emit(int(replaced.node), Step{At: g.now, Key: replaced.key, Action: Delete})
 	g.summary.DeletedKeys = append(g.summary.DeletedKeys, replaced.key)
 
-	node := g.drawOtherNode(replaced.node)
+	node := g.selectDestination(replaced.node)
 	replaced.key, replaced.node, replaced.previousNode = g.summary.KeyCount, node, node
 	g.summary.KeyCount++
 	g.emit(int(node), Step{At: g.now, Key: replaced.key, Rank: due.rank, Generation: FirstGeneration, Action: Create})

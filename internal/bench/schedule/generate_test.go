@@ -80,6 +80,31 @@ func TestScheduleFollowsRatesAndEvents(t *testing.T) {
 	require.EqualValues(t, 2000+len(summary.DeletedKeys), summary.KeyCount)
 }
 
+func TestLeastConnectionsFillsEmptyNodeAndAvoidsSlowOne(t *testing.T) {
+	load := parseWorkload(t, `{"at_s": 1, "action": "kill", "nodes": [1], "restart_after_s": 1},
+		{"at_s": 9, "action": "slow", "nodes": [2], "cpu_fraction": 0.1, "duration_s": 2},
+		{"at_s": 17, "action": "slow", "nodes": [0, 1, 2, 3], "cpu_fraction": 0.1, "duration_s": 3}`)
+	load.Balancer = workload.LeastConnections
+	var deviceCounts, connectCounts [20][4]int
+	current := [4]int{500, 500, 500, 500}
+	replaySchedule(t, load, func(node int, step Step) {
+		switch second := step.At / time.Second; step.Action {
+		case Connect, Create:
+			current[node]++
+			connectCounts[second][node]++
+			deviceCounts[second] = current
+		case Disconnect, DisconnectAndWrite, Delete:
+			current[node]--
+		}
+	})
+	for second := range 20 {
+		require.Equal(t, 10 <= second && second < 14, second != 5 && connectCounts[second][2] == 0, second)
+	}
+	for _, second := range []int{0, 7, 16, 19} {
+		require.InDeltaSlice(t, []int{500, 500, 500, 500}, deviceCounts[second][:], 25, second)
+	}
+}
+
 func TestDevicesWaitWhileEveryNodeIsDown(t *testing.T) {
 	load := parseWorkload(t, `{"at_s": 2, "action": "kill", "nodes": [0, 1, 2, 3], "restart_after_s": 1}`)
 	reconnected := map[uint32]bool{}

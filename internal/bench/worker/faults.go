@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
@@ -74,7 +75,7 @@ func (w *worker) buildFilter(at time.Duration) func(node int, outbound bool) boo
 	}
 	return func(node int, outbound bool) bool {
 		for _, event := range active {
-			if !event.HasNode(node) && (outbound || !event.OneWay) {
+			if rand.Float64() < event.GetLossFraction(node, outbound) {
 				return true
 			}
 		}

@@ -70,6 +70,21 @@ func TestOneWayPartitionDropsOnlyWhatItsNodesSend(t *testing.T) {
 	require.True(t, w.buildFilter(3*time.Second)(0, false))
 }
 
+func TestPartitionDropsItsShareOfTheFramesOnChosenLinks(t *testing.T) {
+	const frameCount = 10_000
+	w := &worker{config: Config{Node: 1}, load: &workload.Workload{Events: []workload.Event{
+		{Duration: 1, Action: workload.Partition, Nodes: []int{1}, Peers: []int{2}, InboundOnly: true, LossFraction: 0.25},
+	}}}
+	shouldDrop, droppedCount := w.buildFilter(0), 0
+	for range frameCount {
+		require.False(t, shouldDrop(2, true) || shouldDrop(3, false))
+		if shouldDrop(2, false) {
+			droppedCount++
+		}
+	}
+	require.InEpsilon(t, frameCount/4, droppedCount, 0.2)
+}
+
 func TestSelectorSelectsItsFractionFromTheFirstElement(t *testing.T) {
 	for fraction, expected := range map[float64][]int{0: nil, 0.01: {0}, 0.25: {0, 4}, 1: {0, 1, 2, 3, 4, 5}} {
 		var s selector

@@ -65,6 +65,15 @@ type Event struct {
 	Duration     Seconds      `json:"duration_s,omitempty"`
 	// OneWay makes a partition drop only the frames that Nodes send.
 	OneWay bool `json:"one_way,omitempty"`
+	// InboundOnly makes it drop only those that they receive.
+	InboundOnly bool `json:"inbound_only,omitempty"`
+	// Peers, if set, limits a partition to the links between them and Nodes.
+	Peers []int `json:"peers,omitempty"`
+	// LossFraction, if set, limits it to that share of the frames.
+	LossFraction float64 `json:"loss_fraction,omitempty"`
+	// Zones and PeerZones are empty after Parse, which adds their nodes to Nodes and Peers.
+	Zones     []int `json:"zones,omitempty"`
+	PeerZones []int `json:"peer_zones,omitempty"`
 	// DevicesWait keeps the devices of a paused or partitioned node from reconnecting elsewhere.
 	DevicesWait bool `json:"devices_wait,omitempty"`
 	// DeviceFraction of the devices move once in a reconnect storm.
@@ -101,12 +110,12 @@ func (e *Event) StopsProcess() bool { return e.Action == Kill || e.Action == Dra
 
 // DisplacesDevices reports whether the devices of the event's nodes reconnect elsewhere.
 func (e *Event) DisplacesDevices() bool {
-	return e.StopsProcess() || (e.IsFault() && e.Action != Slow && !e.DevicesWait && e.Duration.Duration() > reconnectTimeout)
+	return e.StopsProcess() || ((e.Action == Pause || e.IsolatesNodes()) && !e.DevicesWait && e.Duration.Duration() > reconnectTimeout)
 }
 
 // JustifiesExpulsion reports whether the store may expel the event's nodes.
 func (e *Event) JustifiesExpulsion() bool {
-	return e.IsFault() && (e.Action != Pause || e.Duration.Duration() > harmlessPause)
+	return e.IsFault() && len(e.Peers) == 0 && (e.Action != Pause || e.Duration.Duration() > harmlessPause)
 }
 
 // GetEnd returns the time at which the event ends or its nodes restart, or Forever.
@@ -155,6 +164,9 @@ func (w *Workload) ListAddedNodes(eventIndex int) []int {
 
 // Outage is a period in which no device connects to a node.
 type Outage struct{ Start, End time.Duration }
+
+// Contains reports whether at lies in the period.
+func (o Outage) Contains(at time.Duration) bool { return o.Start <= at && at < o.End }
 
 // ListOutages returns the outages of every node. Each ends rejoin_delay_s after
 // its cause, as if a load balancer had waited for the node's health check.

@@ -56,6 +56,9 @@ func (w *Workload) validate() error {
 	if w.Name == "" {
 		problems = append(problems, errors.New("name is empty"))
 	}
+	if !slices.Contains([]Balancer{"", RandomBalancer, LeastConnections}, w.Balancer) {
+		problems = append(problems, fmt.Errorf("balancer is %q, expected random or leastconn", w.Balancer))
+	}
 	if *w.WriteMix == (WriteMix{}) {
 		problems = append(problems, errors.New("write_mix has no positive weight"))
 	}
@@ -79,7 +82,7 @@ func (w *Workload) validate() error {
 }
 
 func (w *Workload) validateEvents() error {
-	for _, validateEvent := range []func(int) error{w.validateEventFields, w.validateEventNodes} {
+	for _, validateEvent := range []func(int) error{w.expandZones, w.validateEventFields, w.validateEventNodes, w.validatePartition} {
 		for index := range w.Events {
 			if err := validateEvent(index); err != nil {
 				return fmt.Errorf("events[%d]: %w", index, err)
@@ -92,6 +95,7 @@ func (w *Workload) validateEvents() error {
 // These name groups of fields, of which an event may need one.
 const (
 	targetFields = "nodes or role"
+	peerFields   = "peers or peer_zones"
 	limitFields  = "cpu_fraction, link_mbit_s, sync_delay_s or full_disk"
 )
 
@@ -99,7 +103,7 @@ const (
 var actionFields = map[Action]struct{ required, optional []string }{
 	Kill:           {[]string{targetFields}, []string{"restart_after_s", "disk", "watcher", "external"}},
 	Pause:          {[]string{targetFields, "duration_s"}, []string{"devices_wait", "external"}},
-	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "devices_wait", "external"}},
+	Partition:      {[]string{targetFields, "duration_s"}, []string{"one_way", "inbound_only", peerFields, "loss_fraction", "devices_wait", "external"}},
 	Drain:          {[]string{targetFields}, []string{"restart_after_s", "disk"}},
 	ReconnectStorm: {[]string{"device_fraction"}, []string{"duration_s"}},
 	Rate:           {[]string{"duration_s", "factor"}, nil},
@@ -121,6 +125,7 @@ func (w *Workload) validateEventFields(index int) error {
 		{targetFields, event.IsFault()}, {"restart_after_s", event.RestartAfter != nil}, {"disk", event.Disk != ""},
 		{"duration_s", event.Duration != 0}, {"one_way", event.OneWay}, {"device_fraction", event.DeviceFraction != 0},
 		{"factor", event.Factor != 0}, {"count", event.Count != 0}, {"external", event.External}, {"watcher", event.Watcher != ""},
+		{"inbound_only", event.InboundOnly}, {peerFields, len(event.Peers) > 0}, {"loss_fraction", event.LossFraction != 0},
 	} {
 		isRequired := slices.Contains(fields.required, field.name)
 		if isRequired && !field.isSet {

@@ -44,6 +44,8 @@ type Workload struct {
 	RejoinDelay         Seconds   `json:"rejoin_delay_s"`
 	HotKeys             HotKeys   `json:"hot_keys"`
 	Events              []Event   `json:"events"`
+	// Balancer selects the node of each connection. LeastConnections ignores MoveBackFraction.
+	Balancer Balancer `json:"balancer,omitempty"`
 	// SeparateTakeoverCalls makes a takeover's acquire, read and write three calls.
 	SeparateTakeoverCalls bool `json:"separate_takeover_calls,omitempty"`
 	// RequestIDFraction is the share of increments that have a request id and are repeated.

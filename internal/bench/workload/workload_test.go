@@ -49,6 +49,7 @@ func TestEncodedWorkloadIsParsedAgain(t *testing.T) {
 }
 
 func TestParseNamesTheProblem(t *testing.T) {
+	const partitionFields = `"events": [{"action":"partition","nodes":[1],"duration_s":1,`
 	_, err := Parse(strings.NewReader(`{"name": "test"}`))
 	require.ErrorContains(t, err, `"nodes" is missing`)
 	for fields, expected := range map[string]string{
@@ -85,9 +86,27 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "kill", "role": "voter", "external": true}]`:          "role cannot be combined",
 		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s, sync_delay_s or full_disk",
 		`"events": [{"action":"slow","nodes":[1],"duration_s":1,"cpu_fraction":10}]`: "cpu_fraction is 10",
+
+		`"balancer": "roundrobin"`:                                   `balancer is "roundrobin"`,
+		`"events": [{"action":"kill","zones":[4]}]`:                  "zones[0] is 4, expected 0 to 3",
+		`"events": [{"action":"kill","zones":[1],"peer_zones":[2]}]`: "does not take peers or peer_zones",
+
+		partitionFields + `"peers":[4]}]`:                        "peers[0] is 4, expected 0 to 3",
+		partitionFields + `"peer_zones":[1]}]`:                   "node 1 is on both sides",
+		partitionFields + `"loss_fraction":2}]`:                  "loss_fraction is 2",
+		partitionFields + `"one_way":true,"inbound_only":true}]`: "one_way cannot be combined",
 	} {
 		_, err := parseFields(fields)
 		require.ErrorContains(t, err, expected, fields)
+	}
+}
+
+func TestOnlyIsolationDisplacesDevices(t *testing.T) {
+	for fields, expected := range map[string]bool{`"inbound_only": true`: true, `"peer_zones": [0]`: false, `"loss_fraction": 0.5`: false} {
+		load, err := parseFields(`"nodes_per_zone": 2, "events": [{"action": "partition", "zones": [1], "duration_s": 5, ` + fields + `}]`)
+		require.NoError(t, err)
+		require.Equal(t, []int{2, 3}, load.Events[0].Nodes)
+		require.Equal(t, expected, load.Events[0].DisplacesDevices(), fields)
 	}
 }
 
