@@ -23,7 +23,7 @@ type Result struct {
 	Changed bool
 	// Sum is the result of [Increment].
 	Sum int64
-	// Sequence is the result of [Enqueue].
+	// Sequence is the result of [Enqueue] and [EnqueueWithLimit].
 	Sequence uint64
 	// Lock is the result of [TakeLock].
 	Lock Lock
@@ -78,6 +78,34 @@ func Increment(field string, delta int64) Change {
 
 // Enqueue is [Handle.Enqueue] as a change.
 func Enqueue(value string) Change { return Change{operation: record.Enqueue(value)} }
+
+// QueueLimit bounds a queue in [EnqueueWithLimit]. The record's size limit also applies.
+type QueueLimit struct {
+	// MaxEntries limits the number of entries, unless it is zero.
+	MaxEntries int
+	// MaxBytes limits their total size, unless it is zero. An entry takes 1 to 4
+	// bytes more than its value.
+	MaxBytes int
+	// DropOldest makes a full queue remove its oldest entries until the new one fits.
+	// [Record.ReadQueue] counts them as missed. Otherwise the new entry is rejected.
+	DropOldest bool
+}
+
+// EnqueueWithLimit is [Enqueue] on a queue that must stay within limit. If it rejects the
+// entry, all the changes of its call fail with [ErrQueueFull], or with [ErrTooLarge] if
+// even an empty queue could not hold it. The limit is not stored, so pass it every time.
+//
+// Until an upgrade has raised the cluster's format to 4, it fails with [errors.ErrUnsupported].
+func EnqueueWithLimit(value string, limit QueueLimit) Change {
+	if limit.MaxEntries < 0 || limit.MaxBytes < 0 {
+		return Change{err: fmt.Errorf("the queue limit is %+v, but must not be negative", limit)}
+	}
+	operation := record.EnqueueWithLimit(value, int64(limit.MaxEntries), int64(limit.MaxBytes))
+	if limit.DropOldest {
+		operation = operation.With(record.DropOldest)
+	}
+	return Change{operation: operation}
+}
 
 // TrimQueue is [Handle.TrimQueue] as a change.
 func TrimQueue(sequence uint64) Change { return Change{operation: record.TrimQueue(sequence)} }
@@ -141,7 +169,7 @@ func (c *Change) convertResult(outcome *record.Result) Result {
 	switch c.operation.Kind {
 	case record.KindIncrementField:
 		result.Sum = outcome.Number
-	case record.KindEnqueue:
+	case record.KindEnqueue, record.KindEnqueueWithLimit:
 		result.Sequence = uint64(outcome.Number)
 	case record.KindLock:
 		result.Lock = newLock(outcome.Lock())

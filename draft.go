@@ -30,8 +30,14 @@ func (d *Draft) Apply(changes ...Change) {
 	}
 }
 
-// Set replaces the record with a byte string, and keeps its expiry.
-func (d *Draft) Set(value string) { d.changeContents(Set(value)) }
+// SetKeepingExpiry replaces the record with a byte string, and keeps its expiry.
+func (d *Draft) SetKeepingExpiry(value string) { d.changeContents(Set(value)) }
+
+// Set is [Draft.SetKeepingExpiry].
+//
+// Deprecated: Every other Set removes the expiry. Use [Draft.SetKeepingExpiry], or
+// pass [Set] to [Draft.Apply].
+func (d *Draft) Set(value string) { d.SetKeepingExpiry(value) }
 
 // SetField sets one field.
 func (d *Draft) SetField(field, value string) { d.changeContents(SetField(field, value)) }
@@ -52,8 +58,8 @@ func (d *Draft) Increment(field string, delta int64) int64 {
 	return sum
 }
 
-// Delete removes the value, the fields and the queue.
-func (d *Draft) Delete() { d.changeContents(Delete()) }
+// Delete is [Handle.Delete] on the draft.
+func (d *Draft) Delete() { d.Apply(Delete()) }
 
 func (d *Draft) changeContents(change Change) record.Result {
 	if d.err != nil {

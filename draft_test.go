@@ -11,24 +11,39 @@ import (
 	"github.com/roamkv/roamkv/roamkvtest"
 )
 
-func TestDeleteInDraftKeepsIdleTimeoutOnlyUnderHandle(t *testing.T) {
-	node, ctx := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0), t.Context()
-	for _, isHeld := range []bool{false, true} {
-		key := fmt.Sprint("held:", isHeld)
-		handle, _, err := node.AcquireAndApply(ctx, key, []roamkv.Change{roamkv.Set("old"), roamkv.ExpireWhenIdle(time.Hour)})
-		require.NoError(t, err)
-		if !isHeld {
-			require.NoError(t, handle.Release(ctx))
+func TestDeleteKeepsIdleTimeoutOnlyUnderHandle(t *testing.T) {
+	cluster, ctx := roamkvtest.Start(t, roamkvtest.Options{}), t.Context()
+	node := cluster.Node(0)
+	deletions := map[string]func(key string) error{
+		"Node.Delete": func(key string) error { _, err := node.Delete(ctx, key); return err },
+		"Draft.Apply": func(key string) error {
+			return node.Update(ctx, key, func(draft *roamkv.Draft) error { draft.Apply(roamkv.Delete(), roamkv.Set("new")); return nil })
+		},
+		"Draft.Delete": func(key string) error {
+			return node.Update(ctx, key, func(draft *roamkv.Draft) error { draft.Delete(); return nil })
+		},
+	}
+	for _, state := range []string{"held", "released", "detached", "crashed"} {
+		handles := map[string]*roamkv.Handle{}
+		for name := range deletions {
+			changes := []roamkv.Change{roamkv.Set("old"), roamkv.ExpireWhenIdle(time.Hour)}
+			handle, _, err := cluster.Node(1).AcquireAndApply(ctx, fmt.Sprint(name, " ", state), changes)
+			require.NoError(t, err)
+			switch handles[name] = handle; state {
+			case "released":
+				require.NoError(t, handle.Release(ctx))
+			case "detached":
+				handle.Detach()
+			}
 		}
-		require.NoError(t, node.Update(ctx, key, func(draft *roamkv.Draft) error {
-			draft.Apply(roamkv.Delete(), roamkv.Set("new"))
-			return nil
-		}))
-		require.NoError(t, handle.Release(ctx))
-
-		stored, err := node.Get(ctx, key)
-		require.NoError(t, err)
-		require.Equal(t, "new", stored.Value())
-		require.Equal(t, isHeld, !stored.ExpiresAt().IsZero(), key)
+		if state == "crashed" {
+			cluster.Stop(1)
+		}
+		for name, handle := range handles {
+			require.NoError(t, deletions[name](handle.Key()))
+			require.NoError(t, node.Set(ctx, handle.Key(), "new"))
+			require.NoError(t, acquireHandle(t, node, handle.Key()).Release(ctx)) // starts any idle expiry
+			require.Equal(t, state == "held", !getRecord(t, node, handle.Key()).ExpiresAt().IsZero(), handle.Key())
+		}
 	}
 }

@@ -64,6 +64,13 @@ var (
 	// ErrMismatch reports a [CompareAndSwap] or [CompareAndSwapField] change that did not swap.
 	ErrMismatch = record.ErrMismatch
 
+	// ErrQueueFull reports an [EnqueueWithLimit] whose entry was rejected.
+	ErrQueueFull = record.ErrQueueFull
+
+	// ErrQueueReset reports a cursor above the queue's last sequence number, which
+	// therefore belongs to an earlier queue of the key. Read again from 0.
+	ErrQueueReset = record.ErrQueueReset
+
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.
 	ErrLockNotHeld = record.ErrLockNotHeld
 )

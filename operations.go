@@ -59,7 +59,7 @@ func (r recordRef) CompareAndSwap(ctx context.Context, expected, value string, o
 }
 
 // Delete removes the record's value, fields and queue, and its expiry. Its locks
-// and its handle stay.
+// and its handle stay. Its idle timeout stays only if a handle holds the record.
 func (r recordRef) Delete(ctx context.Context, options ...Option) (existed bool, err error) {
 	result, err := r.applyChange(ctx, Delete(), options)
 	return result.Found, err
@@ -101,17 +101,20 @@ func (r recordRef) Increment(ctx context.Context, field string, delta int64, opt
 }
 
 // Enqueue appends value to the record's queue, and returns its sequence number. The
-// numbers start at 1 and have no gaps. The queue shares the size limit with the fields.
+// numbers start at 1 and have no gaps. The queue shares the size limit with the fields,
+// and leaves them 1/64 of it to grow; see also [EnqueueWithLimit].
 //
-// A queue keeps its record and its numbering even when it is empty. Delete, Set and
-// an expiry remove it, and the next one starts at 1 again.
+// A queue keeps its record and its numbering even when it is empty. Delete, Set and an
+// expiry remove it. The next one continues the numbering while the record's token is
+// live, or within one commit, and otherwise starts at 1 again.
 func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option) (sequence uint64, err error) {
 	result, err := r.applyChange(ctx, Enqueue(value), options)
 	return uint64(result.Number), err
 }
 
 // TrimQueue removes the queue's entries up to and including sequence. Read them
-// first, with [Record.QueueAfter].
+// first, with [Record.ReadQueue]. It fails with [ErrQueueReset] if the queue has not
+// reached sequence, except that math.MaxInt64 and above remove all entries.
 func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
 	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
 	return int(result.Number), err

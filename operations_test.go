@@ -115,7 +115,7 @@ func testSizeLimits(t *testing.T, node *roamkv.Node, key string) {
 	require.ErrorIs(t, node.Set(ctx, key, largestValue+"v"), roamkv.ErrTooLarge)
 	require.ErrorIs(t, node.Set(ctx, key, strings.Repeat(largestValue, 20)), roamkv.ErrTooLarge)
 	require.ErrorIs(t, node.Update(ctx, key, func(draft *roamkv.Draft) error {
-		draft.Set(draft.Value() + "v")
+		draft.SetKeepingExpiry(draft.Value() + "v")
 		return nil
 	}), roamkv.ErrTooLarge)
 	require.True(t, getRecord(t, node, key).Value() == largestValue)

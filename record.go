@@ -30,8 +30,20 @@ func (r Record) Fields() iter.Seq2[string, string] { return r.encoded.Fields() }
 // FieldCount returns the number of fields, which is 0 for a byte string.
 func (r Record) FieldCount() int { return r.encoded.FieldCount() }
 
+// ReadQueue returns the queue's entries that follow cursor, which is 0 or the sequence
+// number of the last entry that the caller has read. missedCount entries between cursor
+// and those have been trimmed, dropped or deleted.
+//
+// It fails with [ErrQueueReset] if cursor is above [Record.LastSequence], and entries is
+// then empty. A cursor that was read under a live token never is.
+func (r Record) ReadQueue(cursor uint64) (entries iter.Seq2[uint64, string], missedCount uint64, err error) {
+	missedCount, err = r.encoded.Queue().CheckCursor(cursor)
+	return r.QueueAfter(cursor), missedCount, err
+}
+
 // QueueAfter iterates in order over the sequence numbers and values of the queue's
-// entries that follow sequence. With 0, it yields all of them.
+// entries that follow sequence. With 0, it yields all of them. Unlike
+// [Record.ReadQueue], it reports neither a gap nor a reset.
 func (r Record) QueueAfter(sequence uint64) iter.Seq2[uint64, string] {
 	return r.encoded.Queue().SkipThrough(sequence).All()
 }
@@ -40,7 +52,7 @@ func (r Record) QueueAfter(sequence uint64) iter.Seq2[uint64, string] {
 func (r Record) QueueLength() int { return r.encoded.Queue().Len() }
 
 // LastSequence returns the result of the last Enqueue, even if its entry was trimmed,
-// or 0 if the record has no queue.
+// or 0 if the next entry gets the number 1.
 func (r Record) LastSequence() uint64 { return r.encoded.Queue().LastSequence() }
 
 // ExpiresAt returns when the record expires, or the zero time if it has no

@@ -53,7 +53,7 @@ func testUpdate(t *testing.T, node *roamkv.Node, key string) {
 	require.Equal(t, before, getRecord(t, node, key))
 
 	require.NoError(t, node.Update(ctx, key, func(draft *roamkv.Draft) error {
-		draft.Set("value")
+		draft.SetKeepingExpiry("value")
 		return nil
 	}))
 	after := getRecord(t, node, key)

@@ -28,6 +28,7 @@ The [manual](../README.md#documentation) describes the present.
 - [A takeover is one commit](takeovers.md)
 - [How holders and subscribers are informed](notices.md)
 - [One set of changes, and a queue in the record](changes-and-queues.md)
+- [What outlasts a deletion, and full queues](queue-numbering.md)
 - [Request ids are a log in the record](request-ids.md)
 - [Operations on a hot record are forwarded](damping.md)
 - [A local read takes no mutex](local-read.md)

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -106,6 +107,25 @@ func TestOperatorScansDeletesAndRestoresKeys(t *testing.T) {
 	output := runTransfer(t, exitNegative, writer, "restore", path, "--key", "device:1", "--key", "device:", "--prefix", "device:1", "--prefix", "absent")
 	require.Contains(t, output, `no record for --key "device:", --prefix "absent"`)
 	require.Equal(t, "old\n", runTransfer(t, exitSuccess, reader, "get", "device:1"))
+}
+
+func TestRepairOfHeldRecordHidesNoQueueEntry(t *testing.T) {
+	served, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	reader, writer := serveWithPasswords(t, served)
+	handle, _, err := served.AcquireAndApply(ctx, "key", []roamkv.Change{roamkv.Enqueue("saved")})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	runTransfer(t, exitSuccess, reader, "backup", path)
+	cursor, err := served.Enqueue(ctx, "key", "read")
+	require.NoError(t, err)
+
+	runTransfer(t, exitSuccess, writer, "del", "key")
+	runTransfer(t, exitSuccess, writer, "restore", path, "--key", "key")
+	_, err = served.Enqueue(ctx, "key", "new")
+	require.NoError(t, err)
+	stored, err := handle.Get(ctx)
+	require.NoError(t, err)
+	require.Equal(t, map[uint64]string{3: "saved", 4: "new"}, maps.Collect(stored.QueueAfter(cursor)))
 }
 
 func TestImportCommandRefusesPasswordInURL(t *testing.T) {

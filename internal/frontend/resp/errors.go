@@ -51,6 +51,8 @@ var errorPrefixes = []struct {
 	{clientapi.ErrFenced, "FENCED "},
 	{clientapi.ErrStaleGeneration, "FENCED "},
 	{record.ErrLockNotHeld, "FENCED "},
+	{record.ErrQueueFull, "QUEUEFULL "},
+	{record.ErrQueueReset, "QUEUERESET "},
 }
 
 // formatError returns the text of the error reply for err.

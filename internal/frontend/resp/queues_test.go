@@ -26,9 +26,36 @@ func TestQueueCommands(t *testing.T) {
 	for _, invalid := range []string{"TRIMQUEUE key -1", "READQUEUE key x", "READQUEUE key 0 COUNT 0", "READQUEUE key 0 1"} {
 		holder.requireError("ROAM."+invalid, "ERR")
 	}
-	holder.requireReply(fenced+" ROAM.TRIMQUEUE key 9", int64(2))
+	holder.requireReply(fenced+" ROAM.TRIMQUEUE key 9223372036854775807", int64(2))
 	holder.requireReply("HDEL key field", int64(1))
 	backEnd.requireReply("ROAM.ENQUEUE key c", int64(3))
 	backEnd.requireReply("SET key value", okReply)
 	backEnd.requireError("ROAM.ENQUEUE key d", "WRONGTYPE")
+}
+
+func TestQueueReportsLimitGapAndReset(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	holder, backEnd := connectClient(t, servers[0]), connectClient(t, servers[1])
+	token := holder.callForString("ROAM.ACQUIRE key")
+	backEnd.requireReply("ROAM.ENQUEUE key a MAXLEN 1", int64(1))
+	backEnd.requireError("ROAM.ENQUEUE key b MAXLEN 1", "QUEUEFULL")
+	backEnd.requireError("ROAM.ENQUEUE key b maxbytes 3", "QUEUEFULL")
+	backEnd.requireReply("ROAM.ENQUEUE key b MAXLEN 1 DROPOLDEST", int64(2))
+	for _, invalid := range []string{"MAXLEN", "MAXLEN 0", "MAXBYTES -1", "DROP"} {
+		backEnd.requireError("ROAM.ENQUEUE key c "+invalid, "ERR")
+	}
+	holder.requireReply("ROAM.READQUEUE key 0 COUNT 5 WITHMISSED", []any{int64(1), []any{[]any{int64(2), "b"}}})
+
+	backEnd.requireReply("DEL key", int64(1))
+	for _, client := range []*testClient{holder, backEnd} {
+		client.requireReply("ROAM.READQUEUE key 1 WITHMISSED", []any{int64(1), []any{}})
+		client.requireReply("ROAM.READQUEUE key 2 WITHMISSED", []any{int64(0), []any{}})
+		client.requireError("ROAM.READQUEUE key 3", "QUEUERESET")
+	}
+
+	holder.requireReply("ROAM.RELEASE key "+token, okReply)
+	backEnd.requireReply("ROAM.ENQUEUE key c", int64(1))
+	backEnd.requireError("ROAM.READQUEUE key 2", "QUEUERESET")
+	backEnd.requireError("ROAM.TRIMQUEUE key 2", "QUEUERESET")
+	backEnd.requireReply("ROAM.READQUEUE key 0", []any{[]any{int64(1), "c"}})
 }

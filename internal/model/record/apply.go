@@ -22,10 +22,16 @@ type Context struct {
 	// Version is unique and rising. It becomes the revision of a changed record
 	// and the fencing token of a new lock.
 	Version versioned.Version
-	// Held is set while a handle holds the record.
-	Held bool
-	// HasSession is set while a handle holds the record or may resume.
+	// HasSession is set while the record's token is live.
 	HasSession bool
+	// Held is set while that token is attached, which suspends the idle expiry.
+	Held bool
+	// HasHandle is set while the token's handle is also known to exist.
+	HasHandle bool
+	// IsNewSession is set for the step of an acquire that continues no token.
+	IsNewSession bool
+	// FormatVersion is the cluster's format (M12).
+	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
 	MaxBytes int
 }
@@ -35,11 +41,13 @@ type Context struct {
 // Expire with the same Context.Now.
 //
 // As in a Redis transaction, a failed operation changes nothing and the others
-// still run. A failed guard, an exceeded size limit or MustSucceed aborts the step
+// still run. A failed guard, an exceeded limit or MustSucceed aborts the step
 // instead: nothing changes, and only reads that precede every change keep their results.
 func Apply(current Record, operations []Operation, context Context, results []Result) (next Record, changed bool) {
 	context.MaxBytes = cmp.Or(context.MaxBytes, DefaultMaxBytes)
-	next = current
+	if next = current; context.IsNewSession {
+		next = next.TrimIdleTimeout()
+	}
 	resultBytes, unchangedCount := 0, 0
 	for index := range operations {
 		edit := editor{state: next.decode(), record: next, context: context}
@@ -52,7 +60,7 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 		if resultBytes += result.Size(); resultBytes > maxResultBytes {
 			*result = newFailure(FailureTooLarge, "the results of one step exceed %d bytes", maxResultBytes)
 		}
-		if isFailedGuard(*result) || result.Failure == FailureTooLarge || mustSucceed && result.Failure != NoFailure {
+		if isFailedGuard(*result) || isExceededLimit(*result) || mustSucceed && result.Failure != NoFailure {
 			fillResults(results[unchangedCount:], *result)
 			return current, false
 		}
@@ -62,7 +70,10 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 			unchangedCount++
 		}
 	}
-	return next, changed
+	if changed && !context.keepsQueueNumbering() {
+		next = next.TrimRemovedQueue()
+	}
+	return next, changed || len(next) != len(current)
 }
 
 // failUnmetCondition is for an operation that has changed nothing.
@@ -79,6 +90,10 @@ func HasFailedGuard(results []Result) bool { return slices.ContainsFunc(results,
 
 func isFailedGuard(r Result) bool {
 	return r.Failure == FailureRevisionMismatch || r.Failure == FailureLockNotHeld
+}
+
+func isExceededLimit(r Result) bool {
+	return r.Failure == FailureTooLarge || r.Failure == FailureQueueFull
 }
 
 // MeasureResults returns an upper bound of the encoded size of results.
@@ -117,6 +132,9 @@ func (e *editor) run(operation *Operation) Result {
 	if operation.IsReadOnly() {
 		return e.runRead(operation)
 	}
+	if operation.Kind != KindPersist {
+		e.clearIdleTimeoutOfLostHandle()
+	}
 	return e.runWrite(operation)
 }
 
@@ -127,7 +145,7 @@ func getRequiredType(operation *Operation) Type {
 	case KindGet, KindGetLength, KindGetRange, KindAppend, KindSetRange, KindIncrement, KindIncrementFloat:
 		return TypeString
 	case KindGetField, KindCountFields, KindSetField, KindSetFields, KindDeleteFields,
-		KindIncrementField, KindIncrementFieldFloat, KindEnqueue, KindTrimQueue, KindReadQueue:
+		KindIncrementField, KindIncrementFieldFloat, KindEnqueue, KindEnqueueWithLimit, KindTrimQueue, KindReadQueue:
 		return TypeHash
 	case KindSet, KindDelete, KindSetExpiry, KindPersist:
 		if operation.hasFlag(IfEqual | ReturnPrevious) {
@@ -209,7 +227,7 @@ func (e *editor) runWrite(operation *Operation) Result {
 		return e.acquireLock(operation)
 	case KindUnlock:
 		return e.releaseLock(operation)
-	case KindEnqueue:
+	case KindEnqueue, KindEnqueueWithLimit:
 		return e.enqueue(operation)
 	case KindTrimQueue:
 		return e.trimQueue(operation)
@@ -230,11 +248,21 @@ func (e *editor) commit(parts ...string) {
 	e.record, e.changed = e.encode(parts...), true
 }
 
+// clearIdleTimeoutOfLostHandle keeps new contents from inheriting the idle timeout that
+// a record without contents stores for its token to resume with (Q1).
+func (e *editor) clearIdleTimeoutOfLostHandle() {
+	if !e.exists() && e.context.HasSession && !e.context.HasHandle {
+		e.clearIdleTimeout()
+	}
+}
+
 func (e *editor) commitDeletion() {
+	e.clearContents()
 	if !e.context.HasSession {
 		e.clearIdleTimeout()
 	}
-	e.commitEmptyContents()
+	e.clearIdleTimeoutOfLostHandle()
+	e.commit()
 }
 
 func (e *editor) commitEmptyContents() {
@@ -247,7 +275,7 @@ func (e *editor) commitEmptyContents() {
 func (e *editor) commitContents(success Result, contentType Type, parts ...string) Result {
 	queue := e.queue
 	if contentType != TypeHash {
-		queue = Queue{}
+		queue = queue.remove()
 	}
 	size := len(queue.entries)
 	for _, part := range parts {
@@ -292,7 +320,7 @@ func (e *editor) delete(operation *Operation) Result {
 	result := e.describePrevious(operation)
 	if e.exists() && isConditionMet(operation, true, e.contents) {
 		e.commitDeletion()
-	} else if !e.context.HasSession {
+	} else if !e.context.HasHandle {
 		e.record = e.record.TrimIdleTimeout()
 	}
 	return result
@@ -315,10 +343,16 @@ func (e *editor) replace(operation *Operation) Result {
 		if operation.hasFlag(IfAbsent) && e.idleTimeout != 0 {
 			source.idleTimeout, source.idleExpiresAt = e.idleTimeout, e.idleExpiresAt
 		}
+		if e.context.keepsQueueNumbering() {
+			source.queue = source.queue.renumberAfter(e.queue.lastSequence)
+		}
 		e.state = source
 		e.expire(&e.context)
 		e.commit(e.contents)
 	case source.contentType != TypeNone:
+		if !source.queue.exists || source.queue.lastSequence < e.queue.lastSequence {
+			source.queue = source.queue.renumberAfter(e.queue.lastSequence)
+		}
 		e.contentType, e.queue = source.contentType, source.queue
 		e.commit(source.contents)
 	case e.exists():

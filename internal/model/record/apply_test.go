@@ -17,7 +17,9 @@ type owner struct {
 	context Context
 }
 
-func newOwner(t *testing.T) *owner { return &owner{t: t, context: Context{Now: 1000}} }
+func newOwner(t *testing.T) *owner {
+	return &owner{t: t, context: Context{Now: 1000, FormatVersion: queueFormatVersion}}
+}
 
 func (o *owner) runStep(operations ...Operation) []Result {
 	o.t.Helper()
@@ -35,6 +37,10 @@ func (o *owner) runStep(operations ...Operation) []Result {
 func (o *owner) run(operation Operation) *Result {
 	o.t.Helper()
 	return &o.runStep(operation)[0]
+}
+
+func (o *owner) setSession(hasToken, hasHandle bool) {
+	o.context.HasSession, o.context.Held, o.context.HasHandle = hasToken, hasHandle, hasHandle
 }
 
 func (o *owner) advanceTime(milliseconds int64) {
@@ -166,13 +172,13 @@ func TestIdleTimeoutOutlastsContentsDuringSession(t *testing.T) {
 		"expired":                 {Set("a", 10), SetIdleTimeout(100)},
 	} {
 		o := newOwner(t)
-		o.context.Held, o.context.HasSession = true, true
+		o.setSession(true, true)
 		o.runStep(operations...)
 		o.advanceTime(1000)
 		require.False(t, o.record.Exists(), name)
 		o.run(SetField("b", "2"))
 
-		o.context.Held, o.context.HasSession = false, false
+		o.setSession(false, false)
 		o.advanceTime(0)
 		o.advanceTime(99)
 		require.True(t, o.record.Exists(), name)
@@ -193,6 +199,31 @@ func TestIdleTimeoutWithoutSessionOutlastsOnlyLastField(t *testing.T) {
 	require.Zero(t, o.record.IdleTimeout())
 	o.runStep(Set("a", 0), SetIdleTimeout(100), Delete(), SetIdleTimeout(100))
 	require.Zero(t, o.record.IdleTimeout())
+}
+
+func TestNextValueDoesNotInheritIdleTimeout(t *testing.T) {
+	for name, removeContents := range map[string]func(*owner){
+		"deleted after the handle ended":  func(o *owner) { o.setSession(true, false); o.run(Delete()) },
+		"deleted and set in one step":     func(o *owner) { o.setSession(true, false); o.runStep(Delete(), Set("new", 0)) },
+		"deleted before the handle ended": func(o *owner) { o.run(Delete()); o.setSession(true, false) },
+		"expired after the handle ended":  func(o *owner) { o.setSession(true, false); o.advanceTime(10) },
+		"deleted before a takeover": func(o *owner) {
+			o.run(Delete())
+			o.context.IsNewSession = true
+			o.runStep()
+			o.context.IsNewSession = false
+		},
+	} {
+		o := newOwner(t)
+		o.setSession(true, true)
+		o.runStep(Set("old", 10), SetIdleTimeout(100))
+		removeContents(o)
+		o.run(Set("new", 0))
+		o.setSession(false, false)
+		o.advanceTime(0)
+		o.advanceTime(1000)
+		require.Equal(t, "new", o.record.Value(), name)
+	}
 }
 
 func TestLocks(t *testing.T) {

@@ -21,7 +21,9 @@ func ApplyToContents(current Record, operation Operation, maxBytes int) (Record,
 		operation.Number, operation.Flags = 0, operation.Flags|KeepExpiry
 	}
 	var results [1]Result
-	next, _ := Apply(current, []Operation{operation}, Context{Version: current.Revision(), MaxBytes: maxBytes}, results[:])
+	// A draft is one step, within which a queue's numbering always continues.
+	context := Context{Version: current.Revision(), MaxBytes: maxBytes, HasSession: true, FormatVersion: queueFormatVersion}
+	next, _ := Apply(current, []Operation{operation}, context, results[:])
 	return next, results[0]
 }
 
@@ -57,7 +59,7 @@ func (d *Draft) HasDeferredOperations() bool { return len(d.deferred) > 0 || d.e
 // BuildCommit returns a Replace that also runs the deferred operations, and returns result
 // in Value. It is one operation, so that all drafts look alike to a request id (O16).
 func (d *Draft) BuildCommit(source Record, result string) Operation {
-	commit := ReplaceWithResult(source, result)
+	commit := ReplaceWithResult(source.TrimRemovedQueue(), result)
 	if commit.Fields = d.deferred; d.expiry != "" {
 		commit.Fields = append(commit.Fields, d.expiry)
 	}

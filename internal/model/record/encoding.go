@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 //
 //	flags   format version (2 bits), queue, locks, idle, expiry, type (2 bits)
 //	lock    token 16, expiry 8, name, holder
+//	queue   last is 0 if the queue was removed, and only its numbering remains
 //	hash    name, value, name, value, ...
 //
 // Names, holders, field values and entries are prefixed with their length as a varint.
@@ -90,10 +92,23 @@ func (r Record) decode() (decoded state) {
 	}
 	if r.hasSection(hasQueue) {
 		end := queueHeaderBytes + int(readUint32(rest[16:]))
-		decoded.queue, rest = Queue{readUint64(rest), readUint64(rest[8:]), rest[queueHeaderBytes:end]}, rest[end:]
+		decoded.queue, rest = decodeQueue(rest[:end]), rest[end:]
 	}
 	decoded.contents = rest
 	return decoded
+}
+
+func decodeQueue(section string) Queue {
+	trimmedSequence, lastSequence := readUint64(section), readUint64(section[8:])
+	return Queue{trimmedSequence, cmp.Or(lastSequence, trimmedSequence), section[queueHeaderBytes:], lastSequence != 0}
+}
+
+func (q Queue) appendHeader(header []byte, addedBytes int) []byte {
+	if !q.exists {
+		q.lastSequence = 0
+	}
+	header = appendInt64(appendInt64(header, int64(q.trimmedSequence)), int64(q.lastSequence))
+	return binary.LittleEndian.AppendUint32(header, uint32(len(q.entries)+addedBytes))
 }
 
 // encode returns the record with this header whose contents are the
@@ -105,7 +120,7 @@ func (s *state) encodeWithLongerQueue(addedBytes int, parts ...string) Record {
 	var buffer [maxHeaderBytes]byte
 	header := s.appendHeader(buffer[:0])
 	size := len(header) + len(s.locks)
-	if s.queue.exists() {
+	if s.queue.lastSequence != 0 {
 		size += queueHeaderBytes + len(s.queue.entries)
 	}
 	for _, part := range parts {
@@ -115,9 +130,8 @@ func (s *state) encodeWithLongerQueue(addedBytes int, parts ...string) Record {
 	builder.Grow(size)
 	builder.Write(header)
 	builder.WriteString(s.locks)
-	if s.queue.exists() {
-		header = appendInt64(appendInt64(buffer[:0], int64(s.queue.trimmedSequence)), int64(s.queue.lastSequence))
-		builder.Write(binary.LittleEndian.AppendUint32(header, uint32(len(s.queue.entries)+addedBytes)))
+	if s.queue.lastSequence != 0 {
+		builder.Write(s.queue.appendHeader(buffer[:0], addedBytes))
 		builder.WriteString(s.queue.entries)
 	}
 	for _, part := range parts {
@@ -140,7 +154,7 @@ func (s *state) appendHeader(header []byte) []byte {
 		header[0] |= hasLocks
 		header = binary.LittleEndian.AppendUint32(appendInt64(header, s.firstLockExpiry), uint32(len(s.locks)))
 	}
-	if s.queue.exists() {
+	if s.queue.lastSequence != 0 {
 		header[0] |= hasQueue
 	}
 	return header
@@ -148,7 +162,7 @@ func (s *state) appendHeader(header []byte) []byte {
 
 // clearContents removes the contents and their expiry.
 func (s *state) clearContents() {
-	s.contentType, s.contents, s.queue, s.expiresAt = TypeNone, "", Queue{}, 0
+	s.contentType, s.contents, s.queue, s.expiresAt = TypeNone, "", s.queue.remove(), 0
 }
 
 // measureContents returns the size that Context.MaxBytes limits.
@@ -174,7 +188,7 @@ func (r Record) Validate() error {
 		return fmt.Errorf("%w: idle expiry without an idle timeout", ErrMalformed)
 	case decoded.contentType == TypeNone && (decoded.contents != "" || r.hasSection(hasExpiry)):
 		return fmt.Errorf("%w: contents or expiry without a type", ErrMalformed)
-	case r.hasSection(hasQueue) && (decoded.contentType != TypeHash || !decoded.queue.isValid()):
+	case r.hasSection(hasQueue) && (decoded.queue.exists && decoded.contentType != TypeHash || !decoded.queue.isValid()):
 		return fmt.Errorf("%w: invalid queue", ErrMalformed)
 	case decoded.contentType == TypeHash && !decoded.hasValidHash():
 		return fmt.Errorf("%w: empty or truncated hash", ErrMalformed)

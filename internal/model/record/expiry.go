@@ -6,7 +6,7 @@ import "math"
 // also starts the idle expiry if no handle holds the record, and cancels it if
 // one does. Contents whose idle expiry has passed are removed in either case.
 func Expire(current Record, context Context) (next Record, changed bool) {
-	if !current.hasSection(hasExpiry | hasIdleTimeout | hasLocks) {
+	if !current.hasSection(hasExpiry | hasIdleTimeout | hasLocks | hasQueue) {
 		return current, false
 	}
 	decoded := current.decode()
@@ -19,7 +19,7 @@ func Expire(current Record, context Context) (next Record, changed bool) {
 func (s *state) expire(context *Context) (changed bool) {
 	if expiresAt := s.getEffectiveExpiry(); expiresAt != 0 && expiresAt <= context.Now {
 		s.clearContents()
-		if !context.HasSession || s.idleExpiresAt != 0 && s.idleExpiresAt <= context.Now {
+		if !context.HasHandle || s.idleExpiresAt != 0 && s.idleExpiresAt <= context.Now {
 			s.clearIdleTimeout()
 		}
 		s.revision, changed = context.Version, true
@@ -31,6 +31,9 @@ func (s *state) expire(context *Context) (changed bool) {
 	if isRunning := s.idleExpiresAt != 0; s.idleTimeout != 0 && isRunning == context.Held {
 		s.resetIdleExpiry(context)
 		changed = true
+	}
+	if s.queue.isRemoved() && !context.keepsQueueNumbering() {
+		s.queue, changed = Queue{}, true
 	}
 	return changed
 }
@@ -95,10 +98,10 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
-	if operation.hasFlag(asDeletion) && (e.context.HasSession || e.idleTimeout == 0) {
+	if operation.hasFlag(asDeletion) && (e.context.HasHandle || e.idleTimeout == 0) {
 		return Result{Found: e.exists()}
 	}
-	if e.exists() || e.context.HasSession || e.idleTimeout != 0 {
+	if e.exists() || e.context.HasHandle || e.idleTimeout != 0 {
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)
 		e.commit(e.contents)

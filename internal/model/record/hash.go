@@ -60,7 +60,7 @@ func skipOtherFields(hash, name string) string {
 
 func (s *state) hasValidHash() bool {
 	count, isValid := countStrings(s.contents)
-	return isValid && count%2 == 0 && (count > 0 || s.queue.exists())
+	return isValid && count%2 == 0 && (count > 0 || s.queue.exists)
 }
 
 func (s *state) encodeWithField(position fieldPosition, name, value string) Record {
@@ -189,7 +189,7 @@ func (e *editor) deleteFields(operation *Operation) Result {
 	}
 	switch {
 	case result.Number == 0:
-	case len(hash) == 0 && !e.queue.exists():
+	case len(hash) == 0 && !e.queue.exists:
 		e.commitEmptyContents()
 	default:
 		e.commit(viewString(hash))

@@ -51,6 +51,7 @@ const (
 	KindRestore
 	KindEnqueue
 	KindTrimQueue
+	KindEnqueueWithLimit
 )
 
 // Flags modify an operation.
@@ -88,6 +89,8 @@ const (
 	keepIdleTimeout
 	// asDeletion makes SetIdleTimeout apply only where Delete would remove an idle timeout.
 	asDeletion
+	// DropOldest makes EnqueueWithLimit remove the oldest entries instead of failing.
+	DropOldest
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
@@ -114,6 +117,14 @@ func (o Operation) With(flags Flags) Operation {
 
 // IsReadOnly reports whether the operation can never change a record.
 func (o *Operation) IsReadOnly() bool { return o.Kind <= lastReadOnlyKind }
+
+// GetMinFormatVersion returns the first format in which an owner can run the operation (M12).
+func (o *Operation) GetMinFormatVersion() uint32 {
+	if o.Kind == KindEnqueueWithLimit {
+		return queueFormatVersion
+	}
+	return wire.MinVersion
+}
 
 // IsGuard reports whether the operation is a condition of its whole step.
 func (o *Operation) IsGuard() bool { return o.Kind == KindRequireRevision || o.Kind == KindRequireLock }
@@ -313,5 +324,6 @@ func ReplaceWithResult(source Record, result string) Operation {
 
 // Restore replaces the contents, the expiry and the locks with those of source.
 // With IfAbsent, a record without contents keeps its own locks and idle timeout.
+// Queue entries get new sequence numbers if a session may have seen theirs (Q2).
 // It returns Applied and Found.
 func Restore(source Record) Operation { return Operation{Kind: KindRestore, Value: string(source)} }

@@ -1,9 +1,20 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
+)
+
+const (
+	// queueFormatVersion is the first format with removed queues, limits and their failures.
+	queueFormatVersion = 4
+	// fieldReserveDivisor gives the fraction of the size limit that a backlog of entries
+	// leaves free, so that a session can still write its fields: 16 KiB by default.
+	fieldReserveDivisor = 64
+	// maxSequence is the highest sequence number. As a cursor, it means the end of any queue.
+	maxSequence = math.MaxInt64
 )
 
 // Queue is a run of entries with consecutive sequence numbers.
@@ -11,12 +22,21 @@ type Queue struct {
 	// The entries have the sequence numbers above trimmedSequence, up to lastSequence.
 	trimmedSequence, lastSequence uint64
 	entries                       string
+	// exists is false if the record has no queue, or only the numbering of a removed one.
+	exists bool
 }
 
 // Enqueue appends an entry to the queue of a hash, and returns its sequence number in Number.
 func Enqueue(value string) Operation { return Operation{Kind: KindEnqueue, Value: value} }
 
+// EnqueueWithLimit is an Enqueue that fails with ErrQueueFull if the queue would exceed
+// maxCount entries, maxBytes or its share of the record. A limit of 0 means none.
+func EnqueueWithLimit(value string, maxCount, maxBytes int64) Operation {
+	return Operation{Kind: KindEnqueueWithLimit, Value: value, Number: maxCount, SecondNumber: maxBytes}
+}
+
 // TrimQueue removes the entries up to and including sequence, and returns their count in Number.
+// It fails with ErrQueueReset if the queue has not reached sequence.
 func TrimQueue(sequence uint64) Operation {
 	return Operation{Kind: KindTrimQueue, Number: int64(sequence)}
 }
@@ -29,10 +49,20 @@ func ReadQueue(afterSequence, maxCount uint64) Operation {
 // Queue returns the queue of the record, which is the zero Queue if it has none.
 func (r Record) Queue() Queue { return r.decode().queue }
 
+// TrimRemovedQueue returns the record without the numbering of a removed queue.
+func (r Record) TrimRemovedQueue() Record {
+	if !r.hasSection(hasQueue) || !r.Queue().isRemoved() {
+		return r
+	}
+	decoded := r.decode()
+	decoded.queue = Queue{}
+	return decoded.encode(decoded.contents)
+}
+
 // Queue returns the result of ReadQueue.
 func (r *Result) Queue() Queue {
 	count, _ := countStrings(r.Value)
-	return Queue{trimmedSequence: uint64(r.Number), lastSequence: uint64(r.Number) + uint64(count), entries: r.Value}
+	return Queue{trimmedSequence: uint64(r.Number), lastSequence: uint64(r.Number) + uint64(count), entries: r.Value, exists: r.Found}
 }
 
 // Len returns the number of entries.
@@ -56,7 +86,8 @@ func (q Queue) All() iter.Seq2[uint64, string] {
 // SkipThrough returns the entries that follow sequence.
 func (q Queue) SkipThrough(sequence uint64) Queue {
 	if sequence >= q.lastSequence {
-		return Queue{trimmedSequence: q.lastSequence, lastSequence: q.lastSequence}
+		q.trimmedSequence, q.entries = q.lastSequence, ""
+		return q
 	}
 	for ; q.trimmedSequence < sequence; q.trimmedSequence++ {
 		_, q.entries, _ = cutString(q.entries)
@@ -64,11 +95,44 @@ func (q Queue) SkipThrough(sequence uint64) Queue {
 	return q
 }
 
-func (q Queue) exists() bool { return q.lastSequence != 0 }
+// CheckCursor returns how many entries after cursor are no longer in the queue. It fails
+// with ErrQueueReset if the queue has not reached cursor (Q3).
+func (q Queue) CheckCursor(cursor uint64) (missedCount uint64, err error) {
+	result := q.checkForReset(cursor)
+	return q.trimmedSequence - min(cursor, q.trimmedSequence), result.Err()
+}
+
+func (q Queue) checkForReset(cursor uint64) Result {
+	if q.lastSequence < cursor && cursor < maxSequence {
+		return newFailure(FailureQueueReset, "the cursor is %d, and the last sequence number is %d", cursor, q.lastSequence)
+	}
+	return Result{}
+}
+
+// remove returns what remains of a removed queue: its last sequence number.
+func (q Queue) remove() Queue { return Queue{}.renumberAfter(q.lastSequence) }
+
+func (q Queue) isRemoved() bool { return !q.exists && q.lastSequence != 0 }
+
+// renumberAfter raises the sequence numbers, if necessary, so that all follow sequence.
+func (q Queue) renumberAfter(sequence uint64) Queue {
+	if q.trimmedSequence < sequence {
+		q.trimmedSequence, q.lastSequence = sequence, sequence+uint64(q.Len())
+	}
+	return q
+}
+
+// keepNewest returns the newest entries that fit in maxCount and maxBytes.
+func (q Queue) keepNewest(maxCount, maxBytes int64) Queue {
+	for q.Len() > 0 && (int64(q.Len()) > maxCount || int64(len(q.entries)) > maxBytes) {
+		q = q.SkipThrough(q.trimmedSequence + 1)
+	}
+	return q
+}
 
 func (q Queue) isValid() bool {
 	count, isValid := countStrings(q.entries)
-	return isValid && q.exists() && q.trimmedSequence <= q.lastSequence && uint64(count) == q.lastSequence-q.trimmedSequence
+	return isValid && q.lastSequence != 0 && q.trimmedSequence <= q.lastSequence && uint64(count) == q.lastSequence-q.trimmedSequence
 }
 
 // AlignQueues returns where the first queue entry that two states of a record
@@ -85,15 +149,45 @@ func AlignQueues(base, next string) (baseOffset, nextOffset int) {
 	return len(base) - len(kept.entries) - len(before.contents), len(next) - after.measureContents()
 }
 
-func (e *editor) enqueue(operation *Operation) Result {
-	addedBytes := getEncodedSize(operation.Value)
-	if size := e.measureContents() + addedBytes; e.isTooLarge(size) {
+// keepsQueueNumbering reports whether a removed queue's numbering outlasts the step (Q2).
+func (c *Context) keepsQueueNumbering() bool {
+	return c.HasSession && c.FormatVersion >= queueFormatVersion
+}
+
+// applyQueueLimit frees addedBytes in the queue, or returns the failure of operation (Q4).
+func (e *editor) applyQueueLimit(operation *Operation, addedBytes int) Result {
+	maxCount, maxBytes := cmp.Or(operation.Number, math.MaxInt64), cmp.Or(operation.SecondNumber, math.MaxInt64)
+	if int64(addedBytes) > maxBytes {
+		return newFailure(FailureTooLarge, "the entry takes %d bytes, and the queue's limit is %d", addedBytes, maxBytes)
+	}
+	if size := len(e.contents) + addedBytes; size > e.context.MaxBytes {
 		return e.newSizeFailure(uint64(size))
 	}
-	if e.queue.lastSequence >= math.MaxInt64 {
+	maxBytes = min(maxBytes, int64(max(0, e.context.MaxBytes-e.context.MaxBytes/fieldReserveDivisor-len(e.contents))))
+	kept := e.queue.keepNewest(maxCount-1, maxBytes-int64(addedBytes))
+	switch {
+	case kept.Len() == e.queue.Len() || operation.hasFlag(DropOldest):
+		e.queue = kept
+		return Result{}
+	case int64(e.queue.Len()) >= maxCount:
+		return newFailure(FailureQueueFull, "it has %d entries, and the limit is %d", e.queue.Len(), maxCount)
+	}
+	result := newFailure(FailureQueueFull, "the queue would have %d bytes, and the limit is %d", len(e.queue.entries)+addedBytes, maxBytes)
+	if operation.Kind == KindEnqueue {
+		result.Failure = FailureTooLarge
+	}
+	return result
+}
+
+func (e *editor) enqueue(operation *Operation) Result {
+	addedBytes := getEncodedSize(operation.Value)
+	if result := e.applyQueueLimit(operation, addedBytes); result.Failure != NoFailure {
+		return result
+	}
+	if e.queue.lastSequence >= maxSequence {
 		return Result{Failure: FailureOverflow}
 	}
-	e.queue.lastSequence++
+	e.queue.lastSequence, e.queue.exists = e.queue.lastSequence+1, true
 	result := Result{Found: e.exists(), Number: int64(e.queue.lastSequence)}
 	e.contentType, e.revision, e.changed = TypeHash, e.context.Version, true
 	var length [binary.MaxVarintLen64]byte
@@ -103,6 +197,9 @@ func (e *editor) enqueue(operation *Operation) Result {
 }
 
 func (e *editor) trimQueue(operation *Operation) Result {
+	if result := e.queue.checkForReset(uint64(operation.Number)); result.Failure != NoFailure && e.context.FormatVersion >= queueFormatVersion {
+		return result
+	}
 	kept := e.queue.SkipThrough(uint64(operation.Number))
 	result := Result{Found: e.exists(), Number: int64(e.queue.Len() - kept.Len())}
 	if result.Number > 0 {

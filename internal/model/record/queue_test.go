@@ -24,6 +24,8 @@ func TestQueueMatchesModel(t *testing.T) {
 			lastSequence++
 			entries[lastSequence] = value
 			require.EqualValues(t, lastSequence, o.run(Enqueue(value)).Number)
+		case choice < 55 && sequence > lastSequence:
+			require.ErrorIs(t, o.run(TrimQueue(sequence)).Err(), ErrQueueReset)
 		case choice < 55:
 			previousCount := len(entries)
 			maps.DeleteFunc(entries, func(candidate uint64, _ string) bool { return candidate <= sequence })
@@ -73,6 +75,87 @@ func TestQueueSharesTypeAndSizeLimitWithFields(t *testing.T) {
 	for _, operation := range []Operation{Enqueue(""), TrimQueue(1), ReadQueue(0, 1)} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrWrongType)
 	}
+}
+
+func TestQueueNumberingContinuesWhileTokenIsLive(t *testing.T) {
+	source := newOwner(t)
+	source.runStep(Enqueue("restored"), Enqueue("restored"))
+	for name, step := range map[string][]Operation{
+		"deletion":            {Delete()},
+		"expiry":              {SetExpiry(1)},
+		"string":              {Set("value", 1)},
+		"last field":          {Delete(), SetField("a", ""), DeleteFields("a")},
+		"empty replacement":   {Replace("")},
+		"replacement":         {Replace(newHash("a", ""))},
+		"replacement's queue": {Replace(source.record)},
+		"restore":             {Delete(), Restore(newHash("a", ""))},
+		"restored queue":      {Delete(), Restore(source.record).With(IfAbsent)},
+	} {
+		o := newOwner(t)
+		o.setSession(true, false)
+		o.runStep(Enqueue("old"), Enqueue("old"), Enqueue("old"))
+		o.runStep(step...)
+		o.advanceTime(1)
+		expected := map[uint64]string{4: "new"}
+		if strings.HasSuffix(name, "queue") {
+			expected = map[uint64]string{4: "restored", 5: "restored", 6: "new"}
+		}
+		o.run(Enqueue("new"))
+		require.Equal(t, expected, maps.Collect(o.record.Queue().All()), name)
+	}
+}
+
+func TestRemovedQueueIsNoContentsAndEndsWithToken(t *testing.T) {
+	o := newOwner(t)
+	o.setSession(true, true)
+	o.runStep(Enqueue("old"), Delete(), SetField("a", ""), DeleteFields("a"))
+	require.False(t, o.record.Exists())
+	require.NoError(t, o.run(TrimQueue(1)).Err())
+
+	o.setSession(false, false)
+	require.ErrorIs(t, o.run(TrimQueue(1)).Err(), ErrQueueReset)
+	require.EqualValues(t, 1, o.run(Enqueue("new")).Number)
+}
+
+func TestFormat3HasNoRemovedQueueAndNoNewFailure(t *testing.T) {
+	o := newOwner(t)
+	o.setSession(true, true)
+	o.context.FormatVersion = 3
+	o.run(Enqueue("old"))
+	var draft Draft
+	drafted, _ := draft.Apply(o.record, Set("value", 0), DefaultMaxBytes)
+	commit := draft.BuildCommit(drafted, "")
+	require.Zero(t, Record(commit.Value).Queue())
+	require.NoError(t, o.runStep(TrimQueue(2), commit)[0].Err())
+	require.Zero(t, o.record.Queue())
+}
+
+func TestQueueLimitRejectsNewestOrDropsOldest(t *testing.T) {
+	for name, limited := range map[string]Operation{
+		"count": EnqueueWithLimit("new", 2, 0), "bytes": EnqueueWithLimit("new", 0, 11), "record": EnqueueWithLimit("new", 0, 0),
+	} {
+		o := newOwner(t)
+		if name == "record" {
+			o.context.MaxBytes = 11
+		}
+		require.NoError(t, o.runStep(Enqueue("old"), limited)[1].Err(), name)
+		full := o.record
+		require.ErrorIs(t, o.runStep(SetExpiry(100), limited)[1].Err(), ErrQueueFull, name)
+		require.ErrorIs(t, o.run(EnqueueWithLimit("oversized", 0, 5).With(DropOldest)).Err(), ErrTooLarge)
+		require.Equal(t, full, o.record, name)
+
+		o.run(limited.With(DropOldest))
+		require.Equal(t, map[uint64]string{2: "new", 3: "new"}, maps.Collect(o.record.Queue().All()), name)
+	}
+}
+
+func TestFullQueueLeavesSpaceForFields(t *testing.T) {
+	o := newOwner(t)
+	for size := DefaultMaxBytes / 2; size > 0; size /= 2 {
+		o.run(Enqueue(strings.Repeat("x", size)))
+	}
+	require.ErrorIs(t, o.run(Enqueue("another")).Err(), ErrTooLarge)
+	require.NoError(t, o.run(SetField("session", strings.Repeat("x", 16_000))).Err())
 }
 
 func TestQueueChangesAreSmallPatches(t *testing.T) {

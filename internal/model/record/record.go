@@ -5,15 +5,16 @@
 // expiry, an optional idle timeout, and named locks.
 //
 // A hash may also have a queue, which is part of the contents. An empty queue
-// keeps its last sequence number, and so keeps the record in existence.
+// keeps its last sequence number, and so keeps the record in existence. While the
+// record's token is live, that number also outlasts the queue's removal (Q2).
 //
 // Locks are independent of the contents. A record without contents can hold
 // locks, and neither deletion nor expiry of the contents releases one: a lock
 // ends only when it is unlocked or reaches its own expiry. The expiry belongs to
 // the contents, and is removed with them.
 //
-// The idle timeout belongs to the session. It outlasts the removal of the last
-// field, and while Context.HasSession is set, a deletion or an expiry too.
+// The idle timeout outlasts the removal of the last field. It outlasts a deletion
+// or an expiry only for the handle that holds the record (Q1).
 package record
 
 import (
@@ -185,7 +186,7 @@ func (r Record) WithoutLocks() Record {
 // WithValue returns a copy of the record whose contents are the string value.
 func (r Record) WithValue(value string) Record {
 	decoded := r.decode()
-	decoded.contentType, decoded.queue = TypeString, Queue{}
+	decoded.contentType, decoded.queue = TypeString, decoded.queue.remove()
 	return decoded.encode(value)
 }
 

@@ -27,6 +27,8 @@ const (
 	FailureInvalidOperation
 	FailureMismatch
 	FailureLocked
+	FailureQueueFull
+	FailureQueueReset
 )
 
 // The errors that Result.Err wraps. A failed operation changes nothing.
@@ -42,6 +44,8 @@ var (
 	ErrInvalidOperation = errors.New("invalid operation")
 	ErrMismatch         = errors.New("value is not the expected one")
 	ErrLocked           = errors.New("lock has another holder")
+	ErrQueueFull        = errors.New("queue is full")
+	ErrQueueReset       = errors.New("queue was reset")
 )
 
 var failureErrors = [...]error{
@@ -56,6 +60,8 @@ var failureErrors = [...]error{
 	FailureInvalidOperation: ErrInvalidOperation,
 	FailureMismatch:         ErrMismatch,
 	FailureLocked:           ErrLocked,
+	FailureQueueFull:        ErrQueueFull,
+	FailureQueueReset:       ErrQueueReset,
 }
 
 // Result is the outcome of one Operation, whose constructor says which fields

@@ -104,7 +104,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	result, isChanged := l.applyOnce(p, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true})
+	result, isChanged := l.applyOnce(p, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true, isNewSession: request.Condition.Token == 0})
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}

@@ -12,7 +12,15 @@ type step struct {
 	usesHandle bool
 	// isAcquire runs the operations as the record's holder, and applies all or none.
 	isAcquire    bool
+	isNewSession bool
 	hasRequestID bool
+}
+
+// buildRecordContext adds to makeContext what decides the effects of a deletion (Q1, Q2).
+func (l *Layer) buildRecordContext(p *pipeline) record.Context {
+	context := l.makeContext(p)
+	context.HasHandle, context.FormatVersion = context.Held && p.hasHolder(), l.clusterMap.GetFormatVersion()
+	return context
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.
@@ -23,9 +31,9 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if l.hasPrematureExpiry(s.operations) {
 		return statusTimeAhead, false
 	}
-	context := l.makeContext(p)
+	context := l.buildRecordContext(p)
 	if s.isAcquire {
-		context.Held, context.HasSession = true, true
+		context.Held, context.HasSession, context.HasHandle, context.IsNewSession = true, true, true, s.isNewSession
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))

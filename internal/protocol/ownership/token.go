@@ -128,7 +128,7 @@ func (l *Layer) applyExpiry(p *pipeline) {
 		l.repeatDueEvents(p)
 	}
 	previous := p.latest.record
-	next, isChanged := record.Expire(previous, l.makeContext(p))
+	next, isChanged := record.Expire(previous, l.buildRecordContext(p))
 	if !isChanged {
 		return
 	}

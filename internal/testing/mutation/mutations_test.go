@@ -32,7 +32,7 @@ type mutation struct {
 }
 
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, noticeMutations,
-	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations, resumeMutations)
+	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations, resumeMutations, queueMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 

@@ -13,6 +13,8 @@ import (
 type recordState struct {
 	value int64
 	queue queueState
+	// isQueueRemoved is set while queue only keeps the numbering for a live token (Q2).
+	isQueueRemoved bool
 	// expiry, idleTimeout and lock are the operations that set them, or nil.
 	expiry, idleTimeout, lock *operation
 	lockVersion               versioned.Version
@@ -29,6 +31,8 @@ type recordState struct {
 // observed by everyone or no one, and is never undone.
 type specification struct {
 	clockError time.Duration
+	// hasUsedFormat3 also allows the behaviour of a queue without Q2 and Q3.
+	hasUsedFormat3 bool
 }
 
 func (s specification) buildModel() porcupine.Model {
@@ -43,6 +47,17 @@ func (s specification) buildModel() porcupine.Model {
 func (s specification) step(state recordState, o *operation) []any {
 	var successors []any
 	for _, candidate := range s.listExpiries(state, o) {
+		// A trim beyond the queue changes nothing (Q3).
+		if o.action == actionTrimQueue && o.getTrimmedSequence() > candidate.queue.lastSequence {
+			read := *o
+			read.action = actionRead
+			if _, isLegal := candidate.apply(&read); isLegal || o.outcome == outcomeUnknown {
+				successors = append(successors, candidate)
+			}
+			if !s.hasUsedFormat3 {
+				continue
+			}
+		}
 		if next, isLegal := candidate.apply(o); isLegal {
 			successors = append(successors, next)
 		} else if o.outcome == outcomeUnknown {
@@ -64,8 +79,17 @@ func (s specification) listExpiries(state recordState, o *operation) []recordSta
 	if state.value != 0 && s.mayHaveExpired(state.idleTimeout, o) {
 		// An idle expiry ends the token (H10).
 		expired := state.deleteContents(o)
-		expired.hasHandle, expired.acquire, expired.idleTimeout = false, nil, nil
+		expired.endToken()
 		candidates = append(candidates, expired)
+	}
+	for _, candidate := range candidates {
+		// The numbering can restart only if the token has ended.
+		if candidate.isQueueRemoved {
+			if candidate.queue, candidate.isQueueRemoved = (queueState{}), false; !s.hasUsedFormat3 {
+				candidate.endToken()
+			}
+			candidates = append(candidates, candidate)
+		}
 	}
 	if !s.mayHaveExpired(state.lock, o) {
 		return candidates
@@ -89,10 +113,21 @@ func (s specification) mustHaveExpired(setter, o *operation) bool {
 	return setter != nil && setter.outcome == outcomeSucceeded && o.calledAt > setter.returnedAt+setter.timeToLive+s.clockError
 }
 
-// deleteContents keeps the idle timeout if the record may have a session.
-func (r recordState) deleteContents(o *operation) recordState {
-	if r.value, r.queue, r.expiry = 0, (queueState{}), nil; !o.followsAcquire {
+func (r *recordState) endToken() {
+	r.hasHandle, r.acquire = false, nil
+	if r.isQueueRemoved {
+		r.queue, r.isQueueRemoved = queueState{}, false
+	}
+	if r.value == 0 {
 		r.idleTimeout = nil
+	}
+}
+
+// deleteContents keeps the idle timeout and the queue's numbering if the record may have a session.
+func (r recordState) deleteContents(o *operation) recordState {
+	r.value, r.expiry, r.queue.entries, r.isQueueRemoved = 0, nil, "", r.queue.lastSequence != 0
+	if !o.followsAcquire {
+		r.endToken()
 	}
 	return r
 }
@@ -124,7 +159,7 @@ func (r recordState) apply(o *operation) (recordState, bool) {
 			return r, isLegal
 		}
 	case actionRelease:
-		r.hasHandle, r.acquire = false, nil
+		r.endToken()
 		return r, true
 	}
 	if o.outcome == outcomeUnknown {
@@ -155,7 +190,7 @@ func (r recordState) applyWrite(o *operation) (recordState, bool) {
 			r.expiry = nil
 		}
 	case o.action == actionEnqueue:
-		r.value, r.queue = o.getValue(), r.queue.enqueue(o.getValue())
+		r.value, r.queue, r.isQueueRemoved = o.getValue(), r.queue.enqueue(o.getValue()), false
 	case o.action == actionTrimQueue && r.queue.trim(o.getTrimmedSequence()) != r.queue:
 		r.queue = r.queue.trim(o.getTrimmedSequence())
 	case o.action == actionSetExpiring:

@@ -70,10 +70,12 @@ func TestSpecification(t *testing.T) {
 		"idle expiry":             {[]operation{acquire(5, 0), increment, setIdleTimeout, read(0)}, true},
 		"idle expiry with handle": {[]operation{acquire(5, 0), increment, setIdleTimeout, fencedRead}, false},
 
-		"enqueue and trim":        {[]operation{enqueue, readEntry, observeQueue(actionTrimQueue, 1, "1:1000,"), observeQueue(actionRead, 1, "")}, true},
-		"lost entry":              {[]operation{enqueue, observeQueue(actionRead, 1, "")}, false},
-		"duplicated entry":        {[]operation{enqueue, observeQueue(actionRead, 2, "1:1000,2:1000,")}, false},
-		"field without its entry": {[]operation{enqueue, observeQueue(actionRead, 0, "")}, false},
+		"enqueue and trim":                   {[]operation{enqueue, readEntry, observeQueue(actionTrimQueue, 1, "1:1000,"), observeQueue(actionRead, 1, "")}, true},
+		"lost entry":                         {[]operation{enqueue, observeQueue(actionRead, 1, "")}, false},
+		"duplicated entry":                   {[]operation{enqueue, observeQueue(actionRead, 2, "1:1000,2:1000,")}, false},
+		"numbering restarts without a token": {[]operation{enqueue, observeQueue(actionDelete, 1, "1:1000,"), read(0)}, true},
+		"numbering restarts under a token":   {[]operation{enqueue, acquire(5, 0), observeQueue(actionDelete, 1, "1:1000,"), fencedRead}, false},
+		"field without its entry":            {[]operation{enqueue, observeQueue(actionRead, 0, "")}, false},
 
 		"unseen write removes an expiry": {outlastExpiry(operation{action: actionSet, outcome: outcomeUnknown}), true},
 		"idle timeout outlasts expiry":   {outlastExpiry(operation{action: actionLocate}), false},

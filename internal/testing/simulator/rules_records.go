@@ -64,6 +64,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if contents.IdleTimeout() != 0 && (contents.IdleExpiresAt() == 0) != (next.getHolder() != 0) {
 		p.failRule("H9", "committed %q with the holder %d and the idle expiry %d", key, next.getHolder(), contents.IdleExpiresAt())
 	}
+	h.checkQueueFormat(p, key, next)
 	if len(next.listEventIDs()) > 0 && next.Holder == 0 {
 		p.failRule("H11", "committed an event of %q that its header does not show", key)
 	}
@@ -105,9 +106,7 @@ func (h *history) checkExpiry(p *process, key string, previous, next *recordVers
 	if token.Token == 0 || token.Token != previous.getMetadata().Token.Token {
 		return
 	}
-	if next.getLiveToken() != 0 && before.IdleTimeout() != 0 && after.IdleTimeout() == 0 {
-		p.failRule("H1", "removed the idle timeout of %q during a session", key)
-	}
+	h.checkIdleTimeout(p, key, previous, next)
 	if !before.Exists() || after.Exists() || slices.ContainsFunc(h.operations[key], func(o *operation) bool { return o.action == actionDelete }) {
 		return
 	}
