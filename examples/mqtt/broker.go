@@ -24,6 +24,10 @@ const (
 	privatePrefix = "devices/"
 	// gracePeriod is how long a device has to reconnect after its broker ends, before its will is due.
 	gracePeriod = 10 * time.Second
+	// A session that has maxQueuedMessages, or a full record, gets no further messages.
+	maxQueuedMessages = 1000
+	// maxPacketBytes refuses a message that no record could hold.
+	maxPacketBytes = 512 << 10
 )
 
 // runBroker serves MQTT clients until ctx ends, and then sends them to the other brokers.
@@ -34,7 +38,7 @@ func runBroker(ctx context.Context, config roamkv.Config, address string) error 
 	}
 	defer node.Close()
 	server, listener := mqtt.New(&mqtt.Options{Logger: slog.Default()}), listeners.NewTCP(listeners.Config{Address: address})
-	server.Options.Capabilities.MaximumQos = 1
+	server.Options.Capabilities.MaximumQos, server.Options.Capabilities.MaximumPacketSize = 1, maxPacketBytes
 	if err := errors.Join(server.AddHook(new(auth.AllowHook), nil), server.AddHook(new(sessionHook), nil), listener.Init(server.Log)); err != nil {
 		return err
 	}
@@ -63,18 +67,12 @@ func parsePrivateTopic(topic string) (clientID string, isPrivate bool) {
 	return clientID, isPrivate
 }
 
-// publishMessage returns once message is durable in the queue of every subscriber.
+// publishMessage returns once message is durable in the queue of every subscriber that can hold it.
 func publishMessage(ctx context.Context, node *roamkv.Node, message string) error {
 	topic, _ := decodeMessage(message)
 	key := topicPrefix + topic
-	enqueue := func(sessionKey string) error {
-		// The comparison keeps a message out of a session that has unsubscribed or expired.
-		changes := []roamkv.Change{roamkv.CompareAndSwapField(key, "", ""), roamkv.Enqueue(message)}
-		_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
-		return err
-	}
 	if clientID, isPrivate := parsePrivateTopic(topic); isPrivate {
-		if err := enqueue(sessionPrefix + clientID); !errors.Is(err, roamkv.ErrMismatch) {
+		if err := enqueueMessage(ctx, node, sessionPrefix+clientID, key, message); !errors.Is(err, roamkv.ErrMismatch) {
 			return err
 		}
 		return nil
@@ -84,7 +82,7 @@ func publishMessage(ctx context.Context, node *roamkv.Node, message string) erro
 	writes.SetLimit(maxInFlight)
 	for sessionKey, subscriptionID := range subscribers.Fields() {
 		writes.Go(func() error {
-			err := enqueue(sessionKey)
+			err := enqueueMessage(ctx, node, sessionKey, key, message)
 			if errors.Is(err, roamkv.ErrMismatch) { // If this removal fails, the next message repeats it.
 				_, _ = node.Apply(ctx, key, []roamkv.Change{roamkv.CompareAndSwapField(sessionKey, subscriptionID, ""), roamkv.DeleteField(sessionKey)})
 				return nil
@@ -93,6 +91,25 @@ func publishMessage(ctx context.Context, node *roamkv.Node, message string) erro
 		})
 	}
 	return errors.Join(err, writes.Wait())
+}
+
+// enqueueMessage fails with ErrMismatch if the session has unsubscribed or expired. It drops
+// a message that the session cannot hold, since an error would repeat it for all subscribers.
+func enqueueMessage(ctx context.Context, node *roamkv.Node, sessionKey, topicKey, message string) error {
+	applyIfSubscribed := func(change roamkv.Change) error {
+		changes := []roamkv.Change{roamkv.CompareAndSwapField(topicKey, "", ""), change}
+		_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
+		return err
+	}
+	err := applyIfSubscribed(roamkv.EnqueueWithLimit(message, roamkv.QueueLimit{MaxEntries: maxQueuedMessages}))
+	if errors.Is(err, errors.ErrUnsupported) { // The cluster is being upgraded from a release without limits.
+		err = applyIfSubscribed(roamkv.Enqueue(message))
+	}
+	if errors.Is(err, roamkv.ErrQueueFull) || errors.Is(err, roamkv.ErrTooLarge) || errors.Is(err, roamkv.ErrWrongType) {
+		slog.Warn("dropping a message", "key", sessionKey, "error", err)
+		return nil
+	}
+	return err
 }
 
 // retryCall waits out a recovery. It needs no request id, because QoS 1 allows duplicates.

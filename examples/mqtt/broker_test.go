@@ -3,6 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +14,7 @@ import (
 	"time"
 
 	paho "github.com/eclipse/paho.mqtt.golang"
+	"github.com/eclipse/paho.mqtt.golang/packets"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -166,4 +171,50 @@ func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
 	require.False(t, monitor.hasReceived(roaming.id))
 	require.NoError(t, last.socket.Close())
 	c.waitUntil("the will is published", func() bool { return monitor.hasReceived(roaming.id) })
+}
+
+func TestDelayedConnectLeavesLaterSessionUndisturbed(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the age of a socket")
+	}
+	c, monitor, roaming := startCluster(t), &device{id: willTopic}, &device{id: "roaming", hasWill: true}
+	backEnd := c.subscribeDevice(monitor, 1)
+	c.sendSignal(2, syscall.SIGSTOP)
+	time.Sleep(clockTolerance) // The signal is asynchronous.
+	delayed, err := net.Dial("tcp", c.clientAddresses[2])
+	require.NoError(t, err)
+	defer delayed.Close()
+	connect := packets.NewControlPacket(packets.Connect).(*packets.ConnectPacket)
+	connect.ProtocolName, connect.ProtocolVersion, connect.ClientIdentifier, connect.CleanSession = "MQTT", 4, roaming.id, true
+	require.NoError(t, connect.Write(delayed))
+	time.Sleep(time.Second) // the device's connect timeout
+
+	current := c.subscribeDevice(roaming, 0)
+	c.sendSignal(2, syscall.SIGCONT)
+	require.NoError(t, delayed.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = packets.ReadPacket(delayed)
+	require.ErrorIs(t, err, io.EOF, "the delayed CONNECT must get no CONNACK")
+	require.NoError(t, backEnd.publishPayload(roaming.id, "message"))
+	c.waitUntil("the message is delivered", func() bool { return roaming.hasReceived("message") })
+	require.True(t, current.IsConnectionOpen())
+	require.False(t, monitor.hasReceived(roaming.id))
+}
+
+func TestFullQueueAffectsNoOtherClient(t *testing.T) {
+	c, monitor, offline := startCluster(t), &device{id: willTopic}, &device{id: "offline"}
+	subscriber := c.connectDevice(offline, 0)
+	require.NoError(t, subscriber.waitForReply(subscriber.Subscribe(willTopic, 1, nil)))
+	subscriber.Disconnect(disconnectTimeoutMilliseconds)
+	backEnd, largest := c.subscribeDevice(monitor, 1), strings.Repeat("x", 256<<10)
+	for size := len(largest); size > 0; size /= 2 {
+		for range 4 {
+			require.NoError(t, backEnd.publishPayload(willTopic, largest[:size]))
+		}
+	}
+
+	lost := &device{id: "device-that-lost-its-connection", hasWill: true}
+	require.NoError(t, c.connectDevice(lost, 2).socket.Close())
+	c.waitUntil("the will is published", func() bool { return monitor.hasReceived(lost.id) })
+	require.True(t, c.subscribeDevice(offline, 2).isSessionPresent)
+	c.waitUntil("the backlog is delivered", func() bool { return offline.hasReceived(largest) })
 }

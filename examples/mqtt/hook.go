@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"strings"
 
@@ -24,6 +25,8 @@ func (*sessionHook) Provides(event byte) bool {
 func (*sessionHook) OnSessionEstablish(client *mqtt.Client, packet packets.Packet) {
 	s := getSession(client)
 	s.client, client.Properties.Clean, client.Properties.Will = client, true, mqtt.Will{} // mochi-mqtt keeps nothing
+	// With equal ids, mochi-mqtt would close the other connection even if this one is refused.
+	s.clientID, client.ID = client.ID, rand.Text()
 	if packet.ProtocolVersion == 5 {
 		s.closeOnError(packets.ErrUnsupportedProtocolVersion)
 	} else {
@@ -44,7 +47,7 @@ func (*sessionHook) OnSessionEstablished(client *mqtt.Client, _ packets.Packet) 
 func (*sessionHook) OnSubscribed(client *mqtt.Client, packet packets.Packet, grantedQoS []byte) {
 	for index, subscription := range packet.Filters {
 		clientID, isPrivate := parsePrivateTopic(subscription.Filter)
-		if s := getSession(client); grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != client.ID {
+		if s := getSession(client); grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != s.clientID {
 			grantedQoS[index] = packets.ErrUnspecifiedError.Code
 		} else {
 			s.closeOnError(s.addSubscription(subscription.Filter))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,6 +27,7 @@ type session struct {
 	net.Conn
 	node      *roamkv.Node
 	client    *mqtt.Client
+	clientID  string
 	handle    *roamkv.Handle
 	isPresent bool
 
@@ -47,13 +49,28 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 	if connect.Clean {
 		changes = []roamkv.Change{roamkv.Delete(), roamkv.ExpireWhenIdle(gracePeriod)}
 	}
-	handle, previous, err := s.node.AcquireAndApply(context.Background(), sessionPrefix+s.client.ID, changes, options...)
+	handle, previous, err := s.acquireWithGeneration(changes, options)
 	_, wasPersistent := previous.Field("persistent")
 	s.handle, s.isPresent = handle, wasPersistent && !connect.Clean
 	if previous.Exists() && !wasPersistent && !connect.Clean {
 		return s.applyChanges(append([]roamkv.Change{roamkv.Delete()}, changes...)...)
 	}
 	return err
+}
+
+// acquireWithGeneration fails with ErrStaleGeneration if the client has a later connection.
+func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamkv.AcquireOption) (*roamkv.Handle, roamkv.Record, error) {
+	for ; ; time.Sleep(clockTolerance / 10) { // The previous broker's cluster time may be ahead.
+		generation, isDelayed, err := computeGeneration(s.node, s.Conn)
+		if err != nil {
+			return nil, roamkv.Record{}, err
+		}
+		handle, previous, err := s.node.AcquireAndApply(context.Background(), sessionPrefix+s.clientID, changes,
+			append(options, roamkv.WithGeneration(generation))...)
+		if isDelayed || !errors.Is(err, roamkv.ErrStaleGeneration) {
+			return handle, previous, err
+		}
+	}
 }
 
 // endHandle runs when the connection has closed, and decides when the will is due.
@@ -97,8 +114,10 @@ func (s *session) sendMessages(updateInFlight func()) {
 		s.closeOnError(s.applyChanges(roamkv.TrimQueue(s.sentSequence)))
 	}
 	record, err := retryCall(func() (roamkv.Record, error) { return s.handle.Get(context.Background()) })
+	messages, _, cursorErr := record.ReadQueue(s.sentSequence)
+	err = cmp.Or(err, cursorErr)
 	trimmedSequence := record.LastSequence() - uint64(record.QueueLength())
-	for sequence, message := range record.QueueAfter(s.sentSequence) {
+	for sequence, message := range messages {
 		if err != nil || sequence > trimmedSequence+maxInFlight {
 			break
 		}
@@ -112,7 +131,7 @@ func (s *session) sendMessages(updateInFlight func()) {
 // closeOnError disconnects the client, so that it gets no acknowledgement of what has failed.
 func (s *session) closeOnError(err error) {
 	if err != nil {
-		slog.Warn("disconnecting", "client", s.client.ID, "error", err)
+		slog.Warn("disconnecting", "client", s.clientID, "error", err)
 		s.client.Stop(packets.ErrServerUnavailable)
 	}
 }
