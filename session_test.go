@@ -40,12 +40,14 @@ func TestIdleTimeoutOutlastsEmptyRecordAndCancelledContext(t *testing.T) {
 	require.NoError(t, handle.SetField(ctx, "second", "value"))
 
 	cancel()
-	require.NoError(t, handle.Release(ctx))
-	require.Equal(t, roamkv.LostByRelease, handle.LossReason())
+	session, err := handle.Get(ctx)
+	require.NoError(t, err)
+	require.True(t, session.Exists())
+	handle.Detach()
 	waitUntilEmpty(t, node)
 }
 
-func TestIdleExpiryStartsAfterFailedTakeover(t *testing.T) {
+func TestHandleOutlastsFailedTakeover(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
 	handle := startIdleSession(t, cluster.Node(0))
 
@@ -54,9 +56,12 @@ func TestIdleExpiryStartsAfterFailedTakeover(t *testing.T) {
 	cluster.Internal(3).SetFilter(func(address string, isOutbound bool) bool { return address == ownerAddress && !isOutbound })
 	_, err := cluster.Node(3).Acquire(withShortTimeout(t), "key")
 	require.ErrorIs(t, err, roamkv.ErrUnavailable)
-	waitUntilLost(t, handle)
 	cluster.Stop(3)
 
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	require.NoError(t, handle.Release(ctx))
+	require.Equal(t, roamkv.LostByRelease, handle.LossReason())
 	waitUntilEmpty(t, cluster.Node(1))
 }
 

@@ -19,7 +19,7 @@ func (c *Core) Drain(period time.Duration) {
 	if c.owner.layer != nil {
 		c.owner.layer.Drain(period)
 	} else {
-		c.owner.unverified.EndAll(clientapi.Drained)
+		c.owner.process.EndAllUnverified(clientapi.Drained)
 	}
 }
 

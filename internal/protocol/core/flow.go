@@ -73,7 +73,7 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 
 // send is sendAndProbe for the owner's layers.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
-	isReply := to == f.core.owner.sender || message.Kind() == ownership.KindCommitReport
+	isReply := to == f.core.owner.sender || message.Kind() == ownership.KindTokenReport
 	f.sendAndProbe(to, lane, message, !isReply)
 }
 

@@ -27,9 +27,9 @@ type ownerPlane struct {
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
 	sender clustermap.Incarnation
-	// waiting and unverified outlast an incarnation (H6, H7).
-	waiting    waitingRequests
-	unverified ownership.UnverifiedHandles
+	// waiting and process outlast an incarnation (H6, H7).
+	waiting waitingRequests
+	process ownership.Process
 }
 
 func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
@@ -69,7 +69,9 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 	}
 	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
 	owner.publishBacklog()
-	owner.unverified.Expire(now)
+	if owner.layer == nil {
+		owner.process.ExpireHandles(now)
+	}
 	c.expireWaitingRequests(now)
 	if c.isDraining.Load() {
 		c.isDrained.Store(c.checkDrained())
@@ -102,9 +104,9 @@ func (c *Core) installInOwner(next *view) {
 		owner.view, owner.layer, owner.client = nil, nil, nil
 	}
 	if c.isClosed.Load() {
-		owner.unverified.EndAll(clientapi.Closed)
+		owner.process.EndAllUnverified(clientapi.Closed)
 	} else if c.isDraining.Load() {
-		owner.unverified.EndAll(clientapi.Drained)
+		owner.process.EndAllUnverified(clientapi.Drained)
 	}
 	if next.self != 0 {
 		c.startOwner(next)
@@ -117,7 +119,7 @@ func (c *Core) startOwner(first *view) {
 	owner.view = first
 	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c, &owner.endpoint}})
 	host := &ownershipHost{c.host, flowControl{c, &owner.endpoint}, first.self}
-	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.unverified)
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.process)
 	owner.client.SetListener(owner.layer)
 	if c.isDraining.Load() {
 		owner.layer.Drain(0)

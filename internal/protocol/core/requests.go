@@ -51,7 +51,7 @@ func (c *Core) submitLocked(request *ownership.Request) {
 // may have run before its handle ended, which only the record's owner can tell (O13).
 func (p *ownerPlane) isFenced(request *ownership.Request) bool {
 	return request.Action == clientapi.Execute && request.Token != 0 && request.RequestID == "" &&
-		!p.unverified.Contains(request.Key, request.Token)
+		!p.process.IsUnverified(request.Key, request.Token)
 }
 
 func (c *Core) addWaitingRequest(request *ownership.Request) {
@@ -60,14 +60,14 @@ func (c *Core) addWaitingRequest(request *ownership.Request) {
 
 // failWaitingRequest fails a request that can wait no longer. A release still ends its handle (H10).
 func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
-	if request.Action == clientapi.Release && p.unverified.End(request.Key, request.Token, clientapi.Released) {
+	if request.Action == clientapi.Release && p.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
 		failRequest(request, errReleaseIncomplete)
 		return
 	}
 	failRequest(request, p.getWaitError())
 }
 
-// Detach ends a handle at once, and leaves its token valid for the grace period (H9).
+// Detach ends a handle at once, and leaves its token valid for the grace period (H18).
 func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 	owner := &c.owner
 	owner.mutex.Lock()
@@ -75,7 +75,7 @@ func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 	if owner.layer != nil {
 		return owner.layer.Detach(key, token)
 	}
-	return owner.unverified.End(key, token, clientapi.Released)
+	return owner.process.EndUnverified(key, token, clientapi.Released)
 }
 
 // Cancel completes request now, unless it has completed already.

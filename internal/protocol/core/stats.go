@@ -52,7 +52,7 @@ func (c *Core) Stats() Stats {
 	if c.owner.layer != nil {
 		stats.Ownership, stats.Client = c.owner.layer.Stats(), c.owner.client.Stats()
 	}
-	stats.Ownership.UnverifiedHandles = c.owner.unverified.Len()
+	stats.Ownership.UnverifiedHandles = c.owner.process.CountUnverified()
 	stats.Ownership.Handles += stats.Ownership.UnverifiedHandles
 	c.owner.mutex.Unlock()
 

@@ -31,7 +31,7 @@ type admission struct {
 	// acquires covers a takeover from its lookup to its first commit.
 	acquires       originQueue
 	acquireBacklog acquireBacklog
-	// resumes covers the same for an unverified handle, which ends if it waits too long (H6).
+	// resumes covers the same for an unverified handle (H6).
 	resumes originQueue
 	// forwards covers the other requests for records that are elsewhere.
 	forwards originQueue
@@ -147,7 +147,7 @@ func (l *Layer) admitWaitingWork() {
 	a := &l.admission
 	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
 	l.advanceResumes()
-	l.startWaitingHints()
+	l.startDetachments()
 	l.fireEventTimers()
 	for _, q := range [...]*originQueue{&a.local, &a.resumes, &a.acquires, &a.forwards} {
 		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })

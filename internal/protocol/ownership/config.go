@@ -45,20 +45,18 @@ type Config struct {
 	AuditInterval time.Duration
 
 	// GracePeriod is how long a detached token stays valid (H9), and how long a
-	// handle may stay unverified (H6).
+	// process keeps its handles outside the cluster (H17).
 	GracePeriod time.Duration
-	// MaxClockDrift is the fraction of GracePeriod that an unverified handle waits
+	// MaxClockDrift is the fraction of GracePeriod that such a process waits
 	// in addition, because it has only the node's monotonic clock.
 	MaxClockDrift float64
-	// HintDelay is how long a former owner waits for the next one to report a commit (H12).
-	HintDelay time.Duration
 	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
 	// for EventRetention or until acknowledged (H11).
 	EventSink          EventSink
 	EventRetryInterval time.Duration
 	EventRetention     time.Duration
 	// MaxSweepResumes bounds the resumes in flight that no client waits for, and
-	// MaxHints the hints.
+	// MaxHints the hints and detachments (H18).
 	MaxSweepResumes int
 	MaxHints        int
 
@@ -135,7 +133,6 @@ func DefaultConfig() Config {
 		EventRetention:     time.Hour,
 
 		GracePeriod:     45 * time.Second,
-		HintDelay:       5 * time.Second,
 		MaxSweepResumes: 128,
 		MaxHints:        128,
 
@@ -169,6 +166,11 @@ func DefaultConfig() Config {
 // GetTimeout returns the time after which request fails.
 func (c *Config) GetTimeout(request *Request) time.Duration {
 	return min(cmp.Or(request.Timeout, c.RequestTimeout), clientapi.MaxDuration)
+}
+
+// getMaxAbsence returns a monotonic duration that lasts at least GracePeriod.
+func (c *Config) getMaxAbsence() time.Duration {
+	return c.GracePeriod + time.Duration(float64(c.GracePeriod)*c.MaxClockDrift)
 }
 
 // getMaxRequestBytes bounds the operations of one request. A compare-and-swap

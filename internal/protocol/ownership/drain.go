@@ -18,17 +18,33 @@ type drain struct {
 	// isAbrupt is set if one node cannot commit and hand over that many records within
 	// period. It then drops them, and their next owners load them from all voters.
 	isAbrupt bool
+	// tokens are those of the handles that have ended. The node's absence will detach
+	// them (H16), so they enter the detach queue only if it is slow to leave.
+	tokens []queuedDetachment
 }
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
-// devices reconnect elsewhere, and then releases the records. Their tokens are only
-// detached (H9).
+// devices reconnect elsewhere, and then releases the records. Their tokens stay
+// valid for the grace period.
 func (l *Layer) Drain(period time.Duration) {
 	if l.beginCall() && l.drain == nil {
 		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
 		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
-		l.unverified.EndAll(clientapi.Drained)
+		l.unverified.all.visitAll(l.drainUnverifiedHandle)
 	}
+}
+
+func (d *drain) addToken(h *Handle) {
+	d.tokens = append(d.tokens, queuedDetachment{h.key, detachment{Token: h.token}})
+}
+
+func (l *Layer) drainUnverifiedHandle(h *unverifiedHandle) {
+	l.drain.addToken(h.Handle)
+	l.unverified.End(h.key, h.token, clientapi.Drained)
+}
+
+func (l *Layer) isDrainOverdue() bool {
+	return l.host.Now().Monotonic >= l.drain.startedAt+l.drain.period+l.config.RequestTimeout
 }
 
 // IsDrained reports whether the node can leave without failing a request.
@@ -37,13 +53,15 @@ func (l *Layer) IsDrained() bool {
 	if l.drain == nil {
 		return false
 	}
-	isOverdue := l.host.Now().Monotonic >= l.drain.startedAt+l.drain.period+l.config.RequestTimeout
-	return isOverdue || len(l.entrySet) == 0 && len(l.tasks) == 0
+	return l.isDrainOverdue() || len(l.entrySet) == 0 && len(l.tasks) == 0
 }
 
 func (l *Layer) tickDrain() {
 	if l.drain == nil {
 		return
+	}
+	if l.isDrainOverdue() {
+		l.process.detachQueue, l.drain.tokens = append(l.process.detachQueue, l.drain.tokens...), nil
 	}
 	remaining := l.drain.period - (l.now.Monotonic - l.drain.startedAt)
 	keptCount := 0
@@ -63,9 +81,11 @@ func (l *Layer) tickDrain() {
 		if !e.isServing() || e.pipeline != nil && e.pipeline.hasAcquirer() || remaining > 0 && !e.isHeld() {
 			continue
 		}
-		l.revokeHandle(e, clientapi.Drained)
+		if e.handle != nil {
+			l.drain.addToken(e.handle)
+			l.revokeHandle(e, clientapi.Drained)
+		}
 		if l.drain.isAbrupt && e.pipeline == nil {
-			l.scheduleHint(e)
 			released = append(released, l.releaseEntry(e))
 			continue
 		}

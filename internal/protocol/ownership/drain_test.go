@@ -36,7 +36,7 @@ func TestAbruptDrainThatCannotLeaveStillDetachesTokens(t *testing.T) {
 	c.acquire(nodeB)
 	c.nodes[nodeB].Drain(0)
 
-	c.runFor(DefaultConfig().HintDelay + time.Second)
+	c.runFor(DefaultConfig().RequestTimeout + time.Second)
 
 	require.NotZero(t, c.getStoredToken().GraceDeadline)
 }

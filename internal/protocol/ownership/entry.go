@@ -65,7 +65,9 @@ func (l *Layer) addEntry(key string, sequence uint64) *entry {
 // removeEntry gives up the record and fails the jobs that it still has.
 func (l *Layer) removeEntry(e *entry) {
 	e.readable.setVisible(false)
-	l.suspendHandle(e)
+	if h := l.suspendHandle(e); h != nil {
+		l.resumeSweep.awaitReport(h, l.now.Monotonic)
+	}
 	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)

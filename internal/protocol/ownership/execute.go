@@ -23,6 +23,9 @@ func (l *Layer) executeJob(e *entry, j job) {
 		j.err = l.executeTask(p, j.task)
 	}
 	l.awaitCommit(e, j)
+	if j.isAcquire() && j.task == p.acquirer && j.task.request.resumed != nil {
+		l.shareResumeCommit(p, j.task.request.resumed)
+	}
 }
 
 func (l *Layer) makeContext(p *pipeline) record.Context {
@@ -46,6 +49,9 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	case request.Action == clientapi.Acquire:
 		l.stats.Operations++
 		return l.executeAcquire(p, t)
+	case request.detached.Token != 0:
+		l.detachToken(p, request.detached)
+		return nil
 	case request.Acknowledged.Token != 0:
 		t.inDoubt = true
 		l.acknowledgeEvent(p, request.Acknowledged)
@@ -58,7 +64,8 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	}
 	p.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	s := step{operations: request.Operations, results: request.Results, isFenced: isFenced(request, p.entry), usesHandle: request.Token != 0}
+	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
+	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
 	result, isWritten := l.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
 	return l.convertStatus(result, request)
@@ -67,6 +74,9 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 // executeCall runs a forwarded request, and returns its encoded outcome.
 func (l *Layer) executeCall(p *pipeline, c *call) string {
 	p.entry.useCount.Add(1)
+	if c.Detached.Token != 0 {
+		l.detachToken(p, c.Detached)
+	}
 	if c.Acknowledged.Token != 0 {
 		l.acknowledgeEvent(p, c.Acknowledged)
 	}

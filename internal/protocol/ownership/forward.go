@@ -34,7 +34,7 @@ func (l *Layer) startForward(o *origin) {
 			continue
 		}
 		request := t.request
-		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged}
+		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged, Detached: request.detached}
 		if request.Action == clientapi.Release {
 			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
 		}

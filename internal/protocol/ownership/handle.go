@@ -8,7 +8,7 @@ import (
 )
 
 // Handle is the right to use a record under one token. It is current while it
-// has an entry, unverified from the end of its incarnation until it resumes (H6),
+// has an entry, unverified from when its record leaves the node until it resumes (H6),
 // and finally ended. It is safe for concurrent use.
 type Handle struct {
 	// entry is nil unless the handle is current.
@@ -93,31 +93,24 @@ func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
 	}
 }
 
-// endLocalHandle ends the current or unverified handle that has token, and
-// reports whether there was one.
+// endLocalHandle ends the current or unverified handle that has token, and reports
+// whether there was one. It queues the token, since no write that ends it has committed (H18).
 func (l *Layer) endLocalHandle(key string, token uint64, reason clientapi.LossReason) bool {
 	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
 		l.revokeHandle(e, reason)
+		l.process.queueDetachment(e.key, detachment{Token: token})
 		return true
 	}
-	return l.unverified.End(key, token, reason)
+	return l.process.EndUnverified(key, token, reason)
 }
 
 // Detach ends a handle at once but leaves its token valid for the grace period,
-// so that a conditional acquire can continue the session (H9). It reports whether
+// so that a conditional acquire can continue the session (H18). It reports whether
 // the node had the handle.
 func (l *Layer) Detach(key string, token uint64) bool {
-	hadHandle := l.beginCall() && l.detachHandle(key, token)
+	hadHandle := l.beginCall() && l.endLocalHandle(key, token, clientapi.Released)
 	if hadHandle {
 		l.admitWaitingWork()
-	}
-	return hadHandle
-}
-
-func (l *Layer) detachHandle(key string, token uint64) bool {
-	hadHandle := l.endLocalHandle(key, token, clientapi.Released)
-	if hadHandle {
-		l.hints.enqueue(key)
 	}
 	return hadHandle
 }

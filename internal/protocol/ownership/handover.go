@@ -1,7 +1,5 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/clientapi"
-
 // This file is the owner's side of a transfer (O2, O4, O5).
 
 func (l *Layer) handleTransfer(message *transfer) {
@@ -57,8 +55,8 @@ func (l *Layer) decideTransfer(e *entry) {
 
 func (p *pipeline) hasAcquirer() bool { return p.acquirer != nil && !p.acquirer.isDone() }
 
-// stopServing runs the jobs that the record has accepted, takes no more, and
-// ends its handle. The record leaves once its writes have committed.
+// stopServing runs the jobs that the record has accepted, and takes no more. The
+// record leaves once its writes have committed, and keeps its handle until then (H20).
 func (l *Layer) stopServing(e *entry) {
 	p := l.startPipeline(e)
 	if !p.isLeaving {
@@ -67,14 +65,12 @@ func (l *Layer) stopServing(e *entry) {
 	p.isLeaving, p.turn = true, turnState{}
 	e.readable.setVisible(false)
 	l.runQueuedJobs(e)
-	l.revokeHandle(e, clientapi.TakenOver)
 }
 
 // giveUpRecord hands the record over, or else releases it. If its writes have
 // not committed, the next owner must load it (O4).
 func (l *Layer) giveUpRecord(e *entry) {
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
-	l.scheduleHint(e)
 	l.removeEntry(e)
 	switch {
 	case message == nil:

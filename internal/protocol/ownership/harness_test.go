@@ -82,12 +82,12 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 }
 
 func (c *testCluster) startNode(id clustermap.Incarnation, config Config) {
-	c.startIncarnation(id, config, new(UnverifiedHandles))
+	c.startIncarnation(id, config, new(Process))
 }
 
-func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config, unverified *UnverifiedHandles) {
+func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config, process *Process) {
 	node := &testNode{cluster: c, hasLease: true}
-	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, unverified)
+	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, process)
 	c.nodes[id] = node
 }
 

@@ -11,12 +11,11 @@
 //   - As an owner, it holds records in memory, runs operations on them, commits
 //     the changes and hands the records over (owner.go, execute.go, handover.go).
 //
-// Handles outlast these roles (token.go, acquire.go, resume.go, hints.go). Their
+// Handles outlast these roles (token.go, acquire.go, resume.go, process.go). Their
 // holders get notices (notices.go), and subscribers get events (events.go).
 package ownership
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -75,15 +74,16 @@ type Layer struct {
 	batchedEntry *entry
 
 	// Handles.
-	unverified  *UnverifiedHandles
-	resumeSweep admissionQueue[*unverifiedHandle]
+	process *Process
+	// unverified belongs to process.
+	unverified    *unverifiedHandles
+	resumeSweep   resumeSweep
+	tokenReporter tokenReporter
 	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
 	membershipSeenAt time.Duration
-	// resumedKeys have calls that waited for a resume which has now succeeded or failed.
-	resumedKeys []string
-	eventTimers eventTimers
-	eventRouter eventRouter
-	hints       hints
+	eventTimers      eventTimers
+	eventRouter      eventRouter
+	hints            window
 	// departedAt has the monotonic time of each recent removal of a member (N6).
 	departedAt map[clustermap.Incarnation]time.Duration
 
@@ -103,8 +103,8 @@ type Layer struct {
 }
 
 // New returns the layer of incarnation self, whose first map is clusterMap. It
-// resumes the unverified handles of earlier incarnations.
-func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, unverified *UnverifiedHandles) *Layer {
+// continues the handles that earlier incarnations have left in process.
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, process *Process) *Layer {
 	l := &Layer{
 		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
 		replicator:      replicator,
@@ -115,9 +115,9 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		eventTimers:     eventTimers{dueAt: map[string]int64{}},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
-	l.unverified, l.resumeSweep.waiting = unverified, slices.Clone(unverified.queue)
-	l.resumeSweep.window = window{limit: config.MaxSweepResumes, isFixed: true}
-	l.hints.unreported, l.hints.limit = map[string]uint64{}, config.MaxHints
+	l.process, l.unverified = process, &process.unverified
+	l.resumeSweep = newResumeSweep(l.unverified, host.Now().Monotonic-process.lastLeaseAt, &config)
+	l.tokenReporter.nodeState, l.hints.limit = &l.nodeState, config.MaxHints
 	l.home = newHome(&l.nodeState)
 	l.InstallMap(clusterMap)
 	l.sweeper.lastRunAt = l.now.Monotonic
@@ -141,9 +141,9 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *transfer:
 		l.handleTransfer(message)
 	case *handover:
-		l.handleHandover(from, message)
-	case *commitReport:
-		l.handleCommitReport(message)
+		l.handleHandover(message)
+	case *tokenReport:
+		l.handleTokenReport(message)
 	case *transferAnswer:
 		l.home.handleTransferAnswer(message)
 	case *relay:
@@ -224,19 +224,9 @@ func (l *Layer) Tick() {
 	l.home.auditDirectories()
 	l.sweepEntries()
 	l.tickDrain()
-	l.enqueueDueHints()
+	l.tickHandles()
 	l.routeEvents()
 	l.admitWaitingWork()
-}
-
-// CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.
-// While acquires wait, most hints would load a record just before its device takes it.
-func (l *Layer) CountFreeHintSlots() int {
-	freeCount := max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.hints.waiting))
-	if len(l.admission.acquires.waiting) > 0 {
-		return min(freeCount, 1)
-	}
-	return freeCount
 }
 
 func (l *Layer) allocateID() uint64 {

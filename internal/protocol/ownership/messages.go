@@ -25,8 +25,8 @@ const (
 	kindEventBatch
 	kindHolderQuery
 	kindHolderAnswer
-	// KindCommitReport answers an earlier message, so its sender expects no reply.
-	KindCommitReport
+	// KindTokenReport has no reply.
+	KindTokenReport
 )
 
 // IsRelayKind reports whether a message of kind carries forwarded calls from a home to an owner.
@@ -64,8 +64,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(holderQuery)
 	case kindHolderAnswer:
 		return new(holderAnswer)
-	case KindCommitReport:
-		return new(commitReport)
+	case KindTokenReport:
+		return new(tokenReport)
 	}
 	return nil
 }
@@ -229,6 +229,7 @@ type call struct {
 	ReleasedToken uint64
 	IsAbandoned   bool
 	Acknowledged  clientapi.EventID
+	Detached      detachment
 }
 
 func (m *call) Code(c *wire.Codec) {
@@ -239,6 +240,7 @@ func (m *call) Code(c *wire.Codec) {
 		wire.Bool(c, &m.IsAbandoned)
 	}
 	m.Acknowledged.Code(c)
+	m.Detached.Code(c)
 }
 
 // isRepeatable reports whether the call may run more than once.

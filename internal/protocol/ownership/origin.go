@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -207,7 +206,7 @@ func (l *Layer) deferUntilOwned(named claim, message wire.Message) bool {
 	return o != nil
 }
 
-func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
+func (l *Layer) handleHandover(message *handover) {
 	o := l.findOutstanding(message.Key, message.Attempt.ID)
 	if o == nil || !l.isCurrentTerm(message.Key, message.Sequence) {
 		return
@@ -226,7 +225,7 @@ func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
 		o.slot.moveTo(&l.startPipeline(e).slot)
 	}
 	if isAttached(e.holder) {
-		l.startPipeline(e).previousOwner = from
+		l.startPipeline(e).unreportedProcess, _ = decodeAttachment(e.holder)
 	}
 	l.acceptRecord(o, e)
 	if e.pipeline != nil {
@@ -276,6 +275,9 @@ func (l *Layer) acceptRecord(o *origin, e *entry) {
 	o.timer, o.refusalCount = retryTimer{}, 0
 	if o.purpose == purposeAcquire {
 		o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return t == o.acquirer })
+		if !o.acquirer.isDone() && o.acquirer.request.resumed == nil {
+			o.acquirer.newToken = e.sequence
+		}
 		l.runJob(e, job{task: o.acquirer})
 	}
 	l.endAttempt(o)

@@ -67,8 +67,8 @@ type pipeline struct {
 	// latest has its token.
 	acquirer    *task
 	isAttaching bool
-	// previousOwner, if not 0, awaits the report of the first commit (H12).
-	previousOwner clustermap.Incarnation
+	// unreportedProcess had the token when the record arrived, and awaits a report (H19), or is 0.
+	unreportedProcess clustermap.Incarnation
 	// answeredSerial is the latest task that has run and returned (H7).
 	answeredSerial uint64
 	// deliveryCounter, if not 0, is the version whose commit delivers the events (H11).
@@ -231,6 +231,7 @@ func (l *Layer) advancePipeline(e *entry) {
 	case p.isLeaving:
 		l.giveUpRecord(e)
 	case p.turn.holder == 0:
+		l.tokenReporter.reportToken(e.pipeline)
 		l.endPipeline(e)
 	}
 }
@@ -288,6 +289,7 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 	}
 	p.isLoading, p.loaded, p.latest = false, &copied, newState(&copied)
 	p.entry.requests = openRequestLog(copied.Log)
+	p.unreportedProcess, _ = decodeAttachment(copied.Holder)
 	if !found && l.answerMiss(p) {
 		return
 	}
@@ -316,12 +318,12 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	if l.isProbablyMember() {
 		l.membershipSeenAt = l.now.Monotonic
 	}
-	l.reportCommit(p)
 	l.deliverEvents(p)
 	for _, j := range p.committing {
 		l.finishJob(p.entry, j)
 	}
 	p.notifyHolder()
+	l.tokenReporter.reportToken(p)
 	p.sent, p.loaded, p.committing = nil, nil, clearJobs(p.committing)
 	p.slot.complete(l.now.Monotonic)
 	l.advancePipeline(p.entry)

@@ -71,6 +71,8 @@ type Request struct {
 	isInternal bool
 	// resumed is the handle that an Acquire attaches in place of a new one (H6).
 	resumed *unverifiedHandle
+	// detached, if not zero, is the only effect of an Execute without operations (H18).
+	detached detachment
 }
 
 // isReadOnly reports whether running operations can never change a record.

@@ -1,161 +1,23 @@
 package ownership
 
 import (
-	"cmp"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
-// This file carries handles and requests from one incarnation to the next (H6 to H8).
+// This file resumes unverified handles, and holds back their calls until then (H6, H7, H17).
 
-// UnverifiedHandles holds the handles that were current when their incarnation
-// ended. A process has one, which it passes to each of its layers and guards with
-// the same lock. The zero value is empty.
-type UnverifiedHandles struct {
-	byKey map[string]*unverifiedHandle
-	// queue is ordered by deadline, and then by urgency. An element that has left
-	// byKey stays until it reaches the head.
-	queue []*unverifiedHandle
-}
-
-type unverifiedHandle struct {
-	*Handle
-	// deadline is monotonic.
-	deadline time.Duration
-	// isResuming is set while the handle's one resume is in progress.
-	isResuming bool
-}
-
-// Len returns the number of handles.
-func (u *UnverifiedHandles) Len() int { return len(u.byKey) }
-
-// Contains reports whether the handle with token may still resume.
-func (u *UnverifiedHandles) Contains(key string, token uint64) bool { return u.find(key, token) != nil }
-
-func (u *UnverifiedHandles) find(key string, token uint64) *unverifiedHandle {
-	if h := u.byKey[key]; h != nil && h.token == token {
-		return h
-	}
-	return nil
-}
-
-func (u *UnverifiedHandles) isPending(h *unverifiedHandle) bool { return u.byKey[h.key] == h }
-
-// End ends the handle with token, and reports whether it was unverified.
-func (u *UnverifiedHandles) End(key string, token uint64, reason clientapi.LossReason) bool {
-	h := u.find(key, token)
-	if h != nil {
-		u.remove(h)
-		h.end(reason)
-	}
-	return h != nil
-}
-
-func (u *UnverifiedHandles) remove(h *unverifiedHandle) {
-	if delete(u.byKey, h.key); len(u.byKey) == 0 {
-		*u = UnverifiedHandles{}
-	}
-}
-
-// EndAll ends every handle.
-func (u *UnverifiedHandles) EndAll(reason clientapi.LossReason) { u.endUntil(math.MaxInt64, reason) }
-
-// Expire ends the handles that have been unverified for a whole grace period.
-func (u *UnverifiedHandles) Expire(now time.Duration) { u.endUntil(now, clientapi.Expired) }
-
-func (u *UnverifiedHandles) endUntil(deadline time.Duration, reason clientapi.LossReason) {
-	for len(u.queue) > 0 && (u.queue[0].deadline <= deadline || !u.isPending(u.queue[0])) {
-		h := u.queue[0]
-		u.queue[0], u.queue = nil, u.queue[1:]
-		if u.isPending(h) {
-			u.End(h.key, h.token, reason)
-		}
-	}
-}
-
-// suspendHandle makes the handle of e unverified, if it has one.
-func (l *Layer) suspendHandle(e *entry) {
+// suspendHandle makes the handle of e unverified and returns it, or returns nil.
+func (l *Layer) suspendHandle(e *entry) *unverifiedHandle {
 	if e.handle == nil {
-		return
-	}
-	driftMargin := time.Duration(float64(l.config.GracePeriod) * l.config.MaxClockDrift)
-	u, h := l.unverified, &unverifiedHandle{Handle: l.takeHandle(e), deadline: l.now.Monotonic + l.config.GracePeriod + driftMargin}
-	if u.byKey == nil {
-		u.byKey = map[string]*unverifiedHandle{}
-	}
-	u.byKey[h.key], u.queue = h, append(u.queue, h)
-	l.resumeSweep.waiting = append(l.resumeSweep.waiting, h)
-}
-
-// Close ends the incarnation (M5). Its handles become unverified, and requests
-// that may have been applied fail (H8). It returns the others in order of
-// submission, with their remaining timeouts, for the next incarnation.
-func (l *Layer) Close() []*Request {
-	if !l.beginCall() {
 		return nil
 	}
-	l.closed.Store(true)
-	const reason = "the node has left the cluster"
-	l.tasks.visitAll(func(t *task) {
-		if t.inDoubt || t.hasEndedHandle || t.hasReplacedToken {
-			l.failTask(t, reason)
-		}
-	})
-	unapplied := l.takeUnappliedRequests()
-	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
-
-	l.suspendUrgentHandles()
-	l.entrySet.visitAll(l.removeEntry)
-	return unapplied
-}
-
-// suspendUrgentHandles puts first in the sweep the handles whose idle timeout or own
-// grace period ends their token early.
-func (l *Layer) suspendUrgentHandles() {
-	type urgentEntry struct {
-		*entry
-		milliseconds int64
-	}
-	var urgent []urgentEntry
-	usual := l.config.GracePeriod.Milliseconds()
-	for _, e := range l.entrySet {
-		if e.handle == nil {
-			continue
-		}
-		gracePeriod := cmp.Or(decodeMetadata(e.metadata).Token.Options.GracePeriod, l.config.GracePeriod)
-		if milliseconds := min(gracePeriod.Milliseconds(), cmp.Or(e.readable.get().IdleTimeout(), usual)); milliseconds < usual {
-			urgent = append(urgent, urgentEntry{e, milliseconds})
-		}
-	}
-	slices.SortFunc(urgent, func(a, b urgentEntry) int { return cmp.Compare(a.milliseconds, b.milliseconds) })
-	for _, e := range urgent {
-		l.suspendHandle(e.entry)
-	}
-}
-
-// takeUnappliedRequests leaves out those that a later request for their key has
-// overtaken, since they would now run after it. A skipped one (B3) may have been.
-func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
-	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
-		request, e := t.request, l.findEntry(t.request.Key)
-		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.pipeline != nil && e.pipeline.answeredSerial > t.serial)
-		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
-			request.Timeout = t.deadline - l.now.Monotonic
-			unapplied = append(unapplied, l.removeTask(t))
-		}
-	}
-	return unapplied
-}
-
-// recordAnswer notes that t, which has run on e or may have, is returning to its client.
-func (e *entry) recordAnswer(t *task) {
-	if e != nil && e.pipeline != nil {
-		e.pipeline.answeredSerial = max(e.pipeline.answeredSerial, t.serial)
-	}
+	h := &unverifiedHandle{Handle: l.takeHandle(e)}
+	_, h.absenceLimit = decodeAttachment(e.holder)
+	l.unverified.add(h)
+	return h
 }
 
 // findAwaitedHandle returns the unverified handle for which t must wait, or nil (H7).
@@ -166,75 +28,105 @@ func (l *Layer) findAwaitedHandle(t *task) *unverifiedHandle {
 	return l.unverified.find(t.request.Key, t.request.Token)
 }
 
-// awaitResume reports whether the first task of o waits for a resume that has
-// left the queue. If it needs one that has not begun, that becomes the first task.
-func (l *Layer) awaitResume(o *origin) bool {
-	h := l.findAwaitedHandle(o.queue[0])
-	if h == nil || h.isResuming {
-		return h != nil
+// awaitsHandle reports whether the handle of t is unverified, or will be once its record has left (H20).
+func (l *Layer) awaitsHandle(t *task) bool {
+	if t.request.Token == 0 {
+		return false
 	}
-	h.isResuming = true
-	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, resumed: h, isInternal: true}
-	// After a shorter timeout, the resume would lose its position and its work (B3).
-	request.Timeout = max(h.deadline-l.now.Monotonic, l.config.RequestTimeout)
-	request.Done = func(*Request) {
-		h.isResuming = false
-		if fenced, isFenced := errors.AsType[*fencedError](request.Err); isFenced {
-			l.unverified.End(h.key, h.token, fenced.reason)
-		}
-		l.resumedKeys = append(l.resumedKeys, h.key)
+	if e := l.findEntry(t.request.Key); e != nil && e.hasHandle(t.request.Token) {
+		return !e.isServing()
 	}
-	o.queue = slices.Insert(o.queue, 0, l.addTask(request))
-	return false
+	return l.findAwaitedHandle(t) != nil
 }
 
-// advanceResumes runs the calls whose resume has ended, and continues the sweep.
-// The sweep makes an empty call through each handle, which resumes it like any
-// first use. Its window keeps it from delaying the handles that clients wait for.
+// awaitResume reports whether the first task of o must wait for its handle. If it
+// needs a resume that has not begun, that becomes the first task.
+func (l *Layer) awaitResume(o *origin) bool {
+	h := l.findAwaitedHandle(o.queue[0])
+	if h == nil {
+		return l.awaitsHandle(o.queue[0])
+	}
+	// After most transfers the report ends the handle, and saves a refused resume (H20).
+	awaitsReport := h.recordLeftAt != 0 && l.now.Monotonic < h.recordLeftAt+l.config.RetryInterval
+	return h.resume != nil || awaitsReport || !l.queueResume(o, h, nil)
+}
+
+// queueResume makes the resume of h the first task of o, with a slot of w if that is
+// not nil. A draining node takes no record back: it ends h instead, and returns false.
+func (l *Layer) queueResume(o *origin, h *unverifiedHandle, w *window) bool {
+	if l.drain != nil {
+		l.drainUnverifiedHandle(h)
+		return false
+	}
+	// After a timeout, the resume would lose its position and its work (H17).
+	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, Timeout: clientapi.MaxDuration, resumed: h}
+	h.resume = l.addInternalTask(request, w, func(err error) {
+		h.resume = nil
+		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {
+			l.unverified.End(h.key, h.token, fenced.reason)
+		} else if err != nil {
+			l.resumeSweep.awaitReport(h, l.now.Monotonic)
+		}
+	})
+	o.queue = slices.Insert(o.queue, 0, h.resume)
+	return true
+}
+
+// shareResumeCommit runs when the resume of h has attached its token in the latest state
+// of p. It moves the calls that wait for h behind the resume, so that one write commits all (H17).
+func (l *Layer) shareResumeCommit(p *pipeline, h *unverifiedHandle) {
+	for o := l.origins[h.key]; o != nil && o.dropCompletedTasks() && l.findAwaitedHandle(o.queue[0]) == h; {
+		p.enqueue(job{task: takeFirst(&o.queue)})
+	}
+}
+
+// isResuming reports whether the handle with token becomes current when the latest state
+// of e, which may be nil, commits.
+func (l *Layer) isResuming(e *entry, token uint64) bool {
+	if e == nil || e.pipeline == nil || !e.pipeline.isAttaching || !e.pipeline.hasAcquirer() {
+		return false
+	}
+	h := l.unverified.find(e.key, token)
+	return h != nil && h.resume == e.pipeline.acquirer
+}
+
+func (l *Layer) tickHandles() {
+	if l.host.HasLease(l.now) {
+		l.process.lastLeaseAt = l.now.Monotonic
+	}
+	// By then the next owner has committed, or a transfer no longer waits for it (O5).
+	l.resumeSweep.tick(l.now.Monotonic - l.config.DeferredTransferTimeout)
+	l.tokenReporter.tick()
+}
+
+// advanceResumes runs the calls whose handle has resumed or ended, and continues the sweep.
 func (l *Layer) advanceResumes() {
-	for len(l.resumedKeys) > 0 {
-		o := l.origins[l.resumedKeys[0]]
-		if l.resumedKeys = l.resumedKeys[1:]; o != nil {
-			l.endSweepCall(o)
+	for len(l.unverified.changed) > 0 {
+		h := takeFirst(&l.unverified.changed)
+		if h.resume != nil {
+			l.completeTask(h.resume, nil)
+		}
+		if o := l.origins[h.key]; o != nil {
 			l.advanceOrigin(o)
 		}
 	}
-	if sweep := &l.resumeSweep; len(sweep.waiting) > 0 {
-		sweep.startWaiting(l.unverified.isPending, func(h *unverifiedHandle) {
-			if l.unverified.isPending(h) {
-				l.startEmptyCall(&sweep.window, h.key, h.token, func() { sweep.waiting = append(sweep.waiting, h) })
-			}
-		})
+	if len(l.resumeSweep.waiting) > 0 {
+		l.resumeSweep.startWaiting(l.needsResume, l.startSweptResume)
 	}
 }
 
-// endSweepCall completes the sweep's call on a handle that is no longer unverified.
-// It would otherwise hold its slot while it waits behind the node's writes.
-func (l *Layer) endSweepCall(o *origin) {
-	for _, t := range o.queue {
-		if !t.isDone() && t.request.isInternal && t.request.Token != 0 && l.findAwaitedHandle(t) == nil {
-			l.completeTask(t, nil)
-		}
-	}
+func (l *Layer) needsResume(h *unverifiedHandle) bool {
+	return h.resume == nil && l.unverified.isPending(h)
 }
 
-// isProbablyMember reports whether the last sign of membership is too recent for an expulsion.
-func (l *Layer) isProbablyMember() bool {
-	return l.now.Monotonic-l.membershipSeenAt < l.config.RetryInterval
-}
-
-// holdWriteWithoutLease makes a write wait for a confirmation while the node has no
-// lease, as after a pause. If the node turns out to be expelled, the write has not
-// been sent, and can wait for the next incarnation instead of failing as unknown (H8).
-// Leases also lapse in overload, so writes do not wait while others keep committing.
-func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
-	if l.host.HasLease(l.now) {
-		l.membershipSeenAt = l.now.Monotonic
-	}
-	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
+func (l *Layer) startSweptResume(h *unverifiedHandle) {
+	if !l.needsResume(h) {
 		return
 	}
-	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !isReadOnly(t.request.Operations) {
-		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
+	o := l.origins[h.key]
+	if o == nil {
+		o = l.addOrigin(h.key)
 	}
+	l.queueResume(o, h, &l.resumeSweep.window)
+	l.advanceOrigin(o)
 }

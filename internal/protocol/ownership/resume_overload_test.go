@@ -84,7 +84,7 @@ func TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut(t *testing.T) {
 
 	node.isQuorumBlocked, node.quorumCalls = false, nil
 	node.OnSuperseded("0", node.findEntry("0").sequence)
-	c.runFor(time.Second)
+	c.runFor(reportTimeout + time.Second)
 
 	require.Equal(t, 1, node.Stats().Handles)
 }

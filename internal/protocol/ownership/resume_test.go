@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -20,7 +19,7 @@ func (c *testCluster) rejoin(id clustermap.Incarnation) clustermap.Incarnation {
 	previous, next := c.nodes[id], clustermap.Incarnation(len(c.nodes)+1)
 	unapplied := previous.Close()
 	c.changeMap(clustermap.Delta{Members: []clustermap.Member{{Incarnation: next, JoinEpoch: c.clusterMap.Epoch + 1}}})
-	c.startIncarnation(next, previous.config, previous.unverified)
+	c.startIncarnation(next, previous.config, previous.process)
 	for _, request := range unapplied {
 		c.nodes[next].Submit(request)
 	}
@@ -45,6 +44,38 @@ func TestHandleResumesWithSameToken(t *testing.T) {
 	require.Zero(t, c.stored[testKey].Deadline)
 }
 
+func TestFirstWritesShareCommitOfResume(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	returned := c.rejoin(nodeA)
+
+	c.submit(returned, makeFencedRequest(handle, record.Increment(1)))
+	second := c.call(returned, makeFencedRequest(handle, record.Increment(1)))
+
+	require.EqualValues(t, 2, c.requireSuccess(second).Results[0].Number)
+	require.EqualValues(t, 1, c.nodes[returned].Stats().Commits)
+}
+
+func TestReleaseDoesNotFenceCallsThatFollowResume(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxBytesPerCommit = 1 })
+	handle := c.acquire(nodeA)
+	returned := c.rejoin(nodeA)
+	var requests []*testRequest
+	for range 3 {
+		requests = append(requests, c.submit(returned, makeFencedRequest(handle, record.Increment(1))))
+	}
+	for c.nodes[returned].Stats().Commits == 0 {
+		require.True(t, c.step(0))
+	}
+
+	requests = append(requests, c.call(returned, makeRelease(handle)))
+
+	for _, request := range requests {
+		c.requireSuccess(request)
+	}
+	require.Equal(t, clientapi.Released, handle.LossReason())
+}
+
 func TestHandleThatWasTakenOverDoesNotResume(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
@@ -63,9 +94,9 @@ func TestUnverifiedHandleEndsAfterGracePeriod(t *testing.T) {
 	handle := c.acquire(nodeA)
 	c.nodes[nodeA].Close()
 
-	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod - 1)
+	c.nodes[nodeA].process.ExpireHandles(c.now.Monotonic + gracePeriod - 1)
 	require.False(t, isLost(handle))
-	c.nodes[nodeA].unverified.Expire(c.now.Monotonic + gracePeriod)
+	c.nodes[nodeA].process.ExpireHandles(c.now.Monotonic + gracePeriod)
 	require.Equal(t, clientapi.Expired, handle.LossReason())
 }
 
@@ -97,20 +128,15 @@ func TestCallsWaitInOrderAndFailedResumeIsRetried(t *testing.T) {
 	require.Equal(t, int64(2), c.requireSuccess(second).Results[0].Number)
 }
 
-func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
+func TestSweepAfterLongAbsenceFillsItsWindow(t *testing.T) {
 	const handleCount, maxResumes = 50, 2
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = maxResumes })
-	for index := range handleCount {
-		if index == handleCount/2 {
-			c.startSession(30 * time.Second)
-		} else {
-			c.call(nodeA, Request{Action: clientapi.Acquire, Key: fmt.Sprint(index)})
-		}
-	}
-	node := c.nodes[c.rejoin(nodeA)]
+	c.acquireKeys(handleCount)
+	c.expel(nodeB)
+	c.now = c.now.Add(gracePeriod)
+	node := c.nodes[c.rejoin(nodeB)]
 	c.tick(time.Millisecond)
 	require.Len(t, node.origins, maxResumes)
-	require.Contains(t, node.origins, testKey)
 
 	for range 12 {
 		c.tick(time.Second)
@@ -118,18 +144,6 @@ func TestSweepIsPacedAndTakesShortIdleTimeoutsFirst(t *testing.T) {
 	}
 	c.runFor(3 * time.Second)
 	require.Equal(t, handleCount, node.Stats().Handles)
-}
-
-func TestSweepTakesShortGracePeriodsFirst(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 1 })
-	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "earlier"})
-	c.call(nodeA, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{GracePeriod: 2 * time.Second}})
-	c.call(nodeA, Request{Action: clientapi.Acquire, Key: "later"})
-	node := c.nodes[c.rejoin(nodeA)]
-
-	c.tick(time.Millisecond)
-
-	require.Contains(t, node.origins, testKey)
 }
 
 func TestRaceRequestIDWithUnverifiedToken(t *testing.T) {
@@ -193,10 +207,11 @@ func TestRaceSecondExpulsionDuringResume(t *testing.T) {
 		c := newTestCluster(t)
 		handle := c.acquire(nodeA)
 		second := c.rejoin(nodeA)
-		write := c.submit(second, makeFencedRequest(handle, record.Increment(1)))
+		c.tick(time.Millisecond)
 		if attachment := c.loseWrite(second); isStored {
 			c.stored[testKey] = attachment
 		}
+		write := c.submit(second, makeFencedRequest(handle, record.Increment(1)))
 
 		c.rejoin(second)
 		c.runUntilIdle()

@@ -24,6 +24,8 @@ type task struct {
 	hasEndedHandle bool
 	// hasReplacedToken is set once an acquire has run. Even if it may fail as not applied, it must not run again (H8).
 	hasReplacedToken bool
+	// newToken is the token of an acquire whose record has arrived. A resume has none.
+	newToken uint64
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
 	// locate is the outstanding lookup of a Locate, or nil.
@@ -66,6 +68,24 @@ func (l *Layer) addTask(request *Request) *task {
 	l.tasks.add(request.task)
 	l.taskTimers = append(l.taskTimers, request.task.deadline)
 	return request.task
+}
+
+// addInternalTask adds a request of the layer itself. If w is not nil, the request holds
+// one of its slots until it completes.
+func (l *Layer) addInternalTask(request *Request, w *window, done func(error)) *task {
+	held := new(slot)
+	if w != nil {
+		w.hold(held, l.now.Monotonic)
+	}
+	request.Unordered, request.isInternal = true, true
+	request.Done = func(*Request) {
+		if request.Err == nil {
+			held.complete(l.now.Monotonic)
+		}
+		held.release()
+		done(request.Err)
+	}
+	return l.addTask(request)
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -123,7 +143,7 @@ func (l *Layer) dispatch(t *task) {
 	}
 	o.dropCompletedTasks()
 	// An unverified handle has lost its turn, and its calls must stay behind its resume.
-	if t.request.Turn == clientapi.EndTurn && l.findAwaitedHandle(t) == nil {
+	if t.request.Turn == clientapi.EndTurn && !l.awaitsHandle(t) {
 		o.queue = slices.Insert(o.queue, 0, t)
 		o.pausedUntil = 0
 	} else {
@@ -142,11 +162,12 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
 		return true
 	case clientapi.Release:
-		if l.unverified.End(request.Key, request.Token, clientapi.Released) {
+		// Calls that share the commit of a resume need the handle until they have run.
+		if !l.isResuming(l.findServingEntry(request.Key), request.Token) && l.process.EndUnverified(request.Key, request.Token, clientapi.Released) {
 			t.hasEndedHandle = true
 		}
 	}
-	if l.findAwaitedHandle(t) != nil {
+	if l.awaitsHandle(t) {
 		return false
 	}
 	e := l.findServingEntry(request.Key)
@@ -203,8 +224,11 @@ func (l *Layer) failTask(t *task, reason string) {
 	}
 	class := clientapi.ErrUnavailable
 	// A release that fails must not leave its handle behind (H10).
-	if request := t.request; request.Action == clientapi.Release && l.detachHandle(request.Key, request.Token) {
+	if request := t.request; request.Action == clientapi.Release && l.endLocalHandle(request.Key, request.Token, clientapi.Released) {
 		t.hasEndedHandle = true
+	}
+	if t.hasReplacedToken && t.newToken != 0 {
+		l.process.queueDetachment(t.request.Key, detachment{Token: t.newToken, IsUnreturned: true})
 	}
 	if t.inDoubt || t.hasEndedHandle {
 		class = clientapi.ErrOutcomeUnknown

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	gracePeriod = DefaultConfig().GracePeriod
-	hintDelay   = DefaultConfig().HintDelay
+	gracePeriod   = DefaultConfig().GracePeriod
+	reportTimeout = DefaultConfig().DeferredTransferTimeout
 )
 
 // startSession acquires testKey on nodeA, with contents and an idle timeout.
@@ -54,63 +54,6 @@ func (c *testCluster) loseWrite(id clustermap.Incarnation) versioned.Copy {
 	return *node.findEntry(testKey).pipeline.sent
 }
 
-func TestIdleExpiryStartsAfterCancelledAcquire(t *testing.T) {
-	for _, isWritten := range []bool{false, true} {
-		c := newTestCluster(t)
-		handle := c.startSession(time.Second)
-		acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
-		if c.nodes[nodeB].isQuorumBlocked = true; isWritten {
-			c.runUntilIdle()
-		}
-		c.nodes[nodeB].Cancel(&acquire.Request)
-		c.nodes[nodeB].isQuorumBlocked = false
-		c.runUntilIdle()
-
-		require.Equal(t, clientapi.TakenOver, handle.LossReason())
-		require.Equal(t, c.now.UnixMilli()+1000, c.stored[testKey].Deadline)
-	}
-}
-
-func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
-	c := newTestCluster(t)
-	c.startSession(time.Minute)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
-	c.loseWrite(nodeB)
-	c.expel(nodeB)
-	require.Equal(t, uint64(nodeA), c.stored[testKey].Holder, "no voter hints, since the holder is a member")
-
-	c.runFor(hintDelay + time.Second)
-
-	require.NotZero(t, c.stored[testKey].Deadline)
-	require.NotZero(t, c.getStoredToken().GraceDeadline)
-}
-
-func TestHintIsRepeatedUntilAnswered(t *testing.T) {
-	c := newTestCluster(t)
-	c.startSession(time.Minute)
-	c.submit(nodeB, Request{Action: clientapi.Acquire})
-	c.loseWrite(nodeB)
-	c.expel(nodeB)
-	for range 30 {
-		c.tick(time.Second)
-		c.packets = nil
-	}
-
-	c.runFor(3 * time.Second)
-
-	require.NotZero(t, c.stored[testKey].Deadline)
-}
-
-func TestReportedCommitNeedsNoHint(t *testing.T) {
-	c := newTestCluster(t)
-	c.startSession(time.Minute)
-	c.acquire(nodeB)
-	c.runFor(2 * hintDelay)
-
-	require.Zero(t, c.nodes[nodeA].Stats().Forwards)
-	require.Equal(t, uint64(1), c.nodes[nodeA].Stats().Commits, "a takeover costs its former owner no write")
-}
-
 func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
 	c := newTestCluster(t)
 	release := c.submit(nodeA, makeRelease(c.startSession(time.Hour)))
@@ -119,7 +62,7 @@ func TestRaceOwnerAbandonsUncommittedRelease(t *testing.T) {
 	c.runUntilIdle()
 	c.expel(nodeB)
 
-	c.runFor(DefaultConfig().HandoverTimeout + hintDelay + time.Second)
+	c.runFor(DefaultConfig().HandoverTimeout + reportTimeout + time.Second)
 	require.ErrorIs(t, release.Err, clientapi.ErrOutcomeUnknown)
 	c.runFor(gracePeriod)
 	c.hint(nodeC)

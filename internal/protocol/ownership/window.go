@@ -157,9 +157,14 @@ func (q *admissionQueue[T]) admitsAtOnce() bool { return len(q.waiting) == 0 && 
 // needsSlot returns false.
 func (q *admissionQueue[T]) startWaiting(needsSlot func(T) bool, start func(T)) {
 	for len(q.waiting) > 0 && (q.hasFreeSlot() || !needsSlot(q.waiting[0])) {
-		element := q.waiting[0]
-		clear(q.waiting[:1])
-		q.waiting = q.waiting[1:]
-		start(element)
+		start(takeFirst(&q.waiting))
 	}
+}
+
+// takeFirst removes the first element of queue, which must not be empty, and returns it.
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	*queue = (*queue)[1:]
+	return first
 }

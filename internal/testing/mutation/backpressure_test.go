@@ -92,6 +92,6 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/ownership/layer.go", "len(l.admission.acquires.waiting) > 0"),
+		forceFalse("protocol/ownership/hints.go", "len(l.admission.acquires.waiting) > 0"),
 	},
 }

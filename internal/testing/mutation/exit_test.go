@@ -8,7 +8,7 @@ var exitMutations = []mutation{
 	},
 	{
 		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",
-		skipStatement("protocol/ownership/drain.go", "l.scheduleHint(e)"),
+		replaceText("protocol/ownership/drain.go", "if l.isDrainOverdue() {", "if false {"),
 	},
 	{
 		"M13 a lease check ignores the revocation", "simulator.TestFalseExitNoticeGivesNoStaleRead",

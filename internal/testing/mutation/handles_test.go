@@ -68,11 +68,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 a handle has two resumes in flight", "ownership.TestRaceSweepAndFirstUseCoincide",
-		replaceText("protocol/ownership/resume.go", "h.isResuming = true", ""),
+		replaceText("protocol/ownership/resume.go", "return h.resume != nil || ", "return "),
 	},
 	{
 		"H6 any failure of a resume ends the handle", "ownership.TestRaceSecondExpulsionDuringResume",
-		replaceText("protocol/ownership/resume.go", "h.isResuming = false", "if h.isResuming = false; request.Err != nil { l.unverified.End(h.key, h.token, clientapi.Expired) }"),
+		replaceText("protocol/ownership/resume.go", "l.resumeSweep.awaitReport(h, l.now.Monotonic)", "l.endLocalHandle(h.key, h.token, clientapi.Expired)"),
 	},
 	{
 		"H6 a resume drops the fields of a retry", "ownership.TestResumeKeepsRetryFields",
@@ -80,11 +80,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H6 the sweep gives up after a timeout", "ownership.TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut",
-		skipStatement("protocol/ownership/resume.go", "sweep.waiting = append(sweep.waiting, h)"),
+		skipStatement("protocol/ownership/resume.go", "l.resumeSweep.awaitReport(h, l.now.Monotonic)"),
 	},
 	{
 		"H6 a node that is expelled while draining keeps its handles", "simulator.TestRaceNodeIsExpelledWhileDraining",
-		skipStatement("protocol/core/owner.go", "owner.unverified.EndAll(clientapi.Drained)"),
+		skipStatement("protocol/core/owner.go", "owner.process.EndAllUnverified(clientapi.Drained)"),
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",
@@ -92,27 +92,23 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 a call between incarnations is fenced", "core.TestHandleWaitsBetweenIncarnations",
-		forceTrue("protocol/core/requests.go", "!p.unverified.Contains(request.Key, request.Token)"),
+		forceTrue("protocol/core/requests.go", "!p.process.IsUnverified(request.Key, request.Token)"),
 	},
 	{
 		"H7 a read is repeated after a later request", "ownership.TestOvertakenReadIsNotRepeated",
-		forceTrue("protocol/ownership/resume.go", "!isOvertaken"),
+		forceTrue("protocol/ownership/expulsion.go", "!isOvertaken"),
 	},
 	{
 		"H8 a write in flight is replayed", "ownership.TestRaceWriteIsOnOneVoterAtExpulsion",
-		forceFalse("protocol/ownership/resume.go", "t.inDoubt"),
+		forceFalse("protocol/ownership/expulsion.go", "t.inDoubt"),
 	},
 	{
 		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
-		forceFalse("protocol/ownership/resume.go", "t.hasReplacedToken"),
+		forceFalse("protocol/ownership/expulsion.go", "t.hasReplacedToken"),
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
 		skipStatement("protocol/ownership/owner.go", "l.holdWriteWithoutLease(p, j.task)"),
-	},
-	{
-		"H9 the token of an abandoned acquire stays attached", "ownership.TestIdleExpiryStartsAfterCancelledAcquire",
-		forceFalse("protocol/ownership/owner.go", "p.mustDetach()"),
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
@@ -124,7 +120,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 a failed release leaves its handle", "ownership.TestReleaseThatFailsInQueueEndsHandle",
-		forceFalse("protocol/ownership/task.go", "l.detachHandle(request.Key, request.Token)"),
+		forceFalse("protocol/ownership/task.go", "l.endLocalHandle(request.Key, request.Token, clientapi.Released)"),
 	},
 	{
 		"H10 a release only ends the handle", "ownership.TestRaceConditionalAcquireFollowsRelease",
@@ -155,14 +151,6 @@ var handleMutations = []mutation{
 		replaceText("protocol/ownership/token.go", "versioned.EncodeHolderDeadline(dueAt)", "0"),
 	},
 	{
-		"H12 a former owner does not hint", "ownership.TestRaceAcquirerCrashesAfterHandover ownership.TestRaceOwnerAbandonsUncommittedRelease",
-		skipStatement("protocol/ownership/handover.go", "l.scheduleHint(e)"),
-	},
-	{
-		"H12 a hint is sent once", "ownership.TestHintIsRepeatedUntilAnswered",
-		replaceText("protocol/ownership/hints.go", "func() { h.enqueue(key) }", "func() {}"),
-	},
-	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
 		replaceText("protocol/replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return never / 2"),
 	},
@@ -176,15 +164,15 @@ var handleMutations = []mutation{
 	},
 	{
 		"H7 a skipped request runs in the next incarnation", "ownership.TestRaceExpulsionFollowsSkippedWrite",
-		forceFalse("protocol/ownership/resume.go", "t.isSkipped"),
+		forceFalse("protocol/ownership/expulsion.go", "t.isSkipped"),
 	},
 	{
 		"H7 the end of a turn overtakes its resume", "ownership.TestEndOfTurnDoesNotOvertakeItsResume",
-		forceTrue("protocol/ownership/task.go", "l.findAwaitedHandle(t) == nil"),
+		forceTrue("protocol/ownership/task.go", "!l.awaitsHandle(t)"),
 	},
 	{
 		"H6 a fast clock shortens the grace period", "core.TestHandleWaitsBetweenIncarnations",
-		replaceText("protocol/ownership/resume.go", "+ driftMargin", "+ 0*driftMargin"),
+		replaceText("protocol/ownership/config.go", "*c.MaxClockDrift", "*0"),
 	},
 	{
 		"H2 a contender aborts an acquire's slow commit", "ownership.TestTransferWaitsForSlowFirstCommit",

@@ -116,7 +116,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
 	ownership.EventRetryInterval, ownership.EventRetention = 2*lease, 3*maxWallError
-	ownership.GracePeriod, ownership.HintDelay = 30*lease, 2*lease
+	ownership.GracePeriod = 30 * lease
 	// The history treats request ids and generations as valid for the whole run.
 	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }

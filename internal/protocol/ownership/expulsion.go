@@ -1,0 +1,77 @@
+package ownership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// This file carries handles and requests from one incarnation to the next (H7, H8).
+
+// Close ends the incarnation (M5). Its handles become unverified, and requests
+// that may have been applied fail (H8). It returns the others in order of
+// submission, with their remaining timeouts, for the next incarnation.
+func (l *Layer) Close() []*Request {
+	if !l.beginCall() {
+		return nil
+	}
+	l.closed.Store(true)
+	const reason = "the node has left the cluster"
+	l.tasks.visitAll(func(t *task) {
+		if t.inDoubt || t.hasEndedHandle || t.hasReplacedToken {
+			l.failTask(t, reason)
+		}
+	})
+	unapplied := l.takeUnappliedRequests()
+	l.tasks.visitAll(func(t *task) { l.failTask(t, reason) })
+
+	l.process.expiresAt = l.now.Monotonic + l.config.getMaxAbsence()
+	l.entrySet.visitAll(func(e *entry) {
+		l.suspendHandle(e)
+		l.removeEntry(e)
+	})
+	return unapplied
+}
+
+// takeUnappliedRequests leaves out those that a later request for their key has
+// overtaken, since they would now run after it. A skipped one (B3) may have been.
+func (l *Layer) takeUnappliedRequests() (unapplied []*Request) {
+	for _, t := range slices.SortedFunc(slices.Values(l.tasks), func(a, b *task) int { return cmp.Compare(a.serial, b.serial) }) {
+		request, e := t.request, l.findEntry(t.request.Key)
+		isOvertaken := !request.Unordered && (t.isSkipped || e != nil && e.pipeline != nil && e.pipeline.answeredSerial > t.serial)
+		if !request.isInternal && !isOvertaken && t.deadline > l.now.Monotonic {
+			request.Timeout = t.deadline - l.now.Monotonic
+			unapplied = append(unapplied, l.removeTask(t))
+		}
+	}
+	return unapplied
+}
+
+// recordAnswer notes that t, which has run on e or may have, is returning to its client.
+func (e *entry) recordAnswer(t *task) {
+	if e != nil && e.pipeline != nil {
+		e.pipeline.answeredSerial = max(e.pipeline.answeredSerial, t.serial)
+	}
+}
+
+// isProbablyMember reports whether the last sign of membership is too recent for an expulsion.
+func (l *Layer) isProbablyMember() bool {
+	return l.now.Monotonic-l.membershipSeenAt < l.config.RetryInterval
+}
+
+// holdWriteWithoutLease makes a write wait for a confirmation while the node has no
+// lease, as after a pause. If the node turns out to be expelled, the write has not
+// been sent, and can wait for the next incarnation instead of failing as unknown (H8).
+// Leases also lapse in overload, so writes do not wait while others keep committing.
+func (l *Layer) holdWriteWithoutLease(p *pipeline, t *task) {
+	if l.host.HasLease(l.now) {
+		l.membershipSeenAt = l.now.Monotonic
+	}
+	if l.isProbablyMember() || t == nil || t.isDone() || p.isLoading || p.awaitsConfirmation || p.turn.holder != 0 {
+		return
+	}
+	if t.request.Action == clientapi.Release || t.request.Action == clientapi.Execute && !isReadOnly(t.request.Operations) {
+		p.awaitsConfirmation, p.unconfirmed = true, append(p.unconfirmed, job{})
+	}
+}

@@ -1,0 +1,50 @@
+package ownership
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// Process is the state that outlasts an incarnation. A node has one, which it passes
+// to each of its layers and guards with the same lock. The zero value is empty.
+type Process struct {
+	unverified unverifiedHandles
+	// detachQueue has the tokens that may be attached to the process without a handle (H18).
+	detachQueue []queuedDetachment
+	// lastLeaseAt precedes the start of the latest absence. It is monotonic, like expiresAt.
+	lastLeaseAt time.Duration
+	// expiresAt is when the handles end unless the process has rejoined (H17).
+	expiresAt time.Duration
+}
+
+// CountUnverified returns the number of unverified handles.
+func (p *Process) CountUnverified() int { return len(p.unverified.byKey) }
+
+// IsUnverified reports whether the handle with token may still resume.
+func (p *Process) IsUnverified(key string, token uint64) bool {
+	return p.unverified.find(key, token) != nil
+}
+
+// EndUnverified ends the handle with token and queues the token (H18). It reports
+// whether the handle was unverified.
+func (p *Process) EndUnverified(key string, token uint64, reason clientapi.LossReason) bool {
+	wasUnverified := p.unverified.End(key, token, reason)
+	if wasUnverified {
+		p.queueDetachment(key, detachment{Token: token})
+	}
+	return wasUnverified
+}
+
+// EndAllUnverified is EndUnverified for every handle.
+func (p *Process) EndAllUnverified(reason clientapi.LossReason) {
+	p.unverified.all.visitAll(func(h *unverifiedHandle) { p.EndUnverified(h.key, h.token, reason) })
+}
+
+// ExpireHandles ends the handles once the process has been outside the cluster for a
+// grace period (H17). Call it only while the process has no layer.
+func (p *Process) ExpireHandles(now time.Duration) {
+	if now >= p.expiresAt {
+		p.EndAllUnverified(clientapi.Expired)
+	}
+}

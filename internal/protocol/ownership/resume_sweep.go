@@ -1,0 +1,62 @@
+package ownership
+
+import "time"
+
+// resumeSweep schedules the resumes for which no caller waits (H17). Its window
+// leaves half of the resumes' slots to callers. A handle that has resumed or ended
+// stays in a queue until it reaches the head.
+type resumeSweep struct {
+	// admissionQueue has the handles that resume as soon as a slot is free.
+	admissionQueue[*unverifiedHandle]
+	handles *unverifiedHandles
+	// unreported has the handles that await a report, oldest first (H20).
+	unreported []unreportedHandle
+	// paced has the others, whose tokens stay valid however long they wait.
+	paced []*unverifiedHandle
+}
+
+type unreportedHandle struct {
+	handle       *unverifiedHandle
+	recordLeftAt time.Duration
+}
+
+// newResumeSweep returns the sweep of a process that was absent for at most absence.
+func newResumeSweep(handles *unverifiedHandles, absence time.Duration, config *Config) resumeSweep {
+	s := resumeSweep{handles: handles}
+	s.window = window{limit: config.MaxSweepResumes, isFixed: true}
+	for _, h := range handles.all {
+		if h.isUrgent || absence >= h.absenceLimit {
+			s.expedite(h)
+		} else {
+			s.paced = append(s.paced, h)
+		}
+	}
+	return s
+}
+
+func (s *resumeSweep) expedite(h *unverifiedHandle) {
+	h.isUrgent, h.recordLeftAt = true, 0
+	s.waiting = append(s.waiting, h)
+}
+
+func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
+	h.isUrgent, h.recordLeftAt = true, now
+	s.unreported = append(s.unreported, unreportedHandle{h, now})
+}
+
+// tick expedites the handles whose records left until overdueUntil, and one paced handle.
+func (s *resumeSweep) tick(overdueUntil time.Duration) {
+	for ; len(s.unreported) > 0; takeFirst(&s.unreported) {
+		if next := s.unreported[0]; next.handle.recordLeftAt == next.recordLeftAt && s.handles.isPending(next.handle) {
+			if next.recordLeftAt > overdueUntil {
+				break
+			}
+			s.expedite(next.handle)
+		}
+	}
+	for len(s.paced) > 0 && s.admitsAtOnce() {
+		if h := takeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
+			s.expedite(h)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+func requireCurrent(t *testing.T, h *Handle) {
+	t.Helper()
+	_, isRead := h.Read()
+	require.True(t, isRead, "the handle is not current, and its loss reason is %v", h.LossReason())
+}
+
+func TestReportEndsReplacedHandleWithoutResume(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	report := c.intercept(KindTokenReport)
+	write := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
+	c.runFor(DefaultConfig().RetryInterval / 2)
+
+	c.deliver(report)
+
+	require.Equal(t, clientapi.TakenOver, handle.LossReason())
+	require.ErrorIs(t, write.Err, clientapi.ErrFenced)
+	c.runFor(2 * reportTimeout)
+	stats := c.nodes[nodeA].Stats()
+	require.EqualValues(t, 1, stats.Lookups, "a takeover costs its former owner no lookup")
+	require.EqualValues(t, 1, stats.Commits, "a takeover costs its former owner no write")
+}
+
+func TestReplacedHandleEndsWithoutReport(t *testing.T) {
+	for isUsed, delay := range map[bool]time.Duration{true: DefaultConfig().RetryInterval, false: reportTimeout} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		c.submit(nodeB, Request{Action: clientapi.Acquire})
+		if c.intercept(KindTokenReport); isUsed {
+			c.submit(nodeA, makeFencedRequest(handle, record.Get()))
+		}
+
+		c.runFor(delay)
+
+		require.Equal(t, clientapi.TakenOver, handle.LossReason())
+	}
+}
+
+// The client repeats its acquire on another node, with the generation of the same connection.
+func TestRaceLookupOfFailedAcquireFollowsItsRetry(t *testing.T) {
+	c := newTestCluster(t)
+	request := Request{Action: clientapi.Acquire, Generation: 7, Timeout: 500 * time.Millisecond}
+	first := c.submit(nodeA, request)
+	delayedLookup := c.intercept(kindLookup)
+	c.runFor(600 * time.Millisecond)
+	require.ErrorIs(t, first.Err, clientapi.ErrUnavailable)
+	handle := c.requireSuccess(c.call(nodeB, request)).Handle
+
+	c.deliver(delayedLookup)
+	c.runUntilIdle()
+
+	requireCurrent(t, handle)
+}
+
+func TestCancelledAcquireLeavesHandleAndCausesNoEvent(t *testing.T) {
+	c := newEventCluster(t)
+	cancelled := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.nodes[nodeB].Cancel(&cancelled.Request)
+	require.ErrorIs(t, cancelled.Err, clientapi.ErrUnavailable)
+
+	c.runFor(gracePeriod + 10*time.Second)
+
+	require.Empty(t, c.takeDelivered())
+	requireCurrent(t, c.handle)
+}
+
+func TestRaceAcquirerCrashesAfterHandover(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.startSession(time.Second)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.loseWrite(nodeB)
+	c.expel(nodeB)
+
+	c.runFor(reportTimeout)
+
+	requireCurrent(t, handle)
+	require.Zero(t, c.stored[testKey].Deadline)
+}
+
+// The owner accepts the transfer of the first conditional acquire, whose handover is lost.
+func TestRaceConditionalAcquireIsRefusedAfterItsTransfer(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	refused := c.submit(nodeB, makeConditionalAcquire(handle))
+	c.intercept(kindHandover)
+	c.runFor(DefaultConfig().MaxRetryInterval / 2)
+	require.False(t, isLost(handle), "no acquire has committed")
+
+	successor := c.submit(nodeC, makeConditionalAcquire(handle))
+	c.runFor(2 * time.Second)
+
+	require.ErrorIs(t, refused.Err, clientapi.ErrFenced)
+	require.Equal(t, clientapi.TakenOver, handle.LossReason())
+	requireCurrent(t, c.requireSuccess(successor).Handle)
+}
+
+func TestRaceTransferFindsQueuedCall(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxBytesPerCommit = 1 })
+	handle := c.acquire(nodeA)
+	c.nodes[nodeA].isQuorumBlocked = true
+	var accepted []*testRequest
+	for range 3 {
+		accepted = append(accepted, c.submit(nodeA, makeFencedRequest(handle, record.Increment(1))))
+	}
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.runUntilIdle()
+	later := c.submit(nodeA, makeFencedRequest(handle, record.Increment(1)))
+	require.False(t, later.isDone || isLost(handle))
+
+	c.nodes[nodeA].isQuorumBlocked = false
+	c.runUntilIdle()
+
+	for _, write := range accepted {
+		c.requireSuccess(write)
+	}
+	require.ErrorIs(t, later.Err, clientapi.ErrFenced)
+}
+
+func TestRaceReportOfOlderTokenFollowsExpulsion(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	c.submit(nodeB, Request{Action: clientapi.Acquire})
+	report := c.intercept(KindTokenReport)
+	handle := c.acquire(nodeA)
+	report.to = c.rejoin(nodeA)
+
+	c.deliver(report)
+	c.runUntilIdle()
+
+	requireCurrent(t, handle)
+}
