@@ -2,36 +2,77 @@ package roamkv
 
 import (
 	"context"
+	"errors"
 	"iter"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// Departure is the end of one node's membership.
+// Departure is the end of one node's membership. With the reasons [DepartureGap] and
+// [DepartureIsolated] it instead describes the sequence itself, and names no node.
 type Departure struct {
 	Name, Zone, Address string
-	// Reason is "exited" if its process ended, "left" if it drained, and "silent" or
-	// "unreachable" if it was expelled, and may still run. It is "unknown" if this
-	// node was too far behind to learn it.
-	Reason string
+	Reason              string
 }
 
+// The values of [Departure.Reason].
+const (
+	// DepartureExited means that the node's process has ended.
+	DepartureExited = "exited"
+	// DepartureLeft means that the node has finished a drain.
+	DepartureLeft = "left"
+	// DepartureSilent means that the node stopped renewing its lease. It may only be
+	// paused, and then returns with its handles.
+	DepartureSilent = "silent"
+	// DepartureUnreachable means that its peers could not reach the node. It may return too.
+	DepartureUnreachable = "unreachable"
+	// DepartureUnknown means that this node was too far behind to learn the reason.
+	DepartureUnknown = "unknown"
+
+	// DepartureGap means that departures may be missing at this point.
+	DepartureGap = "gap"
+	// DepartureIsolated means that this node is isolated, as in [Node.IsolationChanges].
+	// The departures that happen meanwhile follow when it returns.
+	DepartureIsolated = "isolated"
+)
+
 // Departures yields each member that leaves the cluster after this call, within
-// milliseconds of its removal. Use it to tell a load balancer, since the devices of
-// a crashed server can take a second to notice. The sequence ends with ctx or
-// [Node.Close]. A loop that falls 1,024 departures behind misses the oldest.
+// milliseconds of its removal. Use it to make a load balancer close the connections of
+// a crashed server, whose devices can take a second to notice. The sequence ends with
+// ctx or [Node.Close]. A loop that falls 1,024 departures behind gets [DepartureGap].
 func (n *Node) Departures(ctx context.Context) iter.Seq[Departure] {
-	epoch := n.internal.GetEpoch()
+	cursor := n.internal.GetEpoch()
 	return func(yield func(Departure) bool) {
 		for ctx.Err() == nil {
-			removals := n.internal.WaitForDepartures(ctx, epoch)
-			if len(removals) == 0 {
+			page, err := n.internal.WaitForDepartures(ctx, cursor)
+			if errors.Is(err, node.ErrIsolated) && yield(Departure{Reason: DepartureIsolated}) && n.internal.WaitForIsolation(ctx, false) {
+				continue
+			}
+			if err != nil || page.HasGap && !yield(Departure{Reason: DepartureGap}) {
 				return
 			}
-			for _, removed := range removals {
+			for _, removed := range page.Expulsions {
 				if !yield(Departure{removed.Name, removed.Zone, removed.Address, removed.Reason.String()}) {
 					return
 				}
-				epoch = removed.Epoch
 			}
+			cursor = page.Epoch
+		}
+	}
+}
+
+// IsolationChanges yields true when this node is isolated, and false when it has
+// returned. The sequence ends with ctx or [Node.Close].
+//
+// A node is isolated once it has run for 3 seconds, for every 125 members, without
+// reaching a leader or most members. A pause does not count. It then learns of no change,
+// takeover, event or departure, so the silence of [OnChange], [OnLost] and
+// [Node.HandleEvents] means nothing. They continue when it returns. Its devices
+// lose their sessions unless that happens, or they reconnect elsewhere, within the grace period.
+func (n *Node) IsolationChanges(ctx context.Context) iter.Seq[bool] {
+	return func(yield func(bool) bool) {
+		for isIsolated := true; n.internal.WaitForIsolation(ctx, isIsolated) && yield(isIsolated); {
+			isIsolated = !isIsolated
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,13 +29,60 @@ func TestDeparturesYieldsEachMemberThatLeaves(t *testing.T) {
 		require.Equal(t, roamkv.Departure{Name: config.Name, Zone: config.Zone, Address: config.ListenAddress, Reason: reason}, departure)
 	}
 	require.NoError(t, cluster.Node(3).Drain(ctx))
-	requireDeparture(3, "left")
+	requireDeparture(3, roamkv.DepartureLeft)
 	cluster.Stop(2)
-	requireDeparture(2, "silent")
+	requireDeparture(2, roamkv.DepartureSilent)
 
 	cluster.Stop(0)
 	for isOpen := true; isOpen; {
 		_, isOpen = next()
 	}
 	require.NoError(t, ctx.Err(), "Close must end the sequence")
+}
+
+func TestIsolatedNodeSaysSoAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Timeout)
+	defer cancel()
+	nextChange, stop := iter.Pull(cluster.Node(3).IsolationChanges(ctx))
+	defer stop()
+	requireChange := func(expected bool) {
+		isIsolated, isOpen := nextChange()
+		require.True(t, isOpen)
+		require.Equal(t, expected, isIsolated)
+	}
+	departures, events := cluster.Node(3).Departures(ctx), subscribeToEvents(t, cluster.Node(3))
+	requireDeparture := func(matches func(roamkv.Departure) bool) {
+		for departure := range departures {
+			if matches(departure) {
+				return
+			}
+		}
+		t.Fatal("the sequence has ended without the expected departure")
+	}
+
+	cluster.Isolate(3)
+	requireChange(true)
+	requireDeparture(func(d roamkv.Departure) bool { return d == roamkv.Departure{Reason: roamkv.DepartureIsolated} })
+	handle, err := cluster.Node(0).Acquire(ctx, "key", roamkv.WithHolderLossEvent("will"))
+	require.NoError(t, err)
+	require.NoError(t, handle.Abandon(ctx))
+
+	cluster.Heal(3)
+	requireChange(false)
+	requireDeparture(func(d roamkv.Departure) bool { return d.Name == cluster.Config(3).Name })
+	require.Equal(t, "key", receiveValue(t, events).Key)
+}
+
+func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 5})
+	cluster.Stop(0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	for range cluster.Node(4).IsolationChanges(ctx) {
+		t.Fatal("the node is isolated")
+	}
+	require.False(t, cluster.Internal(4).HasLease())
 }

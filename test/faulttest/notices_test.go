@@ -204,7 +204,28 @@ func findPythonWithRedis(t *testing.T) string {
 	return ""
 }
 
-func TestPythonFrontEndFailsOver(t *testing.T) {
+func TestPythonFrontEndFailsOver(t *testing.T) { runFailoverScript(t, (*node).kill) }
+
+// The node stays isolated, and its Redis port keeps answering.
+func TestPythonFrontEndLeavesIsolatedNode(t *testing.T) {
+	runFailoverScript(t, func(n *node) { n.cluster.network.isolateNodes(linkDropping, n) })
+}
+
+func TestPauseCausesNoFailover(t *testing.T) {
+	const pauseDuration = 6 * time.Second
+	runScenario(t, clusterOptions{timeout: 2 * pauseDuration}, func(c *cluster) {
+		paused := c.listRedisNodes()[0]
+		lease, client := paused.runCommand("ROAM.LEASE", pauseDuration.Milliseconds()), paused.getRedisClient()
+		paused.pause()
+		time.Sleep(pauseDuration)
+		c.repairAll()
+		for end := time.Now().Add(faultDuration); time.Now().Before(end); {
+			require.NoError(t, client.Do(t.Context(), "ROAM.NOTICES", lease, 0, 1).Err())
+		}
+	})
+}
+
+func runFailoverScript(t *testing.T, injectFault func(*node)) {
 	python := findPythonWithRedis(t)
 	runScenario(t, clusterOptions{timeout: 9 * time.Second}, func(c *cluster) {
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
@@ -222,7 +243,7 @@ func TestPythonFrontEndFailsOver(t *testing.T) {
 		var lines []string
 		for scanner := bufio.NewScanner(output); scanner.Scan(); {
 			if lines = append(lines, scanner.Text()); scanner.Text() == "kill" {
-				nodes[0].kill()
+				injectFault(nodes[0])
 				require.NoError(t, input.Close())
 			}
 		}

@@ -18,18 +18,23 @@ func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) 
 	c.runInBackground(func() (func(*replyWriter), error) {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
-		removals := internal.WaitForDepartures(ctx, epoch)
-		if len(removals) > 0 {
-			epoch = removals[len(removals)-1].Epoch
+		page, err := internal.WaitForDepartures(ctx, epoch)
+		var rows [][]string
+		if page.HasGap {
+			// An error would leave a client that only retries at this cursor for ever.
+			rows = append(rows, []string{"", "", "", "gap"})
+		}
+		for _, removed := range page.Expulsions {
+			rows = append(rows, []string{removed.Name, removed.Zone, removed.Address, removed.Reason.String()})
 		}
 		return func(w *replyWriter) {
 			w.writeArrayHeader(2)
-			w.writeInteger(int64(epoch))
-			w.writeArrayHeader(len(removals))
-			for _, removed := range removals {
-				w.writeBulkArray(removed.Name, removed.Zone, removed.Address, removed.Reason.String())
+			w.writeInteger(int64(page.Epoch))
+			w.writeArrayHeader(len(rows))
+			for _, row := range rows {
+				w.writeBulkArray(row...)
 			}
-		}, nil
+		}, err
 	})
 	return nil
 }

@@ -13,9 +13,7 @@ func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) erro
 	if err != nil {
 		return err
 	}
-	c.runInBackground(func() (func(*replyWriter), error) {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		defer cancel()
+	c.waitInBackground(timeout, func(ctx context.Context) (func(*replyWriter), int, error) {
 		events, err := c.server.node.ReceiveEvents(ctx)
 		if ctx.Err() != nil {
 			err = nil
@@ -25,7 +23,7 @@ func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) erro
 			for _, event := range events {
 				w.writeBulkArray(event.Key, formatToken(event.ID.Token), event.ID.Kind.String(), event.Data)
 			}
-		}, err
+		}, len(events), err
 	})
 	return nil
 }

@@ -67,6 +67,11 @@ type noticeBatch struct {
 	notices []notice
 }
 
+// followsCursor reports whether a client at cursor has missed no notice before b (N10).
+func (b noticeBatch) followsCursor(cursor int64) bool {
+	return cursor == b.cursor || cursor == b.cursor-1 && b.notices != nil
+}
+
 // runCreateLease runs: ROAM.LEASE duration-ms
 func (c *connection) runCreateLease(arguments []string, _ requestOptions) error {
 	milliseconds, err := parseInteger(arguments[0])
@@ -74,13 +79,25 @@ func (c *connection) runCreateLease(arguments []string, _ requestOptions) error 
 		return newError("ERR lease duration '%s' is not from %d to %d milliseconds",
 			truncateArgument(arguments[0]), minLeaseDuration.Milliseconds(), maxLeaseDuration.Milliseconds())
 	}
-	s, id := c.server, rand.Text()
+	c.runInBackground(func() (func(*replyWriter), error) {
+		id, err := c.server.createLease(time.Duration(milliseconds) * time.Millisecond)
+		return func(w *replyWriter) { w.writeBulk(id) }, err
+	})
+	return nil
+}
+
+// createLease refuses a client that fails over to a node without contact to its cluster (N9).
+func (s *Server) createLease(duration time.Duration) (id string, err error) {
+	if err := s.node.WaitForContact(s.ctx); err != nil {
+		return "", err
+	}
+	id = rand.Text()
 	if s.leases.leaseCount.Add(1) > maxLeases {
 		s.leases.leaseCount.Add(-1)
-		return newError("TRYAGAIN the node has its limit of %d leases", maxLeases)
+		return "", newError("TRYAGAIN the node has its limit of %d leases", maxLeases)
 	}
 	created := &lease{
-		table: &s.leases, duration: time.Duration(milliseconds) * time.Millisecond,
+		table: &s.leases, duration: duration,
 		handles: map[*node.Handle]struct{}{}, isQueuedAsLost: map[*node.Handle]bool{},
 	}
 	created.ctx, created.cancel = context.WithCancel(s.ctx)
@@ -94,8 +111,7 @@ func (c *connection) runCreateLease(arguments []string, _ requestOptions) error 
 		}
 		s.node.Flush()
 	})
-	c.getWriter().writeBulk(id)
-	return nil
+	return id, nil
 }
 
 func (l *lease) waitForExpiry() {
@@ -175,9 +191,12 @@ func (l *lease) dequeueNotices(count int) (notices []notice) {
 }
 
 // takeBatch returns the notices that follow cursor, and a channel that is closed when there may be more.
-func (l *lease) takeBatch(cursor int64) (noticeBatch, <-chan struct{}) {
+func (l *lease) takeBatch(cursor int64) (noticeBatch, <-chan struct{}, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if !l.sent.followsCursor(cursor) {
+		return noticeBatch{}, nil, newError("GAP the lease does not have the notices that follow cursor %d; its latest cursor is %d", cursor, l.sent.cursor)
+	}
 	if cursor == l.sent.cursor {
 		l.sent.notices = nil
 	}
@@ -187,15 +206,15 @@ func (l *lease) takeBatch(cursor int64) (noticeBatch, <-chan struct{}) {
 	if l.added == nil {
 		l.added = make(chan struct{})
 	}
-	return l.sent, l.added
+	return l.sent, l.added, nil
 }
 
 // waitForBatch returns an empty batch if ctx ends first.
 func (l *lease) waitForBatch(ctx context.Context, cursor int64) (noticeBatch, error) {
 	for l.ctx.Err() == nil {
-		batch, added := l.takeBatch(cursor)
-		if batch.notices != nil || ctx.Err() != nil {
-			return batch, nil
+		batch, added, err := l.takeBatch(cursor)
+		if err != nil || batch.notices != nil || ctx.Err() != nil {
+			return batch, err
 		}
 		select {
 		case <-added:
@@ -217,11 +236,9 @@ func (c *connection) runRenewLease(arguments []string, _ requestOptions) error {
 		return err
 	}
 	renewed.tickCount.Store(0)
-	c.runInBackground(func() (func(*replyWriter), error) {
-		ctx, cancel := context.WithTimeout(c.ctx, min(timeout, renewed.duration/renewalsPerLease))
-		defer cancel()
+	c.waitInBackground(min(timeout, renewed.duration/renewalsPerLease), func(ctx context.Context) (func(*replyWriter), int, error) {
 		batch, err := renewed.waitForBatch(ctx, cursor)
-		return batch.writeReply, err
+		return batch.writeReply, len(batch.notices), err
 	})
 	return nil
 }

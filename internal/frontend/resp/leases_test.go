@@ -136,3 +136,42 @@ func TestNodesListsClientAddressesOfMembers(t *testing.T) {
 	cluster.Stop(3)
 	waitForNodes(map[any]any{"node-0": first.Address()})
 }
+
+func TestUnknownNoticeCursorIsGap(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	lease := client.callForString("ROAM.LEASE 600000")
+	token := client.callForString("ROAM.ACQUIRE d CHANGES LEASE " + lease)
+	client.requireReply("INCR d", int64(1))
+	client.requireError("ROAM.NOTICES "+lease+" 7 1", "GAP")
+	client.requireReply("ROAM.NOTICES "+lease+" 0 0", []any{int64(1), []any{[]any{"d", token, "change"}}})
+	client.requireReply("ROAM.NOTICES "+lease+" 1 1", []any{int64(1), []any{}})
+	client.requireError("ROAM.NOTICES "+lease+" 0 1", "GAP")
+}
+
+func TestIsolatedNodeDoesNotAnswerFromLocalState(t *testing.T) {
+	t.Parallel()
+	cluster, servers := startThreeNodes(t)
+	client := connectClient(t, servers[0])
+	lease := client.callForString("ROAM.LEASE 600000")
+	waitingClients := map[string]*testClient{}
+	for _, line := range []string{"ROAM.NOTICES " + lease + " 0", "ROAM.LOST queue", "ROAM.EVENTS", "ROAM.DEPARTURES 0"} {
+		waitingClients[line] = connectClient(t, servers[0])
+	}
+
+	cluster.Isolate(0)
+	for line, waiting := range waitingClients {
+		waiting.sendCommands(line + " 0")
+	}
+	client.requireError("ROAM.NODES", "TRYAGAIN")
+	for line, waiting := range waitingClients {
+		requireErrorReply(t, waiting.receiveReply(), "TRYAGAIN unavailable: the node is isolated")
+		waiting.requireError(line+" 1", "TRYAGAIN")
+	}
+	client.requireError("ROAM.LEASE 600000", "TRYAGAIN")
+	client.requireError("ROAM.ACK d 1 lost", "TRYAGAIN")
+
+	cluster.Heal(0)
+	cluster.WaitUntilSettled()
+	client.requireReply("ROAM.NOTICES "+lease+" 0 1", []any{int64(0), []any{}})
+	require.Len(t, client.callCommand("ROAM.NODES"), 3)
+}

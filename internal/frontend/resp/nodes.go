@@ -3,7 +3,7 @@ package resp
 // runListNodes runs: ROAM.NODES
 func (c *connection) runListNodes([]string, requestOptions) error {
 	c.runInBackground(func() (func(*replyWriter), error) {
-		endpoints, err := c.server.node.ListClientEndpoints()
+		endpoints, err := c.server.node.ListClientEndpoints(c.server.ctx)
 		return func(w *replyWriter) {
 			w.writeArrayHeader(len(endpoints))
 			for _, endpoint := range endpoints {

@@ -18,9 +18,10 @@ const (
 	maxQueuedNotices = 1 << 18
 	// maxNoticesPerReply bounds one reply of ROAM.LOST.
 	maxNoticesPerReply = 1024
-	// maxNoticeWait bounds one ROAM.LOST, behind which a full pipeline would
-	// keep the reader from seeing that its client has gone.
-	maxNoticeWait = time.Minute
+	// maxDroppedQueues bounds the dropped queues whose next reader gets errDroppedNotices.
+	maxDroppedQueues = 64 * maxNoticeQueues
+
+	errDroppedNotices = replyError("GAP notices of this queue were dropped, because nobody read them")
 )
 
 // notice says why the handle with this key and token has ended, or with NotLost that its record has changed.
@@ -85,6 +86,8 @@ type noticeQueues struct {
 	// queues has no empty queue.
 	queues      map[string]*noticeQueue
 	noticeCount int
+	// isDropped has the names of the dropped queues that nobody has read since.
+	isDropped map[string]bool
 	// added is closed by the next addNotice. It is nil if nobody waits.
 	added chan struct{}
 }
@@ -102,7 +105,7 @@ func (n *noticeQueues) addNotice(name string, lost notice) {
 		n.dropStalestQueue()
 	}
 	if n.queues == nil {
-		n.queues = make(map[string]*noticeQueue)
+		n.queues, n.isDropped = map[string]*noticeQueue{}, map[string]bool{}
 	}
 	if n.queues[name] == nil {
 		n.queues[name] = &noticeQueue{readAt: time.Now()}
@@ -124,6 +127,21 @@ func (n *noticeQueues) dropStalestQueue() {
 	}
 	n.noticeCount -= len(n.queues[stalest].notices)
 	delete(n.queues, stalest)
+	for name := range n.isDropped {
+		if len(n.isDropped) < maxDroppedQueues {
+			break
+		}
+		delete(n.isDropped, name)
+	}
+	n.isDropped[stalest] = true
+}
+
+// takeGap reports once that a queue has been dropped (N10).
+func (n *noticeQueues) takeGap(name string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	defer delete(n.isDropped, name)
+	return n.isDropped[name]
 }
 
 // takeNotices removes the oldest notices of a queue. If there are none, it returns a
@@ -149,18 +167,19 @@ func (n *noticeQueues) takeNotices(name string) ([]notice, <-chan struct{}) {
 }
 
 // waitForNotices takes notices from a queue, and returns nil if ctx ends first.
-func (n *noticeQueues) waitForNotices(ctx context.Context, name string) []notice {
-	for {
+func (n *noticeQueues) waitForNotices(ctx context.Context, name string) ([]notice, error) {
+	for !n.takeGap(name) {
 		taken, added := n.takeNotices(name)
 		if taken != nil {
-			return taken
+			return taken, nil
 		}
 		select {
 		case <-added:
 		case <-ctx.Done():
-			return nil
+			return nil, nil
 		}
 	}
+	return nil, errDroppedNotices
 }
 
 func parseQueueName(argument string) (string, error) {
@@ -185,11 +204,9 @@ func (c *connection) runWaitForNotices(arguments []string, _ requestOptions) err
 		return errSyntax
 	}
 	// The reader goes on, so that a client that disconnects takes no notices.
-	c.runInBackground(func() (func(*replyWriter), error) {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		defer cancel()
-		taken := c.server.notices.waitForNotices(ctx, name)
-		return func(w *replyWriter) { writeNotices(w, taken, withReasons) }, nil
+	c.waitInBackground(timeout, func(ctx context.Context) (func(*replyWriter), int, error) {
+		taken, err := c.server.notices.waitForNotices(ctx, name)
+		return func(w *replyWriter) { writeNotices(w, taken, withReasons) }, len(taken), err
 	})
 	return nil
 }
@@ -203,23 +220,4 @@ func writeNotices(w *replyWriter, notices []notice, withReasons bool) {
 		}
 		w.writeBulkArray(fields...)
 	}
-}
-
-func parseCursorAndTimeout(arguments []string) (cursor int64, timeout time.Duration, err error) {
-	if cursor, err = parseInteger(arguments[0]); err != nil || cursor < 0 {
-		return 0, 0, newError("ERR cursor '%s' is not 0 or the result of an earlier call", truncateArgument(arguments[0]))
-	}
-	timeout, err = parseWaitTimeout(arguments[1])
-	return cursor, timeout, err
-}
-
-func parseWaitTimeout(argument string) (time.Duration, error) {
-	milliseconds, err := parseInteger(argument)
-	if err != nil || milliseconds < 0 {
-		return 0, newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(argument))
-	}
-	if milliseconds == 0 || milliseconds > maxNoticeWait.Milliseconds() {
-		return maxNoticeWait, nil
-	}
-	return time.Duration(milliseconds) * time.Millisecond, nil
 }

@@ -163,6 +163,9 @@ func TestNoticeQueuesDropTheStalestQueue(t *testing.T) {
 		queues.addNotice(fmt.Sprint(index), notice{token: uint64(index)})
 	}
 	require.Equal(t, maxNoticeQueues, queues.noticeCount)
+	_, err := queues.waitForNotices(t.Context(), "abandoned")
+	require.Equal(t, errDroppedNotices, err)
+	require.False(t, queues.takeGap("abandoned"), "a gap is reported once")
 	taken, _ := queues.takeNotices("abandoned")
 	require.Empty(t, taken)
 	taken, _ = queues.takeNotices("7")

@@ -39,3 +39,13 @@ type Expulsion struct {
 	// Time is when this node learned of the removal.
 	Time time.Time
 }
+
+// ExpulsionPage lists the removals that follow a cursor, oldest first.
+type ExpulsionPage struct {
+	Expulsions []Expulsion
+	// HasGap is set if removals may be missing, because the node has not seen every map
+	// since the cursor or has forgotten some (N10).
+	HasGap bool
+	// Epoch is the next cursor.
+	Epoch uint64
+}

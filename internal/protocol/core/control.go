@@ -160,6 +160,11 @@ func (c *Core) Stop(cause error) {
 
 // ListExpulsions returns the recent removals of members that followed epoch.
 func (c *Core) ListExpulsions(epoch uint64) []clustermap.Expulsion {
+	return c.GetExpulsionPage(epoch).Expulsions
+}
+
+// GetExpulsionPage is ListExpulsions with the next cursor and any gap.
+func (c *Core) GetExpulsionPage(epoch uint64) clustermap.ExpulsionPage {
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	return c.control.layer.ListExpulsions(epoch)

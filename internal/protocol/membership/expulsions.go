@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,19 +14,42 @@ const (
 	maxStatusExpulsions     = 64
 )
 
-// ListExpulsions returns the recent removals that followed epoch, oldest first.
-func (l *Layer) ListExpulsions(epoch uint64) []clustermap.Expulsion {
-	if first := slices.IndexFunc(l.expulsions, func(e clustermap.Expulsion) bool { return e.Epoch > epoch }); first >= 0 {
-		return slices.Clone(l.expulsions[first:])
+// expulsionLog has the recent removals of members, oldest first.
+type expulsionLog struct {
+	entries []clustermap.Expulsion
+	// firstEpoch is that of the process's first map. No removal after completeAfter is missing.
+	firstEpoch, completeAfter uint64
+}
+
+// ListExpulsions returns the removals that followed epoch. 0 stands for the process's first map.
+func (l *Layer) ListExpulsions(epoch uint64) clustermap.ExpulsionPage {
+	if l.maps.current == nil {
+		return clustermap.ExpulsionPage{HasGap: epoch != 0}
 	}
-	return nil
+	log, page := &l.expulsions, clustermap.ExpulsionPage{Epoch: l.maps.current.Epoch}
+	epoch = cmp.Or(epoch, log.firstEpoch)
+	page.HasGap = epoch < log.completeAfter || epoch > page.Epoch
+	if first := slices.IndexFunc(log.entries, func(e clustermap.Expulsion) bool { return e.Epoch > epoch }); first >= 0 {
+		page.Expulsions = slices.Clone(log.entries[first:])
+	}
+	return page
+}
+
+// listLatest returns the removals for the status.
+func (e *expulsionLog) listLatest() []clustermap.Expulsion {
+	return slices.Clone(e.entries[max(0, len(e.entries)-maxStatusExpulsions):])
 }
 
 // recordExpulsions notes the members of the current map that next lacks. change has
 // the reasons, if they are known.
 func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
+	log := &l.expulsions
 	if l.maps.current == nil {
+		log.firstEpoch, log.completeAfter = next.Epoch, next.Epoch
 		return
+	}
+	if hasUnseenIncarnations(l.maps.current, next) {
+		log.completeAfter = next.Epoch
 	}
 	for _, member := range l.maps.current.Members {
 		if next.IsMember(member.Incarnation) {
@@ -38,7 +62,21 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		if removal.Reason != 0 && removal.Reason != clustermap.ReasonLeft {
 			l.stats.Expulsions++
 		}
-		l.expulsions = append(l.expulsions, removal)
+		log.entries = append(log.entries, removal)
 	}
-	l.expulsions = slices.Delete(l.expulsions, 0, max(0, len(l.expulsions)-maxRememberedExpulsions))
+	if excessCount := len(log.entries) - maxRememberedExpulsions; excessCount > 0 {
+		log.completeAfter = max(log.completeAfter, log.entries[excessCount-1].Epoch)
+		log.entries = slices.Delete(log.entries, 0, excessCount)
+	}
+}
+
+// hasUnseenIncarnations reports whether a member both joined and left between two maps.
+func hasUnseenIncarnations(previous, next *clustermap.Map) bool {
+	unseenCount := next.LastIncarnation - previous.LastIncarnation
+	for _, member := range next.Members {
+		if member.Incarnation > previous.LastIncarnation {
+			unseenCount--
+		}
+	}
+	return unseenCount > 0
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 func TestFullMapRecordsSkippedRemovals(t *testing.T) {
@@ -16,9 +18,37 @@ func TestFullMapRecordsSkippedRemovals(t *testing.T) {
 	c.waitUntil("the member is expelled", func() bool { return !c.latestMap.IsMember(incarnation) })
 
 	observer.layer.installFullMap(c.latestMap)
-	removals := observer.layer.ListExpulsions(epoch)
+	require.False(t, observer.layer.ListExpulsions(epoch).HasGap)
+	removals := observer.layer.ListExpulsions(epoch).Expulsions
 	require.Len(t, removals, 1)
 	require.Equal(t, failedNode.name, removals[0].Name)
 	require.Equal(t, "unknown", removals[0].Reason.String())
-	require.Empty(t, observer.layer.ListExpulsions(removals[0].Epoch))
+	require.Empty(t, observer.layer.ListExpulsions(removals[0].Epoch).Expulsions)
+}
+
+func TestExpulsionsOutsideKnownEpochsAreGaps(t *testing.T) {
+	l := new(Layer)
+	// replaceMember installs a map whose epoch and only member are both number.
+	replaceMember := func(number uint64) {
+		member := clustermap.Incarnation(number)
+		next := &clustermap.Map{Epoch: number, LastIncarnation: member, Members: []clustermap.Member{{Incarnation: member}}}
+		l.recordExpulsions(next, new(mapChange))
+		l.maps.current = next
+	}
+	requireOldestCursor := func(expected uint64) {
+		t.Helper()
+		require.True(t, l.ListExpulsions(expected-1).HasGap)
+		require.False(t, l.ListExpulsions(expected).HasGap)
+	}
+
+	replaceMember(10)
+	replaceMember(11)
+	requireOldestCursor(10)
+	require.True(t, l.ListExpulsions(12).HasGap, "the epoch is in the future")
+	replaceMember(13)
+	requireOldestCursor(13)
+	for index := range uint64(maxRememberedExpulsions + 1) {
+		replaceMember(14 + index)
+	}
+	requireOldestCursor(14)
 }

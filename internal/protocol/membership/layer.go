@@ -58,7 +58,7 @@ type Layer struct {
 	// exitPlanInputs belong to the last result of TakeExitPlan.
 	exitPlanInputs exitPlanInputs
 
-	expulsions []clustermap.Expulsion
+	expulsions expulsionLog
 	stats      Stats
 }
 

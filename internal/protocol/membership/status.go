@@ -77,7 +77,7 @@ func (l *Layer) Status() Status {
 		JoinError:    l.member.joinError,
 		FatalError:   l.fatalError,
 		LogError:     l.log.err,
-		Expulsions:   slices.Clone(l.expulsions[max(0, len(l.expulsions)-maxStatusExpulsions):]),
+		Expulsions:   l.expulsions.listLatest(),
 	}
 	if l.hasLeader() {
 		status.Leader, status.LeaderAddress = l.discovery.leader.Name, l.discovery.leader.Address

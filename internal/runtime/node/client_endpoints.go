@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,8 @@ import (
 
 const (
 	clientAddressTopic Topic = "client_address"
-	// clientAddressTimeout is how long a listing waits for a member whose address it lacks.
-	clientAddressTimeout = 500 * time.Millisecond
+	// memberQueryTimeout is how long a client's command waits for what only other members know.
+	memberQueryTimeout = 500 * time.Millisecond
 )
 
 var errNotJoined = WrapUnavailable(errors.New("the node has not joined its cluster"))
@@ -54,15 +55,19 @@ func (n *Node) PublishClientAddress(listenAddress string) {
 }
 
 // ListClientEndpoints returns the members to which a client can fail over. Callers share the result.
-func (n *Node) ListClientEndpoints() ([]ClientEndpoint, error) {
+// It fails rather than return a list that lacks most members (N9).
+func (n *Node) ListClientEndpoints(ctx context.Context) ([]ClientEndpoint, error) {
+	if err := n.WaitForContact(ctx); err != nil {
+		return nil, err
+	}
 	cache := &n.clientEndpoints
 	result, err, _ := cache.listings.Do("", func() (any, error) {
 		var endpoints []ClientEndpoint
 		current := n.core.Map()
-		if current == nil {
-			return endpoints, errNotJoined
+		addresses, silentCount := n.queryClientAddresses(current, cache.addresses)
+		if cache.addresses = addresses; 2*silentCount >= len(current.Members) {
+			return endpoints, WrapUnavailable(fmt.Errorf("%d of %d members did not answer", silentCount, len(current.Members)))
 		}
-		cache.addresses = n.queryClientAddresses(current, cache.addresses)
 		for _, member := range current.Members {
 			if address := cache.addresses[member.Incarnation]; address != "" && !member.Draining {
 				endpoints = append(endpoints, ClientEndpoint{member.Name, member.Zone, address})
@@ -73,7 +78,7 @@ func (n *Node) ListClientEndpoints() ([]ClientEndpoint, error) {
 	return result.([]ClientEndpoint), err
 }
 
-func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clustermap.Incarnation]string) map[clustermap.Incarnation]string {
+func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clustermap.Incarnation]string) (addresses map[clustermap.Incarnation]string, silentCount int) {
 	addresses, query := map[clustermap.Incarnation]string{}, Query{Topic: clientAddressTopic}
 	for _, member := range current.Members {
 		if address, isKnown := known[member.Incarnation]; isKnown {
@@ -82,14 +87,15 @@ func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clusterma
 			query.Addresses = append(query.Addresses, member.Address)
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), clientAddressTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), memberQueryTimeout)
 	defer cancel()
-	replies := SendQuery[string](ctx, n, query)
+	bodies := n.collectReplies(ctx, query)
+	replies := decodeReplies[string](bodies)
 	replies[n.address] = n.clientEndpoints.ownAddress.Load()
 	for _, member := range current.Members {
 		if reply := replies[member.Address]; reply != nil {
 			addresses[member.Incarnation] = *reply
 		}
 	}
-	return addresses
+	return addresses, len(query.Addresses) - len(bodies)
 }

@@ -110,6 +110,9 @@ func (n *Node) ReceiveEvents(ctx context.Context) ([]clientapi.Event, error) {
 
 // StartAcknowledgement does not wait for its commit. If that fails, the event is repeated.
 func (n *Node) StartAcknowledgement(key string, id clientapi.EventID) error {
+	if err := n.CheckIsolation(); err != nil {
+		return err
+	}
 	current := n.core.Map()
 	if current == nil {
 		return errNotJoined

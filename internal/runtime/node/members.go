@@ -1,10 +1,7 @@
 package node
 
 import (
-	"context"
 	"sync"
-
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // broadcast wakes any number of goroutines. Its zero value is ready for use.
@@ -38,24 +35,6 @@ func (n *Node) GetEpoch() uint64 {
 		return current.Epoch
 	}
 	return 0
-}
-
-// WaitForDepartures returns the members that were removed after epoch, oldest first.
-// It returns none if ctx ends or the node closes first.
-func (n *Node) WaitForDepartures(ctx context.Context, epoch uint64) []clustermap.Expulsion {
-	for {
-		mapChanged := n.mapChanges.subscribe()
-		if removals := n.core.ListExpulsions(epoch); len(removals) > 0 {
-			return removals
-		}
-		select {
-		case <-mapChanged:
-		case <-ctx.Done():
-			return nil
-		case <-n.closed:
-			return nil
-		}
-	}
 }
 
 // publishNewMap wakes the data loop, which installs the map, and those who wait for it.

@@ -77,6 +77,7 @@ type Node struct {
 
 	readers    readerPool
 	watchdog   *watchdog
+	isolation  isolationDetector
 	monitoring monitoring
 	syncHook   atomic.Pointer[func() error]
 
@@ -131,6 +132,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		return nil, errors.Join(err, n.Close())
 	}
 	n.startMonitoring(loaded)
+	n.HandleQueries(departuresTopic, n.answerDepartures)
 	n.failures = newFailurePacer(n.core.IsBacklogged)
 	n.isStarted.Store(true)
 	n.loops.Go(n.runIntakeLoop)

@@ -67,6 +67,23 @@ type Query struct {
 
 // SendQuery returns the replies by address, once all awaited ones have arrived or ctx ends.
 func SendQuery[T any](ctx context.Context, n *Node, query Query) map[string]*T {
+	return decodeReplies[T](n.collectReplies(ctx, query))
+}
+
+// decodeReplies leaves out the bodies that are null or invalid.
+func decodeReplies[T any](bodies map[string]string) map[string]*T {
+	replies := map[string]*T{}
+	for address, body := range bodies {
+		var reply *T
+		if json.Unmarshal([]byte(body), &reply) == nil && reply != nil {
+			replies[address] = reply
+		}
+	}
+	return replies
+}
+
+// collectReplies is SendQuery without the decoding.
+func (n *Node) collectReplies(ctx context.Context, query Query) map[string]string {
 	bodies := make([]atomic.Pointer[string], len(query.Addresses))
 	firstID := rand.Uint64()
 	for index, address := range query.Addresses {
@@ -83,12 +100,11 @@ func SendQuery[T any](ctx context.Context, n *Node, query Query) map[string]*T {
 		}
 		return true
 	})
-	replies := map[string]*T{}
+	replies := map[string]string{}
 	for index, address := range query.Addresses {
 		n.monitoring.queries.replies.Delete(firstID + uint64(index))
-		var reply *T
-		if body := bodies[index].Load(); body != nil && json.Unmarshal([]byte(*body), &reply) == nil && reply != nil {
-			replies[address] = reply
+		if body := bodies[index].Load(); body != nil {
+			replies[address] = *body
 		}
 	}
 	return replies

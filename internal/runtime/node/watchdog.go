@@ -53,6 +53,7 @@ func (n *Node) checkHealth() {
 	n.checkDisk(now)
 	n.checkDataPath(now)
 	n.checkLease(now)
+	n.checkContact(now)
 }
 
 func (n *Node) checkDisk(now time.Duration) {

@@ -1,6 +1,6 @@
 package mutation
 
-// noticeMutations remove rules N1 to N8.
+// noticeMutations remove rules N1 to N10.
 var noticeMutations = []mutation{
 	{
 		"N1 a write by key causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
@@ -61,5 +61,21 @@ var noticeMutations = []mutation{
 	{
 		"N8 a lost reply loses its notices", "resp.TestNoticesOutlastConnectionAndLostReply",
 		forceTrue("frontend/resp/leases.go", "cursor == l.sent.cursor"),
+	},
+	{
+		"N9 an isolated node answers that nothing is new", "resp.TestIsolatedNodeDoesNotAnswerFromLocalState",
+		forceFalse("frontend/resp/wait.go", "elementCount == 0"),
+	},
+	{
+		"N9 a pause counts as isolation", "node.TestIsolationCountsOnlyRunningTime",
+		replaceText("runtime/node/isolation.go", "min(now-d.checkedAt, maxCheckInterval)", "now - d.checkedAt"),
+	},
+	{
+		"N10 a lease accepts any cursor", "resp.TestUnknownNoticeCursorIsGap",
+		forceFalse("frontend/resp/leases.go", "!l.sent.followsCursor(cursor)"),
+	},
+	{
+		"N10 forgotten departures are no gap", "membership.TestExpulsionsOutsideKnownEpochsAreGaps",
+		forceFalse("protocol/membership/expulsions.go", "epoch < log.completeAfter"),
 	},
 }

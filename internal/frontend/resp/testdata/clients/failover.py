@@ -1,7 +1,7 @@
 """The failover procedure of docs/redis.md, with redis-py.
 
-Usage: failover.py ADDRESS OTHER_ADDRESS. The fault suite runs it, and kills the
-node at ADDRESS when it prints "kill".
+Usage: failover.py ADDRESS OTHER_ADDRESS. The fault suite runs it, and kills or
+isolates the node at ADDRESS when it prints "kill".
 """
 
 import itertools
@@ -26,7 +26,7 @@ def connect_client(address):
 class FrontEnd:
     def __init__(self, address):
         self.client_id, self.attempt_numbers = str(uuid.uuid4()), itertools.count(1)
-        self.tokens = {}
+        self.tokens, self.addresses = {}, {address}
         # notices gets (key, "change") to read a record, and (key, "fenced") to close a device's connection.
         self.notices = queue.Queue()
         self.lock = threading.Lock()
@@ -39,7 +39,7 @@ class FrontEnd:
     def open_lease(self, address):
         self.client = connect_client(address)
         self.lease, self.cursor = self.call_node("ROAM.LEASE", LEASE_MILLISECONDS), 0
-        self.addresses = [listed for _, _, listed in self.call_node("ROAM.NODES")] or [address]
+        self.addresses |= {listed for _, _, listed in self.call_node("ROAM.NODES")}
 
     def acquire_key(self, key, *condition):
         self.tokens[key] = self.call_node("ROAM.ACQUIRE", key, "LEASE", self.lease, "CHANGES", *condition)
@@ -75,7 +75,7 @@ class FrontEnd:
     def fail_over(self):
         while True:
             try:
-                self.open_lease(random.choice(self.addresses))
+                self.open_lease(random.choice(list(self.addresses)))
                 for key in list(self.tokens):
                     self.continue_session(key)
                 return

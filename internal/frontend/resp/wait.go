@@ -1,0 +1,50 @@
+package resp
+
+import (
+	"context"
+	"time"
+)
+
+// This file has what the commands that wait for notices, events or departures share.
+
+// maxWaitTimeout bounds one such command, behind which a full pipeline would
+// keep the reader from seeing that its client has gone.
+const maxWaitTimeout = time.Minute
+
+// waitInBackground runs wait, whose context ends after timeout or once the node is isolated.
+// An isolated node fails instead of sending a reply without elements (N9).
+func (c *connection) waitInBackground(timeout time.Duration, wait func(context.Context) (writeReply func(*replyWriter), elementCount int, err error)) {
+	c.runInBackground(func() (func(*replyWriter), error) {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		defer cancel()
+		go func() {
+			if c.server.node.WaitForIsolation(ctx, true) && c.server.node.CheckIsolation() != nil {
+				cancel()
+			}
+		}()
+		writeReply, elementCount, err := wait(ctx)
+		if err == nil && elementCount == 0 {
+			err = c.server.node.CheckIsolation()
+		}
+		return writeReply, err
+	})
+}
+
+func parseCursorAndTimeout(arguments []string) (cursor int64, timeout time.Duration, err error) {
+	if cursor, err = parseInteger(arguments[0]); err != nil || cursor < 0 {
+		return 0, 0, newError("ERR cursor '%s' is not 0 or the result of an earlier call", truncateArgument(arguments[0]))
+	}
+	timeout, err = parseWaitTimeout(arguments[1])
+	return cursor, timeout, err
+}
+
+func parseWaitTimeout(argument string) (time.Duration, error) {
+	milliseconds, err := parseInteger(argument)
+	if err != nil || milliseconds < 0 {
+		return 0, newError("ERR timeout '%s' is not a non-negative number of milliseconds", truncateArgument(argument))
+	}
+	if milliseconds == 0 || milliseconds > maxWaitTimeout.Milliseconds() {
+		return maxWaitTimeout, nil
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+const (
+	departuresTopic Topic = "departures"
+	// departureSourceCount members are asked for the departures that a node has not
+	// seen. They are the oldest, since those remember the most.
+	departureSourceCount = 3
+)
+
+// WaitForDepartures returns the removals of members that follow cursor, which is an
+// epoch, as soon as there is one or a gap (N10). The page is empty if ctx ends first.
+// It fails instead if the node is isolated or closed.
+func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap.ExpulsionPage, error) {
+	for {
+		mapChanged, isolationChanged := n.mapChanges.subscribe(), n.isolation.changes.subscribe()
+		page := n.core.GetExpulsionPage(cursor)
+		if page.HasGap && n.core.Map() == nil {
+			return clustermap.ExpulsionPage{}, errNotJoined
+		}
+		if page.HasGap {
+			page = n.fetchDepartures(cursor)
+		}
+		// An isolated node cannot tell a gap from its own outdated map.
+		if err := n.CheckIsolation(); err != nil && (page.HasGap || len(page.Expulsions) == 0) {
+			return clustermap.ExpulsionPage{}, err
+		}
+		if page.HasGap || len(page.Expulsions) > 0 || ctx.Err() != nil {
+			return page, nil
+		}
+		select {
+		case <-mapChanged:
+		case <-isolationChanged:
+		case <-ctx.Done():
+		case <-n.closed:
+			return page, errClosed
+		}
+	}
+}
+
+// fetchDepartures asks other members about a cursor that is older or newer than the
+// node's own maps. If none of them knows it, the result is the node's own page.
+func (n *Node) fetchDepartures(cursor uint64) clustermap.ExpulsionPage {
+	ctx, cancel := context.WithTimeout(context.Background(), memberQueryTimeout)
+	defer cancel()
+	query := Query{Topic: departuresTopic, Argument: strconv.FormatUint(cursor, 10)}
+	for _, member := range n.core.Map().Members {
+		if member.Address != n.address && len(query.Addresses) < departureSourceCount {
+			query.Addresses = append(query.Addresses, member.Address)
+		}
+	}
+	for _, page := range SendQuery[clustermap.ExpulsionPage](ctx, n, query) {
+		if !page.HasGap {
+			return *page
+		}
+	}
+	return n.core.GetExpulsionPage(cursor)
+}
+
+func (n *Node) answerDepartures(argument string) any {
+	cursor, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil {
+		return nil
+	}
+	return n.core.GetExpulsionPage(cursor)
+}
