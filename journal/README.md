@@ -85,6 +85,7 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 - [The real protocol code runs on a seed](simulator.md)
 - [Each rule is removed to show that a test fails](mutations.md)
 - [Real processes are judged by what their clients saw](fault-suite.md)
+- [The upgrade is tested against the released commit](upgrade-test.md)
 - [Pauses of the test binary expose intermittent failures](intermittent-failures.md)
 - [How the benchmark generates load and checks it](benchmark.md)
 - [Refusals, locks and request ids need a cause in the history](benchmark-can-fail.md)

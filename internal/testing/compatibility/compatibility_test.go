@@ -14,31 +14,32 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/backup"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // runOnEveryFormat runs test on the clusters of each earlier format's fixture,
 // and on the same clusters as this build writes them.
-func runOnEveryFormat(t *testing.T, test func(t *testing.T, clusterDirectory string, nodeCount int)) {
-	for format := storage.OldestFormatVersion; format <= storage.FormatVersion; format++ {
+func runOnEveryFormat(t *testing.T, test func(t *testing.T, clusterDirectory string, format, nodeCount int)) {
+	for format := storage.OldestFormatVersion; format <= wire.Version; format++ {
 		for _, nodeCount := range nodeCounts {
 			t.Run(fmt.Sprintf("format %d, %d nodes", format, nodeCount), func(t *testing.T) {
 				t.Parallel()
 				directory := t.TempDir()
-				if format < storage.FormatVersion {
+				if format < wire.Version {
 					directory = getClusterDirectory(extractFixture(t, format), nodeCount)
 				} else {
 					writeCluster(t, directory, nodeCount)
 				}
-				test(t, directory, nodeCount)
+				test(t, directory, format, nodeCount)
 			})
 		}
 	}
 }
 
 func TestClusterOpensDataDirectoriesOfEveryFormat(t *testing.T) {
-	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, nodeCount int) {
+	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, format, nodeCount int) {
 		configs := makeConfigs(t, clusterDirectory, nodeCount)
 		t.Run("first start", func(t *testing.T) { requireMetadata(t, startCluster(t, configs)) })
 		// The logs now have entries of both formats.
@@ -46,12 +47,16 @@ func TestClusterOpensDataDirectoriesOfEveryFormat(t *testing.T) {
 			reader := startCluster(t, configs)
 			requireMetadata(t, reader)
 			requireRecords(t, reader)
+			if format >= firstSessionFormat {
+				requireQueues(t, reader)
+				requireSessions(t, reader)
+			}
 		})
 	})
 }
 
 func TestBackupOfEveryFormatRestores(t *testing.T) {
-	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, _ int) {
+	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, format, _ int) {
 		file, err := backup.Open(t.Context(), filepath.Join(clusterDirectory, backupFileName), backuptest.IgnoreProgress)
 		require.NoError(t, err)
 		defer file.Close()
@@ -59,6 +64,9 @@ func TestBackupOfEveryFormatRestores(t *testing.T) {
 		_, err = file.Restore(t.Context(), backuptest.Connect(t, target), backuptest.IgnoreProgress)
 		require.NoError(t, err)
 		requireRecords(t, target)
+		if format >= firstSessionFormat {
+			requireQueues(t, target)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
-// Package compatibility tests that this release reads the files of earlier ones.
+// Package compatibility tests that this release reads the files of earlier ones,
+// and runs their programs.
 //
 // Each fixture was written by the last release with its format: format 2 by
-// commit 57e5915. When raising storage.FormatVersion, add the fixture of the
-// previous format with testdata/generate.sh, and keep the older ones.
+// commit 57e5915, and format 3 by d015576. When raising wire.Version, add the fixture
+// of the previous format with testdata/generate.sh, and keep the older ones.
 package compatibility

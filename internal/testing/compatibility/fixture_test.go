@@ -71,6 +71,7 @@ func writeCluster(t *testing.T, outputDirectory string, nodeCount int) {
 	cluster.Restart(nodeCount - 1)
 	cluster.WaitUntilSettled()
 	writeRecords(t, cluster.Node(0), cluster.Node(nodeCount-1))
+	writeSessions(t, cluster.Node(0))
 	_, err := backup.Create(t.Context(), backuptest.Connect(t, cluster.Node(0)), filepath.Join(outputDirectory, backupFileName), backuptest.IgnoreProgress)
 	require.NoError(t, err)
 	cluster.StopAll()

@@ -1,6 +1,10 @@
 package simulator
 
-import "github.com/roamkv/roamkv/internal/model/wire"
+import (
+	"errors"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
 
 // upgradeRate is the share of the schedules with overlapping faults whose cluster
 // begins in the oldest supported format, and raises it among the faults (M12).
@@ -16,7 +20,17 @@ func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 		c.startNode(drawOne(c.random, c.nodes...))
 	}
 	c.settings.config.Membership.MaxFormatVersion = wire.Version
-	return c.listProcesses()
+	outdated = c.listProcesses()
+	for _, p := range outdated {
+		// The format can rise before p has joined a forming cluster.
+		c.schedule(convergenceTimeout/4, func() {
+			if !p.isDead && errors.Is(p.core.Status().FatalError, wire.ErrNewerFormat) {
+				c.stopNode(p.node, false)
+				c.startNode(p.node)
+			}
+		})
+	}
+	return outdated
 }
 
 // scheduleUpgrades restarts each of outdated that no other fault has stopped by then.

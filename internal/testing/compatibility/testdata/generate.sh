@@ -15,9 +15,12 @@ cp "$testdata/../fixture_test.go" "$package"
 if [ "$package" = ./compatibility ]; then
 	# The commits of format 2 have their packages directly in internal/.
 	sed -E -i.original 's#/internal/[a-z]+/#/internal/#' "$package/fixture_test.go"
+	echo 'func writeSessions(*testing.T, *roamkv.Node) {}' >>"$package/fixture_test.go"
+else
+	cp "$testdata/../sessions_test.go" "$package"
 fi
 
-# Request ids and the generation of a tombstone must outlive the fixture, so both last 100 years.
-sed -E -i.original 's/((RetryWindow|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' "$(find . -path '*/ownership/config.go')"
+# Request ids, events and the generation of a tombstone must outlive the fixture, so all last 100 years.
+sed -E -i.original 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' "$(find . -path '*/ownership/config.go')"
 format=$(sed -nE 's/^(const |	)FormatVersion = ([0-9]+)$/\2/p' "$(find . -path '*/storage/identity.go')")
 go test "$package" -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"
