@@ -12,11 +12,13 @@ const MaxJump = time.Second
 // use Monotonic, leases use Monotonic and Wall, and every deadline that is
 // stored or sent uses Cluster. See docs/protocol/time.md.
 type Instant struct {
-	// Monotonic is the time since an arbitrary origin. It never decreases, and
-	// may stand still while the machine is suspended.
+	// Monotonic is the time since an arbitrary origin. It never decreases, no time
+	// daemon changes its rate, and it may stand still while the machine is suspended.
 	Monotonic time.Duration
 	// Wall is the time since the Unix epoch. It may be wrong, and jump in either direction.
 	Wall time.Duration
+	// Slew is the sum of the gradual corrections that Wall includes and Monotonic does not.
+	Slew time.Duration
 	// Cluster is the cluster time since the Unix epoch. It may decrease. It is 0
 	// in a machine's own readings, and while the node is unsynchronized (T3).
 	Cluster time.Duration
@@ -38,7 +40,7 @@ func (i Instant) Add(duration time.Duration) Instant {
 // Before reports whether i precedes deadline on both clocks. A lease checked
 // this way is voided by a suspend, which only the wall clock counts.
 func (i Instant) Before(deadline Instant) bool {
-	return i.Monotonic < deadline.Monotonic && i.Wall < deadline.Wall
+	return i.Monotonic < deadline.Monotonic && i.Wall-i.Slew < deadline.Wall-deadline.Slew
 }
 
 // IsSynchronized reports whether i has a cluster time. Without one, a node must
@@ -54,7 +56,7 @@ func (i Instant) UnixMilli() int64 { return i.Cluster.Milliseconds() }
 // the clocks have jumped since (T3).
 func (i Instant) WithClusterTime(reference Instant) Instant {
 	elapsed := i.Monotonic - reference.Monotonic
-	jump := i.Wall - reference.Wall - elapsed
+	jump := i.Wall - reference.Wall - (i.Slew - reference.Slew) - elapsed
 	if reference.IsSynchronized() && max(jump, -jump) <= MaxJump {
 		i.Cluster, i.IsAhead = reference.Cluster+elapsed, reference.IsAhead
 	}

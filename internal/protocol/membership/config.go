@@ -47,7 +47,8 @@ type Config struct {
 	// up to three times LeaseDuration, to limit the leader's load. Only the value given
 	// to CreateCluster counts.
 	LeaseScalingSize int
-	// MaxClockDrift is the largest relative difference between two clock rates.
+	// MaxClockDrift is the largest relative difference between the rates of two hardware
+	// clocks. It need not cover a time daemon's slews, which clock.SlewFilter removes.
 	MaxClockDrift float64
 	// RoundInterval is the time between the leader's ReadIndex rounds, which
 	// also serve as Raft heartbeats.

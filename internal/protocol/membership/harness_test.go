@@ -71,9 +71,11 @@ type testNode struct {
 	seeds               []string
 	disk                [][]byte
 	diskError           error
-	clockRate           float64
-	clockOffset         time.Duration
-	wallError           time.Duration
+	// clockRate is relative to the hardware clock, as a time daemon sets it.
+	clockRate, hardwareRate float64
+	slewFilter              *clock.SlewFilter
+	clockOffset             time.Duration
+	wallError               time.Duration
 	// layer is nil while the node is down.
 	layer *Layer
 	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
@@ -128,7 +130,7 @@ func startCluster(t testing.TB, nodeCount int) *cluster {
 
 func (c *cluster) addNode(zone string) *testNode {
 	name := fmt.Sprintf("node-%d", len(c.nodes))
-	node := &testNode{cluster: c, name: name, zone: zone, address: name + ":1", seeds: []string{"node-0:1", "node-1:1", "node-2:1"}, clockRate: 1}
+	node := &testNode{cluster: c, name: name, zone: zone, address: name + ":1", seeds: []string{"node-0:1", "node-1:1", "node-2:1"}, clockRate: 1, hardwareRate: 1}
 	c.nodes = append(c.nodes, node)
 	return node
 }
@@ -160,6 +162,7 @@ func (n *testNode) newConfig() Config {
 func (n *testNode) start() {
 	c := n.cluster
 	n.clockOffset = time.Duration(c.random.Int64N(int64(time.Hour))) - c.now
+	n.slewFilter = &clock.SlewFilter{ReadRaw: func() time.Duration { return n.clockOffset + time.Duration(float64(c.now)*n.hardwareRate) }}
 	n.busyUntil, n.nextTickAt = c.now, c.now+time.Duration(c.random.Int64N(int64(tickInterval)))
 	layer, err := New(n.newConfig(), n, n, n.disk)
 	require.NoError(c.t, err)
@@ -185,8 +188,8 @@ func (n *testNode) pause(duration time.Duration) { n.busyUntil = n.cluster.now +
 func (n *testNode) hasLease() bool { return n.self != 0 && n.Now().Before(n.expiresAt) }
 
 func (n *testNode) Now() clock.Instant {
-	elapsed := time.Duration(float64(n.cluster.now) * n.clockRate)
-	return clock.Instant{Monotonic: n.clockOffset + elapsed, Wall: wallOrigin + n.wallError + elapsed}
+	elapsed := time.Duration(float64(n.cluster.now) * n.hardwareRate * n.clockRate)
+	return n.slewFilter.Apply(clock.Instant{Monotonic: n.clockOffset + elapsed, Wall: wallOrigin + n.wallError + elapsed})
 }
 
 func (n *testNode) Send(address string, message wire.Message) {

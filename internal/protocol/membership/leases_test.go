@@ -94,12 +94,29 @@ func TestExpelledNodeRejoinsAsNewIncarnation(t *testing.T) {
 func TestLeaseOnSlowClockExpiresBeforeExpulsion(t *testing.T) {
 	c := newCluster(t, 1, 5, func(config *Config) { config.MaxClockDrift = 0.25 })
 	node := c.nodes[4]
-	node.clockRate = 0.8
+	node.hardwareRate = 0.8
 	c.startAll()
 	c.waitUntilStable()
 	c.isolate(node)
 	c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
 	require.False(t, node.hasLease())
+}
+
+// The slews are chrony's default, the sum of adjtimex's limits, and that with a PPS source.
+func TestLeaseExpiresBeforeExpulsionWhileClocksSlew(t *testing.T) {
+	for seed, slew := range []float64{1.0 / 12, 0.226, 0.601} {
+		c := newCluster(t, uint64(seed), 5, nil)
+		for _, node := range c.nodes {
+			node.clockRate = 1 + slew
+		}
+		node := c.nodes[4]
+		node.clockRate = 1 - slew
+		c.startAll()
+		c.waitUntilStable()
+		c.isolate(node)
+		c.waitUntil("the node is expelled", func() bool { return !c.latestMap.IsMember(node.self) })
+		require.False(t, node.hasLease())
+	}
 }
 
 func TestDelayedGrantCountsFromRequest(t *testing.T) {

@@ -30,6 +30,7 @@ type member struct {
 	leaseDuration time.Duration
 	expiresAt     clock.Instant
 	lastRequestAt time.Duration
+	sendTimes     sendTimeLog
 	// directContactAt is when the leader last answered without a relay.
 	directContactAt time.Duration
 	// relayIndex selects the coordinator that relays renewals. It advances unless
@@ -47,6 +48,25 @@ type member struct {
 	// reports is sorted by partition.
 	reports []syncReport
 	time    timeEstimate
+}
+
+// sendTimeLog holds the send times of the latest renewals.
+type sendTimeLog struct {
+	instants  [64]clock.Instant
+	nextIndex int
+}
+
+func (s *sendTimeLog) add(sentAt clock.Instant) {
+	s.instants[s.nextIndex], s.nextIndex = sentAt, (s.nextIndex+1)%len(s.instants)
+}
+
+// findSlew returns the Slew of a send time, which a reply does not echo. For an older
+// renewal it returns an upper bound, which can only shorten the lease.
+func (s *sendTimeLog) findSlew(sentAt time.Duration, now clock.Instant) time.Duration {
+	if logged := findFunc(s.instants[:], func(logged clock.Instant) bool { return logged.Monotonic == sentAt }); logged != nil {
+		return logged.Slew
+	}
+	return now.Slew + now.Monotonic - sentAt
 }
 
 // departure is the progress of M9. It outlives incarnations.
@@ -122,6 +142,7 @@ func (l *Layer) sendLeaseRequest() {
 	}
 	m.hasStayedBacklogged = m.isBacklogged
 	m.lastRequestAt = l.now.Monotonic
+	m.sendTimes.add(l.now)
 	l.stats.LeaseRequests++
 	l.host.Send(l.discovery.leader.Address, request)
 	if l.now.Monotonic-m.directContactAt < m.leaseDuration/renewalsPerLease*3/2 {
@@ -164,6 +185,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	}
 	// The change is usually on its way already, so the fetch is a fallback.
 	l.scheduleMapFetch(fromAddress, reply.Epoch, l.config.retryInterval()/2)
+	reply.SentAt.Slew = m.sendTimes.findSlew(reply.SentAt.Monotonic, l.now)
 	l.adoptTime(reply)
 	if reply.Duration > 0 {
 		m.leaseDuration = min(reply.Duration, maxLeaseScale*l.config.LeaseDuration)

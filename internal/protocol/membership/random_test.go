@@ -49,7 +49,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 		config.MaxLogEntries, config.MaxHistoryChanges, config.MaxRetiredStarts = 4+int(seed%50), 3, int(seed%3)
 	})
 	for _, node := range c.nodes {
-		node.clockRate = 0.976 + 0.048*c.random.Float64()
+		node.hardwareRate = 0.976 + 0.048*c.random.Float64()
 		node.seeds = nil
 		for _, other := range c.nodes {
 			node.seeds = append(node.seeds, other.address)

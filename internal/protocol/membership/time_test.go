@@ -96,7 +96,7 @@ func TestMinorityOfWrongClocksDoesNotMoveTime(t *testing.T) {
 
 func TestTimeFollowsWallClocksDespiteDriftAndDelay(t *testing.T) {
 	c := startSynchronizedCluster(t, 5)
-	c.findLeader().clockRate = 1.001
+	c.findLeader().hardwareRate = 1.001
 	c.maxDelay = 10 * time.Millisecond
 	const wallError = 800 * time.Millisecond
 	setWallErrors(c.nodes, wallError)

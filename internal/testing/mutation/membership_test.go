@@ -53,7 +53,15 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M2 a suspend does not void the lease", "simulator.TestRaceOwnerResumesFromSuspend",
-		forceTrue("model/clock/clock.go", "i.Wall < deadline.Wall"),
+		forceTrue("model/clock/clock.go", "i.Wall-i.Slew < deadline.Wall-deadline.Slew"),
+	},
+	{
+		"M2 a lease runs on the slewed clock", "membership.TestLeaseExpiresBeforeExpulsionWhileClocksSlew",
+		replaceText("model/clock/slew.go", "f.estimateRaw(slewed.Monotonic)", "slewed.Monotonic"),
+	},
+	{
+		"M2 a slew hides a suspend", "clock.TestSlewHidesNoSuspendFromLease",
+		replaceText("model/clock/clock.go", "i.Wall-i.Slew < deadline.Wall-deadline.Slew", "i.Wall < deadline.Wall"),
 	},
 	{
 		"M3 no margin for drift", "membership.TestLeaseOnSlowClockExpiresBeforeExpulsion",

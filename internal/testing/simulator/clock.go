@@ -18,13 +18,54 @@ type machineClock struct {
 	wallSkew time.Duration
 	// lowestSkew and highestSkew span the arguments of setSkew.
 	lowestSkew, highestSkew time.Duration
-	// monotonicOffset is arbitrary, and falls with every suspend.
+	// monotonicOffset is arbitrary.
 	monotonicOffset time.Duration
 	// suspendedAt is the elapsed time at which a suspend in progress began.
 	suspendedAt time.Duration
 	isSuspended bool
 	// suspendedTime is the total duration of the suspends that have ended.
 	suspendedTime time.Duration
+
+	slew clockSlew
+	// filter belongs to the running process.
+	filter *clock.SlewFilter
+}
+
+// clockSlew is the effect of a time daemon on both clocks.
+type clockSlew struct {
+	// The latest slew adds rate from startedAt to endsAt, and the earlier ones have added completed.
+	rate                         float64
+	startedAt, endsAt, completed time.Duration
+	// limit bounds the magnitude of every result of getOffset so far.
+	limit time.Duration
+}
+
+func (s *clockSlew) getOffset(now time.Duration) time.Duration {
+	return s.completed + time.Duration(s.rate*float64(min(now, s.endsAt)-s.startedAt))
+}
+
+// beginSlew replaces any slew in progress. A suspend interrupts it.
+func (c *machineClock) beginSlew(rate float64, duration time.Duration) {
+	now := c.getRunningTime()
+	c.slew = clockSlew{rate, now, now + duration, c.slew.getOffset(now), c.slew.limit}
+	c.slew.limit = max(c.slew.limit, c.slew.getOffset(c.slew.endsAt).Abs())
+}
+
+// startProcess makes the monotonic clock continue from monotonic.
+func (c *machineClock) startProcess(monotonic time.Duration) {
+	c.resume()
+	c.monotonicOffset = monotonic - c.getRunningTime()
+	c.filter = &clock.SlewFilter{ReadRaw: c.readRaw}
+}
+
+func (c *machineClock) readRaw() time.Duration { return c.monotonicOffset + c.getRunningTime() }
+
+// getRunningTime is getElapsed without the suspends.
+func (c *machineClock) getRunningTime() time.Duration {
+	if c.isSuspended {
+		return c.suspendedAt - c.suspendedTime
+	}
+	return c.getElapsed() - c.suspendedTime
 }
 
 func (c *machineClock) setSkew(skew time.Duration) {
@@ -38,12 +79,11 @@ func (c *machineClock) getElapsed() time.Duration {
 
 // Now implements clock.Clock.
 func (c *machineClock) Now() clock.Instant {
-	elapsed := c.getElapsed()
-	instant := clock.Instant{Monotonic: c.monotonicOffset + elapsed, Wall: wallOrigin + c.wallSkew + elapsed}
-	if c.isSuspended {
-		instant.Monotonic = c.monotonicOffset + c.suspendedAt
+	instant := clock.Instant{Monotonic: c.readRaw(), Wall: wallOrigin + c.wallSkew + c.getElapsed()}
+	if c.slew.limit == 0 {
+		return instant
 	}
-	return instant
+	return c.filter.Apply(instant.Add(c.slew.getOffset(c.getRunningTime())))
 }
 
 // suspend stops the monotonic clock, as Linux does when a machine sleeps.
@@ -52,8 +92,6 @@ func (c *machineClock) suspend() { c.isSuspended, c.suspendedAt = true, c.getEla
 func (c *machineClock) resume() {
 	if c.isSuspended {
 		c.isSuspended = false
-		duration := c.getElapsed() - c.suspendedAt
-		c.monotonicOffset -= duration
-		c.suspendedTime += duration
+		c.suspendedTime += c.getElapsed() - c.suspendedAt
 	}
 }

@@ -157,8 +157,7 @@ func (c *cluster) startNode(n *node) {
 		return
 	}
 	c.tracef("%s starts at %s", n.name, n.address)
-	n.clock.resume()
-	n.clock.monotonicOffset = c.drawDuration(0, time.Second) - n.clock.getElapsed()
+	n.clock.startProcess(c.drawDuration(0, time.Second))
 	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced

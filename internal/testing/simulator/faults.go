@@ -47,6 +47,7 @@ var faults = []fault{
 	{"change of settings", 3, (*injector).changeSettings},
 	{"burst", 4, (*injector).sendBurst},
 	{"wall clock jump", 4, (*injector).stepWallClocks},
+	{"slew of the clocks", 3, (*injector).slewClocks},
 	{"step of cluster time", 1, (*injector).stepClusterTime},
 }
 

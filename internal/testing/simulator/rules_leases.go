@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
@@ -64,6 +65,9 @@ func (r *leaseRules) checkGrant(grant *membership.LeaseReply) {
 	}
 	// This much true time passes while the fastest clock measures the lease and its margin.
 	minWaitTime := time.Duration(float64(grant.Duration)*(1+c.settings.config.Membership.MaxClockDrift)/(1+c.settings.maxDrift)) - time.Microsecond
+	if c.settings.hasWrongClocks {
+		minWaitTime -= 4 * clock.RawReadInterval // A slew can add this error to two readings.
+	}
 	c.invariants.protectedUntil[grant.Incarnation] = max(c.invariants.protectedUntil[grant.Incarnation], arrival.at+minWaitTime)
 }
 

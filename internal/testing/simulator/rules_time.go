@@ -20,19 +20,25 @@ type memberTimeRules struct {
 	// grantedAt is the arrival of the last grant that gave the time.
 	grantedAt              clock.Instant
 	hasEstimate, hasJumped bool
+	// sendTimes has the instant of each renewal, by its monotonic time.
+	sendTimes map[time.Duration]clock.Instant
 }
 
 func newMemberTimeRules(p *process) *memberTimeRules { return &memberTimeRules{process: p} }
 
 func hasJumped(earlier, later clock.Instant) bool {
-	return (later.Wall - earlier.Wall - (later.Monotonic - earlier.Monotonic)).Abs() > clock.MaxJump
+	return (later.Wall - earlier.Wall - (later.Slew - earlier.Slew) - (later.Monotonic - earlier.Monotonic)).Abs() > clock.MaxJump
 }
 
 func (r *memberTimeRules) checkStep(s *step) {
 	for _, request := range listSent[*membership.LeaseRequest](s) {
-		if request.Origin == "" && request.Incarnation != r.member {
-			*r = memberTimeRules{process: r.process, member: request.Incarnation}
+		if request.Origin != "" {
+			continue
 		}
+		if request.Incarnation != r.member {
+			*r = memberTimeRules{process: r.process, member: request.Incarnation, sendTimes: map[time.Duration]clock.Instant{}}
+		}
+		r.sendTimes[request.SentAt.Monotonic] = s.now
 	}
 	// Otherwise the incarnation may have ended, and its estimate with it.
 	isMember := s.after.self == r.member && !s.after.hasUninstalledMap
@@ -53,7 +59,7 @@ func (r *memberTimeRules) checkGrant(s *step, reply *membership.LeaseReply) {
 		r.newestGrant, r.hasEstimate = grant.ID, r.hasEstimate && !grant.IsStepping
 	}
 	earliest, latest := s.startedAt.Cluster, s.startedAt.Cluster
-	if isNewest && grant.Time != 0 && now.Before(reply.SentAt.Add(reply.Duration)) {
+	if isNewest && grant.Time != 0 && now.Before(r.sendTimes[reply.SentAt.Monotonic].Add(reply.Duration)) {
 		earliest, latest = grant.Time, grant.Time+max(0, now.Monotonic-reply.SentAt.Monotonic-grant.QueueDelay)
 		if !r.hasEstimate && earliest <= now.Wall && now.Wall <= latest {
 			earliest, latest = now.Wall, now.Wall

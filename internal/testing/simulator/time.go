@@ -101,8 +101,8 @@ func (v *invariants) isRunningMember(incarnation clustermap.Incarnation) bool {
 func (v *invariants) allowStepToWallClocks() {
 	var leads []time.Duration
 	for _, n := range v.cluster.nodes {
-		leads = append(leads, n.clock.highestSkew)
-		v.time.allowedLag = max(v.time.allowedLag, -n.clock.lowestSkew)
+		leads = append(leads, n.clock.highestSkew+n.clock.slew.limit)
+		v.time.allowedLag = max(v.time.allowedLag, n.clock.slew.limit-n.clock.lowestSkew)
 	}
 	if v.cluster.settings.initialNodeCount > 1 {
 		slices.Sort(leads)
@@ -139,6 +139,24 @@ func (j *injector) stepWallClocks(target *node) {
 			n.clock.setSkew(skew)
 		}
 	}
+}
+
+// slewClocks slews the clocks of target one way and those of other nodes the other way, and
+// often cuts target off meanwhile. The rates are chrony's default, the sum of adjtimex's
+// limits, and that with a PPS source.
+func (j *injector) slewClocks(target *node) {
+	if !j.settings.hasWrongClocks {
+		return
+	}
+	rate, duration := drawOne(j.random, 1.0/12, 0.226, 0.601)*drawOne(j.random, -1.0, -1, 1), j.drawFaultDuration()
+	for _, p := range j.listProcesses() {
+		if p.node == target {
+			p.node.clock.beginSlew(rate, duration)
+		} else if j.drawChance(0.5) {
+			p.node.clock.beginSlew(-rate, duration)
+		}
+	}
+	drawOne(j.random, j.isolate, j.isolate, j.pause, func(*node) {})(target)
 }
 
 // stepClusterTime acts as an operator who knows that the wall clocks are right (T8).
