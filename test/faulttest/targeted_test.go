@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -180,6 +182,37 @@ func TestTwoFaultsInQuickSuccession(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCrashedVoterIsNotAwaitedAfterPauseOfAnother(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		key := newKey("targeted")
+		voters := c.locateKey(key).voters
+		kept := c.pickNode(voters...).openSession(key)
+		voters[0].pause()
+		voters[1].kill()
+		time.Sleep(faultDuration)
+		voters[0].resume()
+		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
+	})
+}
+
+func TestThreeNodesTolerateCrashWhileOneIsFlapping(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 3}, func(c *cluster) {
+		flapping, crashed := c.nodes[0], c.nodes[1]
+		kept := c.nodes[2].openSession(newKey("kept"))
+		for range 2 {
+			flapping.pause()
+			c.waitUntilExpelled(flapping)
+			time.Sleep(300 * time.Millisecond) // The removal of a Raft voter follows its expulsion.
+			flapping.resume()
+			c.waitUntil("it has rejoined", func() bool { return getIncarnation(crashed.getStatus(), flapping) != 0 })
+			flapping.waitUntilReady()
+			time.Sleep(time.Second)
+		}
+		crashed.kill()
+		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
+	})
 }
 
 // A returns with a disk that lacks B's write, and must not serve the older value.

@@ -22,9 +22,9 @@ type node struct {
 	name, zone string
 	nameHash   uint64
 	// incarnation is 0 while the node is not a member.
-	incarnation clustermap.Incarnation
-	isDraining  bool
-	demotion    clustermap.Demotion
+	incarnation, process clustermap.Incarnation
+	isDraining           bool
+	demotion             clustermap.Demotion
 	// reservedUntil is when an unavailable node's slots go to other nodes.
 	reservedUntil time.Duration
 	// isNew is set if the node had no replicas when the layout first saw it.
@@ -182,6 +182,7 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			known.incarnation, known.isDraining, known.reservedUntil = member.Incarnation, member.Draining, now+l.config.DrainDelay
 			isChanged = true
 		}
+		known.process = member.GetProcess()
 		isChanged = isChanged || known.demotion != member.Demotion
 		if known.demotion = member.Demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
@@ -380,17 +381,32 @@ func (l *layout) findNextExpiry(now time.Duration) time.Duration {
 	return earliest
 }
 
-// listRecoverySources returns the nodes of the partition's voters, or nil
-// while one whose disk is not declared lost is absent (R8). A disk that returns
-// although it was declared lost is a source like any other.
+// listRecoverySources returns the nodes of the partition's voters (R8). While one whose
+// disk is not declared lost is absent, only continuous voters can do without it. A disk
+// that returns although it was declared lost is a source like any other.
 func (l *layout) listRecoverySources(partition *clustermap.Partition) []*node {
 	var sources []*node
 	for _, replica := range partition.Voters {
 		if known := l.nodes[replica.Name]; known != nil && known.incarnation != 0 {
 			sources = append(sources, known)
 		} else if !replica.DiskLost {
-			return nil
+			return l.listContinuousQuorum(partition)
 		}
 	}
 	return sources
+}
+
+// listContinuousQuorum returns the members whose processes have run since they became
+// voters, so that their disks cannot be old. It returns nil unless they are a read quorum.
+func (l *layout) listContinuousQuorum(partition *clustermap.Partition) []*node {
+	var continuous []*node
+	for _, replica := range partition.Voters {
+		if known := l.nodes[replica.Name]; known != nil && known.incarnation != 0 && known.process <= replica.Incarnation {
+			continuous = append(continuous, known)
+		}
+	}
+	if len(continuous) < clustermap.ReadQuorumSize(len(partition.Voters)) {
+		return nil
+	}
+	return continuous
 }

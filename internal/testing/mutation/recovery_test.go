@@ -18,4 +18,12 @@ var recoveryMutations = []mutation{
 		"R8 a declaration without a leader does not reach the partitions", "simulator.TestRaceJoinIsLoggedBeforeDeclaration",
 		skipStatement("protocol/membership/removal.go", "l.repeatDeclaration()"),
 	},
+	{
+		"R8 a voter that only rejoined counts as restarted", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
+		replaceText("protocol/placement/layout.go", "known.process <=", "known.incarnation <="),
+	},
+	{
+		"R8 a restarted voter counts as continuous", "simulator.TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning",
+		forceTrue("protocol/placement/layout.go", "known.process <= replica.Incarnation"),
+	},
 }

@@ -21,6 +21,7 @@ var silenceExperiments = []experimentKind{
 	{"exit with a notice", 3, 6, (*experiment).exitWithNotice},
 	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
 	{"crash beside a flapping node", 3, 3, (*experiment).crashBesideFlappingNode},
+	{"crash and pause of two voters", 3, 7, (*experiment).crashAndPauseVoters},
 	{"crash before an outage", 4, 4, (*experiment).crashBeforeOutage},
 	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
 }
@@ -175,6 +176,18 @@ func (e *experiment) crashBesideFlappingNode() {
 	e.stopNode(crashed, true)
 	e.expectServiceWithout(crashed, "D1: two of three nodes serve although one is flapping")
 	e.startNode(crashed)
+}
+
+// crashAndPauseVoters expects a recovery from the two processes that kept running (R8).
+func (e *experiment) crashAndPauseVoters() {
+	voters := drawOne(e.random, e.invariants.newest.Partitions...).Voters
+	nodes := e.shuffleNodes(func(n *node) bool { return !clustermap.HasReplica(voters, n.process.core.Self()) })
+	e.expellable, e.settings.promptNoticeRate = nodes[:2], drawOne(e.random, 0.0, 1)
+	e.pauseFor(nodes[0], e.drawDuration(e.lease, 4*e.lease))
+	e.stopNode(nodes[1], true)
+	e.runFor(4 * e.lease)
+	e.expectServiceWithout(nodes[1], "R8: a recovery without the crashed voter")
+	e.startNode(nodes[1])
 }
 
 // expectServiceWithout waits until crashed has no duty, and every partition has a write quorum.

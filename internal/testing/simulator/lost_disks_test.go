@@ -161,3 +161,34 @@ func TestRaceJoinIsLoggedBeforeDeclaration(t *testing.T) {
 		s.awaitHealth()
 	})
 }
+
+func TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the second voter restarts: ", restarts), func(t *testing.T) {
+			chosen := newStaticSettings(7)
+			chosen.partitionCount = 16
+			runOnHealthyCluster(t, chosen, func(s *script) {
+				var voters []*node
+				key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
+					voters = s.shuffleNodes(func(n *node) bool {
+						return s.isCoordinator(n) || !clustermap.HasReplica(partition.Voters, n.process.core.Self())
+					})
+					return len(voters) >= 2
+				})
+				crashed, second := voters[0], voters[1]
+				s.acquireAndIncrement(crashed, key)
+				resume := second.process.beginStall(&second.process.paused)
+				s.stopNode(crashed, true)
+				s.await("both expulsions", func() bool { return s.invariants.expulsionCount == 2 })
+				if resume(); restarts {
+					s.stopNode(second, false)
+					s.startNode(second)
+					s.runFor(10 * s.settings.leaseDuration)
+					require.Contains(t, fmt.Sprint(placement.Diagnose(s.invariants.newest).Waiting), "start "+crashed.name)
+					s.startNode(crashed)
+				}
+				require.EqualValues(t, 1, s.readValue(s.findLeader(), key))
+			})
+		})
+	}
+}
