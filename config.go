@@ -87,9 +87,10 @@ type Config struct {
 	IdleRelease time.Duration
 
 	// MaxKeyBytes and MaxRecordBytes raise those limits of the whole cluster when
-	// the node joins, unless they were chosen as [ClusterSettings]. Prefer that.
-	MaxKeyBytes    int
-	MaxRecordBytes int
+	// the node joins, unless they were chosen as [ClusterSettings].
+	//
+	// Deprecated: One node's mistake changes the whole cluster. Use [ClusterSettings].
+	MaxKeyBytes, MaxRecordBytes int
 
 	// ConfirmReads applies [WithConfirmedRead] to every read through this node. Set
 	// it on all nodes if a hypervisor may pause a machine and hide the pause from

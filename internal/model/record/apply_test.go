@@ -206,6 +206,7 @@ func TestNextValueDoesNotInheritIdleTimeout(t *testing.T) {
 		"deleted after the handle ended":  func(o *owner) { o.setSession(true, false); o.run(Delete()) },
 		"deleted and set in one step":     func(o *owner) { o.setSession(true, false); o.runStep(Delete(), Set("new", 0)) },
 		"deleted before the handle ended": func(o *owner) { o.run(Delete()); o.setSession(true, false) },
+		"deleted before a resume":         func(o *owner) { o.setSession(true, false); o.run(Delete()); o.setSession(true, true) },
 		"expired after the handle ended":  func(o *owner) { o.setSession(true, false); o.advanceTime(10) },
 		"deleted before a takeover": func(o *owner) {
 			o.run(Delete())

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,6 +22,14 @@ func TestOversizeRequestIsRefused(t *testing.T) {
 		makeRequest(record.Set(strings.Repeat("v", 3<<20), 0)),
 	} {
 		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrTooLarge)
+	}
+}
+
+func TestQueueLimitNeedsFormat4(t *testing.T) {
+	c := newTestCluster(t)
+	for version, expected := range map[uint32]error{3: errors.ErrUnsupported, 4: nil} {
+		c.clusterMap.Settings.FormatVersion = version
+		require.ErrorIs(t, c.call(nodeA, makeRequest(record.EnqueueWithLimit("entry", 1, 0))).Err, expected)
 	}
 }
 

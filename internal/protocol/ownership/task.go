@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -102,6 +103,11 @@ func (l *Layer) admit(request *Request) error {
 	}
 	if err := l.checkSizes(request); err != nil {
 		return err
+	}
+	for index := range request.Operations {
+		if required := request.Operations[index].GetMinFormatVersion(); required > l.clusterMap.GetFormatVersion() {
+			return fmt.Errorf("%w: the request needs format %d, which the cluster adopts once all nodes are upgraded", errors.ErrUnsupported, required)
+		}
 	}
 	switch {
 	case request.Action == clientapi.Release && request.Token == 0:
