@@ -72,6 +72,7 @@ spec:
       labels: {app.kubernetes.io/name: roamkv}
     spec:
       terminationGracePeriodSeconds: 660 # above drain_timeout
+      shareProcessNamespace: true # so that the exit watcher can tell a starved node from a frozen one
       automountServiceAccountToken: false
       enableServiceLinks: false # they would define ROAMKV_* variables
       securityContext:

@@ -80,7 +80,7 @@ func runChild() error {
 			shared.futex.wake()
 		}
 	}()
-	watchProcess(context.Background(), shared, os.Getppid(), isCrashing.Load)
+	watchProcess(context.Background(), shared, isCrashing.Load)
 	return nil
 }
 

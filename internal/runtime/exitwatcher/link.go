@@ -94,7 +94,7 @@ func (l *Link) SetPlan(next membership.ExitPlan) {
 		l.incarnation = next.Incarnation
 		l.page.minIncarnation.Store(uint64(next.Incarnation))
 	}
-	if err := l.page.writePlan(plan{next, l.config.CredentialsDirectory}); err != nil {
+	if err := l.page.writePlan(plan{next, l.config.CredentialsDirectory, getOwnProcessID()}); err != nil {
 		l.config.Logger.Warn("cannot update the exit watcher", "error", err)
 	}
 }

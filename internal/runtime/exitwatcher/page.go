@@ -47,6 +47,7 @@ type page struct {
 type plan struct {
 	membership.ExitPlan
 	CredentialsDirectory string
+	Process              processID
 }
 
 // mapPage maps file, which must be empty or hold a page.

@@ -1,7 +1,9 @@
 package exitwatcher
 
 import (
+	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,23 +26,34 @@ func (l *Link) RecordTick() {
 	runtime.KeepAlive(l)
 }
 
+// processID identifies a process to those in the same PID namespace.
+type processID struct {
+	PID       int
+	Namespace string
+}
+
+var getOwnProcessID = sync.OnceValue(func() processID {
+	namespace, _ := os.Readlink("/proc/self/ns/pid") // A kernel without namespaces lacks the link.
+	return processID{os.Getpid(), namespace}
+})
+
+func (p processID) isVisible() bool { return p.PID != 0 && p.Namespace == getOwnProcessID().Namespace }
+
 // starvationDetector samples the node's process at every poll.
 type starvationDetector struct {
-	// pid is 0 if the process may be in another PID namespace.
-	pid              int
 	tickCount        uint64
 	cpuTime          unix.Timespec
 	stalledPollCount int
 }
 
 // isStarved reports whether the process uses the CPU but has stopped ticking.
-func (d *starvationDetector) isStarved(tickCount uint64) bool {
-	if tickCount != d.tickCount || d.pid == 0 {
+func (d *starvationDetector) isStarved(process processID, tickCount uint64) bool {
+	if tickCount != d.tickCount || !process.isVisible() {
 		d.tickCount, d.stalledPollCount = tickCount, 0
 		return false
 	}
 	previous := d.cpuTime
-	err := unix.ClockGettime(getCPUClockID(d.pid), &d.cpuTime)
+	err := unix.ClockGettime(getCPUClockID(process.PID), &d.cpuTime)
 	d.stalledPollCount++
 	return err == nil && d.stalledPollCount >= starvedPollCount && d.cpuTime != previous
 }

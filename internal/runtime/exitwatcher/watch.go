@@ -17,15 +17,15 @@ func WatchFile(ctx context.Context, path string) error {
 	defer shared.unmap()
 	for ctx.Err() == nil {
 		if shared.futex.waitForChange(false, pollInterval); shared.futex.isHeld() {
-			watchProcess(ctx, shared, 0, func() bool { return false })
+			watchProcess(ctx, shared, func() bool { return false })
 		}
 	}
 	return nil
 }
 
 // watchProcess returns once it has reported an exit, or ctx has ended.
-func watchProcess(ctx context.Context, shared *page, pid int, isCrashing func() bool) {
-	n, detector := newNotifier(), starvationDetector{pid: pid}
+func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
+	n, detector := newNotifier(), starvationDetector{}
 	defer n.close()
 	for {
 		// The plan is read first, so that it cannot be that of the exited node's successor.
@@ -42,7 +42,7 @@ func watchProcess(ctx context.Context, shared *page, pid int, isCrashing func() 
 		if ctx.Err() != nil {
 			return
 		}
-		if detector.isStarved(shared.tickCount.Load()) && isValid {
+		if detector.isStarved(current.Process, shared.tickCount.Load()) && isValid {
 			n.sendIfConnected(current.StarvationNotice)
 		}
 		shared.futex.waitForChange(true, pollInterval)

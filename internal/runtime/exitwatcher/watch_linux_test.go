@@ -277,6 +277,29 @@ func TestSeparateWatcherReportsSuccessiveNodes(t *testing.T) {
 	require.NoError(t, <-stopped)
 }
 
+func TestSeparateWatcherReportsStarvation(t *testing.T) {
+	c, path := startCoordinator(t), filepath.Join(t.TempDir(), "page")
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- WatchFile(ctx, path) }()
+	link, err := c.openLink(path)
+	require.NoError(t, err)
+	link.SetPlan(c.buildPlan(1))
+
+	require.Eventually(t, func() bool { return c.starvationNoticeCount.Load() > 0 }, testTimeout, time.Millisecond)
+
+	cancel()
+	require.NoError(t, <-stopped)
+	require.NoError(t, link.Close())
+}
+
+func TestProcessOfAnotherNamespaceIsNotSampled(t *testing.T) {
+	var detector starvationDetector
+	for range 2 * starvedPollCount {
+		require.False(t, detector.isStarved(processID{PID: os.Getpid(), Namespace: "pid:[1]"}, 0))
+	}
+}
+
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 	for _, content := range []string{"text", strings.Repeat("x", pageBytes)} {
 		path := filepath.Join(t.TempDir(), "file")
