@@ -66,6 +66,16 @@ func TestCrashIsNotTakenForInvalidConfiguration(t *testing.T) {
 	require.Equal(t, syscall.SIGABRT, served.command.ProcessState.Sys().(syscall.WaitStatus).Signal())
 }
 
+func TestCoreDumpExcludesAllMemory(t *testing.T) {
+	t.Setenv("GOTRACEBACK", "")
+	node := createSingleNode(t)
+	served := startProcess(t, node.serveArguments...)
+	node.requireService(t, served)
+	filter, err := os.ReadFile(fmt.Sprintf("/proc/%d/coredump_filter", served.command.Process.Pid))
+	require.NoError(t, err)
+	require.Equal(t, "00000000\n", string(filter))
+}
+
 func TestServeOutlivesItsLogDestination(t *testing.T) {
 	for _, destination := range []string{"blocked pipe", "closed pipe", "full disk"} {
 		t.Run(destination, func(t *testing.T) {

@@ -16,6 +16,9 @@ func AbortOnCrash() {
 	if os.Getenv("GOTRACEBACK") != "crash" && syscall.Getrlimit(syscall.RLIMIT_CORE, &limit) == nil {
 		limit.Cur = 0
 		_ = syscall.Setrlimit(syscall.RLIMIT_CORE, &limit) // lowering a limit cannot fail
+		// Linux ignores the limit if core_pattern is a pipe, so exclude all memory too. Unlike
+		// PR_SET_DUMPABLE, this leaves profilers working. Other systems lack the file.
+		_ = os.WriteFile("/proc/self/coredump_filter", []byte("0"), 0)
 	}
 	debug.SetTraceback("crash")
 }

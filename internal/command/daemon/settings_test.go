@@ -82,6 +82,10 @@ func TestMistakesInFileAreNamed(t *testing.T) {
 		`max_memory_bytes = "1,5GiB"`: "expected a positive size",
 		"max_memory_bytes = -1":       "expected a positive size",
 		"join = [1]":                  "must be a quoted string",
+		"name =\u00a0\"edge\"":        `U+00A0 '\u00a0'`,
+		"\n\u00a0name = \"edge\"":     `U+00A0 '\u00a0'`,
+		"name = \"zürich\"\u00a0":     `U+00A0 '\u00a0'`,
+		"name = “edge”":               `U+201C '“'`,
 		"\nname = edge":               "file:2:8:",
 		"zone = \"z\xfcrich\"":        "UTF-8",
 	} {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
@@ -55,7 +56,7 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 	if err := toml.Unmarshal(content, &values); err != nil {
 		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
 			line, column := decodeError.Position()
-			return fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
+			return fmt.Errorf("%s:%d:%d: %s", path, line, column, describeDecodeError(decodeError, string(content)))
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -66,6 +67,19 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 		}
 	}
 	return errors.Join(problems...)
+}
+
+// describeDecodeError corrects the parser's message, which names the first byte of a
+// multi-byte character as if it were a character.
+func describeDecodeError(err *toml.DecodeError, content string) string {
+	line, column := err.Position()
+	lines := strings.Split(content, "\n")
+	if line > len(lines) || column > len(lines[line-1]) {
+		return err.Error()
+	}
+	rest := lines[line-1][column-1:]
+	character, _ := utf8.DecodeRuneInString(rest)
+	return strings.Replace(err.Error(), fmt.Sprintf("%#U", rest[0]), fmt.Sprintf("%U %q", character, character), 1)
 }
 
 func applyKey(flags *pflag.FlagSet, key string, value any, directory string) error {
