@@ -140,6 +140,7 @@ type Server struct {
 	collector    prometheus.Collector
 	passwordFile string
 	logger       *slog.Logger
+	stopReloads  context.CancelFunc
 }
 
 // Listen starts to serve embedded. To see why a node is not yet ready, call it
@@ -149,7 +150,8 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 		return nil, err
 	}
 	config.Logger = asynclog.WrapLogger(cmp.Or(config.Logger, slog.Default()))
-	s := &Server{logger: config.Logger}
+	reloadContext, stopReloads := context.WithCancel(context.Background())
+	s := &Server{logger: config.Logger, stopReloads: stopReloads}
 	if config.needsGeneratedPassword() {
 		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
 		config.PasswordFile = s.passwordFile
@@ -177,6 +179,9 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 			return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), s.Close())
 		}
 	}
+	// Close does not wait for these, because a read of a hung file system cannot be cancelled.
+	go policy.PasswordFile.FollowChanges(reloadContext)
+	go policy.ReadOnlyPasswordFile.FollowChanges(reloadContext)
 	internal := node.From(embedded)
 	s.collector = admin.NewCollector(adminConfig, internal)
 	internal.SetServerReporter(func() node.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
@@ -208,6 +213,7 @@ func (s *Server) PasswordFile() string { return s.passwordFile }
 // [roamkv.Node.Drain] and before [roamkv.Node.Close].
 func (s *Server) Close() (err error) {
 	defer asynclog.FlushLogger(s.logger)
+	s.stopReloads()
 	if s.http != nil {
 		err = s.http.Close()
 	}

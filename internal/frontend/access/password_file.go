@@ -1,27 +1,25 @@
 package access
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const passwordReloadInterval = time.Second
+// passwordReloadInterval lets a change take effect within a second, even on a slow volume.
+const passwordReloadInterval = 500 * time.Millisecond
 
-// PasswordFile holds the passwords of a file, and follows its changes. It is safe
-// for concurrent use. A nil PasswordFile has no passwords.
+// PasswordFile holds the passwords of a file. It is safe for concurrent use.
+// A nil PasswordFile has no passwords.
 type PasswordFile struct {
 	path   string
 	logger *slog.Logger
 	// minBytes keeps a reload from bypassing the length check of a listener.
 	minBytes int
 	current  atomic.Pointer[passwordList]
-
-	reloadMutex sync.Mutex
-	reloadedAt  time.Time
 }
 
 type passwordList struct {
@@ -35,7 +33,7 @@ func LoadPasswordFile(path string, logger *slog.Logger) (file *PasswordFile, err
 	if len(passwords) == 0 {
 		return nil, err
 	}
-	file = &PasswordFile{path: path, logger: logger, minBytes: min(minPasswordBytes, findMinLength(passwords)), reloadedAt: time.Now()}
+	file = &PasswordFile{path: path, logger: logger, minBytes: min(minPasswordBytes, findMinLength(passwords))}
 	file.current.Store(&passwordList{passwords: passwords})
 	return file, nil
 }
@@ -45,15 +43,24 @@ func (f *PasswordFile) listPasswords() ([]string, error) {
 	if f == nil {
 		return nil, nil
 	}
-	// A file system that hangs delays only one caller.
-	if f.reloadMutex.TryLock() {
-		if time.Since(f.reloadedAt) >= passwordReloadInterval {
-			f.reload()
-		}
-		f.reloadMutex.Unlock()
-	}
 	current := f.current.Load()
 	return current.passwords, current.reloadErr
+}
+
+// FollowChanges reloads the file periodically until ctx ends, so that no client
+// waits for the file system.
+func (f *PasswordFile) FollowChanges(ctx context.Context) {
+	if f == nil {
+		return
+	}
+	for ticks := time.Tick(passwordReloadInterval); ; {
+		select {
+		case <-ticks:
+			f.reload()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (f *PasswordFile) reload() {
@@ -72,7 +79,6 @@ func (f *PasswordFile) reload() {
 		f.logger.Info("reloaded the passwords", "file", f.path, "count", len(passwords))
 	}
 	f.current.Store(&passwordList{passwords, err})
-	f.reloadedAt = time.Now()
 }
 
 func findMinLength(passwords []string) int {

@@ -18,6 +18,7 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 		path := writePasswordFile(t, oldPassword)
 		file, err := access.LoadPasswordFile(path, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
+		go file.FollowChanges(t.Context())
 		policy := access.Policy{PasswordFile: file, ReadOnlyPassword: readOnlyPassword}
 		for _, step := range []struct {
 			content         string
@@ -31,6 +32,8 @@ func TestPasswordsOverlapDuringRotation(t *testing.T) {
 		} {
 			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
 			time.Sleep(time.Second) // of the simulated clock
+			synctest.Wait()
+			require.NoError(t, os.Remove(path), "no client may depend on reading the file")
 			for password, expected := range map[string]access.Role{
 				oldPassword: step.expectedOldRole, newPassword: access.RoleReadWrite, readOnlyPassword: access.RoleReadOnly, "": access.RoleNone, "short": access.RoleNone,
 			} {
