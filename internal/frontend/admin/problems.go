@@ -53,7 +53,11 @@ func listConfigurationProblems(report *node.Report, memberCount int) (problems [
 			problems = append(problems, node.Problem{IsCritical: time.Until(expiresAt) < 0, Cause: cause, Repair: repair})
 		}
 	}
-	checkExpiry("the node certificate", report.Certificate.ExpiresAt, "run 'roamkv credentials renew', and copy node.crt and node.key")
+	if report.Certificate.AuthorityExpiresFirst {
+		checkExpiry("the authority of the node certificate", report.Certificate.ExpiresAt, "replace the authority, starting with 'roamkv credentials add-ca'")
+	} else {
+		checkExpiry("the node certificate", report.Certificate.ExpiresAt, "run 'roamkv credentials renew', and copy node.crt and node.key")
+	}
 	checkExpiry("the certificate for clients", report.ClientCertificateExpiresAt, "replace tls_cert_file and tls_key_file")
 	if report.ReloadError != "" {
 		problems = append(problems, node.Problem{Cause: report.ReloadError, Repair: "correct the file before the next restart; its previous contents stay in use"})

@@ -12,6 +12,8 @@ import (
 type Summary struct {
 	// ExpiresAt is the earliest expiry in the node certificate's chain.
 	ExpiresAt time.Time `json:"expires_at"`
+	// AuthorityExpiresFirst is set if that is the expiry of an authority, which a new node certificate cannot postpone.
+	AuthorityExpiresFirst bool `json:"authority_expires_first,omitempty"`
 	// Authority is the root of that chain.
 	Authority string `json:"authority"`
 	// TrustedAuthorities are those of ca.crt, oldest first.
@@ -27,6 +29,7 @@ func newSummary(path, trusted []*x509.Certificate) Summary {
 		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 		Authority: formatFingerprint(path[len(path)-1]),
 	}
+	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
 	slices.SortStableFunc(trusted, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
 	for _, authority := range trusted {
 		summary.TrustedAuthorities = append(summary.TrustedAuthorities, formatFingerprint(authority))

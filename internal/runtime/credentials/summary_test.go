@@ -1,0 +1,16 @@
+package credentials
+
+import (
+	"crypto/x509"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSummaryTellsWhichCertificateExpiresFirst(t *testing.T) {
+	early, late := &x509.Certificate{NotAfter: time.Unix(1, 0)}, &x509.Certificate{NotAfter: time.Unix(2, 0)}
+	require.False(t, newSummary([]*x509.Certificate{early, late}, nil).AuthorityExpiresFirst)
+	require.True(t, newSummary([]*x509.Certificate{late, early}, nil).AuthorityExpiresFirst)
+	require.True(t, newSummary([]*x509.Certificate{late, early, late}, nil).AuthorityExpiresFirst)
+}
