@@ -79,7 +79,7 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	case <-ctx.Done():
 		// Meanwhile the core finishes the request or times it out, which saves the cancellation.
 		isPaced = true
-		n.paceFailure(ctx)
+		n.failures.waitForPermit(ctx)
 		if waiter.stepCount.CompareAndSwap(1, 2) && n.postCommand(command{request, waiter}) {
 			n.flushSoon()
 		}
@@ -94,20 +94,13 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	return n.reportFailure(ctx, request.Err, isPaced)
 }
 
-// paceFailure exempts a cancelled call, which is not retried.
-func (n *Node) paceFailure(ctx context.Context) {
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		n.failures.wait()
-	}
-}
-
 // reportFailure paces a retryable err, and adds the error of ctx to it.
 func (n *Node) reportFailure(ctx context.Context, err error, isPaced bool) error {
 	if !errors.Is(err, clientapi.ErrUnavailable) && !errors.Is(err, clientapi.ErrOutcomeUnknown) {
 		return err
 	}
 	if !isPaced {
-		n.paceFailure(ctx)
+		n.failures.waitForPermit(ctx)
 	}
 	if cause := ctx.Err(); cause != nil {
 		return &contextError{err, cause}

@@ -1,24 +1,27 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// Failures return at once up to promptFailureRate a second, or in a burst that
+	// Failures return at once up to unthrottledFailureRate a second, or in a burst that
 	// covers every device of a server.
-	promptFailureRate  = 2000
-	promptFailureBurst = 1 << 15
+	unthrottledFailureRate  = 2000
+	unthrottledFailureBurst = 1 << 15
 	// For overloadTime after a call has succeeded in a backlog, the cause is overload and
 	// not an outage. Such a burst would then displace useful work, so it is smaller.
 	overloadFailureBurst = 1 << 11
 	overloadTime         = time.Second
 	// Beyond that they return in batches of failuresPerProcessor.
 	failuresPerProcessor = 100
-	// While requests wait for the node, the next batch follows after intervalFactor
+	// While they would displace useful work, the next batch follows after intervalFactor
 	// times the time that the last one ran, which is about a third of its whole cost.
 	intervalFactor   = 15
 	minBatchInterval = time.Millisecond
@@ -30,13 +33,16 @@ const (
 // failurePacer limits the share of the processors that failed calls and their
 // retries take (B7). Tens of thousands of callers with short deadlines would
 // otherwise keep the node's own goroutines from running, and so fail for ever.
+//
+// It is work-conserving: a failure waits only for a processor, which it yields to calls
+// that succeed. See journal/deadlines.md.
 type failurePacer struct {
 	origin time.Time
 	// refilledAt is the time since origin at which a whole burst is allowed again.
 	refilledAt atomic.Int64
 	// overloadedUntil is a time since origin too.
-	overloadedUntil atomic.Int64
-	isBacklogged    func() bool
+	overloadedUntil                atomic.Int64
+	isBacklogged, hasIdleProcessor func() bool
 
 	mutex sync.Mutex
 	// batches is not empty while releaseBatches runs.
@@ -50,7 +56,13 @@ type failureBatch struct {
 }
 
 func newFailurePacer(isBacklogged func() bool) *failurePacer {
-	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged}
+	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged, hasIdleProcessor: isRunQueueEmpty}
+}
+
+func isRunQueueEmpty() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() == 0
 }
 
 func (p *failurePacer) recordSuccess() {
@@ -63,21 +75,30 @@ func (p *failurePacer) recordSuccess() {
 	}
 }
 
-// wait returns when the caller may report its failure.
-func (p *failurePacer) wait() {
-	if p.takeCredit() {
+// waitForPermit returns when the caller may report its failure. A cancelled call needs
+// no permit, because it is not retried.
+func (p *failurePacer) waitForPermit(ctx context.Context) {
+	if isCancelled(ctx) || p.takeCredit() {
 		return
 	}
 	batch := p.joinBatch()
-	<-batch.released
+	select {
+	case <-batch.released:
+	case <-ctx.Done():
+		if !isCancelled(ctx) {
+			<-batch.released
+		}
+	}
 	batch.callers.Done()
 }
+
+func isCancelled(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
 // takeCredit is a token bucket. The frames of rate.Limiter doubled the stack of
 // every caller that had failed once (journal/back-pressure.md).
 func (p *failurePacer) takeCredit() bool {
-	const interval = int64(time.Second / promptFailureRate)
-	now, burst := int64(time.Since(p.origin)), int64(promptFailureBurst)
+	const interval = int64(time.Second / unthrottledFailureRate)
+	now, burst := int64(time.Since(p.origin)), int64(unthrottledFailureBurst)
 	if now < p.overloadedUntil.Load() {
 		burst = overloadFailureBurst
 	}
@@ -112,7 +133,10 @@ func (p *failurePacer) joinBatch() *failureBatch {
 func (p *failurePacer) releaseBatches() {
 	var runTime time.Duration
 	for hasMore := true; hasMore; {
-		p.waitForInterval(min(intervalFactor*runTime, maxBatchInterval))
+		// A partial batch waits too, so that a few callers cannot spin on instant refusals.
+		if !p.hasFullBatch() || p.displacesUsefulWork() {
+			p.waitForInterval(min(intervalFactor*runTime, maxBatchInterval))
+		}
 		p.mutex.Lock()
 		first := p.batches[0]
 		p.batches = p.batches[1:]
@@ -125,11 +149,22 @@ func (p *failurePacer) releaseBatches() {
 	}
 }
 
-// waitForInterval returns early once no requests wait, so that retries can use the capacity.
+func (p *failurePacer) hasFullBatch() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.batches[0].freeCount == 0
+}
+
+// displacesUsefulWork is false in an outage, and in a backlog that waits for a disk or a peer.
+func (p *failurePacer) displacesUsefulWork() bool {
+	return p.isBacklogged() && int64(time.Since(p.origin)) < p.overloadedUntil.Load() && !p.hasIdleProcessor()
+}
+
+// waitForInterval returns early once the processors have no useful work.
 func (p *failurePacer) waitForInterval(interval time.Duration) {
 	for start := time.Now(); ; {
 		time.Sleep(minBatchInterval)
-		if time.Since(start) >= interval || !p.isBacklogged() {
+		if time.Since(start) >= interval || !p.displacesUsefulWork() {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"testing"
@@ -10,21 +11,54 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFailuresArePacedAfterABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer, start := newFailurePacer(func() bool { return true }), time.Now()
-		for range promptFailureBurst {
-			pacer.wait()
-		}
-		require.Zero(t, time.Since(start))
+// newExhaustedPacer returns the pacer of a backlogged node with busy processors, after its burst.
+func newExhaustedPacer(t *testing.T) *failurePacer {
+	pacer, start := newFailurePacer(func() bool { return true }), time.Now()
+	pacer.hasIdleProcessor = func() bool { return false }
+	for range unthrottledFailureBurst {
+		pacer.waitForPermit(t.Context())
+	}
+	require.Zero(t, time.Since(start))
+	return pacer
+}
 
-		const batchCount = 3
-		var callers sync.WaitGroup
-		for range batchCount * failuresPerProcessor * runtime.GOMAXPROCS(0) {
-			callers.Go(pacer.wait)
-		}
-		callers.Wait()
-		require.Equal(t, batchCount*minBatchInterval, time.Since(start))
+func TestFailuresArePacedAfterABurst(t *testing.T) {
+	const batchCount = 3
+	for name, test := range map[string]struct {
+		hasSuccess, hasIdleProcessor bool
+		expectedDelay                time.Duration
+	}{
+		"busy processors": {hasSuccess: true, expectedDelay: batchCount * minBatchInterval},
+		"slow disk":       {hasSuccess: true, hasIdleProcessor: true},
+		"outage":          {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, start := newExhaustedPacer(t), time.Now()
+			pacer.hasIdleProcessor = func() bool { return test.hasIdleProcessor }
+			if test.hasSuccess {
+				pacer.recordSuccess()
+			}
+			var callers sync.WaitGroup
+			for range (1 + batchCount) * failuresPerProcessor * runtime.GOMAXPROCS(0) {
+				callers.Go(func() { pacer.waitForPermit(t.Context()) })
+				synctest.Wait()
+			}
+			callers.Wait()
+			require.Equal(t, minBatchInterval+test.expectedDelay, time.Since(start), name)
+		})
+	}
+}
+
+func TestCancellationEndsWaitForPermit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newExhaustedPacer(t), time.Now()
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Microsecond, cancel)
+
+		pacer.waitForPermit(ctx)
+
+		require.Equal(t, time.Microsecond, time.Since(start))
+		time.Sleep(minBatchInterval) // releaseBatches ends
 	})
 }
 
@@ -32,6 +66,8 @@ func TestIntervalBetweenFailuresEndsWithBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		pacer := newFailurePacer(func() bool { return time.Since(start) < 30*time.Millisecond })
+		pacer.hasIdleProcessor = func() bool { return false }
+		pacer.recordSuccess()
 
 		pacer.waitForInterval(20 * time.Millisecond)
 		require.Equal(t, 20*time.Millisecond, time.Since(start))
@@ -52,7 +88,7 @@ func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {
 
 		time.Sleep(overloadTime)
 
-		for range promptFailureBurst - overloadFailureBurst {
+		for range unthrottledFailureBurst - overloadFailureBurst {
 			require.True(t, pacer.takeCredit())
 		}
 	})
