@@ -31,7 +31,7 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 		return err
 	}
 	settings.ClusterID = loaded.ClusterID()
-	directory, err := openDirectory(config, settings.ClusterID, storage.OSFileSystem{})
+	directory, err := openDirectory(config, loaded, storage.OSFileSystem{})
 	if err != nil {
 		return err
 	}

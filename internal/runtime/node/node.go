@@ -104,7 +104,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		return nil, err
 	}
 	health := new(watchdog)
-	directory, err := openDirectory(config, loaded.ClusterID(), monitoredFileSystem{fileSystem, &health.diskCalls})
+	directory, err := openDirectory(config, loaded, monitoredFileSystem{fileSystem, &health.diskCalls})
 	if err != nil {
 		return nil, err
 	}
@@ -145,10 +145,6 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		n.loops.Go(n.runReader)
 	}
 	return n, nil
-}
-
-func openDirectory(config Config, clusterID string, fileSystem storage.FileSystem) (*storage.Directory, error) {
-	return storage.Open(config.DataDir, storage.Options{ClusterID: clusterID, NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem})
 }
 
 // connectCore creates the transport, and then the core, which needs its address.

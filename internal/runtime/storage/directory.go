@@ -51,6 +51,8 @@ type Options struct {
 	MinSegmentBytes int64
 	// MaxUnsyncedBytes is the threshold of Log.IsBacklogged. 0 means 16 MiB.
 	MaxUnsyncedBytes int64
+	// CheckUpgrade, if not nil, can refuse to raise the format of an earlier release's directory.
+	CheckUpgrade func() error
 }
 
 func (o Options) applyDefaults() Options {
@@ -119,6 +121,11 @@ func (d *Directory) open() (err error) {
 	})
 	if err != nil || format == FormatVersion {
 		return err
+	}
+	if d.options.CheckUpgrade != nil {
+		if err := d.options.CheckUpgrade(); err != nil {
+			return fmt.Errorf("it keeps format %d, so the previous release can still use it: %w", format, err)
+		}
 	}
 	// Until now the previous release could still open the directory. It must
 	// refuse it before either log gets an entry of the new format.

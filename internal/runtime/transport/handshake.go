@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,9 @@ import (
 var laneProtocols = [wire.LaneCount]string{"roamkv-control", "roamkv-data", "roamkv-bulk"}
 
 const maxHelloBytes = 4096
+
+// ErrNoCommonVersion ends the handshake of two releases that cannot run together.
+var ErrNoCommonVersion = errors.New("upgrade the older release")
 
 // hello is the first frame in each direction, the dialler's first. It is JSON
 // so that every release can read it, whatever its wire version.
@@ -51,8 +55,8 @@ func (h hello) checkPeer(peer hello) error {
 		return fmt.Errorf("peer belongs to cluster %q, but this node belongs to cluster %q", peer.ClusterID, h.ClusterID)
 	}
 	if min(h.MaxVersion, peer.MaxVersion) < max(h.MinVersion, peer.MinVersion) {
-		return fmt.Errorf("peer supports wire versions %d to %d, but this node supports %d to %d: upgrade the older release",
-			peer.MinVersion, peer.MaxVersion, h.MinVersion, h.MaxVersion)
+		return fmt.Errorf("peer supports wire versions %d to %d, but this node supports %d to %d: %w",
+			peer.MinVersion, peer.MaxVersion, h.MinVersion, h.MaxVersion, ErrNoCommonVersion)
 	}
 	if _, _, err := net.SplitHostPort(peer.Address); err != nil {
 		return fmt.Errorf("peer advertises the invalid address %q", peer.Address)

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/storage"
+	"github.com/roamkv/roamkv/internal/runtime/transport"
+)
+
+func openDirectory(config Config, loaded *credentials.Credentials, fileSystem storage.FileSystem) (*storage.Directory, error) {
+	return storage.Open(config.DataDir, storage.Options{
+		ClusterID: loaded.ClusterID(), NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem,
+		CheckUpgrade: func() error { return checkSeedVersions(loaded, config.Join) },
+	})
+}
+
+// checkSeedVersions fails if one of seeds runs a release that this one cannot join. A node
+// that was upgraded alone by mistake can then go back. Seeds that are down do not count.
+func checkSeedVersions(loaded *credentials.Credentials, seeds []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), addressCheckTimeout)
+	defer cancel()
+	var dials errgroup.Group
+	for _, seed := range seeds {
+		dials.Go(func() error {
+			switch sender, err := transport.DialSender(ctx, loaded, seed); {
+			case err == nil:
+				sender.Close()
+			case errors.Is(err, transport.ErrNoCommonVersion):
+				return fmt.Errorf("stop all nodes before this upgrade: %s: %w", seed, err)
+			}
+			return nil
+		})
+	}
+	return dials.Wait()
+}
