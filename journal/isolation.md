@@ -1,0 +1,25 @@
+# Isolation and gaps
+
+## Problem
+
+In d015576, a node whose peer traffic was cut answered `ROAM.NOTICES` with empty successes. The failover procedure starts when that command fails, so its front end
+stayed until the grace period had ended every session. `TestPythonFrontEndLeavesIsolatedNode` times out after 120 s on that commit, and now takes 5 s in all.
+Likewise, a restarted node answered an old cursor of `ROAM.DEPARTURES` with an empty success.
+
+## Options
+
+These were compared by reasoning, except where a trial is named.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a node isolated? | 3 s of its own running time without a lease or answers from most members | Not being ready: in a trial, that also failed the first call after a pause. Lacking a lease: every client would fail over whenever there is no leader, although writes go on |
+| The error | `TRYAGAIN`, which existing clients expect from any command | `NOLEASE` is false, since the lease works again when the node returns. A new prefix would stop existing event loops |
+| The first 3 s | Waiting commands may still return empty. Their cursors lose nothing | Holding the reply would exceed the client's socket timeout after a mere pause |
+| `HandleEvents` | It stays subscribed, and `IsolationChanges` tells the application | Returning an error would end the documented `go node.HandleEvents(...)` for good |
+| A gap in departures | An entry in the reply, with a new cursor | An error would leave a client that only retries at its old cursor for ever |
+| Departures before a restart | The node asks the three oldest members | A history in the map makes every full map larger, for a rare question |
+
+## Limits
+
+The 3 s grow with the cluster, like the queries that replace a leader: they are 6 s at 240 members and 24 s at 1,000. A shorter grace period ends before the failover begins.
+A roll of all nodes erases the older history, so a cursor from before it gets a gap.
