@@ -87,11 +87,7 @@ func (d *Delta) Code(c *wire.Codec) {
 	wire.Uint(c, &d.BaseEpoch)
 	wire.Slice(c, &d.Removed, wire.Uint)
 	wire.Slice(c, &d.Members, wire.Struct)
-	var lists replicaLists
-	wire.Slice(c, &d.Partitions, func(c *wire.Codec, change *PartitionChange) {
-		wire.Uint(c, &change.ID)
-		lists.codePartition(c, &change.Partition)
-	})
+	wire.Slice(c, &d.Partitions, new(changeCodec).codeChange)
 	if c.Version() >= 3 {
 		wire.Optional(c, &d.Settings)
 	}

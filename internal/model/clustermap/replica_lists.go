@@ -60,6 +60,10 @@ func (t *replicaLists) codePartition(c *wire.Codec, p *Partition) {
 	wire.Uint(c, &p.Home)
 	wire.Uint(c, &p.HomeTerm)
 	wire.Uint(c, &p.HomeEpoch)
+	t.codeConfiguration(c, p)
+}
+
+func (t *replicaLists) codeConfiguration(c *wire.Codec, p *Partition) {
 	wire.Uint(c, &p.ConfigNumber)
 	t.codeList(c, &p.Voters)
 	t.codeList(c, &p.Next)
