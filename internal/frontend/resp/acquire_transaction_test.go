@@ -29,9 +29,11 @@ func TestAcquireTransactionIsAllOrNothing(t *testing.T) {
 		requireErrorReply(t, second.runTransaction("ROAM.ACQUIRE key AUTORELEASE", "HSET key other 1", failing, "HLEN key"), prefix)
 		second.requireReply("HLEN key", int64(1))
 	}
+	first.requireReply(fenced+" HLEN key", int64(1))
+
+	require.Len(t, second.runTransaction("ROAM.ACQUIRE key"), 1)
 	first.requireError(fenced+" HLEN key", "FENCED")
 	first.requireReply("ROAM.LOST lost 10000", []any{[]any{"key", replies[0]}})
-	require.Len(t, second.runTransaction("ROAM.ACQUIRE key"), 1)
 }
 
 func TestRepeatedAcquireTransactionAppliesOnce(t *testing.T) {

@@ -176,6 +176,17 @@ func (r Record) TrimIdleTimeout() Record {
 	return decoded.encode()
 }
 
+// WithIdleStart returns the record with its idle timeout, if it has one, running since
+// the Unix time start, in milliseconds.
+func (r Record) WithIdleStart(start int64) Record {
+	if !r.hasSection(hasIdleTimeout) {
+		return r
+	}
+	decoded := r.decode()
+	decoded.resetIdleExpiry(&Context{Now: start})
+	return decoded.encode(decoded.contents)
+}
+
 // WithoutLocks returns a copy of the record without its locks.
 func (r Record) WithoutLocks() Record {
 	decoded := r.decode()

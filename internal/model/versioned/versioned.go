@@ -34,24 +34,49 @@ type Header struct {
 	// expires then. A tombstone must not be purged before then.
 	Deadline int64
 	// Holder is not 0 while an owner must still write the record, even if no client
-	// uses it (H12). It is the incarnation whose departure makes that write due, or
-	// the result of EncodeHolderDeadline.
+	// uses it (H12). It is a result of EncodeHolderProcess or EncodeHolderDeadline.
 	Holder uint64
 	// Tombstone is set if the record does not exist.
 	Tombstone bool
 }
 
-// holderDeadlineBit is above every incarnation and every Unix time in milliseconds.
-const holderDeadlineBit = 1 << 62
+// A Holder has one of these layouts:
+//
+//	 62  61  60                  32 31                    0
+//	+---+---+----------------------+-----------------------+
+//	| 0 | 0 | limit, milliseconds  | process id            |
+//	+---+---+----------------------+-----------------------+
+//	| 1 | 0 | deadline, Unix milliseconds                  |
+//	+---+---+----------------------------------------------+
+const (
+	holderDeadlineBit = 1 << 62
+	holderLimitShift  = 32
+	// maxHolderLimit is six days. A lower limit only detaches a token sooner.
+	maxHolderLimit = 1<<29 - 1
+)
+
+// EncodeHolderProcess returns the Holder of a record whose next write is due once
+// process has been absent for limit milliseconds (H14). Before format 4, limit is 0.
+func EncodeHolderProcess(process uint64, limit int64) uint64 {
+	return uint64(min(limit, maxHolderLimit))<<holderLimitShift | process
+}
+
+// DecodeHolderLimit returns the limit in a Holder, or 0 if it has none.
+func DecodeHolderLimit(holder uint64) int64 {
+	if holder&holderDeadlineBit != 0 {
+		return 0
+	}
+	return int64(holder >> holderLimitShift)
+}
 
 // EncodeHolderDeadline returns the Holder of a record whose next write is due at
 // deadline, a Unix time in milliseconds.
 func EncodeHolderDeadline(deadline int64) uint64 { return holderDeadlineBit | uint64(deadline) }
 
-// DecodeHolder returns the incarnation or the deadline in a Holder, and 0 for the other.
-func DecodeHolder(holder uint64) (incarnation uint64, deadline int64) {
+// DecodeHolder returns the process id or the deadline in a Holder, and 0 for the other.
+func DecodeHolder(holder uint64) (process uint64, deadline int64) {
 	if holder&holderDeadlineBit == 0 {
-		return holder, 0
+		return holder & (1<<holderLimitShift - 1), 0
 	}
 	return 0, int64(holder &^ holderDeadlineBit)
 }

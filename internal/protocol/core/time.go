@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -49,3 +50,5 @@ func (c *Core) RequestTimeStep(offset time.Duration) {
 	defer c.control.mutex.Unlock()
 	c.control.layer.RequestTimeStep(offset)
 }
+
+func (h *ownershipHost) GetTimeline() *presence.Timeline { return h.core.control.layer.GetTimeline() }

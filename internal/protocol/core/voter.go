@@ -105,6 +105,7 @@ func (c *Core) tickVoter(now time.Duration) (syncDelay time.Duration) {
 	defer voter.unlock()
 	if voter.layer != nil {
 		voter.layer.SetOverloaded(c.owner.isOverloaded.Load())
+		voter.layer.SetTimeline(c.control.layer.GetTimeline())
 		voter.isTicking = true
 		voter.layer.Tick()
 		voter.isTicking = false

@@ -14,10 +14,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -53,6 +55,7 @@ type Layer struct {
 	member    member
 	departure departure
 	removals  []pendingRemoval
+	timeline  atomic.Pointer[presence.Timeline]
 	// coordinator is nil unless this node has a Raft ID.
 	coordinator *coordinator
 	// exitPlanInputs belong to the last result of TakeExitPlan.
@@ -81,6 +84,7 @@ func New(config Config, host Host, writer LogWriter, storedEntries [][]byte) (*L
 	}
 	l.needsZoneCheck = config.HasDefaultZone && len(storedEntries) == 0
 	l.discovery = newDiscovery(&config, stored.registry, l.now.Monotonic)
+	l.timeline.Store(presence.NewTimeline(outageLeases * config.LeaseDuration))
 	l.resetMember()
 	if stored.identity.ID != 0 {
 		l.coordinator = newCoordinator(l, stored.identity, stored.raftLog)

@@ -203,6 +203,7 @@ func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
 	d.layer.host.Send(grant.replyTo, &leaseReply{
 		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin, IsOverloaded: d.isOverloaded(),
 		Leader: d.getInfo(), Epoch: d.getMap().Epoch, RegistryIndex: d.layer.discovery.registry.Index, Time: clusterTime,
+		AvailableSince: d.layer.reportAvailability(clusterTime.Time),
 	})
 }
 

@@ -158,6 +158,7 @@ func (l *Layer) announceMap() {
 	}
 	previousSelf := m.self
 	m.self = l.updateSelf(m.current)
+	l.timeline.Store(l.GetTimeline().WithMap(m.current))
 	l.host.InstallMap(m.current, m.self)
 	if m.self == 0 || m.self == previousSelf {
 		return

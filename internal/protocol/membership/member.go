@@ -197,6 +197,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 		return
 	}
 	m.expiresAt, m.isClusterOverloaded = expiresAt, reply.IsOverloaded
+	l.confirmTimeline(reply)
 	if l.maps.self != 0 {
 		l.host.SetLease(l.maps.self, expiresAt)
 	}

@@ -228,6 +228,8 @@ type leaseReply struct {
 	// IsOverloaded says that many members answer late (D4).
 	IsOverloaded bool
 	Time         timeGrant
+	// AvailableSince is the end of the last outage of any partition in Unix milliseconds, or 0 if unknown (N6).
+	AvailableSince int64
 }
 
 func (*leaseReply) Kind() wire.Kind { return leaseReplyKind }
@@ -242,6 +244,9 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RegistryIndex)
 	wire.Bool(c, &m.IsOverloaded)
 	m.Time.Code(c)
+	if c.Version() >= 4 {
+		wire.Int(c, &m.AvailableSince)
+	}
 }
 
 // mapRequest asks any node for the maps after Epoch.

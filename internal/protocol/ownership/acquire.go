@@ -60,12 +60,16 @@ func (e *fencedError) Unwrap() error { return clientapi.ErrFenced }
 
 // checkAcquire evaluates the condition and the generation of an acquire on s.
 func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) refusal {
+	return s.getToken().checkAcquire(s.getMetadata().Generation, condition, generation)
+}
+
+func (s *tokenState) checkAcquire(storedGeneration uint64, condition clientapi.Condition, generation uint64) refusal {
 	if condition.Token != 0 {
-		if reason := s.getToken().checkCondition(condition); reason != clientapi.NotLost {
+		if reason := s.checkCondition(condition); reason != clientapi.NotLost {
 			return refusal{Cause: refusedForToken, Reason: reason}
 		}
 	}
-	if generation != 0 && generation < s.getMetadata().Generation {
+	if generation != 0 && generation < storedGeneration {
 		return refusal{Cause: refusedForGeneration}
 	}
 	return refusal{}
@@ -82,6 +86,9 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 	}
 	committed := newState(new(e.getCommitted()))
 	refused := committed.checkAcquire(message.Condition, message.Generation)
+	if refused.Cause != notRefused && e.handle == nil && committed.mayAcceptLater(message.Condition, message.Generation) {
+		return refusal{} // The next owner decides (H22).
+	}
 	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.host.HasLease(l.host.Now()) {
 		return refusal{Cause: refusedWithoutLease}
 	}
@@ -94,7 +101,7 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	request := t.request
 	p.acquirer = nil
 	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
-		return refused.makeError(request)
+		return l.refuseAcquire(p, request, refused)
 	}
 	token := tokenState{Token: p.entry.sequence, Options: request.Options}
 	if request.resumed != nil {
@@ -108,19 +115,26 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}
-	t.hasReplacedToken = true
-	if metadata := p.latest.getMetadata(); request.Generation > metadata.Generation {
-		metadata.Generation = request.Generation
-		p.markChanged()
-	}
 	if hasFailure(request.Results) {
-		t.inDoubt = request.Condition.Token != 0
-		l.endToken(p, clientapi.TakenOver)
 		return nil
 	}
-	t.inDoubt = isChanged || request.Condition.Token != 0
+	t.inDoubt = true
+	if request.resumed == nil {
+		t.newToken = token.Token
+	}
+	if request.Condition.Token == p.latest.getToken().Token {
+		p.latest.confirmToken()
+	}
+	if request.resumed == nil && l.clusterMap.GetFormatVersion() >= processFormatVersion {
+		p.saveToken()
+	}
+	if isChanged {
+		p.latest.finalizeReplacements()
+	}
+	metadata := p.latest.getMetadata()
+	metadata.Generation = max(metadata.Generation, request.Generation)
 	p.acquirer, p.isAttaching = t, true
-	l.setToken(p, token)
+	l.attachToken(p, token)
 	l.applyExpiry(p)
 	return nil
 }

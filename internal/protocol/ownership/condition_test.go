@@ -159,9 +159,7 @@ func TestRaceChangeOfAcquireFails(t *testing.T) {
 	failed := c.call(nodeB, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.SetField("wrong", "type")}})
 	require.Nil(t, failed.Handle)
 
-	require.ErrorIs(t, c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())).Err, clientapi.ErrFenced)
-	require.Equal(t, clientapi.TakenOver, handle.LossReason())
-	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(handle)).Err, clientapi.ErrFenced)
+	c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.Get())))
 }
 
 func TestRaceOwnerWithoutLeaseSeesNewerToken(t *testing.T) {

@@ -50,6 +50,11 @@ type Config struct {
 	// MaxClockDrift is the fraction of GracePeriod that such a process waits
 	// in addition, because it has only the node's monotonic clock.
 	MaxClockDrift float64
+	// IdleDelay is the time from the start of an absence to that of the idle timeout, so
+	// that a prompt rejoin deletes no record (H16).
+	IdleDelay time.Duration
+	// MaxHintDelay is twice the longest that voters wait before they hint at a deadline (H12, N6).
+	MaxHintDelay time.Duration
 	// EventSink, if not nil, receives events. Each is repeated every EventRetryInterval,
 	// for EventRetention or until acknowledged (H11).
 	EventSink          EventSink
@@ -133,6 +138,8 @@ func DefaultConfig() Config {
 		EventRetention:     time.Hour,
 
 		GracePeriod:     45 * time.Second,
+		IdleDelay:       time.Second,
+		MaxHintDelay:    10 * time.Second,
 		MaxSweepResumes: 128,
 		MaxHints:        128,
 

@@ -32,7 +32,15 @@ type queuedDetachment struct {
 }
 
 func (p *Process) queueDetachment(key string, d detachment) {
-	p.detachQueue = append(p.detachQueue, queuedDetachment{strings.Clone(key), d})
+	queued := queuedDetachment{strings.Clone(key), d}
+	p.detachQueue = append(p.detachQueue, queued)
+	if !d.IsUnreturned {
+		return
+	}
+	if p.unreturned == nil {
+		p.unreturned = map[queuedDetachment]bool{}
+	}
+	p.unreturned[queued] = true
 }
 
 // startDetachments shares the window of hints, and precedes them.
@@ -40,18 +48,11 @@ func (l *Layer) startDetachments() {
 	for len(l.process.detachQueue) > 0 && l.hints.hasFreeSlot() {
 		next, format := takeFirst(&l.process.detachQueue), l.clusterMap.GetFormatVersion()
 		l.dispatch(l.addInternalTask(&Request{Key: next.key, detached: next.detachment}, &l.hints, func(err error) {
+			delete(l.process.unreturned, next)
 			// An owner that has the next format may have ignored an empty call.
 			if err != nil || format != l.clusterMap.GetFormatVersion() {
 				l.process.queueDetachment(next.key, next.detachment)
 			}
 		}))
-	}
-}
-
-// detachToken starts the grace period of the token that d names, if it is attached.
-func (l *Layer) detachToken(p *pipeline, d detachment) {
-	if isAttached(p.latest.holder) && p.latest.getToken().Token == d.Token {
-		l.expireToken(p)
-		l.applyExpiry(p)
 	}
 }

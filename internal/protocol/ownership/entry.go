@@ -25,9 +25,11 @@ type entry struct {
 	partition clustermap.PartitionID
 	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
-	key       string
-	sequence  uint64
-	pipeline  *pipeline
+	// hasReplacedTokens is set from an acquire until its handle's first write removes them (H21).
+	hasReplacedTokens bool
+	key               string
+	sequence          uint64
+	pipeline          *pipeline
 	// version, deadline, holder and metadata are the rest of the committed copy.
 	// They are zero until a load has been written back.
 	version  versioned.Version

@@ -3,6 +3,8 @@ package ownership
 import (
 	"container/heap"
 	"math"
+
+	"github.com/roamkv/roamkv/internal/model/presence"
 )
 
 // eventTimers make an owner write its record when an event falls due (N5).
@@ -58,6 +60,10 @@ func (s *state) getNextEventTime() int64 {
 // left memory by then. That bounds the queue.
 func (l *Layer) resetEventTimer(p *pipeline) {
 	timers, key, dueAt := &l.eventTimers, p.entry.key, p.latest.getNextEventTime()
+	if detachAt := l.getDetachTime(p); detachAt < presence.Never && l.host.HasLease(l.now) {
+		// The absence may have to wait for the next grant (H15).
+		dueAt = min(dueAt, max(detachAt, l.addMilliseconds(l.config.RetryInterval/4)))
+	}
 	if dueAt > l.addMilliseconds(l.config.IdleTimeout+l.config.EventRetryInterval) && !p.entry.hasEvents {
 		delete(timers.dueAt, key)
 	} else if timers.dueAt[key] != dueAt {

@@ -44,7 +44,7 @@ func (e *pendingEvent) Code(c *wire.Codec) {
 // reportHolderLoss stores an event in the write that ends the token, if its acquire asked for one.
 func (l *Layer) reportHolderLoss(p *pipeline) {
 	if token := p.latest.getToken(); token.Options.ReportsLoss {
-		l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: token.Token}, token.Options.LossData)
+		l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: token.getHolderToken()}, token.Options.LossData)
 	}
 }
 

@@ -163,18 +163,3 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	c.runFor(eventRetryInterval)
 	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost})
 }
-
-func TestGracePeriodOfTokenCountsFromRecentDeparture(t *testing.T) {
-	const period = 3 * time.Second
-	for detachDelay, remaining := range map[time.Duration]time.Duration{2 * time.Second: time.Second, 2 * maxDetachDelay: period} {
-		c := newEventCluster(t)
-		c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: period})
-		c.expel(nodeA)
-		c.runFor(detachDelay)
-		c.hint(nodeB)
-
-		c.runFor(remaining - 70*time.Millisecond)
-		c.requirePromptEvents()
-		c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}})
-	}
-}

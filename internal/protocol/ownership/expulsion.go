@@ -19,7 +19,7 @@ func (l *Layer) Close() []*Request {
 	l.closed.Store(true)
 	const reason = "the node has left the cluster"
 	l.tasks.visitAll(func(t *task) {
-		if t.inDoubt || t.hasEndedHandle || t.hasReplacedToken {
+		if t.inDoubt || t.hasEndedHandle {
 			l.failTask(t, reason)
 		}
 	})

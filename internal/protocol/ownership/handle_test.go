@@ -106,13 +106,13 @@ func TestIdleExpiryStartsAtReleaseOrOwnersDeath(t *testing.T) {
 		handle := c.acquire(nodeA)
 		c.call(nodeA, makeFencedRequest(handle, record.Set("value", 0), record.SetIdleTimeout(1000)))
 		c.runFor(2 * time.Second)
-		require.Equal(t, uint64(nodeA), c.stored[testKey].Holder)
+		require.True(t, isAttached(c.stored[testKey].Holder))
 		if isReleased {
 			c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Release, Token: handle.Token()}))
 		} else {
 			c.expel(nodeA)
 			c.nodes[nodeB].ExpireRecord(testKey)
-			c.runUntilIdle()
+			c.runFor(DefaultConfig().IdleDelay)
 		}
 
 		c.runFor(900 * time.Millisecond)

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -22,7 +23,8 @@ const (
 	nodeA
 	nodeB
 	nodeC
-	testKey = "device"
+	testKey     = "device"
+	maxGrantGap = 2 * time.Second
 )
 
 // packet is a message in flight.
@@ -37,8 +39,11 @@ type testCluster struct {
 	t          *testing.T
 	now        clock.Instant
 	clusterMap *clustermap.Map
-	nodes      map[clustermap.Incarnation]*testNode
-	packets    []packet
+	// timeline is that of all nodes. It gets no grants while isLeaderless is set.
+	timeline     *presence.Timeline
+	isLeaderless bool
+	nodes        map[clustermap.Incarnation]*testNode
+	packets      []packet
 	// stored stands in for the voters.
 	stored map[string]versioned.Copy
 	// congested is the node that answers no probe, or 0.
@@ -63,7 +68,8 @@ func newTestCluster(t *testing.T, options ...func(*Config)) *testCluster {
 	}
 	c := &testCluster{
 		t: t, now: clock.Instant{Monotonic: time.Hour, Wall: 500000 * time.Hour, Cluster: 500000 * time.Hour},
-		clusterMap: clustermap.New(clustermap.Settings{PartitionCount: 1, FirstHomeTerm: 1}),
+		clusterMap: clustermap.New(clustermap.Settings{PartitionCount: 1, FirstHomeTerm: 1, FormatVersion: wire.Version}),
+		timeline:   presence.NewTimeline(maxGrantGap),
 		nodes:      map[clustermap.Incarnation]*testNode{}, stored: map[string]versioned.Copy{},
 	}
 	var delta clustermap.Delta
@@ -96,8 +102,9 @@ type testHost struct {
 	self clustermap.Incarnation
 }
 
-func (h testHost) Now() clock.Instant          { return h.node.cluster.now }
-func (h testHost) HasLease(clock.Instant) bool { return h.node.hasLease }
+func (h testHost) Now() clock.Instant              { return h.node.cluster.now }
+func (h testHost) HasLease(clock.Instant) bool     { return h.node.hasLease }
+func (h testHost) GetTimeline() *presence.Timeline { return h.node.cluster.timeline }
 func (h testHost) IsCongested(peer clustermap.Incarnation) bool {
 	return h.node.cluster.congested == peer
 }
@@ -151,9 +158,24 @@ func (c *testCluster) changeMap(delta clustermap.Delta) {
 	delta.BaseEpoch = c.clusterMap.Epoch
 	next, err := c.clusterMap.Apply(&delta)
 	require.NoError(c.t, err)
-	c.clusterMap = next
+	c.clusterMap, c.timeline = next, c.timeline.WithMap(addLiveVoter(next))
+	c.grantLeases(presence.Never)
 	for _, node := range c.listMembers() {
 		node.InstallMap(next)
+	}
+}
+
+// addLiveVoter makes the partition count as available, since testCluster.stored never fails.
+func addLiveVoter(clusterMap *clustermap.Map) *clustermap.Map {
+	changed, partition := *clusterMap, *clusterMap.Partitions[0]
+	partition.Voters = []clustermap.Replica{{Incarnation: clusterMap.Members[0].Incarnation}}
+	changed.Partitions = []*clustermap.Partition{&partition}
+	return &changed
+}
+
+func (c *testCluster) grantLeases(availableSince int64) {
+	if !c.isLeaderless && c.now.IsSynchronized() {
+		c.timeline = c.timeline.WithGrant(presence.Grant{Epoch: c.clusterMap.Epoch, Time: c.now.UnixMilli(), AvailableSince: availableSince})
 	}
 }
 
@@ -268,7 +290,9 @@ func (c *testCluster) intercept(kind wire.Kind) packet {
 
 // tick advances time and fires timeouts, but delivers nothing.
 func (c *testCluster) tick(duration time.Duration) {
+	availableSince := c.timeline.GetClusterAvailableSince(c.now.UnixMilli())
 	c.now = c.now.Add(duration)
+	c.grantLeases(availableSince)
 	for _, node := range c.listMembers() {
 		node.Tick()
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
@@ -32,6 +33,8 @@ type Host interface {
 	Send(to clustermap.Incarnation, message wire.Message)
 	// HasLease reports whether the lease is valid at now. It takes no lock.
 	HasLease(now clock.Instant) bool
+	// GetTimeline returns the absences and outages, as of a map at least as new as the layer's (H15, N6).
+	GetTimeline() *presence.Timeline
 	// HasDrained reports whether peer has handled or lost every message that was
 	// sent to it up to sentAt. If that is not known, the host finds out (B4).
 	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
@@ -84,8 +87,6 @@ type Layer struct {
 	eventTimers      eventTimers
 	eventRouter      eventRouter
 	hints            window
-	// departedAt has the monotonic time of each recent removal of a member (N6).
-	departedAt map[clustermap.Incarnation]time.Duration
 
 	home *home
 
@@ -111,7 +112,6 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 		admission:       newAdmission(&config),
 		origins:         map[string]*origin{},
 		locates:         map[uint64]*task{},
-		departedAt:      map[clustermap.Incarnation]time.Duration{},
 		eventTimers:     eventTimers{dueAt: map[string]int64{}},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
@@ -141,7 +141,7 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *transfer:
 		l.handleTransfer(message)
 	case *handover:
-		l.handleHandover(message)
+		l.handleHandover(from, message)
 	case *tokenReport:
 		l.handleTokenReport(message)
 	case *transferAnswer:
@@ -187,7 +187,6 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 	for _, member := range previous.Members {
 		if !next.IsMember(member.Incarnation) {
 			hasRemovals = true
-			l.recordDeparture(member.Incarnation)
 			delete(l.home.lastLookupID, member.Incarnation)
 			delete(l.lastRelaySerial, member.Incarnation)
 		}

@@ -23,6 +23,8 @@ type recordMetadata struct {
 	Batches []completedBatch
 	Token   tokenState
 	Events  pendingEvents
+	// Replaced has the predecessors of Token while that is provisional, oldest first (H21).
+	Replaced []replacedToken
 }
 
 func (m *recordMetadata) Code(c *wire.Codec) {
@@ -35,6 +37,11 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 	if !c.Decoding() || c.HasInput() {
 		m.Token.Code(c)
 		m.Events.Code(c)
+	}
+	// Format 3 ends here.
+	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() {
+		wire.Uint(c, &m.Token.InheritedToken)
+		wire.Slice(c, &m.Replaced, wire.Struct)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -206,7 +207,7 @@ func (l *Layer) deferUntilOwned(named claim, message wire.Message) bool {
 	return o != nil
 }
 
-func (l *Layer) handleHandover(message *handover) {
+func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
 	o := l.findOutstanding(message.Key, message.Attempt.ID)
 	if o == nil || !l.isCurrentTerm(message.Key, message.Sequence) {
 		return
@@ -225,7 +226,11 @@ func (l *Layer) handleHandover(message *handover) {
 		o.slot.moveTo(&l.startPipeline(e).slot)
 	}
 	if isAttached(e.holder) {
-		l.startPipeline(e).unreportedProcess, _ = decodeAttachment(e.holder)
+		p := l.startPipeline(e)
+		if p.unreportedProcess, _ = decodeAttachment(e.holder); p.unreportedProcess == l.clusterMap.FindMember(from).GetProcess() {
+			// A process withdraws its token before it hands the record over (H21).
+			p.latest.confirmToken()
+		}
 	}
 	l.acceptRecord(o, e)
 	if e.pipeline != nil {
@@ -275,9 +280,6 @@ func (l *Layer) acceptRecord(o *origin, e *entry) {
 	o.timer, o.refusalCount = retryTimer{}, 0
 	if o.purpose == purposeAcquire {
 		o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return t == o.acquirer })
-		if !o.acquirer.isDone() && o.acquirer.request.resumed == nil {
-			o.acquirer.newToken = e.sequence
-		}
 		l.runJob(e, job{task: o.acquirer})
 	}
 	l.endAttempt(o)

@@ -207,7 +207,7 @@ func (l *Layer) advancePipeline(e *entry) {
 	p := e.pipeline
 	l.runQueuedJobs(e)
 	l.decideTransfer(e)
-	if p.mustDetach() && !p.isLeaving && len(p.queued) == 0 {
+	if (p.mustDetach() && !p.isLeaving || l.mustWithdraw(p)) && len(p.queued) == 0 {
 		p.enqueue(job{})
 		l.runQueuedJobs(e)
 	}

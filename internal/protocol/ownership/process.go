@@ -12,6 +12,8 @@ type Process struct {
 	unverified unverifiedHandles
 	// detachQueue has the tokens that may be attached to the process without a handle (H18).
 	detachQueue []queuedDetachment
+	// unreturned has those of failed acquires until their calls commit (H21).
+	unreturned map[queuedDetachment]bool
 	// lastLeaseAt precedes the start of the latest absence. It is monotonic, like expiresAt.
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).

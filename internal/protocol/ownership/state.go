@@ -49,6 +49,10 @@ func (p *pipeline) markChanged() {
 func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s, requests := &p.latest, p.entry.requests
 	requests.dropExpired(l.now.UnixMilli())
+	if e := p.entry; e.hasReplacedTokens && e.handle != nil {
+		e.hasReplacedTokens = false
+		s.confirmToken()
+	}
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 36
 	isTombstone := !s.record.Exists()

@@ -47,7 +47,11 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if !s.usesHandle && !s.isAcquire {
 		p.outsideChanges.inLatest = true
 	}
+	previous := p.latest.record
 	l.setRecord(p, next)
+	if !s.isAcquire {
+		l.followIdleTimeout(p, previous, s.operations)
+	}
 	return statusApplied, true
 }
 

@@ -23,9 +23,7 @@ type task struct {
 	inDoubt bool
 	// hasEndedHandle makes a release that fails a partly applied one (H10).
 	hasEndedHandle bool
-	// hasReplacedToken is set once an acquire has run. Even if it may fail as not applied, it must not run again (H8).
-	hasReplacedToken bool
-	// newToken is the token of an acquire whose record has arrived. A resume has none.
+	// newToken is the token of an acquire that has run. A resume has none.
 	newToken uint64
 	// isSkipped is set while an overload lets later requests go first (B2, B3).
 	isSkipped bool
@@ -233,7 +231,7 @@ func (l *Layer) failTask(t *task, reason string) {
 	if request := t.request; request.Action == clientapi.Release && l.endLocalHandle(request.Key, request.Token, clientapi.Released) {
 		t.hasEndedHandle = true
 	}
-	if t.hasReplacedToken && t.newToken != 0 {
+	if t.newToken != 0 {
 		l.process.queueDetachment(t.request.Key, detachment{Token: t.newToken, IsUnreturned: true})
 	}
 	if t.inDoubt || t.hasEndedHandle {

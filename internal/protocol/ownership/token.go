@@ -2,12 +2,9 @@ package ownership
 
 import (
 	"cmp"
-	"maps"
 	"math"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -15,13 +12,16 @@ import (
 
 // This file takes a record's last token through its states (H1):
 //
-//	          acquire               H9
+//	          acquire            H16, H18
 //	  (any) ----------> attached -------> detached
 //	                       |     <-------    |
 //	               release |        H6       | release, grace deadline, idle expiry
 //	                       +----> ended <----+
 
-// tokenState is the stored state of the last token. The incarnation to which it
+// processFormatVersion is the first format with limits (H14) and provisional tokens (H21).
+const processFormatVersion = 4
+
+// tokenState is the stored state of the last token. The process to which it
 // is attached is in the copy's header, where voters can see it.
 type tokenState struct {
 	// Token is 0 if the record was never acquired.
@@ -33,6 +33,9 @@ type tokenState struct {
 	// Retried is the condition of the acquire that created Token, if that may be retried (H5).
 	Retried clientapi.Condition
 	Options clientapi.TokenOptions
+	// InheritedToken is 0 unless Token was withdrawn too late to be removed. It is then the
+	// one whose Options it has taken over, or else Token (H22). Code omits it.
+	InheritedToken uint64
 }
 
 func (s *tokenState) Code(c *wire.Codec) {
@@ -45,6 +48,11 @@ func (s *tokenState) Code(c *wire.Codec) {
 
 // isLive reports whether the token is attached or detached.
 func (s *tokenState) isLive() bool { return s.Token != 0 && s.EndReason == clientapi.NotLost }
+
+func (s *tokenState) isWithdrawn() bool { return s.InheritedToken != 0 }
+
+// getHolderToken returns the token that the session's last holder had.
+func (s *tokenState) getHolderToken() uint64 { return cmp.Or(s.InheritedToken, s.Token) }
 
 // checkCondition returns NotLost if condition holds, and otherwise why its token
 // is no longer valid (H3, H5).
@@ -69,8 +77,19 @@ func isAttached(holder uint64) bool {
 // hasHolder reports whether the latest token has a handle here, or gets one when it commits.
 func (p *pipeline) hasHolder() bool { return p.entry.handle != nil || p.isAttaching && p.hasAcquirer() }
 
-// mustDetach reports whether the token is attached although its handle is gone (H9).
-func (p *pipeline) mustDetach() bool { return isAttached(p.latest.holder) && !p.hasHolder() }
+// mustDetach reports whether the token has neither a handle here nor a limit (H9).
+func (p *pipeline) mustDetach() bool {
+	return isAttached(p.latest.holder) && versioned.DecodeHolderLimit(p.latest.holder) == 0 && !p.hasHolder()
+}
+
+// attachToken makes token the latest, and attaches it to this process (H14).
+func (l *Layer) attachToken(p *pipeline, token tokenState) {
+	*p.latest.getToken(), p.latest.holder = token, uint64(l.self)
+	if l.clusterMap.GetFormatVersion() >= processFormatVersion {
+		p.latest.holder = l.encodeAttachment(&p.latest, l.clusterMap.FindMember(l.self).GetProcess())
+	}
+	l.updateHolder(p)
+}
 
 func (l *Layer) setToken(p *pipeline, token tokenState) {
 	*p.latest.getToken() = token
@@ -87,7 +106,7 @@ func (l *Layer) updateHolder(p *pipeline) {
 	}
 	switch {
 	case token.isLive() && token.GraceDeadline == 0:
-		p.latest.holder = uint64(l.self)
+		// The token stays attached.
 	case token.isLive():
 		p.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
 	case p.entry.hasEvents:
@@ -114,6 +133,7 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 	if reason != clientapi.Released {
 		l.reportHolderLoss(p)
 	}
+	p.latest.confirmToken()
 	l.setRecord(p, p.latest.record.TrimIdleTimeout())
 	l.setToken(p, tokenState{Token: token.Token, EndReason: reason, Options: clientapi.TokenOptions{ReportsExpiry: token.Options.ReportsExpiry}})
 }
@@ -121,6 +141,9 @@ func (l *Layer) endToken(p *pipeline, reason clientapi.LossReason) {
 // applyExpiry makes what has expired a change like any other. It also starts or
 // cancels the idle expiry, as the token's state requires.
 func (l *Layer) applyExpiry(p *pipeline) {
+	if l.mustWithdraw(p) {
+		l.detachToken(p, detachment{Token: p.latest.getToken().Token, IsUnreturned: true})
+	}
 	if p.latest.holder != 0 && !p.hasHolder() {
 		l.expireToken(p)
 		l.repeatDueEvents(p)
@@ -142,43 +165,10 @@ func (l *Layer) applyExpiry(p *pipeline) {
 	l.resetEventTimer(p)
 }
 
-// expireToken detaches a token that has no handle (H9), and ends it when its
-// grace period or the idle timeout has passed (H10).
-func (l *Layer) expireToken(p *pipeline) {
-	token, now := *p.latest.getToken(), l.now.UnixMilli()
-	idleExpiresAt := p.latest.record.IdleExpiresAt()
-	switch {
-	case isAttached(p.latest.holder):
-		token.GraceDeadline = l.getGraceDeadline(&p.latest)
-		l.setToken(p, token)
-	case token.GraceDeadline <= now, idleExpiresAt != 0 && idleExpiresAt <= now:
-		l.endToken(p, clientapi.Expired)
-	}
-}
-
-// maxDetachDelay is the longest time from a holder's departure to the detach that counts
-// towards the grace period. After a longer outage, its device has had no chance to reconnect.
-const maxDetachDelay = 10 * time.Second
-
-// getGraceDeadline counts from the departure of the holder's node, if that is recent (N6).
-func (l *Layer) getGraceDeadline(s *state) int64 {
-	remaining := min(cmp.Or(s.getToken().Options.GracePeriod, l.config.GracePeriod), clientapi.MaxDuration)
-	if departedAt, isKnown := l.departedAt[clustermap.Incarnation(s.holder)]; isKnown && l.now.Monotonic-departedAt <= maxDetachDelay {
-		remaining -= l.now.Monotonic - departedAt
-	}
-	return l.addMilliseconds(remaining)
-}
-
-func (l *Layer) recordDeparture(member clustermap.Incarnation) {
-	maps.DeleteFunc(l.departedAt, func(_ clustermap.Incarnation, departedAt time.Duration) bool {
-		return l.now.Monotonic-departedAt > maxDetachDelay
-	})
-	l.departedAt[member] = l.now.Monotonic
-}
-
 // releaseToken ends token, and reports whether it was the record's live one (H10).
 func (l *Layer) releaseToken(p *pipeline, token uint64, isAbandoned bool) bool {
 	if last := p.latest.getToken(); !last.isLive() || last.Token != token {
+		l.releaseReplacedToken(p, token, isAbandoned)
 		return false
 	}
 	if isAbandoned {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -17,7 +16,7 @@ import (
 type tokenReport struct {
 	Key      string
 	Sequence uint64
-	// Token is 0 in format 3.
+	// Token is 0 in format 3, and while an earlier token may be restored (H22).
 	Token     uint64
 	EndReason clientapi.LossReason
 }
@@ -34,14 +33,12 @@ func (m *tokenReport) Code(c *wire.Codec) {
 }
 
 func newTokenReport(e *entry) *tokenReport {
-	token := decodeMetadata(e.metadata).Token
+	metadata := decodeMetadata(e.metadata)
+	token := metadata.Token
+	if e.handle == nil && slices.ContainsFunc(metadata.Replaced, func(r replacedToken) bool { return !r.IsFinal }) {
+		token = tokenState{}
+	}
 	return &tokenReport{Key: e.key, Sequence: e.sequence, Token: token.Token, EndReason: token.EndReason}
-}
-
-// decodeAttachment returns the process to which a token is attached, or 0, and the token's limit (H14).
-func decodeAttachment(holder uint64) (process clustermap.Incarnation, limit time.Duration) {
-	incarnation, _ := versioned.DecodeHolder(holder)
-	return clustermap.Incarnation(incarnation), 0
 }
 
 // tokenReporter is the owner's side of the reports.

@@ -183,10 +183,11 @@ func TestRecordHeldBeforeTokensWereStoredExpires(t *testing.T) {
 	c.expel(nodeA)
 	stored := c.stored[testKey]
 	stored.Metadata = "\x05\x00\x01\x00\x00" // format 2: generation 5, and no token
+	stored.Holder = uint64(nodeA)
 	c.stored[testKey] = stored
 
 	c.hint(nodeB)
 
 	require.Zero(t, c.stored[testKey].Holder)
-	require.Equal(t, c.now.UnixMilli()+1000, c.stored[testKey].Deadline)
+	require.Equal(t, c.now.Add(DefaultConfig().IdleDelay).UnixMilli()+1000, c.stored[testKey].Deadline)
 }

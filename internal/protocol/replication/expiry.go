@@ -1,27 +1,24 @@
 package replication
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
-// never is the check time of a copy that needs no expiry hint.
-const never = math.MaxInt64
-
 // The delays of hints, in multiples of Config.ExpiryInterval (H12).
 const (
-	// departureDelayRounds lets the devices of a departed node reconnect, or its
-	// handles resume, before hints compete with them.
+	// departureDelayRounds is the least absence that causes a hint. It lets the devices of
+	// a departed node reconnect before searches and hints compete with them.
 	departureDelayRounds = 1
 	// fallbackDelayRounds is how long the other voters leave a hint to the first,
 	// which may have missed the write.
 	fallbackDelayRounds = 5
-	// crashFallbackRounds replaces it for that long after a departure. A crashed owner
+	// crashFallbackRounds replaces it in a partition with tokens of an absent process. A crashed owner
 	// has not sent its last writes to their third voters (R3).
 	crashFallbackRounds = 1
 )
@@ -35,26 +32,32 @@ type expirySweep struct {
 	nextRoundAt   time.Duration
 	// dueKeys holds the keys of one partition that await their hint.
 	dueKeys []string
-	// departureTimes has the recent departures, in Unix milliseconds.
-	departureTimes map[clustermap.Incarnation]int64
-	// crashFallbackEnd is in Unix milliseconds too.
-	crashFallbackEnd int64
+	// mayHaveAbsentHolder has all partitions after a departure, until a search finds no token of an absent process.
+	mayHaveAbsentHolder map[clustermap.PartitionID]bool
+	// timeline is nil until the first SetTimeline.
+	timeline *presence.Timeline
 }
 
 // getCheckTime returns the Unix time in milliseconds from which a copy needs a hint.
-func (v *Voter) getCheckTime(header versioned.Header) int64 {
-	checkAt := int64(never)
-	incarnation, deadline := versioned.DecodeHolder(header.Holder)
-	switch holder := clustermap.Incarnation(incarnation); {
-	case deadline != 0:
+func (v *Voter) getCheckTime(partition clustermap.PartitionID, header versioned.Header) int64 {
+	checkAt := v.getDetachTime(partition, header.Holder)
+	if _, deadline := versioned.DecodeHolder(header.Holder); deadline != 0 {
 		checkAt = deadline
-	case holder != 0 && !v.clusterMap.IsMember(holder):
-		checkAt = v.expiry.departureTimes[holder] + v.convertRounds(departureDelayRounds)
 	}
 	if !header.Tombstone && header.Deadline != 0 {
 		checkAt = min(checkAt, header.Deadline)
 	}
 	return checkAt
+}
+
+// getDetachTime returns when an absence reaches the limit in holder (H16), or at least presence.Never.
+func (v *Voter) getDetachTime(partition clustermap.PartitionID, holder uint64) int64 {
+	process, _ := versioned.DecodeHolder(holder)
+	if process == 0 || v.expiry.timeline == nil {
+		return presence.Never
+	}
+	limit := max(versioned.DecodeHolderLimit(holder), v.convertRounds(departureDelayRounds))
+	return v.expiry.timeline.GetAbsentSince(clustermap.Incarnation(process), partition) + limit
 }
 
 // convertRounds returns the milliseconds of roundCount rounds.
@@ -65,28 +68,26 @@ func (v *Voter) convertRounds(roundCount int64) int64 {
 // trackExpiry keeps expiryCheckAt a lower bound after a copy was stored.
 func (v *Voter) trackExpiry(partition clustermap.PartitionID, header versioned.Header) {
 	state := &v.partitions[partition]
-	state.expiryCheckAt = min(state.expiryCheckAt, v.getCheckTime(header))
+	state.expiryCheckAt = min(state.expiryCheckAt, v.getCheckTime(partition, header))
 }
 
-// recordDepartures makes a later round look for the holders that have left since previous.
-func (v *Voter) recordDepartures(previous *clustermap.Map) {
-	now, departureTimes := v.host.Now().UnixMilli(), map[clustermap.Incarnation]int64{}
-	for departed, departedAt := range v.expiry.departureTimes {
-		if now-departedAt < v.convertRounds(departureDelayRounds+fallbackDelayRounds) {
-			departureTimes[departed] = departedAt
-		}
+// SetTimeline gives the voter the absences, before each Tick (H15).
+func (v *Voter) SetTimeline(timeline *presence.Timeline) {
+	if previous := v.expiry.timeline; previous != nil && previous.GetRevision() != timeline.GetRevision() {
+		v.recordDepartures(v.clusterMap)
 	}
-	for _, member := range previous.Members {
-		if !v.clusterMap.IsMember(member.Incarnation) {
-			departureTimes[member.Incarnation] = now
-		}
-	}
-	// A round begins now, so that another begins just as the delay ends.
-	v.expiry.departureTimes, v.expiry.nextRoundAt = departureTimes, 0
-	v.expiry.crashFallbackEnd = now + v.convertRounds(fallbackDelayRounds)
+	v.expiry.timeline = timeline
+}
+
+// recordDepartures makes a later round look for the holders that have left.
+func (v *Voter) recordDepartures(*clustermap.Map) {
+	// A round begins now, so that another begins just as each whole second of an absence ends.
+	now := v.host.Now().UnixMilli()
+	v.expiry.nextRoundAt, v.expiry.mayHaveAbsentHolder = 0, make(map[clustermap.PartitionID]bool, len(v.partitions))
 	for index := range v.partitions {
 		state := &v.partitions[index]
 		state.expiryCheckAt = min(state.expiryCheckAt, now+v.convertRounds(departureDelayRounds))
+		v.expiry.mayHaveAbsentHolder[clustermap.PartitionID(index)] = true
 	}
 }
 
@@ -99,12 +100,12 @@ func hasLostMembers(previous, current *clustermap.Map) bool {
 
 // getHintDelay returns the milliseconds for which a copy must be due before this
 // node hints at it. That is 0 for the partition's first live voter.
-func (v *Voter) getHintDelay(configuration *clustermap.Partition, now int64) int64 {
+func (v *Voter) getHintDelay(partition clustermap.PartitionID, configuration *clustermap.Partition) int64 {
 	index := slices.IndexFunc(configuration.Voters, func(replica clustermap.Replica) bool { return v.clusterMap.IsMember(replica.Incarnation) })
 	if index >= 0 && configuration.Voters[index].Incarnation == v.self {
 		return 0
 	}
-	if now < v.expiry.crashFallbackEnd {
+	if v.expiry.mayHaveAbsentHolder[partition] {
 		return v.convertRounds(crashFallbackRounds)
 	}
 	return v.convertRounds(fallbackDelayRounds)
@@ -141,24 +142,29 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 		return nil
 	}
 	configuration := v.clusterMap.Partitions[partition]
-	delay := v.getHintDelay(configuration, now)
+	delay := v.getHintDelay(partition, configuration)
 	if state.expiryCheckAt > now-delay {
 		return nil
 	}
-	state.expiryCheckAt = never
+	state.expiryCheckAt = presence.Never
 	if !v.servesReads(configuration) {
 		return nil
 	}
 	var keys []string
+	hasAbsentHolder := false
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		budget.spend(1)
-		checkAt := v.getCheckTime(header)
+		checkAt := v.getCheckTime(partition, header)
+		hasAbsentHolder = hasAbsentHolder || checkAt < presence.Never && v.getDetachTime(partition, header.Holder) < presence.Never
 		state.expiryCheckAt = min(state.expiryCheckAt, checkAt)
 		if checkAt <= now-delay {
 			keys = append(keys, key)
 		}
 		return true
 	})
+	if !hasAbsentHolder {
+		delete(v.expiry.mayHaveAbsentHolder, partition)
+	}
 	if len(keys) > 0 {
 		// The delay also separates repeated hints, since this copy may be the outdated one.
 		state.expiryCheckAt = now
@@ -170,7 +176,8 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 // sendExpiryHint skips a key that was written while it awaited its hint. It returns
 // false if the host is busy.
 func (v *Voter) sendExpiryHint(key string, now int64) bool {
-	if header, found := v.store.GetHeader(uint32(v.clusterMap.HashKey(key)), key); found && v.getCheckTime(header) <= now {
+	partition := v.clusterMap.HashKey(key)
+	if header, found := v.store.GetHeader(uint32(partition), key); found && v.getCheckTime(partition, header) <= now {
 		if !v.host.ExpireRecord(key) {
 			return false
 		}

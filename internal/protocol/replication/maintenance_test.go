@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -102,6 +104,35 @@ func TestDataIsKeptWhileNameHasReplica(t *testing.T) {
 	c.requireHeld("abc", "device:0", makeCopy(1, 1, kilobyteValue))
 }
 
+// startAbsence expels the named node, and gives every voter a timeline that confirms that.
+func (c *testCluster) startAbsence(name string) {
+	c.expel(name)
+	c.changePartitions(func(p *clustermap.Partition) { p.Home = c.getNode("f").member.Incarnation })
+	c.installEverywhere()
+	unconfirmed := presence.NewTimeline(time.Hour).WithMap(c.getMap())
+	for _, node := range c.nodes {
+		node.voter.SetTimeline(unconfirmed)
+		node.voter.SetTimeline(unconfirmed.WithGrant(presence.Grant{Epoch: c.getMap().Epoch, Time: node.Now().UnixMilli()}))
+	}
+}
+
+func TestVoterHintsWhenAbsenceReachesLimit(t *testing.T) {
+	const limit = 20 * time.Second
+	c := newCluster(t, DefaultConfig())
+	held, interval := makeTombstone(1, 1), c.config.ExpiryInterval
+	held.Holder = versioned.EncodeHolderProcess(uint64(c.getNode("p").member.Incarnation), limit.Milliseconds())
+	c.write("abc", "held", held)
+	c.startAbsence("p")
+
+	c.runFor(limit-interval/2, allPackets)
+	require.Empty(t, c.getNode("a").hints)
+	c.runFor(interval, allPackets)
+	require.Equal(t, []string{"held"}, c.getNode("a").hints)
+	require.Empty(t, c.getNode("b").hints)
+	c.runFor(crashFallbackRounds*interval, allPackets)
+	require.Equal(t, []string{"held"}, c.getNode("b").hints)
+}
+
 func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	interval := c.config.ExpiryInterval
@@ -120,8 +151,7 @@ func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c.write("abc", "expiring", makeTombstone(1, 2))
 	c.runFor(2*interval, allPackets)
 	c.expel("a")
-	c.expel("p")
-	c.installEverywhere()
+	c.startAbsence("p")
 	c.runFor(interval/2, allPackets)
 	require.Empty(t, c.getNode("b").hints, "the holder's devices reconnect first")
 	c.runFor(interval, allPackets)
@@ -139,8 +169,7 @@ func TestOtherVotersHintIfFirstMissedWrite(t *testing.T) {
 			held.Holder = uint64(c.getNode("p").member.Incarnation)
 		}
 		if c.write("bc", "held", held); hasDeparted {
-			c.expel("p")
-			c.installEverywhere()
+			c.startAbsence("p")
 		}
 
 		c.runFor(delayRounds*c.config.ExpiryInterval-c.config.ExpiryInterval/2, matchNodes("abc"))

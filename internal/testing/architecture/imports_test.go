@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"internal/protocol/replication"},
 	{"internal/protocol/membership"},
 	{"internal/protocol/placement"},
-	{"internal/model/clientapi", "internal/model/record"},
+	{"internal/model/clientapi", "internal/model/presence", "internal/model/record"},
 	{"internal/model/clustermap", "internal/model/versioned"},
 	{"internal/model/wire", "internal/model/clock"},
 	{"internal/support"},

@@ -4,7 +4,7 @@ package mutation
 var handleMutations = []mutation{
 	{
 		"H1 a tombstone drops its token", "ownership.TestTokenOutlastsMovesDeletionAndExpiry",
-		replaceText("protocol/ownership/token.go", "case token.GraceDeadline <= now,", "case !p.latest.record.Exists(), token.GraceDeadline <= now,"),
+		replaceText("protocol/ownership/grace.go", "return min(s.getToken()", "if !s.record.Exists() { return 0 }; return min(s.getToken()"),
 	},
 	{
 		"H1 a resumed handle writes under its token", "ownership.TestRaceLockIsTakenDuringExpulsion",
@@ -19,8 +19,8 @@ var handleMutations = []mutation{
 		replaceText("protocol/ownership/owner.go", "case p.isDirty:", "case p.isDirty && !j.isAcquire():"),
 	},
 	{
-		"H2 a failed change leaves the previous token", "ownership.TestRaceChangeOfAcquireFails",
-		skipStatement("protocol/ownership/acquire.go", "l.endToken(p, clientapi.TakenOver)"),
+		"H2 a failed change ends the previous token", "ownership.TestRaceChangeOfAcquireFails",
+		replaceText("protocol/ownership/acquire.go", "hasFailure(request.Results) {", "hasFailure(request.Results) { l.endToken(p, clientapi.TakenOver)"),
 	},
 	{
 		"H2 a refused acquire counts as holding the record", "ownership.TestRaceRefusedAcquireLoadsIdleRecord",
@@ -36,7 +36,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H3 a written token is reported as not applied", "ownership.TestConditionalAcquireThatTimesOutAfterItsWriteIsUnknown",
-		replaceText("protocol/ownership/acquire.go", "isChanged || request.Condition.Token != 0", "isChanged"),
+		replaceText("protocol/ownership/acquire.go", "t.inDoubt = true", "t.inDoubt = isChanged"),
 	},
 	{
 		"H4 a refusal does not wait for the write-back", "ownership.TestRaceLoadSeesUncommittedTokenAndIsAbandoned",
@@ -104,7 +104,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H8 an acquire in flight is replayed", "ownership.TestAcquireInFlightIsNotReplayed",
-		forceFalse("protocol/ownership/expulsion.go", "t.hasReplacedToken"),
+		replaceText("protocol/ownership/acquire.go", "t.inDoubt = true", "t.inDoubt = isChanged || request.Condition.Token != 0"),
 	},
 	{
 		"H8 a node without a lease sends a write at once", "ownership.TestWriteAfterPauseWaitsForNextIncarnation",
@@ -112,7 +112,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
-		replaceText("protocol/ownership/token.go", "case isAttached(p.latest.holder):", "case true:"),
+		replaceText("protocol/ownership/grace.go", "process == 0 || ", ""),
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
@@ -132,7 +132,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H10 the idle expiry leaves the token", "ownership.TestRaceIdleExpiryPrecedesResume",
-		forceFalse("protocol/ownership/token.go", "idleExpiresAt <= now"),
+		replaceText("protocol/ownership/grace.go", "s.record.IdleExpiresAt(), ", ""),
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
@@ -152,11 +152,11 @@ var handleMutations = []mutation{
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",
-		replaceText("protocol/replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return never / 2"),
+		replaceText("protocol/replication/expiry.go", "return v.convertRounds(fallbackDelayRounds)", "return presence.Never"),
 	},
 	{
 		"H12 no voter hints at a tombstone", "replication.TestTombstoneWithHolderIsHintedAndNotPurged simulator.TestSessionsOfAbsentNodeExpire",
-		replaceText("protocol/replication/expiry.go", "checkAt := int64(never)", "checkAt := int64(never); if header.Tombstone { return never }"),
+		replaceText("protocol/replication/expiry.go", "checkAt := v.getDetachTime", "if header.Tombstone { return presence.Never }; checkAt := v.getDetachTime"),
 	},
 	{
 		"H13 a tombstone with a token is purged", "replication.TestTombstoneWithHolderIsHintedAndNotPurged",

@@ -43,16 +43,8 @@ var noticeMutations = []mutation{
 		replaceText("protocol/ownership/event_routing.go", "len(r.unrouted), 0,", "len(r.unrouted), r.lastQueried,"),
 	},
 	{
-		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
+		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
 		skipStatement("protocol/ownership/event_timers.go", "includeDeadline(token.GraceDeadline)"),
-	},
-	{
-		"N6 the grace period counts from the detach", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
-		skipStatement("protocol/ownership/layer.go", "l.recordDeparture(member.Incarnation)"),
-	},
-	{
-		"N6 a long outage uses up the grace period", "ownership.TestGracePeriodOfTokenCountsFromRecentDeparture",
-		forceTrue("protocol/ownership/token.go", "l.now.Monotonic-departedAt <= maxDetachDelay"),
 	},
 	{
 		"N7 reading notices does not renew a lease", "resp.TestLeaseLastsOnlyWhileRenewed",

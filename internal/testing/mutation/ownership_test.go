@@ -49,11 +49,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O2 an older generation takes the record", "ownership.TestOlderGenerationIsRefused",
-		replaceText("protocol/ownership/acquire.go", "message.Condition, message.Generation", "message.Condition, 0"),
+		replaceText("protocol/ownership/acquire.go", "checkAcquire(message.Condition, message.Generation", "checkAcquire(message.Condition, 0"),
 	},
 	{
 		"O2 an acquire's write in flight is reported as not applied", "ownership.TestAcquireWithUncommittedOperationsHasUnknownOutcome",
-		replaceText("protocol/ownership/acquire.go", "t.inDoubt = isChanged", "t.inDoubt = false && isChanged"),
+		skipStatement("protocol/ownership/acquire.go", "t.inDoubt = true"),
 	},
 	{
 		"O2 an acquire applies some of its operations", "ownership.TestAcquireWithFailedOperationAppliesNothing",

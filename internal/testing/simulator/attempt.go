@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
@@ -28,6 +29,9 @@ type attempt struct {
 	// firstStep is no later than the step that submitted the request.
 	firstStep int
 	isDone    bool
+	err       error
+	// withdrawer is the incarnation that runs an acquire, or 0 if the format has no withdrawals (H21).
+	withdrawer clustermap.Incarnation
 	// then runs after the attempt, outside the core's mutex.
 	then func()
 }
@@ -47,6 +51,10 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
 	if o.action == actionAcquire {
 		a.request.OnLost, a.request.OnChange = a.checkLoss, a.receiveNotice
+		o.attempts = append(o.attempts, a)
+		if p.step.after.installed.GetFormatVersion() >= 4 {
+			a.withdrawer = p.core.Self()
+		}
 	}
 	if o.process = nil; o.returnIndex == 0 && o.turn == clientapi.NoTurn {
 		o.process = p
@@ -117,7 +125,7 @@ func (a *attempt) abandon() { a.finish(result{}, errProcessDied) }
 
 func (a *attempt) finish(returned result, err error) {
 	c, o := a.history.cluster, a.operation
-	a.isDone = true
+	a.isDone, a.err = true, err
 	if o.outcome == outcomeSucceeded {
 		a.checkRepeat(returned, err)
 	} else {

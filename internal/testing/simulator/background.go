@@ -80,7 +80,8 @@ func (w *workload) awaitCopies(problem string, isSettled func(key string, held v
 }
 
 func (w *workload) hasHandle(key string, holder uint64) bool {
-	p := w.invariants.incarnations[clustermap.Incarnation(holder)]
+	process, _ := versioned.DecodeHolder(holder)
+	p := w.invariants.incarnations[clustermap.Incarnation(process)]
 	return p != nil && !p.isDead && p.findToken(key) != 0
 }
 
@@ -88,7 +89,7 @@ func (w *workload) hasHandle(key string, holder uint64) bool {
 func (w *workload) awaitDetaches() {
 	w.awaitCopies("H12: a token without a handle stays attached", func(key string, held versioned.Header) bool {
 		holder, _ := versioned.DecodeHolder(held.Holder)
-		return holder == 0 || w.hasHandle(key, holder)
+		return holder == 0 || w.hasHandle(key, held.Holder)
 	})
 }
 

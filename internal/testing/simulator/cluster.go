@@ -153,6 +153,9 @@ func (c *cluster) startNodes() {
 
 // startNode starts a process on n, unless one is running.
 func (c *cluster) startNode(n *node) {
+	if len(c.listProcesses()) == 0 {
+		c.invariants.restartedAt = c.now
+	}
 	if n.process != nil {
 		return
 	}

@@ -53,6 +53,7 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 			w.fail("H11: the event %+v has no cause: %v", event, acquire)
 		}
 	}
+	h.checkUnreturnedEvent(event)
 	w.schedule(0, func() {
 		if p := w.drawProcess(); p != nil && (w.verifiedSince != 0 || w.drawChance(0.7)) {
 			h.acknowledged[clientapi.Event{Key: event.Key, ID: event.ID}] = true
@@ -70,7 +71,7 @@ func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {
 		})
 	}
 	isAbandoned := slices.ContainsFunc(operations, func(o *operation) bool {
-		return o.isAbandoned && o.token == held.token || o.hasFailingWrite && o.mayReplace(acquire, held.token)
+		return o.isAbandoned && o.token == held.token
 	})
 	return acquire.options.ReportsLoss && event.Data == acquire.options.LossData && (isAbandoned || h.mayHaveEnded(acquire, held, clientapi.Expired))
 }
@@ -151,7 +152,7 @@ func (w *workload) listUnreportedAcquires() (unreported []*operation) {
 			isAbandoned := slices.ContainsFunc(w.history.operations[k.name], func(o *operation) bool {
 				return o.isAbandoned && o.token == held.token && o.outcome == outcomeSucceeded
 			})
-			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveEnded(acquire, held, clientapi.TakenOver) {
+			if isAbandoned || !w.isHeld(held) && !w.history.hasRelease(held) && !w.history.mayHaveSuccessor(acquire, held.token, (*attempt).mayKeepToken) {
 				unreported = append(unreported, acquire)
 			}
 		}

@@ -104,24 +104,38 @@ func (w *workload) useHandles(p *process) {
 
 // mayHaveEnded reports whether the token of acquire can have ended for reason by now.
 func (h *history) mayHaveEnded(acquire *operation, held keyToken, reason clientapi.LossReason) bool {
-	operations := h.operations[held.key]
 	switch reason {
 	case clientapi.TakenOver:
-		return slices.ContainsFunc(operations, func(other *operation) bool { return other.mayReplace(acquire, held.token) })
+		return h.mayHaveSuccessor(acquire, held.token, func(a *attempt) bool {
+			isFinal := a.operation.setsValue || h.hasRelease(held) // H22
+			return a.mayKeepToken() || isFinal && a.mayStoreToken()
+		})
 	case clientapi.Released:
 		return h.detached[held] || h.hasRelease(held)
 	case clientapi.Expired:
 		c := h.cluster
-		timeout := c.settings.config.Ownership.GracePeriod
-		timeout = min(timeout, cmp.Or(acquire.options.GracePeriod, timeout))
-		for _, other := range operations {
-			if other.action == actionSetIdleTimeout {
-				timeout = min(timeout, other.timeToLive)
-			}
-		}
-		return c.now-cmp.Or(c.invariants.lastHeldAt[held], acquire.calledAt) >= timeout-c.invariants.time.getDeadlineError()
+		return c.now-cmp.Or(c.invariants.lastHeldAt[held], acquire.calledAt) >= h.getShortestPeriod(acquire)-c.invariants.time.getDeadlineError()
 	}
 	return false
+}
+
+// getShortestPeriod returns the least time for which the token of acquire outlasts its handle.
+func (h *history) getShortestPeriod(acquire *operation) time.Duration {
+	period := h.cluster.settings.config.Ownership.GracePeriod
+	period = min(period, cmp.Or(acquire.options.GracePeriod, period))
+	for _, other := range h.operations[acquire.key] {
+		if other.action == actionSetIdleTimeout {
+			period = min(period, other.timeToLive)
+		}
+	}
+	return period
+}
+
+// mayHaveSuccessor reports whether an attempt for which hasEffect holds can have replaced the token of acquire.
+func (h *history) mayHaveSuccessor(acquire *operation, token uint64, hasEffect func(*attempt) bool) bool {
+	return slices.ContainsFunc(h.operations[acquire.key], func(other *operation) bool {
+		return other.mayReplace(acquire, token) && slices.ContainsFunc(other.attempts, hasEffect)
+	})
 }
 
 func (h *history) hasRelease(held keyToken) bool {

@@ -34,13 +34,16 @@ type invariants struct {
 	configurations map[configurationID]*clustermap.Partition
 	// protectedUntil has the earliest time at which each member's leases allow its expulsion.
 	protectedUntil map[clustermap.Incarnation]time.Duration
-	// departedAt has the time at which the first incarnation learned that the second had left.
-	departedAt map[[2]clustermap.Incarnation]time.Duration
+	// absences has those of each process id.
+	absences map[clustermap.Incarnation]absence
+	// restartedAt is the last time at which a process started while none was running.
+	restartedAt time.Duration
 	// settingsEpochs has the epoch of each request for settings, by its unique MaxRecordBytes.
 	settingsEpochs map[int]uint64
 	// versions has the first copy that a voter stored under each version.
 	versions map[replication.KeyVersion]*recordVersion
-	sessions map[keyToken]session
+	// expiries has the first of those copies in which each token had expired.
+	expiries map[keyToken]*recordVersion
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
 	// tombstones has the highest tombstone of each key that a voter has stored.
@@ -79,10 +82,10 @@ func newInvariants(c *cluster) *invariants {
 		starts:           map[membership.Start]*process{},
 		configurations:   map[configurationID]*clustermap.Partition{},
 		protectedUntil:   map[clustermap.Incarnation]time.Duration{},
-		departedAt:       map[[2]clustermap.Incarnation]time.Duration{},
+		absences:         map[clustermap.Incarnation]absence{},
 		settingsEpochs:   map[int]uint64{},
 		versions:         map[replication.KeyVersion]*recordVersion{},
-		sessions:         map[keyToken]session{},
+		expiries:         map[keyToken]*recordVersion{},
 	}
 }
 
@@ -116,7 +119,6 @@ func (v *invariants) checkProcess(p *process) {
 		v.checkExpelled(p)
 	}
 	if v.cluster.settings.checksRules() {
-		v.recordDepartures(&p.step)
 		v.checkEventTimers(p)
 		p.checkReadiness()
 	}
@@ -160,6 +162,7 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 	if previous == nil {
 		return
 	}
+	v.recordAbsences(previous)
 	if v.checkExperiment != nil {
 		v.checkExperiment(previous, next)
 	}

@@ -76,6 +76,8 @@ type operation struct {
 	condition   clientapi.Condition
 	options     clientapi.TokenOptions
 	isAbandoned bool
+	// attempts has those of an acquire.
+	attempts []*attempt
 	// notifiedVersion is the newest version that an acquire's holder has found after a notice.
 	notifiedVersion versioned.Version
 	// setsValue makes an acquire carry the read and the write of an actionSet.

@@ -77,8 +77,8 @@ func (s observedStore) checkValue(partition uint32, key string) {
 	if first.Copy != held {
 		v.cluster.fail("R1: a version of %q names two copies, %+v and %+v", key, first.Copy, held)
 	}
-	if first == stored && held.Holder != 0 && v.cluster.settings.checksRules() {
-		v.checkGraceDeadline(key, stored)
+	if first == stored && v.cluster.settings.checksRules() {
+		v.checkRestartedPeriod(key, stored)
 	}
 }
 

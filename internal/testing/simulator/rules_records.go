@@ -1,10 +1,8 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -45,7 +43,7 @@ func (r *recordVersion) getLiveToken() uint64 {
 	return 0
 }
 
-// getHolder returns the incarnation to which the token is attached, or 0.
+// getHolder returns the process to which the token is attached, or 0.
 func (r *recordVersion) getHolder() clustermap.Incarnation {
 	holder, _ := versioned.DecodeHolder(r.Holder)
 	return clustermap.Incarnation(holder)
@@ -87,6 +85,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 		}
 		h.checkEvents(p, key, expected, next.listEventIDs())
 		h.checkExpiry(p, key, previous, next)
+		h.checkDetach(p, key, previous, next)
 	}
 }
 
@@ -115,51 +114,6 @@ func (h *history) checkExpiry(p *process, key string, previous, next *recordVers
 	}
 	if owned, _ := p.step.after.findOwned(key); owned.Token != 0 && !slices.Contains(p.step.notifiedKeys, key) {
 		p.failRule("N1", "committed the expiry of %q without a notice", key)
-	}
-}
-
-// session is what the voters have stored about one token.
-type session struct {
-	// holder is the last incarnation to which the token was attached.
-	holder        clustermap.Incarnation
-	graceDeadline int64
-}
-
-// checkGraceDeadline asserts that a grace period counts from when the writer of stored
-// learned that the holder had left, if that was recent (N6).
-func (v *invariants) checkGraceDeadline(key string, stored *recordVersion) {
-	const maxDetachDelay = 9 * time.Second
-	c, token := v.cluster, &stored.getMetadata().Token
-	id := keyToken{key, token.Token}
-	previous := v.sessions[id]
-	v.sessions[id] = session{max(previous.holder, stored.getHolder()), cmp.Or(token.GraceDeadline, previous.graceDeadline)}
-	holder, writer := v.incarnations[previous.holder], v.owners[key]
-	// A holder that is alive, or had another incarnation, may have resumed the token.
-	if token.GraceDeadline == 0 || previous.graceDeadline != 0 || holder == nil || !holder.isDead || holder.step.before.self != previous.holder ||
-		writer.sequence != stored.Version.Sequence {
-		return
-	}
-	// The writer need not have seen a resume that never committed.
-	if last := v.findVersion(key, v.commits[key].Version); last != nil && last.getLiveToken() == token.Token && last.getHolder() != previous.holder {
-		return
-	}
-	departedAt, isKnown := v.departedAt[[2]clustermap.Incarnation{writer.self, previous.holder}]
-	clockError := time.Duration(c.settings.maxDrift*float64(c.now-departedAt)) + writer.process.node.clock.suspendedTime
-	latest := wallOrigin + departedAt + v.time.highestError + clockError + cmp.Or(token.Options.GracePeriod, c.settings.config.Ownership.GracePeriod)
-	if isKnown && c.now-departedAt < maxDetachDelay && token.GraceDeadline > latest.Milliseconds()+1 {
-		writer.process.failRule("N6", "set the grace deadline of %q to %d, expected at most %d", key, token.GraceDeadline, latest.Milliseconds())
-	}
-}
-
-// recordDepartures notes the members that the map that s has installed lacks.
-func (v *invariants) recordDepartures(s *step) {
-	if s.before.installed == s.after.installed || s.before.self != s.after.self {
-		return
-	}
-	for _, member := range s.before.installed.Members {
-		if !s.after.installed.IsMember(member.Incarnation) {
-			v.departedAt[[2]clustermap.Incarnation{s.after.self, member.Incarnation}] = v.cluster.now
-		}
 	}
 }
 

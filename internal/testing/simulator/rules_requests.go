@@ -74,8 +74,8 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 	_, followsLoad := s.getHandled().(*replication.LoadReply)
 	switch {
 	case err == nil:
-		if committed := r.cluster.invariants.findVersion(o.key, after.Committed.Version); o.hasFailingWrite && committed != nil && committed.getLiveToken() != 0 {
-			r.failRule("H2", "left a live token after the failure of %v", o)
+		if committed := r.cluster.invariants.findVersion(o.key, after.Committed.Version); o.hasFailingWrite && committed != nil && committed.getLiveToken() == after.Sequence {
+			r.failRule("H2", "committed a token despite the failure of %v", o)
 		}
 	case o.action == actionRelease && !errors.Is(err, clientapi.ErrFenced):
 		r.checkFailedRelease(completed)

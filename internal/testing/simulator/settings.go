@@ -116,7 +116,8 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.MinSlotTimeout, ownership.MaxSlotTimeout = lease/16, lease/5
 	ownership.Damping.MinHoldTime, ownership.Damping.MaxHoldTime, ownership.Damping.CoolDownTime = lease/10, lease/2, lease/2
 	ownership.EventRetryInterval, ownership.EventRetention = 2*lease, 3*maxWallError
-	ownership.GracePeriod = 30 * lease
+	ownership.GracePeriod, ownership.IdleDelay = 30*lease, replication.ExpiryInterval
+	ownership.MaxHintDelay = 10 * replication.ExpiryInterval
 	// The history treats request ids and generations as valid for the whole run.
 	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }

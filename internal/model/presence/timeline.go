@@ -1,0 +1,114 @@
+// Package presence tells since when a process has been absent from the cluster (H15),
+// and since when clients have been able to acquire the records of a partition (N6).
+// Grace periods count from these times.
+//
+// All times are cluster times in Unix milliseconds, and come from the leader's lease
+// grants. So a node that is cut off counts nothing, and its own clocks do not matter.
+package presence
+
+import (
+	"math"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Never is the start of a period that has not begun, or that no grant has confirmed.
+// Adding a duration to it does not overflow.
+const Never int64 = math.MaxInt64 / 2
+
+// Grant is what a lease grant says about the cluster.
+type Grant struct {
+	// Epoch was that of the newest map at Time.
+	Epoch uint64
+	Time  int64
+	// AvailableSince is the leader's result of Timeline.GetClusterAvailableSince.
+	AvailableSince int64
+}
+
+// Timeline is what one process has learned from its maps and grants. It is immutable.
+type Timeline struct {
+	// maxGap is the longest time between two grants that is no outage.
+	maxGap     int64
+	clusterMap *clustermap.Map
+	// confirmedAt is the time of the latest grant whose epoch was that of clusterMap.
+	confirmedAt  int64
+	absences     absences
+	availability availability
+	revision     uint64
+}
+
+// NewTimeline returns the timeline of a process that has no map. More than maxGap
+// without a grant counts as an outage.
+func NewTimeline(maxGap time.Duration) *Timeline {
+	return &Timeline{
+		maxGap: maxGap.Milliseconds(), clusterMap: new(clustermap.Map),
+		absences: absences{othersStartedAt: Never}, availability: availability{clusterSince: Never},
+	}
+}
+
+// WithMap returns the timeline after the installation of next.
+func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
+	updated := *t
+	updated.clusterMap = next
+	updated.absences.installMap(t.clusterMap, next)
+	updated.availability.installMap(next)
+	return &updated
+}
+
+// WithGrant returns the timeline after the newest grant. A grant of another epoch
+// confirms nothing, because a process may have rejoined in between.
+func (t *Timeline) WithGrant(grant Grant) *Timeline {
+	if grant.Epoch != t.clusterMap.Epoch {
+		return t
+	}
+	updated := *t
+	if grant.Time < t.confirmedAt-t.maxGap {
+		// Cluster time was stepped back (T8), so the recorded times are in the future.
+		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap)
+	}
+	hasNewAbsence := updated.absences.confirm(grant.Time)
+	hasNewAvailability := updated.availability.confirm(grant, t.IsOutdated(grant.Time))
+	updated.confirmedAt, updated.revision = grant.Time, t.revision
+	if hasNewAbsence || hasNewAvailability {
+		updated.revision++
+	}
+	return &updated
+}
+
+// GetRevision returns a number that rises whenever a result of GetAbsentSince falls.
+func (t *Timeline) GetRevision() uint64 { return t.revision }
+
+// GetConfirmedTime returns the time up to which the absences are known to have lasted.
+func (t *Timeline) GetConfirmedTime() int64 { return t.confirmedAt }
+
+// IsOutdated reports whether the last grant is so long before now that an outage may have followed it.
+func (t *Timeline) IsOutdated(now int64) bool {
+	return max(now-t.confirmedAt, t.confirmedAt-now) > t.maxGap
+}
+
+// IsAbsent reports whether process has been a member, and is none now.
+func (t *Timeline) IsAbsent(process clustermap.Incarnation) bool {
+	return process <= t.clusterMap.LastIncarnation && !t.absences.present[process]
+}
+
+// GetAbsentSince returns since when process has been absent while partition was available, or Never.
+func (t *Timeline) GetAbsentSince(process clustermap.Incarnation, partition clustermap.PartitionID) int64 {
+	if !t.IsAbsent(process) {
+		return Never
+	}
+	return max(t.absences.getStart(process), t.GetAvailableSince(partition))
+}
+
+// GetAvailableSince returns the end of the last outage that may have affected partition, or Never.
+func (t *Timeline) GetAvailableSince(partition clustermap.PartitionID) int64 {
+	return t.availability.getStart(partition)
+}
+
+// GetClusterAvailableSince returns since when all partitions have been available at now, or Never.
+func (t *Timeline) GetClusterAvailableSince(now int64) int64 {
+	if t.IsOutdated(now) {
+		return Never
+	}
+	return t.availability.getCommonStart()
+}

@@ -1,0 +1,158 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file withdraws the token of an acquire that failed after its write was sent (H21, H22).
+//
+// Only the acquire's process knows whether its caller got the token. To any other owner
+// the token is provisional for as long as the record stores what it has replaced.
+
+// maxReplacedTokens bounds a chain of provisional tokens. A further one drops the oldest.
+const maxReplacedTokens = 8
+
+var errProvisionalToken = fmt.Errorf("%w: the outcome of the record's latest acquire is not known yet", clientapi.ErrUnavailable)
+
+// replacedToken is the state that a provisional token has replaced.
+type replacedToken struct {
+	State      tokenState
+	Holder     uint64
+	Generation uint64
+	// IsFinal is set once a client may have seen that State was replaced.
+	IsFinal bool
+}
+
+func (r *replacedToken) Code(c *wire.Codec) {
+	r.State.Code(c)
+	wire.Uint(c, &r.State.InheritedToken)
+	wire.Uint(c, &r.Holder)
+	wire.Uint(c, &r.Generation)
+	wire.Bool(c, &r.IsFinal)
+}
+
+// removeLimit makes any owner detach the token once it is restored (H9).
+func (r *replacedToken) removeLimit() {
+	process, _ := decodeAttachment(r.Holder)
+	r.Holder = uint64(process)
+}
+
+// undoReplacement returns what remains of r and its successor if that is withdrawn. A final
+// replacement stays, but takes over the grace period and the loss event of r (H22).
+func (r *replacedToken) undoReplacement(successor replacedToken) replacedToken {
+	if !r.IsFinal {
+		return *r
+	}
+	state, options := &successor.State, r.State.Options
+	options.ReportsExpiry = options.ReportsExpiry || state.Options.ReportsExpiry
+	state.Options, state.InheritedToken = options, cmp.Or(r.State.getHolderToken(), state.Token)
+	if r.State.isLive() {
+		successor.Holder, state.GraceDeadline = r.Holder, r.State.GraceDeadline
+	}
+	successor.removeLimit()
+	return successor
+}
+
+// listTokens returns the replaced tokens, oldest first, and then the latest one.
+func (s *state) listTokens() []replacedToken {
+	m := s.getMetadata()
+	return append(m.Replaced, replacedToken{State: m.Token, Holder: s.holder, Generation: m.Generation})
+}
+
+// saveToken precedes the acquire that replaces the latest token.
+func (p *pipeline) saveToken() {
+	tokens := p.latest.listTokens()
+	p.latest.getMetadata().Replaced, p.entry.hasReplacedTokens = tokens[max(0, len(tokens)-maxReplacedTokens):], true
+}
+
+// confirmToken follows any proof that the latest token will not be withdrawn. It needs no write of its own.
+func (s *state) confirmToken() { s.getMetadata().Replaced = nil }
+
+// finalizeReplacements rules out that a replaced token becomes valid again (H22).
+func (s *state) finalizeReplacements() {
+	replaced := s.getMetadata().Replaced
+	for index := range replaced {
+		replaced[index].IsFinal = true
+	}
+}
+
+// mayAcceptLater reports whether a withdrawal could let an acquire succeed.
+func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64) bool {
+	return slices.ContainsFunc(s.getMetadata().Replaced, func(r replacedToken) bool {
+		return !r.IsFinal && r.State.checkAcquire(r.Generation, condition, generation).Cause == notRefused
+	})
+}
+
+// refuseAcquire returns the error of an acquire that the latest state refuses. If a withdrawal
+// could change that, it waits for a present process, and overrules an absent one (H22).
+func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) error {
+	if p.latest.mayAcceptLater(request.Condition, request.Generation) {
+		if process, _ := decodeAttachment(p.latest.holder); l.clusterMap.FindMemberByProcess(process) != nil {
+			return errProvisionalToken
+		}
+		p.latest.finalizeReplacements()
+		p.markChanged()
+	}
+	return refused.makeError(request)
+}
+
+// mustWithdraw reports whether the latest token is that of a failed acquire of this process.
+func (l *Layer) mustWithdraw(p *pipeline) bool {
+	if len(l.process.unreturned) == 0 || p.latest.holder == 0 || p.hasHolder() {
+		return false
+	}
+	m := p.latest.getMetadata()
+	return len(m.Replaced) > 0 && l.process.unreturned[queuedDetachment{p.entry.key, detachment{Token: m.Token.Token, IsUnreturned: true}}]
+}
+
+// detachToken runs a call of the detach queue, which may be a repetition (H18, H21).
+func (l *Layer) detachToken(p *pipeline, d detachment) {
+	tokens, index := p.findLiveToken(d.Token)
+	switch {
+	case index < 0, tokens[index].State.isWithdrawn(), !d.IsUnreturned && index == 0 && !isAttached(tokens[0].Holder):
+		return
+	case !d.IsUnreturned:
+		tokens = tokens[index:]
+		tokens[0].removeLimit()
+	case index == 0:
+		// The predecessor is unknown, as in format 3.
+		tokens[0].State.Options.ReportsLoss = false
+		tokens[0].removeLimit()
+	default:
+		tokens = slices.Replace(tokens, index-1, index+1, tokens[index-1].undoReplacement(tokens[index]))
+	}
+	l.setTokens(p, tokens)
+}
+
+// releaseReplacedToken follows the refusal of a release. A withdrawal must then neither
+// restore token, nor cause its event unless it was abandoned (H22).
+func (l *Layer) releaseReplacedToken(p *pipeline, token uint64, isAbandoned bool) {
+	if tokens, index := p.findLiveToken(token); index >= 0 {
+		released := &tokens[index]
+		released.IsFinal, released.State.Options.ReportsLoss = true, released.State.Options.ReportsLoss && isAbandoned
+		l.setTokens(p, tokens[index:])
+	}
+}
+
+// findLiveToken returns listTokens, and the index of the live one whose holder had token.
+// That is -1 while the record has a handle here, since nothing can be withdrawn.
+func (p *pipeline) findLiveToken(token uint64) (tokens []replacedToken, index int) {
+	if p.entry.handle != nil {
+		return nil, -1
+	}
+	tokens = p.latest.listTokens()
+	return tokens, slices.IndexFunc(tokens, func(r replacedToken) bool { return r.State.isLive() && r.State.getHolderToken() == token })
+}
+
+// setTokens is the inverse of listTokens.
+func (l *Layer) setTokens(p *pipeline, tokens []replacedToken) {
+	m, last := p.latest.getMetadata(), tokens[len(tokens)-1]
+	m.Replaced, m.Generation, p.latest.holder = tokens[:len(tokens)-1], last.Generation, last.Holder
+	l.setToken(p, last.State)
+	l.applyExpiry(p)
+}

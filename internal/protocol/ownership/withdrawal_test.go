@@ -1,0 +1,194 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// failAcquire cancels an acquire with a loss event once the voters have its token.
+// The node's quorum stays blocked.
+func (c *testCluster) failAcquire(id clustermap.Incarnation, request Request) {
+	c.t.Helper()
+	node := c.nodes[id]
+	node.isQuorumBlocked, request.Options.ReportsLoss = true, true
+	failed := c.submit(id, request)
+	c.runUntilIdle()
+	if node.findEntry(testKey).pipeline.isLoading {
+		takeFirst(&node.quorumCalls)()
+	}
+	c.stored[testKey] = *node.findEntry(testKey).pipeline.sent
+	node.Cancel(&failed.Request)
+	require.ErrorIs(c.t, failed.Err, clientapi.ErrOutcomeUnknown)
+}
+
+func (c *testCluster) unblockQuorum(id clustermap.Incarnation) {
+	c.t.Helper()
+	c.nodes[id].isQuorumBlocked = false
+	c.runUntilIdle()
+}
+
+func TestFailedAcquireLeavesHandleAndCausesNoEvent(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.unblockQuorum(nodeB)
+
+	c.runWithHints(2 * gracePeriod)
+
+	require.Empty(t, c.takeDelivered())
+	c.requireSuccess(c.call(nodeA, makeFencedRequest(c.handle, record.Increment(1))))
+}
+
+func TestFailedAcquireLeavesEventOfLostHolder(t *testing.T) {
+	for name, request := range map[string]Request{"plain": makeAcquire(0), "with a change": makeAcquire(0, record.Increment(1))} {
+		for _, isDetached := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := newEventCluster(t)
+				if isDetached {
+					c.nodes[nodeA].Detach(testKey, c.handle.Token())
+				} else {
+					c.expel(nodeA)
+				}
+				c.runFor(gracePeriod / 3)
+				c.failAcquire(nodeB, request)
+				c.unblockQuorum(nodeB)
+
+				c.requireLossAfter(gracePeriod * 2 / 3)
+			})
+		}
+	}
+}
+
+func TestFailedAcquireLeavesTokenAndGeneration(t *testing.T) {
+	c := newTestCluster(t)
+	continuation := makeConditionalAcquire(c.startSession(time.Hour))
+	continuation.Generation = 5
+	c.failAcquire(nodeB, makeAcquire(6))
+
+	continued := c.submit(nodeC, continuation)
+	c.runUntilIdle()
+	c.unblockQuorum(nodeB)
+
+	c.requireSuccess(continued)
+}
+
+func TestFailedAcquireOfNewKeyLeavesNoToken(t *testing.T) {
+	c := newTestCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.unblockQuorum(nodeB)
+
+	require.Zero(t, c.getStoredToken())
+	require.Zero(t, c.stored[testKey].Holder)
+}
+
+func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
+	c := newEventCluster(t)
+	first := makeAttempt(c.handle, "client", 1)
+	first.Operations = []record.Operation{record.Increment(1)}
+	c.failAcquire(nodeB, first)
+	c.unblockQuorum(nodeB)
+
+	require.Equal(t, clientapi.TakenOver, c.handle.LossReason())
+	c.requireSuccess(c.call(nodeC, makeAttempt(c.handle, "client", 2)))
+	c.runWithHints(2 * gracePeriod)
+	require.Empty(t, c.takeDelivered())
+}
+
+func TestRaceConditionMeetsProvisionalTokenOfPresentProcess(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	c.rejoin(nodeB)
+	c.packets = nil
+
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrUnavailable)
+	c.runFor(3 * time.Second)
+	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(c.handle)))
+}
+
+func TestRaceConditionMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrFenced)
+
+	c.rejoin(nodeB)
+	c.runFor(time.Second)
+
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrFenced, "a refusal is final")
+	c.requireLossAfter(gracePeriod - time.Second)
+}
+
+func TestRaceConditionMeetsReturnedTokenBeforeItsResume(t *testing.T) {
+	c := newTestCluster(t)
+	replaced, current := c.acquire(nodeA), c.acquire(nodeB)
+	c.tick(0)
+	c.rejoin(nodeB)
+
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrUnavailable)
+	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
+	require.False(t, isLost(current))
+}
+
+func TestRaceTwoFailedAcquiresAreWithdrawnInEitherOrder(t *testing.T) {
+	for _, order := range [][]clustermap.Incarnation{{nodeB, nodeC}, {nodeC, nodeB}} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		for _, id := range []clustermap.Incarnation{nodeB, nodeC} {
+			c.failAcquire(id, makeAcquire(0))
+			c.expel(id)
+		}
+		for _, id := range order {
+			c.rejoin(id)
+			c.runFor(time.Second)
+		}
+
+		c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Get())))
+	}
+}
+
+func TestRaceReplacedTokenIsDetachedBeforeWithdrawal(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	c.nodes[nodeA].Detach(testKey, c.handle.Token())
+	c.runUntilIdle()
+
+	c.rejoin(nodeB)
+
+	c.requireLossAfter(gracePeriod)
+}
+
+func TestRaceReplacedTokenIsReleasedAroundWithdrawal(t *testing.T) {
+	for isWithdrawnFirst, request := range map[bool]Request{false: makeAcquire(0), true: makeAcquire(0, record.Increment(1))} {
+		c := newEventCluster(t)
+		c.failAcquire(nodeB, request)
+		if isWithdrawnFirst {
+			c.unblockQuorum(nodeB)
+		}
+		c.expel(nodeB)
+		require.ErrorIs(t, c.call(nodeA, makeRelease(c.handle)).Err, clientapi.ErrFenced)
+
+		c.rejoin(nodeB)
+		c.runWithHints(2 * gracePeriod)
+
+		require.Empty(t, c.takeDelivered())
+		require.Zero(t, c.stored[testKey].Holder)
+	}
+}
+
+func TestTakeoversStoreOneReplacedTokenUntilFirstWrite(t *testing.T) {
+	c := newTestCluster(t)
+	c.acquire(nodeA)
+	c.acquire(nodeB)
+	handle := c.acquire(nodeC)
+	require.Len(t, decodeMetadata(c.stored[testKey].Metadata).Replaced, 1)
+
+	c.call(nodeC, makeFencedRequest(handle, record.Increment(1)))
+	require.Empty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
+}

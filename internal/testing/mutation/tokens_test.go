@@ -1,0 +1,109 @@
+package mutation
+
+// tokenMutations remove rules H14 to H16, H21, H22 and N6.
+var tokenMutations = []mutation{
+	{
+		"H14 a token is attached to an incarnation", "ownership.TestTokenOfRejoinedProcessStaysAttached",
+		replaceText("protocol/ownership/token.go", "l.clusterMap.FindMember(l.self).GetProcess()", "l.self"),
+	},
+	{
+		"H14 the limit ignores a new idle timeout", "ownership.TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads",
+		skipStatement("protocol/ownership/grace.go", "p.latest.holder = l.encodeAttachment(&p.latest, process)"),
+	},
+	{
+		"H14 a limit is stored in format 3", "ownership.TestFormat3StoresNeitherLimitNorReplacedToken",
+		forceTrue("protocol/ownership/token.go", "l.clusterMap.GetFormatVersion() >= processFormatVersion"),
+	},
+	{
+		"H15 a grant of a newer epoch confirms an absence", "presence.TestRaceRejoinIsNotInstalledWhenLimitPasses",
+		forceFalse("model/presence/timeline.go", "grant.Epoch != t.clusterMap.Epoch"),
+	},
+	{
+		"H15 an owner counts an absence without grants", "ownership.TestRaceOwnerHasNoGrantWhenLimitPasses",
+		replaceText("protocol/ownership/grace.go", "timeline.GetConfirmedTime()", "l.now.UnixMilli()"),
+	},
+	{
+		"H15 an absence continues across a skipped map", "presence.TestRaceMapBetweenTwoAbsencesIsSkipped",
+		forceFalse("model/presence/absences.go", "unseenJoinCount > 0"),
+	},
+	{
+		"H15 an unknown absence has lasted for ever", "presence.TestRaceObserverRestartsDuringAbsence simulator.TestRaceVotersRestartDuringAbsence",
+		replaceText("model/presence/absences.go", "return a.othersStartedAt", "return 0"),
+	},
+	{
+		"H16 an owner detaches any token without a handle", "ownership.TestRaceRecordIsLoadedLongBeforeResume",
+		replaceText("protocol/ownership/grace.go", "if limit == 0 {", "if true {"),
+	},
+	{
+		"H16 a voter hints at the departure", "replication.TestVoterHintsWhenAbsenceReachesLimit",
+		replaceText("protocol/replication/expiry.go", "versioned.DecodeHolderLimit(holder)", "0"),
+	},
+	{
+		"H16 the grace period counts from the detach", "ownership.TestGracePeriodCountsFromAbsence simulator.TestGracePeriodsEndOnTimeDuringRoll",
+		replaceText("protocol/ownership/grace.go", "l.getGraceStart(p) + l.getGracePeriod", "l.now.UnixMilli() + l.getGracePeriod"),
+	},
+	{
+		"H16 a new idle timeout counts from an earlier absence", "ownership.TestIdleTimeoutThatIsSetDuringAbsenceStartsThen",
+		forceFalse("protocol/ownership/grace.go", "l.host.GetTimeline().IsAbsent(process)"),
+	},
+	{
+		"H21 an acquire stores no replaced token", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent ownership.TestFailedAcquireLeavesEventOfLostHolder",
+		skipStatement("protocol/ownership/acquire.go", "p.saveToken()"),
+	},
+	{
+		"H21 a record is handed over before the withdrawal", "ownership.TestFailedAcquireLeavesTokenAndGeneration",
+		forceFalse("protocol/ownership/owner.go", "l.mustWithdraw(p)"),
+	},
+	{
+		"H21 a record stores only one replaced token", "ownership.TestRaceTwoFailedAcquiresAreWithdrawnInEitherOrder",
+		replaceText("protocol/ownership/withdrawal.go", "len(tokens)-maxReplacedTokens", "len(tokens)-1"),
+	},
+	{
+		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",
+		skipStatement("protocol/ownership/token_report.go", "token = tokenState{}"),
+	},
+	{
+		"H22 a token is restored after the changes of its successor", "ownership.TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried",
+		skipStatement("protocol/ownership/acquire.go", "p.latest.finalizeReplacements()"),
+	},
+	{
+		"H22 a token is restored after its refusal", "ownership.TestRaceConditionMeetsProvisionalTokenOfAbsentProcess",
+		skipStatement("protocol/ownership/withdrawal.go", "p.latest.finalizeReplacements()"),
+	},
+	{
+		"H22 a refusal does not wait for a present process", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
+		skipStatement("protocol/ownership/withdrawal.go", "return errProvisionalToken"),
+	},
+	{
+		"H22 a withdrawal causes the event of a released token", "ownership.TestRaceReplacedTokenIsReleasedAroundWithdrawal",
+		skipStatement("protocol/ownership/token.go", "l.releaseReplacedToken(p, token, isAbandoned)"),
+	},
+	{
+		"N6 an outage uses up the period of a detached token", "ownership.TestOutageRestartsGracePeriod simulator.TestGracePeriodsOutlastOutages",
+		replaceText("protocol/ownership/grace.go", "l.restartPeriods(p); ", ""),
+	},
+	{
+		"N6 an outage counts as an absence", "presence.TestGapIsOutageUnlessLeaderKnowsBetter",
+		replaceText("model/presence/timeline.go", "t.GetAvailableSince(partition))", "0)"),
+	},
+	{
+		"N6 an outage uses up the idle timeout of a session", "ownership.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
+		skipStatement("protocol/ownership/grace.go", "l.setRecord(p, current.WithIdleStart(idleStart))"),
+	},
+	{
+		"N6 a token ends as an outage begins", "ownership.TestOutageRestartsGracePeriod",
+		forceTrue("protocol/ownership/grace.go", "l.host.HasLease(l.now)"),
+	},
+	{
+		"N6 hung reads use up the grace period", "simulator.TestEveryExperiment",
+		forceFalse("protocol/ownership/grace.go", "now-p.latest.getEndTime() > l.config.MaxHintDelay.Milliseconds()"),
+	},
+	{
+		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",
+		forceFalse("model/presence/availability.go", "!canCommit(next, partition)"),
+	},
+	{
+		"N6 the restart of one node is an outage", "simulator.TestGracePeriodsEndOnTimeDuringRoll",
+		skipStatement("protocol/membership/presence.go", "return since"),
+	},
+}

@@ -1,0 +1,127 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// loseHolder returns a token with a loss event whose grace period has just begun.
+func (s *script) loseHolder(n *node, key string, isCrashed bool) keyToken {
+	p := n.process
+	token := s.execute(p, &operation{key: key, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}).token
+	if incarnation := p.core.Self(); isCrashed {
+		s.stopNode(n, false)
+		s.await("the expulsion", func() bool { return !s.invariants.newest.IsMember(incarnation) })
+	} else {
+		s.history.detached[keyToken{key, token}] = true
+		p.runStep(func() { p.core.Detach(key, token) })
+	}
+	return keyToken{key, token}
+}
+
+// awaitLoss returns the time of the event.
+func (s *script) awaitLoss(lost keyToken) time.Duration {
+	s.waitUntil(2*s.settings.config.Ownership.GracePeriod, func() error {
+		if s.history.reportedAt[lost] == 0 {
+			return fmt.Errorf("no event names %+v", lost)
+		}
+		return nil
+	})
+	return s.now
+}
+
+func (s *script) listVoterNodes(key string) (voters []*node) {
+	for _, replica := range s.getPartition(key).Voters {
+		voters = append(voters, s.findNode(replica.Incarnation))
+	}
+	return voters
+}
+
+func (s *script) restartInTurn(nodes []*node) {
+	for _, n := range nodes {
+		s.stopNode(n, false)
+		s.startNode(n)
+		s.awaitHealth()
+	}
+}
+
+func TestGracePeriodsOutlastOutages(t *testing.T) {
+	for name, listStopped := range map[string]func(*script) []*node{
+		"all nodes": func(s *script) []*node { return s.nodes },
+		"two voters": func(s *script) []*node {
+			voters := s.listVoterNodes("key")
+			slices.SortFunc(voters, func(a, b *node) int { return slices.Index(s.nodes, b) - slices.Index(s.nodes, a) })
+			return voters[:2]
+		},
+	} {
+		for _, isCrashed := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				runOnHealthyCluster(t, newStaticSettings(9), func(s *script) {
+					period, lease := s.settings.config.Ownership.GracePeriod, s.settings.leaseDuration
+					lost := s.loseHolder(s.nodes[8], "key", isCrashed)
+					s.startNode(s.nodes[8])
+					s.runFor(period / 2)
+					for _, n := range listStopped(s) {
+						s.stopNode(n, false)
+					}
+					s.runFor(period)
+					startedAt := s.now
+					s.startNodes()
+					s.awaitHealth()
+					recoveredAt := s.now
+
+					reportedAt := s.awaitLoss(lost)
+					require.Greater(t, reportedAt, startedAt+period)
+					require.Less(t, reportedAt, recoveredAt+period+2*lease)
+				})
+			})
+		}
+	}
+}
+
+// Neither an election nor the restart of a node is an outage.
+func TestGracePeriodsEndOnTimeDuringRoll(t *testing.T) {
+	for name, isCrashed := range map[string]bool{"detach": false, "crash": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnHealthyCluster(t, newProductionSettings(4), func(s *script) {
+				config, holder := &s.settings.config, s.listOthers(s.listVoterNodes("key")...)[0]
+				lost := s.loseHolder(holder, "key", isCrashed)
+				dueAt := s.now + config.Ownership.GracePeriod
+				s.startNode(holder)
+				s.runFor(config.Ownership.GracePeriod / 4)
+				if isCrashed {
+					s.restartInTurn([]*node{s.findLeader()})
+				} else {
+					s.restartInTurn(s.nodes)
+				}
+
+				reportedAt := s.awaitLoss(lost)
+				require.GreaterOrEqual(t, reportedAt, dueAt)
+				require.Less(t, reportedAt, dueAt+2*config.Replication.ExpiryInterval)
+			})
+		})
+	}
+}
+
+func TestRaceVotersRestartDuringAbsence(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(4), func(s *script) {
+		period, holder := s.settings.config.Ownership.GracePeriod, s.listOthers()[0]
+		s.runFor(period)
+		lost := s.loseHolder(holder, "key", true)
+		expelledAt := s.now
+		s.startNode(holder)
+		s.awaitHealth()
+		s.restartInTurn(s.listVoterNodes("key"))
+		restartedAt := s.now
+
+		reportedAt := s.awaitLoss(lost)
+		require.GreaterOrEqual(t, reportedAt, expelledAt+period)
+		require.Less(t, reportedAt, restartedAt+period+2*s.settings.leaseDuration)
+	})
+}
