@@ -18,8 +18,8 @@ type Entry struct {
 // each page of records, not to the whole scan.
 //
 // A scan is not a snapshot. It yields each record that exists throughout the
-// scan exactly once, in a state at least as new as at the start of the scan. It
-// reads from replicas, so it can also see a write that is not yet acknowledged.
+// scan exactly once, in a committed state that is at least as new as at the
+// start of the scan.
 func (n *Node) Scan(ctx context.Context) iter.Seq2[Entry, error] { return n.ScanPrefix(ctx, "") }
 
 // ScanPrefix is [Node.Scan] for the keys that start with prefix. The replicas still

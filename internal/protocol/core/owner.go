@@ -27,6 +27,8 @@ type ownerPlane struct {
 	// sender is the source of the message being handled, or 0. What the layers
 	// send to it meanwhile counts as a reply, which needs no answer.
 	sender clustermap.Incarnation
+	// scannedKeys has the records that scans may have loaded since the last tick.
+	scannedKeys []string
 	// waiting and process outlast an incarnation (H6, H7).
 	waiting waitingRequests
 	process ownership.Process
@@ -63,6 +65,8 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		for _, key := range c.voter.expiryHints.takeFirst(owner.layer.CountFreeHintSlots()) {
 			owner.layer.ExpireRecord(key)
 		}
+		owner.layer.EvictRecords(owner.scannedKeys)
+		owner.scannedKeys = nil
 		owner.client.Tick()
 		owner.layer.Tick()
 		commitLatency = owner.client.GetMeanLatency()

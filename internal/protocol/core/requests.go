@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
-	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 var (
@@ -128,16 +126,4 @@ func (c *Core) ReadFenced(key string, token uint64) (record.Record, bool) {
 		return layer.ReadFenced(key, token)
 	}
 	return "", false
-}
-
-// Scan reads the page of a partition's keys that follows afterKey, and moves no
-// record. done must not block or call the Core.
-func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options replication.ScanOptions, timeout time.Duration, done func(replication.ScanPage, error)) {
-	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
-	if c.owner.client == nil || c.owner.awaitsRestore() {
-		done(replication.ScanPage{}, c.owner.getWaitError())
-		return
-	}
-	c.owner.client.Scan(partition, afterKey, options, min(timeout, clientapi.MaxDuration), done)
 }

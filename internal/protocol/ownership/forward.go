@@ -27,7 +27,7 @@ func (l *Layer) startForward(o *origin) {
 		ConfigNumber: l.findPartition(o.key).ConfigNumber,
 		Turn:         o.queue[0].request.Turn,
 	}}
-	size, hasOrderedRead, hasOperations := 0, false, false
+	size, hasOrderedRead, justifiesMove := 0, false, false
 	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
 		t := o.queue[0]
 		if t.isDone() {
@@ -47,13 +47,13 @@ func (l *Layer) startForward(o *origin) {
 			break
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
-		hasOperations = hasOperations || len(next.Operations) > 0 && !next.Fenced
+		justifiesMove = justifiesMove || len(next.Operations) > 0 && !next.Fenced && !request.KeepsOwner
 		next.Operations = slices.Clone(next.Operations)
 		f.batch.Calls = append(f.batch.Calls, next)
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
 	}
-	f.batch.MayMove = hasOperations && f.batch.Turn == clientapi.NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
+	f.batch.MayMove = justifiesMove && f.batch.Turn == clientapi.NoTurn && !o.isDenied && l.drain == nil && l.hasRoomForRecord()
 	o.forward, o.isDenied = f, false
 	l.sendForward(o)
 }

@@ -43,6 +43,8 @@ type Request struct {
 	// Unordered declares that the client submits nothing that must follow this
 	// request before it completes. It allows larger forwarded batches.
 	Unordered bool
+	// KeepsOwner forbids moving the record from its owner to this node (O12).
+	KeepsOwner bool
 	// IsRestore marks a write of the backup that the cluster awaits (M10).
 	IsRestore bool
 	Turn      clientapi.Turn

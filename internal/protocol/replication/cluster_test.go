@@ -384,7 +384,7 @@ func (n *testNode) Now() clock.Instant {
 
 func (n *testNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
 	c := n.cluster
-	frame := wire.AppendFrame(nil, wire.Header{From: uint64(n.member.Incarnation), To: uint64(to), Epoch: n.clusterMap.Epoch}, message)
+	frame := wire.AppendFrame(nil, wire.Header{From: uint64(n.member.Incarnation), To: uint64(to), Epoch: n.clusterMap.Epoch, Version: wire.Version}, message)
 	c.packets = append(c.packets, packet{from: n, to: c.nodes[to-1], kind: message.Kind(), frame: frame})
 	c.sentCounts[message.Kind()]++
 	c.sentBytes += len(frame)

@@ -40,6 +40,9 @@ type Config struct {
 	// MaxPendingLoads limits the loads that await a disk read at a Voter, and
 	// MaxPendingPages the fetches and scans. It drops further ones.
 	MaxPendingLoads, MaxPendingPages int
+	// MaxTrackedMisses limits the loads of absent keys whose write-back a Voter still
+	// expects (R16). Reads of absent keys would otherwise use unbounded memory.
+	MaxTrackedMisses int
 
 	// CopyWindow limits the partitions that a Voter copies at once. Each has
 	// one request outstanding.
@@ -90,6 +93,7 @@ func DefaultConfig() Config {
 		MaxPendingAcknowledgements: 1 << 17,
 		MaxPendingLoads:            1 << 15,
 		MaxPendingPages:            1024,
+		MaxTrackedMisses:           1 << 13,
 
 		CopyWindow:      16,
 		CopyTimeout:     250 * time.Millisecond,

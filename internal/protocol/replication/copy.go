@@ -260,6 +260,8 @@ func (v *Voter) handleFetchReply(reply *FetchReply) {
 		if v.needsCopy(task, fetched) {
 			v.store.Put(uint32(task.partition), entry.Key, entry.Copy)
 			v.trackExpiry(task.partition, entry.Copy.Header)
+			v.trackStoredCopy(task.partition, entry.Key)
+			v.unsettled.recordWriteBack(entry.Key, entry.Copy.Version.Sequence)
 		}
 		v.stats.FetchedCopies++
 		v.stats.FetchedBytes += uint64(entry.countBytes())

@@ -95,6 +95,9 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 		return
 	}
 	held, found := v.store.GetHeader(uint32(partition), message.Key)
+	if held.Version.Sequence < message.Sequence {
+		v.trackLoad(message.Claim, found)
+	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):
 	case !found || message.OmitsValue:

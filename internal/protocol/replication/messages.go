@@ -265,6 +265,8 @@ type ScanReply struct {
 	Entries []Entry
 	// Truncated is set if the voter holds keys above the last entry.
 	Truncated bool
+	// UnsettledKeys names the entries that do not count towards a majority (R16).
+	UnsettledKeys []string
 }
 
 // Kind implements wire.Message.
@@ -275,6 +277,9 @@ func (m *ScanReply) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
 	wire.Slice(c, &m.Entries, wire.Struct)
 	wire.Bool(c, &m.Truncated)
+	if c.Version() >= 4 {
+		wire.Slice(c, &m.UnsettledKeys, wire.String)
+	}
 	if m.Truncated && len(m.Entries) == 0 {
 		c.Fail("truncated scan reply has no entries")
 	}

@@ -100,6 +100,7 @@ func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.Par
 		return false
 	}
 	v.trackExpiry(partition, message.Copy.Header)
+	v.trackStoredCopy(partition, message.Key)
 	return true
 }
 

@@ -29,15 +29,27 @@ type ScanOptions struct {
 
 // ScanPage is one page of a partition's records.
 type ScanPage struct {
-	// Entries is in key order and has no tombstones. It may be empty although
-	// Done is false. Copies have only a Header unless values were requested.
+	// Entries has no tombstones. It may be empty although Done is false. Copies
+	// have only a Header unless values were requested.
 	Entries []Entry
 	// Retained has the page's tombstones that have a Deadline. Their values may
 	// hold state that outlives a deletion, such as locks.
 	Retained []Entry
+	// Doubtful has the highest copies that may never commit. Only the owner of
+	// such a key knows its state (R16).
+	Doubtful []Entry
 	// NextKey is the afterKey of the next page, unless Done is set.
 	NextKey string
 	Done    bool
+}
+
+// AddCommitted adds entry to Entries or Retained, unless nothing of its record remains.
+func (p *ScanPage) AddCommitted(entry Entry) {
+	if !entry.Copy.Tombstone {
+		p.Entries = append(p.Entries, entry)
+	} else if entry.Copy.Deadline != 0 {
+		p.Retained = append(p.Retained, entry)
+	}
 }
 
 // scan is the part of a request that only scans need.
@@ -49,9 +61,8 @@ type scan struct {
 }
 
 // Scan reads one page of the keys above afterKey from a quorum, and moves
-// no record. An empty afterKey starts the partition. Each entry is the highest
-// version in the quorum, which may be a write that has not yet committed. done
-// is called exactly once, inside Scan only if the scan is refused.
+// no record. An empty afterKey starts the partition. done is called exactly
+// once, inside Scan only if the scan is refused. It may call the Client.
 func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options ScanOptions, timeout time.Duration, done func(ScanPage, error)) {
 	switch {
 	case c.closed:
@@ -76,7 +87,7 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 	// A read quorum may be lagging former voters. A write quorum cannot, so it
 	// shows every write that committed before the scan, as for a read (O7).
 	if outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false) {
-		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies), nil)
+		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies, len(c.getConfiguration(outstanding).Voters)), nil)
 	}
 }
 
@@ -88,11 +99,14 @@ func (c *Client) finishScan(finished *request, page ScanPage, err error) {
 
 // mergeScanReplies ends the page where the first truncated reply ends, because
 // the quorum has not answered for the keys above that.
-func mergeScanReplies(replies []*ScanReply) ScanPage {
-	page := ScanPage{Done: true}
+func mergeScanReplies(replies []*ScanReply, voterCount int) ScanPage {
+	page, isUnsettled := ScanPage{Done: true}, map[string]bool{}
 	var entries []Entry
 	for _, reply := range replies {
 		entries = append(entries, reply.Entries...)
+		for _, key := range reply.UnsettledKeys {
+			isUnsettled[key] = true
+		}
 		if reply.Truncated {
 			if lastKey := reply.Entries[len(reply.Entries)-1].Key; page.Done || lastKey < page.NextKey {
 				page.NextKey, page.Done = lastKey, false
@@ -102,15 +116,18 @@ func mergeScanReplies(replies []*ScanReply) ScanPage {
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Copy.Version.Compare(a.Copy.Version))
 	})
-	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
 	page.Entries = entries[:0]
-	for _, entry := range entries {
-		switch {
-		case !page.Done && entry.Key > page.NextKey:
-		case !entry.Copy.Tombstone:
-			page.Entries = append(page.Entries, entry)
-		case entry.Copy.Deadline != 0:
-			page.Retained = append(page.Retained, entry)
+	for rest := entries; len(rest) > 0 && (page.Done || rest[0].Key <= page.NextKey); {
+		highest, copyCount := rest[0], 0
+		for ; len(rest) > 0 && rest[0].Key == highest.Key; rest = rest[1:] {
+			if rest[0].Copy.Version == highest.Copy.Version {
+				copyCount++
+			}
+		}
+		if copyCount < clustermap.WriteQuorumSize(voterCount) || isUnsettled[highest.Key] {
+			page.Doubtful = append(page.Doubtful, highest)
+		} else {
+			page.AddCommitted(highest)
 		}
 	}
 	return page
@@ -140,7 +157,10 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
 		checkRequest: func() bool { return v.checkConfigNumber(from, message.Partition, message.ConfigNumber) != nil },
 		sendReply: func(entries []Entry) {
-			v.host.Send(from, wire.BulkLane, &ScanReply{Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys)})
+			v.host.Send(from, wire.BulkLane, &ScanReply{
+				Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys),
+				UnsettledKeys: v.unsettled.listKeys(message.Partition, entries),
+			})
 		},
 	})
 }

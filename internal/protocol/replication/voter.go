@@ -68,6 +68,8 @@ type Voter struct {
 	purges   []*purgeTask
 	discards []scheduledDiscard
 	expiry   expirySweep
+	// unsettled is reported to scans.
+	unsettled unsettledCopies
 	// writeReply is reused by ownerAcknowledgements.
 	writeReply WriteReply
 	// indexBuffer is the reused result of listIndex.
@@ -84,6 +86,7 @@ func NewVoter(config Config, self clustermap.Incarnation, clusterMap *clustermap
 		store:      store,
 		host:       host,
 		partitions: make([]partitionState, len(clusterMap.Partitions)),
+		unsettled:  newUnsettledCopies(),
 
 		proxyAcknowledgements: newProxyQueue(host),
 	}
@@ -118,6 +121,9 @@ func (v *Voter) applyConfigurations(previous *clustermap.Map) {
 		if previous != nil && !v.servesReads(previous.Partitions[index]) {
 			v.partitions[partition].expiryCheckAt = 0
 		}
+		if len(configuration.Next) == 0 {
+			delete(v.unsettled.reconfigured, partition)
+		}
 		v.resetCopy(partition)
 		v.resolvePurge(partition, now)
 		v.scheduleDiscard(partition, now)
@@ -143,6 +149,7 @@ func (v *Voter) Tick() {
 func (v *Voter) OnSynced(position uint64) {
 	v.assertWasWritten(position)
 	v.syncedPosition = max(v.syncedPosition, position)
+	v.unsettled.recordSync(v.syncedPosition)
 	v.proxyAcknowledgements.sendUpTo(v.syncedPosition)
 	v.ownerAcknowledgements.sendUpTo(v.syncedPosition)
 	v.reportSyncedCopies()
@@ -231,15 +238,23 @@ func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) 
 	if isNew := !found || held.Version != version; isNew && !v.storeWrite(from, partition, message) {
 		return 0, false
 	}
+	if held.Version.Sequence != version.Sequence {
+		v.unsettled.recordWriteBack(message.Key, version.Sequence)
+	}
 	if task := v.partitions[partition].copy; task != nil {
 		task.recordAcceptedWrite(message.Key)
 	}
 	v.stats.AcceptedWrites++
-	if v.clusterMap.Settings.MemoryDurability && len(configuration.Voters) > 1 {
-		return 0, true // A second voter replaces the sync.
+	if !v.needsSync(configuration) {
+		return 0, true
 	}
 	// The latest position covers the write even if an earlier message stored it.
 	return v.store.Position(), true
+}
+
+// needsSync is false with memory durability, where a second voter replaces the sync.
+func (v *Voter) needsSync(configuration *clustermap.Partition) bool {
+	return !v.clusterMap.Settings.MemoryDurability || len(configuration.Voters) <= 1
 }
 
 // handleConfirm applies the checks of a write, and stores nothing (O7).

@@ -17,9 +17,8 @@ import (
 // scanConcurrency is the number of partitions that Count and VisitRecords read at once.
 const scanConcurrency = 8
 
-// Scan returns the page of a partition's records that follows afterKey, and
-// moves none of them. A record whose expiry has passed but is not yet committed
-// is at most in Retained, since its locks may be live. Every error is retryable.
+// Scan returns the committed state of the page of a partition's records that
+// follows afterKey, and moves none of them. Every error is retryable.
 func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options replication.ScanOptions) (replication.ScanPage, error) {
 	if err := ctx.Err(); err != nil {
 		return replication.ScanPage{}, WrapUnavailable(err)
@@ -41,17 +40,6 @@ func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, after
 		if result.err != nil {
 			return replication.ScanPage{}, WrapUnavailable(fmt.Errorf("scan partition %d: %w", partition, result.err))
 		}
-		now, err := n.WaitForClusterTime(ctx)
-		if err != nil {
-			return replication.ScanPage{}, err
-		}
-		result.page.Entries = slices.DeleteFunc(result.page.Entries, func(entry replication.Entry) bool {
-			isExpired := entry.Copy.Deadline != 0 && entry.Copy.Deadline <= now.UnixMilli()
-			if isExpired && options.WithValues {
-				result.page.Retained = append(result.page.Retained, entry)
-			}
-			return isExpired
-		})
 		return result.page, nil
 	}
 }

@@ -22,7 +22,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R1 a sole voter acknowledges from memory", "replication.TestSoleRaftVoterSyncsDespiteMemoryDurability",
-		forceTrue("protocol/replication/voter.go", "len(configuration.Voters) > 1"),
+		forceFalse("protocol/replication/voter.go", "len(configuration.Voters) <= 1"),
 	},
 	{
 		"R1 any fsync releases every acknowledgement", "replication.TestAcknowledgementWaitsForItsOwnSync",
@@ -150,6 +150,30 @@ var replicationMutations = []mutation{
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
 		replaceText("protocol/replication/scan.go", "hasWriteQuorum(c.getConfiguration(outstanding), false)", "hasReadQuorum(c.getConfiguration(outstanding))"),
+	},
+	{
+		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits",
+		forceFalse("protocol/replication/scan.go", "copyCount < clustermap.WriteQuorumSize(voterCount)"),
+	},
+	{
+		"R16 a scan trusts unsynced copies", "replication.TestScanDoubtsUnsyncedCopyOfMajority",
+		forceFalse("protocol/replication/unsettled.go", "unsynced[key]"),
+	},
+	{
+		"R16 a scan trusts copies that the next voters may lack", "replication.TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy",
+		forceFalse("protocol/replication/unsettled.go", "reconfigured[key]"),
+	},
+	{
+		"R16 a scan trusts copies that a load has missed", "replication.TestRaceAbandonedWriteReachesMajorityAfterLoad",
+		forceFalse("protocol/replication/unsettled.go", "u.loadSequences[key] > sequence"),
+	},
+	{
+		"R16 a scan trusts a deadline that has passed", "simulator.TestScanReturnsRecordWhoseScannedDeadlineHasPassed",
+		forceFalse("protocol/core/scan.go", "mayHaveExpired(entry.Copy.Deadline, now)"),
+	},
+	{
+		"R16 a scan moves a doubtful record", "simulator.TestScanReadsDoubtfulKeyWithoutMovingIt",
+		replaceText("protocol/core/scan.go", "KeepsOwner: true", "KeepsOwner: false"),
 	},
 	{
 		"R5 a copy reads one source", "replication.TestCopyNeedsReadQuorumOfDistinctSources",

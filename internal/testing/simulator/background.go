@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// This file checks the features that leave no entry in the history.
+// This file checks scans and background work.
 
 // startScan asserts that a scan lists each record of a partition that
 // committed before it began, or a later state of that record.
@@ -22,6 +22,7 @@ func (w *workload) startScan(p *process) {
 	partition := newest.HashKey(w.drawKey().name)
 	expected, listed := maps.Clone(w.invariants.commits), map[string]versioned.Version{}
 	maps.DeleteFunc(expected, func(key string, _ versioned.Header) bool { return newest.HashKey(key) != partition })
+	callIndex := w.history.lastIndex + 1
 	var scanPage func(afterKey string)
 	handlePage := func(page replication.ScanPage, err error) {
 		if err != nil || p.isDead {
@@ -32,7 +33,7 @@ func (w *workload) startScan(p *process) {
 			listed[entry.Key] = entry.Copy.Version
 		}
 		if page.Done {
-			w.checkScan(expected, listed)
+			w.checkScan(callIndex, expected, listed)
 		} else {
 			w.schedule(0, func() { scanPage(page.NextKey) })
 		}
@@ -45,17 +46,31 @@ func (w *workload) startScan(p *process) {
 	scanPage("")
 }
 
-func (w *workload) checkScan(expected map[string]versioned.Header, listed map[string]versioned.Version) {
+func (w *workload) checkScan(callIndex int64, expected map[string]versioned.Header, listed map[string]versioned.Version) {
 	w.counters["scans"]++
 	for _, key := range slices.Sorted(maps.Keys(expected)) {
 		version, isListed := listed[key]
 		if !isListed {
 			version = w.invariants.tombstones[key]
 		}
-		if version.Compare(expected[key].Version) < 0 {
-			w.fail("a scan missed a commit: %q has %+v, expected %+v (listed: %t)", key, version, expected[key], isListed)
+		switch {
+		case version.Compare(expected[key].Version) >= 0:
+		case isListed:
+			w.fail("a scan missed a commit: %q has %+v, expected %+v", key, version, expected[key])
+		default:
+			// The owner may have answered between two operations of one commit.
+			w.history.recordScan(key, callIndex, 0)
 		}
 	}
+}
+
+// recordScan requires that key has had value since callIndex (R16).
+func (h *history) recordScan(key string, callIndex, value int64) *operation {
+	o := &operation{key: key, isScan: true, outcome: outcomeSucceeded, result: result{observed: snapshot{value: value}}}
+	h.recordCall(o)
+	h.recordReturn(o)
+	o.callIndex, o.calledAt = callIndex, 0
+	return o
 }
 
 // awaitCopies runs until, for each key, isSettled is true of the header on some voter that has the last commit.

@@ -166,6 +166,9 @@ func (r recordState) apply(o *operation) (recordState, bool) {
 		next, _ := r.applyWrite(o)
 		return next, true
 	}
+	if o.isScan {
+		return r, o.result.observed.value == r.value
+	}
 	if o.result.observed != r.getSnapshot() {
 		return r, false
 	}

@@ -98,6 +98,8 @@ type operation struct {
 	expected snapshot
 	revision versioned.Version
 
+	// isScan marks a read that observes only the value.
+	isScan bool
 	// followsAcquire is set if an acquire of the key may have run before the operation.
 	followsAcquire bool
 

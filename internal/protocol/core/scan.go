@@ -1,0 +1,107 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// pageScan reads one page from the voters, and then its doubtful keys from their owners (R16).
+type pageScan struct {
+	core    *Core
+	options replication.ScanOptions
+	// deadline is monotonic.
+	deadline time.Duration
+	done     func(replication.ScanPage, error)
+
+	page replication.ScanPage
+	// pendingCount counts the owners' reads in progress, and err is their first failure.
+	pendingCount int
+	err          error
+}
+
+// Scan reads the committed state of the page of a partition's keys that follows afterKey,
+// and moves no record. The page has no Doubtful entries. done must not block or call the Core.
+func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options replication.ScanOptions, timeout time.Duration, done func(replication.ScanPage, error)) {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.client == nil || c.owner.awaitsRestore() {
+		done(replication.ScanPage{}, c.owner.getWaitError())
+		return
+	}
+	timeout = min(timeout, clientapi.MaxDuration)
+	scan := &pageScan{core: c, options: options, deadline: c.host.Now().Monotonic + timeout, done: done}
+	c.owner.client.Scan(partition, afterKey, options, timeout, scan.handleVoterPage)
+}
+
+func (s *pageScan) handleVoterPage(page replication.ScanPage, err error) {
+	now, doubtful := s.core.host.Now(), page.Doubtful
+	page.Doubtful = nil
+	page.Entries = slices.DeleteFunc(page.Entries, func(entry replication.Entry) bool {
+		isDoubtful := mayHaveExpired(entry.Copy.Deadline, now)
+		if isDoubtful {
+			doubtful = append(doubtful, entry)
+		}
+		return isDoubtful
+	})
+	if len(doubtful) == 0 {
+		s.done(page, err)
+		return
+	}
+	s.page, s.pendingCount = page, len(doubtful)
+	for _, entry := range doubtful {
+		// A Timeout of 0 would select the default.
+		s.readFromOwner(entry.Key, entry.Copy.Version, max(s.deadline-now.Monotonic, time.Nanosecond))
+	}
+}
+
+// mayHaveExpired is no proof of an expiry, because the owner may have extended deadline.
+func mayHaveExpired(deadline int64, now clock.Instant) bool {
+	return deadline != 0 && (deadline <= now.UnixMilli() || !now.IsSynchronized())
+}
+
+// readFromOwner adds the record of key to the page. If it has no owner, this node loads
+// it, commits it (R4) and releases it at the next tick.
+func (s *pageScan) readFromOwner(key string, scanned versioned.Version, timeout time.Duration) {
+	operation := record.GetType()
+	if s.options.WithValues {
+		operation = record.Read()
+	}
+	request := &ownership.Request{Key: key, Operations: []record.Operation{operation}, KeepsOwner: true, Unordered: true, Timeout: timeout}
+	request.Done = func(*ownership.Request) {
+		if owner := &s.core.owner; request.AttemptCount > 0 {
+			owner.scannedKeys = append(owner.scannedKeys, key)
+		}
+		if s.err = cmp.Or(s.err, request.Err); s.err == nil {
+			s.page.AddCommitted(replication.Entry{Key: key, Copy: makeScannedCopy(scanned, &request.Results[0])})
+		} else {
+			s.page = replication.ScanPage{}
+		}
+		if s.pendingCount--; s.pendingCount == 0 {
+			s.done(s.page, s.err)
+		}
+	}
+	s.core.submitLocked(request)
+}
+
+// makeScannedCopy converts an owner's result. The Version of the copy is only an upper
+// bound of those in its record: the version that was scanned, or a later revision.
+func makeScannedCopy(scanned versioned.Version, result *record.Result) versioned.Copy {
+	current := result.Record()
+	header := versioned.Header{Version: scanned, Deadline: current.ExpiresAt(), Tombstone: !result.Found}
+	if header.Tombstone {
+		header.Deadline = current.RetainUntil()
+	}
+	if current.Revision().Compare(scanned) > 0 {
+		header.Version = current.Revision()
+	}
+	return versioned.Copy{Header: header, Value: string(current)}
+}

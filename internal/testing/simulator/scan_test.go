@@ -1,0 +1,93 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// scanValue returns the value of key in a scan by n, or 0 if the scan omits it.
+func (s *script) scanValue(n *node, key string) (value int64) {
+	isDone, p := false, n.process
+	p.runStep(func() {
+		options := replication.ScanOptions{Prefix: key, WithValues: true}
+		p.core.Scan(s.invariants.newest.HashKey(key), "", options, 10*time.Second, func(page replication.ScanPage, err error) {
+			require.NoError(s.t, err)
+			if isDone = true; len(page.Entries) > 0 {
+				value = parseRecord(getRecord(&page.Entries[0].Copy)).observed.value
+			}
+		})
+	})
+	s.await("the scan", func() bool { return isDone })
+	return value
+}
+
+func (s *script) listVoters(key string) (voters []*node) {
+	for _, replica := range s.getPartition(key).Voters {
+		voters = append(voters, s.findNode(replica.Incarnation))
+	}
+	return voters
+}
+
+// The write reaches one voter, which answers the scan but not the next owner's load.
+func TestScanOmitsWriteThatNeverCommits(t *testing.T) {
+	for _, write := range []action{actionDelete, actionSet} {
+		t.Run(actionNames[write], func(t *testing.T) {
+			runOnHealthyCluster(t, newStaticSettings(7), func(s *script) {
+				const key = "key"
+				voters, scanner := s.listVoters(key), s.findLeader()
+				owner := s.listOthers(voters...)[0]
+				token := s.acquireAndIncrement(owner, key)
+				s.runFor(s.settings.leaseDuration)
+				s.network.intercept = func(sent *packet) bool {
+					kind := sent.getKind()
+					return kind == replication.KindWriteRequest && sent.source == owner && sent.getRecipient() != voters[0].process.core.Self() ||
+						kind == replication.KindLoadReply && sent.source == voters[0] ||
+						kind == replication.KindScanReply && sent.source == voters[2]
+				}
+				s.startOperation(owner, &operation{key: key, action: write, token: token})
+				s.runFor(s.settings.leaseDuration / 4)
+				s.stopNode(owner, false)
+
+				require.EqualValues(t, 1, s.scanValue(scanner, key))
+				s.await("the release of the loaded record", func() bool { return len(scanner.process.core.ListOwned()) == 0 })
+				require.EqualValues(t, 1, s.readValue(scanner, key))
+			})
+		})
+	}
+}
+
+func TestScanReadsDoubtfulKeyWithoutMovingIt(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(7), func(s *script) {
+		const key = "key"
+		voters := s.listVoters(key)
+		owner := s.listOthers(voters...)[0]
+		s.network.intercept = func(sent *packet) bool {
+			return sent.getKind() == replication.KindWriteRequest && sent.getRecipient() == voters[0].process.core.Self() ||
+				sent.getKind() == replication.KindScanReply && sent.source == voters[2]
+		}
+		s.execute(owner.process, &operation{key: key, action: actionIncrement})
+
+		require.EqualValues(t, 1, s.scanValue(s.findLeader(), key))
+		require.Len(t, owner.process.core.ListOwned(), 1)
+	})
+}
+
+// The owner removes the expiry in time, but the voters have answered the scan before that.
+func TestScanReturnsRecordWhoseScannedDeadlineHasPassed(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		const key, timeToLive = "key", 100 * time.Millisecond
+		owner := s.listOthers()[0]
+		s.execute(owner.process, &operation{key: key, action: actionSetExpiring, timeToLive: timeToLive})
+		s.runFor(timeToLive / 4)
+		replies, persist := s.holdMessages("replication.ScanReply"), &operation{key: key, action: actionSet}
+		s.schedule(timeToLive/8, func() { s.startOperation(owner, persist) })
+		s.schedule(timeToLive, func() { s.releaseMessages(replies) })
+
+		scanned := s.scanValue(s.findLeader(), key)
+		require.Equal(t, persist.getValue(), scanned)
+	})
+}
