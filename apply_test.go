@@ -146,7 +146,7 @@ func TestQueueReplicatesAsPatches(t *testing.T) {
 		_, err := handle.Apply(t.Context(), []roamkv.Change{roamkv.Enqueue(string(entry)), roamkv.TrimQueue(uint64(max(0, index-entryCount)))})
 		require.NoError(t, err)
 	}
-	sentBytes := cluster.Internal(0).ReadStats().Transport.BytesSent
+	sentBytes := cluster.Internal(0).Monitor().ReadStats().Transport.BytesSent
 	require.Greater(t, sentBytes, uint64(writeCount*entryBytes))
 	require.Less(t, sentBytes, uint64(writeCount*entryCount*entryBytes/2))
 }

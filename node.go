@@ -65,7 +65,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.Wai
 // written, and whether the records that it stored before a restart have two current
 // copies. It is false until an awaited backup is restored, which
 // [Node.WaitUntilReady] does not wait for, since the restore needs this node.
-func (n *Node) IsReady() bool { return n.internal.IsReadyForClients() }
+func (n *Node) IsReady() bool { return n.internal.Monitor().IsReadyForClients() }
 
 // Drain makes the node leave the cluster without stalling any request. It
 // refuses new acquires, ends its handles over [Config.DrainPeriod], and passes

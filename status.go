@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // Status is one node's view of itself and its cluster.
@@ -50,18 +50,18 @@ type Member struct {
 
 // Status returns the node's view, without contacting any other node.
 func (n *Node) Status() Status {
-	internal, stats, view := n.internal.Status(), n.internal.ReadStats(), n.internal.GetClusterView()
+	internal, stats, view := n.internal.Status(), n.internal.Monitor().ReadStats(), n.internal.Monitor().GetClusterView()
 	owned, current, health := &stats.Ownership, view.Map, &view.Health
 	status := Status{
 		Name:              n.internal.Name(),
 		Address:           n.internal.Address(),
-		Ready:             n.internal.IsReadyForClients(),
+		Ready:             n.internal.Monitor().IsReadyForClients(),
 		OwnedRecords:      owned.OwnedRecords,
 		OwnedBytes:        owned.OwnedBytes,
 		Handles:           owned.Handles,
 		UnverifiedHandles: owned.UnverifiedHandles,
 		Leader:            internal.Leader,
-		Warnings:          node.FormatProblems(slices.Concat(n.internal.ListOwnProblems(), stats.ListProblems(), n.internal.ListClusterProblems(view))),
+		Warnings:          monitor.FormatProblems(slices.Concat(n.internal.Monitor().ListOwnProblems(), stats.ListProblems(), n.internal.Monitor().ListClusterProblems(view))),
 	}
 	if current == nil {
 		return status

@@ -4,12 +4,13 @@ import (
 	"net/url"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // buildReport describes the listeners for the status of the cluster.
-func (s *Server) buildReport(policy access.Policy, version, peerAddress string) node.ServerReport {
-	report := node.ServerReport{Version: version, HasHTTP: s.http != nil, IsAtConnectionLimit: s.client != nil && s.client.IsAtConnectionLimit()}
+func (s *Server) buildReport(policy access.Policy, version, peerAddress string) monitor.ServerReport {
+	report := monitor.ServerReport{Version: version, HasHTTP: s.http != nil, IsAtConnectionLimit: s.client != nil && s.client.IsAtConnectionLimit()}
 	if s.http != nil {
 		report.URL = buildURL(s.http.Address(), peerAddress, policy.UsesTLS())
 	}

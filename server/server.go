@@ -19,6 +19,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
@@ -184,7 +185,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	go policy.ReadOnlyPasswordFile.FollowChanges(reloadContext)
 	internal := node.From(embedded)
 	s.collector = admin.NewCollector(adminConfig, internal)
-	internal.SetServerReporter(func() node.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
+	internal.Monitor().SetServerReporter(func() monitor.ServerReport { return s.buildReport(policy, config.Version, internal.Address()) })
 	return s, nil
 }
 

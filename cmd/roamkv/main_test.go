@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -102,7 +102,7 @@ func TestStatusSaysWhichNodePartitionsWaitFor(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, printStatus(&output, &admin.Overview{Status: admin.Status{
 		Nodes:    []admin.Member{{Name: "edge-1"}},
-		Problems: []node.Problem{{IsCritical: true, Cause: "2 partitions wait for edge-7", Repair: "start the node"}},
+		Problems: []monitor.Problem{{IsCritical: true, Cause: "2 partitions wait for edge-7", Repair: "start the node"}},
 	}}))
 	require.Regexp(t, `edge-1 .* no answer`, output.String())
 	require.Contains(t, output.String(), "Problem: 2 partitions wait for edge-7\n  What to do: start the node\n")

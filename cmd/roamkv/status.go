@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 const (
@@ -64,7 +64,7 @@ func printStatus(output io.Writer, overview *admin.Overview) error {
 		if recovery.EndedAt.IsZero() {
 			duration += " so far"
 		}
-		return []any{formatTime(recovery.StartedAt), formatSeconds(recovery.OutageSeconds, 100*time.Millisecond), duration, node.FormatNames(recovery.Nodes)}
+		return []any{formatTime(recovery.StartedAt), formatSeconds(recovery.OutageSeconds, 100*time.Millisecond), duration, monitor.FormatNames(recovery.Nodes)}
 	})
 	addSection(rows, selectRecent(status.Departures), "DEPARTED REASON TIME", func(departure admin.Departure) []any {
 		return []any{departure.Name, departure.Reason, formatTime(departure.Time)}
@@ -117,7 +117,7 @@ func addSection[T any](rows table, elements []T, headings string, listCells func
 	}
 }
 
-func addProblems(rows table, problems []node.Problem) {
+func addProblems(rows table, problems []monitor.Problem) {
 	if len(problems) > 0 {
 		rows.addRow()
 	}

@@ -162,7 +162,7 @@ func (d *daemon) waitUntilReady(ctx context.Context) error {
 		err := d.node.WaitUntilReady(attempt)
 		cancel()
 		switch {
-		case err == nil && node.From(d.node).IsReadyForRestore():
+		case err == nil && node.From(d.node).Monitor().IsReadyForRestore():
 			d.logger.Warn("serving no client until 'roamkv restore' has finished")
 			return nil
 		case err == nil:
@@ -171,7 +171,7 @@ func (d *daemon) waitUntilReady(ctx context.Context) error {
 		case !errors.Is(err, roamkv.ErrUnavailable):
 			return err
 		case ctx.Err() == nil:
-			d.logger.Warn("not ready", "reason", node.From(d.node).DescribeUnreadiness())
+			d.logger.Warn("not ready", "reason", node.From(d.node).Monitor().DescribeUnreadiness())
 		}
 	}
 	return nil

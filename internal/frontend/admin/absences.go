@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // listAbsences adds to the recorded absences the nodes that the cluster still counts
 // on, and the silent members. The result is sorted by name.
-func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []clustermap.Coordinator) []Absence {
+func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []clustermap.Coordinator) []Absence {
 	byName := map[string]Absence{}
 	addNode := func(name, zone, address string) {
 		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String()}, Zone: zone, Address: address}
@@ -35,7 +35,7 @@ func listAbsences(recorded []Absence, view *node.ClusterView, coordinators []clu
 		}
 	}
 	absences := slices.AppendSeq([]Absence{}, maps.Values(byName))
-	slices.SortFunc(absences, func(a, b Absence) int { return node.CompareNames(a.Name, b.Name) })
+	slices.SortFunc(absences, func(a, b Absence) int { return monitor.CompareNames(a.Name, b.Name) })
 	return absences
 }
 
@@ -43,11 +43,11 @@ func (s *Status) isAbsent(name string) bool {
 	return slices.ContainsFunc(s.Absent, func(absence Absence) bool { return absence.Name == name })
 }
 
-func describeAbsences(absences []Absence) node.Problem {
-	problem := node.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is gone for good"}
+func describeAbsences(absences []Absence) monitor.Problem {
+	problem := monitor.Problem{Repair: "start each with 'roamkv serve', or run 'roamkv remove NODE' if it is gone for good"}
 	for _, absence := range absences {
 		problem.Nodes = append(problem.Nodes, absence.Name)
 	}
-	problem.Cause = "not running: " + node.FormatNames(problem.Nodes)
+	problem.Cause = "not running: " + monitor.FormatNames(problem.Nodes)
 	return problem
 }

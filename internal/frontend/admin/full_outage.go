@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // restartPeriod follows the first lease after a full outage. Failures that a node records
@@ -12,7 +12,7 @@ import (
 const restartPeriod = 2 * time.Second
 
 // findFullOutage returns the period in which most of the nodes were down, and none had a lease.
-func findFullOutage(reports map[string]*node.Report) (outage Recovery, found bool) {
+func findFullOutage(reports map[string]*monitor.Report) (outage Recovery, found bool) {
 	for _, report := range reports {
 		if report.Downtime != nil && (outage.EndedAt.IsZero() || report.Downtime.EndedAt.Before(outage.EndedAt)) {
 			outage.EndedAt = report.Downtime.EndedAt
@@ -29,7 +29,7 @@ func findFullOutage(reports map[string]*node.Report) (outage Recovery, found boo
 }
 
 // addFullOutage adds the outage that ended the previous processes, and their histories.
-func (h *history) addFullOutage(reports map[string]*node.Report, partitionCount int) {
+func (h *history) addFullOutage(reports map[string]*monitor.Report, partitionCount int) {
 	outage, found := findFullOutage(reports)
 	if !found || h.StartedAt.Before(outage.StartedAt) {
 		return
@@ -42,7 +42,7 @@ func (h *history) addFullOutage(reports map[string]*node.Report, partitionCount 
 	missedSeconds := first.StartedAt.Sub(outage.StartedAt).Seconds()
 	first.StartedAt, first.DurationSeconds, first.OutageSeconds = outage.StartedAt, first.DurationSeconds+missedSeconds, first.OutageSeconds+missedSeconds
 	first.PeakDegradedPartitions, first.PeakUnavailablePartitions = partitionCount, partitionCount
-	first.Nodes = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(first.Nodes, outage.Nodes)), node.CompareNames))
+	first.Nodes = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(first.Nodes, outage.Nodes)), monitor.CompareNames))
 	for index := range h.Departures {
 		if departure := &h.Departures[index]; departure.Time.Before(restartEndedAt) {
 			departure.Time = outage.StartedAt

@@ -9,12 +9,13 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 const (
 	// historyTopic is answered with a history. removalTopic names a node that an operator has removed.
-	historyTopic node.Topic = "history"
-	removalTopic node.Topic = "removal"
+	historyTopic query.Topic = "history"
+	removalTopic query.Topic = "removal"
 
 	historyPollInterval = 250 * time.Millisecond
 	maxDepartureCount   = 64
@@ -92,7 +93,7 @@ func (l *historyLog) forgetAbsence(name string) {
 func (l *historyLog) observeNode(source *node.Node) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	view, now := source.GetClusterView(), time.Now()
+	view, now := source.Monitor().GetClusterView(), time.Now()
 	if l.startedAt = cmp.Or(l.startedAt, now); view.Map == nil {
 		return
 	}

@@ -32,7 +32,7 @@ func (c *Client) ListKeys(ctx context.Context, prefix, cursor string) (KeyPage, 
 
 func (s *Server) listKeys(request *http.Request) (any, error) {
 	current, query := s.node.Map(), request.URL.Query()
-	if !s.node.IsReadyForClients() || current == nil {
+	if !s.monitor.IsReadyForClients() || current == nil {
 		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
 	}
 	partition, afterKey, err := parseKeyCursor(query.Get("cursor"), len(current.Partitions))

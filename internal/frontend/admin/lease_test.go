@@ -34,5 +34,5 @@ func TestSafeToStopWaitsForLateRenewal(t *testing.T) {
 	safety, err := c.getClient(0).CheckSafeToStop(t.Context(), nil)
 	require.NoError(t, err)
 	require.False(t, safety.IsSafe)
-	require.True(t, time.Since(calledAt) >= time.Second || !served.HasJustLostLease(served.GetClusterView()))
+	require.True(t, time.Since(calledAt) >= time.Second || !served.Monitor().HasJustLostLease(served.Monitor().GetClusterView()))
 }

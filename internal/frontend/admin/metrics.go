@@ -10,6 +10,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
@@ -28,7 +29,7 @@ type collector struct{ server *Server }
 
 // NewCollector returns the metrics of source, without a listener.
 func NewCollector(config Config, source *node.Node) prometheus.Collector {
-	return collector{&Server{config: config, node: source}}
+	return collector{&Server{config: config, node: source, monitor: source.Monitor()}}
 }
 
 // Describe implements prometheus.Collector. It declares an unchecked collector.
@@ -36,7 +37,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	sink, stats := metricSink(metrics), c.server.node.ReadStats()
+	sink, stats := metricSink(metrics), c.server.node.Monitor().ReadStats()
 	sink.addCluster(c.server.buildStatus(stats), stats)
 	if !stats.IsMissing {
 		sink.addOwnership(stats)
@@ -70,7 +71,7 @@ func (m metricSink) addFlag(name string, isSet bool, help string) {
 	m.addGauge(name, value, help)
 }
 
-func (m metricSink) addCluster(status Status, stats node.Stats) {
+func (m metricSink) addCluster(status Status, stats monitor.Stats) {
 	m.addMetric("build_info", "Always 1; the label has the release.", prometheus.GaugeValue, 1, prometheus.Labels{"version": status.Self.Version})
 	m.addFlag("ready", status.Self.IsReady, "Whether the node can serve.")
 	m.addCounter("log_dropped_records", asynclog.GetDroppedCount(), "Log records that the process lost, because their destination was blocked or failed.")
@@ -96,7 +97,7 @@ func (m metricSink) addCluster(status Status, stats node.Stats) {
 	m.addCounter("leader_changes", stats.Membership.LeaderChanges, "Changes of leader that this node saw.")
 }
 
-func (m metricSink) addOwnership(stats node.Stats) {
+func (m metricSink) addOwnership(stats monitor.Stats) {
 	owner := stats.Ownership
 	m.addGauge("owned_records", owner.OwnedRecords, "Records in the node's memory.")
 	m.addGauge("owned_bytes", int(owner.OwnedBytes), "Size of the records in the node's memory.")
@@ -136,7 +137,7 @@ func (m metricSink) addLatency(action string, histogram *clientapi.LatencyHistog
 	m <- prometheus.MustNewConstHistogram(description, count, histogram.SumSeconds, buckets)
 }
 
-func (m metricSink) addReplication(stats node.Stats) {
+func (m metricSink) addReplication(stats monitor.Stats) {
 	voter, disk := stats.Voter, stats.Storage
 	m.addCounter("replication_retransmissions", stats.Client.Retransmissions, "Requests sent to replicas again.")
 	m.addCounter("replication_proxied_writes", stats.Client.ProxiedWrites, "Writes sent to their replicas through one of them.")
@@ -156,7 +157,7 @@ func (m metricSink) addReplication(stats node.Stats) {
 	m.addCounter("storage_compacted_bytes", disk.CompactedBytes, "Bytes rewritten by compaction.")
 }
 
-func (m metricSink) addTransport(stats node.Stats) {
+func (m metricSink) addTransport(stats monitor.Stats) {
 	peers := stats.Transport
 	m.addGauge("certificate_expiry_timestamp_seconds", int(peers.CertificateExpiresAt.Unix()), "Expiry of the node certificate.")
 	m.addGauge("peer_connections", peers.Connections, "Open connections to other nodes.")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -34,7 +35,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 		names = []string{s.node.Name()}
 	}
 	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
-	if view := s.node.GetClusterView(); view.Map != nil && s.node.HasLease() {
+	if view := s.monitor.GetClusterView(); view.Map != nil && s.node.HasLease() {
 		err = errors.Join(node.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
 	}
 	if err != nil {
@@ -43,7 +44,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	return Safety{Nodes: names, IsSafe: true}, nil
 }
 
-func checkCoordinatorQuorum(view *node.ClusterView, coordinators []clustermap.Coordinator, stopping []string) error {
+func checkCoordinatorQuorum(view *monitor.ClusterView, coordinators []clustermap.Coordinator, stopping []string) error {
 	live, absent := view.SplitCoordinators(coordinators)
 	totalCount := len(live) + len(absent)
 	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })

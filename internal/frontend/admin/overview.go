@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 )
 
 // Overview is the Status, completed by asking every node. The status page and
-// 'roamkv status' show it. It takes a little over node.LoadInterval.
+// 'roamkv status' show it. It takes a little over monitor.LoadInterval.
 type Overview struct {
 	Status Status `json:"status"`
 	Activity
@@ -43,8 +45,8 @@ type Totals struct {
 	ReportingNodes int `json:"reporting_nodes"`
 	// Records is estimated from the copies on disk, so it includes recent deletions.
 	Records int `json:"records"`
-	node.Usage
-	node.Rates
+	monitor.Usage
+	monitor.Rates
 	Latency        Latency `json:"latency,omitzero"`
 	AcquireLatency Latency `json:"acquire_latency,omitzero"`
 }
@@ -55,13 +57,13 @@ type Latency struct {
 	P99Seconds float64 `json:"p99_s"`
 }
 
-func computeLatency(counts node.LatencyCounts) Latency {
+func computeLatency(counts monitor.LatencyCounts) Latency {
 	return Latency{counts.ComputeQuantile(0.5), counts.ComputeQuantile(0.99)}
 }
 
-// MemberReport is a node.Report, without the parts that an Overview merges.
+// MemberReport is a monitor.Report, without the parts that an Overview merges.
 type MemberReport struct {
-	node.Report
+	monitor.Report
 	Latency Latency `json:"latency,omitzero"`
 	// EpochLag counts the changes of the map that the member has missed for a whole measurement.
 	EpochLag uint64 `json:"epoch_lag"`
@@ -74,13 +76,13 @@ func (s *Server) getOverview(*http.Request) (any, error) {
 }
 
 func (s *Server) buildOverview() Overview {
-	firstView := s.node.GetClusterView()
+	firstView := s.monitor.GetClusterView()
 	before := s.describeCluster(s.history.getHistory(s.node), firstView)
 	reports := s.collectReports(before)
 	past := s.fetchLongestHistory(before.Nodes, reports)
 	past.addFullOutage(reports, before.Partitions)
-	s.node.WaitForLateRenewal(context.Background())
-	view := s.node.GetClusterView()
+	s.monitor.WaitForLateRenewal(context.Background())
+	view := s.monitor.GetClusterView()
 	if s.node.Self() == 0 && view.Map != nil && view.Map == firstView.Map {
 		view = excludeUnreportedMembers(view, reports)
 	}
@@ -100,7 +102,7 @@ func (s *Server) buildOverview() Overview {
 
 // excludeUnreportedMembers corrects the view of a node that is not a member, and so
 // does not track which members are silent.
-func excludeUnreportedMembers(view *node.ClusterView, reports map[string]*node.Report) *node.ClusterView {
+func excludeUnreportedMembers(view *monitor.ClusterView, reports map[string]*monitor.Report) *monitor.ClusterView {
 	silentSince := map[clustermap.Incarnation]time.Time{}
 	for _, member := range view.Map.Members {
 		if report := reports[member.Name]; report == nil || report.Incarnation != member.Incarnation {
@@ -111,7 +113,7 @@ func excludeUnreportedMembers(view *node.ClusterView, reports map[string]*node.R
 }
 
 // collectReports returns the reports by node name. This node's is always present.
-func (s *Server) collectReports(status Status) map[string]*node.Report {
+func (s *Server) collectReports(status Status) map[string]*monitor.Report {
 	names := map[string]string{}
 	for _, absence := range status.Absent {
 		names[absence.Address] = absence.Name
@@ -122,16 +124,16 @@ func (s *Server) collectReports(status Status) map[string]*node.Report {
 	delete(names, "")
 	delete(names, s.node.Address())
 
-	own, startedAt := make(chan *node.Report), time.Now()
-	go func() { own <- s.node.BuildReport() }()
-	ctx, cancel := context.WithTimeout(context.Background(), node.LoadInterval+queryTimeout)
+	own, startedAt := make(chan *monitor.Report), time.Now()
+	go func() { own <- s.monitor.BuildReport() }()
+	ctx, cancel := context.WithTimeout(context.Background(), monitor.LoadInterval+queryTimeout)
 	defer cancel()
-	query := node.Query{Topic: node.ReportTopic, Addresses: slices.Collect(maps.Keys(names)), IsAwaited: func(address string) bool {
-		return time.Since(startedAt) < node.LoadInterval+absentQueryTimeout || s.node.GetClusterView().IsRunning(names[address])
+	request := query.Request{Topic: monitor.ReportTopic, Addresses: slices.Collect(maps.Keys(names)), IsAwaited: func(address string) bool {
+		return time.Since(startedAt) < monitor.LoadInterval+absentQueryTimeout || s.monitor.GetClusterView().IsRunning(names[address])
 	}}
-	query.UsesControlLane = func(address string) bool { return status.isAbsent(names[address]) }
-	reports := map[string]*node.Report{}
-	for address, report := range node.SendQuery[node.Report](ctx, s.node, query) {
+	request.UsesControlLane = func(address string) bool { return status.isAbsent(names[address]) }
+	reports := map[string]*monitor.Report{}
+	for address, report := range query.Send[monitor.Report](ctx, s.node.Queries(), request) {
 		if report.Name == names[address] {
 			reports[report.Name] = report
 		}
@@ -142,7 +144,7 @@ func (s *Server) collectReports(status Status) map[string]*node.Report {
 
 // fetchLongestHistory asks the oldest member, so that every node shows the same
 // outages, even one that was down during them.
-func (s *Server) fetchLongestHistory(members []Member, reports map[string]*node.Report) history {
+func (s *Server) fetchLongestHistory(members []Member, reports map[string]*monitor.Report) history {
 	members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool {
 		report := findMemberReport(member, reports)
 		return report == nil || !report.HasHTTP
@@ -157,27 +159,27 @@ func (s *Server) fetchLongestHistory(members []Member, reports map[string]*node.
 }
 
 // queryMembers returns the replies of members other than source, by address.
-func queryMembers[T any](source *node.Node, topic node.Topic, argument string, members ...Member) map[string]*T {
+func queryMembers[T any](source *node.Node, topic query.Topic, argument string, members ...Member) map[string]*T {
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	query := node.Query{Topic: topic, Argument: argument}
+	request := query.Request{Topic: topic, Argument: argument}
 	for _, member := range members {
 		if member.Name != source.Name() {
-			query.Addresses = append(query.Addresses, member.Address)
+			request.Addresses = append(request.Addresses, member.Address)
 		}
 	}
-	return node.SendQuery[T](ctx, source, query)
+	return query.Send[T](ctx, source.Queries(), request)
 }
 
 // findMemberReport returns nil unless this incarnation of the node has answered.
-func findMemberReport(member Member, reports map[string]*node.Report) *node.Report {
+func findMemberReport(member Member, reports map[string]*monitor.Report) *monitor.Report {
 	if report := reports[member.Name]; report != nil && uint64(report.Incarnation) == member.Incarnation {
 		return report
 	}
 	return nil
 }
 
-func (s *Server) describeContact(absence Absence, reports map[string]*node.Report) string {
+func (s *Server) describeContact(absence Absence, reports map[string]*monitor.Report) string {
 	if absence.Address == "" {
 		return "address unknown"
 	}
@@ -193,8 +195,8 @@ func (s *Server) describeContact(absence Absence, reports map[string]*node.Repor
 	}
 }
 
-func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64) {
-	totals, load := &o.Totals, node.Load{}
+func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uint64) {
+	totals, load := &o.Totals, monitor.Load{}
 	for index := range o.Status.Nodes {
 		member := &o.Status.Nodes[index]
 		report := findMemberReport(*member, reports)
@@ -206,7 +208,7 @@ func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64
 		load.Add(&report.Load)
 		o.HotKeys = append(o.HotKeys, convertHotKeys(member.Name, report.HotKeys)...)
 		member.Report = &MemberReport{*report, computeLatency(report.ExecuteLatency), firstEpoch - min(firstEpoch, report.Epoch)}
-		member.Report.Load, member.Report.Problems = node.Load{Rates: report.Rates}, nil
+		member.Report.Load, member.Report.Problems = monitor.Load{Rates: report.Rates}, nil
 	}
 	totals.Rates, totals.Latency, totals.AcquireLatency = load.Rates, computeLatency(load.ExecuteLatency), computeLatency(load.AcquireLatency)
 	o.HotKeys = mergeHotKeys(o.HotKeys)
@@ -214,7 +216,7 @@ func (o *Overview) addReports(reports map[string]*node.Report, firstEpoch uint64
 
 // estimateRecordCount matches voters by name, because the disk of a restarted node also
 // has the partitions that still list its previous incarnation.
-func estimateRecordCount(current *clustermap.Map, reports map[string]*node.Report) int {
+func estimateRecordCount(current *clustermap.Map, reports map[string]*monitor.Report) int {
 	replicaCounts := map[string]int{}
 	for _, partition := range current.Partitions {
 		for _, voter := range partition.Voters {

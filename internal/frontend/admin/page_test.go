@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/admin"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 	"github.com/roamkv/roamkv/server"
 )
@@ -105,7 +105,7 @@ func TestPageShowsClusterBehindTLSAndPassword(t *testing.T) {
 func TestPageShowsFleetInOutage(t *testing.T) {
 	overview := admin.Overview{Status: admin.Status{
 		State: admin.StateUnavailable, Departures: []admin.Departure{},
-		Problems: []node.Problem{{IsCritical: true, Cause: "3 partitions wait for " + markupText, Repair: "run 'roamkv remove edge-x'"}},
+		Problems: []monitor.Problem{{IsCritical: true, Cause: "3 partitions wait for " + markupText, Repair: "run 'roamkv remove edge-x'"}},
 		Absent:   []admin.Absence{{Departure: admin.Departure{Name: "edge-x"}, Contact: "connection refused"}},
 	}}
 	report := new(admin.MemberReport)

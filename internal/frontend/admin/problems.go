@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 const (
@@ -17,12 +17,12 @@ const (
 
 // listNodeProblems returns what the reports show, and who sent none. The reports
 // were requested from the members of before.
-func listNodeProblems(before Status, status *Status, reports map[string]*node.Report) []node.Problem {
-	var problems, failing node.ProblemSet
+func listNodeProblems(before Status, status *Status, reports map[string]*monitor.Report) []monitor.Problem {
+	var problems, failing monitor.ProblemSet
 	for _, member := range status.Nodes {
 		wasAsked := slices.ContainsFunc(before.Nodes, func(asked Member) bool { return asked.Incarnation == member.Incarnation })
 		if wasAsked && reports[member.Name] == nil && !status.isAbsent(member.Name) {
-			problems.Add(member.Name, node.Problem{
+			problems.Add(member.Name, monitor.Problem{
 				IsCritical: true, Cause: "no answer to " + status.Self.Name,
 				Repair: "run 'roamkv status' at that node, and check its load and the network",
 			})
@@ -33,12 +33,12 @@ func listNodeProblems(before Status, status *Status, reports map[string]*node.Re
 		problems.Add(name, report.Problems...)
 		problems.Add(name, listConfigurationProblems(report, len(status.Nodes))...)
 		if report.FailuresPerSecond > maxFailureRatio*report.OperationsPerSecond {
-			failing.Add(name, node.Problem{IsCritical: true, Cause: "requests time out or are refused"})
+			failing.Add(name, monitor.Problem{IsCritical: true, Cause: "requests time out or are refused"})
 		}
 	}
 	listed := problems.List()
 	for _, problem := range failing.List() {
-		if !node.HasCritical(listed) && !node.HasCritical(status.Problems) {
+		if !monitor.HasCritical(listed) && !monitor.HasCritical(status.Problems) {
 			problem.Repair = "look for a hot key with 'roamkv hot-keys', check the CPU and the disks, or add nodes"
 		}
 		listed = append(listed, problem)
@@ -46,11 +46,11 @@ func listNodeProblems(before Status, status *Status, reports map[string]*node.Re
 	return listed
 }
 
-func listConfigurationProblems(report *node.Report, memberCount int) (problems []node.Problem) {
+func listConfigurationProblems(report *monitor.Report, memberCount int) (problems []monitor.Problem) {
 	checkExpiry := func(subject string, expiresAt time.Time, repair string) {
 		if !expiresAt.IsZero() && time.Until(expiresAt) < expiryWarningPeriod {
 			cause := fmt.Sprintf("%s is valid only until %s", subject, expiresAt.UTC().Format(time.RFC3339))
-			problems = append(problems, node.Problem{IsCritical: time.Until(expiresAt) < 0, Cause: cause, Repair: repair})
+			problems = append(problems, monitor.Problem{IsCritical: time.Until(expiresAt) < 0, Cause: cause, Repair: repair})
 		}
 	}
 	if report.Certificate.AuthorityExpiresFirst {
@@ -60,16 +60,16 @@ func listConfigurationProblems(report *node.Report, memberCount int) (problems [
 	}
 	checkExpiry("the certificate for clients", report.ClientCertificateExpiresAt, "replace tls_cert_file and tls_key_file")
 	if report.ReloadError != "" {
-		problems = append(problems, node.Problem{Cause: report.ReloadError, Repair: "correct the file before the next restart; its previous contents stay in use"})
+		problems = append(problems, monitor.Problem{Cause: report.ReloadError, Repair: "correct the file before the next restart; its previous contents stay in use"})
 	}
 	if report.IsAtConnectionLimit {
-		problems = append(problems, node.Problem{
+		problems = append(problems, monitor.Problem{
 			IsCritical: true, Cause: "it is at its connection limit, so it refuses new Redis clients",
 			Repair: "look for leaked connections with 'ss -tn', or restart it with a higher --max-connections and limit on file descriptors",
 		})
 	}
 	if report.IsZoneUnset && memberCount > 1 {
-		problems = append(problems, node.Problem{
+		problems = append(problems, monitor.Problem{
 			Cause:  "no zone is set, so all copies of a record can be in one rack or availability zone",
 			Repair: "restart with --zone, which may be the host name if the hosts fail independently",
 		})
@@ -78,7 +78,7 @@ func listConfigurationProblems(report *node.Report, memberCount int) (problems [
 }
 
 // listRotationProblems names the nodes that have missed a step of a rotation which others have made.
-func listRotationProblems(reports map[string]*node.Report) []node.Problem {
+func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem {
 	var authorities []string
 	var maxPasswordCount int
 	names := slices.Sorted(maps.Keys(reports))
@@ -94,24 +94,24 @@ func listRotationProblems(reports map[string]*node.Report) []node.Problem {
 		isNewestInUse = isNewestInUse || report.Certificate.Authority == newest
 		isOldRemoved = isOldRemoved || slices.Equal(report.Certificate.TrustedAuthorities, []string{newest})
 	}
-	var problems node.ProblemSet
+	var problems monitor.ProblemSet
 	for _, name := range names {
 		switch certificate := reports[name].Certificate; {
 		case !slices.Contains(certificate.TrustedAuthorities, newest):
-			problems.Add(name, node.Problem{
+			problems.Add(name, monitor.Problem{
 				IsCritical: isNewestInUse, Cause: "ca.crt lacks the new authority " + newest,
 				Repair: "copy ca.crt, or it refuses new connections from nodes with a renewed certificate",
 			})
 		case certificate.Authority != newest && isNewestInUse:
-			problems.Add(name, node.Problem{
+			problems.Add(name, monitor.Problem{
 				IsCritical: isOldRemoved, Cause: "the node certificate is still from the old authority " + certificate.Authority,
 				Repair: "copy the renewed node.crt and node.key before 'roamkv credentials remove-old-ca'",
 			})
 		case len(certificate.TrustedAuthorities) > 1 && isOldRemoved:
-			problems.Add(name, node.Problem{Cause: "ca.crt still has an old authority", Repair: "copy the ca.crt of 'roamkv credentials remove-old-ca'"})
+			problems.Add(name, monitor.Problem{Cause: "ca.crt still has an old authority", Repair: "copy the ca.crt of 'roamkv credentials remove-old-ca'"})
 		}
 		if count := reports[name].PasswordCount; 0 < count && count < maxPasswordCount {
-			problems.Add(name, node.Problem{
+			problems.Add(name, monitor.Problem{
 				Cause: fmt.Sprintf("the number of passwords is %d, but %d on other nodes", count, maxPasswordCount), Repair: "give every node the same password files",
 			})
 		}

@@ -10,14 +10,14 @@ import (
 	"unicode/utf8"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 const (
 	// MaxValueBytes limits the body of a request. The node's record limit applies too.
 	MaxValueBytes = 4 << 20
 	// DefaultHotKeyCount is the default length of the list of hot keys.
-	DefaultHotKeyCount = node.ReportedHotKeyCount
+	DefaultHotKeyCount = monitor.ReportedHotKeyCount
 	maxHotKeyCount     = 1000
 )
 
@@ -83,7 +83,7 @@ type Location struct {
 	Token     uint64   `json:"token,string"`
 }
 
-// HotKey is a record and its traffic over one node.LoadInterval.
+// HotKey is a record and its traffic over one monitor.LoadInterval.
 type HotKey struct {
 	Key                 Text    `json:"key"`
 	Node                string  `json:"node"`
@@ -207,11 +207,11 @@ func (s *Server) listHotKeys(request *http.Request) (any, error) {
 	if limit < 1 || limit > maxHotKeyCount {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
-	load, err := s.node.MeasureLoad(limit)
+	load, err := s.monitor.MeasureLoad(limit)
 	return convertHotKeys(s.node.Name(), load.HotKeys), err
 }
 
-func convertHotKeys(owner string, measured []node.HotKey) []HotKey {
+func convertHotKeys(owner string, measured []monitor.HotKey) []HotKey {
 	hotKeys := []HotKey{}
 	for _, hotKey := range measured {
 		hotKeys = append(hotKeys, HotKey{Text(hotKey.Key), owner, hotKey.OperationsPerSecond, hotKey.IsContended})

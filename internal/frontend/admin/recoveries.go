@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 const maxRecoveryCount = 20
@@ -29,7 +29,7 @@ type Recovery struct {
 type mapChange struct {
 	// previous is nil at the first poll with a map.
 	previous                 *clustermap.Map
-	view                     *node.ClusterView
+	view                     *monitor.ClusterView
 	time                     time.Time
 	failed                   []clustermap.Member
 	isMember, isSelfExpelled bool
@@ -82,7 +82,7 @@ func (c *mapChange) addFailedNames(known []string) []string {
 		names = append(names, member.Name)
 	}
 	names = append(names, c.view.ListSilentNames()...)
-	slices.SortFunc(names, node.CompareNames)
+	slices.SortFunc(names, monitor.CompareNames)
 	return keepLast(slices.Compact(names), maxAbsenceCount)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -55,6 +56,7 @@ type Server struct {
 	config   Config
 	public   *roamkv.Node
 	node     *node.Node
+	monitor  *monitor.Monitor
 	listener net.Listener
 	http     *http.Server
 	limiter  *connectionLimiter
@@ -72,7 +74,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, public: public, node: node.From(public), listener: listener, stopped: make(chan struct{})}
+	s := &Server{config: config, public: public, node: node.From(public), monitor: node.From(public).Monitor(), listener: listener, stopped: make(chan struct{})}
 	s.limiter = newConnectionLimiter()
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
@@ -83,8 +85,8 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		WriteTimeout:   writeTimeout,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
-	s.node.HandleQueries(historyTopic, func(string) any { return s.history.getHistory(s.node) })
-	s.node.HandleQueries(removalTopic, s.forgetNode)
+	s.node.Queries().HandleTopic(historyTopic, func(string) any { return s.history.getHistory(s.node) })
+	s.node.Queries().HandleTopic(removalTopic, s.forgetNode)
 	s.goroutines.Go(s.watchHistory)
 	go func() {
 		defer close(s.stopped)
@@ -149,7 +151,7 @@ func (s *Server) Close() error {
 // afterLateRenewal is for the endpoints whose answer depends on the node's lease.
 func (s *Server) afterLateRenewal(serve endpoint) endpoint {
 	return func(request *http.Request) (any, error) {
-		s.node.WaitForLateRenewal(request.Context())
+		s.monitor.WaitForLateRenewal(request.Context())
 		return serve(request)
 	}
 }
@@ -164,7 +166,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeProbe(writer, s.node.IsReadyForClients(), "not ready")
+	writeProbe(writer, s.monitor.IsReadyForClients(), "not ready")
 }
 
 // writeProbe gives no details, because probes need no password.

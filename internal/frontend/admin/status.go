@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -56,8 +57,8 @@ type Status struct {
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
 	// Problems lists the critical ones first.
-	Problems []node.Problem `json:"problems"`
-	Absent   []Absence      `json:"absent"`
+	Problems []monitor.Problem `json:"problems"`
+	Absent   []Absence         `json:"absent"`
 	// Departures lists the recent ones, oldest first.
 	Departures []Departure `json:"departures"`
 }
@@ -68,7 +69,7 @@ type Self struct {
 	Version           string `json:"version"`
 	IsReady           bool   `json:"ready"`
 	IsReadyForRestore bool   `json:"ready_for_restore,omitempty"`
-	node.Usage
+	monitor.Usage
 }
 
 // Member describes one member of the cluster.
@@ -91,25 +92,27 @@ type Member struct {
 	Report *MemberReport `json:"report,omitempty"`
 }
 
-func (s *Server) getStatus(*http.Request) (any, error) { return s.buildStatus(s.node.ReadStats()), nil }
+func (s *Server) getStatus(*http.Request) (any, error) {
+	return s.buildStatus(s.monitor.ReadStats()), nil
+}
 
 // buildStatus asks no other node.
-func (s *Server) buildStatus(stats node.Stats) Status {
-	status := s.describeCluster(s.history.getHistory(s.node), s.node.GetClusterView())
+func (s *Server) buildStatus(stats monitor.Stats) Status {
+	status := s.describeCluster(s.history.getHistory(s.node), s.monitor.GetClusterView())
 	status.Self.Usage = stats.GetUsage()
-	var own node.ProblemSet
-	own.Add(s.node.Name(), append(s.node.ListOwnProblems(), stats.ListProblems()...)...)
+	var own monitor.ProblemSet
+	own.Add(s.node.Name(), append(s.monitor.ListOwnProblems(), stats.ListProblems()...)...)
 	status.addProblems(own.List()...)
 	return status
 }
 
 // describeCluster leaves out what only each node knows about itself.
-func (s *Server) describeCluster(past history, view *node.ClusterView) Status {
+func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status {
 	local := s.node.Status()
 	status := Status{
 		State: StateUnknown, Leader: local.Leader, Health: view.Health,
-		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.node.IsReadyForClients(), IsReadyForRestore: s.node.IsReadyForRestore()},
-		Nodes: []Member{}, Problems: []node.Problem{}, Absent: []Absence{}, Departures: past.Departures,
+		Self:  Self{Name: s.node.Name(), Version: s.config.Version, IsReady: s.monitor.IsReadyForClients(), IsReadyForRestore: s.monitor.IsReadyForRestore()},
+		Nodes: []Member{}, Problems: []monitor.Problem{}, Absent: []Absence{}, Departures: past.Departures,
 	}
 	if view.Map != nil {
 		status.describeMap(view.Map, local.Coordinators)
@@ -117,11 +120,11 @@ func (s *Server) describeCluster(past history, view *node.ClusterView) Status {
 	}
 	status.describeClocks(s.node)
 	switch {
-	case view.Map != nil && s.node.HasJustLostLease(view):
+	case view.Map != nil && s.monitor.HasJustLostLease(view):
 		if status.State = chooseState(view, local.Coordinators); status.State.IsSettled() {
 			status.State = StateDegraded
 		}
-		status.addProblems(node.Problem{Cause: s.node.Name() + " has just lost its lease, as in an election or an overload, so its view may be outdated"})
+		status.addProblems(monitor.Problem{Cause: s.node.Name() + " has just lost its lease, as in an election or an overload, so its view may be outdated"})
 	case view.Map != nil && s.node.HasLease():
 		status.State = chooseState(view, local.Coordinators)
 	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
@@ -130,7 +133,7 @@ func (s *Server) describeCluster(past history, view *node.ClusterView) Status {
 	if status.State.IsSettled() && !status.hasCorrectClockMajority() {
 		status.State = StateDegraded
 	}
-	status.addProblems(s.node.ListClusterProblems(view)...)
+	status.addProblems(s.monitor.ListClusterProblems(view)...)
 	otherAbsences := slices.DeleteFunc(slices.Clone(status.Absent), func(absence Absence) bool { return absence.Name == s.node.Name() })
 	if len(otherAbsences) > 0 && view.LeaseLostAt.IsZero() {
 		status.addProblems(describeAbsences(otherAbsences))
@@ -138,21 +141,21 @@ func (s *Server) describeCluster(past history, view *node.ClusterView) Status {
 	return status
 }
 
-func (s *Status) addProblems(problems ...node.Problem) {
+func (s *Status) addProblems(problems ...monitor.Problem) {
 	for _, problem := range problems {
-		index := slices.IndexFunc(s.Problems, func(known node.Problem) bool { return problem.IsCritical && !known.IsCritical })
+		index := slices.IndexFunc(s.Problems, func(known monitor.Problem) bool { return problem.IsCritical && !known.IsCritical })
 		if index < 0 {
 			index = len(s.Problems)
 		}
 		s.Problems = slices.Insert(s.Problems, index, problem)
 	}
-	if s.Health.Warnings = node.FormatProblems(s.Problems); s.State.IsSettled() && node.HasCritical(problems) {
+	if s.Health.Warnings = monitor.FormatProblems(s.Problems); s.State.IsSettled() && monitor.HasCritical(problems) {
 		s.State = StateDegraded
 	}
 }
 
 // chooseState is for a node with a lease.
-func chooseState(view *node.ClusterView, coordinators []clustermap.Coordinator) State {
+func chooseState(view *monitor.ClusterView, coordinators []clustermap.Coordinator) State {
 	current := view.Map
 	running, absent := view.SplitCoordinators(coordinators)
 	lacksCoordinators := len(absent) > 0 || len(running) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
@@ -203,7 +206,7 @@ func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator)
 		}
 	}
 	slices.SortFunc(members, func(a, b Member) int {
-		return cmp.Or(node.CompareNames(a.Zone, b.Zone), node.CompareNames(a.Name, b.Name))
+		return cmp.Or(monitor.CompareNames(a.Zone, b.Zone), monitor.CompareNames(a.Name, b.Name))
 	})
 	return members
 }

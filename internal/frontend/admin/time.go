@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -75,7 +76,7 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 		return nil, err
 	}
 	step, err := s.node.PlanTimeStep()
-	if errors.Is(err, node.ErrClocksDisagree) {
+	if errors.Is(err, monitor.ErrClocksDisagree) {
 		return nil, newError(CodeRefused, "%v; correct the clocks first", err)
 	}
 	if err != nil || step == 0 || !shouldApply {

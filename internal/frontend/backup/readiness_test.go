@@ -35,5 +35,5 @@ func TestNodeStaysReadyForRestoreThroughLateRenewal(t *testing.T) {
 	cluster.Isolate(0)
 	isolated := cluster.Internal(0)
 	require.Eventually(t, func() bool { return !isolated.HasLease() }, testcluster.Timeout, testcluster.PollInterval)
-	require.True(t, isolated.IsReadyForRestore() || !isolated.HasJustLostLease(isolated.GetClusterView()))
+	require.True(t, isolated.Monitor().IsReadyForRestore() || !isolated.Monitor().HasJustLostLease(isolated.Monitor().GetClusterView()))
 }

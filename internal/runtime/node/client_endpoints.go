@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 const (
-	clientAddressTopic Topic = "client_address"
+	clientAddressTopic query.Topic = "client_address"
 	// memberQueryTimeout is how long a client's command waits for what only other members know.
 	memberQueryTimeout = 500 * time.Millisecond
 )
@@ -51,7 +52,7 @@ func ResolveListenAddress(listenAddress, peerAddress string) string {
 func (n *Node) PublishClientAddress(listenAddress string) {
 	address := ResolveListenAddress(listenAddress, n.address)
 	n.clientEndpoints.ownAddress.Store(&address)
-	n.HandleQueries(clientAddressTopic, func(string) any { return address })
+	n.queries.HandleTopic(clientAddressTopic, func(string) any { return address })
 }
 
 // ListClientEndpoints returns the members to which a client can fail over. Callers share the result.
@@ -79,23 +80,23 @@ func (n *Node) ListClientEndpoints(ctx context.Context) ([]ClientEndpoint, error
 }
 
 func (n *Node) queryClientAddresses(current *clustermap.Map, known map[clustermap.Incarnation]string) (addresses map[clustermap.Incarnation]string, silentCount int) {
-	addresses, query := map[clustermap.Incarnation]string{}, Query{Topic: clientAddressTopic}
+	addresses, request := map[clustermap.Incarnation]string{}, query.Request{Topic: clientAddressTopic}
 	for _, member := range current.Members {
 		if address, isKnown := known[member.Incarnation]; isKnown {
 			addresses[member.Incarnation] = address
 		} else if member.Address != n.address {
-			query.Addresses = append(query.Addresses, member.Address)
+			request.Addresses = append(request.Addresses, member.Address)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), memberQueryTimeout)
 	defer cancel()
-	bodies := n.collectReplies(ctx, query)
-	replies := decodeReplies[string](bodies)
+	bodies := n.queries.CollectReplies(ctx, request)
+	replies := query.DecodeReplies[string](bodies)
 	replies[n.address] = n.clientEndpoints.ownAddress.Load()
 	for _, member := range current.Members {
 		if reply := replies[member.Address]; reply != nil {
 			addresses[member.Incarnation] = *reply
 		}
 	}
-	return addresses, len(query.Addresses) - len(bodies)
+	return addresses, len(request.Addresses) - len(bodies)
 }

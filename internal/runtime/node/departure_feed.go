@@ -5,10 +5,11 @@ import (
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 const (
-	departuresTopic Topic = "departures"
+	departuresTopic query.Topic = "departures"
 	// departureSourceCount members are asked for the departures that a node has not
 	// seen. They are the oldest, since those remember the most.
 	departureSourceCount = 3
@@ -49,13 +50,13 @@ func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap
 func (n *Node) fetchDepartures(cursor uint64) clustermap.ExpulsionPage {
 	ctx, cancel := context.WithTimeout(context.Background(), memberQueryTimeout)
 	defer cancel()
-	query := Query{Topic: departuresTopic, Argument: strconv.FormatUint(cursor, 10)}
+	request := query.Request{Topic: departuresTopic, Argument: strconv.FormatUint(cursor, 10)}
 	for _, member := range n.core.Map().Members {
-		if member.Address != n.address && len(query.Addresses) < departureSourceCount {
-			query.Addresses = append(query.Addresses, member.Address)
+		if member.Address != n.address && len(request.Addresses) < departureSourceCount {
+			request.Addresses = append(request.Addresses, member.Address)
 		}
 	}
-	for _, page := range SendQuery[clustermap.ExpulsionPage](ctx, n, query) {
+	for _, page := range query.Send[clustermap.ExpulsionPage](ctx, n.queries, request) {
 		if !page.HasGap {
 			return *page
 		}

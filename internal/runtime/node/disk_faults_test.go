@@ -16,7 +16,9 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
@@ -264,12 +266,12 @@ func TestNodeWithStuckDataPathIsExpelledAndRejoins(t *testing.T) {
 	resume := c.blockDataPath()
 	waitForMemberCount(t, c.Node(0), 2)
 	require.Error(t, c.faultyNode.Status().DataPathError)
-	require.False(t, c.faultyNode.IsReady() || c.faultyNode.IsReadyForClients())
-	require.True(t, c.faultyNode.ReadStats().IsMissing)
+	require.False(t, c.faultyNode.IsReady() || c.faultyNode.Monitor().IsReadyForClients())
+	require.True(t, c.faultyNode.Monitor().ReadStats().IsMissing)
 	ctx, cancel := c.Internal(0).WithDefaultTimeout(t.Context())
 	defer cancel()
-	query := node.Query{Topic: node.ReportTopic, Addresses: []string{c.faultyNode.Address()}, UsesControlLane: func(string) bool { return true }}
-	report := node.SendQuery[node.Report](ctx, c.Internal(0), query)[c.faultyNode.Address()]
+	request := query.Request{Topic: monitor.ReportTopic, Addresses: []string{c.faultyNode.Address()}, UsesControlLane: func(string) bool { return true }}
+	report := query.Send[monitor.Report](ctx, c.Internal(0).Queries(), request)[c.faultyNode.Address()]
 	require.NotNil(t, report)
 	require.Regexp(t, "data path made no progress.*'kill -QUIT'", report.Problems[0].String())
 	_, err := c.Node(1).Acquire(t.Context(), "owned")

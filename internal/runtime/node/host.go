@@ -1,6 +1,9 @@
 package node
 
-import "github.com/roamkv/roamkv/internal/model/wire"
+import (
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/runtime/query"
+)
 
 // host connects the core to the transport and the clock. It implements
 // core.Host and transport.Handler.
@@ -37,8 +40,8 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	if !n.isStarted.Load() {
 		return nil
 	}
-	if isQueryFrame(frame) {
-		return n.receiveQueryFrame(fromAddress, frame)
+	if query.IsFrame(frame) {
+		return n.queries.ReceiveFrame(fromAddress, frame)
 	}
 	if n.queueForVoter(fromAddress, frame) {
 		return nil

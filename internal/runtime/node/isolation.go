@@ -34,21 +34,9 @@ func (d *isolationDetector) recordContact(now time.Duration, hasContact bool, ti
 	return hasChanged
 }
 
-// hasContact reports whether the leader, or else most members, confirm the node's membership.
-func (n *Node) hasContact() bool {
-	if n.core.HasLease() {
-		return true
-	}
-	if n.monitoring.liveness.lastRound.Load() == nil {
-		return false
-	}
-	view := n.GetClusterView()
-	return !view.LeaseLostAt.IsZero() && n.reachesMajority(view)
-}
-
 // checkContact runs on the control loop.
 func (n *Node) checkContact(now time.Duration) {
-	hasContact, timeout := n.hasContact(), leaselessGraceRounds*n.getLivenessInterval()
+	hasContact, timeout := n.monitor.HasContact(), n.monitor.GetContactTimeout()
 	switch hasChanged := n.isolation.recordContact(now, hasContact, timeout); {
 	case hasChanged && hasContact:
 		n.logger.Info("the node is no longer isolated")
@@ -87,7 +75,7 @@ func (n *Node) WaitForIsolation(ctx context.Context, isIsolated bool) bool {
 // WaitForContact waits until the node is known to be in contact with its cluster, and
 // fails once it is isolated.
 func (n *Node) WaitForContact(ctx context.Context) error {
-	if err := n.waitUntil(ctx, func() bool { return n.hasContact() || n.CheckIsolation() != nil }); err != nil {
+	if err := n.waitUntil(ctx, func() bool { return n.monitor.HasContact() || n.CheckIsolation() != nil }); err != nil {
 		return err
 	}
 	return n.CheckIsolation()

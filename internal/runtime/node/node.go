@@ -9,8 +9,7 @@
 //   - the control log loop writes membership's log;
 //   - the data loop ticks ownership and replication;
 //   - the bulk loop handles the scans and copies that the node requests from itself;
-//   - the liveness loop asks the members directly while there is no leader;
-//   - the lease file loop records when the node last had a lease;
+//   - the loops of package monitor serve the status and the probes;
 //   - the voter loop handles the voter's frames while they are many;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
@@ -30,6 +29,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/exitwatcher"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/runtime/transport"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
@@ -75,11 +76,12 @@ type Node struct {
 	// activeTicks counts down to 0, at which the node is idle.
 	activeTicks atomic.Int32
 
-	readers    readerPool
-	watchdog   *watchdog
-	isolation  isolationDetector
-	monitoring monitoring
-	syncHook   atomic.Pointer[func() error]
+	readers   readerPool
+	watchdog  *watchdog
+	isolation isolationDetector
+	monitor   *monitor.Monitor
+	queries   *query.Exchange
+	syncHook  atomic.Pointer[func() error]
 
 	clientEndpoints clientEndpointCache
 
@@ -131,8 +133,8 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	if err := n.startAddressCheck(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	n.startMonitoring(loaded)
-	n.HandleQueries(departuresTopic, n.answerDepartures)
+	n.startMonitor(loaded)
+	n.queries.HandleTopic(departuresTopic, n.answerDepartures)
 	n.failures = newFailurePacer(n.core.IsBacklogged)
 	n.isStarted.Store(true)
 	n.loops.Go(n.runIntakeLoop)

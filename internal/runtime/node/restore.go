@@ -7,9 +7,6 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
-// IsReadyForRestore reports whether the node waits for nothing but the restore of a backup.
-func (n *Node) IsReadyForRestore() bool { return n.canServe() && n.Map().Settings.AwaitedBackup != "" }
-
 // EndRestore lets clients in, and returns once this node serves them (M10).
 // Every record of the awaited backup must have committed.
 func (n *Node) EndRestore(ctx context.Context) error {

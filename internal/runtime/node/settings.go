@@ -48,22 +48,3 @@ func (n *Node) requestSettings(request membership.SettingsRequest) {
 	n.core.RequestSettings(request)
 	n.flushOutput()
 }
-
-// listIgnoredLimits describes the limits of the node's configuration that differ
-// from the cluster's.
-func (n *Node) listIgnoredLimits() (warnings []string) {
-	current := n.core.Map()
-	if n.core.Self() == 0 || current == nil {
-		return nil
-	}
-	check := func(name string, configured, effective int) {
-		if configured != 0 && configured != effective {
-			warnings = append(warnings, fmt.Sprintf("this node's %s is %d, but the cluster's %d applies; remove the setting, or run 'roamkv configure'",
-				name, configured, effective))
-		}
-	}
-	parameters := current.Settings.GetParameters()
-	check("max_key_bytes", n.config.MaxKeyBytes, parameters.MaxKeyBytes)
-	check("max_record_bytes", n.config.MaxRecordBytes, parameters.MaxRecordBytes)
-	return warnings
-}

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/core"
-	"github.com/roamkv/roamkv/internal/protocol/membership"
-	"github.com/roamkv/roamkv/internal/runtime/storage"
-	"github.com/roamkv/roamkv/internal/runtime/transport"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 // Map returns the newest cluster map that the node knows, or nil before the first.
@@ -17,30 +20,58 @@ func (n *Node) Self() clustermap.Incarnation { return n.core.Self() }
 // HasLease reports whether the node may read locally.
 func (n *Node) HasLease() bool { return n.core.HasLease() }
 
-// Status is what a node knows about its membership and its disk.
-type Status struct {
-	membership.Status
-	// DiskError is set while the disk hangs or fails (M8).
-	DiskError error
-	// DataPathError is set while a frame or a tick of the data layers does not return (M8).
-	DataPathError error
-}
-
 // Status returns the node's current status.
-func (n *Node) Status() Status {
-	return Status{n.core.Status(), n.getDiskError(), n.getDataPathError()}
-}
-
-// Stats holds the counters and gauges of every layer.
-type Stats struct {
-	core.Stats
-	Transport transport.Stats
-	Storage   storage.Stats
-	// IsMissing is set if the data path is stuck, so that only HasLease is known.
-	IsMissing bool
+func (n *Node) Status() monitor.Status {
+	return monitor.Status{Status: n.core.Status(), DiskError: n.getDiskError(), DataPathError: n.getDataPathError()}
 }
 
 // Stats takes time in proportion to the number of records that the node owns.
-func (n *Node) Stats() Stats {
-	return Stats{Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.replicas.Stats()}
+func (n *Node) Stats() monitor.Stats {
+	return monitor.Stats{Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.replicas.Stats()}
+}
+
+// IsReady reports whether the node is a member with a lease, is not draining,
+// every partition has been placed, and the copies from before a restart are restored.
+func (n *Node) IsReady() bool { return n.core.IsReady() }
+
+// WaitUntilReady waits for IsReady. It fails early if the node cannot join.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	var joinErr error
+	err := n.waitUntil(ctx, func() bool {
+		status := n.core.Status()
+		joinErr = cmp.Or(status.FatalError, status.JoinError)
+		return joinErr != nil || n.core.IsReady()
+	})
+	if err != nil {
+		return fmt.Errorf("node %q is not ready (%s): %w", n.config.Name, n.monitor.DescribeUnreadiness(), err)
+	}
+	return joinErr
+}
+
+// Monitor returns the node's status and readiness.
+func (n *Node) Monitor() *monitor.Monitor { return n.monitor }
+
+// Queries returns the exchange through which the node asks others.
+func (n *Node) Queries() *query.Exchange { return n.queries }
+
+// GetDialError returns why the last attempt to open the control lane to address failed, or nil.
+func (n *Node) GetDialError(address string) error { return n.transport.GetDialError(address) }
+
+func (n *Node) startMonitor(loaded *credentials.Credentials) {
+	n.queries = &query.Exchange{Transport: n.transport, Logger: n.logger, WaitUntil: n.waitUntil, Goroutines: &n.loops}
+	n.monitor = monitor.Start(&monitor.Source{
+		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
+		MaxKeyBytes: n.config.MaxKeyBytes, MaxRecordBytes: n.config.MaxRecordBytes,
+		Core: n.core, Queries: n.queries, Credentials: loaded,
+		GetStats: n.Stats, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
+		GetDiskError: n.getDiskError, GetDataPathError: n.getDataPathError, GetAddressError: n.getAddressError,
+		WaitUntil: n.waitUntil, Closed: n.closed,
+	}, &n.loops)
+}
+
+func (n *Node) getAddressError() error {
+	if err := n.addressError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
-
-// ErrClocksDisagree refuses a step of cluster time.
-var ErrClocksDisagree = errors.New("no majority of the nodes' wall clocks agrees to within " + membership.MaxClockOffset.String())
 
 // GetClusterTime takes no lock. It returns false while the node is unsynchronized (T3).
 func (n *Node) GetClusterTime() (time.Time, bool) {
@@ -46,7 +44,7 @@ func (n *Node) PlanTimeStep() (time.Duration, error) {
 	case status.ClusterTime.IsZero() || !n.core.HasLease():
 		return 0, WrapUnavailable(errors.New("this node has no recent cluster time"))
 	case !status.HasAgreement:
-		return 0, ErrClocksDisagree
+		return 0, monitor.ErrClocksDisagree
 	case status.MedianOffset.Abs() <= membership.MaxClockOffset:
 		return 0, nil
 	default:
@@ -68,44 +66,4 @@ func (n *Node) StepClusterTime(ctx context.Context, step time.Duration) error {
 		}
 		return false
 	})
-}
-
-func (n *Node) listTimeProblems() (problems []Problem) {
-	const resolution, clockRepair = 100 * time.Millisecond, "run NTP, as with 'timedatectl set-ntp true'"
-	status, current := n.core.GetTimeStatus(), n.core.Map()
-	if status.WrongClockCount == 0 || current == nil {
-		return nil
-	}
-	// Clocks that agree with the majority are presumably right, and cluster time wrong.
-	var expectedOffset time.Duration
-	if !status.HasAgreement {
-		problems = append(problems, Problem{Cause: ErrClocksDisagree.Error() + ", so nothing corrects the drift of cluster time", Repair: clockRepair})
-	} else if status.MedianOffset.Abs() > membership.MaxClockOffset {
-		expectedOffset = status.MedianOffset
-		problems = append(problems, Problem{
-			Cause:  fmt.Sprintf("most wall clocks are %s cluster time, which approaches them by 3 s a minute", describeOffset(expectedOffset.Round(resolution))),
-			Repair: "correct them if they are wrong, or else run 'roamkv step-time'",
-		})
-	}
-	if status.IsAhead {
-		problems = append(problems, Problem{
-			IsCritical: true, Cause: "absolute expiry times and restores are refused while cluster time is far ahead of the wall clocks",
-			Repair: "check the clocks, and run 'roamkv step-time'",
-		})
-	}
-	for _, member := range current.Members {
-		offset, isListed := status.MemberOffsets[member.Incarnation]
-		if isListed && min(offset.Abs(), (offset-expectedOffset).Abs()) > membership.MaxClockOffset {
-			cause := fmt.Sprintf("the wall clock of node %q is %s cluster time", member.Name, describeOffset(offset.Round(resolution)))
-			problems = append(problems, Problem{Cause: cause, Repair: clockRepair, Nodes: []string{member.Name}})
-		}
-	}
-	return problems
-}
-
-func describeOffset(offset time.Duration) string {
-	if offset < 0 {
-		return offset.Abs().String() + " behind"
-	}
-	return offset.String() + " ahead of"
 }

@@ -52,7 +52,7 @@ func (n *Node) checkHealth() {
 	now := n.clock.getElapsed()
 	n.checkDisk(now)
 	n.checkDataPath(now)
-	n.checkLease(now)
+	n.monitor.CheckLease(now)
 	n.checkContact(now)
 }
 

@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"fmt"
@@ -14,18 +14,18 @@ import (
 const maxSeparateWaits = 3
 
 // ListClusterProblems returns what the node knows about the cluster without asking another.
-func (n *Node) ListClusterProblems(view *ClusterView) (problems []Problem) {
-	status := n.core.Status()
+func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
+	status := r.source.Core.Status()
 	if !view.LeaseLostAt.IsZero() {
-		problems = append(problems, n.describeLostLeader(view, status.Coordinators))
+		problems = append(problems, r.describeLostLeader(view, status.Coordinators))
 	}
 	for _, name := range status.EmptyCoordinators {
 		problems = append(problems, Problem{IsCritical: true, Cause: placement.DescribeEmptyDisk(name), Nodes: []string{name}})
 	}
 	if names := status.AwaitedCoordinators; len(names) > 0 {
 		problems = append(problems, Problem{
-			IsCritical: !n.core.HasLease(), Nodes: names,
-			Cause:  fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", n.config.Name, FormatNames(names)),
+			IsCritical: !r.source.Core.HasLease(), Nodes: names,
+			Cause:  fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", r.source.Name, FormatNames(names)),
 			Repair: "start those nodes with 'roamkv serve', or an empty node under the name of one whose disk is lost",
 		})
 	}
@@ -35,21 +35,21 @@ func (n *Node) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	if backupID := view.Map.Settings.AwaitedBackup; backupID != "" {
 		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
 	}
-	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), n.listTimeProblems())
+	return slices.Concat(problems, listPartitionProblems(view), listDemotions(view.Map), r.listTimeProblems())
 }
 
-func (n *Node) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {
+func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {
 	running, absent := view.SplitCoordinators(coordinators)
 	others := slices.DeleteFunc(view.ListSilentNames(), func(name string) bool { return slices.Contains(absent, name) })
 	problem := Problem{
 		IsCritical: true, Nodes: slices.Concat(absent, others),
-		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", n.config.Name, FormatNames(absent)),
+		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", r.source.Name, FormatNames(absent)),
 		Repair: "start these nodes with 'roamkv serve', on an empty data directory if a disk is lost. " +
-			"If they are running, repair the network between them and " + n.config.Name,
+			"If they are running, repair the network between them and " + r.source.Name,
 	}
 	if len(running) > len(absent) {
 		problem.Nodes = slices.Concat(running, others)
-		problem.Cause = fmt.Sprintf("the coordinators %s answer %s, but grant it no lease", FormatNames(running), n.config.Name)
+		problem.Cause = fmt.Sprintf("the coordinators %s answer %s, but grant it no lease", FormatNames(running), r.source.Name)
 		problem.Repair = "run 'roamkv status' at each of them, and check their disks and the network between them"
 	}
 	if len(others) > 0 {
@@ -64,20 +64,6 @@ func (n *Node) describeLostLeader(view *ClusterView, coordinators []clustermap.C
 	problem.Cause += fmt.Sprintf(". Without a leader no failed node is replaced: of %d partitions, %d have no write quorum, and %d no home to find or move their records",
 		len(view.Map.Partitions), view.Health.UnavailablePartitions, silentHomeCount)
 	return problem
-}
-
-// SplitCoordinators names the voting coordinators that are running, and the others.
-func (v *ClusterView) SplitCoordinators(coordinators []clustermap.Coordinator) (running, absent []string) {
-	for _, coordinator := range coordinators {
-		switch {
-		case !coordinator.IsRaftVoter:
-		case v.IsRunning(coordinator.Name):
-			running = append(running, coordinator.Name)
-		default:
-			absent = append(absent, coordinator.Name)
-		}
-	}
-	return running, absent
 }
 
 func listPartitionProblems(view *ClusterView) []Problem {

@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"cmp"
@@ -11,33 +11,24 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
-	"github.com/roamkv/roamkv/internal/support/wakeup"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
 const (
 	// ReportTopic is answered with a Report.
-	ReportTopic Topic = "report"
+	ReportTopic query.Topic = "report"
 	// ReportedHotKeyCount limits the hot keys of a Report.
 	ReportedHotKeyCount = 10
 )
 
-// monitoring is the state that only the status and the probes need.
-type monitoring struct {
-	credentials    *credentials.Credentials
-	queries        queryTable
-	liveness       livenessMonitor
+// Reporter describes the node and its cluster to operators.
+type Reporter struct {
+	source    *Source
+	readiness *Readiness
+
 	readings       singleflight.Group
 	describeServer atomic.Pointer[func() ServerReport]
 	downtime       atomic.Pointer[Downtime]
-}
-
-func (n *Node) startMonitoring(loaded *credentials.Credentials) {
-	n.monitoring.credentials = loaded
-	n.monitoring.liveness.signal = wakeup.NewSignal()
-	n.HandleQueries(livenessTopic, n.answerLiveness)
-	n.HandleQueries(ReportTopic, func(string) any { return n.BuildReport() })
-	n.loops.Go(n.runLivenessLoop)
-	n.loops.Go(n.runLeaseFileLoop)
 }
 
 // Report is what a node says about itself in the status of the cluster.
@@ -100,31 +91,31 @@ func (u *Usage) Add(other Usage) {
 }
 
 // SetServerReporter makes describe supply that part of every Report.
-func (n *Node) SetServerReporter(describe func() ServerReport) {
-	n.monitoring.describeServer.Store(&describe)
+func (r *Reporter) SetServerReporter(describe func() ServerReport) {
+	r.describeServer.Store(&describe)
 }
 
 // BuildReport takes LoadInterval.
-func (n *Node) BuildReport() *Report {
-	load, loadErr := n.MeasureLoad(ReportedHotKeyCount)
+func (r *Reporter) BuildReport() *Report {
+	load, loadErr := r.MeasureLoad(ReportedHotKeyCount)
 	report := &Report{
-		Name: n.config.Name, Incarnation: n.core.Self(), IsReady: n.IsReadyForClients(), IsZoneUnset: n.config.Zone == "",
-		Downtime: n.monitoring.downtime.Load(), Load: load, Certificate: n.monitoring.credentials.GetSummary(), Problems: n.ListOwnProblems(),
+		Name: r.source.Name, Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
+		Downtime: r.downtime.Load(), Load: load, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
 	if loadErr == nil {
-		stats := n.ReadStats()
+		stats := r.ReadStats()
 		report.Usage, report.CopyingPartitions, report.UnsyncedBytes = stats.GetUsage(), stats.Voter.CopyingPartitions, stats.Storage.UnsyncedBytes
 		report.Problems = append(report.Problems, stats.ListProblems()...)
-	} else if n.getDataPathError() == nil {
+	} else if r.source.GetDataPathError() == nil {
 		report.Problems = append(report.Problems, Problem{IsCritical: true, Cause: loadErr.Error(), Repair: stuckDataPathRepair})
 	}
-	if current := n.core.Map(); current != nil {
+	if current := r.source.Core.Map(); current != nil {
 		report.Epoch = current.Epoch
 	}
-	if clocks := n.core.GetTimeStatus(); !clocks.ClusterTime.IsZero() {
+	if clocks := r.source.Core.GetTimeStatus(); !clocks.ClusterTime.IsZero() {
 		report.ClockOffsetSeconds = new(clocks.Offset.Round(time.Millisecond).Seconds())
 	}
-	if describe := n.monitoring.describeServer.Load(); describe != nil {
+	if describe := r.describeServer.Load(); describe != nil {
 		report.ServerReport = (*describe)()
 	}
 	report.Version = cmp.Or(report.Version, getLibraryVersion())

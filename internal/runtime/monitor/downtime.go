@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"context"
@@ -22,22 +22,22 @@ type Downtime struct {
 	EndedAt   time.Time `json:"ended_at"`
 }
 
-func (n *Node) runLeaseFileLoop() {
-	if n.waitUntil(context.Background(), n.core.HasLease) != nil {
+func (r *Reporter) runLeaseFileLoop() {
+	if r.source.WaitUntil(context.Background(), r.source.Core.HasLease) != nil {
 		return
 	}
-	path := filepath.Join(n.config.DataDir, leaseFileName)
+	path := filepath.Join(r.source.DataDir, leaseFileName)
 	if info, err := os.Stat(path); err == nil {
-		n.monitoring.downtime.Store(&Downtime{info.ModTime(), time.Now()})
+		r.downtime.Store(&Downtime{info.ModTime(), time.Now()})
 	}
 	for ticks := time.Tick(leaseFileInterval); ; {
 		// The logs report a failing disk.
-		if n.core.HasLease() && errors.Is(os.Chtimes(path, time.Time{}, time.Now()), fs.ErrNotExist) {
+		if r.source.Core.HasLease() && errors.Is(os.Chtimes(path, time.Time{}, time.Now()), fs.ErrNotExist) {
 			_ = os.WriteFile(path, nil, 0o600)
 		}
 		select {
 		case <-ticks:
-		case <-n.closed:
+		case <-r.source.Closed:
 			return
 		}
 	}

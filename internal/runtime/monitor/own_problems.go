@@ -1,7 +1,8 @@
-package node
+package monitor
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -14,25 +15,23 @@ const (
 )
 
 // ListOwnProblems returns the problems of this node. Their causes do not name it.
-func (n *Node) ListOwnProblems() (problems []Problem) {
+func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	addError := func(err error, isCritical bool, repair string) {
 		if err != nil {
 			problems = append(problems, Problem{IsCritical: isCritical, Cause: err.Error(), Repair: repair})
 		}
 	}
-	status := n.Status()
+	status := r.source.Core.Status()
 	addError(status.FatalError, true, chooseMembershipRepair(status.FatalError))
 	addError(status.JoinError, true, chooseMembershipRepair(status.JoinError))
-	addError(status.DataPathError, true, stuckDataPathRepair)
-	addError(status.DiskError, false, failedDiskRepair)
+	addError(r.source.GetDataPathError(), true, stuckDataPathRepair)
+	addError(r.source.GetDiskError(), false, failedDiskRepair)
 	addError(status.LogError, false, failedDiskRepair)
-	if err := n.addressError.Load(); err != nil {
-		addError(*err, false, "")
+	addError(r.source.GetAddressError(), false, "")
+	if !HasCritical(problems) && !r.readiness.IsReadyForClients() && !r.readiness.IsReadyForRestore() {
+		problems = append(problems, Problem{IsCritical: !r.source.Core.IsDraining(), Cause: "not ready: " + r.readiness.DescribeUnreadiness()})
 	}
-	if !HasCritical(problems) && !n.IsReadyForClients() && !n.IsReadyForRestore() {
-		problems = append(problems, Problem{IsCritical: !n.IsDraining(), Cause: "not ready: " + n.DescribeUnreadiness()})
-	}
-	for _, warning := range n.listIgnoredLimits() {
+	for _, warning := range r.listIgnoredLimits() {
 		problems = append(problems, Problem{Cause: warning})
 	}
 	return problems
@@ -63,4 +62,23 @@ func (s *Stats) ListProblems() []Problem {
 		IsCritical: true, Cause: "its records have reached max_memory_bytes, so it refuses new ones",
 		Repair: "restart it with a higher --max-memory-bytes, or add nodes",
 	}}
+}
+
+// listIgnoredLimits describes the limits of the node's configuration that differ
+// from the cluster's.
+func (r *Reporter) listIgnoredLimits() (warnings []string) {
+	current := r.source.Core.Map()
+	if r.source.Core.Self() == 0 || current == nil {
+		return nil
+	}
+	check := func(name string, configured, effective int) {
+		if configured != 0 && configured != effective {
+			warnings = append(warnings, fmt.Sprintf("this node's %s is %d, but the cluster's %d applies; remove the setting, or run 'roamkv configure'",
+				name, configured, effective))
+		}
+	}
+	parameters := current.Settings.GetParameters()
+	check("max_key_bytes", r.source.MaxKeyBytes, parameters.MaxKeyBytes)
+	check("max_record_bytes", r.source.MaxRecordBytes, parameters.MaxRecordBytes)
+	return warnings
 }

@@ -1,7 +1,7 @@
-package node
+package monitor
 
 import (
-	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -16,7 +16,7 @@ const (
 	statsTimeout = time.Second
 )
 
-var errDataPathBusy = WrapUnavailable(errors.New("the data path did not respond within " + statsTimeout.String()))
+var errDataPathBusy = fmt.Errorf("%w: the data path did not respond within %v", clientapi.ErrUnavailable, statsTimeout)
 
 // Rates are those of one LoadInterval.
 type Rates struct {
@@ -75,19 +75,19 @@ func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
 
 // MeasureLoad takes LoadInterval. Nothing is sampled while nobody asks, and concurrent
 // calls share one measurement. hotKeyLimit must be positive.
-func (n *Node) MeasureLoad(hotKeyLimit int) (Load, error) {
-	return readDataPath(n, "load "+strconv.Itoa(hotKeyLimit), LoadInterval+statsTimeout, func() Load {
-		self, before, sample, startedAt := n.core.Self(), n.core.Stats().Ownership, n.core.SampleUses(), time.Now()
+func (r *Reporter) MeasureLoad(hotKeyLimit int) (Load, error) {
+	return readDataPath(r, "load "+strconv.Itoa(hotKeyLimit), LoadInterval+statsTimeout, func() Load {
+		self, before, sample, startedAt := r.source.Core.Self(), r.source.Core.Stats().Ownership, r.source.Core.SampleUses(), time.Now()
 		select {
 		case <-time.After(LoadInterval):
-		case <-n.closed:
+		case <-r.source.Closed:
 		}
-		after := n.core.Stats().Ownership
+		after := r.source.Core.Stats().Ownership
 		load := computeLoad(&before, &after, time.Since(startedAt))
-		for _, hotKey := range n.core.FindHotKeys(sample, hotKeyLimit) {
+		for _, hotKey := range r.source.Core.FindHotKeys(sample, hotKeyLimit) {
 			load.HotKeys = append(load.HotKeys, HotKey{[]byte(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
 		}
-		if self == 0 || n.core.Self() != self {
+		if self == 0 || r.source.Core.Self() != self {
 			return Load{} // the counters restart with each incarnation
 		}
 		return load
@@ -113,19 +113,19 @@ func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
 }
 
 // ReadStats is Stats with a timeout.
-func (n *Node) ReadStats() Stats {
-	stats, err := readDataPath(n, "stats", statsTimeout, n.Stats)
-	stats.HasLease, stats.IsMissing = n.core.HasLease(), err != nil
+func (r *Reporter) ReadStats() Stats {
+	stats, err := readDataPath(r, "stats", statsTimeout, r.source.GetStats)
+	stats.HasLease, stats.IsMissing = r.source.Core.HasLease(), err != nil
 	return stats
 }
 
 // readDataPath leaves at most one goroutine for each key waiting on a stuck data path.
-func readDataPath[T any](n *Node, key string, timeout time.Duration, read func() T) (result T, err error) {
-	if n.getDataPathError() != nil {
+func readDataPath[T any](r *Reporter, key string, timeout time.Duration, read func() T) (result T, err error) {
+	if r.source.GetDataPathError() != nil {
 		return result, errDataPathBusy
 	}
 	select {
-	case shared := <-n.monitoring.readings.DoChan(key, func() (any, error) { return read(), nil }):
+	case shared := <-r.readings.DoChan(key, func() (any, error) { return read(), nil }):
 		return shared.Val.(T), nil
 	case <-time.After(timeout):
 		return result, errDataPathBusy

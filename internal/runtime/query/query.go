@@ -1,18 +1,20 @@
-package node
+// Package query lets a node ask others what they know, mostly for operators.
+//
+// Queries bypass the core, so they also reach a node that is no member or whose data
+// path is stuck. Safety depends on none of them. Their bodies are JSON, so that a
+// release can add fields.
+package query
 
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
-
-// Queries carry what operators see of other nodes. They bypass the core, so they also
-// reach a node that is no member or whose data path is stuck. No protocol rule
-// depends on them. Their bodies are JSON, so that a release can add fields.
 
 const (
 	queryKind = wire.FirstReplicationKind - 1
@@ -42,19 +44,33 @@ func (m *queryMessage) Code(c *wire.Codec) {
 	wire.String(c, &m.Body)
 }
 
-type queryTable struct {
+// Transport sends frames to other nodes.
+type Transport interface {
+	Send(address string, lane wire.Lane, frame []byte)
+	FlushLane(lane wire.Lane)
+}
+
+// Exchange sends and answers one node's queries. It is safe for concurrent use.
+type Exchange struct {
+	Transport Transport
+	Logger    *slog.Logger
+	// WaitUntil polls isMet until ctx ends or the node closes.
+	WaitUntil func(ctx context.Context, isMet func() bool) error
+	// Goroutines runs the handlers.
+	Goroutines *sync.WaitGroup
+
 	handlers     sync.Map // from Topic to func(string) any
 	replies      sync.Map // from the ID of a pending query to *atomic.Pointer[string]
 	runningCount atomic.Int32
 }
 
-// HandleQueries makes handler answer the queries of topic, each on its own goroutine.
-func (n *Node) HandleQueries(topic Topic, handler func(argument string) any) {
-	n.monitoring.queries.handlers.Store(topic, handler)
+// HandleTopic makes handler answer the queries of topic, each on its own goroutine.
+func (e *Exchange) HandleTopic(topic Topic, handler func(argument string) any) {
+	e.handlers.Store(topic, handler)
 }
 
-// Query is a question to several other nodes.
-type Query struct {
+// Request is a question to several other nodes.
+type Request struct {
 	Topic     Topic
 	Argument  string
 	Addresses []string
@@ -65,13 +81,13 @@ type Query struct {
 	IsAwaited func(address string) bool
 }
 
-// SendQuery returns the replies by address, once all awaited ones have arrived or ctx ends.
-func SendQuery[T any](ctx context.Context, n *Node, query Query) map[string]*T {
-	return decodeReplies[T](n.collectReplies(ctx, query))
+// Send returns the replies by address, once all awaited ones have arrived or ctx ends.
+func Send[T any](ctx context.Context, e *Exchange, query Request) map[string]*T {
+	return DecodeReplies[T](e.CollectReplies(ctx, query))
 }
 
-// decodeReplies leaves out the bodies that are null or invalid.
-func decodeReplies[T any](bodies map[string]string) map[string]*T {
+// DecodeReplies leaves out the bodies that are null or invalid.
+func DecodeReplies[T any](bodies map[string]string) map[string]*T {
 	replies := map[string]*T{}
 	for address, body := range bodies {
 		var reply *T
@@ -82,17 +98,17 @@ func decodeReplies[T any](bodies map[string]string) map[string]*T {
 	return replies
 }
 
-// collectReplies is SendQuery without the decoding.
-func (n *Node) collectReplies(ctx context.Context, query Query) map[string]string {
+// CollectReplies is Send without the decoding.
+func (e *Exchange) CollectReplies(ctx context.Context, query Request) map[string]string {
 	bodies := make([]atomic.Pointer[string], len(query.Addresses))
 	firstID := rand.Uint64()
 	for index, address := range query.Addresses {
-		n.monitoring.queries.replies.Store(firstID+uint64(index), &bodies[index])
-		n.sendQueryMessage(address, &queryMessage{
+		e.replies.Store(firstID+uint64(index), &bodies[index])
+		e.sendQueryMessage(address, &queryMessage{
 			ID: firstID + uint64(index), Topic: query.Topic, Body: query.Argument, UsesControlLane: query.UsesControlLane != nil && query.UsesControlLane(address),
 		})
 	}
-	_ = n.waitUntil(ctx, func() bool { // the caller sees which replies are missing
+	_ = e.WaitUntil(ctx, func() bool { // the caller sees which replies are missing
 		for index, address := range query.Addresses {
 			if bodies[index].Load() == nil && (query.IsAwaited == nil || query.IsAwaited(address)) {
 				return false
@@ -102,7 +118,7 @@ func (n *Node) collectReplies(ctx context.Context, query Query) map[string]strin
 	})
 	replies := map[string]string{}
 	for index, address := range query.Addresses {
-		n.monitoring.queries.replies.Delete(firstID + uint64(index))
+		e.replies.Delete(firstID + uint64(index))
 		if body := bodies[index].Load(); body != nil {
 			replies[address] = *body
 		}
@@ -110,55 +126,53 @@ func (n *Node) collectReplies(ctx context.Context, query Query) map[string]strin
 	return replies
 }
 
-func (n *Node) sendQueryMessage(address string, message *queryMessage) {
+func (e *Exchange) sendQueryMessage(address string, message *queryMessage) {
 	lane := wire.DataLane
 	if message.UsesControlLane {
 		lane = wire.ControlLane
 	}
-	n.transport.Send(address, lane, wire.AppendFrame(nil, wire.Header{}, message))
-	n.transport.FlushLane(lane)
+	e.Transport.Send(address, lane, wire.AppendFrame(nil, wire.Header{}, message))
+	e.Transport.FlushLane(lane)
 }
 
-func isQueryFrame(frame []byte) bool { return len(frame) > 0 && wire.Kind(frame[0]) == queryKind }
+// IsFrame reports whether frame is a query or its reply.
+func IsFrame(frame []byte) bool { return len(frame) > 0 && wire.Kind(frame[0]) == queryKind }
 
-// receiveQueryFrame never blocks, because its caller may also carry leases.
-func (n *Node) receiveQueryFrame(fromAddress string, frame []byte) error {
+// ReceiveFrame never blocks, because its caller may also carry leases.
+func (e *Exchange) ReceiveFrame(fromAddress string, frame []byte) error {
 	var message queryMessage
 	header, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = header.Decode(body, &message)
 	}
-	switch table := &n.monitoring.queries; {
+	switch {
 	case err != nil:
 	case message.IsReply:
-		if slot, isPending := table.replies.Load(message.ID); isPending {
+		if slot, isPending := e.replies.Load(message.ID); isPending {
 			slot.(*atomic.Pointer[string]).Store(&message.Body)
 		}
-	case table.runningCount.Add(1) > maxRunningQueries:
-		table.runningCount.Add(-1)
+	case e.runningCount.Add(1) > maxRunningQueries:
+		e.runningCount.Add(-1)
 	default:
-		n.loops.Go(func() {
-			defer table.runningCount.Add(-1)
-			n.answerQuery(fromAddress, message)
+		e.Goroutines.Go(func() {
+			defer e.runningCount.Add(-1)
+			e.answerQuery(fromAddress, message)
 		})
 	}
 	return err
 }
 
 // answerQuery answers an unknown topic with null.
-func (n *Node) answerQuery(fromAddress string, query queryMessage) {
+func (e *Exchange) answerQuery(fromAddress string, query queryMessage) {
 	var result any
-	if handler, found := n.monitoring.queries.handlers.Load(query.Topic); found {
+	if handler, found := e.handlers.Load(query.Topic); found {
 		result = handler.(func(string) any)(query.Body)
 	}
 	body, err := json.Marshal(result)
 	if err != nil {
-		n.logger.Error("cannot encode the reply to a query", "topic", query.Topic, "error", err)
+		e.Logger.Error("cannot encode the reply to a query", "topic", query.Topic, "error", err)
 		return
 	}
 	query.IsReply, query.Body = true, string(body)
-	n.sendQueryMessage(fromAddress, &query)
+	e.sendQueryMessage(fromAddress, &query)
 }
-
-// GetDialError returns why the last attempt to open the control lane to address failed, or nil.
-func (n *Node) GetDialError(address string) error { return n.transport.GetDialError(address) }

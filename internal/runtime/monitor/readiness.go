@@ -1,0 +1,71 @@
+package monitor
+
+import (
+	"fmt"
+)
+
+// Readiness decides whether clients should use the node.
+type Readiness struct {
+	source   *Source
+	liveness *Liveness
+}
+
+// IsReadyForClients is the readiness probe. Unlike the core's IsReady, it needs no lease while most
+// members answer, and is false while most partitions are unavailable or a restore is awaited.
+func (r *Readiness) IsReadyForClients() bool { return r.source.Core.ServesClients() && r.canServe() }
+
+// IsReadyForRestore reports whether the node waits for nothing but the restore of a backup.
+func (r *Readiness) IsReadyForRestore() bool {
+	return r.canServe() && r.source.Core.Map().Settings.AwaitedBackup != ""
+}
+
+func (r *Readiness) canServe() bool {
+	if !r.source.Core.IsReadyExceptForLease() || r.source.GetDataPathError() != nil {
+		return false
+	}
+	view := r.liveness.GetClusterView()
+	return r.liveness.reachesMajority(view) && !view.isMostlyUnavailable()
+}
+
+// DescribeUnreadiness says what a node that is not ready waits for.
+func (r *Readiness) DescribeUnreadiness() string {
+	view, status := r.liveness.GetClusterView(), r.source.Core.Status()
+	switch current := view.Map; {
+	case status.FatalError != nil:
+		return status.FatalError.Error()
+	case r.source.GetDiskError() != nil:
+		return r.source.GetDiskError().Error()
+	case r.source.Core.IsDraining():
+		return "it is draining"
+	case len(status.EmptyCoordinators) > 0:
+		return fmt.Sprintf("it waits for the data directories of the coordinators %q, or for 'roamkv remove NODE --disk-lost' for each", status.EmptyCoordinators)
+	case len(status.AwaitedCoordinators) > 0:
+		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
+	case status.RefusesToRunAlone:
+		return "its data directory knows no other node, so it waits to find a running cluster; a cluster of one node takes no join addresses"
+	case current == nil || r.source.Core.Self() == 0:
+		return r.describeFailedJoin()
+	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:
+		return fmt.Sprintf("%d of the first %d nodes have joined", len(current.Members), current.Settings.InitialNodeCount)
+	case !r.liveness.reachesMajority(view):
+		return "it reaches neither a leader nor a majority of the members"
+	case len(view.Health.Waiting) > 0:
+		return "its partitions wait for another disk: " + view.Health.Waiting[0].Advice
+	case view.Health.IsPlaced && view.isMostlyUnavailable():
+		return "most partitions have no write quorum"
+	case !r.source.Core.Now().IsSynchronized():
+		return "it waits for cluster time from the leader"
+	default:
+		return "it waits for a lease, for the placement of partitions, or for the partitions that it stored before its restart to be copied"
+	}
+}
+
+func (r *Readiness) describeFailedJoin() string {
+	description := "it has not joined; check that the cluster was created, that most of its coordinators are running, and that the credentials match"
+	for _, seed := range r.source.Join {
+		if err := r.source.GetDialError(seed); err != nil {
+			description += fmt.Sprintf("; %s: %v", seed, err)
+		}
+	}
+	return description
+}
