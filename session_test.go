@@ -40,10 +40,8 @@ func TestIdleTimeoutOutlastsEmptyRecordAndCancelledContext(t *testing.T) {
 	require.NoError(t, handle.SetField(ctx, "second", "value"))
 
 	cancel()
-	session, err := handle.Get(ctx)
-	require.NoError(t, err)
-	require.True(t, session.Exists())
-	handle.Detach()
+	require.NoError(t, handle.Release(ctx))
+	require.Equal(t, roamkv.LostByRelease, handle.LossReason())
 	waitUntilEmpty(t, node)
 }
 
@@ -60,8 +58,10 @@ func TestHandleOutlastsFailedTakeover(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	require.NoError(t, handle.Release(ctx))
-	require.Equal(t, roamkv.LostByRelease, handle.LossReason())
+	session, err := handle.Get(ctx)
+	require.NoError(t, err)
+	require.True(t, session.Exists())
+	handle.Detach()
 	waitUntilEmpty(t, cluster.Node(1))
 }
 
