@@ -35,7 +35,7 @@ func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
 
 func TestNewestAcquireGoesFirstAfterOldestIsAbandoned(t *testing.T) {
 	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
-	oldest := c.nodes[nodeA].admission.acquireBacklog.tasks[0].request
+	oldest := &acquires[1].Request
 	c.nodes[nodeA].Cancel(oldest)
 	require.ErrorIs(t, oldest.Err, errOverloaded)
 
@@ -43,7 +43,7 @@ func TestNewestAcquireGoesFirstAfterOldestIsAbandoned(t *testing.T) {
 
 	require.False(t, acquires[backlogLength/2].isDone)
 	c.runUntilDone(acquires[backlogLength/2])
-	require.False(t, acquires[backlogLength-1-creditsPerAbandonment].isDone, "one abandonment reversed the whole backlog")
+	require.False(t, acquires[backlogLength-5].isDone, "one abandonment reversed the whole backlog")
 }
 
 func TestOrderedAcquireIsNotOvertaken(t *testing.T) {

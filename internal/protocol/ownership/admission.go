@@ -6,89 +6,78 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
-// This file is the node's back-pressure: rules B1 to B3 of
-// docs/protocol/back-pressure.md. Requests wait at their origin before they run,
-// and keys take turns. All that waited for one key then start together and share
-// a commit, so an operation costs less as the load grows.
-
-const (
-	// slotBytes of a write take one more slot, so that large values overflow no
-	// queue of the transport.
-	slotBytes = 8 << 10
-	// A task needs latencyMargin times the median latency before its deadline.
-	latencyMargin = 2
-)
+// This file tells the scheduler the class and the peers of the layer's work (B2, B5).
+// Requests wait at their origin before they run, and keys take turns. All that waited for
+// one key then start together and share a commit, so an operation costs less as the load grows.
 
 // errOverloaded is the class of a request that ended while it waited for a slot.
 var errOverloaded = fmt.Errorf("%w: the node is overloaded", clientapi.ErrUnavailable)
 
-// admission has a window for each class of work, so that none starves another.
-type admission struct {
-	// local covers the requests for records that this node owns.
-	local originQueue
-	// acquires covers a takeover from its lookup to its first commit.
-	acquires       originQueue
-	acquireBacklog acquireBacklog
-	// resumes covers the same for an unverified handle (H6).
-	resumes originQueue
-	// forwards covers the other requests for records that are elsewhere.
-	forwards originQueue
-	locates  admissionQueue[*task]
-	// congested holds the keys that wait for their homes or voters (B5). Its limit only sizes its groups.
-	congested originQueue
-	// commits covers the loads and writes that have no other slot: those for other
-	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
-	commits admissionQueue[*entry]
-}
-
-func newAdmission(config *Config) (a admission) {
-	a.local.limit, a.commits.limit = config.MaxLocalWrites, config.MaxOtherCommits
-	a.acquires.limit, a.forwards.limit, a.locates.limit = config.MaxLookups, config.MaxLookups, config.MaxLookups
-	a.congested.limit = config.MaxLookups * groupsPerWindow
-	// The lookup takes two, and a load a third.
-	a.acquires.extraRoundTrips, a.forwards.extraRoundTrips = 3, 3
-	a.resumes.window = window{limit: config.MaxLookups, isFixed: true}
-	return a
+func newScheduler(l *Layer) *admission.Scheduler {
+	config := &l.config
+	return admission.NewScheduler(admission.Config{
+		Limits: [...]int{
+			admission.Commits:  config.MaxOtherCommits,
+			admission.Writes:   config.MaxLocalWrites,
+			admission.Resumes:  config.MaxLookups,
+			admission.Acquires: config.MaxLookups,
+			admission.Forwards: config.MaxLookups,
+			admission.Locates:  config.MaxLookups,
+			admission.Sweeps:   config.MaxSweepResumes,
+			admission.Hints:    config.MaxHints,
+		},
+		MinSlotTimeout: config.MinSlotTimeout, MaxSlotTimeout: config.MaxSlotTimeout,
+	}, schedulerHost{l})
 }
 
 // IsBacklogged reports whether requests wait for a slot.
-func (l *Layer) IsBacklogged() bool {
-	a := &l.admission
-	return len(a.local.waiting)+len(a.resumes.waiting)+len(a.acquires.waiting)+len(a.forwards.waiting)+len(a.congested.waiting) > 0
-}
+func (l *Layer) IsBacklogged() bool { return l.scheduler.IsBacklogged() }
 
 // IsOverloaded reports whether more than two windows of requests are pending.
 func (l *Layer) IsOverloaded() bool { return len(l.tasks) > 2*l.config.MaxLocalWrites }
 
-// admitOrigin reports whether o holds a slot of q. If not, o waits in q.
-func (l *Layer) admitOrigin(o *origin, q *originQueue) bool {
-	switch {
-	case o.slot.isHeld() && o.slot.window == &q.window:
-	case o.waitsIn == q:
-		return false
-	case q.admitsAtOnce():
-		o.waitsIn = nil
-		q.hold(&o.slot, l.now.Monotonic)
-	default:
-		o.slot.release()
-		q.enqueue(o, peerPair{l.findFirstPeer(o, q)})
-		return false
-	}
-	return true
+// scheduled is embedded in each implementation of admission.Work.
+type scheduled struct{ slot admission.Slot }
+
+func (s *scheduled) GetSlot() *admission.Slot { return &s.slot }
+
+func (o *origin) IsAwaited() bool { return o.dropCompletedTasks() }
+
+// IsAwaited is false only for a load. A write may have changed the record already.
+func (p *pipeline) IsAwaited() bool {
+	return !p.isLoading || slices.ContainsFunc(p.queued, func(j job) bool { return !j.isAbandoned() })
 }
 
-// findFirstPeer returns the home of a lookup, or one voter that stands for all of a write's.
-func (l *Layer) findFirstPeer(o *origin, q *originQueue) (peer clustermap.Incarnation) {
-	partition := l.findPartition(o.key)
-	if q != &l.admission.local {
-		return partition.Home
+// singleTask is a locate, or an acquire that waits for its first slot. It shares no commit,
+// so it needs no origin, which is most of what a waiting request costs under the layer's lock.
+type singleTask struct {
+	scheduled
+	*task
+}
+
+func (s *singleTask) IsAwaited() bool { return !s.isDone() }
+
+// deferAcquire reports whether t waits as a singleTask. Later requests for its key
+// overtake it there, so it must be unordered.
+func (l *Layer) deferAcquire(t *task) bool {
+	if t.request.Action != clientapi.Acquire || !t.request.Unordered || l.scheduler.CountFreeSlots(admission.Acquires) > 0 {
+		return false
 	}
-	for index := range partition.Voters {
-		peer = max(peer, partition.Voters[index].Incarnation)
+	t.isSkipped = !l.scheduler.Admit(&singleTask{task: t}, admission.Acquires, admission.Peers{l.findPartition(t.request.Key).Home}, l.now.Monotonic)
+	return t.isSkipped
+}
+
+// admitLookup reports whether o may send a lookup of class. If not, o waits.
+func (l *Layer) admitLookup(o *origin, class admission.Class) bool {
+	home := l.findPartition(o.key).Home
+	if !l.scheduler.IsQueued(o, class) && l.host.IsCongested(home) {
+		l.scheduler.Block(o, admission.Peers{home, home})
+		return false
 	}
-	return peer
+	return l.scheduler.Admit(o, class, admission.Peers{home}, l.now.Monotonic)
 }
 
 // needsLocalSlot reports whether t would run here and may cause a commit of its
@@ -102,37 +91,79 @@ func (l *Layer) needsLocalSlot(t *task) bool {
 		return false
 	}
 	p := e.pipeline
-	return p == nil || p.isWaiting || !p.isDirty && !p.isLoading && len(p.queued) == 0
+	return p == nil || p.slot.IsWaiting() || !p.isDirty && !p.isLoading && len(p.queued) == 0
+}
+
+// canStartAtOnce reports whether t, which is the only task of its key, need not wait.
+func (l *Layer) canStartAtOnce(t *task) bool {
+	if l.scheduler.CountFreeSlots(admission.Writes) > 0 {
+		if _, isBlocked := l.findBlockingVoters(t.request.Key); !isBlocked {
+			return true
+		}
+	}
+	return !l.needsLocalSlot(t)
+}
+
+// admitLocalTasks reports whether the requests of o may run on its owned record. If not, o
+// waits. A record that has just arrived needs no second slot.
+func (l *Layer) admitLocalTasks(o *origin) bool {
+	if class, isAdmitted := o.slot.GetClass(); isAdmitted && class != admission.Writes {
+		return true
+	}
+	if !l.scheduler.IsQueued(o, admission.Writes) {
+		if voters, isBlocked := l.findBlockingVoters(o.key); isBlocked {
+			l.scheduler.Block(o, voters)
+			return false
+		}
+	}
+	return l.scheduler.Admit(o, admission.Writes, getVoterGroup(l.findPartition(o.key)), l.now.Monotonic)
+}
+
+// getVoterGroup returns one voter that stands for all of those of partition.
+func getVoterGroup(partition *clustermap.Partition) (peers admission.Peers) {
+	for index := range partition.Voters {
+		peers[0] = max(peers[0], partition.Voters[index].Incarnation)
+	}
+	return peers
+}
+
+// findBlockingVoters returns congested voters without which key has no write quorum.
+func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlocked bool) {
+	voters := l.findPartition(key).Voters
+	promptCount := len(voters)
+	for index := range voters {
+		if voter := voters[index].Incarnation; l.host.IsCongested(voter) {
+			if promptCount--; congested[0] == 0 {
+				congested[0] = voter
+			}
+			congested[1] = voter
+		}
+	}
+	return congested, congested[0] != 0 && promptCount < clustermap.WriteQuorumSize(len(voters))
+}
+
+func (l *Layer) areCongested(peers admission.Peers) bool {
+	return l.host.IsCongested(peers[0]) && l.host.IsCongested(peers[1])
 }
 
 // admitCommit reports whether e may send its load or write now. If not, e waits.
 func (l *Layer) admitCommit(e *entry) bool {
-	p, commits := e.pipeline, &l.admission.commits
-	switch {
-	case p.slot.isHeld():
-	case p.loaded != nil:
-		commits.hold(&p.slot, l.now.Monotonic)
-	case hasLocalOperation(p.uncommitted):
-		// They waited for the window before they ran.
-		l.admission.local.hold(&p.slot, l.now.Monotonic)
-	case p.isWaiting:
-	case commits.admitsAtOnce():
-		commits.hold(&p.slot, l.now.Monotonic)
-	default:
-		commits.waiting = append(commits.waiting, e)
+	p := e.pipeline
+	// A write-back completes a load, and local operations waited before they ran.
+	if p.loaded != nil || hasLocalOperation(p.uncommitted) {
+		l.holdSlot(p, p.uncommitted)
 	}
-	p.isWaiting = !p.slot.isHeld()
-	return !p.isWaiting
+	return p.slot.IsHeld() || l.scheduler.Admit(p, admission.Commits, getVoterGroup(l.clusterMap.Partitions[e.partition]), l.now.Monotonic)
 }
 
-// countConfirmation gives a slot to a confirmation, which never waits for one.
-func (l *Layer) countConfirmation(p *pipeline) {
+// holdSlot gives a slot to the write or the confirmation of jobs, without a wait.
+func (l *Layer) holdSlot(p *pipeline, jobs []job) {
 	switch {
-	case p.slot.isHeld():
-	case hasLocalOperation(p.confirming):
-		l.admission.local.hold(&p.slot, l.now.Monotonic)
+	case p.slot.IsHeld():
+	case hasLocalOperation(jobs):
+		l.scheduler.Hold(&p.slot, admission.Writes, l.now.Monotonic)
 	default:
-		l.admission.commits.hold(&p.slot, l.now.Monotonic)
+		l.scheduler.Hold(&p.slot, admission.Commits, l.now.Monotonic)
 	}
 }
 
@@ -142,70 +173,74 @@ func hasLocalOperation(jobs []job) bool {
 	})
 }
 
-// admitWaitingWork fills the slots that have become free. Work that has begun comes first.
+// admitWaitingWork fills the slots that have become free.
 func (l *Layer) admitWaitingWork() {
-	a := &l.admission
-	a.commits.startWaiting(isWaitingToCommit, l.startWaitingCommit)
 	l.advanceResumes()
 	l.startDetachments()
+	l.scheduler.StartWaiting(l.now.Monotonic)
 	l.fireEventTimers()
-	for _, q := range [...]*originQueue{&a.local, &a.resumes, &a.acquires, &a.forwards} {
-		q.startGroups(func(o *origin) { l.startWaitingOrigin(o, q) })
-	}
-	l.dispatchAcquireBacklog()
-	a.locates.startWaiting(func(t *task) bool { return !t.isDone() }, l.startLocate)
 }
 
-func isWaitingToCommit(e *entry) bool { return e.pipeline != nil && e.pipeline.isWaiting }
+// schedulerHost implements admission.Host.
+type schedulerHost struct{ *Layer }
 
-func (l *Layer) startWaitingCommit(e *entry) {
-	if !isWaitingToCommit(e) {
-		return
+func (h schedulerHost) RetryWork(work admission.Work) { h.advanceOrigin(work.(*origin)) }
+
+func (h schedulerHost) StartWork(work admission.Work, class admission.Class) (isStarted bool) {
+	switch work := work.(type) {
+	case *origin:
+		isStarted = h.startOrigin(work, class)
+	case *pipeline:
+		isStarted = h.startCommit(work)
+	case *singleTask:
+		isStarted = h.startSingleTask(work, class)
 	}
-	p := e.pipeline
-	if p.isLoading && !slices.ContainsFunc(p.queued, func(j job) bool { return !j.isAbandoned() }) {
-		l.giveUpRecord(e)
-		return
-	}
-	p.isWaiting = false
-	l.admission.commits.hold(&p.slot, l.now.Monotonic)
-	if p.isLoading {
-		l.replicator.Load(e.key, e.sequence)
-	} else {
-		l.advancePipeline(e)
-	}
+	return isStarted
 }
 
-func (l *Layer) startWaitingOrigin(o *origin, q *originQueue) {
-	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool {
-		t.isSkipped = t.isDone() || l.wouldTimeOut(t, &q.window)
-		return t.isSkipped
-	})
-	if len(o.queue) > 0 {
-		q.recordTimeout(o.queue[0].getTimeout())
-	}
-	q.hold(&o.slot, l.now.Monotonic)
-	l.advanceOrigin(o)
+// skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
+// It then still waits for its deadline, because its caller would only retry sooner.
+func (h schedulerHost) skipLateTask(t *task, class admission.Class) bool {
+	t.isSkipped = t.isDone() ||
+		t.request.Action != clientapi.Release && !h.scheduler.CheckDeadline(class, t.deadline-h.now.Monotonic, t.getTimeout())
+	return t.isSkipped
 }
 
-// wouldTimeOut reports whether t, which has waited, is too near its deadline to
-// begin (B3). In a long overload all work would otherwise be wasted, and end with
-// unknown outcomes. t still waits for its deadline, because its caller would only
-// retry sooner.
-func (l *Layer) wouldTimeOut(t *task, w *window) bool {
-	return t.request.Action != clientapi.Release &&
-		t.deadline-l.now.Monotonic < min(latencyMargin*w.medianLatency, t.getTimeout()/2)
+func (h schedulerHost) startOrigin(o *origin, class admission.Class) bool {
+	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return h.skipLateTask(t, class) })
+	isStarted := len(o.queue) > 0
+	h.advanceOrigin(o)
+	return isStarted
 }
 
-func (l *Layer) expireSlots() {
-	a := &l.admission
-	if a.local.hasPromptCompletion {
-		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
-		a.acquires.stallTimeout = 0
+func (h schedulerHost) startCommit(p *pipeline) bool {
+	switch e := p.entry; {
+	case !p.IsAwaited():
+		p.slot.Release()
+		h.giveUpRecord(e)
+		return false
+	case p.isLoading:
+		h.replicator.Load(e.key, e.sequence)
+	default:
+		h.advancePipeline(e)
 	}
-	for _, w := range [...]*window{&a.local.window, &a.resumes.window, &a.acquires.window, &a.forwards.window, &a.locates.window, &a.commits.window} {
-		w.expireSlots(l.now.Monotonic, &l.config)
+	return true
+}
+
+func (h schedulerHost) startSingleTask(s *singleTask, class admission.Class) bool {
+	switch {
+	case h.skipLateTask(s.task, class):
+		s.slot.Release()
+		return false
+	case class == admission.Locates:
+		h.sendLocate(s.task)
+	default:
+		// An origin that waits for a slot takes this one, so that the acquire does not wait twice.
+		if o := h.getOrigin(s.request.Key); o.lookupID == 0 {
+			s.slot.MoveTo(&o.slot)
+		}
+		s.slot.Release()
+		h.dispatch(s.task)
 	}
-	l.resumeSweep.expireSlots(l.now.Monotonic, &l.config)
-	l.hints.expireSlots(l.now.Monotonic, &l.config)
+	return true
 }

@@ -58,7 +58,7 @@ func TestAcquireNearItsDeadlineIsNotSent(t *testing.T) {
 }
 
 func TestLargeWriteFillsWindowAndCancelledWriteNeverRuns(t *testing.T) {
-	const slotCount = 4
+	const slotCount, slotBytes = 4, 8 << 10
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = slotCount })
 	c.acquireKeys(2)
 	c.submit(nodeB, Request{Key: "0", Operations: []record.Operation{record.Set(strings.Repeat("x", slotCount*slotBytes), 0)}})
@@ -95,16 +95,4 @@ func TestRequestFailsAtEndOfFinishTimeout(t *testing.T) {
 	c.tick(50 * time.Millisecond)
 
 	require.ErrorIs(t, sent.Err, clientapi.ErrUnavailable)
-}
-
-func TestWindowNarrowsForShortTimeouts(t *testing.T) {
-	w := window{limit: 512, extraRoundTrips: 3}
-	for range 300 {
-		w.recordLatency(200 * time.Millisecond)
-	}
-	require.Equal(t, 512, w.getLimit())
-
-	w.recordTimeout(250 * time.Millisecond)
-
-	require.InEpsilon(t, 128, w.getLimit(), 0.15)
 }

@@ -73,35 +73,6 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
 }
 
-func TestWaitingKeysOfOnePeerStartTogether(t *testing.T) {
-	var q originQueue
-	q.limit = 2 * groupsPerWindow
-	for _, key := range []string{"a1", "b1", "a2", "a3", "b2"} {
-		q.enqueue(&origin{key: key}, peerPair{clustermap.Incarnation(key[0])})
-	}
-
-	var started []string
-	q.startGroups(func(o *origin) { started = append(started, o.key) })
-
-	require.Equal(t, []string{"a1", "a2", "b1", "b2", "a3"}, started)
-	require.Empty(t, q.openGroups)
-}
-
-func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
-	w := window{limit: 512}
-	for _, phase := range []struct {
-		latency       time.Duration
-		expectedLimit int
-	}{{4 * targetLatency, 128}, {time.Minute, 64}, {time.Millisecond, 512}} {
-		for range 300 {
-			w.recordLatency(phase.latency)
-			w.recordLatency(phase.latency)
-			w.recordLatency(time.Hour)
-		}
-		require.InEpsilon(t, phase.expectedLimit, w.getLimit(), 0.15)
-	}
-}
-
 func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
 	c.acquireKeys(2)

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // This file detaches the tokens that have no handle in this process (H18). No owner
@@ -45,14 +46,14 @@ func (p *Process) queueDetachment(key string, d detachment) {
 
 // startDetachments shares the window of hints, and precedes them.
 func (l *Layer) startDetachments() {
-	for len(l.process.detachQueue) > 0 && l.hints.hasFreeSlot() {
+	for len(l.process.detachQueue) > 0 && l.scheduler.CountFreeSlots(admission.Hints) > 0 {
 		next, format := takeFirst(&l.process.detachQueue), l.clusterMap.GetFormatVersion()
-		l.dispatch(l.addInternalTask(&Request{Key: next.key, detached: next.detachment}, &l.hints, func(err error) {
+		l.startHint(&Request{Key: next.key, detached: next.detachment}, func(err error) {
 			delete(l.process.unreturned, next)
 			// An owner that has the next format may have ignored an empty call.
 			if err != nil || format != l.clusterMap.GetFormatVersion() {
 				l.process.queueDetachment(next.key, next.detachment)
 			}
-		}))
+		})
 	}
 }

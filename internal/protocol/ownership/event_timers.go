@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // eventTimers make an owner write its record when an event falls due (N5).
@@ -75,7 +76,7 @@ func (l *Layer) resetEventTimer(p *pipeline) {
 // fireEventTimers uses only the commit slots for which nothing else waits.
 func (l *Layer) fireEventTimers() {
 	timers := &l.eventTimers
-	for len(timers.queue) > 0 && l.now.IsSynchronized() && timers.queue[0].dueAt <= l.now.UnixMilli() && l.admission.commits.admitsAtOnce() {
+	for len(timers.queue) > 0 && l.now.IsSynchronized() && timers.queue[0].dueAt <= l.now.UnixMilli() && l.scheduler.CountFreeSlots(admission.Commits) > 0 {
 		timer := heap.Pop(&timers.queue).(eventTimer)
 		if timers.dueAt[timer.key] != timer.dueAt {
 			continue

@@ -123,6 +123,6 @@ func (l *Layer) handleExecuted(message *answer) {
 	}
 	o.requeue(f.tasks[len(message.Outcomes):])
 	o.timer, o.refusalCount = retryTimer{}, 0
-	o.slot.complete(l.now.Monotonic)
+	o.slot.Complete(l.now.Monotonic)
 	l.endAttempt(o)
 }

@@ -1,21 +1,27 @@
 package ownership
 
+import "github.com/roamkv/roamkv/internal/protocol/admission"
+
 // A hint is an empty call. It makes the record's owner, wherever that is, commit
 // whatever has expired (H12).
 
 // ExpireRecord hints at key, unless the node is busy with other hints. The voter
 // that calls it does so again in its next round.
 func (l *Layer) ExpireRecord(key string) {
-	if l.beginCall() && l.hints.hasFreeSlot() && l.origins[key] == nil {
-		l.dispatch(l.addInternalTask(&Request{Key: key}, &l.hints, func(error) {}))
+	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins[key] == nil {
+		l.startHint(&Request{Key: key}, func(error) {})
 	}
+}
+
+func (l *Layer) startHint(request *Request, done func(error)) {
+	l.dispatch(l.holdUntilDone(l.addInternalTask(request, done), admission.Hints))
 }
 
 // CountFreeHintSlots returns how many calls of ExpireRecord the layer can take now.
 // While acquires wait, most hints would load a record just before its device takes it.
 func (l *Layer) CountFreeHintSlots() int {
-	freeCount := max(0, l.hints.getLimit()-l.hints.heldWeight-len(l.process.detachQueue))
-	if len(l.admission.acquires.waiting) > 0 {
+	freeCount := max(0, l.scheduler.CountFreeSlots(admission.Hints)-len(l.process.detachQueue))
+	if l.scheduler.CountWaiting(admission.Acquires) > 0 {
 		return min(freeCount, 1)
 	}
 	return freeCount

@@ -30,3 +30,11 @@ func (s *indexedSet[T]) visitAll(visit func(T)) {
 		visit((*s)[index])
 	}
 }
+
+// takeFirst removes the first element of queue, which must not be empty, and returns it.
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	*queue = (*queue)[1:]
+	return first
+}

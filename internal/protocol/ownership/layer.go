@@ -24,6 +24,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // Host connects the layer to its node.
@@ -72,7 +73,7 @@ type Layer struct {
 	// originSet has the origins that need ticks, which leaves out most that wait in a queue.
 	originSet indexedSet[*origin]
 	locates   map[uint64]*task
-	admission admission
+	scheduler *admission.Scheduler
 	// batchedEntry sends no write until all of its waiting tasks have run.
 	batchedEntry *entry
 
@@ -86,7 +87,6 @@ type Layer struct {
 	membershipSeenAt time.Duration
 	eventTimers      eventTimers
 	eventRouter      eventRouter
-	hints            window
 
 	home *home
 
@@ -109,15 +109,14 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	l := &Layer{
 		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
 		replicator:      replicator,
-		admission:       newAdmission(&config),
 		origins:         map[string]*origin{},
 		locates:         map[uint64]*task{},
 		eventTimers:     eventTimers{dueAt: map[string]int64{}},
 		lastRelaySerial: map[clustermap.Incarnation]uint64{},
 	}
 	l.process, l.unverified = process, &process.unverified
-	l.resumeSweep = newResumeSweep(l.unverified, host.Now().Monotonic-process.lastLeaseAt, &config)
-	l.tokenReporter.nodeState, l.hints.limit = &l.nodeState, config.MaxHints
+	l.resumeSweep = newResumeSweep(l.unverified, host.Now().Monotonic-process.lastLeaseAt)
+	l.tokenReporter.nodeState, l.scheduler = &l.nodeState, newScheduler(l)
 	l.home = newHome(&l.nodeState)
 	l.InstallMap(clusterMap)
 	l.sweeper.lastRunAt = l.now.Monotonic
@@ -205,7 +204,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 		l.home.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)
-	l.admission.congested.startUnless(func(peerPair) bool { return false }, l.advanceOrigin)
+	l.scheduler.Unblock(func(admission.Peers) bool { return false })
 	l.admitWaitingWork()
 }
 
@@ -214,7 +213,7 @@ func (l *Layer) Tick() {
 	if !l.beginCall() {
 		return
 	}
-	l.expireSlots()
+	l.scheduler.ExpireSlots(l.now.Monotonic)
 	l.tickTasks()
 	l.tickOrigins()
 	l.tickPipelines()

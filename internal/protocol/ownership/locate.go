@@ -4,20 +4,20 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // locateAttempt is the lookup of a Locate. It moves nothing, so it does not hold
 // back other requests for the key.
 type locateAttempt struct {
+	singleTask
 	id    uint64
 	timer retryTimer
-	slot  slot
 }
 
 func (l *Layer) startLocate(t *task) {
-	if !t.isDone() {
-		t.locate = new(locateAttempt)
-		l.admission.locates.hold(&t.locate.slot, l.now.Monotonic)
+	t.locate = &locateAttempt{singleTask: singleTask{task: t}}
+	if l.scheduler.Admit(&t.locate.singleTask, admission.Locates, admission.Peers{l.findPartition(t.request.Key).Home}, l.now.Monotonic) {
 		l.sendLocate(t)
 	}
 }

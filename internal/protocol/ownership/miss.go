@@ -39,7 +39,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 		l.completeTask(j.task, nil)
 	}
 	p.queued = nil
-	p.slot.complete(l.now.Monotonic)
+	p.slot.Complete(l.now.Monotonic)
 	l.sendDisowns(l.releaseEntry(p.entry))
 	l.admitWaitingWork()
 	return true

@@ -8,12 +8,14 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // origin holds the local requests for one key that need a lookup or wait for a
 // slot, and those submitted behind them. It has at most one outstanding lookup (O5).
 type origin struct {
 	setIndex
+	scheduled
 	key   string
 	queue []*task
 	// forward, if not nil, is a batch of tasks that precede the queue.
@@ -38,9 +40,6 @@ type origin struct {
 	// deferred holds the transfers and relays that arrived before the record.
 	deferred []wire.Message
 
-	slot slot
-	// waitsIn is the queue in which the key waits for a slot, or nil.
-	waitsIn *originQueue
 	// isTicked is set while the origin is in Layer.originSet.
 	isTicked bool
 }
@@ -53,9 +52,13 @@ func (o *origin) dropCompletedTasks() bool {
 	return len(o.queue) > 0
 }
 
-func (l *Layer) addOrigin(key string) *origin {
-	o := &origin{key: strings.Clone(key)}
-	l.origins[o.key] = o
+// getOrigin returns the origin of key, which it creates if there is none.
+func (l *Layer) getOrigin(key string) *origin {
+	o := l.origins[key]
+	if o == nil {
+		o = &origin{key: strings.Clone(key)}
+		l.origins[o.key] = o
+	}
 	return o
 }
 
@@ -66,7 +69,7 @@ func (l *Layer) advanceOrigin(o *origin) {
 		return
 	}
 	if l.now.Monotonic < o.pausedUntil {
-		o.slot.release()
+		o.slot.Release()
 		return
 	}
 	if o.forward != nil {
@@ -76,27 +79,41 @@ func (l *Layer) advanceOrigin(o *origin) {
 		}
 		o.forward = nil
 	}
-	switch {
-	case !l.runLocalTasks(o):
-	case len(o.queue) == 0:
-		o.waitsIn = nil
-		o.slot.release()
+	if !l.runLocalTasks(o) {
+		return
+	}
+	if len(o.queue) == 0 {
+		o.slot.Release()
 		delete(l.origins, o.key)
-	case l.awaitResume(o), l.findPartition(o.key).Home == 0:
+		return
+	}
+	if l.awaitResume(o) || l.findPartition(o.key).Home == 0 {
 		// Nothing is sent, so a request that times out was certainly not applied.
-		o.slot.release()
-	case o.queue[0].request.Action == clientapi.Acquire:
-		q := &l.admission.acquires
-		if o.queue[0].request.resumed != nil {
-			q = &l.admission.resumes
-		}
-		if l.admitLookup(o, q) {
-			o.acquirer = o.queue[0]
-			request := o.acquirer.request
-			request.AttemptCount++
-			l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
-		}
-	case o.queue[0].request.Turn != clientapi.EndTurn && !l.admitLookup(o, &l.admission.forwards):
+		o.slot.Release()
+		return
+	}
+	if request := o.queue[0].request; request.Turn == clientapi.EndTurn || l.admitLookup(o, request.getLookupClass()) {
+		l.startLookup(o)
+	}
+}
+
+func (r *Request) getLookupClass() admission.Class {
+	switch {
+	case r.resumed != nil:
+		return admission.Resumes
+	case r.Action == clientapi.Acquire:
+		return admission.Acquires
+	}
+	return admission.Forwards
+}
+
+// startLookup asks for what the first task of o needs.
+func (l *Layer) startLookup(o *origin) {
+	switch request := o.queue[0].request; {
+	case request.Action == clientapi.Acquire:
+		o.acquirer = o.queue[0]
+		request.AttemptCount++
+		l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
 	case o.isOffered:
 		o.isOffered = false
 		l.sendLookup(o, &lookup{Purpose: purposeMove})
@@ -106,7 +123,7 @@ func (l *Layer) advanceOrigin(o *origin) {
 }
 
 func (l *Layer) updateOriginSet(o *origin) {
-	needsTicks := o.waitsIn == nil && l.origins[o.key] == o
+	needsTicks := !o.slot.IsWaiting() && l.origins[o.key] == o
 	if needsTicks && !o.isTicked {
 		l.originSet.add(o)
 	} else if !needsTicks && o.isTicked {
@@ -136,7 +153,9 @@ func (l *Layer) runLocalTasks(o *origin) (isAdmitted bool) {
 
 // sendLookup begins an attempt under a new id.
 func (l *Layer) sendLookup(o *origin, message *lookup) {
-	o.waitsIn = nil
+	if o.slot.IsWaiting() {
+		o.slot.Release()
+	}
 	o.lookupID, o.purpose, o.term = l.allocateID(), message.Purpose, l.findPartition(o.key).HomeTerm
 	if o.purpose == purposeAcquire {
 		// Most slow acquires wait for a dead owner's expulsion. A retry would
@@ -144,10 +163,10 @@ func (l *Layer) sendLookup(o *origin, message *lookup) {
 		o.timer.interval = l.config.MaxRetryInterval
 	}
 	o.timer.schedule(l.now.Monotonic, &l.config)
-	if w := o.slot.window; w != nil {
+	if class, isAdmitted := o.slot.GetClass(); isAdmitted {
 		// A probe covers only the home. In overload the owner is often far slower (B4).
 		const medianMargin, maxIntervalMargin = 16, 4
-		o.timer.dueAt = max(o.timer.dueAt, l.now.Monotonic+min(medianMargin*w.medianLatency, maxIntervalMargin*l.config.MaxRetryInterval))
+		o.timer.dueAt = max(o.timer.dueAt, l.now.Monotonic+min(medianMargin*l.scheduler.GetMedianLatency(class), maxIntervalMargin*l.config.MaxRetryInterval))
 	}
 	message.Key, message.ID = o.key, o.lookupID
 	// The home keeps the attempt's position until a retry can replace it (O3).
@@ -192,7 +211,7 @@ func (l *Layer) abandonAttempt(o *origin) {
 	if o.forward != nil {
 		o.forward.hasUnansweredAttempt = true
 	}
-	o.slot.release()
+	o.slot.Release()
 	l.endAttempt(o)
 }
 
@@ -223,7 +242,7 @@ func (l *Layer) handleHandover(from clustermap.Incarnation, message *handover) {
 	}
 	l.setCommitted(e, &message.Copy)
 	if o.purpose == purposeAcquire {
-		o.slot.moveTo(&l.startPipeline(e).slot)
+		o.slot.MoveTo(&l.startPipeline(e).slot)
 	}
 	if isAttached(e.holder) {
 		p := l.startPipeline(e)
@@ -267,7 +286,7 @@ func (l *Layer) handleGrant(o *origin, sequence uint64) {
 	l.stats.Loads++
 	e := l.addEntry(o.key, sequence)
 	l.startPipeline(e).isLoading = true
-	o.slot.moveTo(&e.pipeline.slot)
+	o.slot.MoveTo(&e.pipeline.slot)
 	if l.admitCommit(e) {
 		l.replicator.Load(e.key, e.sequence)
 	}
@@ -336,7 +355,7 @@ func (l *Layer) restartLookups(hasRemovals bool) {
 }
 
 func (l *Layer) tickOrigins() {
-	l.admission.congested.startUnless(l.areCongested, l.advanceOrigin)
+	l.scheduler.Unblock(l.areCongested)
 	budget := l.config.MaxRetriesPerTick
 	l.originSet.visitAll(func(o *origin) {
 		switch {
@@ -353,7 +372,7 @@ func (l *Layer) tickOrigins() {
 // isLookupOverdue is false while the lookup holds its slot, because it is then
 // no slower than many that succeed (B4).
 func (l *Layer) isLookupOverdue(o *origin) bool {
-	if o.slot.isHeld() || l.now.Monotonic < o.timer.dueAt {
+	if o.slot.IsHeld() || l.now.Monotonic < o.timer.dueAt {
 		return false
 	}
 	isAwaited := o.dropCompletedTasks() || o.forward != nil && o.forward.hasPendingTask()

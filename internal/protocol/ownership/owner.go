@@ -77,10 +77,8 @@ type pipeline struct {
 	// awaitsConfirmation holds back the queued jobs. See holdWriteWithoutLease.
 	awaitsConfirmation bool
 	turn               turnState
-	// slot covers the load, write or confirmation in flight. isWaiting is set while
-	// the next one waits for it.
-	slot      slot
-	isWaiting bool
+	// The slot covers the load, write or confirmation in flight, or the next one.
+	scheduled
 	// processedBytes counts towards Config.MaxBytesPerCommit until latest is sent.
 	processedBytes int
 
@@ -116,7 +114,7 @@ func (l *Layer) endPipeline(e *entry) {
 	p := e.pipeline
 	l.setPipeline(e, nil)
 	l.pipelines.remove(p)
-	p.slot.complete(l.now.Monotonic)
+	p.slot.Complete(l.now.Monotonic)
 	if len(l.freePipelines) < maxFreePipelines && max(cap(p.uncommitted), cap(p.committing)) <= maxFreeJobs {
 		*p = pipeline{uncommitted: clearJobs(p.uncommitted), committing: clearJobs(p.committing)}
 		l.freePipelines = append(l.freePipelines, p)
@@ -218,12 +216,12 @@ func (l *Layer) advancePipeline(e *entry) {
 		p.committing, p.uncommitted = p.uncommitted, p.committing
 		p.outsideChanges.markSent()
 		l.stats.Commits++
-		p.slot.setWeight(1 + l.replicator.Overwrite(e.key, p.getBase(), *p.sent)/slotBytes)
+		p.slot.SetBytes(l.replicator.Overwrite(e.key, p.getBase(), *p.sent))
 	}
 	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
 		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, l.allocateID()
 		l.stats.Confirmations++
-		l.countConfirmation(p)
+		l.holdSlot(p, p.confirming)
 		l.replicator.Confirm(e.key, e.sequence, p.confirmID)
 	}
 	switch {
@@ -325,7 +323,7 @@ func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	p.notifyHolder()
 	l.tokenReporter.reportToken(p)
 	p.sent, p.loaded, p.committing = nil, nil, clearJobs(p.committing)
-	p.slot.complete(l.now.Monotonic)
+	p.slot.Complete(l.now.Monotonic)
 	l.advancePipeline(p.entry)
 	l.admitWaitingWork()
 }
@@ -353,7 +351,7 @@ func (l *Layer) OnConfirmed(key string, id uint64) {
 	}
 	p.confirming, p.awaitsConfirmation = nil, false
 	if p.sent == nil {
-		p.slot.complete(l.now.Monotonic)
+		p.slot.Complete(l.now.Monotonic)
 	}
 	l.advancePipeline(p.entry)
 	l.admitWaitingWork()

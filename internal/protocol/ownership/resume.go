@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // This file resumes unverified handles, and holds back their calls until then (H6, H7, H17).
@@ -48,19 +49,19 @@ func (l *Layer) awaitResume(o *origin) bool {
 	}
 	// After most transfers the report ends the handle, and saves a refused resume (H20).
 	awaitsReport := h.recordLeftAt != 0 && l.now.Monotonic < h.recordLeftAt+l.config.RetryInterval
-	return h.resume != nil || awaitsReport || !l.queueResume(o, h, nil)
+	return h.resume != nil || awaitsReport || !l.queueResume(o, h)
 }
 
-// queueResume makes the resume of h the first task of o, with a slot of w if that is
-// not nil. A draining node takes no record back: it ends h instead, and returns false.
-func (l *Layer) queueResume(o *origin, h *unverifiedHandle, w *window) bool {
+// queueResume makes the resume of h the first task of o. A draining node takes no
+// record back: it ends h instead, and returns false.
+func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 	if l.drain != nil {
 		l.drainUnverifiedHandle(h)
 		return false
 	}
 	// After a timeout, the resume would lose its position and its work (H17).
 	request := &Request{Action: clientapi.Acquire, Key: h.key, Condition: clientapi.Condition{Token: h.token}, Timeout: clientapi.MaxDuration, resumed: h}
-	h.resume = l.addInternalTask(request, w, func(err error) {
+	h.resume = l.addInternalTask(request, func(err error) {
 		h.resume = nil
 		if fenced, isFenced := errors.AsType[*fencedError](err); isFenced {
 			l.unverified.End(h.key, h.token, fenced.reason)
@@ -110,23 +111,17 @@ func (l *Layer) advanceResumes() {
 			l.advanceOrigin(o)
 		}
 	}
-	if len(l.resumeSweep.waiting) > 0 {
-		l.resumeSweep.startWaiting(l.needsResume, l.startSweptResume)
+	for len(l.resumeSweep.urgent) > 0 && l.scheduler.CountFreeSlots(admission.Sweeps) > 0 {
+		if h := takeFirst(&l.resumeSweep.urgent); h.resume == nil && l.unverified.isPending(h) {
+			l.startSweptResume(h)
+		}
 	}
-}
-
-func (l *Layer) needsResume(h *unverifiedHandle) bool {
-	return h.resume == nil && l.unverified.isPending(h)
 }
 
 func (l *Layer) startSweptResume(h *unverifiedHandle) {
-	if !l.needsResume(h) {
-		return
+	o := l.getOrigin(h.key)
+	if l.queueResume(o, h) {
+		l.holdUntilDone(h.resume, admission.Sweeps)
 	}
-	o := l.origins[h.key]
-	if o == nil {
-		o = l.addOrigin(h.key)
-	}
-	l.queueResume(o, h, &l.resumeSweep.window)
 	l.advanceOrigin(o)
 }

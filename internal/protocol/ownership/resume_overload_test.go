@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // rejoinWithHandles returns the next incarnation of a node that held the keys "0" to count-1.
@@ -21,9 +22,9 @@ func TestHandlesResumeWhileOtherWindowsAreFull(t *testing.T) {
 	const handleCount = 4
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 1 })
 	node := c.rejoinWithHandles(handleCount)
-	for _, q := range []*originQueue{&node.admission.local, &node.admission.acquires, &node.admission.forwards} {
-		for range q.limit {
-			q.hold(new(slot), c.now.Monotonic)
+	for _, class := range []admission.Class{admission.Writes, admission.Acquires, admission.Forwards} {
+		for node.scheduler.CountFreeSlots(class) > 0 {
+			node.scheduler.Hold(new(admission.Slot), class, c.now.Monotonic)
 		}
 	}
 
@@ -38,7 +39,13 @@ func TestSlowResumesKeepTheirWindows(t *testing.T) {
 	const handleCount, windowSize, roundTripTime = 400, 16, 500 * time.Millisecond
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes, config.MaxLookups = windowSize, windowSize })
 	node := c.rejoinWithHandles(handleCount)
-	node.admission.resumes.medianLatency, node.resumeSweep.medianLatency = 3*roundTripTime, 3*roundTripTime
+	for range 300 {
+		for _, class := range []admission.Class{admission.Resumes, admission.Sweeps} {
+			var slot admission.Slot
+			node.scheduler.Hold(&slot, class, 0)
+			slot.Complete(3 * roundTripTime)
+		}
+	}
 
 	for range DefaultConfig().GracePeriod / roundTripTime {
 		c.tick(roundTripTime)

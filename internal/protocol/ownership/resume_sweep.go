@@ -6,8 +6,8 @@ import "time"
 // leaves half of the resumes' slots to callers. A handle that has resumed or ended
 // stays in a queue until it reaches the head.
 type resumeSweep struct {
-	// admissionQueue has the handles that resume as soon as a slot is free.
-	admissionQueue[*unverifiedHandle]
+	// urgent has the handles that resume as soon as a slot is free.
+	urgent  []*unverifiedHandle
 	handles *unverifiedHandles
 	// unreported has the handles that await a report, oldest first (H20).
 	unreported []unreportedHandle
@@ -21,9 +21,8 @@ type unreportedHandle struct {
 }
 
 // newResumeSweep returns the sweep of a process that was absent for at most absence.
-func newResumeSweep(handles *unverifiedHandles, absence time.Duration, config *Config) resumeSweep {
+func newResumeSweep(handles *unverifiedHandles, absence time.Duration) resumeSweep {
 	s := resumeSweep{handles: handles}
-	s.window = window{limit: config.MaxSweepResumes, isFixed: true}
 	for _, h := range handles.all {
 		if h.isUrgent || absence >= h.absenceLimit {
 			s.expedite(h)
@@ -36,7 +35,7 @@ func newResumeSweep(handles *unverifiedHandles, absence time.Duration, config *C
 
 func (s *resumeSweep) expedite(h *unverifiedHandle) {
 	h.isUrgent, h.recordLeftAt = true, 0
-	s.waiting = append(s.waiting, h)
+	s.urgent = append(s.urgent, h)
 }
 
 func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {
@@ -54,7 +53,7 @@ func (s *resumeSweep) tick(overdueUntil time.Duration) {
 			s.expedite(next.handle)
 		}
 	}
-	for len(s.paced) > 0 && s.admitsAtOnce() {
+	for len(s.paced) > 0 && len(s.urgent) == 0 {
 		if h := takeFirst(&s.paced); !h.isUrgent && s.handles.isPending(h) {
 			s.expedite(h)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // task is a request in progress. Queues keep pointing to a task after it has
@@ -69,22 +70,25 @@ func (l *Layer) addTask(request *Request) *task {
 	return request.task
 }
 
-// addInternalTask adds a request of the layer itself. If w is not nil, the request holds
-// one of its slots until it completes.
-func (l *Layer) addInternalTask(request *Request, w *window, done func(error)) *task {
-	held := new(slot)
-	if w != nil {
-		w.hold(held, l.now.Monotonic)
-	}
+// addInternalTask adds a request of the layer itself.
+func (l *Layer) addInternalTask(request *Request, done func(error)) *task {
 	request.Unordered, request.isInternal = true, true
-	request.Done = func(*Request) {
-		if request.Err == nil {
-			held.complete(l.now.Monotonic)
-		}
-		held.release()
-		done(request.Err)
-	}
+	request.Done = func(*Request) { done(request.Err) }
 	return l.addTask(request)
+}
+
+// holdUntilDone makes the internal task t hold a slot of class until it completes, and returns t.
+func (l *Layer) holdUntilDone(t *task, class admission.Class) *task {
+	held, done := new(admission.Slot), t.request.Done
+	l.scheduler.Hold(held, class, l.now.Monotonic)
+	t.request.Done = func(request *Request) {
+		if request.Err == nil {
+			held.Complete(l.now.Monotonic)
+		}
+		held.Release()
+		done(request)
+	}
+	return t
 }
 
 // Cancel completes request now, unless it has completed already.
@@ -143,7 +147,7 @@ func (l *Layer) dispatch(t *task) {
 		if l.canStartAtOnce(t) && l.runWithoutLookup(t) {
 			return
 		}
-		o = l.addOrigin(key)
+		o = l.getOrigin(key)
 	}
 	o.dropCompletedTasks()
 	// An unverified handle has lost its turn, and its calls must stay behind its resume.
@@ -163,7 +167,7 @@ func (l *Layer) runWithoutLookup(t *task) bool {
 	case clientapi.Acquire:
 		return l.refuseAcquireAtMemoryLimit(t)
 	case clientapi.Locate:
-		l.admission.locates.waiting = append(l.admission.locates.waiting, t)
+		l.startLocate(t)
 		return true
 	case clientapi.Release:
 		// Calls that share the commit of a resume need the handle until they have run.
@@ -216,7 +220,7 @@ func (l *Layer) removeTask(t *task) *Request {
 	l.tasks.remove(t)
 	if t.locate != nil {
 		delete(l.locates, t.locate.id)
-		t.locate.slot.complete(l.now.Monotonic)
+		t.locate.slot.Complete(l.now.Monotonic)
 	}
 	return request
 }
@@ -238,7 +242,7 @@ func (l *Layer) failTask(t *task, reason string) {
 		class = clientapi.ErrOutcomeUnknown
 		l.stats.UnknownOutcomes++
 		l.findEntry(t.request.Key).recordAnswer(t)
-	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.waitsIn != nil {
+	} else if o := l.origins[t.request.Key]; t.isSkipped || o != nil && o.slot.IsWaiting() {
 		class = errOverloaded
 		l.stats.Refusals++
 	}

@@ -41,6 +41,7 @@ var layers = [][]string{
 	{"internal/runtime/credentials"},
 	{"internal/protocol/core"},
 	{"internal/protocol/ownership"},
+	{"internal/protocol/admission"},
 	{"internal/protocol/replication"},
 	{"internal/protocol/membership"},
 	{"internal/protocol/placement"},

@@ -8,11 +8,11 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
-		forceTrue("protocol/ownership/window.go", "w.heldWeight < w.getLimit()"),
+		forceTrue("protocol/admission/window.go", "w.heldWeight < w.getLimit()"),
 	},
 	{
-		"B2 a window of slow work stays wide", "ownership.TestWindowNarrowsWhileWorkIsSlow",
-		forceTrue("protocol/ownership/window.go", "w.medianLatency <= target"),
+		"B2 a window of slow work stays wide", "admission.TestWindowNarrowsWhileWorkIsSlow",
+		forceTrue("protocol/admission/window.go", "w.medianLatency <= target"),
 	},
 	{
 		"B2 the waiting requests of a key do not share a commit", "ownership.TestWaitingWritesOfOneKeyShareOneCommit",
@@ -20,15 +20,15 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B3 a request begins just before its deadline", "ownership.TestWriteNearItsDeadlineNeverRuns",
-		forceFalse("protocol/ownership/admission.go", "l.wouldTimeOut(t, &q.window)"),
+		forceTrue("protocol/admission/scheduler.go", "remaining >= min(latencyMargin*c.medianLatency, timeout/2)"),
 	},
 	{
-		"B2 a window ignores short timeouts", "ownership.TestWindowNarrowsForShortTimeouts",
-		forceFalse("protocol/ownership/window.go", "w.medianTimeout != 0"),
+		"B2 a window ignores short timeouts", "admission.TestWindowNarrowsForShortTimeouts",
+		forceFalse("protocol/admission/window.go", "w.medianTimeout != 0"),
 	},
 	{
 		"B2 an ordered acquire joins the backlog", "ownership.TestOrderedAcquireIsNotOvertaken",
-		replaceText("protocol/ownership/acquire_backlog.go", " || !t.request.Unordered", ""),
+		replaceText("protocol/ownership/admission.go", " || !t.request.Unordered", ""),
 	},
 	{
 		"B3 work that has begun fails at its deadline", "ownership.TestFinishTimeoutExtendsOnlyWorkThatHasBegun",
@@ -36,7 +36,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B3 the oldest acquire always goes first", "ownership.TestNewestAcquireGoesFirstAfterOldestIsAbandoned",
-		forceFalse("protocol/ownership/acquire_backlog.go", "b.newestFirstCredits > 0"),
+		forceFalse("protocol/admission/scheduler.go", "c.newestFirstCredits > 0"),
 	},
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
@@ -92,6 +92,6 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/ownership/hints.go", "len(l.admission.acquires.waiting) > 0"),
+		forceFalse("protocol/ownership/hints.go", "l.scheduler.CountWaiting(admission.Acquires) > 0"),
 	},
 }

@@ -4,11 +4,11 @@ package mutation
 var resumeMutations = []mutation{
 	{
 		"B2 a resume waits behind new acquires", "ownership.TestHandlesResumeWhileOtherWindowsAreFull",
-		forceFalse("protocol/ownership/origin.go", "o.queue[0].request.resumed != nil"),
+		forceFalse("protocol/ownership/origin.go", "r.resumed != nil"),
 	},
 	{
 		"B2 the windows of resumes narrow", "ownership.TestSlowResumesKeepTheirWindows",
-		forceFalse("protocol/ownership/window.go", "w.isFixed"),
+		forceFalse("protocol/admission/window.go", "target == 0"),
 	},
 	{
 		"H17 a resume has the timeout of a request", "ownership.TestResumeOutlastsTheCallThatBeganIt",

@@ -1,0 +1,79 @@
+package admission
+
+import "time"
+
+// Class is a kind of work. When slots are free, an earlier class starts first.
+type Class uint8
+
+// The classes.
+const (
+	// Commits are the loads and writes that have no other slot: those for other
+	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
+	Commits Class = iota
+	// Writes are the requests for records that the node owns.
+	Writes
+	// Resumes and Acquires last from the lookup to the first commit.
+	Resumes
+	Acquires
+	// Forwards are the other requests for records that are elsewhere.
+	Forwards
+	Locates
+	// Sweeps and Hints are the node's own calls, from their start to their end. They
+	// never wait here, and each of their stages needs a slot like a caller's.
+	Sweeps
+	Hints
+
+	classCount
+)
+
+// Config holds the limits of a scheduler.
+type Config struct {
+	// Limits has the slots of each class, before any narrowing.
+	Limits [classCount]int
+	// These bound the time after which slow work leaves its window.
+	MinSlotTimeout, MaxSlotTimeout time.Duration
+}
+
+// policy is how a class differs from the others.
+type policy struct {
+	// roundTripCount scales targetLatency. A window with 0 never narrows.
+	roundTripCount int
+	// prefersNewest is for work that loses its position when its caller retries (B3).
+	prefersNewest bool
+}
+
+var policies = [classCount]policy{
+	Commits: {roundTripCount: 1},
+	Writes:  {roundTripCount: 1},
+	// The lookup takes two round trips, a load the third, and the commit the fourth.
+	Acquires: {roundTripCount: 4, prefersNewest: true},
+	Forwards: {roundTripCount: 4},
+	Locates:  {roundTripCount: 1},
+	Hints:    {roundTripCount: 1},
+}
+
+const (
+	// slotBytes of a write take one more slot, so that large values overflow no
+	// queue of the transport.
+	slotBytes = 8 << 10
+	// groupsPerWindow makes a group a small share of its window.
+	groupsPerWindow = 32
+
+	// Above targetLatency for each round trip, or its callers' timeout over
+	// timeoutMargin, a window narrows in proportion, by a factor of up to maxNarrowing.
+	targetLatency = 75 * time.Millisecond
+	timeoutMargin = 5
+	maxNarrowing  = 8
+	// Work needs latencyMargin times the median latency before its deadline.
+	latencyMargin = 2
+	// slotTimeoutMargin times the median latency passes before a slot expires.
+	slotTimeoutMargin = 8
+
+	// medianStepDivisor makes each sample move a median by a sixteenth.
+	medianStepDivisor = 16
+	minMedian         = 100 * time.Microsecond
+
+	// Each abandonment lets creditsPerAbandonment of the newest go first. After
+	// maxCredits of them in a row, the oldest goes, so that long timeouts do not starve.
+	creditsPerAbandonment, maxCredits = 4, 32
+)

@@ -1,0 +1,70 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Peers names the one or two nodes that some work needs first. It may name one twice.
+type Peers [2]clustermap.Incarnation
+
+// group is waiting work for the same peers. It starts at once, so that it shares
+// packets. In a large cluster each message would otherwise need its own, however
+// long the queue (B2).
+type group struct {
+	queue *queue
+	peers Peers
+	// members keeps work that has left the group, whose slot no longer points to it.
+	members []Work
+}
+
+func (g *group) isAwaited() bool {
+	return slices.ContainsFunc(g.members, func(work Work) bool { return work.GetSlot().group == g && work.IsAwaited() })
+}
+
+// queue holds groups in the order of their first members' arrival.
+type queue struct {
+	groups []*group
+	// openGroups has the newest group of each of the peers, until that starts.
+	openGroups map[Peers]*group
+	// memberCount includes the work that has left its group.
+	memberCount int
+}
+
+func (q *queue) contains(slot *Slot) bool { return slot.group != nil && slot.group.queue == q }
+
+func (q *queue) add(work Work, peers Peers, maxGroupSize int) {
+	g := q.openGroups[peers]
+	if g == nil || len(g.members) >= maxGroupSize {
+		if q.openGroups == nil {
+			q.openGroups = map[Peers]*group{}
+		}
+		g = &group{queue: q, peers: peers}
+		q.openGroups[peers], q.groups = g, append(q.groups, g)
+	}
+	slot := work.GetSlot()
+	slot.Release()
+	slot.group, g.members = g, append(g.members, work)
+	q.memberCount++
+}
+
+// takeGroup removes the group at index, and passes its members to visit.
+func (q *queue) takeGroup(index int, visit func(Work)) {
+	g := q.groups[index]
+	if index == 0 {
+		q.groups[0], q.groups = nil, q.groups[1:]
+	} else {
+		q.groups = slices.Delete(q.groups, index, index+1)
+	}
+	if q.openGroups[g.peers] == g {
+		delete(q.openGroups, g.peers)
+	}
+	q.memberCount -= len(g.members)
+	for _, work := range g.members {
+		if slot := work.GetSlot(); slot.group == g {
+			slot.Release()
+			visit(work)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+type testWork struct {
+	slot        Slot
+	name        string
+	isAbandoned bool
+}
+
+func (w *testWork) GetSlot() *Slot  { return &w.slot }
+func (w *testWork) IsAwaited() bool { return !w.isAbandoned }
+
+// testScheduler records the work that it starts after a wait, and that which it retries.
+type testScheduler struct {
+	*Scheduler
+	started, retried []string
+}
+
+func newTestScheduler(limit int) *testScheduler {
+	config := Config{MinSlotTimeout: 30 * time.Millisecond, MaxSlotTimeout: 2 * time.Second}
+	for class := range classCount {
+		config.Limits[class] = limit
+	}
+	s := new(testScheduler)
+	s.Scheduler = NewScheduler(config, s)
+	return s
+}
+
+func (s *testScheduler) RetryWork(work Work) { s.retried = append(s.retried, work.(*testWork).name) }
+
+func (s *testScheduler) StartWork(work Work, _ Class) bool {
+	if !work.IsAwaited() {
+		work.GetSlot().Release()
+		return false
+	}
+	s.started = append(s.started, work.(*testWork).name)
+	return true
+}
+
+// submit admits one piece of work for each name, whose first byte is its peer.
+func (s *testScheduler) submit(class Class, names ...string) (submitted []*testWork) {
+	for _, name := range names {
+		work := &testWork{name: name}
+		s.Admit(work, class, Peers{clustermap.Incarnation(name[0])}, 0)
+		submitted = append(submitted, work)
+	}
+	return submitted
+}
+
+// submitMany admits the work "0" to count-1.
+func (s *testScheduler) submitMany(class Class, count int) (submitted []*testWork) {
+	for index := range count {
+		submitted = append(submitted, s.submit(class, strconv.Itoa(index))...)
+	}
+	return submitted
+}
+
+// completeHeld completes the work that holds a slot, starts other work, and returns the former's count.
+func (s *testScheduler) completeHeld(works []*testWork) (completedCount int) {
+	for _, work := range works {
+		if work.slot.IsHeld() {
+			work.slot.Complete(0)
+			completedCount++
+		}
+	}
+	s.StartWaiting(0)
+	return completedCount
+}
+
+func TestWaitingWorkForOnePeerStartsTogether(t *testing.T) {
+	s := newTestScheduler(2 * groupsPerWindow)
+	earlier := s.submitMany(Writes, 2*groupsPerWindow)
+	s.submit(Writes, "a1", "b1", "a2", "a3", "b2")
+
+	s.completeHeld(earlier)
+
+	require.Equal(t, []string{"a1", "a2", "b1", "b2", "a3"}, s.started)
+	require.False(t, s.IsBacklogged())
+	require.Empty(t, s.classes[Writes].openGroups)
+}
+
+func TestReleasedWorkLeavesItsQueue(t *testing.T) {
+	s := newTestScheduler(1)
+	works := s.submit(Writes, "first", "released", "last")
+
+	works[1].slot.Release()
+	s.completeHeld(works)
+
+	require.Equal(t, []string{"last"}, s.started)
+}
+
+func TestMovedSlotKeepsItsStartTime(t *testing.T) {
+	s := newTestScheduler(2)
+	var lookup, commit, later Slot
+	s.Hold(&lookup, Acquires, 0)
+	s.Hold(&later, Acquires, time.Millisecond)
+	lookup.MoveTo(&commit)
+	require.Zero(t, s.CountFreeSlots(Acquires))
+
+	s.ExpireSlots(s.config.MinSlotTimeout)
+
+	require.False(t, lookup.IsHeld() || commit.IsHeld())
+	require.Equal(t, 1, s.CountFreeSlots(Acquires))
+}
+
+func TestBlockedWorkWaitsOnlyForItsOwnPeers(t *testing.T) {
+	s := newTestScheduler(1)
+	for index, work := range []*testWork{{name: "congested"}, {name: "abandoned", isAbandoned: true}, {name: "prompt"}} {
+		s.Block(work, Peers{clustermap.Incarnation(index)})
+	}
+
+	s.Unblock(func(peers Peers) bool { return peers[0] < 2 })
+
+	require.Equal(t, []string{"abandoned", "prompt"}, s.retried)
+}
+
+func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
+	w := window{class: Writes, limit: 512}
+	for _, phase := range []struct {
+		latency       time.Duration
+		expectedLimit int
+	}{{4 * targetLatency, 128}, {time.Minute, 64}, {time.Millisecond, 512}} {
+		for range 300 {
+			w.recordLatency(phase.latency)
+			w.recordLatency(phase.latency)
+			w.recordLatency(time.Hour)
+		}
+		require.InEpsilon(t, phase.expectedLimit, w.getLimit(), 0.15)
+	}
+}
+
+func TestWindowNarrowsForShortTimeouts(t *testing.T) {
+	w := window{class: Acquires, limit: 512}
+	for range 300 {
+		w.recordLatency(200 * time.Millisecond)
+	}
+	require.Equal(t, 512, w.getLimit())
+
+	w.recordTimeout(250 * time.Millisecond)
+
+	require.InEpsilon(t, 128, w.getLimit(), 0.15)
+}

@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+// window bounds one class of work in flight (B2).
+//
+// Work that waits for a dead or slow peer must not hold back the rest, so a slot
+// expires once it is far older than the median. In overload all work is slow and
+// the median rises, so slots do not expire and the bound holds.
+type window struct {
+	class             Class
+	limit, heldWeight int
+	// sentinel closes the ring of the held slots. Its newer neighbour is the oldest.
+	sentinel      Slot
+	medianLatency time.Duration
+	// medianTimeout is that of the callers that have waited, or 0.
+	medianTimeout time.Duration
+	// stallTimeout doubles while full windows expire and nothing completes.
+	stallTimeout time.Duration
+	// hasPromptCompletion is set if work took at most targetLatency since the last tick.
+	hasPromptCompletion bool
+}
+
+func (w *window) initialize(class Class, limit int) {
+	w.class, w.limit = class, limit
+	w.sentinel.older, w.sentinel.newer = &w.sentinel, &w.sentinel
+}
+
+func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
+
+// getLimit narrows the window while its work is slow. On a node with little
+// capacity, a whole window would queue for seconds in its peers' sockets.
+func (w *window) getLimit() int {
+	target := targetLatency * time.Duration(policies[w.class].roundTripCount)
+	if w.medianTimeout != 0 {
+		target = min(target, w.medianTimeout/timeoutMargin)
+	}
+	if target == 0 || w.medianLatency <= target {
+		return w.limit
+	}
+	return max(int(time.Duration(w.limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
+}
+
+func (w *window) hold(s *Slot, now time.Duration) {
+	s.Release()
+	*s = Slot{window: w, weight: 1, startedAt: now, older: w.sentinel.older, newer: &w.sentinel}
+	s.link()
+	w.heldWeight++
+}
+
+func (w *window) recordLatency(latency time.Duration) {
+	w.hasPromptCompletion = w.hasPromptCompletion || latency <= targetLatency
+	w.medianLatency, w.stallTimeout = updateMedian(w.medianLatency, latency), 0
+}
+
+func (w *window) recordTimeout(timeout time.Duration) {
+	w.medianTimeout = updateMedian(cmp.Or(w.medianTimeout, timeout), timeout)
+}
+
+// updateMedian moves the estimate of a median one step towards sample.
+func updateMedian(median, sample time.Duration) time.Duration {
+	step := median / medianStepDivisor
+	if sample < median {
+		step = -step
+	}
+	return max(median+step, minMedian)
+}
+
+func (w *window) expireSlots(now time.Duration, config *Config) {
+	timeout := min(max(slotTimeoutMargin*w.medianLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
+	wasFull := !w.hasFreeSlot()
+	w.hasPromptCompletion = false
+	for oldest := w.sentinel.newer; oldest != &w.sentinel && now-oldest.startedAt >= timeout; oldest = w.sentinel.newer {
+		oldest.setWeight(0)
+	}
+	if wasFull && w.hasFreeSlot() {
+		w.stallTimeout = 2 * timeout
+	}
+}
