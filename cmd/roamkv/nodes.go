@@ -16,7 +16,8 @@ func newSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop [NODE...]",
 		Short: "Check that nodes can stop together without stalling the cluster",
 		Long: `Check that the nodes can stop together, without a drain, and leave every partition and the
-coordinators a quorum. The default is the node at --address. The exit code is 3 if not.`,
+coordinators a quorum. A partition's must not need a slow or flapping node.
+The default is the node at --address. The exit code is 3 if not.`,
 	}
 	flags := addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, names []string) error {
 		safety, err := client.CheckSafeToStop(ctx, names)

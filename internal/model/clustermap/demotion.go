@@ -18,7 +18,7 @@ const (
 	BrokenLink
 	// Flapping means that its process keeps crashing or being expelled, and joining again.
 	Flapping
-	// Persistent accompanies Slow or SlowDisk once that has lasted long enough to justify copying.
+	// Persistent accompanies Slow or SlowDisk once the leader has decided to move the member's replicas.
 	Persistent
 )
 

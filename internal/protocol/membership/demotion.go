@@ -21,7 +21,7 @@ const (
 	// demotionMemoryFactor is how long the leader remembers a back-off after its
 	// end, in the same unit.
 	demotionMemoryFactor = 16
-	// persistenceFactor is how long a member must be slow before its replicas move, in the same unit.
+	// persistenceFactor is the longest that a member is slow before its replicas move, in the same unit.
 	persistenceFactor = 8
 	// crashLoopRestartCount restarts without a drain, each within the leader's memory, are a crash loop (D5).
 	crashLoopRestartCount = 3
@@ -54,6 +54,8 @@ type demotionTable struct {
 	usualSyncDelay              time.Duration
 	records                     map[string]*demotionRecord
 	reviewedAt, overloadedUntil time.Duration
+	// nextReplacementAt is the time from which another slow member may lose its replicas at once.
+	nextReplacementAt time.Duration
 }
 
 func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
@@ -116,9 +118,19 @@ func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 		}
 	}
 	if (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
-		if record.slowTime += interval; record.slowTime >= persistenceFactor*d.layer.config.DemotionBackoff {
-			record.reasons |= clustermap.Persistent
-		}
+		d.addSlowTime(record, interval)
+	}
+}
+
+// addSlowTime decides when the replicas of a slow member move. That is urgent (R17), but on
+// saturated machines, which are slow in turn, a copy for each would cost goodput (D1).
+func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration) {
+	config, now := &d.layer.config, d.getTableTime()
+	record.slowTime += interval
+	isDue := now >= d.demotions.nextReplacementAt || record.slowTime >= persistenceFactor*config.DemotionBackoff
+	if isDue && !record.reasons.Has(clustermap.Persistent) {
+		record.reasons |= clustermap.Persistent
+		d.demotions.nextReplacementAt = now + config.Placement.ReplacementDelay
 	}
 }
 

@@ -69,6 +69,19 @@ func TestDemotionsAreLimited(t *testing.T) {
 	require.Len(t, c.listDemoted(), 2)
 }
 
+func TestSlowMembersLoseReplicasInTurn(t *testing.T) {
+	c := startCluster(t, 16)
+	countPersistent := func() int {
+		return len(c.filterNodes(func(node *testNode) bool {
+			return c.latestMap.FindMemberByName(node.name).Demotion.Has(clustermap.Persistent)
+		}))
+	}
+	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:2]...)
+	c.waitUntil("both are demoted", func() bool { return len(c.listDemoted()) == 2 })
+	require.Equal(t, 1, countPersistent())
+	require.InDelta(t, 6*time.Second, c.waitUntil("both lose their replicas", func() bool { return countPersistent() == 2 }), float64(time.Second))
+}
+
 func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
 	c := startCluster(t, 3)
 	slow := c.findLeader()

@@ -139,6 +139,8 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		member := next.FindMemberByName(replica.Name)
 		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
 	}
+	avoidsSlowVoter := hasReplicaWhere(next, after.Voters, isSlow) && len(after.Next) == minVoterCount &&
+		next.IsSoundVoter(after.Next[0].Incarnation) && next.IsSoundVoter(after.Next[1].Incarnation) && !hasSharedZone(after.Next)
 	switch {
 	case !next.IsMember(after.Home) && (after.Home != 0 || len(next.Members) > 0):
 		return "M4: the home is not a member"
@@ -160,7 +162,7 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		return "R7: fewer than two voters"
 	case hasFailedReplica(next, after.Next):
 		return "D1: next has a failed disk"
-	case needsShrink(next, after) && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, listWritableReplicas(next, after.Voters)):
+	case needsShrink(next, after) && !avoidsSlowVoter && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, listWritableReplicas(next, after.Voters)):
 		return "R7: the survivors are not next"
 	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
 		return "R8: sources do not match the need for recovery"

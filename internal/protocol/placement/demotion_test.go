@@ -85,6 +85,7 @@ func TestReconfigurationDoesNotWaitForDemotedMember(t *testing.T) {
 
 	c = newSettledCluster(t, 5, 1, 1)
 	c.setDemotion(c.current.Partitions[0].Voters[0].Name, persistentlySlow)
+	c.run(c.config.BatchInterval)
 	partition := c.current.Partitions[0]
 	receiver := c.current.FindMember(listReceivers(partition.Voters, partition.Next)[0]).Name
 	c.setDemotion(receiver, persistentlySlow)
@@ -103,4 +104,51 @@ func TestRestoredMemberOfSubsetCausesNoSecondCopy(t *testing.T) {
 		c.runUntilStable()
 	}
 	require.Equal(t, heldCount, c.fullCopyCount)
+}
+
+func TestReplacedSlowVoterLeavesBeforeItsSuccessorCopies(t *testing.T) {
+	c := newSettledCluster(t, 4, 1, 1)
+	voters := listReplicaNames(c.current.Partitions[0].Voters)
+	c.setDemotion(voters[0], persistentlySlow)
+	require.Equal(t, voters[1:], listReplicaNames(c.current.Partitions[0].Next))
+	c.run(time.Second)
+	require.True(t, Diagnose(c.current).IsSettled)
+}
+
+func TestPartitionDoesNotShrinkOntoSlowVoter(t *testing.T) {
+	for _, stop := range []func(*testCluster, ...string){(*testCluster).expel, (*testCluster).drain} {
+		for _, isDemotedFirst := range []bool{true, false} {
+			c := newSettledCluster(t, 4, 1, 1)
+			voters := listReplicaNames(c.current.Partitions[0].Voters)
+			stopped, slow := voters[0], voters[1]
+			if isDemotedFirst {
+				c.setDemotion(slow, clustermap.Slow)
+			}
+			stop(c, stopped)
+			c.setDemotion(slow, clustermap.Slow)
+			require.ElementsMatch(t, []string{"n0", "n1", "n2", "n3"}, append(listReplicaNames(c.current.Partitions[0].Next), stopped, slow))
+			c.run(time.Second)
+			require.Contains(t, listReplicaNames(c.current.Partitions[0].Voters), slow, "a slow third copy is better than none")
+		}
+	}
+}
+
+func TestSoundVotersOfOneZoneDoNotReplaceSlowOne(t *testing.T) {
+	c := newSettledCluster(t, 5, 2, 1)
+	c.setDemotion("n4", persistentlySlow)
+	c.expel("n2", "n3")
+	require.Contains(t, listReplicaNames(c.current.Partitions[0].Next), "n4")
+}
+
+func TestStopBesideDemotedVoterIsNotSafe(t *testing.T) {
+	for _, demotion := range []clustermap.Demotion{clustermap.Slow, clustermap.SlowDisk, clustermap.Flapping} {
+		c := newSettledCluster(t, 3, 1, 8)
+		c.setDemotion("n2", demotion|clustermap.Persistent)
+		c.runUntilStable()
+		require.ErrorContains(t, CheckSafeToStop(c.current, []string{"n1"}), `node "n2", which is demoted as `+demotion.String())
+		require.NoError(t, CheckSafeToStop(c.current, []string{"n2"}))
+		c.join("n3")
+		c.runUntilStable()
+		require.NoError(t, CheckSafeToStop(c.current, []string{"n1"}))
+	}
 }

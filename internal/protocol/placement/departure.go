@@ -8,7 +8,7 @@ import (
 )
 
 // CheckSafeToStop returns an error if stopping the named members at once,
-// without a drain, could stall a partition or prolong a stall. It does not
+// without a drain, could stall or slow a partition, or prolong a stall. It does not
 // consider the coordinators' quorum, which the map does not show.
 func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	isStopping := map[string]bool{}
@@ -30,7 +30,7 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	if len(stalled) > 0 {
 		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
 	}
-	return nil
+	return CheckSoundQuorums(m, names)
 }
 
 // losesQuorum reports whether replicas include a stopping node and have no live

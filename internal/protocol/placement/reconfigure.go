@@ -23,7 +23,11 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 		if blocking := reports.listBlockingSources(clustermap.PartitionID(id), &partition); len(blocking) > len(partition.BlockingSources) {
 			partition.BlockingSources, partition.ConfigNumber = blocking, number+1
 		}
-		if isValid := isNextValid(draft, &partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
+		if pair := l.chooseSoundPair(draft, id, &partition); pair != nil {
+			if !haveSameMembers(pair, partition.Next) {
+				partition.Next, partition.ConfigNumber = pair, number+1
+			}
+		} else if isValid := isNextValid(draft, &partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
 			next, sources := chooseRequiredNext(draft, l, id, &partition)
 			if len(next)+len(partition.Next) > 0 && (!isValid || !haveSameMembers(next, partition.Next)) {
 				partition.Next, partition.RecoverySources, partition.BlockingSources, partition.ConfigNumber = next, sources, nil, number+1

@@ -46,8 +46,9 @@ func listWritableReplicas(m *clustermap.Map, replicas []clustermap.Replica) []cl
 	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool { return !isWritable(m, replica) })
 }
 
-func isDraining(member *clustermap.Member) bool    { return member.Draining }
-func hasFailedDisk(member *clustermap.Member) bool { return member.Demotion.Has(clustermap.FailedDisk) }
+func isDraining(member *clustermap.Member) bool        { return member.Draining }
+func isDecommissioning(member *clustermap.Member) bool { return member.Decommissioning }
+func hasFailedDisk(member *clustermap.Member) bool     { return member.Demotion.Has(clustermap.FailedDisk) }
 
 func isGivingUpReplicas(member *clustermap.Member) bool {
 	return member.Draining || member.Demotion.ExcludesReplicas()

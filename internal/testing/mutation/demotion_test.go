@@ -7,6 +7,30 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/placement/homes.go", "member.Demotion.ExcludesHomes()"),
 	},
 	{
+		"R17 a partition shrinks onto a slow voter", "placement.TestPartitionDoesNotShrinkOntoSlowVoter",
+		forceTrue("protocol/placement/slow_voter.go", "findPairAcrossZones(candidates) != nil"),
+	},
+	{
+		"R17 a slow voter stays until its successor has copied", "placement.TestReplacedSlowVoterLeavesBeforeItsSuccessorCopies",
+		forceTrue("protocol/placement/slow_voter.go", "!l.hasReplacedReplica(id, voters)"),
+	},
+	{
+		"R17 two voters of one zone replace a slow one", "placement.TestSoundVotersOfOneZoneDoNotReplaceSlowOne",
+		replaceText("protocol/placement/slow_voter.go", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
+	},
+	{
+		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
+		replaceText("protocol/placement/departure.go", "return CheckSoundQuorums(m, names)", "return nil"),
+	},
+	{
+		"D1 the first slow member keeps its replicas", "membership.TestSlowMembersLoseReplicasInTurn simulator.TestEveryExperiment",
+		forceFalse("protocol/membership/demotion.go", "now >= d.demotions.nextReplacementAt"),
+	},
+	{
+		"D1 all slow members lose their replicas at once", "membership.TestSlowMembersLoseReplicasInTurn",
+		forceTrue("protocol/membership/demotion.go", "now >= d.demotions.nextReplacementAt"),
+	},
+	{
 		"D1 a reconfiguration waits for a demoted receiver", "placement.TestReconfigurationDoesNotWaitForDemotedMember",
 		forceFalse("protocol/placement/reconfigure.go", "l.hasReplacedReplica(id, partition.Next)"),
 	},

@@ -14,6 +14,7 @@ import (
 
 var demotionExperiments = []experimentKind{
 	{"slow node", 3, 5, (*experiment).slowDownNode},
+	{"crash beside a slow voter", 4, 6, (*experiment).crashBesideSlowVoter},
 	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
 	{"slowness of all nodes", 4, 6, (*experiment).slowDownAllNodes},
 	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
@@ -42,6 +43,29 @@ func (e *experiment) slowDownNode() {
 		e.expectDemotion(clustermap.SlowDisk, n)
 	}
 	e.expectThroughout(e.lease, "D1: three coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= fullCopyCount })
+}
+
+// crashBesideSlowVoter expects a slow voter to leave every partition promptly if that costs
+// no zone, so that no quorum needs it after a crash (R17).
+func (e *experiment) crashBesideSlowVoter() {
+	voters := e.shuffleNodes(func(n *node) bool {
+		return n == e.findLeader() || !clustermap.HasReplica(e.invariants.newest.Partitions[0].Voters, n.process.core.Self())
+	})
+	slow, crashed := voters[0], voters[1]
+	e.startTraffic()
+	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
+	e.expectDemotion(clustermap.Slow, slow)
+	if e.settings.zoneCount <= fullCopyCount && !slices.ContainsFunc(e.nodes, func(n *node) bool { return n != slow && n.zone == slow.zone }) {
+		return
+	}
+	e.expectWithin(3*e.lease, "R17: the replacement of a slow voter", func() bool { return !e.hasReplicas(slow) })
+	e.restartAfterExpulsion(crashed)
+}
+
+func (c *cluster) hasReplicas(n *node) bool {
+	return slices.ContainsFunc(c.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
+		return clustermap.HasReplica(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
+	})
 }
 
 // slowDownTwoNodes expects at most one demotion (D4). Together they can make a third seem slow.

@@ -54,12 +54,6 @@ func (s *script) hasHomes(n *node) bool {
 	return slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return s.findNode(partition.Home) == n })
 }
 
-func (s *script) hasReplicas(n *node) bool {
-	return slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool {
-		return clustermap.HasReplica(slices.Concat(partition.Voters, partition.Next), n.process.core.Self())
-	})
-}
-
 func TestSlowMemberLosesDutiesAndKeepsHandles(t *testing.T) {
 	for name, begin := range slowFaults {
 		for _, isLeader := range []bool{false, true} {
@@ -78,7 +72,7 @@ func TestSlowMemberLosesDutiesAndKeepsHandles(t *testing.T) {
 					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
 					require.False(t, s.isCoordinator(slow))
 					require.Equal(t, name == "disk", s.hasHomes(slow))
-					require.True(t, s.hasReplicas(slow), "nothing is copied yet")
+					require.False(t, s.hasReplicas(slow))
 					require.LessOrEqual(t, s.runTakeovers(others, 20*time.Second), 20*time.Millisecond, "simulated time")
 					require.False(t, s.hasReplicas(slow))
 					s.execute(slow.process, &operation{key: "own", action: actionIncrement, token: token})
