@@ -67,9 +67,14 @@ type Config struct {
 	// is 5 seconds.
 	Timeout time.Duration
 
+	// DrainDelay is the time from a call of [Node.Drain] to its first ended handle.
+	// Meanwhile the probes turn new devices away, and acquires still succeed. If it and
+	// DrainPeriod are zero, a node with handles waits half its period, up to 10 seconds.
+	DrainDelay time.Duration
+
 	// DrainPeriod is the time over which [Node.Drain] ends the node's handles,
-	// so that their devices do not all reconnect at once. If zero, it is
-	// 5 seconds.
+	// so that their devices do not all reconnect at once. If zero, 500 end each
+	// second, over at least 5 seconds and at most a minute or half of Drain's timeout.
 	DrainPeriod time.Duration
 
 	// GracePeriod is how long a session outlasts its node's absence. Until then the
@@ -116,6 +121,7 @@ func (c Config) Validate() error {
 		checkRange("MaxRecordBytes", c.MaxRecordBytes, maxRecordBytesLimit),
 		checkNotNegative("MaxMemoryBytes", c.MaxMemoryBytes),
 		checkNotNegative("Timeout", c.Timeout),
+		checkNotNegative("DrainDelay", c.DrainDelay),
 		checkNotNegative("DrainPeriod", c.DrainPeriod),
 		checkNotNegative("GracePeriod", c.GracePeriod),
 		checkNotNegative("IdleRelease", c.IdleRelease),

@@ -67,11 +67,12 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.Wai
 // [Node.WaitUntilReady] does not wait for, since the restore needs this node.
 func (n *Node) IsReady() bool { return n.internal.Monitor().IsReadyForClients() }
 
-// Drain makes the node leave the cluster without stalling any request. It
+// Drain makes the node leave the cluster without stalling any request. It fails
+// [Node.IsReady] at once, and gives the load balancer [Config.DrainDelay]. It then
 // refuses new acquires, ends its handles over [Config.DrainPeriod], and passes
 // its duties to other nodes while it still serves. Call Close afterwards.
 //
-// If ctx has no deadline, Drain waits at most DrainPeriod plus one minute. If
+// If ctx has no deadline, Drain waits at most a minute beyond that. If
 // no nodes remain to take over, it returns [ErrTooFewNodes] after DrainPeriod.
 // If Drain fails, the drain continues until Close, which is safe at any time.
 func (n *Node) Drain(ctx context.Context) error { return n.internal.Drain(ctx) }

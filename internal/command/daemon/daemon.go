@@ -123,7 +123,6 @@ func (d *daemon) serveUntilStopped(signals <-chan os.Signal) error {
 			return err
 		}
 	case <-d.drainRequested:
-		d.logger.Info("draining", "period", d.settings.Node.DrainPeriod)
 		if d.drainErr = d.drainNode(ctx); d.drainErr != nil {
 			// No acknowledged write depends on a drain, so this is no failure.
 			d.logger.Warn("stopping before the drain has finished", "reason", d.drainErr)

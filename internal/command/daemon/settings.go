@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/transport"
 	"github.com/roamkv/roamkv/server"
 )
@@ -65,8 +67,9 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 
 	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, so that none depends on a clock")
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
-	flags.DurationVar(&node.DrainPeriod, "drain-period", 5*time.Second, "time over which a drain ends the node's handles")
-	flags.DurationVar(&s.DrainTimeout, "drain-timeout", time.Minute, "time after which a draining node stops regardless")
+	flags.DurationVar(&node.DrainDelay, "drain-delay", 0, "time for the load balancer before a drain ends a handle (default: up to 10s, or 0s with --drain-period)")
+	flags.DurationVar(&node.DrainPeriod, "drain-period", 0, "time over which a drain ends the node's handles (default: 500 a second, from 5s to 1m)")
+	flags.DurationVar(&s.DrainTimeout, "drain-timeout", 3*time.Minute, "time after which a draining node stops regardless")
 	flags.DurationVar(&node.IdleRelease, "idle-release", time.Minute, "how long an unused record without a handle stays in memory")
 	flags.DurationVar(&node.GracePeriod, "grace-period", 45*time.Second, "how long a session outlasts the absence of its node")
 	DefineSize(flags, &node.MaxMemoryBytes, "max-memory-bytes", 1<<30, "limit on the memory of the records that the node owns")
@@ -107,8 +110,8 @@ func (s *Settings) Resolve() error {
 			check(setting, fmt.Errorf("%q is already the address of another listener", address))
 		}
 	}
-	if s.DrainTimeout <= s.Node.DrainPeriod {
-		check("drain-timeout", fmt.Errorf("%v must exceed drain-period, %v", s.DrainTimeout, s.Node.DrainPeriod))
+	if period := cmp.Or(s.Node.DrainPeriod, node.MinDrainPeriod); s.DrainTimeout-s.Node.DrainDelay <= period {
+		check("drain-timeout", fmt.Errorf("%v must exceed drain-period, %v, plus drain-delay, %v", s.DrainTimeout, period, s.Node.DrainDelay))
 	}
 	if !slices.Contains([]string{"text", "json"}, s.LogFormat) {
 		check("log-format", fmt.Errorf("%q must be text or json", s.LogFormat))

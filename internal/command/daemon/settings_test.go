@@ -51,7 +51,7 @@ log_level = "debug"
 	require.Equal(t, roamkv.Config{
 		Name: "flag", Zone: "environment", Join: []string{"a:1", "b:2"},
 		DataDir: filepath.Join(filepath.Dir(path), "data"), CredentialsDir: "/etc/roamkv",
-		ListenAddress: roamkv.DefaultListenAddress, Timeout: 2 * time.Second, DrainPeriod: 5 * time.Second, IdleRelease: time.Minute,
+		ListenAddress: roamkv.DefaultListenAddress, Timeout: 2 * time.Second, IdleRelease: time.Minute,
 		MaxMemoryBytes: 3 << 29, MaxKeyBytes: 512, GracePeriod: 45 * time.Second,
 	}, settings.Node)
 	require.True(t, settings.Server.EnablePprof)

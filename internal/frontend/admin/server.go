@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -102,8 +101,6 @@ func (s *Server) newHandler() http.Handler {
 	handle := func(pattern string, role access.Role, handler http.Handler) {
 		mux.Handle(pattern, s.requireRole(role, s.limiter.protectRequests(handler)))
 	}
-	handle("GET /healthz", access.RoleNone, http.HandlerFunc(s.serveHealth))
-	handle("GET /readyz", access.RoleNone, http.HandlerFunc(s.serveReadiness))
 	handle("GET /metrics", access.RoleReadOnly, s.newMetricsHandler())
 	handle("GET /{$}", access.RoleReadOnly, http.HandlerFunc(servePage))
 	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
@@ -129,7 +126,7 @@ func (s *Server) newHandler() http.Handler {
 		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
 	}
-	return s.guardAgainstBrowsers(http.MaxBytesHandler(mux, max(MaxValueBytes, bulk.MaxBatchBytes)))
+	return s.withProbes(s.guardAgainstBrowsers(http.MaxBytesHandler(mux, max(MaxValueBytes, bulk.MaxBatchBytes))))
 }
 
 // Address returns the address on which the server listens.
@@ -154,28 +151,6 @@ func (s *Server) afterLateRenewal(serve endpoint) endpoint {
 		s.monitor.WaitForLateRenewal(request.Context())
 		return serve(request)
 	}
-}
-
-// serveHealth is the liveness probe. It ignores the rest of the cluster, because
-// restarting this node would not repair that.
-// serveHealth fails only if the node cannot stay a member. One with a full or failed
-// disk still serves its handles, which a restart would end.
-func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
-	status := s.node.Status()
-	writeProbe(writer, status.FatalError == nil && status.DataPathError == nil, "the node has stopped, or its data path is stuck")
-}
-
-func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeProbe(writer, s.monitor.IsReadyForClients(), "not ready")
-}
-
-// writeProbe gives no details, because probes need no password.
-func writeProbe(writer http.ResponseWriter, isPassing bool, failure string) {
-	if !isPassing {
-		http.Error(writer, failure, http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "ok")
 }
 
 // endpoint is a handler whose result or error is sent as JSON.

@@ -31,10 +31,10 @@ type Source struct {
 	Credentials *credentials.Credentials
 
 	// GetStats blocks while the data path is stuck. The other getters never block.
-	GetStats                                        func() Stats
-	GetElapsed                                      func() time.Duration
-	GetDialError                                    func(address string) error
-	GetDiskError, GetDataPathError, GetAddressError func() error
+	GetStats                                                        func() Stats
+	GetElapsed                                                      func() time.Duration
+	GetDialError                                                    func(address string) error
+	GetDiskError, GetDataPathError, GetAddressError, CheckIsolation func() error
 
 	// WaitUntil polls isMet until ctx ends or Closed is closed.
 	WaitUntil func(ctx context.Context, isMet func() bool) error
@@ -51,11 +51,13 @@ type Monitor struct {
 // Start adds the monitor's loops to goroutines. They end once source is closed.
 func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	liveness := &Liveness{source: source, signal: wakeup.NewSignal()}
-	readiness := &Readiness{source: source, liveness: liveness}
+	readiness := &Readiness{source: source, liveness: liveness, saturation: saturationDetector{source: source}}
 	reporter := &Reporter{source: source, readiness: readiness}
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
+	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
 	source.Queries.HandleTopic(ReportTopic, func(string) any { return reporter.BuildReport() })
 	goroutines.Go(liveness.runLivenessLoop)
+	goroutines.Go(readiness.saturation.runLoop)
 	goroutines.Go(reporter.runLeaseFileLoop)
 	return &Monitor{liveness, readiness, reporter}
 }

@@ -29,7 +29,7 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	addError(status.LogError, false, failedDiskRepair)
 	addError(r.source.GetAddressError(), false, "")
 	if !HasCritical(problems) && !r.readiness.IsReadyForClients() && !r.readiness.IsReadyForRestore() {
-		problems = append(problems, Problem{IsCritical: !r.source.Core.IsDraining(), Cause: "not ready: " + r.readiness.DescribeUnreadiness()})
+		problems = append(problems, Problem{IsCritical: !r.readiness.IsDraining(), Cause: "not ready: " + r.readiness.DescribeUnreadiness()})
 	}
 	for _, warning := range r.listIgnoredLimits() {
 		problems = append(problems, Problem{Cause: warning})

@@ -2,13 +2,22 @@ package monitor
 
 import (
 	"fmt"
+	"sync/atomic"
 )
 
 // Readiness decides whether clients should use the node.
 type Readiness struct {
-	source   *Source
-	liveness *Liveness
+	source     *Source
+	liveness   *Liveness
+	saturation saturationDetector
+	isDraining atomic.Bool
 }
+
+// AnnounceDrain turns new clients away for good, before the core starts to drain.
+func (r *Readiness) AnnounceDrain() { r.isDraining.Store(true) }
+
+// IsDraining reports whether AnnounceDrain has been called.
+func (r *Readiness) IsDraining() bool { return r.isDraining.Load() }
 
 // IsReadyForClients is the readiness probe. Unlike the core's IsReady, it needs no lease while most
 // members answer, and is false while most partitions are unavailable or a restore is awaited.
@@ -20,7 +29,7 @@ func (r *Readiness) IsReadyForRestore() bool {
 }
 
 func (r *Readiness) canServe() bool {
-	if !r.source.Core.IsReadyExceptForLease() || r.source.GetDataPathError() != nil {
+	if r.IsDraining() || !r.source.Core.IsReadyExceptForLease() || r.source.GetDataPathError() != nil {
 		return false
 	}
 	view := r.liveness.GetClusterView()
@@ -35,7 +44,7 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return status.FatalError.Error()
 	case r.source.GetDiskError() != nil:
 		return r.source.GetDiskError().Error()
-	case r.source.Core.IsDraining():
+	case r.IsDraining():
 		return "it is draining"
 	case len(status.EmptyCoordinators) > 0:
 		return fmt.Sprintf("it waits for the data directories of the coordinators %q, or for 'roamkv remove NODE --disk-lost' for each", status.EmptyCoordinators)

@@ -15,23 +15,35 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/core"
 )
 
-const defaultDrainPeriod = 5 * time.Second
+const (
+	// drainRate is the handles that a default drain ends each second. Their TLS handshakes take
+	// about one core, and a balancer may send all of them to one empty server.
+	drainRate = 500
+	// MinDrainPeriod and maxDrainPeriod limit the default period.
+	MinDrainPeriod = 5 * time.Second
+	maxDrainPeriod = time.Minute
+	// maxDrainDelay limits the default delay. It covers several checks of a balancer.
+	maxDrainDelay = 10 * time.Second
+	// drainMargin is the default time for a drain beyond its period, in which
+	// other nodes copy the node's replicas.
+	drainMargin = time.Minute
+)
 
 // Config is a validated roamkv.Config, which documents the fields. Zero limits
 // and durations select the defaults.
 type Config struct {
-	Name, Zone                      string
-	DataDir, CredentialsDir         string
-	ListenAddress, AdvertiseAddress string
-	Join                            []string
-	Logger                          *slog.Logger
-	Timeout, DrainPeriod            time.Duration
-	GracePeriod                     time.Duration
-	MaxMemoryBytes                  int64
-	IdleRelease                     time.Duration
-	MaxKeyBytes, MaxRecordBytes     int
-	ConfirmReads                    bool
-	ExitWatcherFile                 string
+	Name, Zone                       string
+	DataDir, CredentialsDir          string
+	ListenAddress, AdvertiseAddress  string
+	Join                             []string
+	Logger                           *slog.Logger
+	Timeout, DrainDelay, DrainPeriod time.Duration
+	GracePeriod                      time.Duration
+	MaxMemoryBytes                   int64
+	IdleRelease                      time.Duration
+	MaxKeyBytes, MaxRecordBytes      int
+	ConfirmReads                     bool
+	ExitWatcherFile                  string
 }
 
 func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, err error) {

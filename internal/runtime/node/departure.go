@@ -11,19 +11,19 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
-// drainMargin is the default time for a drain beyond its period, in which
-// other nodes copy the node's replicas.
-const drainMargin = time.Minute
-
 // ErrTooFewNodes is returned by Drain if no other nodes can take over.
 var ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over its replicas")
 
 // Drain hands over the node's duties and records, and waits until it has left
 // the cluster (M9).
 func (n *Node) Drain(ctx context.Context) error {
-	period := min(cmp.Or(n.config.DrainPeriod, defaultDrainPeriod), clientapi.MaxDuration)
-	ctx, cancel := withDefaultTimeout(ctx, period+drainMargin)
+	n.monitor.AnnounceDrain()
+	delay, period := n.config.planDrain(ctx, n.monitor.ReadStats().Ownership.Handles)
+	ctx, cancel := withDefaultTimeout(ctx, delay+period+drainMargin)
 	defer cancel()
+	n.logger.Info("draining", "delay", delay, "period", period)
+	delayEnd := time.Now().Add(delay)
+	_ = n.waitUntil(ctx, func() bool { return n.core.IsDraining() || !time.Now().Before(delayEnd) }) // The drain outlasts ctx.
 	n.core.Drain(period)
 	periodEnd := time.Now().Add(period)
 	err := n.waitUntil(ctx, func() bool {
@@ -38,6 +38,20 @@ func (n *Node) Drain(ctx context.Context) error {
 	return nil
 }
 
+// planDrain applies the defaults. They leave time before the deadline of ctx to hand over the replicas.
+func (c Config) planDrain(ctx context.Context, handleCount int) (delay, period time.Duration) {
+	delay, period = min(c.DrainDelay, clientapi.MaxDuration), min(c.DrainPeriod, clientapi.MaxDuration)
+	if period != 0 || handleCount == 0 {
+		return delay, cmp.Or(period, MinDrainPeriod)
+	}
+	timeout := clientapi.MaxDuration
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	period = max(MinDrainPeriod, min(time.Duration(handleCount)*time.Second/drainRate, maxDrainPeriod, (timeout-delay)/2))
+	return cmp.Or(delay, max(0, min(period/2, maxDrainDelay, (timeout-period)/4))), period
+}
+
 // lacksSuccessors reports whether the node has duties that the remaining members cannot take.
 func (n *Node) lacksSuccessors() bool {
 	self, current := n.core.Self(), n.core.Map()
@@ -48,7 +62,7 @@ func (n *Node) lacksSuccessors() bool {
 func (n *Node) Decommission() { n.core.Decommission() }
 
 // IsDraining reports whether Drain has been called.
-func (n *Node) IsDraining() bool { return n.core.IsDraining() }
+func (n *Node) IsDraining() bool { return n.monitor.IsDraining() }
 
 // HasLeft reports whether a drain has finished.
 func (n *Node) HasLeft() bool { return n.core.HasLeft() }

@@ -65,7 +65,7 @@ func (n *Node) startMonitor(loaded *credentials.Credentials) {
 		Core: n.core, Queries: n.queries, Credentials: loaded,
 		GetStats: n.Stats, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
 		GetDiskError: n.getDiskError, GetDataPathError: n.getDataPathError, GetAddressError: n.getAddressError,
-		WaitUntil: n.waitUntil, Closed: n.closed,
+		CheckIsolation: n.CheckIsolation, WaitUntil: n.waitUntil, Closed: n.closed,
 	}, &n.loops)
 }
 

@@ -53,6 +53,7 @@ func (n *Node) checkHealth() {
 	n.checkDisk(now)
 	n.checkDataPath(now)
 	n.monitor.CheckLease(now)
+	n.monitor.CheckBacklog(now)
 	n.checkContact(now)
 }
 
