@@ -28,10 +28,11 @@ func (l *Layer) executeJob(e *entry, j job) {
 	}
 }
 
-func (l *Layer) makeContext(p *pipeline) record.Context {
+func (l *Layer) buildRecordContext(p *pipeline) record.Context {
 	return record.Context{
 		Now: l.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
-		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(),
+		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
+		FormatVersion: l.clusterMap.GetFormatVersion(),
 	}
 }
 

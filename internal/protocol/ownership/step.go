@@ -16,13 +16,6 @@ type step struct {
 	hasRequestID bool
 }
 
-// buildRecordContext adds to makeContext what decides the effects of a deletion (Q1, Q2).
-func (l *Layer) buildRecordContext(p *pipeline) record.Context {
-	context := l.makeContext(p)
-	context.HasHandle, context.FormatVersion = context.Held && p.hasHolder(), l.clusterMap.GetFormatVersion()
-	return context
-}
-
 // applyOperations runs s on the latest record, and reports whether that has changed.
 func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged bool) {
 	if s.isFenced {
