@@ -25,20 +25,45 @@ func isDemotedWithoutRoles(member admin.Member) bool {
 	return member.Demotion != "" && member.Homes == 0 && !member.IsCoordinator
 }
 
+func (n *node) startThrottling() (stop func()) {
+	return repeatUntilStopped(func() {
+		n.pause()
+		time.Sleep(190 * time.Millisecond)
+		n.resume()
+		time.Sleep(10 * time.Millisecond)
+	})
+}
+
 func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
 	runScenario(t, unloadedMachine, func(c *cluster) {
 		slow := c.findLeader()
 		kept := slow.openSession(newKey("kept"))
-		stop := repeatUntilStopped(func() {
-			slow.pause()
-			time.Sleep(190 * time.Millisecond)
-			slow.resume()
-			time.Sleep(10 * time.Millisecond)
-		})
+		stop := slow.startThrottling()
 		c.waitForMember(slow, "is demoted", isDemotedWithoutRoles)
 		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
 		stop()
 		c.waitForMember(slow, "regains its duties", func(member admin.Member) bool { return member.Homes > 0 && member.Replicas > 0 })
+	})
+}
+
+// R17. Until the last node starts, the slow one is alone in its zone, and keeps its replicas.
+func TestStopBesideSlowVoterIsRefusedUntilItIsReplaced(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 4, unstartedCount: 1, zoneCount: 3, isSerial: true}, func(c *cluster) {
+		slow, stopped, successor := c.nodes[1], c.nodes[2], c.nodes[4]
+		runCommand := func(name string) error { return runBinary(name, "--address", stopped.process.Load().httpAddress) }
+		c.waitUntilBalanced()
+		defer slow.startThrottling()()
+		c.waitForMember(slow, "is demoted", isDemotedWithoutRoles)
+		for _, name := range []string{"safe-to-stop", "drain"} {
+			require.ErrorContains(t, runCommand(name), `would wait for node "node-1"`)
+		}
+
+		successor.isRetired = false
+		successor.start()
+		c.waitForMember(slow, "has lost its replicas", func(member admin.Member) bool { return member.Replicas == 0 })
+		c.waitUntil("the stop is safe", func() bool { return runCommand("safe-to-stop") == nil })
+		stopped.kill()
+		c.waitForProgress()
 	})
 }
 

@@ -49,7 +49,8 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 }
 
 func (s *Server) checkDrain(expectedName string, isForced bool) error {
-	switch name, current := s.node.Name(), s.node.Map(); {
+	name, current := s.node.Name(), s.node.Map()
+	switch {
 	case s.config.Drain == nil:
 		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
 	case expectedName != "" && expectedName != name:
@@ -62,6 +63,9 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas; retry, or pass --force", name)
 	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
+	}
+	if err := node.CheckSoundQuorums(current, name); err != nil {
+		return newError(CodeRefused, "%v; --force drains anyway", err)
 	}
 	return nil
 }

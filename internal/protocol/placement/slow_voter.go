@@ -63,7 +63,7 @@ func CheckSoundQuorums(m *clustermap.Map, names []string) error {
 			// At most two voters remain, and a write needs both.
 			for _, replica := range replicas {
 				if member := m.FindMember(replica.Incarnation); member != nil && member.Demotion.DelaysQuorums() && !isStopping(replica) {
-					return fmt.Errorf("without %q, every write to partition %d would wait for node %q, which is demoted as %v; repair or stop that node first",
+					return fmt.Errorf("without %q, every write to partition %d would wait for node %q, which is demoted as %v; repair it, or wait until its replicas have moved",
 						names, id, member.Name, member.Demotion)
 				}
 			}

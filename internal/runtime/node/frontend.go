@@ -30,6 +30,11 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	return placement.CheckSafeToStop(m, names)
 }
 
+// CheckSoundQuorums returns an error if a partition of m would wait for a demoted voter without the named node.
+func CheckSoundQuorums(m *clustermap.Map, name string) error {
+	return placement.CheckSoundQuorums(m, []string{name})
+}
+
 // CanHandOver reports whether enough members of m remain for the named node to finish a drain.
 func CanHandOver(m *clustermap.Map, name string) bool { return placement.CanHandOver(m, name) }
 
