@@ -14,14 +14,12 @@ import (
 var (
 	// ErrUnavailable means that this call was certainly not applied, and may succeed
 	// if it is retried. It says nothing about earlier calls with its request id.
-	// An acquire is the exception: it may still end another handle and raise the
-	// generation, even later, unless the record has a higher generation by then.
 	ErrUnavailable = clientapi.ErrUnavailable
 
 	// ErrOutcomeUnknown means that the operation may have been applied. The
 	// node resolves such doubts by itself until the timeout, so this is rare.
 	// Retry with the same [WithRequestID]. A read does not settle it, because the
-	// operation may still be applied afterwards.
+	// operation may still be applied afterwards. After an acquire, the node withdraws its token.
 	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 
 	// ErrFenced means that the handle is no longer current. The operation was

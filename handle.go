@@ -35,8 +35,8 @@ func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption
 // also returns the record as it was before the changes. It takes one commit,
 // where an Acquire and a write take two.
 //
-// If a change fails, none is applied and there is no handle, but earlier handles
-// are fenced. After [ErrOutcomeUnknown], all of the changes may have been applied;
+// If a change fails, none is applied, there is no handle, and the current holder is
+// undisturbed. After [ErrOutcomeUnknown], all of the changes may have been applied;
 // retry with the same [WithAcquireRequestID].
 func (n *Node) AcquireAndApply(ctx context.Context, key string, changes []Change, options ...AcquireOption) (handle *Handle, previous Record, err error) {
 	c := calls.Get().(*call)

@@ -156,8 +156,8 @@ func (r recordRef) Expire(ctx context.Context, ttl time.Duration, options ...Opt
 }
 
 // ExpireWhenIdle makes the record expire once no handle has held it for
-// timeout. The time runs from the handle's release or the death of its node,
-// and the next Acquire cancels it. While a handle holds the record, the timeout
+// timeout. The time runs from the handle's release, or from 1 s after its node has left
+// the cluster, and the next Acquire cancels it. While a handle holds the record, the timeout
 // applies and lasts even if the record has no contents. Otherwise the call does
 // nothing if the record does not exist.
 func (r recordRef) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {

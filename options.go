@@ -79,7 +79,8 @@ func WithGeneration(generation uint64) AcquireOption {
 // and has not ended. The current holder is then undisturbed. Use it to continue a
 // session on another node without taking it from a device that has reconnected.
 //
-// A token outlasts a crash, Drain or Close of its node by [Config.GracePeriod].
+// A token outlasts a crash, Drain or Close of its node by [Config.GracePeriod], which
+// starts again after an outage of the cluster.
 // After [ErrOutcomeUnknown] it may have been replaced; see [WithAttempt].
 func IfToken(token uint64) AcquireOption { return AcquireOption{kind: tokenOption, number: token} }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,4 +114,33 @@ func TestCompetingAcquiresApplyTheirChangesExactlyOnce(t *testing.T) {
 			checked.checkCount(t, cluster.Node(isolated))
 		}
 	}
+}
+
+// Delayed syncs make some acquires time out after their writes, on a machine of any speed.
+func TestStormOfFailedAcquiresCausesNoEvent(t *testing.T) {
+	const acquireCount, timeout, gracePeriod = 30_000, 200 * time.Millisecond, time.Second
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	node := cluster.Node(0)
+	events := subscribeToEvents(t, node)
+	options := []roamkv.AcquireOption{roamkv.WithHolderLossEvent("will"), roamkv.WithGracePeriod(gracePeriod)}
+	var callers sync.WaitGroup
+	var unknownCount atomic.Int64
+	cluster.Internal(0).SetSyncHook(func() error { time.Sleep(timeout); return nil })
+	for index := range acquireCount {
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if _, err := node.Acquire(ctx, strconv.Itoa(index), options...); errors.Is(err, roamkv.ErrOutcomeUnknown) {
+				unknownCount.Add(1)
+			}
+		})
+	}
+	callers.Wait()
+	cluster.Internal(0).SetSyncHook(func() error { return nil })
+	t.Logf("%d acquires failed after their writes", unknownCount.Load())
+
+	last, err := node.Acquire(t.Context(), "last", options[0], roamkv.WithGracePeriod(2*gracePeriod))
+	require.NoError(t, err)
+	last.Detach()
+	require.Equal(t, "last", receiveValue(t, events).Key)
 }

@@ -77,6 +77,7 @@ func TestCheckerRejectsViolations(t *testing.T) {
 		"takeover returns a stale record": {first, takeOver(0, call.Reply{Outcome: call.Succeeded, Token: 1})},
 		"takeover applied in part":        {takeOver(0, unknown), get(10)},
 		"refused takeover applied":        {takeOver(1, call.Reply{Outcome: call.Unavailable}), get(11)},
+		"refused generation applied":      {takeOver(2, call.Reply{Outcome: call.Unavailable}), takeOver(1, call.Reply{Outcome: call.Fenced})},
 		"stale takeover applied":          {acquire(2, 1), takeOver(1, unknown), get(11)},
 		"takeover does not fence":         {acquire(0, 1), takeOver(0, unknown), get(11), increment(1, call.Succeeded, 12)},
 		"takeover loses its generation":   {takeOver(2, unknown), get(11), acquire(1, 1)},

@@ -40,7 +40,7 @@ func findFencingWithoutCause(operations []*operation) *operation {
 
 func (o *operation) mayEnd(token uint64) bool {
 	if o.Request.Action.IsAcquire() {
-		return o.Reply.IsRetryable() || o.Reply.Token > token
+		return o.isIndeterminate() || o.Reply.Token > token
 	}
 	return o.Request.Action == call.Release && o.Request.Token == token
 }
@@ -50,8 +50,9 @@ func TestCheckerRejectsFencingWithoutCause(t *testing.T) {
 	acquire := &operation{Request: call.Request{Action: call.Acquire}, Reply: call.Reply{Token: 1}, CalledAt: now, process: holder}
 	takeover := &operation{Request: call.Request{Action: call.Acquire}, Reply: call.Reply{Token: 2}, CalledAt: now}
 	fenced := &operation{Request: call.Request{Token: 1}, Reply: call.Reply{Outcome: call.Fenced}, ReturnedAt: now.Add(time.Second), process: holder}
+	refused := &operation{Request: call.Request{Action: call.Acquire}, Reply: call.Reply{Outcome: call.Unavailable}, CalledAt: now}
 
-	require.Same(t, fenced, findFencingWithoutCause([]*operation{acquire, fenced}))
+	require.Same(t, fenced, findFencingWithoutCause([]*operation{acquire, refused, fenced}))
 	require.Nil(t, findFencingWithoutCause([]*operation{acquire, takeover, fenced}))
 }
 

@@ -23,6 +23,7 @@ import (
 func TestRollFromPreviousRelease(t *testing.T) {
 	previousDirectory := buildPreviousRelease(t)
 	runScenario(t, clusterOptions{binaryDirectory: previousDirectory, timeout: retryWindow / 2}, func(c *cluster) {
+		c.history.hasPreviousRelease = true
 		u := startUpgrade(c)
 		// Each release gets nodes of both interfaces, and a coordinator.
 		first, last := c.nodes[:2], c.nodes[2:]

@@ -28,9 +28,8 @@ const (
 	// Execute runs operations on a record, wherever it is.
 	Execute Action = iota
 	// Acquire moves a record to this node, fences its earlier handle and
-	// returns a new one. An acquire that fails may still have fenced. Its
-	// operations, if any, commit together with its token. If one of them fails,
-	// none is applied and there is no handle, although the request has no error.
+	// returns a new one. Its operations, if any, commit together with its token. If one
+	// of them fails, nothing is applied and there is no handle, although the request has no error.
 	Acquire
 	// Release ends a token, on whichever node its record is.
 	Release
