@@ -1,23 +1,23 @@
 package roamkv_test
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-// BenchmarkResume measures the time from an expelled node's return until all of its
-// handles have resumed, and the latency of writes through them meanwhile.
+// BenchmarkResume measures the time from an expelled node's return until each of its
+// handles has written once, and the latency of those writes, which resume them.
 func BenchmarkResume(b *testing.B) {
-	const absent = 3
+	const absent, callerCount = 3, 128
 	cluster := testcluster.Start(b, testcluster.Options{Nodes: absent + 1})
 	_, handles := loadRecords(b, cluster.Node(absent), 0, benchmarkRecordCount)
-	var latencies []time.Duration
+	latencies := make([]time.Duration, len(handles))
 	for b.Loop() {
 		b.StopTimer()
 		cluster.WaitUntilSettled()
@@ -26,11 +26,15 @@ func BenchmarkResume(b *testing.B) {
 		cluster.Heal(absent)
 		require.Eventually(b, func() bool { return len(cluster.Node(0).Status().Members) > absent }, testcluster.Timeout, time.Millisecond)
 		b.StartTimer()
-		for cluster.Node(absent).Status().UnverifiedHandles > 0 {
-			start := time.Now()
-			require.NoError(b, handles[rand.IntN(len(handles))].Set(b.Context(), "value"))
-			latencies = append(latencies, time.Since(start))
+		var callers errgroup.Group
+		callers.SetLimit(callerCount)
+		for index, handle := range handles {
+			callers.Go(func() error {
+				defer func(start time.Time) { latencies[index] = time.Since(start) }(time.Now())
+				return handle.Set(b.Context(), "value")
+			})
 		}
+		require.NoError(b, callers.Wait())
 		require.Equal(b, len(handles), cluster.Node(absent).Status().Handles)
 	}
 	slices.Sort(latencies)

@@ -10,6 +10,7 @@ type (
 	TransferAnswer = transferAnswer
 	Answer         = answer
 	ReportAck      = reportAck
+	TokenReport    = tokenReport
 	Metadata       = recordMetadata
 )
 

@@ -17,13 +17,12 @@ func (c *testCluster) rejoinWithHandles(count int) *testNode {
 	return c.nodes[c.rejoin(nodeB)]
 }
 
-// B2: a handle that waited behind other work could outlast its grace period.
 func TestHandlesResumeWhileOtherWindowsAreFull(t *testing.T) {
 	const handleCount = 4
 	c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 1 })
 	node := c.rejoinWithHandles(handleCount)
 	for _, class := range []admission.Class{admission.Writes, admission.Acquires, admission.Forwards} {
-		for node.scheduler.CountFreeSlots(class) > 0 {
+		for range DefaultConfig().MaxLocalWrites {
 			node.scheduler.Hold(new(admission.Slot), class, c.now.Monotonic)
 		}
 	}

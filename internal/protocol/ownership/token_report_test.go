@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
@@ -141,4 +142,66 @@ func TestRaceReportOfOlderTokenFollowsExpulsion(t *testing.T) {
 	c.runUntilIdle()
 
 	requireCurrent(t, handle)
+}
+
+// changeRecordDuringAbsence expels nodeA, whose record nodeB then acquires or writes by key.
+func changeRecordDuringAbsence(t *testing.T, isTakeover bool) (c *testCluster, handle *Handle, noticeCount *int) {
+	c, noticeCount = newTestCluster(t), new(int)
+	handle = c.call(nodeA, Request{Action: clientapi.Acquire, OnChange: func(*Handle) { *noticeCount++ }}).Handle
+	c.tick(time.Millisecond)
+	if c.expel(nodeA); isTakeover {
+		c.acquire(nodeB)
+	} else {
+		c.execute(nodeB, record.Increment(1))
+	}
+	return c, handle, noticeCount
+}
+
+// rejoinWithoutSweep is rejoin for a node whose handle is behind very many others in the sweep.
+func (c *testCluster) rejoinWithoutSweep(id clustermap.Incarnation) clustermap.Incarnation {
+	returned := c.rejoin(id)
+	sweep := &c.nodes[returned].resumeSweep
+	require.NotEmpty(c.t, sweep.paced)
+	sweep.paced = nil
+	return returned
+}
+
+func TestRaceRecordChangesDuringAbsence(t *testing.T) {
+	for _, isTakeover := range []bool{false, true} {
+		c, handle, noticeCount := changeRecordDuringAbsence(t, isTakeover)
+		c.nodes[nodeB].EvictRecords([]string{testKey})
+		c.runFor(gracePeriod / 2)
+		c.congested = c.rejoinWithoutSweep(nodeA)
+		c.tick(time.Millisecond)
+		c.packets, c.congested = nil, 0
+
+		c.runFor(10 * time.Millisecond)
+
+		require.Equal(t, isTakeover, handle.LossReason() == clientapi.TakenOver)
+		require.Equal(t, !isTakeover, *noticeCount == 1)
+	}
+}
+
+func TestLostReportIsRepeatedEvenToOwnProcess(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.tick(time.Millisecond)
+	c.submit(c.rejoinWithoutSweep(nodeA), makeRequest(record.Increment(1)))
+	c.intercept(KindTokenReport)
+
+	c.runFor(DefaultConfig().MaxRetryInterval)
+
+	requireCurrent(t, handle)
+}
+
+func TestReportOfEndedTokenEndsHandleWithoutResume(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	c.tick(time.Millisecond)
+	returned := c.rejoinWithoutSweep(nodeA)
+
+	c.requireSuccess(c.call(nodeB, makeRelease(handle)))
+
+	require.Equal(t, clientapi.Released, handle.LossReason())
+	require.Zero(t, c.nodes[returned].Stats().Lookups)
 }

@@ -11,6 +11,22 @@ var resumeMutations = []mutation{
 		forceFalse("protocol/admission/window.go", "target == 0"),
 	},
 	{
+		"H17 there is no sweep", "ownership.TestRaceReporterCrashesAfterItsCommit",
+		forceFalse("protocol/ownership/resume_sweep.go", "len(s.paced) > 0"),
+	},
+	{
+		"H17 a detached token waits for the sweep", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
+		forceFalse("protocol/ownership/resume_sweep.go", "absence >= h.absenceLimit"),
+	},
+	{
+		"H17 every handle resumes at once", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
+		forceTrue("protocol/ownership/resume_sweep.go", "absence >= h.absenceLimit"),
+	},
+	{
+		"H17 a handle expires on a member", "simulator.TestHandleOfMemberOutlastsOutageOfItsPartition",
+		replaceText("protocol/core/owner.go", "if owner.layer == nil {\n\t\towner.process", "{\n\t\towner.process"),
+	},
+	{
 		"H17 a resume has the timeout of a request", "ownership.TestResumeOutlastsTheCallThatBeganIt",
 		replaceText("protocol/ownership/resume.go", "clientapi.MaxDuration", "0"),
 	},
@@ -23,12 +39,52 @@ var resumeMutations = []mutation{
 		forceTrue("protocol/ownership/task.go", "!l.isResuming(l.findServingEntry(request.Key), request.Token)"),
 	},
 	{
+		"H18 an empty call spans a change of format", "ownership.TestRaceFormatRisesDuringDetachment",
+		forceFalse("protocol/ownership/detach_queue.go", "format != l.clusterMap.GetFormatVersion()"),
+	},
+	{
+		"H18 the token of an unverified handle is not queued", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
+		skipStatement("protocol/ownership/process.go", "p.queueDetachment(key, detachment{Token: token})"),
+	},
+	{
+		"H18 the queue ends with its incarnation", "ownership.TestRaceTokenLosesItsHandleAroundExpulsion",
+		replaceText("protocol/ownership/expulsion.go", "return unapplied\n}\n\n// takeUnapplied", "l.process.detachQueue = nil; return unapplied\n}\n\n//"),
+	},
+	{
 		"H18 the token of a current handle is not queued", "ownership.TestRaceOwnerAbandonsUncommittedRelease",
 		skipStatement("protocol/ownership/handle.go", "l.process.queueDetachment(e.key, detachment{Token: token})"),
 	},
 	{
+		"H18 a detachment ignores its token", "ownership.TestRaceDetachmentOfFailedAcquireMeetsOlderToken",
+		replaceText("protocol/ownership/execute.go", "l.detachToken(p, request.detached)", "l.detachToken(p, detachment{Token: p.latest.getToken().Token})"),
+	},
+	{
 		"H18 a detachment is sent once", "ownership.TestDetachmentIsRepeatedUntilAnswered",
 		forceFalse("protocol/ownership/detach_queue.go", "err != nil"),
+	},
+	{
+		"H19 an ended token only starts a resume", "ownership.TestReportOfEndedTokenEndsHandleWithoutResume",
+		forceFalse("protocol/ownership/token_report.go", "message.EndReason != clientapi.NotLost"),
+	},
+	{
+		"H19 a report is sent once", "ownership.TestLostReportIsRepeatedEvenToOwnProcess",
+		skipStatement("protocol/ownership/token_report.go", "r.sendReport(next.entry, next.process)"),
+	},
+	{
+		"H19 kept reports precede the answer to a probe", "ownership.TestRaceRecordChangesDuringAbsence",
+		forceTrue("protocol/ownership/token_report.go", "r.host.HasDrained(member.Incarnation, b.sentAt)"),
+	},
+	{
+		"H19 reports for an absent process are dropped", "ownership.TestRaceRecordChangesDuringAbsence",
+		forceTrue("protocol/ownership/token_report.go", "r.now.Monotonic >= b.expiresAt"),
+	},
+	{
+		"H19 an owner with nothing to commit does not report", "ownership.TestRaceLookupOfFailedAcquireFollowsItsRetry",
+		skipStatement("protocol/ownership/owner.go", "l.tokenReporter.reportToken(e.pipeline)"),
+	},
+	{
+		"H19 a loader does not report", "ownership.TestRaceRecordChangesDuringAbsence",
+		skipStatement("protocol/ownership/owner.go", "p.unreportedProcess, _ = decodeAttachment(copied.Holder)"),
 	},
 	{
 		"H19 a higher token only starts a resume", "ownership.TestReportEndsReplacedHandleWithoutResume",

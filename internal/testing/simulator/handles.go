@@ -71,7 +71,8 @@ func (a *attempt) checkLoss(lost *ownership.Handle) {
 	default:
 		p.failRule("O2", "ended the handle of %v without closing its channel", a.operation)
 	}
-	if reason == clientapi.Expired && p.core.Self() == 0 {
+	// Self is still 0 while a rejoin delivers the reports that awaited its map (H19).
+	if reason == clientapi.Expired && p.core.Self() == 0 && !p.core.HasUninstalledMap() {
 		p.checkUnverifiedTime(held)
 	}
 	if reason == clientapi.Expired && p.cluster.invariants.removedSequences[held.key] >= held.token &&

@@ -81,3 +81,20 @@ func TestLostEventOfHeldRecordIsRepeated(t *testing.T) {
 		require.Contains(t, s.history.reportedAt, keyToken{key, token})
 	})
 }
+
+// H17: the holder's node is absent briefly, and cannot resume for two grace periods.
+func TestHandleOfMemberOutlastsOutageOfItsPartition(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(5), func(s *script) {
+		holder := s.listOthers()[0]
+		handle := s.acquireHandle(holder, "key")
+		heal := s.isolateUntilExpelled(holder)
+		s.holdMessages("replication.LoadRequest")
+		heal()
+
+		s.runFor(2 * s.settings.config.Ownership.GracePeriod)
+		require.Equal(t, 1, holder.process.core.Stats().Ownership.UnverifiedHandles)
+		s.network.intercept = nil
+
+		s.execute(holder.process, &operation{key: "key", action: actionIncrement, token: handle.Token()})
+	})
+}

@@ -46,6 +46,8 @@ type invariants struct {
 	expiries map[keyToken]*recordVersion
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
+	// releasedSequences has the highest sequence under which each key has left a busy owner.
+	releasedSequences map[string]uint64
 	// tombstones has the highest tombstone of each key that a voter has stored.
 	tombstones map[string]versioned.Version
 	// removedSequences has the highest sequence of each key's tombstones that a voter has removed.
@@ -70,22 +72,23 @@ type owner struct {
 
 func newInvariants(c *cluster) *invariants {
 	return &invariants{
-		cluster:          c,
-		maps:             map[uint64]*clustermap.Map{},
-		incarnations:     map[clustermap.Incarnation]*process{},
-		tombstones:       map[string]versioned.Version{},
-		removedSequences: map[string]uint64{},
-		commits:          map[string]versioned.Header{},
-		owners:           map[string]*owner{},
-		lastHeldAt:       map[keyToken]time.Duration{},
-		leaders:          map[uint64]*process{},
-		starts:           map[membership.Start]*process{},
-		configurations:   map[configurationID]*clustermap.Partition{},
-		protectedUntil:   map[clustermap.Incarnation]time.Duration{},
-		absences:         map[clustermap.Incarnation]absence{},
-		settingsEpochs:   map[int]uint64{},
-		versions:         map[replication.KeyVersion]*recordVersion{},
-		expiries:         map[keyToken]*recordVersion{},
+		cluster:           c,
+		maps:              map[uint64]*clustermap.Map{},
+		incarnations:      map[clustermap.Incarnation]*process{},
+		tombstones:        map[string]versioned.Version{},
+		removedSequences:  map[string]uint64{},
+		releasedSequences: map[string]uint64{},
+		commits:           map[string]versioned.Header{},
+		owners:            map[string]*owner{},
+		lastHeldAt:        map[keyToken]time.Duration{},
+		leaders:           map[uint64]*process{},
+		starts:            map[membership.Start]*process{},
+		configurations:    map[configurationID]*clustermap.Partition{},
+		protectedUntil:    map[clustermap.Incarnation]time.Duration{},
+		absences:          map[clustermap.Incarnation]absence{},
+		settingsEpochs:    map[int]uint64{},
+		versions:          map[replication.KeyVersion]*recordVersion{},
+		expiries:          map[keyToken]*recordVersion{},
 	}
 }
 
