@@ -2,10 +2,10 @@ package roamkv
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // maxEventHandlers bounds the handlers that one HandleEvents runs at once.
@@ -43,23 +43,31 @@ func (k EventKind) String() string { return clientapi.EventKind(k).String() }
 // once ctx has ended or the node has closed, and they have returned.
 //
 // A handler that returns nil acknowledges its event. Until that has committed, the
-// event is repeated every 15 seconds for an hour, so handlers must tolerate
-// duplicates. Events have no order. A record keeps its 16 latest.
+// event is repeated every 15 seconds for an hour, to another subscriber if there is
+// one. So a handler sees duplicates after a fault, or if it takes over 5 seconds.
+// Events have no order. A record keeps its 16 latest.
+//
+// While [Node.IsolationChanges] reports an isolation, the events go to other nodes or wait.
 func (n *Node) HandleEvents(ctx context.Context, handler func(context.Context, Event) error) error {
-	var handlers errgroup.Group
-	handlers.SetLimit(maxEventHandlers)
+	var subscriber node.EventSubscriber
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	// An event is taken only when a slot is free, because its repeat does not wait for one.
+	slots := make(chan struct{}, maxEventHandlers)
 	for {
-		events, err := n.internal.ReceiveEvents(ctx)
+		slots <- struct{}{}
+		<-slots
+		events, err := n.internal.ReceiveEvents(ctx, &subscriber, cap(slots)-len(slots))
 		if err != nil {
-			_ = handlers.Wait() // no goroutine of the group fails
 			return err
 		}
 		for _, event := range events {
-			handlers.Go(func() error {
+			slots <- struct{}{}
+			handlers.Go(func() {
+				defer func() { <-slots }()
 				if handler(ctx, Event{EventKind(event.ID.Kind), event.Key, event.ID.Token, event.Data}) == nil {
 					_ = n.internal.StartAcknowledgement(event.Key, event.ID) // after a failure, the event is repeated
 				}
-				return nil
 			})
 		}
 	}

@@ -86,3 +86,24 @@ func TestEventOutlastsRestartAndInvalidOptions(t *testing.T) {
 	expected := roamkv.Event{Kind: roamkv.HolderLost, Key: "key", Token: handle.Token(), Data: data}
 	require.Equal(t, expected, receiveValue(t, subscribeToEvents(t, cluster.Node(0))))
 }
+
+func TestFailingSubscribersDoNotKeepEvents(t *testing.T) {
+	if testing.Short() {
+		t.Skip("an event is repeated after 15 s")
+	}
+	t.Parallel()
+	for name, workingIndex := range map[string]int{"same node": 0, "other node": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+			failing := subscribeToEvents(t, cluster.Node(0))
+			handle, err := cluster.Node(0).Acquire(ctx, "key", roamkv.WithHolderLossEvent("fail"))
+			require.NoError(t, err)
+			require.NoError(t, handle.Abandon(ctx))
+			event := receiveValue(t, failing)
+
+			require.Equal(t, event, receiveValue(t, subscribeToEvents(t, cluster.Node(workingIndex))))
+			require.Empty(t, failing)
+		})
+	}
+}

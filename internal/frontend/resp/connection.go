@@ -12,6 +12,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
@@ -45,6 +46,8 @@ type connection struct {
 	cancel context.CancelFunc
 	inbox  *inbox
 	parser parser
+
+	eventSubscriber node.EventSubscriber
 
 	// mutex guards the fields below. The node never takes it, so it may be held
 	// during calls of the node.

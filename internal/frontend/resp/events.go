@@ -5,16 +5,21 @@ import (
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// runWaitForEvents runs: ROAM.EVENTS timeout-ms
+// runWaitForEvents runs: ROAM.EVENTS timeout-ms [COUNT count]
 func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) error {
 	timeout, err := parseWaitTimeout(arguments[0])
 	if err != nil {
 		return err
 	}
+	maxCount, err := parseEventCount(arguments[1:])
+	if err != nil {
+		return err
+	}
 	c.waitInBackground(timeout, func(ctx context.Context) (func(*replyWriter), int, error) {
-		events, err := c.server.node.ReceiveEvents(ctx)
+		events, err := c.server.node.ReceiveEvents(ctx, &c.eventSubscriber, maxCount)
 		if ctx.Err() != nil {
 			err = nil
 		}
@@ -26,6 +31,17 @@ func (c *connection) runWaitForEvents(arguments []string, _ requestOptions) erro
 		}, len(events), err
 	})
 	return nil
+}
+
+func parseEventCount(options []string) (int, error) {
+	if len(options) == 0 {
+		return node.MaxEventsPerReceive, nil
+	}
+	if len(options) != 2 || !strings.EqualFold(options[0], "COUNT") {
+		return 0, errSyntax
+	}
+	count, err := parsePositiveInteger("count", options[1])
+	return int(min(count, node.MaxEventsPerReceive)), err
 }
 
 // runAcknowledge runs: ROAM.ACK key token kind

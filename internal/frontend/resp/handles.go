@@ -19,7 +19,7 @@ var handleCommands = []*command{
 	{name: "roam.locate", arity: 2, flags: hasKey, run: (*connection).runLocate},
 	{name: "roam.departures", arity: 3, run: (*connection).runWaitForDepartures},
 	{name: "roam.lost", arity: -3, flags: isWrite, run: (*connection).runWaitForNotices},
-	{name: "roam.events", arity: 2, flags: isWrite, run: (*connection).runWaitForEvents},
+	{name: "roam.events", arity: -2, flags: isWrite, run: (*connection).runWaitForEvents},
 	{name: "roam.lease", arity: 2, flags: isWrite, run: (*connection).runCreateLease},
 	{name: "roam.notices", arity: 4, flags: isWrite, run: (*connection).runRenewLease},
 	{name: "roam.nodes", arity: 1, run: (*connection).runListNodes},

@@ -78,7 +78,25 @@ func DecodeHolder(holder uint64) (process uint64, deadline int64) {
 	if holder&holderDeadlineBit == 0 {
 		return holder & (1<<holderLimitShift - 1), 0
 	}
+	if DecodeEventOwner(holder) != 0 {
+		return 0, 0
+	}
 	return 0, int64(holder &^ holderDeadlineBit)
+}
+
+// eventOwnerBits are set in no other Holder.
+const eventOwnerBits = holderDeadlineBit | holderDeadlineBit>>1
+
+// EncodeEventOwner returns the Holder of a record whose next write is due when
+// incarnation, which delivers its events, is no longer a member (N11).
+func EncodeEventOwner(incarnation uint64) uint64 { return eventOwnerBits | incarnation }
+
+// DecodeEventOwner returns 0 unless holder is a result of EncodeEventOwner.
+func DecodeEventOwner(holder uint64) (incarnation uint64) {
+	if holder&eventOwnerBits != eventOwnerBits {
+		return 0
+	}
+	return holder &^ eventOwnerBits
 }
 
 // Code implements wire.Codable.

@@ -180,6 +180,10 @@ func (c *Config) getMaxAbsence() time.Duration {
 	return c.GracePeriod + time.Duration(float64(c.GracePeriod)*c.MaxClockDrift)
 }
 
+// GetMaxEventWait returns for how long an event may wait for its subscriber, and then its
+// acknowledgement for its commit. That leaves the subscriber as long before the repeat.
+func (c *Config) GetMaxEventWait() time.Duration { return c.EventRetryInterval / 3 }
+
 // getMaxRequestBytes bounds the operations of one request. A compare-and-swap
 // carries two values.
 func getMaxRequestBytes(maxRecordBytes int) int {

@@ -70,6 +70,7 @@ func (l *Layer) removeEntry(e *entry) {
 	if h := l.suspendHandle(e); h != nil {
 		l.resumeSweep.awaitReport(h, l.now.Monotonic)
 	}
+	l.scheduleEventHint(e)
 	l.entries.remove(e)
 	l.entrySet.remove(e)
 	l.stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)

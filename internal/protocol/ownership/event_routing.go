@@ -9,129 +9,246 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// This file takes committed events to a node that has a subscriber (N4). It may
-// lose any of them, because their records repeat them. A cluster without events
-// sends none of its messages.
-
 const (
-	maxUnroutedEvents   = 1 << 16
-	maxEventsPerMessage = 128
+	// maxStrayEvents bounds the events that a node passes on for other owners.
+	maxStrayEvents = 1 << 16
+	// maxEventsPerBatch is what one credit allows.
+	maxEventsPerBatch = 128
 )
 
 // EventSink passes events to the clients of one process. The layer calls it under
 // its lock, so it must not block.
 type EventSink interface {
 	HasSubscriber() bool
+	// CountFreeSlots returns how many more events its subscribers should be given now.
+	CountFreeSlots() int
 	AddEvents(events []clientapi.Event)
 }
 
+// EventStats describes the events of one owner.
+type EventStats struct {
+	// Pending events await an acknowledgement, and the Overdue ones among them have
+	// done so for longer than Config.EventRetryInterval.
+	Pending, Overdue int
+	// Dropped counts the events that exceeded their retention or their record's limit.
+	Created, Repeated, Acknowledged, Dropped uint64
+}
+
+// eventRouter takes committed events to the members that have subscribers (N4, N12).
+// Any of its messages may be lost, and a cluster without events sends none.
 type eventRouter struct {
-	unrouted []clientapi.Event
-	// subscribers are the members that last announced a subscriber, in rotation.
-	subscribers []clustermap.Incarnation
-	// requesters are the members that wait for this node to announce one.
+	*nodeState
+	outbox eventOutbox
+	strays []strayEvent
+	stats  EventStats
+
+	subscribers subscriberList
+	// requesters are the members that wait for a credit of this node.
 	requesters []clustermap.Incarnation
-	// The members up to lastQueried have been queried in the period that ends at periodEnd.
+	// The members up to lastQueried have been asked for a credit since queriedAt.
 	lastQueried clustermap.Incarnation
-	periodEnd   time.Duration
-	// staleCount events of unrouted are older than the period.
-	staleCount int
+	queriedAt   time.Duration
 }
 
-func (r *eventRouter) addEvents(events ...clientapi.Event) {
-	r.unrouted = append(r.unrouted, events[:min(len(events), maxUnroutedEvents-len(r.unrouted))]...)
+// strayEvent belongs to a record that is elsewhere. It is sent at most once, and not
+// after expiresAt, since its owner repeats it.
+type strayEvent struct {
+	event     clientapi.Event
+	expiresAt time.Duration
 }
 
-func (l *Layer) hasSubscriber() bool {
-	return l.config.EventSink != nil && l.config.EventSink.HasSubscriber()
+func newEventRouter(node *nodeState) *eventRouter {
+	return &eventRouter{nodeState: node, outbox: eventOutbox{byKey: map[string][]*delivery{}}}
 }
 
-// routeEvents prefers a subscriber on this node.
-func (l *Layer) routeEvents() {
-	r := &l.eventRouter
-	if len(r.unrouted)+len(r.requesters) == 0 {
-		return
+func (r *eventRouter) addStray(event clientapi.Event) {
+	if len(r.strays) < maxStrayEvents {
+		r.strays = append(r.strays, strayEvent{event, r.now.Monotonic + r.config.GetMaxEventWait()})
 	}
-	if l.hasSubscriber() {
-		for _, requester := range r.requesters {
-			l.host.Send(requester, &subscription{IsActive: true})
+}
+
+func (r *eventRouter) recordAcknowledgement(key string, id clientapi.EventID) {
+	r.stats.Acknowledged++
+	if d := r.outbox.find(key, id); d != nil {
+		r.subscribers.setFailureTime(d.recipient, 0)
+		r.outbox.remove(d)
+	}
+}
+
+func (r *eventRouter) recordDrop(key string, id clientapi.EventID) {
+	r.stats.Dropped++
+	if d := r.outbox.find(key, id); d != nil {
+		r.outbox.remove(d)
+	}
+}
+
+// removeRecord ends the deliveries of a record that leaves, and returns a member that owes
+// an acknowledgement for one, or 0. Due events are still sent, so a move delays none.
+func (r *eventRouter) removeRecord(key string) (recipient clustermap.Incarnation) {
+	for _, d := range slices.Clone(r.outbox.byKey[key]) {
+		if d.isCommitted && d.dueAt <= r.now.Monotonic {
+			r.addStray(d.event)
 		}
-		l.config.EventSink.AddEvents(r.unrouted)
-		r.unrouted, r.staleCount, r.requesters = nil, 0, nil
-	} else if len(r.unrouted) > 0 {
-		l.sendEvents()
-		l.querySubscribers()
+		recipient = max(recipient, d.recipient)
+		r.outbox.remove(d)
 	}
+	return recipient
 }
 
-func (l *Layer) sendEvents() {
-	r := &l.eventRouter
-	if r.subscribers = l.excludeMember(r.subscribers, l.self); len(r.subscribers) == 0 {
-		return
-	}
-	for events := range slices.Chunk(r.unrouted, maxEventsPerMessage) {
-		l.host.Send(r.subscribers[0], &eventBatch{Events: events})
-		r.subscribers = append(r.subscribers[1:], r.subscribers[0])
-	}
-	r.unrouted, r.staleCount = nil, 0
+func (r *eventRouter) hasSubscriber() bool {
+	return r.config.EventSink != nil && r.config.EventSink.HasSubscriber()
 }
 
-// querySubscribers asks each member once in each EventRetryInterval. It also drops
-// the events that have waited for that long, since their records have repeated them.
-func (l *Layer) querySubscribers() {
-	r := &l.eventRouter
-	if l.now.Monotonic >= r.periodEnd {
-		r.unrouted = slices.Delete(r.unrouted, 0, r.staleCount)
-		r.staleCount, r.lastQueried, r.periodEnd = len(r.unrouted), 0, l.now.Monotonic+l.config.EventRetryInterval
+func (r *eventRouter) countLocalCredits() int {
+	if !r.hasSubscriber() {
+		return 0
 	}
-	if r.lastQueried == l.clusterMap.LastIncarnation {
-		return
-	}
-	for _, member := range l.clusterMap.Members {
-		if member.Incarnation > r.lastQueried && member.Incarnation != l.self {
-			l.host.Send(member.Incarnation, &subscription{})
+	return r.config.EventSink.CountFreeSlots() / maxEventsPerBatch
+}
+
+// routeEvents serves the other owners first, or a local backlog would starve them.
+func (r *eventRouter) routeEvents() {
+	if len(r.requesters) > 0 {
+		for range min(len(r.requesters), r.countLocalCredits()) {
+			r.host.Send(takeFirst(&r.requesters), &subscription{IsCredit: true})
 		}
 	}
-	r.lastQueried = l.clusterMap.LastIncarnation
+	for r.hasDueEvent() {
+		recipient := r.chooseRecipient()
+		if recipient == 0 {
+			return
+		}
+		r.sendBatch(recipient)
+	}
 }
 
-// excludeMember removes excluded, and every former member, from members.
-func (l *Layer) excludeMember(members []clustermap.Incarnation, excluded clustermap.Incarnation) []clustermap.Incarnation {
-	return slices.DeleteFunc(members, func(member clustermap.Incarnation) bool {
-		return member == excluded || !l.clusterMap.IsMember(member)
-	})
+func (r *eventRouter) hasDueEvent() bool {
+	for len(r.strays) > 0 && r.strays[0].expiresAt <= r.now.Monotonic {
+		takeFirst(&r.strays)
+	}
+	return r.findDueDelivery() != nil || len(r.strays) > 0
 }
 
-func (l *Layer) handleSubscription(from clustermap.Incarnation, message *subscription) {
-	r := &l.eventRouter
-	r.subscribers, r.requesters = l.excludeMember(r.subscribers, from), l.excludeMember(r.requesters, from)
-	if message.IsActive {
-		r.subscribers = append(r.subscribers, from)
+// findDueDelivery also counts the delivery against the member that has not acknowledged it.
+func (r *eventRouter) findDueDelivery() *delivery {
+	d := r.outbox.findDue(r.now.Monotonic)
+	if d != nil && d.recipient != 0 {
+		r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)
+		d.recipient = 0
+	}
+	return d
+}
+
+// chooseRecipient returns 0 if the next batch must wait (N12).
+func (r *eventRouter) chooseRecipient() clustermap.Incarnation {
+	now := r.now.Monotonic
+	if r.countLocalCredits() > 0 {
+		r.subscribers.addCredit(r.self, true, now)
 	} else {
+		r.subscribers.removeCredit(r.self)
+	}
+	r.subscribers.removeInactive(r.clusterMap, now-r.config.EventRetryInterval)
+	if working := r.subscribers.findCredited(0); working != 0 {
+		return working
+	}
+	if r.querySubscribers(); now < r.queriedAt+r.config.RetryInterval {
+		return 0 // A working subscriber may yet answer.
+	}
+	if recipient := r.subscribers.findCredited(r.subscribers.getEarliestFailure()); recipient != 0 {
+		return recipient
+	}
+	// The better subscribers are busy, so one batch tests whether another has recovered.
+	recipient := r.subscribers.findCredited(now - r.config.EventRetryInterval)
+	r.subscribers.setFailureTime(recipient, now)
+	return recipient
+}
+
+func (r *eventRouter) sendBatch(recipient clustermap.Incarnation) {
+	var events []clientapi.Event
+	for len(events) < maxEventsPerBatch && r.hasDueEvent() {
+		events = append(events, r.takeDueEvent(recipient))
+	}
+	r.subscribers.removeCredit(recipient)
+	if recipient == r.self {
+		r.config.EventSink.AddEvents(events)
+		return
+	}
+	r.host.Send(recipient, &eventBatch{Events: events})
+	r.host.Send(recipient, &subscription{})
+}
+
+func (r *eventRouter) takeDueEvent(recipient clustermap.Incarnation) clientapi.Event {
+	if len(r.strays) > 0 {
+		return takeFirst(&r.strays).event
+	}
+	d := r.findDueDelivery()
+	if d.dueAt != d.firstDueAt {
+		r.stats.Repeated++
+	}
+	r.outbox.markSent(d, recipient, r.now.Monotonic+r.config.EventRetryInterval)
+	return d.event
+}
+
+// querySubscribers asks each member for a credit once in each EventRetryInterval.
+func (r *eventRouter) querySubscribers() {
+	if r.lastQueried == 0 || r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval {
+		r.lastQueried, r.queriedAt = 0, r.now.Monotonic
+	}
+	for _, member := range r.clusterMap.Members {
+		if member.Incarnation > r.lastQueried && member.Incarnation != r.self {
+			r.host.Send(member.Incarnation, &subscription{})
+		}
+	}
+	r.lastQueried = r.clusterMap.LastIncarnation
+}
+
+func (r *eventRouter) handleSubscription(from clustermap.Incarnation, message *subscription) {
+	if message.IsCredit {
+		r.subscribers.addCredit(from, false, r.now.Monotonic)
+	} else {
+		r.requesters = slices.DeleteFunc(r.requesters, func(member clustermap.Incarnation) bool {
+			return member == from || !r.clusterMap.IsMember(member)
+		})
 		r.requesters = append(r.requesters, from)
 	}
-	l.routeEvents()
+	r.routeEvents()
 }
 
-// handleEventBatch passes the events on if this node's subscriber has gone. The
-// sender then forgets this node, so no event circulates.
-func (l *Layer) handleEventBatch(from clustermap.Incarnation, message *eventBatch) {
-	l.eventRouter.addEvents(message.Events...)
-	if !l.hasSubscriber() {
-		l.host.Send(from, &subscription{})
-		l.handleSubscription(from, &subscription{})
+// handleEventBatch passes the events on if this node's subscriber has gone. Each hop
+// uses up a credit, so no event circulates.
+func (r *eventRouter) handleEventBatch(from clustermap.Incarnation, message *eventBatch) {
+	if r.hasSubscriber() {
+		r.config.EventSink.AddEvents(message.Events)
+		return
 	}
-	l.routeEvents()
+	// A sender of format 3 keeps using a credit until it is asked for one itself.
+	r.host.Send(from, &subscription{})
+	for _, event := range message.Events {
+		r.addStray(event)
+	}
+	r.routeEvents()
 }
 
-// subscription says whether its sender has a subscriber. If it has none, the
-// receiver answers once it has one itself.
-type subscription struct{ IsActive bool }
+// getStats takes time in proportion to the pending events.
+func (r *eventRouter) getStats() EventStats {
+	stats := r.stats
+	stats.Pending = len(r.outbox.schedule)
+	for _, d := range r.outbox.schedule {
+		if r.now.Monotonic-d.firstDueAt > r.config.EventRetryInterval {
+			stats.Overdue++
+		}
+	}
+	return stats
+}
+
+// subscription gives its receiver a credit for one eventBatch, or else asks it for one.
+// A member answers that request once it has a subscriber with room for the batch.
+type subscription struct{ IsCredit bool }
 
 func (*subscription) Kind() wire.Kind      { return kindSubscription }
-func (m *subscription) Code(c *wire.Codec) { wire.Bool(c, &m.IsActive) }
+func (m *subscription) Code(c *wire.Codec) { wire.Bool(c, &m.IsCredit) }
 
-// eventBatch goes from a node without a subscriber to one that has announced one.
+// eventBatch goes to a member that has given a credit.
 type eventBatch struct{ Events []clientapi.Event }
 
 func (*eventBatch) Kind() wire.Kind      { return kindEventBatch }

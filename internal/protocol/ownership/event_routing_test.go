@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func (c *eventCluster) moveSubscriber(id clustermap.Incarnation) {
 // abandonKey commits an event at nodeA.
 func (c *eventCluster) abandonKey(key string) clientapi.Event {
 	token := c.call(nodeA, Request{Action: clientapi.Acquire, Key: key, Options: clientapi.TokenOptions{ReportsLoss: true, LossData: "will"}}).Handle.Token()
-	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: true}))
+	c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: true}))
 	return clientapi.Event{Key: key, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}, Data: "will"}
 }
 
@@ -44,6 +45,10 @@ func TestEventsFollowSubscriber(t *testing.T) {
 	c.requirePromptEvents()
 	c.moveSubscriber(c.rejoin(nodeB))
 	c.requirePromptEvents(waiting)
+
+	c.expel(c.clusterMap.LastIncarnation)
+	c.moveSubscriber(nodeC)
+	c.requirePromptEvents(c.abandonKey("expelled"))
 }
 
 func TestRaceSubscriberCrashesBeforeAcknowledgement(t *testing.T) {
@@ -69,15 +74,97 @@ func TestQueryForSubscribersIsRepeated(t *testing.T) {
 	require.Contains(t, c.takeEvents(), event)
 }
 
-func TestEventsWithoutSubscriberDoNotAccumulate(t *testing.T) {
+func TestEventWithoutSubscriberCostsNoWrite(t *testing.T) {
 	c := newEventCluster(t)
 	c.moveSubscriber(0)
-	c.abandonKey(testKey)
-	c.acquire(nodeA) // keeps the record in memory, since no voter hints here
-	c.runFor(10 * eventRetryInterval)
-	require.LessOrEqual(t, len(c.nodes[nodeA].eventRouter.unrouted), 2)
+	event := c.abandonKey(testKey)
+	version := c.stored[testKey].Version
 
+	c.runFor(20 * eventRetryInterval)
+
+	require.Equal(t, version, c.stored[testKey].Version)
+	require.Equal(t, EventStats{Pending: 1, Overdue: 1, Created: 1}, c.nodes[nodeA].Stats().Events)
 	c.moveSubscriber(nodeB)
+	c.requirePromptEvents(event)
+}
+
+// addSink gives node id a subscriber of its own.
+func (c *eventCluster) addSink(id clustermap.Incarnation) *testSink {
+	sink := new(testSink)
+	c.nodes[id].config.EventSink = sink
+	return sink
+}
+
+// acknowledgeEvents takes up to maxCount events from sink.
+func (c *eventCluster) acknowledgeEvents(sink *testSink, maxCount int) []clientapi.Event {
+	events := sink.events[:min(maxCount, len(sink.events))]
+	sink.events = sink.events[len(events):]
+	for _, event := range events {
+		c.requireSuccess(c.call(nodeA, Request{Key: event.Key, Acknowledged: event.ID}))
+	}
+	return events
+}
+
+func TestEventsAvoidFailingSubscribers(t *testing.T) {
+	c := newEventCluster(t)
+	c.moveSubscriber(0)
+	local, remote, working := c.addSink(nodeA), c.addSink(nodeB), c.addSink(nodeC)
+	first := []clientapi.Event{c.abandonKey("first")}
+	c.runFor(2*eventRetryInterval + time.Second)
+	require.Equal(t, first, c.acknowledgeEvents(working, 2))
+
+	second := []clientapi.Event{c.abandonKey("second")}
+	c.runFor(time.Second)
+	require.Equal(t, second, c.acknowledgeEvents(working, 2))
+	require.Equal(t, first, local.events)
+	require.Equal(t, first, remote.events)
+}
+
+func TestBacklogOfSlowSubscriberIsDeliveredOnce(t *testing.T) {
+	const eventCount, eventsPerSecond = 3 * maxEventsPerBatch, 16
+	for _, id := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newEventCluster(t)
+		c.moveSubscriber(0)
+		var expected, received []clientapi.Event
+		for index := range eventCount {
+			expected = append(expected, c.abandonKey(strconv.Itoa(index)))
+		}
+
+		sink := c.addSink(id)
+		for range 2 * eventCount / eventsPerSecond {
+			c.tick(time.Second)
+			c.runUntilIdle()
+			received = append(received, c.acknowledgeEvents(sink, eventsPerSecond)...)
+		}
+
+		require.ElementsMatch(t, expected, received)
+	}
+}
+
+func TestRaceRecordMovesBeforeAcknowledgement(t *testing.T) {
+	c := newEventCluster(t)
+	event := c.abandonKey(testKey)
+	c.acquire(nodeB)
+	c.requirePromptEvents(event)
+
+	for elapsed := time.Second; elapsed < DefaultConfig().EventRetryInterval; elapsed += time.Second {
+		c.acquire(nodeC)
+		c.runFor(time.Second)
+		require.Empty(t, c.takeEvents())
+	}
+	c.runFor(2 * time.Second)
+	c.requirePromptEvents(event)
+}
+
+func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
+	c := newEventCluster(t)
+	c.moveSubscriber(nodeA)
+	working, event := c.addSink(nodeB), c.abandonKey(testKey)
+	c.requirePromptEvents(event)
+	c.nodes[nodeA].EvictRecords([]string{testKey})
+	require.Empty(t, c.nodes[nodeA].ListOwned())
+
 	c.runFor(eventRetryInterval + time.Second)
-	require.NotEmpty(t, c.takeEvents())
+
+	require.Equal(t, []clientapi.Event{event}, working.events)
 }

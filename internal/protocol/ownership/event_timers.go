@@ -1,10 +1,14 @@
 package ownership
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
+	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
@@ -14,6 +18,17 @@ type eventTimers struct {
 	// dueAt has each key's one valid timer, in Unix milliseconds.
 	dueAt map[string]int64
 	queue timerHeap
+	// hints are in the order of their times.
+	hints []eventHint
+}
+
+// eventHint is for a record that has left while its header may name this node (N11).
+type eventHint struct {
+	key string
+	// dueAt is monotonic.
+	dueAt time.Duration
+	// recipient owed an acknowledgement then, unless it is 0.
+	recipient clustermap.Incarnation
 }
 
 type eventTimer struct {
@@ -36,7 +51,7 @@ func (h *timerHeap) Pop() any {
 	return timer
 }
 
-// getNextEventTime returns when s next creates or repeats an event, or math.MaxInt64.
+// getNextEventTime returns when s next creates or drops an event, or math.MaxInt64.
 func (s *state) getNextEventTime() int64 {
 	token, events, next := s.getToken(), s.getEvents(), int64(math.MaxInt64)
 	includeDeadline := func(deadline int64) {
@@ -45,7 +60,8 @@ func (s *state) getNextEventTime() int64 {
 		}
 	}
 	if len(events.List) > 0 {
-		includeDeadline(events.DueAt)
+		// The header does not show the grace deadline then.
+		includeDeadline(min(events.List[0].ExpiresAt, cmp.Or(token.GraceDeadline, next)))
 	}
 	if token.Options.ReportsLoss {
 		includeDeadline(token.GraceDeadline)
@@ -58,14 +74,19 @@ func (s *state) getNextEventTime() int64 {
 }
 
 // resetEventTimer leaves a distant event to the voters, since the record will have
-// left memory by then. That bounds the queue.
+// left memory by then. A record with events stays, so its timer advances in steps. That bounds the queue.
 func (l *Layer) resetEventTimer(p *pipeline) {
 	timers, key, dueAt := &l.eventTimers, p.entry.key, p.latest.getNextEventTime()
 	if detachAt := l.getDetachTime(p); detachAt < presence.Never && l.host.HasLease(l.now) {
 		// The absence may have to wait for the next grant (H15).
 		dueAt = min(dueAt, max(detachAt, l.addMilliseconds(l.config.RetryInterval/4)))
 	}
-	if dueAt > l.addMilliseconds(l.config.IdleTimeout+l.config.EventRetryInterval) && !p.entry.hasEvents {
+	maxDelay := (l.config.IdleTimeout + l.config.EventRetryInterval).Milliseconds()
+	if p.entry.hasEvents {
+		dueAt = min(dueAt, cmp.Or(l.getEventHintTime(&p.latest), dueAt))
+		dueAt -= max(0, dueAt-l.now.UnixMilli()-1) / maxDelay * maxDelay
+	}
+	if dueAt > l.now.UnixMilli()+maxDelay {
 		delete(timers.dueAt, key)
 	} else if timers.dueAt[key] != dueAt {
 		timers.dueAt[key] = dueAt
@@ -85,5 +106,31 @@ func (l *Layer) fireEventTimers() {
 		if e := l.findServingEntry(timer.key); e != nil {
 			l.runJob(e, job{})
 		}
+	}
+}
+
+// scheduleEventHint runs as e leaves. No voter hints while the header names this member,
+// and the next owner, if there is one, may never write the record.
+func (l *Layer) scheduleEventHint(e *entry) {
+	recipient, own := l.eventRouter.removeRecord(e.key), versioned.EncodeEventOwner(uint64(l.self))
+	if p := e.pipeline; e.holder == own || p != nil && p.sent != nil && p.sent.Holder == own {
+		l.queueEventHint(e.key, recipient)
+	}
+}
+
+func (l *Layer) queueEventHint(key string, recipient clustermap.Incarnation) {
+	l.eventTimers.hints = append(l.eventTimers.hints, eventHint{key, l.now.Monotonic + l.config.EventRetryInterval, recipient})
+}
+
+func (l *Layer) startEventHints() {
+	for hints := &l.eventTimers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= l.now.Monotonic && l.scheduler.CountFreeSlots(admission.Hints) > 0; {
+		hint := takeFirst(hints)
+		l.startHint(&Request{Key: hint.key}, func(err error) {
+			if err != nil {
+				l.queueEventHint(hint.key, hint.recipient)
+			} else if l.eventRouter.outbox.byKey[hint.key] != nil {
+				l.eventRouter.subscribers.setFailureTime(hint.recipient, l.now.Monotonic)
+			}
+		})
 	}
 }

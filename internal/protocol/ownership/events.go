@@ -2,8 +2,10 @@ package ownership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -14,12 +16,15 @@ const (
 	MaxEventDataBytes = 4096
 	// maxPendingEvents bounds the events of one record. A further one replaces the oldest.
 	maxPendingEvents = 16
+	// eventOwnerFormatVersion is the first format whose headers name the owner of pending events (N11).
+	eventOwnerFormatVersion = 4
 )
 
 // pendingEvents is the stored list of events that no client has acknowledged.
 type pendingEvents struct {
 	List []pendingEvent
-	// DueAt is the time of the next delivery, in Unix milliseconds.
+	// DueAt, in Unix milliseconds, is the earliest time at which a new owner delivers them.
+	// In format 3 it is also when the voters hint.
 	DueAt int64
 }
 
@@ -59,24 +64,78 @@ func (l *Layer) reportExpiry(p *pipeline) {
 
 func (l *Layer) addEvent(p *pipeline, id clientapi.EventID, data string) {
 	events := p.latest.getEvents()
-	events.List = events.List[max(0, len(events.List)+1-maxPendingEvents):]
+	switch len(events.List) {
+	case 0:
+		events.DueAt = 0
+	case maxPendingEvents:
+		l.eventRouter.recordDrop(p.entry.key, takeFirst(&events.List).ID)
+	}
 	events.List = append(events.List, pendingEvent{ID: id, Data: data, ExpiresAt: l.addMilliseconds(l.config.EventRetention)})
-	l.deliverAfterCommit(p)
+	l.eventRouter.stats.Created++
+	l.eventRouter.outbox.add(clientapi.Event{Key: p.entry.key, ID: id, Data: data}, l.now.Monotonic)
+	l.storeEvents(p)
 }
 
-func (l *Layer) deliverAfterCommit(p *pipeline) {
-	p.latest.getEvents().DueAt = l.addMilliseconds(l.config.EventRetryInterval)
+// storeEvents follows each change of the events. Its commit starts the new deliveries.
+func (l *Layer) storeEvents(p *pipeline) {
+	if l.clusterMap.GetFormatVersion() < eventOwnerFormatVersion {
+		l.postponeEvents(p)
+	}
 	l.updateHolder(p)
 	p.deliveryCounter = p.latest.version.Counter
 }
 
-// repeatDueEvents delivers the events again, except those that are past their retention.
-func (l *Layer) repeatDueEvents(p *pipeline) {
-	if events, now := p.latest.getEvents(), l.now.UnixMilli(); len(events.List) > 0 && events.DueAt <= now {
-		events.List = slices.DeleteFunc(events.List, func(e pendingEvent) bool { return e.ExpiresAt <= now })
-		l.deliverAfterCommit(p)
+// postponeEvents never extends a delay, so that a record which keeps moving still repeats its events.
+func (l *Layer) postponeEvents(p *pipeline) {
+	if events := p.latest.getEvents(); events.DueAt <= l.now.UnixMilli() {
+		events.DueAt = l.addMilliseconds(l.config.EventRetryInterval)
+	}
+}
+
+// encodeEventHolder returns the Holder of a record with events and without an attached
+// token. dueAt is when the voters must hint if they cannot follow its owner (N11).
+func (l *Layer) encodeEventHolder(dueAt int64) uint64 {
+	if l.clusterMap.GetFormatVersion() < eventOwnerFormatVersion {
+		return versioned.EncodeHolderDeadline(dueAt)
+	}
+	return versioned.EncodeEventOwner(uint64(l.self))
+}
+
+// getEventHintTime returns when the voters will hint for the events, or 0 if they will not.
+func (l *Layer) getEventHintTime(s *state) int64 {
+	if _, deadline := versioned.DecodeHolder(s.holder); len(s.getEvents().List) > 0 && deadline != 0 {
+		return s.getEvents().DueAt
+	}
+	return 0
+}
+
+// updateEvents drops the events that are past their retention, and adopts those of a former owner.
+func (l *Layer) updateEvents(p *pipeline) {
+	events, now := p.latest.getEvents(), l.now.UnixMilli()
+	hintAt := l.getEventHintTime(&p.latest)
+	isChanged := hintAt != 0 && hintAt <= now
+	for ; len(events.List) > 0 && events.List[0].ExpiresAt <= now; isChanged = true {
+		l.eventRouter.recordDrop(p.entry.key, takeFirst(&events.List).ID)
+	}
+	for _, event := range events.List {
+		if outbox := &l.eventRouter.outbox; outbox.find(p.entry.key, event.ID) == nil {
+			outbox.add(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data}, l.now.Monotonic+l.chooseAdoptionDelay(p))
+			isChanged = true
+		}
+	}
+	if isChanged {
+		l.storeEvents(p)
 	}
 	l.resetEventTimer(p)
+}
+
+// chooseAdoptionDelay leaves time for the acknowledgements of what the owner before a handover has sent.
+func (l *Layer) chooseAdoptionDelay(p *pipeline) time.Duration {
+	if p.loaded == nil {
+		l.postponeEvents(p)
+	}
+	remaining := max(0, p.latest.getEvents().DueAt-l.now.UnixMilli())
+	return min(time.Duration(remaining)*time.Millisecond, l.config.EventRetryInterval)
 }
 
 // acknowledgeEvent removes an event, if the record has it.
@@ -84,18 +143,15 @@ func (l *Layer) acknowledgeEvent(p *pipeline, id clientapi.EventID) {
 	events := p.latest.getEvents()
 	if index := slices.IndexFunc(events.List, func(e pendingEvent) bool { return e.ID == id }); index >= 0 {
 		events.List = slices.Delete(events.List, index, index+1)
+		l.eventRouter.recordAcknowledgement(p.entry.key, id)
 		l.updateHolder(p)
 	}
 }
 
-// deliverEvents runs after each commit of w. The next tick routes the events together.
+// deliverEvents runs after each commit of p. The next tick routes the events together.
 func (l *Layer) deliverEvents(p *pipeline) {
-	if p.deliveryCounter == 0 || p.sent.Version.Counter < p.deliveryCounter {
-		return
-	}
-	p.deliveryCounter = 0
-	committed := newState(p.sent)
-	for _, event := range committed.getEvents().List {
-		l.eventRouter.addEvents(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data})
+	if p.deliveryCounter != 0 && p.sent.Version.Counter >= p.deliveryCounter {
+		p.deliveryCounter = 0
+		l.eventRouter.outbox.markCommitted(p.entry.key)
 	}
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 )
 
-var eventRetryInterval = DefaultConfig().EventRetryInterval
+// eventRetryInterval includes the wait for a better subscriber (N12).
+var eventRetryInterval = DefaultConfig().EventRetryInterval + 2*DefaultConfig().RetryInterval
 
 // eventCluster has a handle on nodeA that has asked for an event.
 type eventCluster struct {
@@ -22,7 +23,10 @@ type eventCluster struct {
 
 type testSink struct{ events []clientapi.Event }
 
-func (*testSink) HasSubscriber() bool                  { return true }
+func (*testSink) HasSubscriber() bool { return true }
+func (s *testSink) CountFreeSlots() int {
+	return max(0, maxEventsPerBatch+2*maxPendingEvents-len(s.events))
+}
 func (s *testSink) AddEvents(events []clientapi.Event) { s.events = append(s.events, events...) }
 
 func newEventCluster(t *testing.T) *eventCluster {
@@ -121,17 +125,18 @@ func TestRaceEventPrecedesDeletionAcquireAndCrash(t *testing.T) {
 
 func TestPendingEventsAreBounded(t *testing.T) {
 	c := newEventCluster(t)
+	c.moveSubscriber(0)
 	var tokens []uint64
 	for range maxPendingEvents + 1 {
 		c.acquireWithEvent()
 		tokens = append(tokens, c.handle.Token())
 		c.detachForGracePeriod()
 	}
-	c.takeDelivered()
-	c.runFor(eventRetryInterval)
-	require.Equal(t, tokens[1:], c.takeDelivered())
+	c.moveSubscriber(nodeA)
+	require.ElementsMatch(t, tokens[1:], c.takeDelivered())
 
 	c.runFor(DefaultConfig().EventRetention + eventRetryInterval)
+	require.EqualValues(t, len(tokens), c.nodes[nodeA].Stats().Events.Dropped)
 	c.takeDelivered()
 	c.runFor(eventRetryInterval)
 	c.hint(nodeA)

@@ -86,7 +86,7 @@ type Layer struct {
 	// membershipSeenAt is when a lease or a quorum last showed that the node is a member.
 	membershipSeenAt time.Duration
 	eventTimers      eventTimers
-	eventRouter      eventRouter
+	eventRouter      *eventRouter
 
 	home *home
 
@@ -117,7 +117,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	l.process, l.unverified = process, &process.unverified
 	l.resumeSweep = newResumeSweep(l.unverified, host.Now().Monotonic-process.lastLeaseAt)
 	l.tokenReporter.nodeState, l.scheduler = &l.nodeState, newScheduler(l)
-	l.home = newHome(&l.nodeState)
+	l.home, l.eventRouter = newHome(&l.nodeState), newEventRouter(&l.nodeState)
 	l.InstallMap(clusterMap)
 	l.sweeper.lastRunAt = l.now.Monotonic
 	return l
@@ -158,9 +158,9 @@ func (l *Layer) Receive(from clustermap.Incarnation, message wire.Message) {
 	case *disown:
 		l.home.handleDisown(from, message)
 	case *subscription:
-		l.handleSubscription(from, message)
+		l.eventRouter.handleSubscription(from, message)
 	case *eventBatch:
-		l.handleEventBatch(from, message)
+		l.eventRouter.handleEventBatch(from, message)
 	case *holderQuery:
 		l.handleHolderQuery(from, message)
 	case *holderAnswer:
@@ -223,7 +223,8 @@ func (l *Layer) Tick() {
 	l.sweepEntries()
 	l.tickDrain()
 	l.tickHandles()
-	l.routeEvents()
+	l.startEventHints()
+	l.eventRouter.routeEvents()
 	l.admitWaitingWork()
 }
 

@@ -122,6 +122,9 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 			return false
 		}
 	}
+	if e.hasEvents && minIdleTime > 0 {
+		return false // It would only be loaded again (N11).
+	}
 	return time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond >= minIdleTime && e.canRelease()
 }
 

@@ -45,6 +45,8 @@ type Stats struct {
 	Timeouts        uint64
 	UnknownOutcomes uint64
 
+	Events EventStats
+
 	// ExecuteLatency and AcquireLatency time the admitted requests from Submit to
 	// Done, failures included. Lock-free reads are not submitted.
 	ExecuteLatency, AcquireLatency clientapi.LatencyHistogram
@@ -58,6 +60,7 @@ func (l *Layer) Stats() Stats {
 		stats.Operations += uint64(e.useCount.Load() - e.sweptUseCount)
 	}
 	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
+	stats.Events = l.eventRouter.getStats()
 	l.home.addStats(&stats)
 	return stats
 }

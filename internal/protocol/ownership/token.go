@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -100,17 +99,14 @@ func (l *Layer) setToken(p *pipeline, token tokenState) {
 // when the record next needs a write (H12, H13).
 func (l *Layer) updateHolder(p *pipeline) {
 	token, events := p.latest.getToken(), p.latest.getEvents()
-	dueAt := int64(math.MaxInt64)
-	if p.entry.hasEvents = len(events.List) > 0; p.entry.hasEvents {
-		dueAt = events.DueAt
-	}
+	p.entry.hasEvents = len(events.List) > 0
 	switch {
 	case token.isLive() && token.GraceDeadline == 0:
 		// The token stays attached.
-	case token.isLive():
-		p.latest.holder = versioned.EncodeHolderDeadline(min(dueAt, token.GraceDeadline))
 	case p.entry.hasEvents:
-		p.latest.holder = versioned.EncodeHolderDeadline(dueAt)
+		p.latest.holder = l.encodeEventHolder(min(events.DueAt, cmp.Or(token.GraceDeadline, events.DueAt)))
+	case token.isLive():
+		p.latest.holder = versioned.EncodeHolderDeadline(token.GraceDeadline)
 	default:
 		p.latest.holder = 0
 	}
@@ -146,9 +142,9 @@ func (l *Layer) applyExpiry(p *pipeline) {
 	}
 	if p.latest.holder != 0 && !p.hasHolder() {
 		l.expireToken(p)
-		l.repeatDueEvents(p)
+		l.updateEvents(p)
 	} else if p.entry.hasEvents {
-		l.repeatDueEvents(p)
+		l.updateEvents(p)
 	}
 	previous := p.latest.record
 	next, isChanged := record.Expire(previous, l.buildRecordContext(p))

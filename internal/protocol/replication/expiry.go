@@ -44,6 +44,9 @@ func (v *Voter) getCheckTime(partition clustermap.PartitionID, header versioned.
 	if _, deadline := versioned.DecodeHolder(header.Holder); deadline != 0 {
 		checkAt = deadline
 	}
+	if eventOwner := versioned.DecodeEventOwner(header.Holder); eventOwner != 0 && !v.clusterMap.IsMember(clustermap.Incarnation(eventOwner)) {
+		return 0 // N11
+	}
 	if !header.Tombstone && header.Deadline != 0 {
 		checkAt = min(checkAt, header.Deadline)
 	}

@@ -2,133 +2,207 @@ package node
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"maps"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
-	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 const (
-	// maxQueuedEvents bounds the events that wait for a slow subscriber, and the
-	// acknowledgements in progress. An event that does not fit is repeated later (H11).
-	maxQueuedEvents   = 1 << 16
-	maxEventsPerBatch = 1024
-	// subscriberTimeout is for how long a client that took a batch is expected to return.
+	// MaxEventsPerReceive is also how many events the queue asks the owners for.
+	MaxEventsPerReceive = 1024
+	// maxQueuedEvents bounds the events that arrive beyond that, the taken ones that
+	// are remembered, and the acknowledgements in progress. Owners repeat what does not fit.
+	maxQueuedEvents = 1 << 16
+	// subscriberTimeout is for how long after a call of ReceiveEvents the next is expected.
 	subscriberTimeout = time.Second
-	// acknowledgementsPerSecond paces all but one batch, so that they delay neither the rest of a
-	// crash's events nor clients. A full queue ends before its events are repeated. See journal/notices.md.
-	acknowledgementsPerSecond = 5000
 )
 
-// eventQueue implements ownership.EventSink. It holds each event once, until a client takes it.
-type eventQueue struct {
-	isNotEmpty          wakeup.Signal
-	acknowledgements    *semaphore.Weighted
-	acknowledgementRate *rate.Limiter
-
-	mutex       sync.Mutex
-	events      map[clientapi.Event]struct{}
-	waiterCount int
-	takenAt     time.Time
+// eventKey identifies an event in the cluster.
+type eventKey struct {
+	key string
+	id  clientapi.EventID
 }
 
-func newEventQueue() *eventQueue {
-	return &eventQueue{
-		isNotEmpty: wakeup.NewSignal(), events: map[clientapi.Event]struct{}{},
-		acknowledgements: semaphore.NewWeighted(maxQueuedEvents), acknowledgementRate: rate.NewLimiter(acknowledgementsPerSecond, maxEventsPerBatch),
-	}
+// EventSubscriber is one client of ReceiveEvents. Its zero value is ready for use.
+type EventSubscriber struct {
+	waiterCount int
+	// expectedUntil is when it stops counting as a subscriber, unless it is waiting.
+	expectedUntil time.Time
+	// failedAt is when an event that it had taken was last repeated.
+	failedAt time.Time
+}
+
+type queuedEvent struct {
+	clientapi.Event
+	addedAt time.Time
+	// taker is nil while the event is queued.
+	taker *EventSubscriber
+}
+
+func (e *queuedEvent) getKey() eventKey { return eventKey{e.Key, e.ID} }
+
+// eventQueue implements ownership.EventSink. It holds each event until a subscriber takes
+// it, and then remembers the taker, so that a repeat goes to another (N12).
+type eventQueue struct {
+	// maxWait is the age at which an event is dropped, because its acknowledgement
+	// might not precede its repeat.
+	maxWait time.Duration
+	added   broadcast
+
+	mutex sync.Mutex
+	// events has those of the three lists below that are still valid.
+	events                  map[eventKey]*queuedEvent
+	initial, repeats, taken []*queuedEvent
+	subscribers             map[*EventSubscriber]struct{}
+}
+
+func newEventQueue(maxWait time.Duration) *eventQueue {
+	return &eventQueue{maxWait: maxWait, events: map[eventKey]*queuedEvent{}, subscribers: map[*EventSubscriber]struct{}{}}
 }
 
 func (q *eventQueue) HasSubscriber() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.waiterCount > 0 || time.Since(q.takenAt) < subscriberTimeout
+	q.removeInactiveSubscribers()
+	return len(q.subscribers) > 0
+}
+
+func (q *eventQueue) removeInactiveSubscribers() {
+	now := time.Now()
+	maps.DeleteFunc(q.subscribers, func(s *EventSubscriber, _ struct{}) bool { return s.waiterCount == 0 && !now.Before(s.expectedUntil) })
+}
+
+func (q *eventQueue) CountFreeSlots() int { return max(0, MaxEventsPerReceive-q.countQueued()) }
+
+func (q *eventQueue) countQueued() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.initial) + len(q.repeats)
 }
 
 func (q *eventQueue) AddEvents(events []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, event := range events[:min(len(events), maxQueuedEvents-len(q.events))] {
-		q.events[event] = struct{}{}
-	}
-	q.isNotEmpty.Raise()
-}
-
-func (q *eventQueue) addWaiter() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.waiterCount++
-}
-
-// removeWaiter ends the subscription at once if the waiter was cancelled.
-func (q *eventQueue) removeWaiter(ctx context.Context) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.waiterCount--
-	if q.takenAt = time.Now(); ctx.Err() == context.Canceled {
-		q.takenAt = time.Time{}
-	}
-}
-
-func (q *eventQueue) takeBatch() (batch []clientapi.Event) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for event := range q.events {
-		if len(batch) == maxEventsPerBatch {
-			q.isNotEmpty.Raise()
-			break
+	now := time.Now()
+	for _, event := range events[:min(len(events), maxQueuedEvents-len(q.initial)-len(q.repeats))] {
+		added := &queuedEvent{Event: event, addedAt: now}
+		switch earlier := q.events[added.getKey()]; {
+		case earlier == nil:
+			q.initial = append(q.initial, added)
+		case earlier.taker != nil:
+			earlier.taker.failedAt = now
+			q.repeats = append(q.repeats, added)
+		default:
+			continue
 		}
-		batch = append(batch, event)
-		delete(q.events, event)
+		q.events[added.getKey()] = added
 	}
-	return batch
+	q.added.notify()
 }
 
-// ReceiveEvents subscribes until there are events, and takes some in no order.
-func (n *Node) ReceiveEvents(ctx context.Context) ([]clientapi.Event, error) {
-	n.events.addWaiter()
-	defer n.events.removeWaiter(ctx)
+// suppressEvent ignores the event until forgetEvent, even if it is queued now.
+func (q *eventQueue) suppressEvent(key eventKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.events[key] = new(queuedEvent)
+}
+
+func (q *eventQueue) forgetEvent(key eventKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.events, key)
+}
+
+func (q *eventQueue) addWaiter(s *EventSubscriber) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s.waiterCount++
+	q.subscribers[s] = struct{}{}
+}
+
+func (q *eventQueue) removeWaiter(s *EventSubscriber, isCancelled bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s.waiterCount--
+	if s.expectedUntil = time.Now().Add(subscriberTimeout); isCancelled {
+		s.expectedUntil = time.Time{}
+	}
+}
+
+// takeEvents drops old events only afterwards, so that even a rare caller gets some.
+func (q *eventQueue) takeEvents(s *EventSubscriber, maxCount int) (events []clientapi.Event) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	lists := []*[]*queuedEvent{&q.repeats, &q.initial}
+	if q.hasBetterSubscriber(s) {
+		lists = lists[1:]
+	}
+	for _, list := range lists {
+		for len(*list) > 0 && len(events) < maxCount {
+			if next := q.removeFirst(list); next != nil {
+				events = append(events, next.Event)
+				next.taker, next.Data = s, ""
+				q.events[next.getKey()], q.taken = next, append(q.taken, next)
+			}
+		}
+		for len(*list) > 0 && time.Since((*list)[0].addedAt) > q.maxWait {
+			q.removeFirst(list)
+		}
+	}
+	for len(q.taken) > maxQueuedEvents || len(q.taken) > 0 && q.events[q.taken[0].getKey()] != q.taken[0] {
+		q.removeFirst(&q.taken)
+	}
+	return events
+}
+
+// removeFirst forgets the first event of list. It returns that event, or nil if it was not valid.
+func (q *eventQueue) removeFirst(list *[]*queuedEvent) *queuedEvent {
+	first := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	if q.events[first.getKey()] != first {
+		return nil
+	}
+	delete(q.events, first.getKey())
+	return first
+}
+
+// hasBetterSubscriber reports whether another subscriber has failed less recently than s.
+func (q *eventQueue) hasBetterSubscriber(s *EventSubscriber) bool {
+	q.removeInactiveSubscribers()
+	for other := range q.subscribers {
+		if other.failedAt.Before(s.failedAt) {
+			return true
+		}
+	}
+	return false
+}
+
+// ReceiveEvents subscribes until there are events, and takes up to maxCount in no order.
+// It takes none while their acknowledgements could not commit before they are repeated.
+func (n *Node) ReceiveEvents(ctx context.Context, subscriber *EventSubscriber, maxCount int) ([]clientapi.Event, error) {
+	n.events.addWaiter(subscriber)
+	defer func() { n.events.removeWaiter(subscriber, errors.Is(ctx.Err(), context.Canceled)) }()
 	for ctx.Err() == nil {
-		if batch := n.events.takeBatch(); batch != nil {
-			return batch, nil
+		added := n.events.added.subscribe()
+		if n.CheckIsolation() == nil && n.acknowledger.estimateDelay() < n.events.maxWait {
+			if events := n.events.takeEvents(subscriber, maxCount); events != nil {
+				return events, nil
+			}
+		}
+		var retry <-chan time.Time
+		if n.events.countQueued() > 0 {
+			retry = time.After(tickInterval)
 		}
 		select {
-		case <-n.events.isNotEmpty:
+		case <-added:
+		case <-retry:
 		case <-ctx.Done():
 		case <-n.closed:
 			return nil, errClosed
 		}
 	}
 	return nil, WrapUnavailable(ctx.Err())
-}
-
-// StartAcknowledgement does not wait for its commit. If that fails, the event is repeated.
-func (n *Node) StartAcknowledgement(key string, id clientapi.EventID) error {
-	if err := n.CheckIsolation(); err != nil {
-		return err
-	}
-	current := n.core.Map()
-	if current == nil {
-		return errNotJoined
-	}
-	if limit := current.Settings.GetParameters().MaxKeyBytes; len(key) > limit {
-		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", clientapi.ErrTooLarge, len(key), limit)
-	}
-	if !n.events.acknowledgements.TryAcquire(1) {
-		return fmt.Errorf("%w: %d acknowledgements are in progress", clientapi.ErrUnavailable, maxQueuedEvents)
-	}
-	request := &ownership.Request{Key: key, Acknowledged: id, Unordered: true}
-	request.Done = func(*ownership.Request) { n.events.acknowledgements.Release(1) }
-	time.AfterFunc(n.events.acknowledgementRate.Reserve().Delay(), func() {
-		if n.postCommand(command{request: request}) {
-			n.flushSoon()
-		}
-	})
-	return nil
 }

@@ -11,6 +11,7 @@
 //   - the bulk loop handles the scans and copies that the node requests from itself;
 //   - the loops of package monitor serve the status and the probes;
 //   - the voter loop handles the voter's frames while they are many;
+//   - the acknowledgement loop submits the acknowledgements of events;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -44,11 +45,12 @@ type Node struct {
 	logger  *slog.Logger
 	clock   systemClock
 
-	core      *core.Core
-	transport *transport.Transport
-	events    *eventQueue
-	directory *storage.Directory
-	replicas  *storage.Log
+	core         *core.Core
+	transport    *transport.Transport
+	events       *eventQueue
+	acknowledger eventAcknowledger
+	directory    *storage.Directory
+	replicas     *storage.Log
 	// exitWatcher is nil if the node has none.
 	exitWatcher *exitwatcher.Link
 
@@ -119,6 +121,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		replicas:        directory.Replicas(),
 		intake:          intake{signal: wakeup.NewSignal()},
 		voterQueue:      voterQueue{signal: wakeup.NewSignal()},
+		acknowledger:    eventAcknowledger{isNotEmpty: wakeup.NewSignal()},
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		bulkSignal:      wakeup.NewSignal(),
@@ -143,6 +146,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	n.loops.Go(n.runBulkLoop)
 	n.loops.Go(n.runVoterLoop)
 	n.loops.Go(n.runSyncLoop)
+	n.loops.Go(n.runAcknowledgementLoop)
 	for range readerCount {
 		n.loops.Go(n.runReader)
 	}
@@ -168,7 +172,7 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
-	n.events = newEventQueue()
+	n.events = newEventQueue(coreConfig.Ownership.GetMaxEventWait())
 	coreConfig.Ownership.EventSink = n.events
 	n.timeout = coreConfig.Ownership.RequestTimeout
 	if err := n.openExitWatcher(&coreConfig); err != nil {

@@ -136,19 +136,19 @@ var handleMutations = []mutation{
 	},
 	{
 		"H11 an event is delivered before its commit", "ownership.TestRaceEventMissesQuorumBeforeResume",
-		replaceText("protocol/ownership/events.go", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addEvents(clientapi.Event{p.entry.key, id, data}); l.routeEvents()"),
+		replaceText("protocol/ownership/events.go", "id clientapi.EventID, data string) {", "id clientapi.EventID, data string) { l.eventRouter.addStray(clientapi.Event{p.entry.key, id, data}); l.eventRouter.routeEvents()"),
 	},
 	{
 		"H11 a release causes an event", "ownership.TestReleaseAndTakeoverCauseNoEvent",
 		forceTrue("protocol/ownership/token.go", "reason != clientapi.Released"),
 	},
 	{
-		"H11 a held record does not repeat its events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
-		skipStatement("protocol/ownership/admission.go", "l.fireEventTimers()"),
+		"H11 a new owner does not repeat the events", "ownership.TestRaceEventPrecedesDeletionAcquireAndCrash",
+		forceFalse("protocol/ownership/events.go", "outbox.find(p.entry.key, event.ID) == nil"),
 	},
 	{
 		"H11 voters do not see a pending event", "ownership.TestEventIsRepeatedUntilAcknowledged",
-		replaceText("protocol/ownership/token.go", "versioned.EncodeHolderDeadline(dueAt)", "0"),
+		replaceText("protocol/ownership/events.go", "versioned.EncodeEventOwner(uint64(l.self))", "0"),
 	},
 	{
 		"H12 only the first voter hints", "replication.TestOtherVotersHintIfFirstMissedWrite",

@@ -1,6 +1,6 @@
 package mutation
 
-// noticeMutations remove rules N1 to N10.
+// noticeMutations remove rules N1 to N12.
 var noticeMutations = []mutation{
 	{
 		"N1 a write by key causes no notice", "ownership.TestNoticeFollowsOnlyChangesOfOthers",
@@ -32,15 +32,15 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N4 an event stays at its owner", "ownership.TestEventsFollowSubscriber",
-		skipStatement("protocol/ownership/event_routing.go", "l.sendEvents()"),
+		skipStatement("protocol/ownership/event_routing.go", "r.host.Send(recipient, &eventBatch{Events: events})"),
 	},
 	{
-		"N4 an expelled subscriber keeps receiving events", "ownership.TestRaceSubscriberCrashesBeforeAcknowledgement",
-		forceFalse("protocol/ownership/event_routing.go", "!l.clusterMap.IsMember(member)"),
+		"N4 an expelled subscriber keeps receiving events", "ownership.TestEventsFollowSubscriber",
+		forceFalse("protocol/ownership/event_subscribers.go", "!clusterMap.IsMember(listed.member)"),
 	},
 	{
 		"N4 a lost query is not repeated", "ownership.TestQueryForSubscribersIsRepeated",
-		replaceText("protocol/ownership/event_routing.go", "len(r.unrouted), 0,", "len(r.unrouted), r.lastQueried,"),
+		forceFalse("protocol/ownership/event_routing.go", "r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval"),
 	},
 	{
 		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
@@ -69,5 +69,29 @@ var noticeMutations = []mutation{
 	{
 		"N10 forgotten departures are no gap", "membership.TestExpulsionsOutsideKnownEpochsAreGaps",
 		forceFalse("protocol/membership/expulsions.go", "epoch < log.completeAfter"),
+	},
+	{
+		"N11 each repeat is a write", "ownership.TestEventWithoutSubscriberCostsNoWrite",
+		replaceText("protocol/ownership/events.go", "eventOwnerFormatVersion = 4", "eventOwnerFormatVersion = 99"),
+	},
+	{
+		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
+		skipStatement("protocol/ownership/event_timers.go", "l.queueEventHint(e.key, recipient)"),
+	},
+	{
+		"N11 voters ignore the departure of an event's owner", "simulator.TestEventOutlastsCrashOfItsOwner",
+		forceFalse("protocol/replication/expiry.go", "eventOwner != 0"),
+	},
+	{
+		"N12 a repeat returns to the failing subscriber", "ownership.TestEventsAvoidFailingSubscribers",
+		skipStatement("protocol/ownership/event_routing.go", "r.subscribers.setFailureTime(d.recipient, r.now.Monotonic)"),
+	},
+	{
+		"N12 a repeat returns to the failing client", "node.TestRepeatsVisitEachLocalSubscriber",
+		forceFalse("runtime/node/events.go", "q.hasBetterSubscriber(s)"),
+	},
+	{
+		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
+		replaceText("protocol/ownership/event_routing.go", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
 	},
 }

@@ -3,9 +3,11 @@ package simulator
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -27,16 +29,39 @@ func (w *workload) chooseTokenOptions(generation uint64) clientapi.TokenOptions 
 // It stops moving in the final phase.
 type eventSink struct{ *process }
 
-func (s eventSink) HasSubscriber() bool {
+// getTurn returns 0 on the process of the working subscriber, and 1 on the next.
+func (s eventSink) getTurn() int {
 	const leasesPerSubscription = 7
 	c := s.cluster
 	processes, turn := c.listProcesses(), int(cmp.Or(c.clients.verifiedSince, c.now)/c.settings.leaseDuration/leasesPerSubscription)
-	return len(processes) > 0 && processes[turn%len(processes)] == s.process
+	if index := slices.Index(processes, s.process); index >= 0 {
+		return (index + len(processes) - turn%len(processes)) % len(processes)
+	}
+	return -1
 }
 
+// isFailing adds a subscriber that ignores its events to the final phase (N12).
+func (s eventSink) isFailing() bool { return s.cluster.clients.verifiedSince != 0 && s.getTurn() == 1 }
+
+func (s eventSink) HasSubscriber() bool { return s.getTurn() == 0 || s.isFailing() }
+
+func (eventSink) CountFreeSlots() int { return math.MaxInt }
+
 func (s eventSink) AddEvents(events []clientapi.Event) {
+	if s.isFailing() {
+		s.cluster.counters["batches for the failing subscriber"]++
+		return
+	}
 	for _, event := range events {
 		s.cluster.onEvent(event)
+	}
+}
+
+// checkEventWrite asserts that an owner whom the header names stores no repeat (N11).
+func checkEventWrite(p *process, key string, previous, next *recordVersion) {
+	isSameOwner := versioned.DecodeEventOwner(previous.Holder) != 0 && previous.Version.Sequence == next.Version.Sequence
+	if isSameOwner && slices.Equal(previous.listEventIDs(), next.listEventIDs()) && previous.getMetadata().Events.DueAt != next.getMetadata().Events.DueAt {
+		p.failRule("N11", "rewrote %q to repeat its events", key)
 	}
 }
 

@@ -84,6 +84,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 			expected = append(expected, clientapi.EventID{Kind: clientapi.RecordExpired, Token: token.Token})
 		}
 		h.checkEvents(p, key, expected, next.listEventIDs())
+		checkEventWrite(p, key, previous, next)
 		h.checkExpiry(p, key, previous, next)
 		h.checkDetach(p, key, previous, next)
 	}
@@ -134,7 +135,8 @@ func (v *invariants) checkEventTimers(p *process) {
 		}
 		token, events, now := &committed.getMetadata().Token, &committed.getMetadata().Events, s.now.UnixMilli()
 		hasNearLoss := token.Options.ReportsLoss && token.GraceDeadline != 0 && 0 < token.Options.GracePeriod && token.Options.GracePeriod <= interval/2
-		if len(events.List) > 0 && events.DueAt <= now || hasNearLoss && token.GraceDeadline <= now {
+		_, hintAt := versioned.DecodeHolder(committed.Holder)
+		if len(events.List) > 0 && hintAt != 0 && events.DueAt <= now || hasNearLoss && token.GraceDeadline <= now {
 			p.failRule("N5", "is idle, although an event of %q is due", owned.Key)
 		}
 	}

@@ -1,0 +1,98 @@
+package ownership
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// delivery is what an owner knows of one unacknowledged event. None of it is stored,
+// so neither a wait for a subscriber nor a repeat costs a write (N11).
+type delivery struct {
+	event clientapi.Event
+	// dueAt is the monotonic time of the next attempt, and firstDueAt that of the first.
+	dueAt, firstDueAt time.Duration
+	// recipient is the member whose acknowledgement is awaited, or 0.
+	recipient clustermap.Incarnation
+	// isCommitted is set once the delivery is at heapIndex of the schedule.
+	isCommitted bool
+	heapIndex   int
+}
+
+// eventOutbox has a delivery for each event of the node's records.
+type eventOutbox struct {
+	byKey    map[string][]*delivery
+	schedule deliveryHeap
+}
+
+func (o *eventOutbox) find(key string, id clientapi.EventID) *delivery {
+	for _, d := range o.byKey[key] {
+		if d.event.ID == id {
+			return d
+		}
+	}
+	return nil
+}
+
+// add holds event back until the next markCommitted of its key.
+func (o *eventOutbox) add(event clientapi.Event, dueAt time.Duration) {
+	o.byKey[event.Key] = append(o.byKey[event.Key], &delivery{event: event, dueAt: dueAt, firstDueAt: dueAt})
+}
+
+func (o *eventOutbox) markCommitted(key string) {
+	for _, d := range o.byKey[key] {
+		if !d.isCommitted {
+			d.isCommitted = true
+			heap.Push(&o.schedule, d)
+		}
+	}
+}
+
+func (o *eventOutbox) remove(d *delivery) {
+	if d.isCommitted {
+		heap.Remove(&o.schedule, d.heapIndex)
+	}
+	key := d.event.Key
+	if o.byKey[key] = slices.DeleteFunc(o.byKey[key], func(other *delivery) bool { return other == d }); len(o.byKey[key]) == 0 {
+		delete(o.byKey, key)
+	}
+}
+
+// findDue returns the delivery that has been due for longest, or nil.
+func (o *eventOutbox) findDue(now time.Duration) *delivery {
+	if len(o.schedule) == 0 || o.schedule[0].dueAt > now {
+		return nil
+	}
+	return o.schedule[0]
+}
+
+func (o *eventOutbox) markSent(d *delivery, recipient clustermap.Incarnation, repeatAt time.Duration) {
+	d.recipient, d.dueAt = recipient, repeatAt
+	heap.Fix(&o.schedule, d.heapIndex)
+}
+
+// deliveryHeap implements heap.Interface.
+type deliveryHeap []*delivery
+
+func (h *deliveryHeap) Len() int           { return len(*h) }
+func (h *deliveryHeap) Less(a, b int) bool { return (*h)[a].dueAt < (*h)[b].dueAt }
+
+func (h *deliveryHeap) Swap(a, b int) {
+	(*h)[a], (*h)[b] = (*h)[b], (*h)[a]
+	(*h)[a].heapIndex, (*h)[b].heapIndex = a, b
+}
+
+func (h *deliveryHeap) Push(element any) {
+	pushed := element.(*delivery)
+	pushed.heapIndex, *h = len(*h), append(*h, pushed)
+}
+
+func (h *deliveryHeap) Pop() any {
+	last := len(*h) - 1
+	popped := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return popped
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+func makeEvents(count int) (events []clientapi.Event) {
+	for index := range count {
+		events = append(events, clientapi.Event{Key: strconv.Itoa(index), Data: "will"})
+	}
+	return events
+}
+
+func TestRepeatsVisitEachLocalSubscriber(t *testing.T) {
+	queue, events := newEventQueue(time.Hour), makeEvents(3)
+	var subscribers [3]EventSubscriber
+	for index := range subscribers {
+		queue.addWaiter(&subscribers[index])
+	}
+	for round := range 2 * len(subscribers) {
+		queue.AddEvents(events)
+		next := round % len(subscribers)
+		for failed := range next {
+			require.Empty(t, queue.takeEvents(&subscribers[failed], MaxEventsPerReceive))
+		}
+		require.Equal(t, events, queue.takeEvents(&subscribers[next], MaxEventsPerReceive))
+	}
+}
+
+func TestQueueSkipsAcknowledgedAndOldEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, events, subscriber := newEventQueue(time.Second), makeEvents(4), new(EventSubscriber)
+		queue.suppressEvent(eventKey{key: events[0].Key})
+		queue.AddEvents(events)
+		queue.suppressEvent(eventKey{key: events[1].Key})
+		time.Sleep(2 * time.Second)
+
+		require.Equal(t, events[2:3], queue.takeEvents(subscriber, 1))
+		require.Empty(t, queue.takeEvents(subscriber, 1), "its owner is about to repeat the last one")
+		require.Equal(t, MaxEventsPerReceive, queue.CountFreeSlots())
+	})
+}
