@@ -16,8 +16,12 @@ import (
 func subscribeToEvents(t *testing.T, node *roamkv.Node) <-chan roamkv.Event {
 	events, result := make(chan roamkv.Event, 100), make(chan error, 1)
 	go func() {
-		result <- node.HandleEvents(t.Context(), func(_ context.Context, event roamkv.Event) error {
-			if events <- event; event.Data == "fail" {
+		result <- node.HandleEvents(t.Context(), func(ctx context.Context, event roamkv.Event) error {
+			select {
+			case events <- event:
+			case <-ctx.Done():
+			}
+			if event.Data == "fail" {
 				return errors.New("injected failure")
 			}
 			return nil

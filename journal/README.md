@@ -25,6 +25,8 @@ The [manual](../README.md#documentation) describes the present.
 ## Sessions and records
 
 - [The record stores its token, so a handle outlasts an expulsion](handles.md)
+- [Grace periods count absences, and restart after outages](grace-periods.md)
+- [A failed acquire withdraws its token](failed-acquires.md)
 - [A takeover is one commit](takeovers.md)
 - [How holders and subscribers are informed](notices.md)
 - [An isolated node fails, and a cursor reports its gaps](isolation.md)

@@ -12,7 +12,7 @@ import (
 // The members 1 to 3 are the voters of partition 0, and 3 to 5 those of partition 1.
 const (
 	holder clustermap.Incarnation = 6
-	maxGap                        = 2000
+	maxGap int64                  = 2000
 )
 
 // observer is a process that follows the maps and grants of a cluster.
@@ -24,7 +24,7 @@ type observer struct {
 }
 
 func newObserver(t *testing.T) *observer {
-	o := &observer{NewTimeline(maxGap * time.Millisecond), t, clustermap.New(clustermap.Settings{PartitionCount: 2}), 1_000_000}
+	o := &observer{NewTimeline(time.Duration(maxGap) * time.Millisecond), t, clustermap.New(clustermap.Settings{PartitionCount: 2}), 1_000_000}
 	for range holder {
 		o.join(0)
 	}
@@ -124,7 +124,7 @@ func TestRaceObserverRestartsDuringAbsence(t *testing.T) {
 	o := newObserver(t)
 	o.expel(holder)
 	availableSince := o.GetClusterAvailableSince(o.renew())
-	o.Timeline = NewTimeline(maxGap * time.Millisecond)
+	o.Timeline = NewTimeline(time.Duration(maxGap) * time.Millisecond)
 	o.installMap()
 
 	require.Equal(t, o.receiveGrant(availableSince), o.GetAbsentSince(holder, 0))

@@ -48,6 +48,8 @@ type Header struct {
 //	+---+---+----------------------+-----------------------+
 //	| 1 | 0 | deadline, Unix milliseconds                  |
 //	+---+---+----------------------------------------------+
+//	| 1 | 1 | incarnation that delivers the events         |
+//	+---+---+----------------------------------------------+
 const (
 	holderDeadlineBit = 1 << 62
 	holderLimitShift  = 32

@@ -120,8 +120,7 @@ func (l *Layer) restartPeriods(p *pipeline) {
 func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
 	now, timeline := l.now.UnixMilli(), l.host.GetTimeline()
 	start := timeline.GetAvailableSince(p.entry.partition)
-	// A hint that is this late has met an outage that no map shows, such as hung reads.
-	if timeline.IsOutdated(now) || now-p.latest.getEndTime() > l.config.MaxHintDelay.Milliseconds() {
+	if timeline.IsOutdated(now) || l.isHintOverdue(&p.latest) {
 		start = presence.Never
 	}
 	if start != presence.Never && l.host.HasLease(l.now) {
@@ -129,4 +128,13 @@ func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
 	}
 	// Without a lease, an outage may just have begun. The owner decides again later.
 	return max(min(start, now), l.addMilliseconds(l.config.MaxRetryInterval)-period)
+}
+
+// isHintOverdue reports whether the hint for the detached token has met an outage that no map shows, such as hung reads.
+func (l *Layer) isHintOverdue(s *state) bool {
+	dueAt := s.getToken().GraceDeadline
+	if s.record.Exists() {
+		dueAt = s.getEndTime() // Voters do not see the idle expiry of a tombstone.
+	}
+	return l.now.UnixMilli()-dueAt > l.config.MaxHintDelay.Milliseconds()
 }

@@ -116,7 +116,7 @@ func TestFormat3StoresNeitherLimitNorReplacedToken(t *testing.T) {
 	require.Empty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
 
 	c.failAcquire(nodeB, makeAcquire(0))
-	c.unblockQuorum(nodeB)
+	c.nodes[nodeB].unblockQuorum()
 	require.Zero(t, c.getStoredToken().InheritedToken)
 }
 
@@ -184,4 +184,15 @@ func TestRaceOwnerHasNoGrantWhenLimitPasses(t *testing.T) {
 	c.runWithHints(maxGrantGap)
 
 	require.True(t, isAttached(c.stored[testKey].Holder))
+}
+
+func TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.call(nodeA, makeAcquire(0, record.SetIdleTimeout(1000))).Handle
+	c.nodes[nodeA].Detach(testKey, handle.Token())
+	c.runFor(gracePeriod)
+
+	c.hint(nodeB)
+
+	require.Equal(t, clientapi.Expired, c.getStoredToken().EndReason)
 }

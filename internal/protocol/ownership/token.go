@@ -157,6 +157,7 @@ func (l *Layer) applyExpiry(p *pipeline) {
 	}
 	if previous.Exists() && !next.Exists() {
 		l.reportExpiry(p)
+		p.latest.noteExpiry()
 	}
 	l.resetEventTimer(p)
 }

@@ -148,8 +148,7 @@ func TestTokenOutlastsMovesDeletionAndExpiry(t *testing.T) {
 func TestGracePeriodStartsOnce(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
-	c.expel(nodeA)
-	c.hint(nodeB)
+	c.nodes[nodeA].Detach(testKey, handle.Token())
 	c.runFor(gracePeriod / 2)
 	c.execute(nodeC, record.Increment(1))
 	c.runFor(gracePeriod / 2)

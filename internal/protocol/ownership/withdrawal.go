@@ -26,6 +26,8 @@ type replacedToken struct {
 	Generation uint64
 	// IsFinal is set once a client may have seen that State was replaced.
 	IsFinal bool
+	// HasMissedExpiry is set if the record has expired since, which State may have to report (N3).
+	HasMissedExpiry bool
 }
 
 func (r *replacedToken) Code(c *wire.Codec) {
@@ -34,6 +36,7 @@ func (r *replacedToken) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Holder)
 	wire.Uint(c, &r.Generation)
 	wire.Bool(c, &r.IsFinal)
+	wire.Bool(c, &r.HasMissedExpiry)
 }
 
 // removeLimit makes any owner detach the token once it is restored (H9).
@@ -54,6 +57,7 @@ func (r *replacedToken) undoReplacement(successor replacedToken) replacedToken {
 	if r.State.isLive() {
 		successor.Holder, state.GraceDeadline = r.Holder, r.State.GraceDeadline
 	}
+	successor.HasMissedExpiry = r.HasMissedExpiry
 	successor.removeLimit()
 	return successor
 }
@@ -81,8 +85,19 @@ func (s *state) finalizeReplacements() {
 	}
 }
 
-// mayAcceptLater reports whether a withdrawal could let an acquire succeed.
+// noteExpiry follows the expiry of the record's contents.
+func (s *state) noteExpiry() {
+	replaced := s.getMetadata().Replaced
+	for index := range replaced {
+		replaced[index].HasMissedExpiry = true
+	}
+}
+
+// mayAcceptLater reports whether a withdrawal could remove the cause for which an acquire is refused.
 func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64) bool {
+	if s.checkAcquire(condition, generation).Cause == refusedForToken {
+		generation = 0
+	}
 	return slices.ContainsFunc(s.getMetadata().Replaced, func(r replacedToken) bool {
 		return !r.IsFinal && r.State.checkAcquire(r.Generation, condition, generation).Cause == notRefused
 	})
@@ -114,7 +129,9 @@ func (l *Layer) mustWithdraw(p *pipeline) bool {
 func (l *Layer) detachToken(p *pipeline, d detachment) {
 	tokens, index := p.findLiveToken(d.Token)
 	switch {
-	case index < 0, tokens[index].State.isWithdrawn(), !d.IsUnreturned && index == 0 && !isAttached(tokens[0].Holder):
+	case index < 0, tokens[index].State.isWithdrawn() && tokens[index].State.Token == d.Token:
+		return
+	case !d.IsUnreturned && index == 0 && !isAttached(tokens[0].Holder):
 		return
 	case !d.IsUnreturned:
 		tokens = tokens[index:]
@@ -153,6 +170,8 @@ func (p *pipeline) findLiveToken(token uint64) (tokens []replacedToken, index in
 func (l *Layer) setTokens(p *pipeline, tokens []replacedToken) {
 	m, last := p.latest.getMetadata(), tokens[len(tokens)-1]
 	m.Replaced, m.Generation, p.latest.holder = tokens[:len(tokens)-1], last.Generation, last.Holder
-	l.setToken(p, last.State)
+	if l.setToken(p, last.State); last.HasMissedExpiry {
+		l.reportExpiry(p)
+	}
 	l.applyExpiry(p)
 }

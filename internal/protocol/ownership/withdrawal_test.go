@@ -27,16 +27,15 @@ func (c *testCluster) failAcquire(id clustermap.Incarnation, request Request) {
 	require.ErrorIs(c.t, failed.Err, clientapi.ErrOutcomeUnknown)
 }
 
-func (c *testCluster) unblockQuorum(id clustermap.Incarnation) {
-	c.t.Helper()
-	c.nodes[id].isQuorumBlocked = false
-	c.runUntilIdle()
+func (n *testNode) unblockQuorum() {
+	n.isQuorumBlocked = false
+	n.cluster.runUntilIdle()
 }
 
 func TestFailedAcquireLeavesHandleAndCausesNoEvent(t *testing.T) {
 	c := newEventCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))
-	c.unblockQuorum(nodeB)
+	c.nodes[nodeB].unblockQuorum()
 
 	c.runWithHints(2 * gracePeriod)
 
@@ -56,7 +55,7 @@ func TestFailedAcquireLeavesEventOfLostHolder(t *testing.T) {
 				}
 				c.runFor(gracePeriod / 3)
 				c.failAcquire(nodeB, request)
-				c.unblockQuorum(nodeB)
+				c.nodes[nodeB].unblockQuorum()
 
 				c.requireLossAfter(gracePeriod * 2 / 3)
 			})
@@ -72,7 +71,7 @@ func TestFailedAcquireLeavesTokenAndGeneration(t *testing.T) {
 
 	continued := c.submit(nodeC, continuation)
 	c.runUntilIdle()
-	c.unblockQuorum(nodeB)
+	c.nodes[nodeB].unblockQuorum()
 
 	c.requireSuccess(continued)
 }
@@ -80,7 +79,7 @@ func TestFailedAcquireLeavesTokenAndGeneration(t *testing.T) {
 func TestFailedAcquireOfNewKeyLeavesNoToken(t *testing.T) {
 	c := newTestCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))
-	c.unblockQuorum(nodeB)
+	c.nodes[nodeB].unblockQuorum()
 
 	require.Zero(t, c.getStoredToken())
 	require.Zero(t, c.stored[testKey].Holder)
@@ -91,7 +90,7 @@ func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
 	first := makeAttempt(c.handle, "client", 1)
 	first.Operations = []record.Operation{record.Increment(1)}
 	c.failAcquire(nodeB, first)
-	c.unblockQuorum(nodeB)
+	c.nodes[nodeB].unblockQuorum()
 
 	require.Equal(t, clientapi.TakenOver, c.handle.LossReason())
 	c.requireSuccess(c.call(nodeC, makeAttempt(c.handle, "client", 2)))
@@ -101,12 +100,16 @@ func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
 
 func TestRaceConditionMeetsProvisionalTokenOfPresentProcess(t *testing.T) {
 	c := newEventCluster(t)
+	c.handle = c.startSession(time.Hour)
 	c.failAcquire(nodeB, makeAcquire(0))
 	c.expel(nodeB)
 	c.rejoin(nodeB)
 	c.packets = nil
 
 	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrUnavailable)
+	stale := makeConditionalAcquire(c.handle)
+	stale.Generation = 1
+	require.ErrorIs(t, c.call(nodeC, stale).Err, clientapi.ErrUnavailable, "ErrFenced would say that the token has ended")
 	c.runFor(3 * time.Second)
 	c.requireSuccess(c.call(nodeC, makeConditionalAcquire(c.handle)))
 }
@@ -152,6 +155,34 @@ func TestRaceTwoFailedAcquiresAreWithdrawnInEitherOrder(t *testing.T) {
 	}
 }
 
+func TestRaceTokenInheritsEventOfAnotherFailedAcquire(t *testing.T) {
+	c := newEventCluster(t)
+	for _, id := range []clustermap.Incarnation{nodeB, nodeC} {
+		c.failAcquire(id, makeAcquire(0, record.Increment(1)))
+		c.expel(id)
+	}
+	c.rejoin(nodeC)
+	c.runFor(time.Second)
+	c.rejoin(nodeB)
+
+	c.runFor(gracePeriod + time.Second)
+
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+}
+
+func TestRaceRecordExpiresBeforeWithdrawal(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", 500))
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	c.runWithHints(2 * time.Second)
+
+	c.rejoin(nodeB)
+	c.runFor(time.Second)
+
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+}
+
 func TestRaceReplacedTokenIsDetachedBeforeWithdrawal(t *testing.T) {
 	c := newEventCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))
@@ -169,7 +200,7 @@ func TestRaceReplacedTokenIsReleasedAroundWithdrawal(t *testing.T) {
 		c := newEventCluster(t)
 		c.failAcquire(nodeB, request)
 		if isWithdrawnFirst {
-			c.unblockQuorum(nodeB)
+			c.nodes[nodeB].unblockQuorum()
 		}
 		c.expel(nodeB)
 		require.ErrorIs(t, c.call(nodeA, makeRelease(c.handle)).Err, clientapi.ErrFenced)

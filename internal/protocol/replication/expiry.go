@@ -32,8 +32,6 @@ type expirySweep struct {
 	nextRoundAt   time.Duration
 	// dueKeys holds the keys of one partition that await their hint.
 	dueKeys []string
-	// mayHaveAbsentHolder has all partitions after a departure, until a search finds no token of an absent process.
-	mayHaveAbsentHolder map[clustermap.PartitionID]bool
 	// timeline is nil until the first SetTimeline.
 	timeline *presence.Timeline
 }
@@ -77,20 +75,20 @@ func (v *Voter) trackExpiry(partition clustermap.PartitionID, header versioned.H
 // SetTimeline gives the voter the absences, before each Tick (H15).
 func (v *Voter) SetTimeline(timeline *presence.Timeline) {
 	if previous := v.expiry.timeline; previous != nil && previous.GetRevision() != timeline.GetRevision() {
-		v.recordDepartures(v.clusterMap)
+		v.scheduleHolderSearch()
 	}
 	v.expiry.timeline = timeline
 }
 
-// recordDepartures makes a later round look for the holders that have left.
-func (v *Voter) recordDepartures(*clustermap.Map) {
+// scheduleHolderSearch makes a later round look for the holders that have left.
+func (v *Voter) scheduleHolderSearch() {
 	// A round begins now, so that another begins just as each whole second of an absence ends.
 	now := v.host.Now().UnixMilli()
-	v.expiry.nextRoundAt, v.expiry.mayHaveAbsentHolder = 0, make(map[clustermap.PartitionID]bool, len(v.partitions))
+	v.expiry.nextRoundAt = 0
 	for index := range v.partitions {
 		state := &v.partitions[index]
 		state.expiryCheckAt = min(state.expiryCheckAt, now+v.convertRounds(departureDelayRounds))
-		v.expiry.mayHaveAbsentHolder[clustermap.PartitionID(index)] = true
+		state.mayHaveAbsentHolder = true
 	}
 }
 
@@ -108,7 +106,7 @@ func (v *Voter) getHintDelay(partition clustermap.PartitionID, configuration *cl
 	if index >= 0 && configuration.Voters[index].Incarnation == v.self {
 		return 0
 	}
-	if v.expiry.mayHaveAbsentHolder[partition] {
+	if v.partitions[partition].mayHaveAbsentHolder {
 		return v.convertRounds(crashFallbackRounds)
 	}
 	return v.convertRounds(fallbackDelayRounds)
@@ -154,20 +152,19 @@ func (v *Voter) findDueKeys(partition clustermap.PartitionID, now int64, budget 
 		return nil
 	}
 	var keys []string
-	hasAbsentHolder := false
+	state.mayHaveAbsentHolder = false
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		budget.spend(1)
 		checkAt := v.getCheckTime(partition, header)
-		hasAbsentHolder = hasAbsentHolder || checkAt < presence.Never && v.getDetachTime(partition, header.Holder) < presence.Never
+		if checkAt < presence.Never && v.getDetachTime(partition, header.Holder) < presence.Never {
+			state.mayHaveAbsentHolder = true
+		}
 		state.expiryCheckAt = min(state.expiryCheckAt, checkAt)
 		if checkAt <= now-delay {
 			keys = append(keys, key)
 		}
 		return true
 	})
-	if !hasAbsentHolder {
-		delete(v.expiry.mayHaveAbsentHolder, partition)
-	}
 	if len(keys) > 0 {
 		// The delay also separates repeated hints, since this copy may be the outdated one.
 		state.expiryCheckAt = now

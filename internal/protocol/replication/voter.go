@@ -42,6 +42,8 @@ type partitionState struct {
 	// expiryCheckAt is a Unix time in milliseconds before which no copy needs
 	// an expiry hint. It is 0 if unknown.
 	expiryCheckAt int64
+	// mayHaveAbsentHolder is set from a departure until a search finds no token of an absent process.
+	mayHaveAbsentHolder bool
 }
 
 // Voter serves all of one node's replicas.
@@ -104,7 +106,7 @@ func (v *Voter) InstallMap(clusterMap *clustermap.Map) {
 	v.clusterMap = clusterMap
 	v.applyConfigurations(previous)
 	if hasLostMembers(previous, clusterMap) {
-		v.recordDepartures(previous)
+		v.scheduleHolderSearch()
 	}
 	v.advanceCopies()
 }

@@ -75,6 +75,10 @@ var tokenMutations = []mutation{
 		skipStatement("protocol/ownership/withdrawal.go", "return errProvisionalToken"),
 	},
 	{
+		"H22 a low generation makes the refusal of a token final", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
+		skipStatement("protocol/ownership/withdrawal.go", "generation = 0"),
+	},
+	{
 		"H22 a withdrawal causes the event of a released token", "ownership.TestRaceReplacedTokenIsReleasedAroundWithdrawal",
 		skipStatement("protocol/ownership/token.go", "l.releaseReplacedToken(p, token, isAbandoned)"),
 	},
@@ -96,7 +100,11 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 hung reads use up the grace period", "simulator.TestEveryExperiment",
-		forceFalse("protocol/ownership/grace.go", "now-p.latest.getEndTime() > l.config.MaxHintDelay.Milliseconds()"),
+		forceFalse("protocol/ownership/grace.go", "l.isHintOverdue(&p.latest)"),
+	},
+	{
+		"N6 an idle expiry without a hint shows an outage", "ownership.TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint",
+		forceTrue("protocol/ownership/grace.go", "s.record.Exists()"),
 	},
 	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",

@@ -96,7 +96,7 @@ func (w *workload) awaitCopies(problem string, isSettled func(key string, held v
 
 func (w *workload) hasHandle(key string, holder uint64) bool {
 	process, _ := versioned.DecodeHolder(holder)
-	p := w.invariants.incarnations[clustermap.Incarnation(process)]
+	p := w.invariants.findProcess(clustermap.Incarnation(process))
 	return p != nil && !p.isDead && p.findToken(key) != 0
 }
 

@@ -35,6 +35,14 @@ func (v *invariants) recordAbsences(previous *clustermap.Map) {
 	}
 }
 
+// findProcess returns nil for an absent process that was expelled before it knew its first incarnation.
+func (v *invariants) findProcess(id clustermap.Incarnation) *process {
+	if member := v.newest.FindMemberByProcess(id); member != nil {
+		return cmp.Or(v.incarnations[id], v.incarnations[member.Incarnation])
+	}
+	return v.incarnations[id]
+}
+
 func (v *invariants) getLongestAbsence(process clustermap.Incarnation) time.Duration {
 	a, now := v.absences[process], v.cluster.now
 	return max(a.longestEnded, now-cmp.Or(a.startedAt, now))
@@ -43,8 +51,8 @@ func (v *invariants) getLongestAbsence(process clustermap.Incarnation) time.Dura
 // checkDetach asserts that only an absence of its limit detaches a token that has a handle (H16).
 func (h *history) checkDetach(p *process, key string, previous, next *recordVersion) {
 	v, token := h.cluster.invariants, &next.getMetadata().Token
-	limit, holder := time.Duration(versioned.DecodeHolderLimit(previous.Holder))*time.Millisecond, v.incarnations[previous.getHolder()]
-	if limit == 0 || next.getHolder() != 0 || token.Token != previous.getLiveToken() || token.EndReason == clientapi.Released {
+	limit, holder := time.Duration(versioned.DecodeHolderLimit(previous.Holder))*time.Millisecond, v.findProcess(previous.getHolder())
+	if limit == 0 || holder == nil || next.getHolder() != 0 || token.Token != previous.getLiveToken() || token.EndReason == clientapi.Released {
 		return
 	}
 	if slices.ContainsFunc(h.operations[key], func(o *operation) bool { return o.action == actionSetIdleTimeout }) {

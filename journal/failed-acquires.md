@@ -1,0 +1,43 @@
+# A failed acquire withdraws its token
+
+## Problem
+
+An acquire can time out after its write was sent. It reported "not applied", but its token committed, with its options:
+
+- Its own will was published, for a token that no client had. Of 30,000 concurrent acquires with 200 ms timeouts on one node, 25,277 failed and 173 of those published a will, without any fault.
+- The real holder's will was never published, and `IFTOKEN` with its token was fenced.
+
+## Options
+
+These were compared by reasoning only.
+
+| Option | Result |
+|---|---|
+| Only report an unknown outcome | The error is true, and the wills are still wrong |
+| Let a sent acquire outlast its deadline | No bound on the call in an outage |
+| Confirm each token in a second write | Also covers a crash of the acquirer, but doubles the commits of a takeover. The reply can still be lost after the confirmation |
+| Keep only the previous will in the new token | The connected device is still fenced, and cannot continue |
+| **Store the replaced token in the same write, and restore it on failure** | Chosen, with the unknown outcome. A successful acquire needs no further write or message |
+
+The first write of the handle removes the replaced token. Until then the copy has about 20 more bytes, and the previous will.
+
+Only the acquirer's process knows whether its caller got the token. The hard part is that `FENCED` must stay final, so an owner that cannot know has three choices:
+
+| Choice | Why not always |
+|---|---|
+| Refuse, and restore later anyway | A token that a client saw end would work again |
+| Wait for the process | After its crash, each stale `IFTOKEN` would wait for a grace period |
+| Refuse, and never restore | The old handle's own resume would fence it after any outage of over 10 s |
+
+So it waits for a present process, and overrules an absent one (H22). An acquire whose changes committed is final too: the old handle must not write after them.
+
+An acquire whose change failed used to end the holder's token and publish its will at once. That was needed while a transfer ended the handle. It now changes nothing.
+
+## What failed
+
+- One replaced token is not enough. Two acquires can fail in a row, and be withdrawn in either order.
+- The simulator found, once each in 20,000 schedules: a refusal that named the token but was treated as final because its generation was also too low; and an expiry between an acquire and its withdrawal, whose event was lost.
+
+## What remains
+
+If the acquirer's process dies before it withdraws, its token counts as a success. Its caller had an unknown outcome.

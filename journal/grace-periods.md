@@ -1,0 +1,45 @@
+# Grace periods count absences, and restart after outages
+
+## Problem
+
+- Any owner detached a token whose handle it lacked. A rejoined node therefore had to resume all of its handles within the grace period, and one read during its absence started the idle timeout a second or two early.
+- A detached token had an absolute deadline. With `GRACE 8000`, a stop of all nodes for 10 s with SIGTERM ended 900 of 900 sessions, and with SIGKILL none.
+
+## Counting an absence
+
+A token is now attached to a process, and only an absence of its limit detaches it (H14 to H16). The options were compared by reasoning.
+
+| Clock | Result |
+|---|---|
+| A start time in the map | Needs a list of absences that only a scan of all copies could shorten |
+| Each node's monotonic clock, less the drift margin | The margin makes every will over 2 s late at the default period |
+| **The cluster time in lease grants** | No margin, and the grant's epoch proves that no rejoin was missed. It starts up to one renewal late |
+
+The idle timeout starts 1 s after the absence, because the second release promised 1 to 2 s.
+
+Records are now loaded at the deadline instead of at the departure, so the last event is later. `TestCrashCausesEveryDueEvent` has 25,000 events and a period of 5 s.
+Three alternating runs, with a load average of about 13 on 32 cores:
+
+| After the kill plus the period | d015576 | With absences |
+|---|---|---|
+| First event, ms | 21, 19, 7 | 163, 51, 58 |
+| Last event, ms | 379, 345, 331 | 810, 1,077, 1,091 |
+
+Hinting a round early would win that back, for a second commit of each record. It was not tried.
+
+## Outages
+
+| Option | Result |
+|---|---|
+| A node ends no token until it has been a member for a period | A node in a crash loop postpones wills for ever |
+| Any unavailable partition stops all periods | One blocked partition stops the wills of 240 nodes |
+| The map has the total downtime, and periods pause | After a crash of all nodes, the start is known only to a minute. Members would also need it before their first lease |
+| **Periods restart, by each node's own view and one number in the grant** | Chosen. Outages that recur faster than a period postpone its end until they stop |
+
+etcd renews all leases at each election, so frequent elections keep them alive. Here an election is no outage: it takes five lease durations without a grant.
+
+## What failed
+
+- The plan deleted the old rule that a detach over 10 s late restarts the period. The simulator's "crash before an outage" then failed: it hangs all reads, which no map shows.
+  The rule is back for any deadline that is 10 s overdue. Such an outage still counts if it ends before that.
+- That rule first restarted some periods for ever, in 5 of 20,000 schedules. Voters do not hint at the idle expiry of a tombstone, so it was always overdue when the grace deadline came.
