@@ -57,14 +57,33 @@ func (q *queue) takeGroup(index int, visit func(Work)) {
 	} else {
 		q.groups = slices.Delete(q.groups, index, index+1)
 	}
-	if q.openGroups[g.peers] == g {
-		delete(q.openGroups, g.peers)
-	}
-	q.memberCount -= len(g.members)
+	q.forgetGroup(g)
 	for _, work := range g.members {
 		if slot := work.GetSlot(); slot.group == g {
 			slot.Release()
 			visit(work)
 		}
 	}
+}
+
+func (q *queue) forgetGroup(g *group) {
+	if q.openGroups[g.peers] == g {
+		delete(q.openGroups, g.peers)
+	}
+	q.memberCount -= len(g.members)
+}
+
+// moveToHead moves the groups for which shouldMove returns true to the head of target.
+func (q *queue) moveToHead(target *queue, shouldMove func(*group) bool) {
+	var moved []*group
+	q.groups = slices.DeleteFunc(q.groups, func(g *group) bool {
+		if !shouldMove(g) {
+			return false
+		}
+		q.forgetGroup(g)
+		g.queue, moved = target, append(moved, g)
+		target.memberCount += len(g.members)
+		return true
+	})
+	target.groups = slices.Insert(target.groups, 0, moved...)
 }

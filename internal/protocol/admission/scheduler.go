@@ -6,7 +6,7 @@
 package admission
 
 import (
-	"math"
+	"slices"
 	"time"
 )
 
@@ -17,35 +17,30 @@ type Work interface {
 	IsAwaited() bool
 }
 
-// Host runs the work of a scheduler. Its methods may call the scheduler.
-type Host interface {
-	// StartWork continues work that has waited, and now holds a slot of class.
-	// It returns false if the work was abandoned.
-	StartWork(work Work, class Class) (isStarted bool)
-	// RetryWork continues work that has waited for its peers. It has no slot.
-	RetryWork(work Work)
-}
+// StartFunc continues work that has waited, and now holds a slot of class. It returns
+// false if the work was abandoned. It may call the scheduler.
+type StartFunc func(work Work, class Class) (isStarted bool)
 
 // Scheduler admits the work of one node. It is not safe for concurrent use. All of its
 // times are monotonic.
 type Scheduler struct {
 	config  Config
-	host    Host
+	start   StartFunc
 	classes [classCount]classState
-	// blocked has the work that waits for congested peers, in one group for each.
-	blocked queue
 }
 
 type classState struct {
 	window
 	queue
+	// blocked has the work that waits for congested peers (B5).
+	blocked queue
 	// newestFirstCredits keeps a node from serving only callers that are about to give up (B3).
 	newestFirstCredits int
 }
 
 // NewScheduler returns a scheduler without work.
-func NewScheduler(config Config, host Host) *Scheduler {
-	s := &Scheduler{config: config, host: host}
+func NewScheduler(config Config, start StartFunc) *Scheduler {
+	s := &Scheduler{config: config, start: start}
 	for class := range classCount {
 		s.classes[class].initialize(class, config.Limits[class])
 	}
@@ -70,7 +65,9 @@ func (s *Scheduler) IsQueued(work Work, class Class) bool {
 
 // IsBacklogged reports whether callers' requests for records wait.
 func (s *Scheduler) IsBacklogged() bool {
-	return s.CountWaiting(Writes)+s.CountWaiting(Resumes)+s.CountWaiting(Acquires)+s.CountWaiting(Forwards)+s.blocked.memberCount > 0
+	return slices.ContainsFunc([]Class{Writes, Resumes, Acquires, Forwards}, func(class Class) bool {
+		return len(s.classes[class].groups)+len(s.classes[class].blocked.groups) > 0
+	})
 }
 
 // GetMedianLatency returns the time for which work of class usually holds its slot.
@@ -78,8 +75,8 @@ func (s *Scheduler) GetMedianLatency(class Class) time.Duration {
 	return s.classes[class].medianLatency
 }
 
-// Admit reports whether work holds a slot of class. If not, it waits for Host.StartWork,
-// in a group with other work for peers.
+// Admit reports whether work holds a slot of class. If not, it waits in a group
+// with other work for peers.
 func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration) bool {
 	switch c, slot := &s.classes[class], work.GetSlot(); {
 	case slot.IsHeld() && slot.window == &c.window:
@@ -100,23 +97,20 @@ func (s *Scheduler) Hold(slot *Slot, class Class, now time.Duration) {
 	s.classes[class].hold(slot, now)
 }
 
-// Block makes work wait for Host.RetryWork while peers are congested. Slots expire, so
+// Block keeps work out of the queue of class while peers are congested. Slots expire, so
 // windows alone do not bound what a node queues at one slow peer (B5).
-func (s *Scheduler) Block(work Work, peers Peers) {
-	if !s.blocked.contains(work.GetSlot()) {
-		s.blocked.add(work, peers, math.MaxInt)
+func (s *Scheduler) Block(work Work, class Class, peers Peers) {
+	if c := &s.classes[class]; !c.blocked.contains(work.GetSlot()) {
+		c.blocked.add(work, peers, c.limit/groupsPerWindow)
 	}
 }
 
-// Unblock retries the blocked work, unless it is awaited and its peers are still congested.
+// Unblock moves each blocked group to the head of its queue, unless it is awaited and its
+// peers are still congested. At the tail, it could be blocked again whenever its turn came.
 func (s *Scheduler) Unblock(areCongested func(Peers) bool) {
-	// Work that is blocked again joins a group behind these.
-	for index, count := 0, len(s.blocked.groups); count > 0; count-- {
-		if g := s.blocked.groups[index]; areCongested(g.peers) && g.isAwaited() {
-			index++
-		} else {
-			s.blocked.takeGroup(index, s.host.RetryWork)
-		}
+	for class := range classCount {
+		c := &s.classes[class]
+		c.blocked.moveToHead(&c.queue, func(g *group) bool { return !areCongested(g.peers) || !g.isAwaited() })
 	}
 }
 
@@ -142,7 +136,7 @@ func (s *Scheduler) StartWaiting(now time.Duration) {
 			}
 			c.takeGroup(index, func(work Work) {
 				c.hold(work.GetSlot(), now)
-				c.updateCredits(s.host.StartWork(work, class))
+				c.updateCredits(s.start(work, class))
 			})
 		}
 	}

@@ -19,10 +19,10 @@ type testWork struct {
 func (w *testWork) GetSlot() *Slot  { return &w.slot }
 func (w *testWork) IsAwaited() bool { return !w.isAbandoned }
 
-// testScheduler records the work that it starts after a wait, and that which it retries.
+// testScheduler records the work that it starts after a wait.
 type testScheduler struct {
 	*Scheduler
-	started, retried []string
+	started []string
 }
 
 func newTestScheduler(limit int) *testScheduler {
@@ -31,13 +31,11 @@ func newTestScheduler(limit int) *testScheduler {
 		config.Limits[class] = limit
 	}
 	s := new(testScheduler)
-	s.Scheduler = NewScheduler(config, s)
+	s.Scheduler = NewScheduler(config, s.startWork)
 	return s
 }
 
-func (s *testScheduler) RetryWork(work Work) { s.retried = append(s.retried, work.(*testWork).name) }
-
-func (s *testScheduler) StartWork(work Work, _ Class) bool {
+func (s *testScheduler) startWork(work Work, _ Class) bool {
 	if !work.IsAwaited() {
 		work.GetSlot().Release()
 		return false
@@ -112,15 +110,17 @@ func TestMovedSlotKeepsItsStartTime(t *testing.T) {
 	require.Equal(t, 1, s.CountFreeSlots(Acquires))
 }
 
-func TestBlockedWorkWaitsOnlyForItsOwnPeers(t *testing.T) {
+func TestUnblockedWorkStartsFirst(t *testing.T) {
 	s := newTestScheduler(1)
-	for index, work := range []*testWork{{name: "congested"}, {name: "abandoned", isAbandoned: true}, {name: "prompt"}} {
-		s.Block(work, Peers{clustermap.Incarnation(index)})
+	works := s.submit(Writes, "held", "queued")
+	for index, name := range []string{"congested", "unblocked"} {
+		s.Block(&testWork{name: name}, Writes, Peers{clustermap.Incarnation(index)})
 	}
 
-	s.Unblock(func(peers Peers) bool { return peers[0] < 2 })
+	s.Unblock(func(peers Peers) bool { return peers[0] == 0 })
+	s.completeHeld(works)
 
-	require.Equal(t, []string{"abandoned", "prompt"}, s.retried)
+	require.Equal(t, []string{"unblocked"}, s.started)
 }
 
 func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {

@@ -30,7 +30,7 @@ func newScheduler(l *Layer) *admission.Scheduler {
 			admission.Hints:    config.MaxHints,
 		},
 		MinSlotTimeout: config.MinSlotTimeout, MaxSlotTimeout: config.MaxSlotTimeout,
-	}, schedulerHost{l})
+	}, l.startWork)
 }
 
 // IsBacklogged reports whether requests wait for a slot.
@@ -74,7 +74,7 @@ func (l *Layer) deferAcquire(t *task) bool {
 func (l *Layer) admitLookup(o *origin, class admission.Class) bool {
 	home := l.findPartition(o.key).Home
 	if !l.scheduler.IsQueued(o, class) && l.host.IsCongested(home) {
-		l.scheduler.Block(o, admission.Peers{home, home})
+		l.scheduler.Block(o, class, admission.Peers{home, home})
 		return false
 	}
 	return l.scheduler.Admit(o, class, admission.Peers{home}, l.now.Monotonic)
@@ -112,7 +112,7 @@ func (l *Layer) admitLocalTasks(o *origin) bool {
 	}
 	if !l.scheduler.IsQueued(o, admission.Writes) {
 		if voters, isBlocked := l.findBlockingVoters(o.key); isBlocked {
-			l.scheduler.Block(o, voters)
+			l.scheduler.Block(o, admission.Writes, voters)
 			return false
 		}
 	}
@@ -181,66 +181,62 @@ func (l *Layer) admitWaitingWork() {
 	l.fireEventTimers()
 }
 
-// schedulerHost implements admission.Host.
-type schedulerHost struct{ *Layer }
-
-func (h schedulerHost) RetryWork(work admission.Work) { h.advanceOrigin(work.(*origin)) }
-
-func (h schedulerHost) StartWork(work admission.Work, class admission.Class) (isStarted bool) {
+// startWork is the admission.StartFunc of the layer.
+func (l *Layer) startWork(work admission.Work, class admission.Class) (isStarted bool) {
 	switch work := work.(type) {
 	case *origin:
-		isStarted = h.startOrigin(work, class)
+		isStarted = l.startOrigin(work, class)
 	case *pipeline:
-		isStarted = h.startCommit(work)
+		isStarted = l.startCommit(work)
 	case *singleTask:
-		isStarted = h.startSingleTask(work, class)
+		isStarted = l.startSingleTask(work, class)
 	}
 	return isStarted
 }
 
 // skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
 // It then still waits for its deadline, because its caller would only retry sooner.
-func (h schedulerHost) skipLateTask(t *task, class admission.Class) bool {
+func (l *Layer) skipLateTask(t *task, class admission.Class) bool {
 	t.isSkipped = t.isDone() ||
-		t.request.Action != clientapi.Release && !h.scheduler.CheckDeadline(class, t.deadline-h.now.Monotonic, t.getTimeout())
+		t.request.Action != clientapi.Release && !l.scheduler.CheckDeadline(class, t.deadline-l.now.Monotonic, t.getTimeout())
 	return t.isSkipped
 }
 
-func (h schedulerHost) startOrigin(o *origin, class admission.Class) bool {
-	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return h.skipLateTask(t, class) })
+func (l *Layer) startOrigin(o *origin, class admission.Class) bool {
+	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return l.skipLateTask(t, class) })
 	isStarted := len(o.queue) > 0
-	h.advanceOrigin(o)
+	l.advanceOrigin(o)
 	return isStarted
 }
 
-func (h schedulerHost) startCommit(p *pipeline) bool {
+func (l *Layer) startCommit(p *pipeline) bool {
 	switch e := p.entry; {
 	case !p.IsAwaited():
 		p.slot.Release()
-		h.giveUpRecord(e)
+		l.giveUpRecord(e)
 		return false
 	case p.isLoading:
-		h.replicator.Load(e.key, e.sequence)
+		l.replicator.Load(e.key, e.sequence)
 	default:
-		h.advancePipeline(e)
+		l.advancePipeline(e)
 	}
 	return true
 }
 
-func (h schedulerHost) startSingleTask(s *singleTask, class admission.Class) bool {
+func (l *Layer) startSingleTask(s *singleTask, class admission.Class) bool {
 	switch {
-	case h.skipLateTask(s.task, class):
+	case l.skipLateTask(s.task, class):
 		s.slot.Release()
 		return false
 	case class == admission.Locates:
-		h.sendLocate(s.task)
+		l.sendLocate(s.task)
 	default:
 		// An origin that waits for a slot takes this one, so that the acquire does not wait twice.
-		if o := h.getOrigin(s.request.Key); o.lookupID == 0 {
+		if o := l.getOrigin(s.request.Key); o.lookupID == 0 {
 			s.slot.MoveTo(&o.slot)
 		}
 		s.slot.Release()
-		h.dispatch(s.task)
+		l.dispatch(s.task)
 	}
 	return true
 }
