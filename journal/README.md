@@ -43,6 +43,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Two voters and a spare, instead of a log for each owner](write-path.md)
 - [A write sends only the changed bytes](patches.md)
 - [Partitions are placed greedily, in groups](placement.md)
+- [A slow voter leaves the quorums at once](slow-voter.md)
 - [Half of the nodes store the copies](voter-subset.md)
 - [A large cluster writes through one voter of a triple](proxied-writes.md)
 
