@@ -35,6 +35,7 @@ func TestConditionalAcquireLeavesLaterHolderUndisturbed(t *testing.T) {
 	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(replaced)).Err, clientapi.ErrFenced)
 	require.ErrorIs(t, c.call(nodeC, Request{Action: clientapi.Acquire, Condition: clientapi.Condition{Token: current.Token() + 100}}).Err, clientapi.ErrFenced)
 	require.False(t, isLost(current))
+	require.Zero(t, c.nodes[nodeB].Stats().MovesOut)
 
 	require.Greater(t, c.requireSuccess(c.call(nodeC, makeConditionalAcquire(current))).Handle.Token(), current.Token())
 	require.Equal(t, clientapi.TakenOver, current.LossReason())

@@ -81,6 +81,7 @@ func TestOlderGenerationIsRefused(t *testing.T) {
 
 	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(handle))
+	require.Zero(t, c.nodes[nodeA].Stats().MovesOut)
 
 	c.expel(nodeA)
 	require.ErrorIs(t, c.call(nodeB, Request{Action: clientapi.Acquire, Generation: 1}).Err, clientapi.ErrStaleGeneration)

@@ -46,7 +46,8 @@ func TestRaceOldTransferArrivesAfterReacquire(t *testing.T) {
 	c.deliver(duplicate)
 	c.runUntilIdle()
 
-	require.False(t, isLost(handle))
+	_, isCurrent := handle.Read()
+	require.True(t, isCurrent)
 	require.Equal(t, handle.Token(), c.locate().Sequence)
 }
 

@@ -311,7 +311,9 @@ func TestRaceLockIsTakenDuringExpulsion(t *testing.T) {
 	c.execute(nodeB, record.ReleaseLock("lock", "other", ""))
 	earlierRevision := record.Record(c.stored[testKey].Value).Revision()
 
-	later := c.requireSuccess(c.call(c.rejoin(nodeA), makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
+	returned := c.rejoin(nodeA)
+	c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get())))
+	later := c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
 
 	require.Greater(t, later.Results[0].Lock().Token(), earlier.Lock().Token())
 	require.Positive(t, record.Record(c.stored[testKey].Value).Revision().Compare(earlierRevision))

@@ -112,7 +112,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H9 every owner restarts the grace period", "ownership.TestGracePeriodStartsOnce",
-		replaceText("protocol/ownership/grace.go", "process == 0 || ", ""),
+		replaceText("protocol/ownership/grace.go", "graceStart+gracePeriod", "max(graceStart, l.now.UnixMilli())+gracePeriod"),
 	},
 	{
 		"H10 a cancelled release is reported as not applied", "ownership.TestCancelledReleaseHasUnknownOutcome",
