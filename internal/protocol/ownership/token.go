@@ -156,8 +156,8 @@ func (l *Layer) applyExpiry(p *pipeline) {
 		p.outsideChanges.inLatest = true
 	}
 	if previous.Exists() && !next.Exists() {
-		l.reportExpiry(p)
 		p.latest.noteExpiry()
+		l.reportExpiry(p)
 	}
 	l.resetEventTimer(p)
 }

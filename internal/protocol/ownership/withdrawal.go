@@ -85,11 +85,15 @@ func (s *state) finalizeReplacements() {
 	}
 }
 
-// noteExpiry follows the expiry of the record's contents.
+// noteExpiry precedes reportExpiry, so that an expiry has one event even after a withdrawal.
 func (s *state) noteExpiry() {
-	replaced := s.getMetadata().Replaced
-	for index := range replaced {
-		replaced[index].HasMissedExpiry = true
+	m := s.getMetadata()
+	for index := range m.Replaced {
+		if r := &m.Replaced[index]; m.Token.Options.ReportsExpiry {
+			r.State.Options.ReportsExpiry = false
+		} else {
+			r.HasMissedExpiry = true
+		}
 	}
 }
 

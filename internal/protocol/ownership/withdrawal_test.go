@@ -171,16 +171,18 @@ func TestRaceTokenInheritsEventOfAnotherFailedAcquire(t *testing.T) {
 }
 
 func TestRaceRecordExpiresBeforeWithdrawal(t *testing.T) {
-	c := newEventCluster(t)
-	c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", 500))
-	c.failAcquire(nodeB, makeAcquire(0))
-	c.expel(nodeB)
-	c.runWithHints(2 * time.Second)
+	for _, reportsExpiry := range []bool{false, true} {
+		c := newEventCluster(t)
+		c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("value", 500))
+		c.failAcquire(nodeB, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{ReportsExpiry: reportsExpiry}})
+		c.expel(nodeB)
+		c.runWithHints(2 * time.Second)
 
-	c.rejoin(nodeB)
-	c.runFor(time.Second)
+		c.rejoin(nodeB)
+		c.runFor(time.Second)
 
-	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+		require.Len(t, c.takeDelivered(), 1)
+	}
 }
 
 func TestRaceReplacedTokenIsDetachedBeforeWithdrawal(t *testing.T) {

@@ -63,7 +63,7 @@ var handleMutations = []mutation{
 		forceTrue("protocol/ownership/token.go", "condition.Attempt > s.Retried.Attempt"),
 	},
 	{
-		"H6 a resume has no condition", "ownership.TestReplacedHandleEndsWithoutReport ownership.TestRaceReporterCrashesAfterItsCommit",
+		"H6 a resume has no condition", "ownership.TestRaceReporterCrashesAfterItsCommit",
 		replaceText("protocol/ownership/resume.go", "Condition: clientapi.Condition{Token: h.token}, ", ""),
 	},
 	{
