@@ -67,6 +67,12 @@ func (n *Node) WaitUntilReady(ctx context.Context) error { return n.internal.Wai
 // [Node.WaitUntilReady] does not wait for, since the restore needs this node.
 func (n *Node) IsReady() bool { return n.internal.Monitor().IsReadyForClients() }
 
+// WaitForCapacity paces a server's accept loop: call it before each Accept. It returns nil
+// at once unless thousands of acquires are queued on this node. The rest of a reconnect
+// storm then waits in the listen queue, where it costs no goroutine and no handshake.
+// It reserves nothing, and fails only if ctx ends or the node closes during the wait.
+func (n *Node) WaitForCapacity(ctx context.Context) error { return n.internal.WaitForCapacity(ctx) }
+
 // Drain makes the node leave the cluster without stalling any request. It fails
 // [Node.IsReady] at once, and gives the load balancer [Config.DrainDelay]. It then
 // refuses new acquires, ends its handles over [Config.DrainPeriod], and passes

@@ -66,6 +66,10 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		// A Timeout of 0 would select the default.
 		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
 	}
+	if request.Action == clientapi.Acquire {
+		n.intake.acquireCount.Add(1)
+		defer n.intake.acquireCount.Add(-1)
+	}
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
 	request.Done, request.Unordered = waiter.onDone, true

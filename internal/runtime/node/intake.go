@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
@@ -21,6 +22,8 @@ type command struct {
 // front of the acknowledgements that complete their requests.
 type intake struct {
 	signal wakeup.Signal
+	// acquireCount counts the acquires whose callers wait in Execute.
+	acquireCount atomic.Int32
 
 	mutex    sync.Mutex
 	commands []command

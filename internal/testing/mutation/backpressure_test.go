@@ -1,6 +1,6 @@
 package mutation
 
-// backPressureMutations remove rules B1 to B12.
+// backPressureMutations remove rules B1 to B13.
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
@@ -93,5 +93,9 @@ var backPressureMutations = []mutation{
 	{
 		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
 		forceFalse("protocol/ownership/hints.go", "l.scheduler.CountWaiting(admission.Acquires) > 0"),
+	},
+	{
+		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
+		forceTrue("runtime/node/capacity.go", "n.intake.acquireCount.Load() < maxPendingAcquires"),
 	},
 }
