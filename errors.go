@@ -22,6 +22,12 @@ var (
 	// operation may still be applied afterwards. After an acquire, the node withdraws its token.
 	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 
+	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve. The node
+	// has failed calls with this [WithRequestID] for over 30 seconds, as when it is cut
+	// off, and the record has meanwhile forgotten whether one of them was applied.
+	// This call applied nothing. Read the record to decide whether to use a new id.
+	ErrRequestIDExpired = clientapi.ErrRequestIDExpired
+
 	// ErrFenced means that the handle is no longer current. The operation was
 	// not applied, and the handle will never work again.
 	ErrFenced = clientapi.ErrFenced

@@ -1,6 +1,9 @@
 package clientapi
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // The error classes of a request. Test for them with errors.Is.
 var (
@@ -8,6 +11,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOutcomeUnknown means that the request may have been applied.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve (O21).
+	ErrRequestIDExpired = fmt.Errorf("%w: request id expired", ErrOutcomeUnknown)
 	// ErrFenced means that the token is not current. The request was not applied.
 	ErrFenced = errors.New("fenced")
 	// ErrStaleGeneration means that the record was acquired with a higher generation.

@@ -106,6 +106,9 @@ type Partition struct {
 	BlockingSources []Incarnation
 	// CopiedConfigNumber is the number under which Voters copied their data.
 	CopiedConfigNumber uint64
+	// PurgeCutoff is the latest deadline, in Unix milliseconds, of a tombstone that may
+	// have been purged (O19). It never falls, and is 0 before format 4.
+	PurgeCutoff int64
 }
 
 // Map is an immutable snapshot. Successive maps share the *Partition values
@@ -134,6 +137,9 @@ func (m *Map) GetFormatVersion() uint32 {
 	}
 	return max(m.Settings.FormatVersion, wire.MinVersion)
 }
+
+// HasPurgeCutoffs reports whether the format has Partition.PurgeCutoff.
+func (m *Map) HasPurgeCutoffs() bool { return m.GetFormatVersion() >= 4 }
 
 // HashKey returns the partition of key.
 func (m *Map) HashKey(key string) PartitionID {

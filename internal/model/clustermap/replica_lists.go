@@ -72,4 +72,7 @@ func (t *replicaLists) codeConfiguration(c *wire.Codec, p *Partition) {
 	if c.Version() >= 3 {
 		wire.Slice(c, &p.BlockingSources, wire.Uint)
 	}
+	if c.Version() >= 4 {
+		wire.Int(c, &p.PurgeCutoff)
+	}
 }

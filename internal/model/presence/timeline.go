@@ -32,10 +32,12 @@ type Timeline struct {
 	maxGap     int64
 	clusterMap *clustermap.Map
 	// confirmedAt is the time of the latest grant whose epoch was that of clusterMap.
-	confirmedAt  int64
-	absences     absences
-	availability availability
-	revision     uint64
+	confirmedAt int64
+	// connectedSince is the time of the first grant after the last gap.
+	connectedSince int64
+	absences       absences
+	availability   availability
+	revision       uint64
 }
 
 // NewTimeline returns the timeline of a process that has no map. More than maxGap
@@ -67,6 +69,9 @@ func (t *Timeline) WithGrant(grant Grant) *Timeline {
 		// Cluster time was stepped back (T8), so the recorded times are in the future.
 		updated = *NewTimeline(time.Duration(t.maxGap) * time.Millisecond).WithMap(t.clusterMap)
 	}
+	if t.IsOutdated(grant.Time) {
+		updated.connectedSince = grant.Time
+	}
 	hasNewAbsence := updated.absences.confirm(grant.Time)
 	hasNewAvailability := updated.availability.confirm(grant, t.IsOutdated(grant.Time))
 	updated.confirmedAt, updated.revision = grant.Time, t.revision
@@ -81,6 +86,9 @@ func (t *Timeline) GetRevision() uint64 { return t.revision }
 
 // GetConfirmedTime returns the time up to which the absences are known to have lasted.
 func (t *Timeline) GetConfirmedTime() int64 { return t.confirmedAt }
+
+// GetConnectedSince returns since when this process has received grants without a gap.
+func (t *Timeline) GetConnectedSince() int64 { return t.connectedSince }
 
 // IsOutdated reports whether the last grant is so long before now that an outage may have followed it.
 func (t *Timeline) IsOutdated(now int64) bool {

@@ -23,6 +23,9 @@ func (c *Core) Submit(request *ownership.Request) {
 	request.ConfirmRead = request.ConfirmRead || c.config.Ownership.ConfirmReads
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()
+	if request.RequestID != "" {
+		c.owner.process.TrackRequestID(request, c.host.Now())
+	}
 	c.submitLocked(request)
 }
 

@@ -71,6 +71,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 			inheritLimits(&next.Inherited, request.Limits)
 		}
 	}
+	d.raisePurgeCutoffs(delta)
 	if d.settings.isRestoreComplete {
 		next.AwaitedBackup = ""
 	}

@@ -111,7 +111,9 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	result, isChanged := l.applyOnce(p, request.RequestID, step{operations: request.Operations, results: request.Results, isAcquire: true, isNewSession: request.Condition.Token == 0})
+	s := step{operations: request.Operations, results: request.Results, isAcquire: true, isNewSession: request.Condition.Token == 0}
+	s.firstSeenAt = l.getFirstSeenTime(request)
+	result, isChanged := l.applyOnce(p, request.RequestID, s)
 	if result != statusApplied {
 		return l.convertStatus(result, request)
 	}

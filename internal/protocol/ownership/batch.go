@@ -56,11 +56,6 @@ func (m *recordMetadata) findBatch(origin clustermap.Incarnation) (completed *co
 	return completed, otherBytes
 }
 
-// isBelowFloor reports whether the record may have run and forgotten forwarded.
-func (m *recordMetadata) isBelowFloor(forwarded *batch) bool {
-	return forwarded.CreatedAt <= m.Floor || forwarded.ConfigNumber <= m.PurgedConfigNumber
-}
-
 // executeBatch runs or replays a forwarded batch, and reports whether it did.
 func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	forwarded, origin := &j.relay.Batch, j.relay.Attempt.Origin
@@ -76,7 +71,7 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	case completed != nil && completed.ID == forwarded.ID:
 		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
 		return true
-	case completed != nil && completed.ID > forwarded.ID, m.isBelowFloor(forwarded):
+	case completed != nil && completed.ID > forwarded.ID, l.isBelowFloor(p, forwarded):
 	case otherBytes >= l.config.MaxCompletedBatchBytes:
 		refusal.Verdict = verdictOverloaded
 	default:

@@ -67,6 +67,7 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	l.stats.LocalOperations++
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
 	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
+	s.token, s.firstSeenAt = request.Token, l.getFirstSeenTime(request)
 	result, isWritten := l.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
 	return l.convertStatus(result, request)
@@ -81,7 +82,7 @@ func (l *Layer) executeCall(p *pipeline, c *call) string {
 	if c.Acknowledged.Token != 0 {
 		l.acknowledgeEvent(p, c.Acknowledged)
 	}
-	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations))}
+	s := step{operations: c.Operations, results: make([]record.Result, len(c.Operations)), token: c.Token, firstSeenAt: c.FirstSeenAt}
 	s.isFenced = c.Fenced || c.ReleasedToken != 0 && !l.releaseToken(p, c.ReleasedToken, c.IsAbandoned)
 	if result, _ := l.applyOnce(p, c.RequestID, s); result != statusApplied {
 		return l.encodeString(&outcome{Status: result})

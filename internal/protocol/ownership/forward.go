@@ -24,7 +24,7 @@ func (l *Layer) startForward(o *origin) {
 	f := &forward{batch: batch{
 		ID:           l.lastID + 1,
 		CreatedAt:    max(l.now.UnixMilli(), o.floor+1),
-		ConfigNumber: l.findPartition(o.key).ConfigNumber,
+		ConfigNumber: l.getBatchConfigNumber(o.key),
 		Turn:         o.queue[0].request.Turn,
 	}}
 	size, hasOrderedRead, justifiesMove := 0, false, false
@@ -37,6 +37,9 @@ func (l *Layer) startForward(o *origin) {
 		next := call{Operations: request.Operations, RequestID: request.RequestID, Fenced: request.Token != 0, Acknowledged: request.Acknowledged, Detached: request.detached}
 		if request.Action == clientapi.Release {
 			next = call{ReleasedToken: request.Token, IsAbandoned: request.IsAbandoned}
+		}
+		if next.RequestID != "" {
+			next.Token, next.FirstSeenAt = request.Token, l.getFirstSeenTime(request)
 		}
 		isRepeatable := next.isRepeatable()
 		size += estimateSize(next.Operations)

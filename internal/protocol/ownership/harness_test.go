@@ -204,7 +204,14 @@ func (c *testCluster) purge() {
 	require.True(c.t, c.stored[testKey].Tombstone)
 	require.LessOrEqual(c.t, c.stored[testKey].Deadline, c.now.UnixMilli())
 	delete(c.stored, testKey)
+	c.commitReconfiguration()
+}
+
+func (c *testCluster) commitReconfiguration() {
 	partition := *c.clusterMap.Partitions[0]
+	if c.clusterMap.HasPurgeCutoffs() {
+		partition.PurgeCutoff = c.now.UnixMilli()
+	}
 	partition.ConfigNumber, partition.CopiedConfigNumber = partition.ConfigNumber+2, partition.ConfigNumber+1
 	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
 }

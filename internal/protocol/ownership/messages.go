@@ -225,6 +225,9 @@ type call struct {
 	// Fenced is set if the request's token is not current. Such a call only
 	// retrieves an earlier result of RequestID, or records the refusal.
 	Fenced bool
+	// Token and FirstSeenAt are those of step. They are 0 without a RequestID, and in format 3.
+	Token       uint64
+	FirstSeenAt int64
 	// ReleasedToken, if not 0, makes the call a release (H10), which is alone in its batch.
 	ReleasedToken uint64
 	IsAbandoned   bool
@@ -236,6 +239,10 @@ func (m *call) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Operations, wire.Struct)
 	wire.String(c, &m.RequestID)
 	wire.Bool(c, &m.Fenced)
+	if m.RequestID != "" && c.Version() >= 4 {
+		wire.Uint(c, &m.Token)
+		wire.Int(c, &m.FirstSeenAt)
+	}
 	if wire.Uint(c, &m.ReleasedToken); m.ReleasedToken != 0 {
 		wire.Bool(c, &m.IsAbandoned)
 	}
@@ -253,9 +260,9 @@ func (m *call) isRepeatable() bool {
 type batch struct {
 	// ID is the id of the batch's first lookup.
 	ID uint64
-	// CreatedAt, in Unix milliseconds, and the partition's configuration ConfigNumber
-	// at that time are compared with the record's floors (O13).
-	CreatedAt    int64
+	// CreatedAt, in Unix milliseconds, is compared with the record's floor (O13).
+	CreatedAt int64
+	// ConfigNumber is the partition's at that time in format 3, and 0 in later formats (O19).
 	ConfigNumber uint64
 	Calls        []call
 	// MayMove lets the owner offer the record instead of running the batch.

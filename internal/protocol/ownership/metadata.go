@@ -14,9 +14,10 @@ type recordMetadata struct {
 	Generation uint64
 	// Floor is the newest creation time of a batch whose stored result was dropped.
 	Floor int64
-	// PurgedConfigNumber is the newest configuration number under which an earlier
-	// tombstone of the key may have been purged, with its stored results.
-	PurgedConfigNumber uint64
+	// RequestFloor is the latest expiry, in Unix milliseconds, of a request id that was
+	// dropped (O21). Format 3 instead stores the newest configuration number under which a
+	// tombstone of the key may have been purged, which as a time precedes every request.
+	RequestFloor uint64
 	// Requests is empty unless the copy comes from a data directory of format 2.
 	Requests []format2Request
 	// Batches has the newest batch of each origin.
@@ -30,7 +31,7 @@ type recordMetadata struct {
 func (m *recordMetadata) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Generation)
 	wire.Int(c, &m.Floor)
-	wire.Uint(c, &m.PurgedConfigNumber)
+	wire.Uint(c, &m.RequestFloor)
 	wire.Slice(c, &m.Requests, wire.Struct)
 	wire.Slice(c, &m.Batches, wire.Struct)
 	// Format 2 ends here.

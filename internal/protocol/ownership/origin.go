@@ -87,7 +87,7 @@ func (l *Layer) advanceOrigin(o *origin) {
 		delete(l.origins, o.key)
 		return
 	}
-	if l.awaitResume(o) || l.findPartition(o.key).Home == 0 {
+	if l.awaitResume(o) || l.findPartition(o.key).Home == 0 || l.lacksCreationTime(o.queue[0].request) {
 		// Nothing is sent, so a request that times out was certainly not applied.
 		o.slot.Release()
 		return

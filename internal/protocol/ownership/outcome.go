@@ -19,6 +19,7 @@ const (
 	statusAnswerFull
 	statusMemoryFull
 	statusTimeAhead
+	statusRequestIDExpired
 )
 
 // outcome is the result of a call, in the form that is sent and remembered.
@@ -62,6 +63,9 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 		return newFencedError(request)
 	case statusRequestIDReused:
 		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", clientapi.ErrRequestIDReused)
+	case statusRequestIDExpired:
+		return fmt.Errorf("%w: the record cannot tell whether an earlier call with this id was applied; this call applied nothing, and neither will a retry",
+			clientapi.ErrRequestIDExpired)
 	case statusRequestLogFull:
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
 			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)

@@ -294,7 +294,7 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 	if !found {
 		// A tombstone and its completed batches may have been purged (O13).
 		p.latest = state{}
-		p.latest.getMetadata().PurgedConfigNumber = l.clusterMap.Partitions[p.entry.partition].CopiedConfigNumber
+		l.setPurgedFloors(p)
 	}
 	p.markChanged()
 	if l.canExecute(p) {

@@ -18,6 +18,8 @@ type Process struct {
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).
 	expiresAt time.Duration
+	// unresolved has the request ids that callers may still repeat (O21).
+	unresolved unresolvedRequests
 }
 
 // CountUnverified returns the number of unverified handles.

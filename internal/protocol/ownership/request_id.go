@@ -55,7 +55,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		return l.applyOperations(p, s)
 	}
 	e := p.entry
-	e.requests.dropExpired(l.now.UnixMilli())
+	l.dropExpiredRequests(p)
 	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations)}
 	if first, following, found := e.requests.findRequest(current.id); found {
 		if !first.fingerprint.matches(current.fingerprint) {
@@ -68,8 +68,13 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
 		return s.copyResults(results)
 	}
-	if results, found := p.latest.findFormat2Results(requestID, s.operations, l.now.UnixMilli()); found {
-		return s.copyResults(results)
+	switch {
+	case l.mayHaveForgotten(p, s.firstSeenAt), p.latest.containsFormat2RequestID(requestID, l.now.UnixMilli()):
+		return statusRequestIDExpired, false
+	case s.token != 0 && e.requests.hasRefusal(current.id, s.token):
+		return statusFenced, false
+	case s.isFenced:
+		return l.refuseFencedRequest(p, current.id, s.token), false
 	}
 	s.hasRequestID = true
 	previous := p.latest.record
@@ -77,9 +82,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		return result, false // O15
 	}
 	// Any other failure is logged, or a delayed first attempt could still succeed.
-	if e.requests == nil {
-		e.requests = new(requestLog)
-	}
+	e.startRequestLog()
 	l.logRequest(p, current, &s, previous)
 	p.markChanged()
 	return statusApplied, true

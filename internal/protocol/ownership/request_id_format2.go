@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -23,35 +22,20 @@ func (r *format2Request) Code(c *wire.Codec) {
 	wire.String(c, &r.Outcome)
 }
 
-// findFormat2Results returns the first results of requestID. They are empty if they
-// cannot belong to operations.
-func (s *state) findFormat2Results(requestID string, operations []record.Operation, now int64) (results []record.Result, found bool) {
-	if s.decoded == nil && !hasFormat2Requests(s.metadata) {
-		return nil, false
+// containsFormat2RequestID reports whether format 2 has stored requestID. Without a fingerprint,
+// a repeat cannot be told from another write, so neither may succeed.
+func (s *state) containsFormat2RequestID(requestID string, now int64) bool {
+	if !hasFormat2Requests(s.metadata) {
+		return false
 	}
-	stored := s.getMetadata().Requests
-	// Each attempt of an Update had an id of its own, and the next followed a conflict.
-	isUpdate := len(operations) > 0 && operations[len(operations)-1].Kind == record.KindReplace
-	for attempt := 0; attempt == 0 || isUpdate && len(stored) > 0; attempt++ {
-		id := requestID
-		if isUpdate {
-			digest := sha256.Sum256(fmt.Appendf(nil, "update %d %s", attempt, requestID))
-			id = string(digest[:])
-		}
-		index := slices.IndexFunc(stored, func(r format2Request) bool { return r.ID == id && r.ExpiresAt > now })
-		// The entries of earlier attempts expire first.
-		const maxExpiredAttempts = 8
-		if index < 0 && attempt >= maxExpiredAttempts {
-			break
-		}
-		if index < 0 {
-			continue
-		}
-		if first := mustDecodeOutcome(stored[index].Outcome); first.Status == statusApplied && !record.HasFailedGuard(first.Results) {
-			return keepIfReadsAreValid(first.Results, operations), true
-		}
+	// Each attempt of an Update had an id of its own. All but the first held a turn, and so rarely failed.
+	const maxUpdateAttempts = 8
+	ids := []string{requestID}
+	for attempt := range maxUpdateAttempts {
+		digest := sha256.Sum256(fmt.Appendf(nil, "update %d %s", attempt, requestID))
+		ids = append(ids, string(digest[:]))
 	}
-	return nil, false
+	return slices.ContainsFunc(s.getMetadata().Requests, func(r format2Request) bool { return r.ExpiresAt > now && slices.Contains(ids, r.ID) })
 }
 
 // hasFormat2Requests reports whether the fourth varint of metadata, which counts
@@ -68,14 +52,4 @@ func hasFormat2Requests(metadata string) bool {
 		}
 	}
 	return false
-}
-
-// keepIfReadsAreValid keeps the result of another command from being decoded as a record.
-func keepIfReadsAreValid(results []record.Result, operations []record.Operation) []record.Result {
-	for index := range min(len(results), len(operations)) {
-		if operations[index].Kind == record.KindRead && results[index].Record().Validate() != nil {
-			return nil
-		}
-	}
-	return results
 }

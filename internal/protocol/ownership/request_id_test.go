@@ -4,10 +4,13 @@ import (
 	"crypto/sha256"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -42,23 +45,136 @@ func TestRequestIDOfOtherOperationsIsRejected(t *testing.T) {
 	require.Equal(t, "1", c.execute(nodeA, record.Get()).Value)
 }
 
-func TestRequestIDsOfFormat2AreHonoured(t *testing.T) {
+func TestRequestIDOfFormat2NeitherSucceedsNorRunsAgain(t *testing.T) {
 	c := newTestCluster(t)
-	var metadata recordMetadata
-	addRequest := func(id []byte, stored outcome) {
-		metadata.Requests = append(metadata.Requests, format2Request{string(id), c.now.UnixMilli() + 30_000, string(wire.Append(nil, &stored))})
+	updateID, expiresAt := sha256.Sum256([]byte("update 1 updated")), c.now.UnixMilli()+30_000
+	metadata := recordMetadata{Requests: []format2Request{{ID: string(updateID[:]), ExpiresAt: expiresAt}, {ID: "applied", ExpiresAt: expiresAt}}}
+	for index := range metadata.Requests {
+		metadata.Requests[index].Outcome = string(wire.Append(nil, &outcome{Results: []record.Result{{Applied: true}}}))
 	}
-	firstAttempt, secondAttempt := sha256.Sum256([]byte("update 0 updated")), sha256.Sum256([]byte("update 1 updated"))
-	addRequest(firstAttempt[:], outcome{Results: []record.Result{{Failure: record.FailureRevisionMismatch}, {}}})
-	addRequest(secondAttempt[:], outcome{Results: []record.Result{{}, {Applied: true}}})
-	addRequest([]byte("applied"), outcome{Results: []record.Result{{Applied: true, Number: 7}}})
-	addRequest([]byte("fenced"), outcome{Status: statusFenced})
 	c.stored[testKey] = versioned.Copy{Metadata: string(wire.Append(nil, &metadata))}
 
-	update := makeRequestWithID("updated", record.RejectAnyRevision(), record.Replace(""))
-	require.True(t, c.requireSuccess(c.call(nodeA, update)).Results[1].Applied)
-	require.Equal(t, int64(7), c.requireSuccess(c.call(nodeA, makeRequestWithID("applied", record.Increment(1)))).Results[0].Number)
-	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("fenced", record.Increment(1)))).Results[0].Number)
+	for _, id := range []string{"applied", "updated"} {
+		require.ErrorIs(t, c.call(nodeA, makeRequestWithID(id, record.Increment(1))).Err, clientapi.ErrRequestIDExpired)
+	}
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, makeRequestWithID("new", record.Increment(1)))).Results[0].Number)
+}
+
+func TestRaceRepeatOnOtherNodePrecedesFirstAttempt(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	request := makeRequestWithID("id", record.Increment(1))
+	request.Token = handle.Token()
+	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrFenced)
+
+	for range 3 {
+		c.runFor(2 * DefaultConfig().RetryWindow)
+		c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Set("0", 0))))
+		require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrFenced)
+	}
+
+	request.Token = c.acquire(nodeB).Token()
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+	c.runFor(2 * DefaultConfig().RetryWindow)
+	c.execute(nodeB, record.Increment(1))
+	require.Empty(t, c.stored[testKey].Log.Data, "the refusal ends with its token")
+}
+
+func TestRequestIDOutlastsOutageByOneWindow(t *testing.T) {
+	c := newTestCluster(t)
+	window, request := DefaultConfig().RetryWindow, makeRequestWithID("id", record.Increment(1))
+	c.acquire(nodeA)
+	c.requireSuccess(c.call(nodeA, request))
+	c.isLeaderless = true
+	c.runFor(time.Hour)
+	c.execute(nodeA, record.Increment(1))
+	c.isLeaderless = false
+
+	c.runFor(window * 3 / 4)
+	c.execute(nodeA, record.Increment(1))
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+
+	c.runFor(window / 2)
+	c.execute(nodeA, record.Increment(1))
+	require.Empty(t, c.stored[testKey].Log.Data)
+}
+
+func TestRequestIDIsKeptUntilItCommits(t *testing.T) {
+	c := newTestCluster(t)
+	request := makeRequestWithID("id", record.Increment(1))
+	c.acquire(nodeA)
+	c.nodes[nodeA].isQuorumBlocked = true
+	c.submit(nodeA, request)
+	c.runFor(2 * DefaultConfig().RetryWindow)
+
+	repeat := c.submit(nodeA, request)
+	c.nodes[nodeA].isQuorumBlocked = false
+	c.runUntilIdle()
+	require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
+}
+
+func TestRequestIDsOfLongOutageLeaveRoomForNewOnes(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
+	c.acquire(nodeA)
+	c.isLeaderless = true
+	for index := range 100 {
+		c.requireSuccess(c.call(nodeA, makeRequestWithID(strconv.Itoa(index), record.Increment(1))))
+		c.tick(DefaultConfig().RetryWindow / 4)
+	}
+}
+
+func TestRepeatOfForgottenRequestIDHasUnknownOutcome(t *testing.T) {
+	for _, isPurged := range []bool{false, true} {
+		c := newTestCluster(t)
+		request := makeRequestWithID("id", record.Increment(1))
+		request.FirstSeenAt = c.now
+		c.requireSuccess(c.call(nodeA, request))
+		c.runFor(2 * DefaultConfig().RetryWindow)
+		c.execute(nodeA, record.Delete())
+		if c.expel(nodeA); isPurged {
+			c.purge()
+		}
+
+		c.acquire(nodeB)
+		for _, origin := range []clustermap.Incarnation{nodeB, nodeC} {
+			require.ErrorIs(t, c.call(origin, request).Err, clientapi.ErrRequestIDExpired)
+		}
+		require.False(t, c.execute(nodeB, record.Get()).Found)
+	}
+}
+
+func TestLateRequestIDRunsIfRecordHasForgottenNoneAsRecent(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("earlier", record.Increment(1))))
+	c.runFor(DefaultConfig().RetryWindow / 2)
+	request := makeRequestWithID("id", record.Increment(1))
+	request.FirstSeenAt = c.now
+	c.runFor(time.Hour)
+	c.execute(nodeA, record.Increment(1))
+
+	require.Equal(t, int64(3), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+}
+
+func TestProcessRemembersRequestIDWhileItIsRetried(t *testing.T) {
+	var process Process
+	var now clock.Instant
+	completeCall := func(id string, err error) clock.Instant {
+		now.Monotonic++
+		request := &Request{RequestID: id, Err: err, Done: func(*Request) {}}
+		process.TrackRequestID(request, now)
+		request.Done(request)
+		return request.FirstSeenAt
+	}
+	first := completeCall("retried", clientapi.ErrOutcomeUnknown)
+	for index := range 3 * maxUnresolvedRequests {
+		if completeCall(strconv.Itoa(index), clientapi.ErrUnavailable); index%(maxUnresolvedRequests/2) == 0 {
+			require.Equal(t, first, completeCall("retried", clientapi.ErrUnavailable))
+		}
+	}
+	require.LessOrEqual(t, len(process.unresolved.recent)+len(process.unresolved.older), 2*maxUnresolvedRequests)
+
+	require.Equal(t, first, completeCall("retried", nil))
+	require.NotEqual(t, first, completeCall("retried", nil))
 }
 
 func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {
@@ -66,7 +182,7 @@ func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {
 	log := &requestLog{end: 1<<32 - 5000} // The index's offsets wrap around.
 	for now := range int64(entryCount) {
 		id := strconv.FormatInt(now, 10)
-		log.dropExpired(now)
+		log.dropOldest(now, 0)
 		log.appendRequest(loggedRequest{id: computeIDDigest(id), expiresAt: now + window, outcome: id})
 		if now%300 == 0 {
 			log = openRequestLog(log.getLatest())

@@ -17,7 +17,8 @@ import (
 //	| id digest | shape | arguments | expires at | outcome length | outcome |
 //	+-----------+-------+-----------+------------+----------------+---------+
 //
-// The expiry, in Unix milliseconds, and the length are unsigned varints. undo.go adds entries without an id.
+// The expiry, in Unix milliseconds, and the length are unsigned varints. undo.go adds entries
+// without an id, and request_refusal.go entries without an outcome.
 type requestLog struct {
 	// committed belongs to the entry's committed copy, and the rest to its latest state.
 	committed versioned.Log
@@ -25,6 +26,8 @@ type requestLog struct {
 	data       []byte
 	end        uint64
 	lastExpiry int64
+	// droppedExpiry is that of the last entry dropped since the last write, or 0.
+	droppedExpiry int64
 	// offsets maps each id to its entry's offset in the stream. It is nil for a short log.
 	offsets map[idDigest]uint32
 	undo    undoChain
@@ -74,6 +77,14 @@ func openRequestLog(stored versioned.Log) *requestLog {
 		r.lastExpiry, rest = logged.expiresAt, following
 	}
 	return r
+}
+
+// startRequestLog returns the log of e, which it creates if there is none.
+func (e *entry) startRequestLog() *requestLog {
+	if e.requests == nil {
+		e.requests = new(requestLog)
+	}
+	return e.requests
 }
 
 func (r *requestLog) isEmpty() bool { return r == nil || len(r.data) == 0 }
@@ -157,16 +168,19 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 	r.end += uint64(len(r.data) - previousBytes)
 }
 
-// dropExpired removes the entries whose window ended by now, in Unix milliseconds.
-func (r *requestLog) dropExpired(now int64) {
-	for !r.isEmpty() {
-		oldest, rest := cutLoggedRequest(r.data)
-		if oldest.expiresAt > now {
-			return
-		}
-		delete(r.offsets, oldest.id)
-		if r.data = rest; len(rest) == 0 {
-			r.data, r.offsets = nil, nil
-		}
+// dropOldest removes the first entry if it has expired by now, in Unix milliseconds, and
+// the log is longer than keptBytes.
+func (r *requestLog) dropOldest(now int64, keptBytes uint64) (oldest loggedRequest, isDropped bool) {
+	if uint64(len(r.data)) <= keptBytes {
+		return oldest, false
 	}
+	oldest, rest := cutLoggedRequest(r.data)
+	if oldest.expiresAt > now {
+		return oldest, false
+	}
+	delete(r.offsets, oldest.id)
+	if r.data, r.droppedExpiry = rest, oldest.expiresAt; len(rest) == 0 {
+		r.data, r.offsets = nil, nil
+	}
+	return oldest, true
 }

@@ -48,13 +48,14 @@ func (p *pipeline) markChanged() {
 // encodeState returns the copy of the latest state that voters store.
 func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	s, requests := &p.latest, p.entry.requests
-	requests.dropExpired(l.now.UnixMilli())
+	l.dropExpiredRequests(p)
+	l.storeRequestFloor(p)
 	if e := p.entry; e.hasReplacedTokens && e.handle != nil {
 		e.hasReplacedTokens = false
 		s.confirmToken()
 	}
 	// Metadata this short is not worth decoding to look for expired batches.
-	const maxUntrimmedBytes = 36
+	const maxUntrimmedBytes = 46
 	isTombstone := !s.record.Exists()
 	if s.decoded != nil || isTombstone || len(s.metadata) > maxUntrimmedBytes {
 		s.getMetadata().dropExpired(l.now.UnixMilli())
@@ -68,6 +69,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	}
 	if isTombstone {
 		copied.Deadline = max(requests.getLastExpiry(), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
+		copied.Deadline = max(copied.Deadline, l.getFloorDeadline(s.decoded, p.entry.partition))
 		if s.decoded.Generation != 0 {
 			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))
 		}

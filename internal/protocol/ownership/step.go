@@ -14,6 +14,9 @@ type step struct {
 	isAcquire    bool
 	isNewSession bool
 	hasRequestID bool
+	// token is the request's, or 0. firstSeenAt is the result of getFirstSeenTime at its origin.
+	token       uint64
+	firstSeenAt int64
 }
 
 // applyOperations runs s on the latest record, and reports whether that has changed.

@@ -31,6 +31,19 @@ func TestPurgeWaitsForCommitAndDeadline(t *testing.T) {
 	c.requireHeld("abc", "key", noCopy)
 }
 
+func TestPurgeStopsAtCutoff(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	c.applyDelta(clustermap.Delta{Settings: &clustermap.Settings{PartitionCount: 1, FormatVersion: 4}})
+	tombstone := makeTombstone(1, 1)
+	tombstone.Deadline = c.now.Milliseconds()
+	c.write("abc", "key", tombstone)
+	for index, expected := range []versioned.Copy{tombstone, noCopy} {
+		c.changePartitions(func(p *clustermap.Partition) { p.PurgeCutoff = tombstone.Deadline - 1 + int64(index) })
+		c.reconfigure("abc")
+		c.requireHeld("abc", "key", expected)
+	}
+}
+
 func TestPurgeNeedsExactVersionInEveryList(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	c.write("abc", "purged", makeTombstone(1, 1))

@@ -28,13 +28,17 @@ type purgeTask struct {
 }
 
 // listTombstones fixes the list that goes with the sync mark number, and returns
-// its cost. It omits tombstones whose Deadline has not passed, and those with a Holder (H13).
+// its cost. It omits tombstones whose Deadline has not passed or exceeds the cutoff (O19),
+// and those with a Holder (H13).
 func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) (cost int) {
-	now := v.host.Now().UnixMilli()
+	maxDeadline := v.host.Now().UnixMilli()
+	if v.clusterMap.HasPurgeCutoffs() {
+		maxDeadline = min(maxDeadline, v.clusterMap.Partitions[partition].PurgeCutoff)
+	}
 	var tombstones []KeyVersion
 	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
 		cost++
-		if header.Tombstone && header.Holder == 0 && header.Deadline <= now {
+		if header.Tombstone && header.Holder == 0 && header.Deadline <= maxDeadline {
 			tombstones = append(tombstones, KeyVersion{Key: key, Version: header.Version})
 		}
 		return true

@@ -41,11 +41,11 @@ func runOnEveryFormat(t *testing.T, test func(t *testing.T, clusterDirectory str
 func TestClusterOpensDataDirectoriesOfEveryFormat(t *testing.T) {
 	runOnEveryFormat(t, func(t *testing.T, clusterDirectory string, format, nodeCount int) {
 		configs := makeConfigs(t, clusterDirectory, nodeCount)
-		t.Run("first start", func(t *testing.T) { requireMetadata(t, startCluster(t, configs)) })
+		t.Run("first start", func(t *testing.T) { requireMetadata(t, startCluster(t, configs), format) })
 		// The logs now have entries of both formats.
 		t.Run("second start", func(t *testing.T) {
 			reader := startCluster(t, configs)
-			requireMetadata(t, reader)
+			requireMetadata(t, reader, format)
 			requireRecords(t, reader)
 			if format >= firstSessionFormat {
 				requireQueues(t, reader)
@@ -91,12 +91,17 @@ func TestNodeRefusesUnsupportedFormats(t *testing.T) {
 }
 
 // requireMetadata checks the request ids and generations, which a backup omits.
-func requireMetadata(t *testing.T, reader *roamkv.Node) {
+func requireMetadata(t *testing.T, reader *roamkv.Node, format int) {
 	ctx := t.Context()
+	expectedCount, expectedErr := 7, error(nil)
+	if format == 2 {
+		// Its ids have no fingerprint, so a repeat looks like another write.
+		expectedCount, expectedErr = 0, roamkv.ErrRequestIDExpired
+	}
 	count, err := reader.Increment(ctx, "counter", "count", 7, roamkv.WithRequestID(requestID))
-	require.NoError(t, err)
-	require.EqualValues(t, 7, count, "the request id must prevent a second increment")
-	require.NoError(t, reader.Set(ctx, "deleted", "value", roamkv.WithRequestID(requestID)))
+	require.ErrorIs(t, err, expectedErr)
+	require.EqualValues(t, expectedCount, count, "the request id must prevent a second increment")
+	require.ErrorIs(t, reader.Set(ctx, "deleted", "value", roamkv.WithRequestID(requestID)), expectedErr)
 	deleted, err := reader.Get(ctx, "deleted")
 	require.NoError(t, err)
 	require.False(t, deleted.Exists(), "the tombstone's request id must prevent a second write")

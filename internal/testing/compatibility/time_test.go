@@ -29,6 +29,6 @@ func TestFirstStartOnFormat2IgnoresOneWrongClock(t *testing.T) {
 	now, err := nodes[0].ClusterTime(ctx)
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now(), now, testcluster.Timeout)
-	requireMetadata(t, nodes[0])
+	requireMetadata(t, nodes[0], 2)
 	requireRecords(t, nodes[0])
 }

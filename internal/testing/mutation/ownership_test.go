@@ -238,7 +238,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 a tombstone drops its request log", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership/state.go", "requests.dropExpired(", "if !s.record.Exists() { requests.dropExpired(1 << 62) }; requests.dropExpired("),
+		replaceText("protocol/ownership/state.go", "l.storeRequestFloor(p)", "if !s.record.Exists() && requests != nil { requests.data, requests.offsets = nil, nil }"),
 	},
 	{
 		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
@@ -249,8 +249,56 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/ownership/request_id.go", "record.HasFailedGuard(s.results) {", "!p.isDirty {"),
 	},
 	{
-		"O15 a fenced request is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
-		replaceText("protocol/ownership/request_id.go", "result != statusApplied ||", "result > statusFenced ||"),
+		"O15 a refusal applies to every token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
+		replaceText("protocol/ownership/request_refusal.go", "^token)", "^1)"),
+	},
+	{
+		"O15 the refusal of a live token is not logged", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
+		forceTrue("protocol/ownership/request_refusal.go", "!p.latest.mayAcceptToken(token)"),
+	},
+	{
+		"O15 a refusal expires before its token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
+		skipStatement("protocol/ownership/request_retention.go", "l.logRefusal(p, dropped)"),
+	},
+	{
+		"O19 a reconfiguration makes a new batch doubtful", "ownership.TestRaceReconfigurationCommitsDuringFirstWrite",
+		replaceText("protocol/ownership/forward.go", "l.getBatchConfigNumber(o.key)", "l.findPartition(o.key).ConfigNumber"),
+	},
+	{
+		"O19 a tombstone is purged before its floor", "ownership.TestRaceBatchOfFastClockFollowsPurge",
+		replaceText("protocol/ownership/state.go", "l.getFloorDeadline(s.decoded, p.entry.partition)", "0"),
+	},
+	{
+		"O19 a batch of format 3 is judged by the cutoff", "ownership.TestRaceBatchOfFormat3FollowsPurge",
+		forceFalse("protocol/ownership/purge_cutoff.go", "forwarded.ConfigNumber != 0"),
+	},
+	{
+		"O19 a purge exceeds the cutoff", "replication.TestPurgeStopsAtCutoff",
+		forceFalse("protocol/replication/purge.go", "v.clusterMap.HasPurgeCutoffs()"),
+	},
+	{
+		"O19 an unsynchronized origin forwards", "ownership.TestUnsynchronizedOriginForwardsNothing",
+		forceFalse("protocol/ownership/purge_cutoff.go", "!l.now.IsSynchronized()"),
+	},
+	{
+		"O20 an uncommitted request id expires", "ownership.TestRequestIDIsKeptUntilItCommits",
+		replaceText("protocol/ownership/request_retention.go", "requests.end - p.getBase().Log.End", "uint64(0)"),
+	},
+	{
+		"O20 a request id expires in an outage", "ownership.TestRequestIDOutlastsOutageByOneWindow simulator.TestRequestIDOutlastsOutage",
+		forceFalse("protocol/ownership/request_retention.go", "l.followsOutage(p.entry)"),
+	},
+	{
+		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
+		forceTrue("protocol/membership/purge_cutoff.go", "now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds()"),
+	},
+	{
+		"O21 a forgotten request id runs again", "ownership.TestRepeatOfForgottenRequestIDHasUnknownOutcome",
+		skipStatement("protocol/ownership/state.go", "l.storeRequestFloor(p)"),
+	},
+	{
+		"O21 a process forgets its failed request ids", "simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
+		skipStatement("protocol/ownership/unresolved.go", "u.addFailure(id, request.FirstSeenAt)"),
 	},
 	{
 		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",
@@ -286,11 +334,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O13 a dropped batch raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
-		forceFalse("protocol/ownership/batch.go", "forwarded.CreatedAt <= m.Floor"),
+		forceFalse("protocol/ownership/purge_cutoff.go", "forwarded.CreatedAt <= m.Floor"),
 	},
 	{
 		"O13 a purge raises no floor", "ownership.TestRaceForwardIsRetriedAfterItsResultsAreDropped",
-		forceFalse("protocol/ownership/batch.go", "forwarded.ConfigNumber <= m.PurgedConfigNumber"),
+		skipStatement("protocol/ownership/owner.go", "l.setPurgedFloors(p)"),
 	},
 	{
 		"O6 a full node refuses to replace its own handle", "ownership.TestFullNodeReplacesItsOwnHandle",

@@ -285,7 +285,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R9 a purge ignores the retry window", "replication.TestPurgeWaitsForCommitAndDeadline",
-		forceTrue("protocol/replication/purge.go", "header.Deadline <= now"),
+		forceTrue("protocol/replication/purge.go", "header.Deadline <= maxDeadline"),
 	},
 	{
 		"R10 voters share a zone", "placement.TestBalanceThroughJoinAndLoss",

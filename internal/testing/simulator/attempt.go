@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,8 @@ func (h *history) submit(p *process, o *operation, timeout time.Duration, then f
 		a.finish(parseRecord(current), nil)
 		return a
 	}
+	o.firstProcess = cmp.Or(o.firstProcess, p)
+	o.hasOtherProcess = o.hasOtherProcess || p != o.firstProcess
 	a.request = o.buildRequest()
 	a.request.Timeout, a.request.Done = timeout, a.handleDone
 	if o.action == actionAcquire {
@@ -97,7 +100,7 @@ func (a *attempt) handleDone(request *ownership.Request) {
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *attempt) bool { return other == a })
 	p.step.completed = append(p.step.completed, a)
-	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute &&
+	if errors.Is(request.Err, clientapi.ErrFenced) && request.Action == clientapi.Execute && !a.operation.hasOtherProcess && // O15
 		slices.ContainsFunc(p.handles, func(h *ownership.Handle) bool {
 			return h.Key() == request.Key && h.Token() == request.Token && h.LossReason() == clientapi.NotLost
 		}) {
@@ -132,6 +135,7 @@ func (a *attempt) finish(returned result, err error) {
 		o.result, o.err, o.outcome = returned, err, a.classify(err)
 		a.history.recordReturn(o)
 	}
+	o.checkRefusalIsFinal(c)
 	if o.condition.Token != 0 && errors.Is(err, clientapi.ErrFenced) {
 		a.history.checkRefusal(o)
 	}

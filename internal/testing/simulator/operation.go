@@ -100,6 +100,11 @@ type operation struct {
 
 	// isScan marks a read that observes only the value.
 	isScan bool
+	// firstProcess received the first attempt, and hasOtherProcess is set once another has received one.
+	firstProcess    *process
+	hasOtherProcess bool
+	// refusedToken is the token under which a concurrent repeat was fenced, or 0.
+	refusedToken uint64
 	// followsAcquire is set if an acquire of the key may have run before the operation.
 	followsAcquire bool
 

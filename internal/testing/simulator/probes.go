@@ -30,6 +30,25 @@ func (w *workload) reuseRequestID(p *process, o *operation) {
 	})
 }
 
+// repeatWithoutHandle sends o, whose handle is on another process, to p as well. It races
+// with the attempt that follows.
+func (w *workload) repeatWithoutHandle(p *process, o *operation) {
+	request := o.buildRequest()
+	request.Turn, o.hasOtherProcess = clientapi.NoTurn, true
+	p.submitUnchecked(request, func(err error) {
+		if errors.Is(err, clientapi.ErrFenced) {
+			o.refusedToken = request.Token
+			o.checkRefusalIsFinal(w.cluster)
+		}
+	})
+}
+
+func (o *operation) checkRefusalIsFinal(c *cluster) {
+	if o.refusedToken != 0 && o.refusedToken == o.token && o.result.isApplied {
+		c.fail("O15: %v was applied, although a repeat was fenced", o)
+	}
+}
+
 // repeatRestore asserts that a cluster that serves clients refuses the requests of a restore (M10).
 func (w *workload) repeatRestore(p *process, key string) {
 	p.submitUnchecked(ownership.Request{Key: key, IsRestore: true, Operations: []record.Operation{record.Read()}}, func(err error) {

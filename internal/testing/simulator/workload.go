@@ -277,6 +277,11 @@ var outcomeCounters = [...]string{
 func (w *workload) runAttempt(p *process, o *operation, attemptNumber int, then func()) {
 	lease := w.settings.leaseDuration
 	timeout := drawOne(w.random, 0, lease, lease/4, time.Millisecond+w.drawSkewedDuration(lease))
+	if o.hasID && o.token != 0 && attemptNumber == 1 && w.drawChance(0.2) {
+		if other := w.drawProcess(); other != nil && other != p && other.step.before.installed.GetFormatVersion() >= 4 {
+			w.repeatWithoutHandle(other, o)
+		}
+	}
 	pending := w.history.submit(p, o, timeout, func() {
 		isFinal := o.err == nil && !w.drawChance(0.1)
 		if next := w.drawProcess(); o.hasID && !isFinal && next != nil && attemptNumber < maxAttempts {

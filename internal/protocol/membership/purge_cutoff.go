@@ -1,0 +1,21 @@
+package membership
+
+import "github.com/roamkv/roamkv/internal/model/clustermap"
+
+// raisePurgeCutoffs lets the partitions that delta changes purge the tombstones that are
+// due (O19). It skips those that have just had an outage, because clients have yet to
+// repeat the request ids in those tombstones (O20).
+func (d *leader) raisePurgeCutoffs(delta *clustermap.Delta) {
+	if !d.getMap().HasPurgeCutoffs() {
+		return
+	}
+	// The default is a minute, which exceeds the lifetime of a request id.
+	delay := d.layer.config.Placement.RepairInterval / 10
+	timeline := d.layer.GetTimeline()
+	now := timeline.GetConfirmedTime()
+	for index := range delta.Partitions {
+		if change := &delta.Partitions[index]; now >= timeline.GetAvailableSince(change.ID)+delay.Milliseconds() {
+			change.Partition.PurgeCutoff = max(change.Partition.PurgeCutoff, now)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package ownership
+
+import (
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file keeps a record's floors valid across the purge of its tombstone (O19).
+//
+// Format 3 has no cutoff. It compares configuration numbers instead, and so doubts every
+// batch that is older than the last reconfiguration.
+
+// setPurgedFloors starts the metadata of a record whose load found nothing.
+func (l *Layer) setPurgedFloors(p *pipeline) {
+	m, partition := p.latest.getMetadata(), l.clusterMap.Partitions[p.entry.partition]
+	if !l.clusterMap.HasPurgeCutoffs() {
+		m.RequestFloor = partition.CopiedConfigNumber
+		return
+	}
+	m.Floor, m.RequestFloor = max(0, partition.PurgeCutoff-l.config.BatchWindow.Milliseconds()), uint64(partition.PurgeCutoff)
+}
+
+// getFloorDeadline returns the lowest cutoff from which setPurgedFloors covers the floor
+// and the batches of m, or 0 if the cutoff of partition does.
+func (l *Layer) getFloorDeadline(m *recordMetadata, partition clustermap.PartitionID) int64 {
+	floor, deadline := m.Floor, int64(m.RequestFloor)
+	for index := range m.Batches {
+		floor = max(floor, m.Batches[index].CreatedAt)
+	}
+	if floor != 0 {
+		deadline = max(deadline, floor+l.config.BatchWindow.Milliseconds())
+	}
+	if !l.clusterMap.HasPurgeCutoffs() || deadline <= l.clusterMap.Partitions[partition].PurgeCutoff {
+		return 0
+	}
+	return deadline
+}
+
+// getBatchConfigNumber returns the ConfigNumber of a new batch for key.
+func (l *Layer) getBatchConfigNumber(key string) uint64 {
+	if l.clusterMap.HasPurgeCutoffs() {
+		return 0
+	}
+	return l.findPartition(key).ConfigNumber
+}
+
+// isBelowFloor reports whether the record may have run and forgotten forwarded (O13).
+func (l *Layer) isBelowFloor(p *pipeline, forwarded *batch) bool {
+	m := p.latest.getMetadata()
+	purgedConfigNumber := m.RequestFloor
+	if l.clusterMap.HasPurgeCutoffs() {
+		purgedConfigNumber = l.clusterMap.Partitions[p.entry.partition].CopiedConfigNumber
+	}
+	return forwarded.CreatedAt <= m.Floor || forwarded.ConfigNumber != 0 && forwarded.ConfigNumber <= purgedConfigNumber
+}
+
+// lacksCreationTime reports whether request must wait for cluster time before it is forwarded (T3).
+func (l *Layer) lacksCreationTime(request *Request) bool {
+	return request.Action != clientapi.Acquire && !l.now.IsSynchronized()
+}

@@ -1,0 +1,57 @@
+package ownership
+
+import (
+	"encoding/binary"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// This file makes the refusal of a live token final for its request id (O15). A node
+// without the handle refuses the token, but the node with the handle may still hold an
+// earlier attempt of the request.
+//
+// A refusal is an entry of the request log. Its id combines the request id and the token,
+// so that the id stays usable under other tokens. Its fingerprint holds the token.
+
+func combineWithToken(id idDigest, token uint64) idDigest {
+	binary.LittleEndian.PutUint64(id[:], binary.LittleEndian.Uint64(id[:])^token)
+	return id
+}
+
+// getRefusedToken returns 0 unless r is a refusal.
+func (r *loggedRequest) getRefusedToken() uint64 {
+	if r.outcome != "" || r.getUndoKind() != notUndo {
+		return 0
+	}
+	return uint64(r.fingerprint.shape)<<32 | uint64(r.fingerprint.arguments)
+}
+
+func (r *requestLog) hasRefusal(id idDigest, token uint64) bool {
+	_, _, found := r.findRequest(combineWithToken(id, token))
+	return found
+}
+
+// mayAcceptToken reports whether token is live, or could be again after a withdrawal (H22).
+func (s *state) mayAcceptToken(token uint64) bool {
+	condition := clientapi.Condition{Token: token}
+	return token != 0 && (s.checkAcquire(condition, 0).Cause == notRefused || s.mayAcceptLater(condition, 0))
+}
+
+// refuseFencedRequest logs the refusal if token is live. Refusals may outlast
+// Config.RetryWindow, so they are limited like the ids that an outage retains.
+func (l *Layer) refuseFencedRequest(p *pipeline, id idDigest, token uint64) status {
+	if !p.latest.mayAcceptToken(token) {
+		return statusFenced
+	}
+	if uint64(len(p.entry.requests.getLatest().Data)) >= l.getMaxRetainedLogBytes() {
+		return statusRequestLogFull
+	}
+	l.logRefusal(p, loggedRequest{id: combineWithToken(id, token), fingerprint: fingerprint{uint32(token >> 32), uint32(token)}})
+	p.markChanged()
+	return statusFenced
+}
+
+func (l *Layer) logRefusal(p *pipeline, refused loggedRequest) {
+	refused.expiresAt = l.addMilliseconds(l.config.RetryWindow)
+	p.entry.startRequestLog().appendRequest(refused)
+}
