@@ -55,6 +55,8 @@ type Deployment interface {
 // are its records and handles.
 type Client interface {
 	WaitUntilReady(ctx context.Context) error
+	// WaitForCapacity waits until a server should accept another connection.
+	WaitForCapacity(ctx context.Context) error
 	// SelectKey returns the record with key, for calls that check no token.
 	SelectKey(key string) Record
 	// Acquire takes the record over. The record need not exist, and an equal

@@ -35,7 +35,7 @@ func newPool(run func(*operation)) *pool {
 	return p
 }
 
-// submit must be called from one goroutine.
+// submit waits while maxGoroutineCount operations run.
 func (p *pool) submit(op operation) {
 	p.mutex.Lock()
 	for len(p.idle) == 0 && p.goroutineCount == maxGoroutineCount {

@@ -36,6 +36,8 @@ type generator struct {
 	// latest reading of the real time. Both count from start.
 	cursor, elapsed time.Duration
 	isInOutage      bool
+	// listenQueue has the first operations of the connections that are not yet accepted.
+	listenQueue deviceQueue
 
 	requestSelector, lockSelector selector
 }
@@ -109,7 +111,7 @@ func (g *generator) issueSchedule(ctx context.Context, steps *schedule.Reader) e
 		if err := g.waitUntil(ctx, step.At); err != nil {
 			return err
 		}
-		g.issueStep(step)
+		g.issueStep(ctx, step)
 	}
 }
 
@@ -187,7 +189,7 @@ func (g *generator) issueHotOperation(hot *workload.HotKeys) {
 	g.pool.submit(op)
 }
 
-func (g *generator) issueStep(step schedule.Step) {
+func (g *generator) issueStep(ctx context.Context, step schedule.Step) {
 	op := operation{kind: step.Kind, key: step.Key, scheduledAt: g.start + step.At}
 	switch step.Action {
 	case schedule.Connect, schedule.Create:
@@ -195,7 +197,7 @@ func (g *generator) issueStep(step schedule.Step) {
 		if step.Action == schedule.Create {
 			op.class, op.kind = history.ClassCreate, history.KindUpdate
 		}
-		g.submitToSession(&op)
+		g.submitConnection(ctx, op)
 	case schedule.Disconnect, schedule.DisconnectAndWrite:
 		if op.session = g.connected.remove(step.Key); op.session == nil {
 			return

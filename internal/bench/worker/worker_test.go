@@ -1,13 +1,17 @@
 package worker
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/bench/history"
+	"github.com/roamkv/roamkv/internal/bench/schedule"
+	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
@@ -109,6 +113,37 @@ func TestDeviceQueueRunsOneOperationAtATimeInOrder(t *testing.T) {
 	}
 	require.Equal(t, []uint32{1, 2}, keys)
 	require.False(t, queue.addIfBusy(new(operation)))
+}
+
+// pacingClient has capacity once for each value on its channel.
+type pacingClient struct {
+	target.Client
+	capacity chan struct{}
+}
+
+func (c pacingClient) WaitForCapacity(context.Context) error {
+	<-c.capacity
+	return nil
+}
+
+func TestPacedConnectionAndItsOperationsWaitForCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deviceCount = 3
+		load, client := &workload.Workload{Records: deviceCount, GoroutinePerDevice: true, PacedAccepts: true}, pacingClient{capacity: make(chan struct{})}
+		startedKeys := make(chan uint32, 2*deviceCount)
+		g := &generator{worker: &worker{load: load, client: client, connected: newPopulation(load)}, pool: newPool(func(op *operation) { startedKeys <- op.key })}
+		defer g.pool.close()
+		for key := range uint32(deviceCount) {
+			g.issueStep(t.Context(), schedule.Step{Action: schedule.Connect, Key: key, Rank: key})
+			g.submitToSession(&operation{key: key, session: g.connected.sessions[key]})
+		}
+		for key := range uint32(deviceCount) {
+			synctest.Wait()
+			require.Empty(t, startedKeys)
+			client.capacity <- struct{}{}
+			require.Equal(t, key, <-startedKeys)
+		}
+	})
 }
 
 func TestCallDeadlineAppliesOnlyToTheTraffic(t *testing.T) {

@@ -65,6 +65,9 @@ func (w *Workload) validate() error {
 	if w.ClosedLoopCallers > 0 && (w.MovesPerSecond > 0 || w.ChurnPerSecond > 0 || len(w.Events) > 0) {
 		problems = append(problems, errors.New("closed_loop_callers cannot be combined with moves_per_s, churn_per_s or events"))
 	}
+	if w.PacedAccepts && !w.GoroutinePerDevice {
+		problems = append(problems, errors.New("paced_accepts requires goroutine_per_device"))
+	}
 	if w.HotKeys != (HotKeys{}) {
 		problems = append(problems,
 			checkRange("hot_keys.count", w.HotKeys.Count, 1, maxRecordCount),

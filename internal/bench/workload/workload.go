@@ -54,6 +54,8 @@ type Workload struct {
 	ContendedLockFraction float64 `json:"contended_lock_fraction"`
 	// GoroutinePerDevice runs the operations of each connection one at a time.
 	GoroutinePerDevice bool `json:"goroutine_per_device,omitempty"`
+	// PacedAccepts makes each node wait for the store's capacity before it accepts a connection.
+	PacedAccepts bool `json:"paced_accepts,omitempty"`
 	// CallDeadline, if positive, is the deadline of each call of the traffic. For a
 	// network client, of any store, it begins when the client's queue has room.
 	CallDeadline        Seconds `json:"call_deadline_s,omitempty"`

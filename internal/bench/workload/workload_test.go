@@ -87,6 +87,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		`"events": [{"action": "slow", "role": "voter", "duration_s": 1}]`:           "requires cpu_fraction, link_mbit_s, sync_delay_s or full_disk",
 		`"events": [{"action":"slow","nodes":[1],"duration_s":1,"cpu_fraction":10}]`: "cpu_fraction is 10",
 
+		`"paced_accepts": true`:                                      "requires goroutine_per_device",
 		`"balancer": "roundrobin"`:                                   `balancer is "roundrobin"`,
 		`"events": [{"action":"kill","zones":[4]}]`:                  "zones[0] is 4, expected 0 to 3",
 		`"events": [{"action":"kill","zones":[1],"peer_zones":[2]}]`: "does not take peers or peer_zones",

@@ -69,7 +69,7 @@ func (s *Service) LogEvents(path string, _ *call.MessagingReply) error {
 }
 
 // setOutcome returns the result for net/rpc, which drops the reply of a procedure that fails.
-func setOutcome(reply *call.MessagingReply, err error) error { //nolint:unparam // net/rpc requires the result
+func setOutcome(reply *call.MessagingReply, err error) error {
 	if reply.Outcome = call.Succeeded; err != nil {
 		reply.Outcome, reply.Error = classifyError(err), err.Error()
 	}

@@ -93,6 +93,9 @@ func (NonMember) SetLimits(target.Limits) {}
 // Drain returns errors.ErrUnsupported.
 func (NonMember) Drain(context.Context) error { return errors.ErrUnsupported }
 
+// WaitForCapacity does not wait.
+func (NonMember) WaitForCapacity(context.Context) error { return nil }
+
 // GetHealth returns the zero value.
 func (NonMember) GetHealth() target.Health { return target.Health{} }
 

@@ -26,6 +26,10 @@ func (c *embeddedClient) WaitUntilReady(ctx context.Context) error {
 	return c.public.WaitUntilReady(ctx)
 }
 
+func (c *embeddedClient) WaitForCapacity(ctx context.Context) error {
+	return c.public.WaitForCapacity(ctx)
+}
+
 func (c *embeddedClient) Drain(ctx context.Context) error { return c.public.Drain(ctx) }
 
 func (c *embeddedClient) Close() error { return c.public.Close() }
