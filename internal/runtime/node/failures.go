@@ -26,6 +26,8 @@ const (
 	intervalFactor   = 15
 	minBatchInterval = time.Millisecond
 	maxBatchInterval = 100 * time.Millisecond
+	// minIdleCheckCount checks in a row outlast the wait of a busy node for one round of commits.
+	minIdleCheckCount = 5
 	// finishTimeout is how long work that has begun continues while its failure would be paced.
 	finishTimeout = time.Second
 )
@@ -134,7 +136,7 @@ func (p *failurePacer) releaseBatches() {
 	var runTime time.Duration
 	for hasMore := true; hasMore; {
 		// A partial batch waits too, so that a few callers cannot spin on instant refusals.
-		if !p.hasFullBatch() || p.displacesUsefulWork() {
+		if !p.hasFullBatch() || p.isOverloaded() {
 			p.waitForInterval(min(intervalFactor*runTime, maxBatchInterval))
 		}
 		p.mutex.Lock()
@@ -155,16 +157,19 @@ func (p *failurePacer) hasFullBatch() bool {
 	return p.batches[0].freeCount == 0
 }
 
-// displacesUsefulWork is false in an outage, and in a backlog that waits for a disk or a peer.
-func (p *failurePacer) displacesUsefulWork() bool {
-	return p.isBacklogged() && int64(time.Since(p.origin)) < p.overloadedUntil.Load() && !p.hasIdleProcessor()
+// isOverloaded is false in an outage, which has no useful work to displace.
+func (p *failurePacer) isOverloaded() bool {
+	return p.isBacklogged() && int64(time.Since(p.origin)) < p.overloadedUntil.Load()
 }
 
-// waitForInterval returns early once the processors have no useful work.
+// waitForInterval returns early once the processors have no useful work, as behind a slow disk.
 func (p *failurePacer) waitForInterval(interval time.Duration) {
-	for start := time.Now(); ; {
+	for start, idleCount := time.Now(), 0; ; {
 		time.Sleep(minBatchInterval)
-		if time.Since(start) >= interval || !p.displacesUsefulWork() {
+		if idleCount++; !p.hasIdleProcessor() {
+			idleCount = 0
+		}
+		if time.Since(start) >= interval || !p.isOverloaded() || idleCount == minIdleCheckCount {
 			return
 		}
 	}

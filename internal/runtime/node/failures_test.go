@@ -25,16 +25,14 @@ func newExhaustedPacer(t *testing.T) *failurePacer {
 func TestFailuresArePacedAfterABurst(t *testing.T) {
 	const batchCount = 3
 	for name, test := range map[string]struct {
-		hasSuccess, hasIdleProcessor bool
-		expectedDelay                time.Duration
+		hasSuccess    bool
+		expectedDelay time.Duration
 	}{
-		"busy processors": {hasSuccess: true, expectedDelay: batchCount * minBatchInterval},
-		"slow disk":       {hasSuccess: true, hasIdleProcessor: true},
-		"outage":          {},
+		"overload": {hasSuccess: true, expectedDelay: batchCount * minBatchInterval},
+		"outage":   {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer, start := newExhaustedPacer(t), time.Now()
-			pacer.hasIdleProcessor = func() bool { return test.hasIdleProcessor }
 			if test.hasSuccess {
 				pacer.recordSuccess()
 			}
@@ -74,6 +72,18 @@ func TestIntervalBetweenFailuresEndsWithBacklog(t *testing.T) {
 
 		pacer.waitForInterval(20 * time.Millisecond)
 		require.Equal(t, 30*time.Millisecond, time.Since(start))
+	})
+}
+
+func TestIntervalBetweenFailuresEndsOnIdleProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := newExhaustedPacer(t), time.Now()
+		pacer.hasIdleProcessor = func() bool { return true }
+		pacer.recordSuccess()
+
+		pacer.waitForInterval(maxBatchInterval)
+
+		require.Equal(t, minIdleCheckCount*minBatchInterval, time.Since(start))
 	})
 }
 
