@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
 func renderHTML(t *testing.T, report *Report) string {
@@ -36,6 +38,12 @@ func TestHTMLShowsFaultsAndFailures(t *testing.T) {
 	} {
 		require.Contains(t, page, expected)
 	}
+}
+
+func TestHTMLMarksRestart(t *testing.T) {
+	report := buildReport(t, nil, nil)
+	report.Workload.Events[0].RestartAfter = new(workload.Seconds(3))
+	require.Regexp(t, `translate\(700.0\).*>1. restart<`, renderHTML(t, report))
 }
 
 func TestHTMLWithoutTimeline(t *testing.T) {

@@ -81,7 +81,7 @@ func (r *Report) writeEvents(text *strings.Builder) {
 	}
 	text.WriteByte('\n')
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "event\tat (s)\tdisplaced\tresume (s)\tmax stall (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
+	fmt.Fprintln(table, "event\tat (s)\tdisplaced\tresume (s)\tslowest op (s)\tstalled\tothers' p99 (ms)\tcopies back (s)\ttakeovers/s\t")
 	for _, event := range r.Events {
 		action := string(event.Action)
 		if event.HitsLeader {
