@@ -88,7 +88,7 @@ func addSummary(rows table, overview *admin.Overview) {
 		rows.addRow("Settings:", formatSettings(status.Settings))
 		rows.addRow("Nodes:", fmt.Sprintf("%d answer, %d down", totals.ReportingNodes, len(status.Absent)))
 		rows.addRow("Partitions:", fmt.Sprintf("%d (%d unavailable, %d degraded, %d moving)",
-			status.Partitions, health.UnavailablePartitions, health.DegradedPartitions, health.ReconfiguringPartitions))
+			status.Partitions, max(status.FailingPartitions, health.UnavailablePartitions), health.DegradedPartitions, health.ReconfiguringPartitions))
 		if voters := slices.DeleteFunc(slices.Clone(status.Nodes), func(member admin.Member) bool { return member.Replicas == 0 }); len(voters) < len(status.Nodes) {
 			rows.addRow("Voters:", fmt.Sprintf("%d of the nodes store copies", len(voters)))
 		}

@@ -40,7 +40,7 @@ type Absence struct {
 	Contact string `json:"contact,omitempty"`
 }
 
-// history has what one node has seen since it started, oldest first.
+// history has what a node and those before it have seen, oldest first.
 type history struct {
 	StartedAt  time.Time   `json:"started_at"`
 	Departures []Departure `json:"departures"`
@@ -66,14 +66,54 @@ type historyLog struct {
 func (s *Server) watchHistory() {
 	ticker := time.NewTicker(historyPollInterval)
 	defer ticker.Stop()
-	for {
+	for hasInherited := false; ; {
 		s.history.observeNode(s.node)
+		hasInherited = hasInherited || s.inheritHistory()
 		select {
 		case <-ticker.C:
 		case <-s.stopped:
 			return
 		}
 	}
+}
+
+// inheritHistory continues the history of an older member, so that it outlasts a roll.
+// It returns false if it should be repeated.
+func (s *Server) inheritHistory() bool {
+	self, current := s.node.Self(), s.node.Map()
+	if !s.node.HasLease() {
+		return false
+	}
+	for _, member := range current.Members {
+		if member.Incarnation >= self {
+			continue
+		}
+		past := queryMembers[history](s.node, historyTopic, "", Member{Address: member.Address})[member.Address]
+		select {
+		case <-s.stopped:
+			return true
+		default:
+		}
+		if past != nil {
+			return s.history.adoptHistory(*past, current)
+		}
+	}
+	return true
+}
+
+// adoptHistory refuses past if the members have changed since it was requested, under requestMap.
+func (l *historyLog) adoptHistory(past history, requestMap *clustermap.Map) (isAccepted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.previous == nil || !slices.EqualFunc(l.previous.Members, requestMap.Members, func(a, b clustermap.Member) bool { return a.Incarnation == b.Incarnation }) {
+		return false
+	}
+	if past.StartedAt.Before(l.startedAt) {
+		l.startedAt, l.departures, l.recoveries.recent = past.StartedAt, past.Departures, past.Recoveries
+		l.recoveries.outageCountedUntil = time.Time{}
+		l.absences = slices.DeleteFunc(past.Absences, func(absence Absence) bool { return requestMap.FindMemberByName(absence.Name) != nil })
+	}
+	return true
 }
 
 func (l *historyLog) getHistory(source *node.Node) history {

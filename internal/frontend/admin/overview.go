@@ -22,6 +22,8 @@ const (
 	queryTimeout = 2 * time.Second
 	// absentQueryTimeout is the same for a node that is presumed to be down.
 	absentQueryTimeout = 250 * time.Millisecond
+	// minPauseDuration is the delay of a timeout that shows a pause of the process.
+	minPauseDuration = 100 * time.Millisecond
 )
 
 // Overview is the Status, completed by asking every node. The status page and
@@ -76,9 +78,7 @@ func (s *Server) getOverview(*http.Request) (any, error) {
 }
 
 func (s *Server) buildOverview() Overview {
-	firstView := s.monitor.GetClusterView()
-	before := s.describeCluster(s.history.getHistory(s.node), firstView)
-	reports := s.collectReports(before)
+	firstView, before, reports := s.surveyNodes()
 	past := s.fetchLongestHistory(before.Nodes, reports)
 	past.addFullOutage(reports, before.Partitions)
 	s.monitor.WaitForLateRenewal(context.Background())
@@ -86,6 +86,7 @@ func (s *Server) buildOverview() Overview {
 	if s.node.Self() == 0 && view.Map != nil && view.Map == firstView.Map {
 		view = excludeUnreportedMembers(view, reports)
 	}
+	view = view.WithAnswers(slices.Collect(maps.Keys(reports)))
 	overview := Overview{s.describeCluster(past, view), Activity{Time: time.Now(), Recoveries: past.Recoveries}}
 	status := &overview.Status
 	status.Self.Usage = reports[s.node.Name()].Usage
@@ -98,6 +99,20 @@ func (s *Server) buildOverview() Overview {
 		overview.Totals.Records = estimateRecordCount(view.Map, reports)
 	}
 	return overview
+}
+
+// surveyNodes returns the reports, and the view and status from before them. It asks again
+// if this node was paused or expelled meanwhile, which would make all others seem silent.
+func (s *Server) surveyNodes() (view *monitor.ClusterView, before Status, reports map[string]*monitor.Report) {
+	for isRepeat := false; ; isRepeat = true {
+		self, startedAt := s.node.Self(), time.Now()
+		view = s.monitor.GetClusterView()
+		before = s.describeCluster(s.history.getHistory(s.node), view)
+		reports = s.collectReports(before)
+		if isRepeat || s.node.Self() == self && time.Since(startedAt) < monitor.LoadInterval+queryTimeout+minPauseDuration {
+			return view, before, reports
+		}
+	}
 }
 
 // excludeUnreportedMembers corrects the view of a node that is not a member, and so
@@ -226,7 +241,7 @@ func estimateRecordCount(current *clustermap.Map, reports map[string]*monitor.Re
 	var copyCount, replicaCount int
 	for name, report := range reports {
 		if replicaCounts[name] > 0 && current.IsMember(report.Incarnation) {
-			copyCount, replicaCount = copyCount+report.ReplicaRecords, replicaCount+replicaCounts[name]
+			copyCount, replicaCount = copyCount+report.ReplicaRecords-report.FormerRecords, replicaCount+replicaCounts[name]
 		}
 	}
 	return int(math.Round(float64(copyCount) * float64(len(current.Partitions)) / float64(max(1, replicaCount))))

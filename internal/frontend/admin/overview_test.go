@@ -200,7 +200,9 @@ func TestNodeWithoutReplicasIsAbsentUntilRemoved(t *testing.T) {
 	members := c.waitForState(0, admin.StateHealthy).Status.Nodes
 	stopped := slices.IndexFunc(members, func(member admin.Member) bool { return member.Replicas == 0 })
 	c.Stop(stopped)
-	c.waitForState(6, admin.StateHealthy, stopped)
+	recoveries := c.waitForState(6, admin.StateHealthy, stopped).Recoveries
+	require.NotEmpty(t, recoveries)
+	require.Contains(t, recoveries[len(recoveries)-1].Nodes, members[stopped].Name)
 
 	_, err := c.getClient(6).RemoveNode(t.Context(), members[stopped].Name, false)
 	require.NoError(t, err)

@@ -98,7 +98,7 @@ func TestPageShowsClusterBehindTLSAndPassword(t *testing.T) {
 	trustFlag := "--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(publicKeyDigest[:])
 	document := renderPage(t, "https://user:read@"+c.addresses[0]+"/#key="+url.QueryEscape(markupText), trustFlag)
 	requireTexts(t, document, ">healthy<", `href="https://`+c.addresses[2]+`/"`, "v1.0.2", "base64:/w==",
-		"<code>"+html.EscapeString(markupText)+"</code></td><td>node-1</td><td>node-1</td>")
+		"<code>"+html.EscapeString(markupText)+"</code></dd>", ">exists<", ">node-1, with a handle")
 	require.NotContains(t, document, "secret-value")
 }
 
@@ -158,4 +158,10 @@ func TestPageShowsNoFiguresWithoutClusterMap(t *testing.T) {
 	c.StartNodes(0)
 	c.serveNode(0, server.Config{NoPassword: true})
 	requireTexts(t, renderPage(t, "http://"+c.addresses[0]), `<main id="figures" hidden`, "node-0: not ready")
+}
+
+func TestPageSaysThatKeyDoesNotExist(t *testing.T) {
+	c := startServedCluster(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	require.NoError(t, c.Node(0).Set(t.Context(), "device:42", "value"))
+	requireTexts(t, renderPage(t, "http://"+c.addresses[0]+"/#key=device:4"), ">does not exist<", ">As of<")
 }

@@ -116,7 +116,7 @@ func (s *Server) locateRecord(request *http.Request) (any, error) {
 		return nil, err
 	}
 	location, err := s.public.Locate(request.Context(), key)
-	return Location(location), err
+	return Location(location), s.addPlacement(request, err)
 }
 
 func (s *Server) getRecord(request *http.Request) (any, error) {

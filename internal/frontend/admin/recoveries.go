@@ -49,7 +49,7 @@ func (l *recoveryLog) observeChange(change mapChange) {
 	// A short recovery can end between two polls, so the loss is also taken from the previous map.
 	affectedCount := countAffectedPartitions(change.previous, change.failed)
 	if len(l.recent) == 0 || !l.recent[len(l.recent)-1].EndedAt.IsZero() {
-		if !health.IsPlaced || !isLeaderless && affectedCount+health.UnavailablePartitions == 0 && (change.previous != nil || health.DegradedPartitions == 0) {
+		if !health.IsPlaced || !isLeaderless && len(change.failed)+health.UnavailablePartitions == 0 && (change.previous != nil || health.DegradedPartitions == 0) {
 			return
 		}
 		l.recent = keepLast(append(l.recent, Recovery{StartedAt: cmp.Or(view.LeaseLostAt, change.time)}), maxRecoveryCount)

@@ -109,6 +109,8 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/safe-to-stop", access.RoleReadOnly, withParameters(s.afterLateRenewal(s.checkSafeToStop), "node..."))
 	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.listHotKeys, "limit"))
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
+	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))
+	handle("GET /v1/exists", access.RoleReadOnly, withParameters(s.checkExistence, "key"))
 	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.getRecord, "key", "field"))
 	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.setRecord, "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))

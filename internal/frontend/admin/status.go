@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -54,6 +55,8 @@ type Status struct {
 	Nodes []Member `json:"nodes"`
 	// Health has the counts of partitions, the nodes they wait for, and Problems as text.
 	Health node.Health `json:"health"`
+	// FailingPartitions adds to Health.UnavailablePartitions those whose home does not answer.
+	FailingPartitions int `json:"failing_partitions"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
 	// Problems lists the critical ones first.
@@ -116,6 +119,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	}
 	if view.Map != nil {
 		status.describeMap(view.Map, local.Coordinators)
+		status.FailingPartitions = view.CountFailingPartitions()
 		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
 	}
 	status.describeClocks(s.node)
@@ -134,7 +138,12 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		status.State = StateDegraded
 	}
 	status.addProblems(s.monitor.ListClusterProblems(view)...)
-	otherAbsences := slices.DeleteFunc(slices.Clone(status.Absent), func(absence Absence) bool { return absence.Name == s.node.Name() })
+	if status.State == StateDegraded {
+		status.addProblems(listDegradations(view, local.Coordinators)...)
+	}
+	otherAbsences := slices.DeleteFunc(slices.Clone(status.Absent), func(absence Absence) bool {
+		return absence.Name == s.node.Name() || view.IsRejoining(absence.Name)
+	})
 	if len(otherAbsences) > 0 && view.LeaseLostAt.IsZero() {
 		status.addProblems(describeAbsences(otherAbsences))
 	}
@@ -156,21 +165,37 @@ func (s *Status) addProblems(problems ...monitor.Problem) {
 
 // chooseState is for a node with a lease.
 func chooseState(view *monitor.ClusterView, coordinators []clustermap.Coordinator) State {
-	current := view.Map
-	running, absent := view.SplitCoordinators(coordinators)
-	lacksCoordinators := len(absent) > 0 || len(running) < faultTolerantNodeCount && len(current.Members) >= faultTolerantNodeCount
-	// The map of a cluster that has lost one of three nodes settles on two copies.
-	lacksNodes := len(current.Members) < faultTolerantNodeCount && len(current.Members) != int(current.Settings.InitialNodeCount)
 	switch {
 	case view.Health.UnavailablePartitions > 0:
 		return StateUnavailable
-	case !view.Health.IsSettled || lacksCoordinators || lacksNodes || len(view.SilentSince) > 0:
+	case !view.Health.IsSettled || len(listDegradations(view, coordinators)) > 0 || len(view.SilentSince) > 0:
 		return StateDegraded
-	case current.Settings.AwaitedBackup != "":
+	case view.Map.Settings.AwaitedBackup != "":
 		return StateAwaitingRestore
 	default:
 		return StateHealthy
 	}
+}
+
+// listDegradations returns the causes of StateDegraded that no other problem shows.
+func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coordinator) (problems []monitor.Problem) {
+	addProblem := func(applies bool, repair, format string, arguments ...any) {
+		if applies {
+			problems = append(problems, monitor.Problem{Cause: fmt.Sprintf(format, arguments...), Repair: repair})
+		}
+	}
+	health, memberCount := &view.Health, len(view.Map.Members)
+	running, absent := view.SplitCoordinators(coordinators)
+	expectedCount := len(running) + len(absent)
+	if memberCount >= faultTolerantNodeCount {
+		expectedCount = max(expectedCount, faultTolerantNodeCount)
+	}
+	addProblem(len(running) < expectedCount, "stop no coordinator until the cluster has replaced the others", "only %d of %d coordinators vote", len(running), expectedCount)
+	// The map of a cluster that has lost one of three nodes settles on two copies.
+	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
+	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to other nodes", health.ReconfiguringPartitions)
+	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions == 0, "", "a draining node still stores copies")
+	return problems
 }
 
 func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.Coordinator) {

@@ -50,3 +50,20 @@ func TestNonMemberCountsFailuresThatItsMapLacks(t *testing.T) {
 		require.Contains(t, strings.Join(status.Health.Warnings, "\n"), "not running: node-0, node-1, node-2;")
 	})
 }
+
+func TestCopiesOfFormerVoterAreNotCountedAsRecords(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	c := startServedCluster(t, testcluster.Options{})
+	for index := range keyCount {
+		require.NoError(t, c.Node(0).Set(t.Context(), fmt.Sprint(index), "value"))
+	}
+	c.Add()
+
+	overview := c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+		require.Equal(t, admin.StateHealthy, overview.Status.State)
+		require.Greater(t, overview.Totals.ReplicaRecords, 3*keyCount+keyCount/2)
+	})
+	require.LessOrEqual(t, overview.Totals.Records, keyCount)
+	require.GreaterOrEqual(t, overview.Totals.Records, keyCount*2/3, "a write can have missed one voter")
+}

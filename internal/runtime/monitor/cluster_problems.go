@@ -40,10 +40,11 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 
 func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clustermap.Coordinator) Problem {
 	running, absent := view.SplitCoordinators(coordinators)
-	others := slices.DeleteFunc(view.ListSilentNames(), func(name string) bool { return slices.Contains(absent, name) })
+	others := slices.DeleteFunc(view.ListSilentNames(), func(name string) bool { return slices.Contains(absent, name) || view.IsRejoining(name) })
+	stopped := slices.DeleteFunc(slices.Clone(absent), view.IsRejoining)
 	problem := Problem{
-		IsCritical: true, Nodes: slices.Concat(absent, others),
-		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", r.source.Name, FormatNames(absent)),
+		IsCritical: true, Nodes: slices.Concat(stopped, others),
+		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", r.source.Name, FormatNames(stopped)),
 		Repair: "start these nodes with 'roamkv serve', on an empty data directory if a disk is lost. " +
 			"If they are running, repair the network between them and " + r.source.Name,
 	}
@@ -51,6 +52,11 @@ func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clusterm
 		problem.Nodes = slices.Concat(running, others)
 		problem.Cause = fmt.Sprintf("the coordinators %s answer %s, but grant it no lease", FormatNames(running), r.source.Name)
 		problem.Repair = "run 'roamkv status' at each of them, and check their disks and the network between them"
+	}
+	if len(stopped) == 0 && len(running) <= len(absent) {
+		problem.Nodes = slices.Concat(absent, others)
+		problem.Cause = fmt.Sprintf("the coordinators %s run, but have not rejoined", FormatNames(absent))
+		problem.Repair = "see what each of them waits for, in the other problems"
 	}
 	if len(others) > 0 {
 		problem.Cause += ". Other members that do not answer: " + FormatNames(others)
@@ -68,7 +74,7 @@ func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clusterm
 
 func listPartitionProblems(view *ClusterView) []Problem {
 	health := &view.Health
-	problems := describeWaits(health.Waiting)
+	problems := describeWaits(slices.DeleteFunc(slices.Clone(health.Waiting), func(waiting placement.Waiting) bool { return view.IsRejoining(waiting.Node) }))
 	if len(problems) == 0 && health.IsPlaced && health.UnavailablePartitions > 0 && view.LeaseLostAt.IsZero() {
 		repair := "they recover once they are copied to two working disks, so stop no node"
 		if len(view.SilentSince) > 0 {

@@ -32,6 +32,7 @@ type Source struct {
 
 	// GetStats blocks while the data path is stuck. The other getters never block.
 	GetStats                                                        func() Stats
+	CountStoredKeys                                                 func(partition uint32) int
 	GetElapsed                                                      func() time.Duration
 	GetDialError                                                    func(address string) error
 	GetDiskError, GetDataPathError, GetAddressError, CheckIsolation func() error

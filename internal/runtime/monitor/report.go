@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Report struct {
 	ServerReport
 	Usage
 	Load
+	// FormerRecords is the part of ReplicaRecords in partitions of which the node is no voter.
+	FormerRecords int `json:"former_records"`
 	// CopyingPartitions and UnsyncedBytes show how far its disk lags.
 	CopyingPartitions int   `json:"copying_partitions"`
 	UnsyncedBytes     int64 `json:"unsynced_bytes"`
@@ -105,6 +108,7 @@ func (r *Reporter) BuildReport() *Report {
 	if loadErr == nil {
 		stats := r.ReadStats()
 		report.Usage, report.CopyingPartitions, report.UnsyncedBytes = stats.GetUsage(), stats.Voter.CopyingPartitions, stats.Storage.UnsyncedBytes
+		report.FormerRecords = report.ReplicaRecords - r.countVoterRecords()
 		report.Problems = append(report.Problems, stats.ListProblems()...)
 	} else if r.source.GetDataPathError() == nil {
 		report.Problems = append(report.Problems, Problem{IsCritical: true, Cause: loadErr.Error(), Repair: stuckDataPathRepair})
@@ -120,6 +124,19 @@ func (r *Reporter) BuildReport() *Report {
 	}
 	report.Version = cmp.Or(report.Version, getLibraryVersion())
 	return report
+}
+
+func (r *Reporter) countVoterRecords() (count int) {
+	current := r.source.Core.Map()
+	if current == nil {
+		return 0
+	}
+	for id, partition := range current.Partitions {
+		if slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return voter.Name == r.source.Name }) {
+			count += r.source.CountStoredKeys(uint32(id))
+		}
+	}
+	return count
 }
 
 // getLibraryVersion returns the version of this module in an application that embeds it.

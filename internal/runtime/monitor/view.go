@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ type ClusterView struct {
 	LeaseLostAt time.Time
 
 	round *livenessRound
+	// reachable, if not nil, is the map from which Health was derived.
+	reachable *clustermap.Map
+	// answeredNames is empty unless every node was asked.
+	answeredNames []string
 }
 
 // WithFailures returns a copy of v whose Health accounts for failures that its Map lacks.
@@ -33,7 +38,7 @@ func (v *ClusterView) WithFailures(silentSince map[clustermap.Incarnation]time.T
 			reachable.Members[index].Demotion |= clustermap.FailedDisk
 		}
 	}
-	view.Health = placement.Diagnose(&reachable)
+	view.Health, view.reachable = placement.Diagnose(&reachable), &reachable
 	view.Health.Waiting, view.Health.Warnings = v.Health.Waiting, v.Health.Warnings
 	return &view
 }
@@ -79,4 +84,31 @@ func (v *ClusterView) SplitCoordinators(coordinators []clustermap.Coordinator) (
 
 func (v *ClusterView) isMostlyUnavailable() bool {
 	return 2*v.Health.UnavailablePartitions > len(v.Map.Partitions)
+}
+
+// WithAnswers returns a copy of v that knows the named nodes to have a process.
+func (v *ClusterView) WithAnswers(names []string) *ClusterView {
+	view := *v
+	view.answeredNames = names
+	return &view
+}
+
+// IsRejoining reports whether the named node has a process that is not a member, so
+// that nobody needs to start it.
+func (v *ClusterView) IsRejoining(name string) bool {
+	return slices.Contains(v.answeredNames, name) && !v.IsRunning(name)
+}
+
+// CountFailingPartitions counts the partitions without a write quorum or without a home.
+func (v *ClusterView) CountFailingPartitions() int {
+	withHome := *cmp.Or(v.reachable, v.Map)
+	withHome.Partitions = slices.DeleteFunc(slices.Clone(withHome.Partitions), func(partition *clustermap.Partition) bool { return v.IsSilent(partition.Home) })
+	switch silentHomeCount := len(v.Map.Partitions) - len(withHome.Partitions); silentHomeCount {
+	case 0:
+		return v.Health.UnavailablePartitions
+	case len(v.Map.Partitions):
+		return silentHomeCount
+	default:
+		return silentHomeCount + placement.Diagnose(&withHome).UnavailablePartitions
+	}
 }

@@ -63,7 +63,7 @@ func (n *Node) startMonitor(loaded *credentials.Credentials) {
 		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
 		MaxKeyBytes: n.config.MaxKeyBytes, MaxRecordBytes: n.config.MaxRecordBytes,
 		Core: n.core, Queries: n.queries, Credentials: loaded,
-		GetStats: n.Stats, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
+		GetStats: n.Stats, CountStoredKeys: n.replicas.CountKeys, GetElapsed: n.clock.getElapsed, GetDialError: n.GetDialError,
 		GetDiskError: n.getDiskError, GetDataPathError: n.getDataPathError, GetAddressError: n.getAddressError,
 		CheckIsolation: n.CheckIsolation, WaitUntil: n.waitUntil, Closed: n.closed,
 	}, &n.loops)

@@ -48,7 +48,7 @@ export function getElement(id) {
 
 /**
  * Replaces the children of an element unless they are unchanged, which keeps
- * the reader's selection and tooltips.
+ * the reader's selection and tooltips. The focus passes to the control with the same text.
  * @param {string} id
  * @param {...Content} children
  */
@@ -56,7 +56,11 @@ export function setChildren(id, ...children) {
   const element = getElement(id);
   const replacement = /** @type {HTMLElement} */ (element.cloneNode());
   replacement.append(...children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  if (element.isEqualNode(replacement)) return;
+  const focused = element.contains(document.activeElement) ? document.activeElement : null;
+  element.replaceChildren(...replacement.childNodes);
+  const controls = /** @type {HTMLElement[]} */ ([...element.querySelectorAll("a, button")]);
+  controls.find((control) => control.textContent === focused?.textContent)?.focus({ preventScroll: true });
 }
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });

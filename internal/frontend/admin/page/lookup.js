@@ -1,8 +1,8 @@
 // @ts-check
 // Finds a record. The URL's fragment holds the key, so that a lookup can be linked to.
 
-import { fetchJSON } from "./api.js";
-import { createElement, createTable, formatText, formatTime, getElement, setChildren } from "./elements.js";
+import { describeError, fetchJSON } from "./api.js";
+import { createElement, createTable, formatText, formatTime, getElement } from "./elements.js";
 
 /** @typedef {import("./types.js").Text} Text */
 
@@ -21,7 +21,7 @@ export function formatLookupFragment(key) {
  */
 async function renderResult(target, load) {
   target.replaceChildren("Loading…");
-  target.replaceChildren(...await load().catch((error) => [createElement("p", "notice unavailable", String(error))]));
+  target.replaceChildren(...await load().catch((error) => [createElement("span", "accent unavailable", describeError(error))]));
 }
 
 /** @param {string} key */
@@ -39,13 +39,40 @@ async function loadContents(key) {
 }
 
 /** @param {string} key */
+async function loadExistence(key) {
+  return [(await fetchJSON("v1/exists", { key })).exists ? "exists" : "does not exist"];
+}
+
+/** @param {string} key */
+async function loadOwner(key) {
+  const { owner, holder, sequence } = await fetchJSON("v1/locate", { key });
+  return [owner ? `${owner}, ${holder ? "with" : "without"} a handle, at sequence ${sequence}` : "none (in no node's memory)"];
+}
+
+/**
+ * Shows the map's answer at once, because the others time out in an outage.
+ * @param {string} key
+ */
 async function loadLocation(key) {
-  const { owner, holder, home, replicas, partition, sequence } = await fetchJSON("v1/locate", { key });
+  /** @type {{partition: number, home: string, replicas: string[], down: string[], advice: string[]}} */
+  const { partition, home, replicas, down, advice } = await fetchJSON("v1/placement", { key });
+  const [existence, owner] = [loadExistence, loadOwner].map((load) => {
+    const target = createElement("span", "");
+    renderResult(target, () => load(key));
+    return target;
+  });
+  /** @param {string} name */
+  const describeNode = (name) => (down.includes(name) ? `${name} (not running)` : name);
+  const rows = [
+    ["Key", createElement("code", "", formatText(key))], ["Record", existence], ["Owner", owner],
+    ["Partition", String(partition)], ["Home", describeNode(home) || "none"], ["Replicas", replicas.map(describeNode).join(", ")],
+    ...advice.map((text) => ["What to do", text]),
+    ["As of", formatTime(new Date().toISOString())],
+  ];
   const button = createElement("button", "", "Read the contents");
   const contents = createElement("div", "contents", button, createElement("small", "", "A read may move a record that no handle holds."));
   button.addEventListener("click", () => renderResult(contents, () => loadContents(key)));
-  const row = [createElement("code", "", formatText(key)), owner || "none (in no node's memory)", holder || "none", home, replicas.join(", "), String(partition), sequence];
-  return [createTable(["Key", "Owner", "Handle on", "Home", "Replicas", "Partition", "Sequence"], [row], ""), contents];
+  return [createElement("dl", "properties", ...rows.flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)])), contents];
 }
 
 function renderLookup() {
@@ -54,7 +81,7 @@ function renderLookup() {
   input.value = key;
   // Each lookup has its own element, so a late reply cannot replace a newer one.
   const result = createElement("div", "");
-  setChildren("lookup-result", result);
+  getElement("lookup-result").replaceChildren(result);
   input.scrollIntoView({ block: "nearest" });
   renderResult(result, () => loadLocation(key));
 }
@@ -64,6 +91,10 @@ getElement("lookup").addEventListener("submit", (event) => {
   const fragment = formatLookupFragment(input.value);
   if (location.hash === fragment) renderLookup();
   location.hash = fragment;
+});
+// A link to the current fragment causes no hashchange.
+document.addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement && target.getAttribute("href") === location.hash) renderLookup();
 });
 window.addEventListener("hashchange", renderLookup);
 renderLookup();

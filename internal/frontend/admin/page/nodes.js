@@ -103,11 +103,15 @@ function compareMembers(a, b) {
   return (isReversed ? -order : order) || collator.compare(a.name, b.name);
 }
 
+/** @param {Member} member */
+function matchesFilter(member) {
+  return [member.name, member.zone, classifyMember(member).text].some((text) => text.toLowerCase().includes(filter.value.trim().toLowerCase()));
+}
+
 /** @param {import("./types.js").Status | undefined} latest */
 export function renderNodes(latest) {
   status = latest;
-  const rows = (status?.nodes ?? []).toSorted(compareMembers).map((member) => columns.map((column) => column.render(member)))
-    .filter((cells) => cells.some((cell) => (typeof cell === "string" ? cell : cell.textContent)?.includes(filter.value)));
+  const rows = (status?.nodes ?? []).filter(matchesFilter).sort(compareMembers).map((member) => columns.map((column) => column.render(member)));
   setChildren("nodes", createTable(columns.map(createHeading), rows, "No nodes."));
 }
 

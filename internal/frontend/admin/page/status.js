@@ -1,7 +1,7 @@
 // @ts-check
 // Polls the node and renders the page.
 
-import { fetchJSON } from "./api.js";
+import { describeError, fetchJSON } from "./api.js";
 import { createElement, createLink, createTable, formatBytes, formatCount, formatDuration, formatRate, formatText, formatTime, getElement, setChildren } from "./elements.js";
 import { formatLookupFragment } from "./lookup.js";
 import { renderNodes } from "./nodes.js";
@@ -11,6 +11,8 @@ import { updateCharts } from "./traffic.js";
 
 // Each poll also takes the second in which the nodes measure their load.
 const pollMilliseconds = 2000;
+// A poll that waits for a silent member takes 3 s.
+const overdueMilliseconds = 3500;
 const maxRowCount = 10;
 const maxListedNameCount = 10;
 
@@ -43,14 +45,14 @@ function createNotice({ critical, cause, repair, nodes = [] }) {
 }
 
 /** @param {Overview} overview */
-function renderTotals({ status: { nodes, absent, partitions, health }, totals }) {
+function renderTotals({ status: { nodes, absent, partitions, failing_partitions: failingCount, health }, totals }) {
   /** @type {(label: string, count: number, detail: string, className?: string) => HTMLElement} */
   const createTotal = (label, count, detail, className = "") => createElement("div", `card ${count > 0 ? className : ""}`,
     createElement("dt", "", label), createElement("dd", "", formatCount(Math.round(count))), createElement("dd", "muted", detail));
   setChildren("totals",
     createTotal("Nodes", totals.reporting_nodes, `in ${new Set(nodes.filter((node) => node.report).map((node) => node.zone)).size} zones`),
     createTotal("Not running", absent.length, "or not reachable", "unavailable"),
-    createTotal("Unavailable", health.unavailable_partitions, `of ${formatCount(partitions)} partitions`, "unavailable"),
+    createTotal("Unavailable", failingCount, `of ${formatCount(partitions)} partitions`, "unavailable"),
     createTotal("Degraded", health.degraded_partitions, `${formatCount(health.reconfiguring_partitions)} moving`, "degraded"),
     createTotal("Records", totals.records, "with recent deletions"),
     createTotal("In memory", totals.owned_records, `${formatBytes(totals.owned_bytes)}, ${formatRate(totals.handles)} held`),
@@ -97,23 +99,34 @@ function renderOverview(overview) {
   setChildren("footer", status.cluster_id && `Cluster ${status.cluster_id}. All copies take ${formatBytes(totals.disk_bytes)} on disk.`);
 }
 
-/** @param {string} message is empty while the node answers */
-function renderConnection(message) {
-  setChildren("connection", message);
-  getElement("connection").hidden = !message;
-  document.body.classList.toggle("stale", Boolean(message));
+/** The times of the pending poll's start and of the last reply, and why the last poll failed. */
+const connection = { requestedAt: Infinity, answeredAt: 0, failure: "" };
+
+function renderConnection() {
+  const { requestedAt, answeredAt, failure } = connection;
+  const isStale = Boolean(failure) || Date.now() - requestedAt > overdueMilliseconds;
+  getElement("connection").hidden = !isStale;
+  document.body.classList.toggle("stale", isStale);
+  if (!isStale) return;
+  const state = failure ? "disconnected" : "stale";
+  document.title = `${state} · roamkv`;
+  renderState(state);
+  setChildren("connection-cause", `${failure || "The node has not answered yet."} Retrying.`);
+  setChildren("connection-age", answeredAt ? `The figures below are ${formatDuration(Math.round((Date.now() - answeredAt) / 1000))} old. The nodes' names link to their own pages.` : "");
 }
 
 async function pollNode() {
+  connection.requestedAt = Date.now();
   try {
     renderOverview(await fetchJSON("v1/overview"));
-    renderConnection("");
+    [connection.answeredAt, connection.failure] = [Date.now(), ""];
   } catch (error) {
-    document.title = "disconnected · roamkv";
-    renderState("disconnected");
-    renderConnection(`No data from this node (${error}). The figures below are outdated. Retrying; the names in the table link to other nodes.`);
+    connection.failure = describeError(error);
   }
+  connection.requestedAt = Infinity;
+  renderConnection();
   setTimeout(pollNode, pollMilliseconds);
 }
 
+setInterval(renderConnection, 500);
 pollNode();

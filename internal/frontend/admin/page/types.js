@@ -14,7 +14,7 @@
  * @typedef {{critical: boolean, cause: string, repair?: string, nodes?: string[]}} Problem
  * @typedef {{name: string, reason: string, time?: string}} Departure
  * @typedef {Departure & {zone: string, contact: string}} Absence
- * @typedef {{state: string, cluster_id: string, epoch: number, partitions: number, durability: string, leader: string, self: {name: string}, nodes: Member[], health: Health, problems: Problem[], absent: Absence[], departures: Departure[]}} Status
+ * @typedef {{state: string, cluster_id: string, epoch: number, partitions: number, failing_partitions: number, durability: string, leader: string, self: {name: string}, nodes: Member[], health: Health, problems: Problem[], absent: Absence[], departures: Departure[]}} Status
  * @typedef {Load & Usage & {reporting_nodes: number, records: number, acquire_latency?: Latency}} Totals
  * @typedef {{key: Text, node: string, operations_per_s: number, contended: boolean}} HotKey
  * @typedef {{started_at: string, ended_at?: string, duration_s: number, outage_s: number, nodes: string[], peak_degraded_partitions: number, peak_unavailable_partitions: number}} Recovery

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// Placement is what the map says about a key. Unlike a Location, it is known during an outage.
+type Placement struct {
+	Partition int      `json:"partition"`
+	Home      string   `json:"home"`
+	Replicas  []string `json:"replicas"`
+	// Down names those of the home and the replicas that are not running members.
+	Down []string `json:"down"`
+	// Advice says how to end each of the partition's waits for a node.
+	Advice []string `json:"advice"`
+}
+
+// String names the nodes on which the key depends.
+func (p Placement) String() string {
+	text := fmt.Sprintf("partition %d has the home %q and the replicas %q; not running: %q", p.Partition, p.Home, p.Replicas, p.Down)
+	return strings.Join(append([]string{text}, p.Advice...), "; ")
+}
+
+func (s *Server) findPlacement(request *http.Request) (key string, placement Placement, err error) {
+	if key, _, err = parseKeyQuery(request); err != nil {
+		return "", placement, err
+	}
+	view := s.monitor.GetClusterView()
+	if view.Map == nil {
+		return "", placement, newError(CodeUnavailable, "node %q has not joined its cluster", s.node.Name())
+	}
+	id := view.Map.HashKey(key)
+	placement = Placement{Partition: int(id), Replicas: []string{}, Down: []string{}, Advice: []string{}}
+	if home := view.Map.FindMember(view.Map.Partitions[id].Home); home != nil {
+		placement.Home = home.Name
+	}
+	for _, voter := range view.Map.Partitions[id].Voters {
+		placement.Replicas = append(placement.Replicas, voter.Name)
+	}
+	for _, name := range append([]string{placement.Home}, placement.Replicas...) {
+		if name != "" && !view.IsRunning(name) && !slices.Contains(placement.Down, name) {
+			placement.Down = append(placement.Down, name)
+		}
+	}
+	for _, waiting := range view.Health.Waiting {
+		if slices.Contains(waiting.Partitions, id) {
+			placement.Advice = append(placement.Advice, waiting.Advice)
+		}
+	}
+	return key, placement, nil
+}
+
+func (s *Server) getPlacement(request *http.Request) (any, error) {
+	_, placement, err := s.findPlacement(request)
+	return placement, err
+}
+
+// addPlacement explains why the key of request is unavailable.
+func (s *Server) addPlacement(request *http.Request, err error) error {
+	if !errors.Is(err, roamkv.ErrUnavailable) {
+		return err
+	}
+	if _, placement, placementErr := s.findPlacement(request); placementErr == nil {
+		return fmt.Errorf("%w; %v", err, placement)
+	}
+	return err
+}
+
+// checkExistence scans the voters, because a read could move the record.
+func (s *Server) checkExistence(request *http.Request) (any, error) {
+	key, placement, err := s.findPlacement(request)
+	var page node.ScanPage
+	for err == nil && len(page.Entries) == 0 && !page.Done {
+		page, err = s.node.Scan(request.Context(), clustermap.PartitionID(placement.Partition), page.NextKey, node.ScanOptions{Prefix: key})
+	}
+	return map[string]bool{"exists": slices.ContainsFunc(page.Entries, func(entry node.ScanEntry) bool { return entry.Key == key })}, err
+}

@@ -1,0 +1,134 @@
+package admin_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+	"github.com/roamkv/roamkv/server"
+)
+
+// splitNetwork drops every frame between nodes of different sides.
+func (c *servedCluster) splitNetwork(sides ...[]int) {
+	for _, side := range sides {
+		var reachable []string
+		for _, index := range side {
+			reachable = append(reachable, c.Config(index).ListenAddress)
+		}
+		for _, index := range side {
+			c.Internal(index).SetFilter(func(address string, _ bool) bool { return !slices.Contains(reachable, address) })
+		}
+	}
+}
+
+// countFailingWrites writes a new key of each partition.
+func (c *servedCluster) countFailingWrites(index int) int {
+	const timeout = 5 * time.Second
+	current, keys := c.Internal(index).Map(), map[clustermap.PartitionID]string{}
+	for len(keys) < len(current.Partitions) {
+		key := rand.Text()
+		keys[current.HashKey(key)] = key
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+	defer cancel()
+	var failureCount atomic.Int32
+	var writers sync.WaitGroup
+	for _, key := range keys {
+		writers.Go(func() {
+			if c.Node(index).Set(ctx, key, "value") != nil {
+				failureCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	return int(failureCount.Load())
+}
+
+func TestFailingPartitionsMatchFailingWritesInSplitWithoutLeader(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 7, Partitions: 64})
+	coordinators, others := c.splitByRole()
+	c.splitNetwork(coordinators[:1], coordinators[1:2], append(others, coordinators[2]))
+
+	status := c.waitForState(others[0], admin.StateUnavailable, coordinators[:2]...).Status
+	require.Greater(t, status.FailingPartitions, status.Health.UnavailablePartitions)
+	require.Equal(t, c.countFailingWrites(others[0]), status.FailingPartitions)
+	c.waitForOverview(coordinators[0], func(t *assert.CollectT, overview admin.Overview) {
+		require.Equal(t, status.Partitions, overview.Status.FailingPartitions)
+	})
+}
+
+func TestBothEndsOfOneWayPartitionReportIt(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 4})
+	c.Internal(3).SetFilter(func(_ string, isOutbound bool) bool { return isOutbound })
+
+	c.waitForState(0, admin.StateHealthy, 3)
+	c.waitForOverview(3, func(t *assert.CollectT, overview admin.Overview) {
+		require.Contains(t, []admin.State{admin.StateUnavailable, admin.StateUnknown}, overview.Status.State)
+		require.True(t, monitor.HasCritical(overview.Status.Problems))
+		require.Equal(t, overview.Status.Partitions, overview.Status.FailingPartitions)
+	})
+}
+
+func TestEveryUnhealthyStateHasProblemThroughPartitionAndRepair(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 5})
+	client := c.getClient(4)
+	repeatCall(t, testcluster.PollInterval, func() {
+		if status, err := client.GetStatus(t.Context()); err == nil && !status.State.IsSettled() {
+			assert.NotEmpty(t, status.Problems, "%s: %+v", status.State, status.Health)
+		}
+	})
+	c.Isolate(0)
+	c.waitForState(4, admin.StateHealthy, 0)
+	c.Heal(0)
+	c.waitForOverview(4, func(t *assert.CollectT, overview admin.Overview) {
+		require.Len(t, overview.Status.Nodes, c.Len())
+		require.Positive(t, overview.Status.Nodes[0].Replicas)
+	})
+}
+
+func TestLookupInOutageNamesNodesOfKey(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.Timeout = time.Second }})
+	c.Isolate(0)
+	c.waitForState(0, admin.StateUnavailable, 1, 2)
+	current, key := c.Internal(0).Map(), "key"
+	for current.Partitions[current.HashKey(key)].Home == c.Internal(0).Self() {
+		key += "+"
+	}
+
+	_, err := c.getClient(0).LocateRecord(t.Context(), key)
+
+	requireCode(t, admin.CodeUnavailable, err)
+	require.Regexp(t, fmt.Sprintf(`partition %d .* not running: \["node-[12]" "node-[12]"\]`, current.HashKey(key)), err.Error())
+}
+
+func TestAbsenceOutlastsRestartOfEveryOtherNode(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 4})
+	c.Stop(3)
+	expected := c.waitForState(0, admin.StateHealthy, 3).Status.Absent[0]
+
+	for index := range 3 {
+		c.Restart(index)
+		c.serveNode(index, server.Config{NoPassword: true})
+		c.waitForState(index, admin.StateHealthy, 3)
+	}
+	require.Equal(t, expected.Address, c.waitForState(0, admin.StateHealthy, 3).Status.Absent[0].Address)
+}
