@@ -91,7 +91,7 @@ func (m metricSink) addCluster(status Status, stats monitor.Stats) {
 	if stats.IsMissing {
 		return
 	}
-	m.addGauge("unreachable_peers", stats.UnreachablePeers, "Members that do not answer this node.")
+	m.addGauge("unreachable_peers", len(stats.Links.UnreachablePeers), "Members that do not answer this node.")
 	m.addCounter("joins", stats.Membership.Joins, "Incarnations of this process; more than one means that it was expelled.")
 	m.addCounter("expulsions", stats.Membership.Expulsions, "Expulsions of any member that this node saw.")
 	m.addCounter("leader_changes", stats.Membership.LeaderChanges, "Changes of leader that this node saw.")

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"unsafe"
 )
@@ -153,6 +154,19 @@ func Bytes(c *Codec, field *[]byte) {
 		return
 	}
 	*field, c.buffer = append([]byte(nil), c.buffer[:length]...), c.buffer[length:]
+}
+
+// Remainder visits a last field, which extends to the end of the message. Like Payload, it
+// refers to the input of DecodeAliased.
+func Remainder(c *Codec, field *[]byte) {
+	switch {
+	case !c.decoding:
+		c.buffer = append(c.buffer, *field...)
+	case c.isAliasing:
+		*field, c.buffer = c.buffer, nil
+	default:
+		*field, c.buffer = slices.Clone(c.buffer), nil
+	}
 }
 
 // Struct visits a nested value. It exists to be passed to Slice.

@@ -16,7 +16,7 @@ type Config struct {
 	Membership  membership.Config
 	Replication replication.Config
 	Ownership   ownership.Config
-	// Logger receives changes of incarnation and of unreachable peers. Nil
+	// Logger receives changes of incarnation and of paths to peers. Nil
 	// discards them.
 	Logger *slog.Logger
 	// ExitWatcher is nil if the node has none.
@@ -26,30 +26,17 @@ type Config struct {
 	MaxDeferredBytes int
 	// DeferTimeout is how long such a frame waits before it is dropped.
 	DeferTimeout time.Duration
-
-	// PingInterval is the time between checks of the peers that owe an answer.
-	// It and the two timeouts below apply once for every 125 members.
-	PingInterval time.Duration
-	// PeerTimeout is how long a peer may ignore pings before the node reports
-	// it as unreachable (M8).
-	PeerTimeout time.Duration
-	// FirstContactTimeout replaces PeerTimeout for a peer that has never sent
-	// a frame, because its connection may be queued behind other handshakes.
-	FirstContactTimeout time.Duration
 }
 
 // DefaultConfig returns the production settings. The caller adds the node's
 // identity to Membership.
 func DefaultConfig() Config {
 	return Config{
-		Membership:          membership.DefaultConfig(),
-		Replication:         replication.DefaultConfig(),
-		Ownership:           ownership.DefaultConfig(),
-		MaxDeferredBytes:    32 << 20,
-		DeferTimeout:        time.Second,
-		PingInterval:        250 * time.Millisecond,
-		PeerTimeout:         1500 * time.Millisecond,
-		FirstContactTimeout: 10 * time.Second,
+		Membership:       membership.DefaultConfig(),
+		Replication:      replication.DefaultConfig(),
+		Ownership:        ownership.DefaultConfig(),
+		MaxDeferredBytes: 32 << 20,
+		DeferTimeout:     time.Second,
 	}
 }
 
@@ -63,10 +50,6 @@ func (c *Config) validate() error {
 	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
 		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",
 			c.MaxDeferredBytes, c.DeferTimeout)
-	}
-	if c.PingInterval <= 0 || c.PeerTimeout < c.PingInterval || c.FirstContactTimeout < c.PeerTimeout {
-		return fmt.Errorf("PingInterval is %v, PeerTimeout %v and FirstContactTimeout %v, expected positive values in ascending order",
-			c.PingInterval, c.PeerTimeout, c.FirstContactTimeout)
 	}
 	return nil
 }

@@ -25,9 +25,10 @@ type controlPlane struct {
 
 	syncReports mailbox[syncReport]
 	mapRequest  atomic.Pointer[mapRequest]
-	unreachable atomic.Pointer[[]clustermap.Incarnation]
 	diskFailed  atomic.Pointer[bool]
-	health      atomic.Pointer[membership.HealthReport]
+
+	// isGrantOverdue is the layer's latest answer.
+	isGrantOverdue atomic.Bool
 }
 
 type syncReport struct {
@@ -67,12 +68,7 @@ func (c *Core) TickMembership() {
 	if isFailed := control.diskFailed.Swap(nil); isFailed != nil {
 		control.layer.SetDiskFailed(*isFailed)
 	}
-	if unreachable := control.unreachable.Swap(nil); unreachable != nil {
-		control.layer.SetUnreachable(*unreachable)
-	}
-	if health := control.health.Swap(nil); health != nil {
-		control.layer.SetHealth(*health)
-	}
+	control.layer.SetHealth(c.monitor.GetReport())
 	if request := control.mapRequest.Swap(nil); request != nil {
 		control.layer.FetchMap(request.address, request.epoch)
 	}
@@ -82,15 +78,18 @@ func (c *Core) TickMembership() {
 			control.layer.ReportSync(report.partition, report.number, report.isBlocked)
 		}
 	}
-	control.layer.SetBacklogged(c.IsBacklogged())
 	c.advanceDrain()
 	c.updateExitWatcher()
 	control.layer.Tick()
 	c.publishTimeReference()
-	c.monitor.isClusterOverloaded.Store(control.layer.IsClusterOverloaded())
+	c.monitor.TickControl(control.layer.GetAssessment())
+	control.isGrantOverdue.Store(control.layer.IsGrantOverdue())
 	c.hasLeft.Store(control.layer.HasLeft())
 	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
 }
+
+// IsGrantOverdue reports whether the exit watcher should tell the leader that this member runs (M14).
+func (c *Core) IsGrantOverdue() bool { return c.control.isGrantOverdue.Load() }
 
 // GetMembershipIdleTime returns for how long after the last TickMembership the
 // next one has nothing to do, unless the data layers are active.
@@ -101,6 +100,7 @@ func (c *Core) GetMembershipIdleTime() time.Duration {
 }
 
 func (c *Core) receiveMembership(fromAddress string, message wire.Message) {
+	c.monitor.RecordControlFrame(fromAddress)
 	c.control.mutex.Lock()
 	defer c.control.mutex.Unlock()
 	c.control.layer.Receive(fromAddress, message)
@@ -186,7 +186,10 @@ type membershipHost struct {
 
 // Send leaves the header's incarnations empty: membership is exempt from M1.
 func (h *membershipHost) Send(address string, message wire.Message) {
-	h.writer.write(h.core.host, address, wire.ControlLane, wire.Header{Version: h.core.Map().GetFormatVersion()}, message)
+	if membership.ExpectsAnswer(message) {
+		h.core.monitor.ExpectFrame(address, wire.ControlLane)
+	}
+	h.core.monitor.Send(address, wire.ControlLane, h.writer.encode(wire.Header{Version: h.core.Map().GetFormatVersion()}, message))
 }
 
 func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {

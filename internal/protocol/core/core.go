@@ -11,7 +11,7 @@
 // layer's next tick collects it. So a lease never waits for data traffic.
 //
 // The order is: install mutex, then one of the three, then the leaf mutexes of
-// the epoch gate, the mailboxes and the Host.
+// the epoch gate, the mailboxes, the monitor and the Host.
 package core
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -52,7 +53,7 @@ type Core struct {
 
 	lease    atomic.Pointer[lease]
 	gate     epochGate
-	monitor  peerMonitor
+	monitor  *health.Monitor
 	counters counters
 
 	lacksCoordinatorLog atomic.Bool
@@ -84,6 +85,8 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 		return nil, fmt.Errorf("start membership: %w", err)
 	}
 	c.control.layer = layer
+	c.monitor = health.NewMonitor(config.Membership.Health, host, config.Logger, config.Membership.Address, layer.IsCoordinator)
+	c.monitor.TickControl(layer.GetAssessment())
 	return c, nil
 }
 
@@ -93,11 +96,13 @@ func (c *Core) TickData() {
 	c.installAnnouncedMap()
 	now := c.host.Now().Monotonic
 	syncDelay := c.tickVoter(now)
-	commitLatency := c.tickOwner(now)
+	c.tickOwner(now)
 	c.gate.dropExpired(now-c.config.DeferTimeout, &c.counters)
-	c.checkPeers(now, commitLatency)
-	c.sampleHealth(syncDelay)
+	c.monitor.TickData(syncDelay)
 }
+
+// GetLinkMonitor returns the state of the node's links.
+func (c *Core) GetLinkMonitor() *health.Monitor { return c.monitor }
 
 // Map returns the newest map that the node knows, or nil before the first.
 func (c *Core) Map() *clustermap.Map { return c.announced.Load().clusterMap }

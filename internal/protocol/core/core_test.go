@@ -15,6 +15,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -248,14 +249,14 @@ func TestConcurrentUse(t *testing.T) {
 
 func TestInvalidConfig(t *testing.T) {
 	config := DefaultConfig()
-	config.PeerTimeout = 0
+	config.Membership.Health.PeerTimeout = 0
 	_, err := New(config, nil, nil, nil, nil)
 	require.ErrorContains(t, err, "PeerTimeout 0s")
 }
 
 func FuzzDecodeFrame(f *testing.F) {
 	f.Add([]byte{})
-	f.Add([]byte{byte(pingKind), 1, 1, 1, byte(wire.LaneCount), 0})
+	f.Add([]byte{byte(health.KindPing), 1, 1, 1, byte(wire.LaneCount), 0})
 	for kind := range byte(128) {
 		f.Add([]byte{kind, 1, 1, 1, 0, 0, 0})
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // maxRetainedBufferBytes keeps a frame with more than one large record from
@@ -14,14 +15,13 @@ type frameWriter struct {
 	buffer []byte
 }
 
-func (w *frameWriter) write(host Host, address string, lane wire.Lane, header wire.Header, message wire.Message) (frameBytes int) {
-	w.buffer = wire.AppendFrame(w.buffer[:0], header, message)
-	host.Send(address, lane, w.buffer)
-	frameBytes = len(w.buffer)
-	if cap(w.buffer) > maxRetainedBufferBytes {
+// encode returns a frame that is valid until the next call.
+func (w *frameWriter) encode(header wire.Header, message wire.Message) []byte {
+	frame := wire.AppendFrame(w.buffer[:0], header, message)
+	if w.buffer = frame; cap(frame) > maxRetainedBufferBytes {
 		w.buffer = nil
 	}
-	return frameBytes
+	return frame
 }
 
 // endpoint applies M1 for the layers under one mutex. It has its own view, so
@@ -42,22 +42,24 @@ func (e *endpoint) admit(header wire.Header) bool {
 	if sender == nil {
 		return false
 	}
-	sender.recordFrame(getLane(header.Kind))
+	sender.RecordFrame()
 	return true
 }
 
 // send sends message unless to has been expelled, in which case receiver is nil. If
-// expectsAnswer is set, the peer monitor watches the receiver until it sends any frame.
-func (e *endpoint) send(host Host, to clustermap.Incarnation, lane wire.Lane, message wire.Message, expectsAnswer bool) (receiver *peer, frameBytes int) {
+// expectsAnswer is set, the monitor watches the receiver until it sends any frame.
+func (e *endpoint) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message, expectsAnswer bool) (receiver *health.Peer, frameBytes int) {
 	receiver = e.view.peers[to]
 	if receiver == nil {
 		return nil, 0
 	}
 	if expectsAnswer {
-		receiver.expectFrame(e.view.clusterMap, lane.GetConnectionLane())
+		receiver.ExpectFrame()
 	}
 	header := wire.Header{Version: e.view.clusterMap.GetFormatVersion(), From: uint64(e.view.self), To: uint64(to), Epoch: e.view.clusterMap.Epoch}
-	return receiver, e.writer.write(host, receiver.address, lane, header, message)
+	frame := e.writer.encode(header, message)
+	receiver.Send(lane, frame)
+	return receiver, len(frame)
 }
 
 // getSelf returns the incarnation of the endpoint's layers, or 0 for none.

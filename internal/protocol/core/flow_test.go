@@ -10,6 +10,9 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
+// probeSpacing frames to the only peer cause a probe.
+const probeSpacing = 8192
+
 // newProbingNode returns a ready node, which is its own only peer.
 func newProbingNode(t *testing.T) (*testNode, flowControl) {
 	n := newTestNode(t)
@@ -40,7 +43,7 @@ func TestPeerIsCongestedUntilItAnswersARepeatedProbe(t *testing.T) {
 	n.frames.takeAll()
 	require.False(t, flow.IsCongested(n.Self()))
 
-	n.now.Add(int64(n.config.PingInterval))
+	n.now.Add(int64(n.config.Membership.Health.PingInterval))
 	require.True(t, flow.IsCongested(n.Self()))
 
 	n.deliverFrames(t)
@@ -53,6 +56,6 @@ func TestProxiedWritesAreProbed(t *testing.T) {
 	for range probeSpacing {
 		host.Send(n.Self(), wire.BackgroundLane, &replication.ProxiedWrite{})
 	}
-	n.now.Add(int64(n.config.PingInterval))
+	n.now.Add(int64(n.config.Membership.Health.PingInterval))
 	require.True(t, host.IsCongested(n.Self()))
 }

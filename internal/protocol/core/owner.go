@@ -56,8 +56,7 @@ func (p *ownerPlane) publishBacklog() {
 	}
 }
 
-// tickOwner returns the mean latency of the commits in flight, or 0.
-func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
+func (c *Core) tickOwner(now time.Duration) {
 	owner := &c.owner
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
@@ -69,7 +68,6 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 		owner.scannedKeys = nil
 		owner.client.Tick()
 		owner.layer.Tick()
-		commitLatency = owner.client.GetMeanLatency()
 	}
 	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
 	owner.publishBacklog()
@@ -80,7 +78,6 @@ func (c *Core) tickOwner(now time.Duration) (commitLatency time.Duration) {
 	if c.isDraining.Load() {
 		c.isDrained.Store(c.checkDrained())
 	}
-	return commitLatency
 }
 
 func (c *Core) installInOwner(next *view) {

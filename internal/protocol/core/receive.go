@@ -1,12 +1,14 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -50,12 +52,10 @@ func newMessage(kind wire.Kind) wire.Message {
 		return ownership.NewMessage(kind)
 	case kind >= wire.FirstReplicationKind:
 		return replication.NewMessage(kind)
-	case kind == pingKind:
-		return new(ping)
-	case kind < wire.FirstCoreKind:
-		return membership.NewMessage(kind)
+	case kind >= wire.FirstCoreKind:
+		return health.NewMessage(kind)
 	default:
-		return nil
+		return membership.NewMessage(kind)
 	}
 }
 
@@ -76,12 +76,12 @@ func IsVoterInput(frame []byte) bool {
 	if len(frame) == 0 {
 		return false
 	}
-	if kind := wire.Kind(frame[0]); kind != pingKind {
+	if kind := wire.Kind(frame[0]); kind != health.KindPing {
 		return replication.IsVoterKind(kind) && getLane(kind) == wire.DataLane
 	}
 	_, message, _ := DecodeFrame(frame)
-	probe, isValid := message.(*ping)
-	return isValid && probe.Lane == wire.DataLane && !probe.IsReply
+	probe, isValid := message.(*health.Ping)
+	return isValid && probe.Lane == wire.DataLane && !probe.IsReply && !probe.IsTest()
 }
 
 // Receive handles one frame and does not retain it. It fails only if the frame
@@ -98,14 +98,40 @@ func (c *Core) Receive(fromAddress string, frame []byte) error {
 	case c.isClosed.Load():
 	case header.Kind < wire.FirstCoreKind:
 		c.receiveMembership(fromAddress, message)
-	case header.Kind == pingKind:
-		c.receivePing(fromAddress, header, message.(*ping))
+	case header.Kind == health.KindPing:
+		c.receivePing(fromAddress, "", header, message.(*health.Ping))
+	case header.Kind == health.KindEnvelope:
+		return fmt.Errorf("%w: an envelope was not passed to OpenEnvelope", wire.ErrMalformed)
 	case header.Epoch <= installedEpoch:
 		c.deliver(header, message)
 	default:
 		c.receiveFromNewerEpoch(fromAddress, header, message, len(frame))
 	}
 	return nil
+}
+
+// OpenEnvelope takes a frame for which health.IsEnvelope is true (M15). It returns the
+// arguments for Receive, or no frame if nothing is left to do.
+func (c *Core) OpenEnvelope(relayAddress string, envelope []byte) (fromAddress string, frame []byte, err error) {
+	fromAddress, frame, err = c.monitor.OpenEnvelope(relayAddress, envelope)
+	if frame == nil || wire.Kind(frame[0]) != health.KindPing {
+		return fromAddress, frame, err
+	}
+	header, message, _ := DecodeFrame(frame) // Receive reports an error.
+	if ping, isValid := message.(*health.Ping); isValid && ping.IsTest() {
+		c.receivePing(fromAddress, relayAddress, header, ping)
+		return "", nil, nil
+	}
+	return fromAddress, frame, nil
+}
+
+// receivePing takes no layer's mutex, so that load does not make the node seem unreachable.
+// A node that is ignored because its map is old learns the newer epoch from a reply.
+func (c *Core) receivePing(fromAddress, relayAddress string, header wire.Header, ping *health.Ping) {
+	if header.Epoch > c.installed.Load().getEpoch() {
+		c.requestMap(cmp.Or(relayAddress, fromAddress), header.Epoch)
+	}
+	c.monitor.ReceivePing(fromAddress, relayAddress, header, ping)
 }
 
 // receiveFromNewerEpoch installs the sender's map before its message (M1).
@@ -119,7 +145,7 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 		return
 	}
 	if sender := c.installed.Load().peers[clustermap.Incarnation(header.From)]; sender != nil {
-		sender.recordFrame(getLane(header.Kind))
+		sender.RecordFrame()
 	}
 	c.requestMap(fromAddress, header.Epoch)
 }
@@ -127,7 +153,6 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 // deliver passes a message to its data layer, whose map is at least as new as
 // the sender's.
 func (c *Core) deliver(header wire.Header, message wire.Message) {
-	storeIfChanged(&c.monitor.sampler.hasTraffic, true)
 	var isAdmitted bool
 	if replication.IsVoterKind(header.Kind) {
 		isAdmitted = c.voter.receive(header, message)

@@ -3,6 +3,7 @@ package core
 import (
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -17,14 +18,14 @@ type counters struct {
 // zero with each incarnation.
 type Stats struct {
 	Membership membership.Stats
+	Links      health.Status
 	Ownership  ownership.Stats
 	Client     replication.ClientStats
 	Voter      replication.VoterStats
 
 	HasLease bool
 	// WaitingRequests wait for the node to become a member.
-	WaitingRequests  int
-	UnreachablePeers int
+	WaitingRequests int
 
 	MalformedFrames uint64
 	// RejectedFrames came from an expelled sender or were for another incarnation.
@@ -38,6 +39,7 @@ type Stats struct {
 func (c *Core) Stats() Stats {
 	stats := Stats{
 		HasLease:        c.HasLease(),
+		Links:           c.monitor.GetStatus(),
 		MalformedFrames: c.counters.malformedFrames.Load(),
 		RejectedFrames:  c.counters.rejectedFrames.Load(),
 		DeferredFrames:  c.counters.deferredFrames.Load(),
@@ -61,10 +63,6 @@ func (c *Core) Stats() Stats {
 		stats.Voter = c.voter.layer.Stats()
 	}
 	c.voter.mutex.Unlock()
-
-	c.monitor.mutex.Lock()
-	stats.UnreachablePeers = len(c.monitor.unreachable)
-	c.monitor.mutex.Unlock()
 	return stats
 }
 

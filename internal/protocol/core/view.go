@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // announcement is a map as membership hands it over.
@@ -44,9 +45,7 @@ type view struct {
 	*announcement
 	// peers has every member, the node itself included. It is empty while the
 	// node is not a member.
-	peers map[clustermap.Incarnation]*peer
-	// observedPeers are those whose round trips the node measures (D2).
-	observedPeers []clustermap.Incarnation
+	peers map[clustermap.Incarnation]*health.Peer
 	// isPlaced is set if the node is a member and every partition has a home
 	// and voters.
 	isPlaced bool
@@ -55,8 +54,8 @@ type view struct {
 	isRestored bool
 }
 
-// newView indexes announced. Peers keep their state from previous.
-func newView(announced *announcement, previous *view) *view {
+// newView indexes announced, which monitor must have installed.
+func newView(announced *announcement, previous *view, monitor *health.Monitor) *view {
 	next := &view{announcement: announced, isRestored: previous.isRestored}
 	if announced.self == 0 {
 		return next
@@ -67,22 +66,13 @@ func newView(announced *announcement, previous *view) *view {
 	next.isRestored = next.isRestored || next.isPlaced && !announced.hasFormerReplica()
 
 	members := announced.clusterMap.Members
-	next.observedPeers = listObservedPeers(members, announced.self)
-	var inherited map[clustermap.Incarnation]*peer
-	if previous.self == announced.self {
-		if slices.Equal(previous.clusterMap.Members, members) {
-			next.peers = previous.peers
-			return next
-		}
-		inherited = previous.peers
+	if previous.self == announced.self && slices.Equal(previous.clusterMap.Members, members) {
+		next.peers = previous.peers
+		return next
 	}
-	next.peers = make(map[clustermap.Incarnation]*peer, len(members))
+	next.peers = make(map[clustermap.Incarnation]*health.Peer, len(members))
 	for _, member := range members {
-		entry := inherited[member.Incarnation]
-		if entry == nil || entry.address != member.Address {
-			entry = &peer{address: member.Address}
-		}
-		next.peers[member.Incarnation] = entry
+		next.peers[member.Incarnation] = monitor.FindPeer(member.Address)
 	}
 	return next
 }
@@ -110,7 +100,9 @@ func (c *Core) installAnnouncedMap() {
 	if previous.self != announced.self {
 		c.config.Logger.Info("incarnation changed", "previous", previous.self, "current", announced.self, "epoch", announced.getEpoch())
 	}
-	startedAt, next := c.host.Now().Monotonic, newView(announced, previous)
+	startedAt := c.host.Now().Monotonic
+	c.monitor.InstallMap(announced.clusterMap, announced.self)
+	next := newView(announced, previous, c.monitor)
 	c.installInVoter(next)
 	c.installInOwner(next)
 	// Later frames wait for the mutex until next is published, so they do not

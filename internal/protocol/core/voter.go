@@ -143,7 +143,7 @@ func (h *voterHost) Send(to clustermap.Incarnation, lane wire.Lane, message wire
 		return
 	}
 	voter := &h.core.voter
-	voter.send(h.core.host, to, lane, message, voter.isTicking)
+	voter.send(to, lane, message, voter.isTicking)
 }
 
 func (h *voterHost) ReportSync(partition clustermap.PartitionID, number uint64, isBlocked bool) {

@@ -6,22 +6,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 func TestVoterInputIncludesOnlyTheProbesOfTheDataLane(t *testing.T) {
 	for message, expected := range map[wire.Message]bool{
-		&replication.WriteRequest{}:               true,
-		&replication.LoadRequest{}:                true,
-		&replication.ProxiedReply{}:               true,
-		&ping{Lane: wire.DataLane}:                true,
-		&ping{Lane: wire.DataLane, IsReply: true}: false,
-		&ping{Lane: wire.ControlLane}:             false,
-		&replication.FetchRequest{}:               false,
-		&replication.WriteReply{}:                 false,
+		&replication.WriteRequest{}:                      true,
+		&replication.LoadRequest{}:                       true,
+		&replication.ProxiedReply{}:                      true,
+		&health.Ping{Lane: wire.DataLane}:                true,
+		&health.Ping{Lane: wire.DataLane, IsReply: true}: false,
+		&health.Ping{Lane: wire.ControlLane}:             false,
+		&health.Ping{Lane: wire.DataLane, TestedAt: 1}:   false,
+		&replication.FetchRequest{}:                      false,
+		&replication.WriteReply{}:                        false,
 	} {
-		require.Equal(t, expected, IsVoterInput(wire.AppendFrame(nil, wire.Header{}, message)), "%#v", message)
+		require.Equal(t, expected, IsVoterInput(wire.AppendFrame(nil, wire.Header{Version: wire.Version}, message)), "%#v", message)
 	}
 	require.False(t, IsVoterInput(nil))
-	require.False(t, IsVoterInput([]byte{byte(pingKind)}))
+	require.False(t, IsVoterInput([]byte{byte(health.KindPing)}))
 }

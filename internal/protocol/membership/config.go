@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
@@ -31,6 +32,7 @@ type Config struct {
 	// Logger may be nil.
 	Logger    *slog.Logger
 	Placement placement.Config
+	Health    health.Config
 	// MaxFormatVersion is the newest format that the node supports. Tests vary it to
 	// run several releases together.
 	MaxFormatVersion uint32
@@ -59,15 +61,9 @@ type Config struct {
 	// RejoinBackoff is how long a node that was expelled as unreachable stays
 	// out (M8). It doubles with each repetition, up to 16 times this value.
 	RejoinBackoff time.Duration
-	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
-	// SlowSync, however fast the others are (D2).
-	SlowRoundTrip, SlowSync time.Duration
 	// DemotionDelay is how long a symptom must last, and DemotionBackoff how long a
 	// first demotion outlasts it (D3).
 	DemotionDelay, DemotionBackoff time.Duration
-	// StarvationTimeout limits how long a member stays without a renewal while its
-	// watcher reports it as starved (M14). Takeovers of its records wait meanwhile.
-	StarvationTimeout time.Duration
 	// RemovalTimeout limits RemoveNode.
 	RemovalTimeout time.Duration
 	// EpochIntervalPerMember, times the member count, is the least time between
@@ -97,6 +93,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Placement:              placement.DefaultConfig(),
+		Health:                 health.DefaultConfig(),
 		MaxFormatVersion:       wire.Version,
 		FormatRaiseDelay:       time.Minute,
 		LeaseDuration:          clustermap.DefaultParameters.LeaseDuration,
@@ -105,11 +102,8 @@ func DefaultConfig() Config {
 		RoundInterval:          25 * time.Millisecond,
 		ElectionTimeout:        300 * time.Millisecond,
 		RejoinBackoff:          time.Second,
-		SlowRoundTrip:          20 * time.Millisecond,
-		SlowSync:               150 * time.Millisecond,
 		DemotionDelay:          800 * time.Millisecond,
 		DemotionBackoff:        4 * time.Second,
-		StarvationTimeout:      10 * time.Second,
 		RemovalTimeout:         10 * time.Second,
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       50,
@@ -135,6 +129,7 @@ func (c *Config) retryInterval() time.Duration { return c.LeaseDuration / renewa
 
 func (c *Config) validate() error {
 	err := errors.Join(
+		c.Health.Validate(),
 		validateName("Name", c.Name),
 		validateName("Zone", c.Zone),
 		validateName("Address", c.Address),

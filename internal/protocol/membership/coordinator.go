@@ -56,9 +56,10 @@ type coordinator struct {
 	isYielding  bool
 	yieldedTerm uint64
 
-	exits     exitState
-	campaigns campaignSeries
-	keepalive keepaliveCycle
+	exits      exitState
+	heartbeats heartbeatLog
+	campaigns  campaignSeries
+	keepalive  keepaliveCycle
 	// tickCredit accumulates until the leader ticks Raft.
 	tickCredit time.Duration
 }
@@ -76,7 +77,7 @@ type peer struct {
 }
 
 func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
-	return &coordinator{layer: layer, identity: stored, log: log, state: new(replicatedState), peers: map[uint64]peer{}}
+	return &coordinator{layer: layer, identity: stored, log: log, state: new(replicatedState), peers: map[uint64]peer{}, heartbeats: heartbeatLog{}}
 }
 
 func (c *coordinator) hasLeader() bool { return c.node != nil && c.role.Lead != raft.None }

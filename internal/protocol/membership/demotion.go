@@ -11,9 +11,10 @@ import (
 const (
 	// minDemotingMemberCount is the smallest cluster in which a member can be compared with others.
 	minDemotingMemberCount = 3
-	// demotionDivisor limits the demoted members to this fraction of all (D4).
-	demotionDivisor = 8
-	endsPerLink     = 2
+	// demotionDivisor limits the demoted members to this fraction of all (D4). Slow members
+	// have their own limit, which lets one zone of three be slow.
+	demotionDivisor     = 8
+	slowDemotionDivisor = 3
 	// The limits of a back-off, in multiples of DemotionBackoff. That of a slow
 	// member is higher, because it may seem sound only for lack of duties.
 	maxFlappingBackoffFactor = 4
@@ -27,16 +28,16 @@ const (
 	crashLoopRestartCount = 3
 
 	slowReasons = clustermap.Slow | clustermap.SlowDisk
-	// limitedReasons share one limit (D4).
-	limitedReasons = slowReasons | clustermap.Persistent | clustermap.Flapping
+	// sharedLimitReasons delay no request, and so must not take the slot of a slow member (D4).
+	sharedLimitReasons = clustermap.SlowDisk | clustermap.Flapping
 )
 
 // demotionRecord is the recent history of one node. It outlives incarnations.
 type demotionRecord struct {
 	// reasons is what the map should show.
 	reasons clustermap.Demotion
-	// evidence rises with the time for which a symptom shows, and otherwise falls.
-	evidence map[clustermap.Demotion]time.Duration
+	// faultDurations rise with the time for which a fault signal shows, and otherwise fall.
+	faultDurations map[clustermap.Demotion]time.Duration
 	// slowTime is how long this demotion has been confirmed for slowness, outside overloads.
 	slowTime time.Duration
 	// The demotion ends at confirmedAt plus backoff.
@@ -49,11 +50,17 @@ type demotionRecord struct {
 	restartToken uint64
 }
 
+func (r *demotionRecord) endDemotion(reasons clustermap.Demotion) {
+	if r.reasons &^= reasons; !r.reasons.Has(slowReasons) {
+		r.reasons &^= clustermap.Persistent
+	}
+}
+
 // demotionTable is the leader's state for D3 to D5. Its times are in lease table time.
 type demotionTable struct {
-	usualSyncDelay              time.Duration
-	records                     map[string]*demotionRecord
-	reviewedAt, overloadedUntil time.Duration
+	records       map[string]*demotionRecord
+	reviewedAt    time.Duration
+	wasOverloaded bool
 	// nextReplacementAt is the time from which another slow member may lose its replicas at once.
 	nextReplacementAt time.Duration
 }
@@ -62,7 +69,7 @@ func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
 	record := d.demotions.records[member.Name]
 	if record == nil {
 		// An earlier leader's demotion begins its back-off anew.
-		record = &demotionRecord{reasons: member.Demotion, evidence: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
+		record = &demotionRecord{reasons: member.Demotion, faultDurations: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
 		if member.Demotion != 0 {
 			record.backoff = d.layer.config.DemotionBackoff
 		}
@@ -78,7 +85,8 @@ func (d *leader) reviewDemotions() {
 		return
 	}
 	table.reviewedAt = now
-	found := d.findSymptoms()
+	d.selectReportedMember()
+	found := d.compareReports()
 	for _, member := range d.getMap().Members {
 		if shown := found[member.Incarnation]; shown|member.Demotion != 0 || table.records[member.Name] != nil {
 			d.reviewMember(d.getDemotionRecord(&member), shown, interval)
@@ -86,12 +94,12 @@ func (d *leader) reviewDemotions() {
 	}
 	maps.DeleteFunc(table.records, func(name string, record *demotionRecord) bool {
 		isExpired := now > record.confirmedAt+record.backoff+demotionMemoryFactor*d.layer.config.DemotionBackoff
-		// Evidence falls only while its node is a member.
-		return isExpired && (len(record.evidence) == 0 || d.getMap().FindMemberByName(name) == nil)
+		// A duration falls only while its node is a member.
+		return isExpired && (len(record.faultDurations) == 0 || d.getMap().FindMemberByName(name) == nil)
 	})
 }
 
-// reviewMember demotes for the symptoms that have lasted DemotionDelay, and ends a
+// reviewMember demotes for the fault signals that have lasted DemotionDelay, and ends a
 // demotion that none has confirmed for the length of its back-off (D3).
 func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion, interval time.Duration) {
 	delay := d.layer.config.DemotionDelay
@@ -105,14 +113,14 @@ func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 	}
 	// A partition may be waiting for any disk that works, so this reason has no back-off.
 	record.reasons &^= clustermap.FailedDisk &^ shown
-	for _, reason := range []clustermap.Demotion{clustermap.Slow, clustermap.SlowDisk, clustermap.FailedDisk, clustermap.BrokenLink} {
-		switch evidence := record.evidence[reason]; {
-		case !shown.Has(reason) && evidence <= interval:
-			delete(record.evidence, reason)
+	for _, reason := range []clustermap.Demotion{clustermap.Slow, clustermap.SlowDisk, clustermap.FailedDisk} {
+		switch duration := record.faultDurations[reason]; {
+		case !shown.Has(reason) && duration <= interval:
+			delete(record.faultDurations, reason)
 		case !shown.Has(reason):
-			record.evidence[reason] -= interval
-		case evidence < delay:
-			record.evidence[reason] += interval
+			record.faultDurations[reason] -= interval
+		case duration < delay:
+			record.faultDurations[reason] += interval
 		case record.reasons.Has(reason) || d.reserveDemotion(record, reason, len(d.getMap().Members)):
 			d.demote(record, reason)
 		}
@@ -146,20 +154,18 @@ func (d *leader) demote(record *demotionRecord, reason clustermap.Demotion) {
 	record.reasons, record.confirmedAt = record.reasons|reason, d.getTableTime()
 }
 
-func getDemotionLimit(memberCount int) int { return max(1, memberCount/demotionDivisor) }
-
 // reserveDemotion reports whether the limit allows one more member to be demoted
 // for reason (D4). To that end it cuts short a back-off that has outlasted the first.
 func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
 	members := d.getMap().Members
-	counted, limit := limitedReasons, getDemotionLimit(memberCount)
+	counted, limit := sharedLimitReasons, max(1, memberCount/demotionDivisor)
 	switch {
 	case reason == clustermap.FailedDisk:
 		return true
 	case memberCount < minDemotingMemberCount:
 		return false
-	case reason == clustermap.BrokenLink:
-		counted, limit = reason, endsPerLink*limit
+	case reason == clustermap.Slow:
+		counted, limit = reason, memberCount/slowDemotionDivisor
 	}
 	var recovered *demotionRecord
 	for index := range members {
@@ -171,7 +177,7 @@ func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.De
 		}
 	}
 	if limit == 0 && recovered != nil {
-		recovered.reasons &^= counted
+		recovered.endDemotion(counted)
 		limit++
 	}
 	return limit > 0
@@ -205,21 +211,21 @@ func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
 	if isCutOff {
 		d.delayRejoin(member.Name)
 	}
-	if entry.isInMassSilence || d.isOverloaded() {
+	if entry.hasFailedWithOthers {
 		return // The expulsion says nothing about this member.
 	}
 	record := d.getDemotionRecord(member)
 	if isCutOff || record.wasExpelled {
 		d.demote(record, clustermap.Flapping)
 	}
-	clear(record.evidence)
+	clear(record.faultDurations)
 	record.wasExpelled, record.confirmedAt, record.missedAdmission = true, d.getTableTime(), entry.awaitsFirstRenewal
 }
 
 // recordRestart ends the history of a node's process, and demotes a crash loop (D5).
 func (d *leader) recordRestart(record *demotionRecord, joinToken uint64) {
 	previous := *record
-	*record = demotionRecord{evidence: map[clustermap.Demotion]time.Duration{}, restartCount: previous.restartCount + 1, restartToken: joinToken}
+	*record = demotionRecord{faultDurations: map[clustermap.Demotion]time.Duration{}, restartCount: previous.restartCount + 1, restartToken: joinToken}
 	if record.restartCount >= crashLoopRestartCount {
 		record.backoff = previous.backoff
 		d.demote(record, clustermap.Flapping)
@@ -236,8 +242,10 @@ func (d *leader) getJoinerDemotion(request *joinRequest) clustermap.Demotion {
 	if !request.IsRejoin && !record.missedAdmission && request.Token != record.restartToken {
 		d.recordRestart(record, request.Token)
 	}
-	if record.reasons.Has(limitedReasons) && !d.reserveDemotion(record, clustermap.Flapping, len(d.getMap().Members)+1) {
-		record.reasons &^= limitedReasons
+	for _, reasons := range []clustermap.Demotion{clustermap.Slow, sharedLimitReasons} {
+		if record.reasons.Has(reasons) && !d.reserveDemotion(record, reasons, len(d.getMap().Members)+1) {
+			record.endDemotion(reasons)
+		}
 	}
 	record.confirmedAt = d.getTableTime()
 	return record.reasons

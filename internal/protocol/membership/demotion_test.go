@@ -8,17 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // reportRoundTrips makes each of observers report 1 ms for every node, but 1 s for the slow ones.
 func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
-	var report HealthReport
+	var report health.Report
 	for _, node := range c.nodes {
 		delay := time.Millisecond
 		if slices.Contains(slow, node) {
 			delay = time.Second
 		}
-		report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, delay})
+		report.RoundTrips = append(report.RoundTrips, health.RoundTrip{Peer: node.self, Delay: delay})
 	}
 	for _, observer := range observers {
 		observer.layer.SetHealth(report)
@@ -35,7 +36,6 @@ func (c *cluster) listDemoted() []*testNode {
 func TestDemotionNeedsTwoObserversAndLastingSymptom(t *testing.T) {
 	c := startCluster(t, 5)
 	slow := c.nodes[4]
-	c.reportRoundTrips(c.nodes)
 	c.reportRoundTrips(c.nodes[:1], slow)
 	c.run(3 * time.Second)
 	require.Empty(t, c.listDemoted())
@@ -47,7 +47,11 @@ func TestDemotionNeedsTwoObserversAndLastingSymptom(t *testing.T) {
 		c.run(time.Second)
 		require.Empty(t, c.listDemoted())
 	}
-	c.reportRoundTrips(c.nodes[:2], slow)
+	c.reportRoundTrips(c.nodes[1:], slow)
+	c.run(3 * time.Second)
+	require.Empty(t, c.listDemoted(), "one observer finds it fast")
+
+	c.reportRoundTrips(c.nodes, slow)
 	c.run(1500 * time.Millisecond)
 	require.Equal(t, []*testNode{slow}, c.listDemoted())
 }
@@ -64,9 +68,9 @@ func TestDemotionBackoffDoubles(t *testing.T) {
 
 func TestDemotionsAreLimited(t *testing.T) {
 	c := startCluster(t, 2*demotionDivisor)
-	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:4]...)
+	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:6]...)
 	c.run(3 * time.Second)
-	require.Len(t, c.listDemoted(), 2)
+	require.Len(t, c.listDemoted(), 5)
 }
 
 func TestSlowMembersLoseReplicasInTurn(t *testing.T) {
@@ -116,11 +120,22 @@ func TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode(t *testing.T) {
 	}
 }
 
-func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
+func TestNodeThatDoesNotHearLeaderIsNotAdmitted(t *testing.T) {
 	c := startCluster(t, 5)
-	node, leader := c.listPlainMembers()[0], c.findLeader()
+	node, leader, lastIncarnation := c.listPlainMembers()[0], c.findLeader(), c.latestMap.LastIncarnation
 	node.restartWithDisk(node.disk)
 	c.shouldDrop = func(sent *packet) bool { return sent.from == leader && sent.to == node }
+	c.run(10 * time.Second)
+	require.Equal(t, lastIncarnation, c.latestMap.LastIncarnation)
+	c.heal()
+	c.waitUntilStable()
+}
+
+func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	node.restartWithDisk(node.disk)
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind == leaseRequestKind }
 	lastIncarnation := c.latestMap.LastIncarnation
 	c.run(25 * time.Second)
 	require.LessOrEqual(t, int(c.latestMap.LastIncarnation-lastIncarnation), 5)
@@ -133,14 +148,13 @@ func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
 	c := startCluster(t, 8)
 	for _, outlierDelay := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
 		require.Empty(t, c.listDemoted())
-		report := HealthReport{RoundTrips: []RoundTrip{{c.nodes[7].self, outlierDelay}}}
+		report := health.Report{RoundTrips: []health.RoundTrip{{Peer: c.nodes[7].self, Delay: outlierDelay}}}
 		for _, node := range c.nodes[:7] {
-			report.RoundTrips = append(report.RoundTrips, RoundTrip{node.self, 40 * time.Millisecond})
+			report.RoundTrips = append(report.RoundTrips, health.RoundTrip{Peer: node.self, Delay: 40 * time.Millisecond})
 		}
 		for _, node := range c.nodes {
 			node.layer.SetHealth(report)
 		}
-		c.nodes[3].layer.SetHealth(HealthReport{SilentPeers: []clustermap.Incarnation{c.nodes[4].self}})
 		c.run(3 * time.Second)
 	}
 	c.run(time.Minute)
@@ -148,27 +162,16 @@ func TestOverloadDemotesOnlyExtremeOutlier(t *testing.T) {
 	require.Equal(t, clustermap.Slow, c.latestMap.FindMember(c.nodes[7].self).Demotion, "an overload causes no copying")
 }
 
-func TestUnreachabilityReportMustPersistInOverload(t *testing.T) {
-	c := startCluster(t, 5)
-	c.reportRoundTrips(c.nodes, c.nodes...)
-	incarnations, lease := c.listIncarnations(), DefaultConfig().LeaseDuration
-	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self})
-	c.run((sparseUnreachabilityLeases - 1) * lease)
-	require.Equal(t, incarnations, c.listIncarnations())
-	c.run(4 * lease)
-	require.EqualValues(t, 1, c.nodes[0].layer.Stats().Expulsions)
-}
-
 func TestOnlySyncingMemberIsComparedWithEarlierSyncs(t *testing.T) {
 	c := startCluster(t, 4)
 	for _, node := range c.nodes {
-		node.layer.SetHealth(HealthReport{SyncDelay: 200 * time.Millisecond})
+		node.layer.SetHealth(health.Report{SyncDelay: 200 * time.Millisecond})
 	}
 	c.run(time.Second)
 	c.reportRoundTrips(c.nodes[:3])
 	c.run(3 * time.Second)
 	require.Empty(t, c.listDemoted())
-	c.nodes[3].layer.SetHealth(HealthReport{SyncDelay: time.Second})
+	c.nodes[3].layer.SetHealth(health.Report{SyncDelay: time.Second})
 	c.run(3 * time.Second)
 	require.Equal(t, c.nodes[3:], c.listDemoted())
 }
@@ -207,7 +210,7 @@ func TestSoleMemberWithTwoObserversIsComparedWithTheOthers(t *testing.T) {
 	for otherDelay, expectedCount := range map[time.Duration]int{time.Second: 0, time.Millisecond: 1} {
 		c := startCluster(t, 5)
 		for index, observer := range c.nodes[:2] {
-			observer.layer.SetHealth(HealthReport{RoundTrips: []RoundTrip{{c.nodes[4].self, time.Second}, {c.nodes[2+index].self, otherDelay}}})
+			observer.layer.SetHealth(health.Report{RoundTrips: []health.RoundTrip{{Peer: c.nodes[4].self, Delay: time.Second}, {Peer: c.nodes[2+index].self, Delay: otherDelay}}})
 		}
 		c.run(3 * time.Second)
 		require.Len(t, c.listDemoted(), expectedCount, "the others take %v", otherDelay)

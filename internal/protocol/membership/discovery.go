@@ -179,6 +179,9 @@ func (l *Layer) handleDiscovery(fromAddress string, message *discoveryMessage) {
 	l.adoptRegistry(message.Registry)
 	l.learnLeader(message.Leader)
 	l.recordEmptyDisk(message)
+	if l.maps.current == nil && message.Leader.Term != 0 && l.member.unansweredJoinCount > renewalsPerLease {
+		l.scheduleMapFetch(fromAddress, 1, 0) // Only a map names the relays to the leader (M15).
+	}
 	d.hasOwnAlias = d.hasOwnAlias || fromAddress == l.config.Address
 	if l.coordinator != nil {
 		l.coordinator.checkCreation(&message.Registry)

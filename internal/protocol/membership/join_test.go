@@ -57,7 +57,9 @@ func TestRestartedNodeRemembersCoordinators(t *testing.T) {
 func TestRetransmittedJoinYieldsOneIncarnation(t *testing.T) {
 	c := startCluster(t, 5)
 	joining := c.addNode("zone5")
-	c.shouldDrop = func(sent *packet) bool { return sent.kind == joinReplyKind }
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.kind == joinReplyKind && sent.decode(t).(*joinReply).Incarnation != 0
+	}
 	joining.start()
 	c.waitUntil("the join commits", func() bool { return c.listFollowers()[0].current.FindMemberByName(joining.name) != nil })
 	assigned := c.latestMap.LastIncarnation

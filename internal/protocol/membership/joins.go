@@ -48,7 +48,7 @@ func (d *leader) handleJoinRequest(fromAddress string, request *joinRequest) {
 		d.joiners[request.Name] = waiting
 	}
 	waiting.lastHeardAt = d.getTableTime()
-	reply := &joinReply{Token: request.Token}
+	reply := &joinReply{Token: request.Token, Epoch: d.getMap().Epoch}
 	reply.RequiresZone = waiting.lacksZone && waiting.lastHeardAt-waiting.firstHeardAt > zoneRefusalLeases*d.getLeaseDuration()
 	if holder != nil && d.hasKeptRenewing(holder.Incarnation, waiting.firstHeardAt) {
 		reply.HolderAddress = holder.Address
@@ -97,10 +97,10 @@ func (d *leader) listJoiners() []placement.Joiner {
 	for _, name := range slices.Sorted(maps.Keys(d.joiners)) {
 		waiting := d.joiners[name]
 		waiting.lacksZone = !zones.admitsJoin(&waiting.request)
-		isEligible := !waiting.lacksZone && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
+		isEligible := !waiting.lacksZone && !waiting.request.IsWaiting && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > d.getLeaseDuration() {
 			delete(d.joiners, name)
-		} else if isEligible && now >= d.reachability.backoffs[name].endsAt && len(joiners) < capacity {
+		} else if isEligible && now >= d.backoffs[name].endsAt && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
 			zones.known[waiting.request.Zone] = true
 			joiners = append(joiners, placement.Joiner{

@@ -131,8 +131,8 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 	switch message := message.(type) {
 	case *discoveryMessage:
 		l.handleDiscovery(fromAddress, message)
-	case *starvationNotice:
-		l.handleStarvationNotice(message)
+	case *watcherNotice:
+		l.handleWatcherNotice(message)
 	case *exitNotice:
 		l.handleExitNotice(message)
 	case *joinReply:

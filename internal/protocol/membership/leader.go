@@ -15,17 +15,18 @@ const maxDirectPushBytes = 4 << 20
 
 // leader is the state of one term of leadership.
 type leader struct {
-	layer        *Layer
-	coordinator  *coordinator
-	planner      *placement.Planner
-	leases       *leaseTable
-	rounds       roundQueue
-	joiners      map[string]*joiner
-	reachability reachabilityState
-	demotions    demotionTable
-	removals     []operatorRemoval
-	time         timeSource
-	settings     settingsPlan
+	layer       *Layer
+	coordinator *coordinator
+	planner     *placement.Planner
+	leases      *leaseTable
+	rounds      roundQueue
+	joiners     map[string]*joiner
+	backoffs    map[string]rejoinBackoff
+	reported    reportedMember
+	demotions   demotionTable
+	removals    []operatorRemoval
+	time        timeSource
+	settings    settingsPlan
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -41,9 +42,9 @@ func newLeader(c *coordinator) *leader {
 		layer:              l,
 		coordinator:        c,
 		planner:            placement.NewPlanner(l.config.Placement),
-		leases:             newLeaseTable(c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
+		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
-		reachability:       reachabilityState{backoffs: map[string]backoff{}},
+		backoffs:           map[string]rejoinBackoff{},
 		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
@@ -101,8 +102,7 @@ func (d *leader) receive(fromAddress string, message wire.Message) {
 // every change is decided on the state to which it will apply.
 func (d *leader) tick() {
 	d.selectExitedMembers()
-	d.selectSilentMembers()
-	d.selectUnreachableMember()
+	d.selectFailedMembers()
 	d.reviewDemotions()
 	d.announceToSeed()
 	// A demoted leader first commits its demotion, of which its successor would not know.

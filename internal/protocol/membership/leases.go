@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 const (
@@ -32,51 +33,39 @@ type leaseTable struct {
 	// maxUnconfirmedTime is how far table time can pass confirmedTime. It changes only
 	// together with that, because a rise in between would make table time jump.
 	maxUnconfirmedTime time.Duration
-	// commonBacklog is the backlog score that many members reach.
-	commonBacklog time.Duration
+	detector           *health.Detector
 }
 
 // lease is what the leader knows about one member.
 type lease struct {
 	// renewedAt is no earlier than the start of any lease that the member holds.
-	renewedAt  time.Duration
-	hasRenewed bool
-	// lastGap is the latest interval between renewals in which it did not count as renewing.
-	lastGap renewalGap
-	// congestedUntil follows the withdrawal of an unreachability report by or about it (M8).
-	congestedUntil time.Duration
-	// starvedAt is when its watcher last reported it as starved (M14).
-	starvedAt       time.Duration
+	renewedAt       time.Duration
+	hasRenewed      bool
 	draining        bool
 	decommissioning bool
 	// awaitsFirstRenewal is set from a join that this leader admitted until the member renews.
 	awaitsFirstRenewal bool
-	// isInMassSilence is set from a mass silence until the member renews (M3).
-	isInMassSilence bool
-	// extension is how long the leader waits beyond the lease. It only rises during a silence.
-	extension time.Duration
-	overload  overloadScores
 	// removalReason is set once the leader has stopped granting to the member.
-	removalReason         clustermap.Reason
-	relinquished          bool
-	unreachabilityReports []unreachabilityReport
-	health                HealthReport
-	isDiskFailed          bool
-	time                  timeSample
+	removalReason clustermap.Reason
+	relinquished  bool
+	// hasFailedWithOthers is set with removalReason if many members were silent (D5).
+	hasFailedWithOthers bool
+	unreachable         []clustermap.Incarnation
+	time                timeSample
 }
-
-// renewalGap is the time from one renewal to the next, or zero.
-type renewalGap struct{ startedAt, endedAt time.Duration }
 
 // newLeaseTable returns an empty table, or former if no other leader can have
 // granted a lease since. The restart of another coordinator thus does not delay
 // expulsions, although it forces an election (M6).
-func newLeaseTable(term uint64, former *leaseTable, now, leaseDuration time.Duration) *leaseTable {
+func newLeaseTable(config health.Config, term uint64, former *leaseTable, now, leaseDuration time.Duration) *leaseTable {
 	if former != nil && former.term+1 == term {
 		former.term = term
 		return former
 	}
-	return &leaseTable{term: term, members: map[clustermap.Incarnation]*lease{}, confirmedAt: now, maxUnconfirmedTime: leaseDuration / renewalsPerLease}
+	return &leaseTable{
+		term: term, members: map[clustermap.Incarnation]*lease{}, detector: health.NewDetector(config),
+		confirmedAt: now, maxUnconfirmedTime: leaseDuration / renewalsPerLease,
+	}
 }
 
 // pendingGrant is a lease request that awaits a ReadIndex round.
@@ -108,14 +97,13 @@ func (d *leader) getTableTime() time.Duration {
 // unlisted member was granted a lease just now (M3), and adds extension to that lease.
 func (d *leader) synchronizeLeases(extension time.Duration) {
 	current := d.getMap()
+	d.leases.detector.SetMembers(current.Members, d.getTableTime(), extension)
 	maps.DeleteFunc(d.leases.members, func(incarnation clustermap.Incarnation, _ *lease) bool {
 		return !current.IsMember(incarnation)
 	})
 	for _, member := range current.Members {
 		if d.leases.members[member.Incarnation] == nil {
-			d.leases.members[member.Incarnation] = &lease{
-				renewedAt: d.getTableTime() + extension, awaitsFirstRenewal: extension > 0, isDiskFailed: member.Demotion.Has(clustermap.FailedDisk),
-			}
+			d.leases.members[member.Incarnation] = &lease{renewedAt: d.getTableTime() + extension, awaitsFirstRenewal: extension > 0}
 		}
 	}
 }
@@ -124,14 +112,6 @@ func (d *leader) synchronizeLeases(extension time.Duration) {
 func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
 	entry := d.leases.members[incarnation]
 	return entry != nil && entry.hasRenewed && entry.removalReason == 0 && d.getTableTime()-entry.renewedAt < d.getLeaseDuration()/2
-}
-
-// hasJustResumed reports whether peers may still be reporting a member's last gap as silence.
-// They withdraw a report only at their next check, which is rarer in a large cluster, and
-// send that with their next renewal.
-func (d *leader) hasJustResumed(entry *lease) bool {
-	maxReportAge := d.layer.config.DemotionDelay*time.Duration(d.getMap().GetSizeFactor()) + d.getLeaseDuration()
-	return entry.lastGap.endedAt != 0 && d.getTableTime()-entry.lastGap.endedAt < maxReportAge
 }
 
 // isPrompt reports whether others may depend on a member to pass on a map quickly.
@@ -150,16 +130,14 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		d.sendLeaseReply(&grant, 0)
 		return
 	}
-	d.resetExtension(entry, request)
-	if entry.hasRenewed && !d.isRenewing(request.Incarnation) {
-		entry.lastGap = renewalGap{entry.renewedAt, d.getTableTime()}
-	}
+	hasWatcher := d.coordinator.heartbeats.hasWatcher(request.Incarnation, grant.receivedAt)
+	d.leases.detector.RecordRenewal(request.Incarnation, request.Health, hasWatcher, d.getTableTime(), d.getLeaseDuration())
 	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning
 	entry.time.update(request, grant.receivedAt)
-	entry.health, entry.isDiskFailed, entry.awaitsFirstRenewal = request.Health, request.IsDiskFailed, false
-	d.recordUnreachablePeers(entry, request.Unreachable)
+	d.inheritAvailability(request)
+	entry.unreachable, entry.awaitsFirstRenewal = request.Health.Unreachable, false
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
 			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.ConfigNumber, report.Blocked)
@@ -189,6 +167,7 @@ func (d *leader) finishRound(context []byte) {
 		grant := &d.rounds.grants[count]
 		if entry := d.leases.members[grant.incarnation]; entry != nil && entry.removalReason == 0 {
 			d.layer.stats.LeaseGrants++
+			d.leases.detector.RecordGrant(grant.incarnation, d.getTableTime(), d.layer.now.Monotonic-grant.receivedAt)
 			d.sendLeaseReply(grant, d.coordinator.state.getGrantDuration())
 		}
 	}
@@ -201,8 +180,9 @@ func (d *leader) sendLeaseReply(grant *pendingGrant, duration time.Duration) {
 		clusterTime = d.buildTimeGrant(grant.receivedAt)
 	}
 	d.layer.host.Send(grant.replyTo, &leaseReply{
-		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin, IsOverloaded: d.isOverloaded(),
-		Leader: d.getInfo(), Epoch: d.getMap().Epoch, RegistryIndex: d.layer.discovery.registry.Index, Time: clusterTime,
+		Incarnation: grant.incarnation, SentAt: grant.sentAt, Duration: duration, Origin: grant.origin,
+		Assessment: d.leases.detector.Assess(grant.incarnation, d.getTableTime()),
+		Leader:     d.getInfo(), Epoch: d.getMap().Epoch, RegistryIndex: d.layer.discovery.registry.Index, Time: clusterTime,
 		AvailableSince: d.layer.reportAvailability(clusterTime.Time),
 	})
 }

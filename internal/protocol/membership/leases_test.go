@@ -185,35 +185,6 @@ func TestMassSilenceGetsAnotherLeasePeriod(t *testing.T) {
 	require.Equal(t, incarnations, c.listIncarnations())
 }
 
-func TestRecentSilencesCountTowardsMassSilence(t *testing.T) {
-	c := startCluster(t, 8)
-	incarnations, members := c.listIncarnations(), c.listPlainMembers()
-	for index, silence := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
-		c.isolate(members[index])
-		c.run(silence)
-		c.heal()
-		c.run(200 * time.Millisecond)
-	}
-	c.run(3 * time.Second)
-	require.Equal(t, incarnations, c.listIncarnations())
-
-	crashed := members[2].layer.member.incarnation
-	members[2].crash()
-	require.Less(t, c.waitUntilExpelled(crashed), 600*time.Millisecond, "old silences do not count")
-}
-
-func TestManyRecentSilencesExtendTheWait(t *testing.T) {
-	c := startCluster(t, 8)
-	incarnations, members := c.listIncarnations(), c.listPlainMembers()
-	c.isolate(members[1:3]...)
-	c.run(300 * time.Millisecond)
-	c.isolate(members[0])
-	c.run(1200 * time.Millisecond)
-	c.heal()
-	c.run(2 * time.Second)
-	require.Equal(t, incarnations, c.listIncarnations())
-}
-
 // requireLastToReturnStays ends the isolation of the other members, and then that of last.
 func requireLastToReturnStays(t *testing.T, c *cluster, last *testNode, incarnations []clustermap.Incarnation) {
 	t.Helper()
@@ -251,75 +222,6 @@ func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 	c.findLeader().crash()
 	c.waitUntilStable()
 	require.Equal(t, DefaultConfig().LeaseDuration*6/4, c.listRunning()[0].layer.member.leaseDuration)
-}
-
-func TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff(t *testing.T) {
-	c := startCluster(t, 7)
-	target, peers := c.listPlainMembers()[0], c.listPlainMembers()[1:3]
-	var absences []time.Duration
-	for range 2 {
-		incarnation := target.self
-		for _, peer := range peers {
-			peer.layer.SetUnreachable([]clustermap.Incarnation{incarnation})
-		}
-		c.waitUntilExpelled(incarnation)
-		require.Equal(t, clustermap.ReasonUnreachable, getLastExpulsion(t, peers[0]).Reason)
-		absences = append(absences, c.waitUntilStable())
-	}
-	require.EqualValues(t, 2, peers[0].layer.Stats().Expulsions)
-	require.Greater(t, absences[0], 800*time.Millisecond)
-	require.Greater(t, absences[1], 1800*time.Millisecond)
-}
-
-func TestFirstOfSeveralUnreachabilityReportsDoesNotExpelItsSender(t *testing.T) {
-	c := startCluster(t, 7)
-	target, newest := c.listPlainMembers()[0], c.addNode("zone7")
-	newest.start()
-	c.waitUntilStable()
-	newest.layer.SetUnreachable([]clustermap.Incarnation{target.self})
-	c.run(DefaultConfig().LeaseDuration / 2)
-	for _, peer := range c.listFollowers() {
-		peer.layer.SetUnreachable([]clustermap.Incarnation{target.self})
-	}
-	c.waitUntil("a member is expelled", func() bool { return newest.layer.Stats().Expulsions > 0 })
-	require.Equal(t, target.name, getLastExpulsion(t, newest).Name)
-}
-
-func TestNodeThatHearsNobodyIsExpelled(t *testing.T) {
-	c := startCluster(t, 5)
-	node := c.listPlainMembers()[0]
-	node.layer.SetUnreachable([]clustermap.Incarnation{c.listFollowers()[0].self, c.listFollowers()[1].self})
-	c.waitUntilExpelled(node.self)
-	require.Len(t, c.latestMap.Members, 4)
-}
-
-// The first unreachability report of a node that receives nothing can name a single, healthy peer.
-func TestUnreachabilityReportWithoutLeaseCountsOnlyAgainstItsSender(t *testing.T) {
-	c := startCluster(t, 5)
-	node, newest := c.listFollowers()[0], c.addNode("zone5")
-	newest.start()
-	c.waitUntilStable()
-	require.Less(t, node.self, newest.self)
-	expected := slices.DeleteFunc(c.listIncarnations(), func(incarnation clustermap.Incarnation) bool { return incarnation == node.self })
-	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
-	c.run(time.Second)
-	node.layer.SetUnreachable([]clustermap.Incarnation{newest.self})
-	c.run(5 * time.Second)
-	var remaining []clustermap.Incarnation
-	for _, member := range c.latestMap.Members {
-		remaining = append(remaining, member.Incarnation)
-	}
-	require.ElementsMatch(t, expected, remaining)
-}
-
-func TestBriefUnreachabilityReportExpelsNobody(t *testing.T) {
-	c := startCluster(t, 5)
-	incarnations := c.listIncarnations()
-	c.nodes[3].layer.SetUnreachable([]clustermap.Incarnation{c.nodes[4].self, 999})
-	c.run(300 * time.Millisecond)
-	c.nodes[3].layer.SetUnreachable(nil)
-	c.run(2 * time.Second)
-	require.Equal(t, incarnations, c.listIncarnations())
 }
 
 func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
@@ -365,15 +267,4 @@ func TestLogErrorStopsCoordinatingUntilWriteSucceeds(t *testing.T) {
 	require.NoError(t, node.layer.Status().LogError)
 	node.restartWithDisk(node.disk)
 	c.waitUntilStable()
-}
-
-func TestSparseUnreachabilityReportInLargeClusterMustPersist(t *testing.T) {
-	c := startCluster(t, 2*promptUnreachabilityDivisor)
-	incarnations, members := c.listIncarnations(), c.listPlainMembers()
-	members[0].layer.SetUnreachable([]clustermap.Incarnation{members[1].self})
-	lease := DefaultConfig().LeaseDuration
-	c.run((sparseUnreachabilityLeases - 1) * lease)
-	require.Equal(t, incarnations, c.listIncarnations())
-	c.run(4 * lease)
-	require.EqualValues(t, 1, members[2].layer.Stats().Expulsions)
 }

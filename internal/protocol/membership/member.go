@@ -8,10 +8,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
-
-// maxUnreachablePeers limits the unreachable peers that one renewal lists.
-const maxUnreachablePeers = 64
 
 // member is the state of one join and of the incarnation that it yields.
 type member struct {
@@ -31,6 +29,11 @@ type member struct {
 	expiresAt     clock.Instant
 	lastRequestAt time.Duration
 	sendTimes     sendTimeLog
+	// grantedAt is when the latest grant arrived.
+	grantedAt time.Duration
+	// unansweredJoinCount counts the join requests since the last reply.
+	unansweredJoinCount int
+	hasJoinReply        bool
 	// directContactAt is when the leader last answered without a relay.
 	directContactAt time.Duration
 	// relayIndex selects the coordinator that relays renewals. It advances unless
@@ -40,11 +43,9 @@ type member struct {
 	// nextRelayAt spaces the attempts of a large cluster while no relay answers.
 	nextRelayAt time.Duration
 
-	isBacklogged, hasStayedBacklogged bool
-
-	unreachable         []clustermap.Incarnation
-	health              HealthReport
-	isClusterOverloaded bool
+	// health outlasts the incarnation.
+	health     health.Report
+	assessment health.Assessment
 	// reports is sorted by partition.
 	reports []syncReport
 	time    timeEstimate
@@ -81,7 +82,10 @@ const leaveTimeoutLeases = 4
 
 // resetMember prepares a join as a new incarnation.
 func (l *Layer) resetMember() {
-	l.member = member{process: l.member.process, token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic}
+	l.member = member{
+		process: l.member.process, health: l.member.health,
+		token: l.config.Random.Uint64(), leaseDuration: l.config.LeaseDuration, nextRequestAt: l.now.Monotonic,
+	}
 }
 
 func (l *Layer) tickMember() {
@@ -94,11 +98,19 @@ func (l *Layer) tickMember() {
 	if m.incarnation != 0 {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
+		m.unansweredJoinCount++
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
 			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,
+			IsWaiting: m.health.IsInMinority || !m.hearsLeader(),
 		})
 	}
+}
+
+// hearsLeader reports whether a joining node would learn of its admission. One that
+// would not must wait, or it would be admitted and expelled again and again.
+func (m *member) hearsLeader() bool {
+	return m.hasJoinReply && m.unansweredJoinCount <= renewalsPerLease
 }
 
 func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
@@ -107,7 +119,10 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 		return
 	}
 	l.noteLeaderContact()
-	m.joinError = nil
+	if !m.hearsLeader() {
+		m.nextRequestAt = l.now.Monotonic
+	}
+	m.joinError, m.unansweredJoinCount, m.hasJoinReply = nil, 0, true
 	switch {
 	case reply.HolderAddress != "":
 		m.joinError = fmt.Errorf("%w: the node at %s keeps renewing the name %q", ErrNameInUse, reply.HolderAddress, l.config.Name)
@@ -119,6 +134,9 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 			"or to its host name if the hosts fail independently", ErrZoneRequired)
 	}
 	if reply.Incarnation == 0 {
+		if m.health.IsInMinority { // It must test its links to the present members.
+			l.scheduleMapFetch(fromAddress, reply.Epoch, 0)
+		}
 		return
 	}
 	l.endZoneCheck()
@@ -137,10 +155,11 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
-		Unreachable: l.listUnreachablePeers(), Reports: m.reports, Health: m.health, IsDiskFailed: !l.hasWorkingDisk(),
-		Time: l.buildTimeReport(), IsBacklogged: m.hasStayedBacklogged,
+		Reports: m.reports, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
 	}
-	m.hasStayedBacklogged = m.isBacklogged
+	if request.Time.IsSynchronized && l.maps.current != nil {
+		request.AvailableSince, request.Epoch = l.reportAvailability(request.Time.Estimate), l.maps.current.Epoch
+	}
 	m.lastRequestAt = l.now.Monotonic
 	m.sendTimes.add(l.now)
 	l.stats.LeaseRequests++
@@ -188,6 +207,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	reply.SentAt.Slew = m.sendTimes.findSlew(reply.SentAt.Monotonic, l.now)
 	l.adoptTime(reply)
 	if reply.Duration > 0 {
+		m.grantedAt = l.now.Monotonic
 		m.leaseDuration = min(reply.Duration, maxLeaseScale*l.config.LeaseDuration)
 	}
 
@@ -196,7 +216,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	if reply.Duration <= 0 || l.departure.leaving || expiresAt.Monotonic <= m.expiresAt.Monotonic {
 		return
 	}
-	m.expiresAt, m.isClusterOverloaded = expiresAt, reply.IsOverloaded
+	m.expiresAt, m.assessment = expiresAt, reply.Assessment
 	l.confirmTimeline(reply)
 	if l.maps.self != 0 {
 		l.host.SetLease(l.maps.self, expiresAt)
@@ -253,23 +273,6 @@ func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, bloc
 		m.reports[index] = report
 	}
 	l.expediteRenewal()
-}
-
-// SetUnreachable replaces the list of peers that have answered nothing for a
-// lease period (M8).
-func (l *Layer) SetUnreachable(peers []clustermap.Incarnation) {
-	l.member.unreachable = slices.Clone(peers[:min(len(peers), maxUnreachablePeers)])
-}
-
-// listUnreachablePeers returns the members to report as unreachable. A member that
-// misses the leader's grants as well as its peers' answers is itself the one
-// that cannot be reached, and must not get a healthy peer expelled (M8).
-func (l *Layer) listUnreachablePeers() []clustermap.Incarnation {
-	m := &l.member
-	if len(m.unreachable) > 0 && !l.now.Before(m.expiresAt) {
-		return []clustermap.Incarnation{m.incarnation}
-	}
-	return m.unreachable
 }
 
 // Drain asks the leader to move this node's homes, replicas and coordinator

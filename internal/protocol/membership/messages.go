@@ -6,6 +6,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	settingsRequestKind
 	timeStepRequestKind
 	exitNoticeKind
-	starvationNoticeKind
+	watcherNoticeKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -54,8 +55,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(SettingsRequest)
 	case timeStepRequestKind:
 		return new(timeStepRequest)
-	case starvationNoticeKind:
-		return new(starvationNotice)
+	case watcherNoticeKind:
+		return new(watcherNotice)
 	case exitNoticeKind:
 		return new(exitNotice)
 	default:
@@ -126,6 +127,8 @@ type joinRequest struct {
 	NeedsZoneCheck bool
 	// Process is the process id of the sender's last membership, or 0 (H14).
 	Process clustermap.Incarnation
+	// IsWaiting says that the sender must not join yet, and only needs a reply (M8).
+	IsWaiting bool
 }
 
 func (*joinRequest) Kind() wire.Kind { return joinRequestKind }
@@ -141,6 +144,7 @@ func (m *joinRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.NeedsZoneCheck)
 	if c.Version() >= 4 {
 		wire.Uint(c, &m.Process)
+		wire.Bool(c, &m.IsWaiting)
 	}
 }
 
@@ -189,13 +193,13 @@ type leaseRequest struct {
 	Origin                    string
 	Draining, Decommissioning bool
 	// Leaving says that the member has relinquished its lease for good (M9).
-	Leaving      bool
-	Unreachable  []clustermap.Incarnation
-	Reports      []syncReport
-	Health       HealthReport
-	IsDiskFailed bool
-	IsBacklogged bool
-	Time         timeReport
+	Leaving bool
+	Reports []syncReport
+	Health  health.Report
+	Time    timeReport
+	// AvailableSince is as in leaseReply, as far as the member knows from the map of Epoch (N6).
+	AvailableSince int64
+	Epoch          uint64
 }
 
 func (*leaseRequest) Kind() wire.Kind { return leaseRequestKind }
@@ -207,12 +211,14 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.Draining)
 	wire.Bool(c, &m.Decommissioning)
 	wire.Bool(c, &m.Leaving)
-	wire.Slice(c, &m.Unreachable, wire.Uint)
+	wire.Slice(c, &m.Health.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)
 	m.Health.Code(c)
-	wire.Bool(c, &m.IsDiskFailed)
-	wire.Bool(c, &m.IsBacklogged)
 	m.Time.Code(c)
+	if c.Version() >= 4 {
+		wire.Int(c, &m.AvailableSince)
+		wire.Uint(c, &m.Epoch)
+	}
 }
 
 // leaseReply grants a lease of Duration from SentAt, or refuses it with Duration 0.
@@ -225,9 +231,8 @@ type leaseReply struct {
 	Leader        leaderInfo
 	Epoch         uint64
 	RegistryIndex uint64
-	// IsOverloaded says that many members answer late (D4).
-	IsOverloaded bool
-	Time         timeGrant
+	Assessment    health.Assessment
+	Time          timeGrant
 	// AvailableSince is the end of the last outage of any partition in Unix milliseconds, or 0 if unknown (N6).
 	AvailableSince int64
 }
@@ -242,7 +247,7 @@ func (m *leaseReply) Code(c *wire.Codec) {
 	m.Leader.Code(c)
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.RegistryIndex)
-	wire.Bool(c, &m.IsOverloaded)
+	m.Assessment.Code(c)
 	m.Time.Code(c)
 	if c.Version() >= 4 {
 		wire.Int(c, &m.AvailableSince)

@@ -30,3 +30,13 @@ func (l *Layer) reportAvailability(clusterTime time.Duration) int64 {
 	}
 	return 0
 }
+
+// inheritAvailability gives a leader that has had no grant since its restart the knowledge
+// of a member. Otherwise its restart would count as an outage for every later process (N6).
+func (d *leader) inheritAvailability(request *leaseRequest) {
+	if l := d.layer; request.AvailableSince != 0 && l.GetTimeline().GetConfirmedTime() == 0 {
+		l.timeline.Store(l.GetTimeline().WithGrant(presence.Grant{
+			Epoch: request.Epoch, Time: request.Time.Estimate.Milliseconds(), AvailableSince: request.AvailableSince,
+		}))
+	}
+}

@@ -158,7 +158,9 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 // leave no quorum even when it has returned (D1).
 func (d *leader) awaitsReturn(dead clustermap.Coordinator, raftVoters coordinatorList) bool {
 	record := d.demotions.records[dead.Name]
-	return record != nil && record.reasons.Has(clustermap.Flapping) && d.getCoordinatorSilence(dead.ID) < flappingVoterLeases*d.getLeaseDuration() &&
+	// A node that has rejoined is demoted only by its next expulsion, which may be excused for longer.
+	isFlapping := record != nil && (record.reasons.Has(clustermap.Flapping) || record.wasExpelled && d.getMap().FindMemberByName(dead.Name) != nil)
+	return isFlapping && d.getCoordinatorSilence(dead.ID) < flappingVoterLeases*d.getLeaseDuration() &&
 		len(raftVoters) == defaultRaftVoterCount && len(d.coordinator.state.Coordinators.Current) == len(raftVoters) && d.findCandidate(nil, true) == nil
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 var (
@@ -69,7 +69,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	c.lossRate = 0
 	for _, node := range c.listRunning() {
 		node.layer.SetDiskFailed(false)
-		node.layer.SetUnreachable(nil)
+		node.layer.SetHealth(health.Report{})
 		if node.diskError != nil || node.layer.departure.draining {
 			node.diskError = nil
 			node.crash()
@@ -117,7 +117,7 @@ func (f *faultInjector) injectFault() {
 		f.run(f.drawDuration(time.Second))
 		node.layer.Leave()
 	case 11:
-		node.layer.SetUnreachable([]clustermap.Incarnation{f.nodes[f.random.IntN(len(f.nodes))].self})
+		node.layer.SetHealth(health.Report{IsInMinority: true})
 	case 12:
 		node.layer.SetDiskFailed(f.random.IntN(2) == 0)
 	case 13:

@@ -1,39 +1,56 @@
 package membership
 
 import (
+	"maps"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
-// starvationNotice comes from a member's exit watcher. It says that the member's
-// process runs, but that other goroutines keep it from renewing (M14).
-type starvationNotice struct {
+// watcherNotice comes from a member's exit watcher. It says that the member's process
+// runs, although it may not renew (M14).
+type watcherNotice struct {
 	Incarnation clustermap.Incarnation
+	// IsHeartbeat says that its membership layer runs too. Otherwise other goroutines starve it.
+	IsHeartbeat bool
 }
 
-func (*starvationNotice) Kind() wire.Kind { return starvationNoticeKind }
+func (*watcherNotice) Kind() wire.Kind { return watcherNoticeKind }
 
-func (m *starvationNotice) Code(c *wire.Codec) { wire.Uint(c, &m.Incarnation) }
-
-// handleStarvationNotice postpones an expulsion, which is always safe. It grants no lease.
-func (l *Layer) handleStarvationNotice(notice *starvationNotice) {
-	if !l.isLeader() {
-		return
-	}
-	d := l.coordinator.leader
-	if entry := d.leases.members[notice.Incarnation]; entry != nil && d.getTableTime()-entry.renewedAt < l.config.StarvationTimeout {
-		entry.starvedAt = d.getTableTime()
+func (m *watcherNotice) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Incarnation)
+	if c.Version() >= health.FormatVersion {
+		wire.Bool(c, &m.IsHeartbeat)
 	}
 }
 
-// getHeardAt returns when the member was last known to run.
-func (e *lease) getHeardAt() time.Duration { return max(e.renewedAt, e.starvedAt) }
+// heartbeatLog has the monotonic time of each member's last heartbeat. Every coordinator
+// keeps one, so that a new leader knows at once whose watchers reach it.
+type heartbeatLog map[clustermap.Incarnation]time.Duration
 
-// isExplainedByStarvation reports whether an end of a silent link was recently starved.
-// Its control loop may run while the readers of its connections do not.
-func (d *leader) isExplainedByStarvation(sender *lease, report unreachabilityReport) bool {
-	cutoff := max(d.getTableTime()-d.layer.config.StarvationTimeout, 0)
-	return report.since > cutoff && max(sender.starvedAt, d.leases.members[report.target].starvedAt) > cutoff
+func (h heartbeatLog) record(current *clustermap.Map, incarnation clustermap.Incarnation, now time.Duration) {
+	if h[incarnation] = now; len(h) > len(current.Members) {
+		maps.DeleteFunc(h, func(known clustermap.Incarnation, _ time.Duration) bool { return !current.IsMember(known) })
+	}
+}
+
+func (h heartbeatLog) hasWatcher(incarnation clustermap.Incarnation, now time.Duration) bool {
+	heardAt, wasHeard := h[incarnation]
+	return wasHeard && now-heardAt < 2*health.HeartbeatInterval
+}
+
+func (l *Layer) handleWatcherNotice(notice *watcherNotice) {
+	c := l.coordinator
+	if c != nil && c.state.Map != nil && notice.IsHeartbeat {
+		c.heartbeats.record(c.state.Map, notice.Incarnation, l.now.Monotonic)
+	}
+	switch {
+	case !l.isLeader():
+	case notice.IsHeartbeat:
+		c.leader.leases.detector.RecordHeartbeat(notice.Incarnation, c.leader.getTableTime())
+	default:
+		c.leader.leases.detector.RecordStarvation(notice.Incarnation, c.leader.getTableTime())
+	}
 }

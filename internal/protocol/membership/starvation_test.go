@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // starve keeps the node from running for duration, while its watcher reports that.
@@ -16,7 +16,7 @@ func (n *testNode) starve(duration time.Duration) {
 	watcher := &testNode{cluster: c, address: "watcher:1"}
 	for c.now < n.busyUntil && c.latestMap.IsMember(n.self) {
 		for _, entry := range n.layer.discovery.registry.Coordinators {
-			watcher.Send(entry.Address, &starvationNotice{Incarnation: n.self})
+			watcher.Send(entry.Address, &watcherNotice{Incarnation: n.self})
 		}
 		c.run(50 * time.Millisecond)
 	}
@@ -33,18 +33,16 @@ func TestStarvedMemberStaysAcrossElection(t *testing.T) {
 
 func TestStarvedMemberIsExpelledAfterTimeout(t *testing.T) {
 	c := startCluster(t, 5)
-	timeout, startedAt := DefaultConfig().StarvationTimeout, c.now
+	timeout, startedAt := DefaultConfig().Health.MaxSilence, c.now
 	c.listPlainMembers()[0].starve(2 * timeout)
 	require.InDelta(t, timeout, c.now-startedAt, float64(time.Second))
 }
 
-func TestRecentlyStarvedMemberIsNotUnreachableUntilTimeout(t *testing.T) {
+func TestResignationOfRecentlyStarvedMemberMustLast(t *testing.T) {
 	c := startCluster(t, 5)
 	starved := c.listPlainMembers()[0]
 	starved.starve(time.Second)
-	for _, peer := range c.listFollowers() {
-		peer.layer.SetUnreachable([]clustermap.Incarnation{starved.self})
-	}
-	c.requireNoChange(DefaultConfig().StarvationTimeout - time.Second)
+	starved.layer.SetHealth(health.Report{IsInMinority: true})
+	c.requireNoChange(DefaultConfig().Health.MaxSilence - time.Second)
 	require.Less(t, c.waitUntilExpelled(starved.self), 3*time.Second)
 }

@@ -107,7 +107,8 @@ func (v *Voter) getHintDelay(partition clustermap.PartitionID, configuration *cl
 		return 0
 	}
 	if v.partitions[partition].mayHaveAbsentHolder {
-		return v.convertRounds(crashFallbackRounds)
+		// Another absence may have shifted the rounds, so this selects the nearest one.
+		return v.convertRounds(crashFallbackRounds) - v.convertRounds(1)/2
 	}
 	return v.convertRounds(fallbackDelayRounds)
 }

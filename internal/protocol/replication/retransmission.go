@@ -103,12 +103,3 @@ func (c *Client) completeRequest(finished *request) {
 	}
 	c.removeRequest(finished)
 }
-
-// GetMeanLatency returns the recent time from a transmission to its quorum, or 0
-// while no request is in flight.
-func (c *Client) GetMeanLatency() time.Duration {
-	if len(c.queue) == 0 {
-		return 0
-	}
-	return c.meanLatency
-}

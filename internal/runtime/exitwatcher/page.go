@@ -41,6 +41,8 @@ type page struct {
 	// in its low half.
 	planHeader atomic.Uint64
 	plan       [pageBytes - 128]byte
+	// isGrantOverdue is last, so that a node and a watcher of different releases can share a page.
+	isGrantOverdue atomic.Bool
 }
 
 // plan is all that a watcher needs to report an exit.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // Goroutines have no priorities, so a host's own goroutines can keep the node from
@@ -21,7 +23,8 @@ const (
 )
 
 // RecordTick shows the watcher that membership has run and has sent its messages.
-func (l *Link) RecordTick() {
+func (l *Link) RecordTick(isGrantOverdue bool) {
+	l.page.isGrantOverdue.Store(isGrantOverdue)
 	l.page.tickCount.Add(1)
 	runtime.KeepAlive(l)
 }
@@ -44,6 +47,22 @@ type starvationDetector struct {
 	tickCount        uint64
 	cpuTime          unix.Timespec
 	stalledPollCount int
+	heartbeatAt      time.Time
+}
+
+// selectNotice returns the frame to send at this poll, or nil. Heartbeats tell the leader
+// that a silence of the watcher means a lost machine. So a watcher that could not report
+// a starvation sends none.
+func (d *starvationDetector) selectNotice(current *plan, shared *page) []byte {
+	if d.isStarved(current.Process, shared.tickCount.Load()) {
+		return current.StarvationNotice
+	}
+	isDue := shared.isGrantOverdue.Load() || time.Since(d.heartbeatAt) >= health.HeartbeatInterval
+	if !isDue || d.stalledPollCount > 0 || !current.Process.isVisible() {
+		return nil
+	}
+	d.heartbeatAt = time.Now()
+	return current.Heartbeat
 }
 
 // isStarved reports whether the process uses the CPU but has stopped ticking.

@@ -42,8 +42,8 @@ func watchProcess(ctx context.Context, shared *page, isCrashing func() bool) {
 		if ctx.Err() != nil {
 			return
 		}
-		if detector.isStarved(current.Process, shared.tickCount.Load()) && isValid {
-			n.sendIfConnected(current.StarvationNotice)
+		if notice := detector.selectNotice(&current, shared); isValid && notice != nil {
+			n.sendIfConnected(notice)
 		}
 		shared.futex.waitForChange(true, pollInterval)
 	}

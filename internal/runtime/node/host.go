@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
@@ -39,6 +40,13 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 	n := h.node
 	if !n.isStarted.Load() {
 		return nil
+	}
+	if health.IsEnvelope(frame) {
+		// The enclosed frame must pass through the voter's queue, so that no probe overtakes it (B4).
+		var err error
+		if fromAddress, frame, err = n.core.OpenEnvelope(fromAddress, frame); frame == nil {
+			return err
+		}
 	}
 	if query.IsFrame(frame) {
 		return n.queries.ReceiveFrame(fromAddress, frame)

@@ -11,22 +11,6 @@ var coordinatorMutations = []mutation{
 		forceTrue("protocol/membership/raft.go", "c.pendingReads[0].Index <= c.applied"),
 	},
 	{
-		"M3 a backlog extends no wait", "membership.TestBacklogExtendsTheWait",
-		forceFalse("protocol/membership/silence.go", "request.IsBacklogged"),
-	},
-	{
-		"M3 the backlog that a failure causes delays its expulsion", "membership.TestBacklogThatFailureCausesDoesNotExtendTheWait",
-		replaceText("protocol/membership/silence.go", "max(entry.extension, commonLateness)", "max(entry.extension, commonLateness, d.leases.commonBacklog)"),
-	},
-	{
-		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
-		skipStatement("protocol/membership/starvation.go", "entry.starvedAt = d.getTableTime()"),
-	},
-	{
-		"M14 a starved member stays for ever", "membership.TestStarvedMemberIsExpelledAfterTimeout",
-		forceTrue("protocol/membership/starvation.go", "d.getTableTime()-entry.renewedAt < l.config.StarvationTimeout"),
-	},
-	{
 		"M6 an entry is acknowledged before its sync", "membership.TestNothingCommitsBeforeMajorityHasSynced",
 		forceTrue("protocol/membership/raft.go", "c.layer.log.isSynced()"),
 	},
@@ -77,9 +61,5 @@ var coordinatorMutations = []mutation{
 	{
 		"M11 a raised lease advances table time", "membership.TestRaceRenewalWaitsForRaisedLease",
 		replaceText("protocol/membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "min(sinceRound, d.getLeaseDuration()/renewalsPerLease)"),
-	},
-	{
-		"M8 only the oldest unreachability report selects the member", "membership.TestFirstOfSeveralUnreachabilityReportsDoesNotExpelItsSender",
-		replaceText("protocol/membership/reachability.go", "d.countUnreachabilityReports(0)", "actionable"),
 	},
 }

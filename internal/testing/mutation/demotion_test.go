@@ -39,32 +39,8 @@ var demotionMutations = []mutation{
 		forceTrue("protocol/membership/promotion.go", "len(staying) >= target"),
 	},
 	{
-		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody",
-		forceTrue("protocol/membership/health.go", "len(delays) < 2"),
-	},
-	{
-		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
-		forceFalse("protocol/membership/health.go", "usualRoundTrip > config.SlowRoundTrip/2"),
-	},
-	{
-		"D2 the only member with two observers is compared with nobody", "membership.TestSoleMemberWithTwoObserversIsComparedWithTheOthers",
-		forceFalse("protocol/membership/health.go", "len(roundTrips) == 1"),
-	},
-	{
-		"D4 one member's round trips show an overload", "membership.TestRoundTripsOfCutOffMemberShowNoOverload",
-		replaceText("protocol/membership/health.go", "if usualRoundTrip >", "if cmp.Or(usualRoundTrip, findLowestSoleObservation(observations)) >"),
-	},
-	{
-		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
-		replaceText("protocol/membership/health.go", "minObserverCount = 2", "minObserverCount = 1"),
-	},
-	{
-		"D2 a broken link demotes nobody", "simulator.TestBrokenLinkStallsOtherNodesOnlyOnce",
-		skipStatement("protocol/membership/health.go", "d.addBrokenLinks(found)"),
-	},
-	{
 		"D3 a passing symptom demotes", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
-		forceFalse("protocol/membership/demotion.go", "evidence < delay"),
+		forceFalse("protocol/membership/demotion.go", "duration < delay"),
 	},
 	{
 		"D3 the back-off does not grow", "membership.TestDemotionBackoffDoubles",
@@ -87,40 +63,12 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/demotion.go", "!request.IsRejoin"),
 	},
 	{
-		"M8 unreachability reports expel promptly in an overload", "membership.TestUnreachabilityReportMustPersistInOverload",
-		forceTrue("protocol/membership/reachability.go", "!followsOverload"),
-	},
-	{
-		"M8 one silent lane is never reported", "simulator.TestSilentDataLaneIsReportedAlthoughControlLaneWorks",
-		forceFalse("protocol/core/monitor.go", "laneSilence > laneTimeoutFactor*c.config.FirstContactTimeout"),
-	},
-	{
 		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
 		forceFalse("protocol/placement/layout.go", "member.Decommissioning"),
 	},
 	{
 		"D5 a crash loop regains its duties at once", "membership.TestCrashLoopRegainsDutiesOnlyAfterBackoff",
 		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
-	},
-	{
-		"D3 a peer's pause counts as a broken link", "membership.TestPausesOfPeersAreNoBrokenLink",
-		forceFalse("protocol/membership/health.go", "d.hasJustResumed(d.leases.members[peer])"),
-	},
-	{
-		"M8 a report from a pause expels the resumed member", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
-		forceFalse("protocol/membership/reachability.go", "d.hasJustResumed(target)"),
-	},
-	{
-		"M8 an overloaded member gets sound peers expelled", "membership.TestReportsOfMemberWhoseSilencesEndExpelOnlyMuchLater",
-		forceTrue("protocol/membership/reachability.go", "!d.isExplainedByCongestion(entry, report)"),
-	},
-	{
-		"D4 no round trip is measured as extreme", "core.TestRoundTripLongerThanWindowIsMeasured",
-		forceTrue("protocol/core/health.go", "r.samples[0].answeredAt != 0"),
-	},
-	{
-		"M8 later pauses excuse a report", "membership.TestReportFromPauseExpelsOnlyIfItOutlastsThePause",
-		forceTrue("protocol/membership/reachability.go", "report.since > target.lastGap.startedAt"),
 	},
 	{
 		"D1 a flapping node is no third Raft voter", "membership.TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode",

@@ -68,21 +68,21 @@ var membershipMutations = []mutation{
 		replaceText("protocol/membership/leases.go", "1+d.layer.config.MaxClockDrift", "1"),
 	},
 	{
-		"M3 a member that is being expelled still gets leases", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
+		"M3 a member that is being expelled still gets leases", "membership.TestMemberInMinorityResignsOnceAndRejoinsPromptly",
 		slices.Concat(
 			replaceText("protocol/membership/leases.go", "entry == nil || entry.removalReason != 0", "entry == nil"),
 			replaceText("protocol/membership/leases.go", "; entry != nil && entry.removalReason == 0", "; entry != nil"),
 		),
 	},
 	{
-		"M3 an expulsion does not wait for the lease", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
+		"M3 an expulsion does not wait for the lease", "membership.TestMemberInMinorityResignsOnceAndRejoinsPromptly",
 		replaceText("protocol/membership/leases.go", "!= 0 && entry.renewedAt <= cutoff", "!= 0 && cutoff == cutoff"),
 	},
 	{
 		"M3 a new leader assumes no leases", "membership.TestReelectedLeaderHonorsLeasesOfInterveningLeader",
 		slices.Concat(
 			replaceText("protocol/membership/leader.go", "d.synchronizeLeases(0)", "d.synchronizeLeases(-time.Hour)"),
-			replaceText("protocol/membership/starvation.go", "max(e.renewedAt, e.starvedAt)", "e.renewedAt"),
+			replaceText("protocol/health/detector.go", "max(state.confirmedAt, state.excusedUntil)", "state.confirmedAt"),
 		),
 	},
 	{
@@ -92,10 +92,6 @@ var membershipMutations = []mutation{
 	{
 		"M3 silence counts during the leader's stall", "membership.TestStalledLeaderExpelsNobody",
 		replaceText("protocol/membership/leases.go", "min(sinceRound, d.leases.maxUnconfirmedTime)", "sinceRound"),
-	},
-	{
-		"M3 no wait in a mass silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",
-		forceFalse("protocol/membership/silence.go", "len(silent) > massCount"),
 	},
 	{
 		"M4 a drain keeps the home term", "simulator.TestRaceDrainMovesHome",
@@ -194,10 +190,6 @@ var membershipMutations = []mutation{
 		forceTrue("protocol/membership/discovery.go", "own.Incarnation == l.member.incarnation"),
 	},
 	{
-		"M3 a mass silence ends with its last member but one", "membership.TestLastMemberOfMassSilenceKeepsItsExtensionUnderNewLeader",
-		replaceText("protocol/membership/silence.go", "max(entry.extension, commonLateness)", "0 * commonLateness"),
-	},
-	{
 		"M7 the bootstrap node is the only first coordinator", "membership.TestBootstrapNodeOnFirstDiskDoesNotForkCluster",
 		slices.Concat(
 			forceFalse("protocol/membership/creation.go", "name != config.Name"),
@@ -274,10 +266,6 @@ var membershipMutations = []mutation{
 	{
 		"M7 a disk of another cluster is accepted", "storage.TestOpenRefusalsLoseNothing",
 		forceFalse("runtime/storage/identity.go", "stored != expected"),
-	},
-	{
-		"M8 unreachability reports are ignored", "membership.TestNodeInMostUnreachabilityReportsIsExpelledWithBackoff",
-		skipStatement("protocol/membership/leader.go", "d.selectUnreachableMember()"),
 	},
 	{
 		"D2 a failed disk is not reported", "membership.TestFailedDiskCostsCoordinatorRoleButNotMembership",

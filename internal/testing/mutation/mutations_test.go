@@ -31,7 +31,7 @@ type mutation struct {
 	patches []Patch
 }
 
-var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, noticeMutations,
+var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, noticeMutations,
 	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations, resumeMutations, queueMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }

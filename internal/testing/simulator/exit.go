@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -11,6 +14,7 @@ import (
 type exitWatcher struct {
 	plan        membership.ExitPlan
 	lastRevoked clustermap.Incarnation
+	heartbeatAt time.Duration
 }
 
 func (w *exitWatcher) SetPlan(plan membership.ExitPlan) { w.plan = plan }
@@ -56,7 +60,7 @@ func (j *injector) reportFalseExit(n *node) {
 // reportForeignExit sends the notice of a cluster that had the same credentials and incarnations.
 func (j *injector) reportForeignExit(n *node) {
 	notice := &membership.ExitNotice{Incarnation: n.process.core.Self(), Token: j.random.Uint64()}
-	n.process.sendFromWatcher(wire.AppendFrame(nil, wire.Header{Version: wire.Version}, notice))
+	n.process.sendFromWatcher(wire.AppendFrame(nil, wire.Header{Version: n.process.core.Map().GetFormatVersion()}, notice))
 }
 
 // reportStarvation repeats the watcher's notice while only membership is stalled (M14).
@@ -67,6 +71,18 @@ func (p *process) reportStarvation() {
 	p.cluster.counters["starvation notices"]++
 	p.sendFromWatcher(p.watcher.plan.StarvationNotice)
 	p.cluster.schedule(p.cluster.settings.leaseDuration/5, p.reportStarvation)
+}
+
+// sendHeartbeat follows a tick of membership with the watcher's heartbeat, if one is due (M14).
+func (p *process) sendHeartbeat() {
+	c, interval := p.cluster, health.HeartbeatInterval
+	if p.core.IsGrantOverdue() {
+		interval = c.settings.leaseDuration / 5
+	}
+	if c.settings.promptNoticeRate > 0 && len(p.watcher.plan.Heartbeat) > 0 && c.now >= p.watcher.heartbeatAt+interval {
+		p.watcher.heartbeatAt = c.now
+		p.sendFromWatcher(p.watcher.plan.Heartbeat)
+	}
 }
 
 func (p *process) sendFromWatcher(frame []byte) {

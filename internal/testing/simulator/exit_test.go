@@ -70,9 +70,9 @@ func TestIdleNodesOpenEachDataConnectionOnce(t *testing.T) {
 	runScript(t, chosen, func(s *script) {
 		frameCount, pairs := 0, map[[2]string]bool{}
 		s.network.intercept = func(sent *packet) bool {
-			if sent.getKind() >= wire.FirstCoreKind && sent.fromAddress < sent.toAddress {
+			if sent.getKind() >= wire.FirstCoreKind && sent.fromAddress != sent.toAddress {
 				frameCount++
-				pairs[[2]string{sent.fromAddress, sent.toAddress}] = true
+				pairs[[2]string{min(sent.fromAddress, sent.toAddress), max(sent.fromAddress, sent.toAddress)}] = true
 			}
 			return false
 		}

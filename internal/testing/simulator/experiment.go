@@ -39,7 +39,8 @@ func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
 	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
 	s.faultPhase = 20 * s.leaseDuration
 	membership := &s.config.Membership
-	membership.StarvationTimeout, membership.FormatRaiseDelay = 4*s.leaseDuration, 2*s.leaseDuration
+	membership.Health.MaxSilence, membership.FormatRaiseDelay = 4*s.leaseDuration, 2*s.leaseDuration
+	membership.Health.ConnectionTimeout = 8 * s.leaseDuration
 	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites = 4, 4
 	return s
@@ -71,7 +72,7 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 			e.fail("M3: %s was expelled without a cause", member.Name)
 		}
 	}
-	slowCount := 0
+	slowCount, slowDiskCount := 0, 0
 	for _, member := range next.Members {
 		// Until its expulsion, a dead member cannot be told from a slow one.
 		p := e.invariants.incarnations[member.Incarnation]
@@ -79,12 +80,15 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 		if member.Demotion != 0 && !isDeadAndSlow && !hasNode(e.demotable, member.Name) {
 			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
 		}
-		if member.Demotion.Has(clustermap.Slow | clustermap.SlowDisk) {
+		if member.Demotion.Has(clustermap.Slow) {
 			slowCount++
 		}
+		if member.Demotion.Has(clustermap.SlowDisk) {
+			slowDiskCount++
+		}
 	}
-	if slowCount > 1 {
-		e.fail("D4: %d of %d members are demoted as slow", slowCount, len(next.Members))
+	if 3*slowCount > len(e.nodes) || slowDiskCount > 1 {
+		e.fail("D4: of %d members, %d are demoted as slow and %d for slow disks", len(next.Members), slowCount, slowDiskCount)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
-	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 // This file has the experiments in which nodes, disks or links are slow or partly broken.
@@ -94,15 +94,15 @@ func (e *experiment) slowDownAllNodes() {
 	case 0:
 		// With little traffic, few members have a measurement.
 		for _, p := range e.listProcesses() {
-			p.beginSlowLink(config.SlowRoundTrip / 2)
+			p.beginSlowLink(config.Health.SlowRoundTrip / 2)
 		}
 		e.runFor(10 * e.lease)
 	case 1:
-		e.beginCongestion(config.SlowRoundTrip / 6)
-		defer n.process.beginSlowLink(2 * config.SlowRoundTrip)()
+		e.beginCongestion(config.Health.SlowRoundTrip / 6)
+		defer n.process.beginSlowLink(2 * config.Health.SlowRoundTrip)()
 		e.runFor(3 * e.lease)
 	default:
-		e.beginCongestion(config.SlowRoundTrip / 6)
+		e.beginCongestion(config.Health.SlowRoundTrip / 6)
 		e.demotable = []*node{n}
 		defer n.process.beginSlowSyncs(2 * e.lease)()
 		e.expectThroughout(13*config.DemotionBackoff, "D4: no replica moves in an overload", func() bool { return !e.getDemotion(n).Has(clustermap.Persistent) })
@@ -155,22 +155,21 @@ func (e *experiment) dropDataFrames(n *node, peers []*node, keepsControlLane boo
 	e.network.intercept = func(sent *packet) bool {
 		source, target := sent.source, e.network.listeners[sent.toAddress]
 		isOnLink := source != target && (source == n && slices.Contains(peers, target) || target == n && slices.Contains(peers, source))
-		ping, isPing := sent.message.(*core.Ping)
+		ping, isPing := sent.message.(*health.Ping)
 		isKept := sent.getKind() < wire.FirstCoreKind || keepsControlLane && isPing && ping.Lane == wire.ControlLane
 		return e.isRunning && isOnLink && !isKept
 	}
 }
 
-// breakLink expects a demotion of its ends, before one of them may be expelled (D2, M8).
+// breakLink expects that its ends keep working together, and that nobody is expelled or demoted (M15).
 func (e *experiment) breakLink() {
 	ends := e.shuffleFollowers()[:2]
-	e.expellable = ends
 	e.dropDataFrames(ends[0], ends[1:], false)
 	e.sendToEveryHome(ends[0].process)
-	if slices.ContainsFunc(e.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return e.findNode(partition.Home) == ends[1] }) {
-		e.expectDemotion(clustermap.BrokenLink, ends...)
+	for _, n := range slices.Repeat(ends, 2) {
+		e.takeOver(n.process, "relayed")
+		e.runFor(2 * e.lease)
 	}
-	e.demotable = ends
 }
 
 // cutOffNode expects the expulsion of a node that renews but that no peer reaches, and of
@@ -179,7 +178,7 @@ func (e *experiment) cutOffNode() {
 	n, variant := e.shuffleFollowers()[0], e.random.IntN(4)
 	e.demotable = e.nodes
 	if variant == 0 {
-		e.beginCongestion(e.settings.config.Membership.SlowRoundTrip / 4)
+		e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
 		e.dropDataFrames(n, e.nodes, false)
 		e.runFor(5 * e.lease)
 		return

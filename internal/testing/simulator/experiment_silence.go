@@ -91,12 +91,11 @@ func (e *experiment) pauseAllNodes() {
 	e.runFor(duration + 2*e.lease)
 }
 
-// pauseInOverload expects a longer wait if the backlog precedes the silence, and only then (M3).
+// pauseInOverload expects a longer wait if most members answer late, but not for a backlog that the silence causes (M3).
 func (e *experiment) pauseInOverload() {
 	paused, overloaded := e.shuffleNodes(e.isCoordinator)[0], e.findLeader().process
 	if e.drawChance(0.5) {
-		defer e.beginOverload(drawOne(e.random, overloaded, paused.process))()
-		e.runFor(e.lease)
+		e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
 		e.pauseFor(paused, e.drawDuration(e.lease, e.lease*3/2))
 		e.runFor(e.lease * 8 / 5)
 		return
@@ -111,7 +110,7 @@ func (e *experiment) pauseInOverload() {
 
 // starveNode expects an expulsion only after the starvation timeout (M14).
 func (e *experiment) starveNode() {
-	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.StarvationTimeout
+	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Membership.Health.MaxSilence
 	defer n.process.beginStall(&n.process.controlStall)()
 	n.process.reportStarvation()
 	e.runFor(timeout)

@@ -92,9 +92,9 @@ func (f *fleet) crash(name string, faultyNodes ...*node) {
 	})
 }
 
-func (f *fleet) takeOver(p *process, key string) {
-	token := f.execute(p, &operation{key: key, action: actionAcquire}).token
-	f.execute(p, &operation{key: key, action: actionIncrement, token: token})
+func (w *workload) takeOver(p *process, key string) {
+	token := w.execute(p, &operation{key: key, action: actionAcquire}).token
+	w.execute(p, &operation{key: key, action: actionIncrement, token: token})
 }
 
 // execute runs the cluster until o has succeeded on p.

@@ -18,6 +18,8 @@ type packet struct {
 	fromAddress string
 	toAddress   string
 	frame       []byte
+	// envelope, if not nil, is what the network carries instead of frame (M15).
+	envelope []byte
 	// header and message are decoded only if the run checks rules.
 	header  wire.Header
 	message wire.Message
@@ -58,7 +60,11 @@ type cut struct {
 }
 
 func (c *cut) matches(sent *packet, target *node) bool {
-	return (c.kind == 0 || c.kind == sent.getKind()) && slices.Contains(c.sources, sent.source) && slices.Contains(c.targets, target)
+	return (c.kind == 0 || c.kind == sent.getKind()) && c.separates(sent.source, target)
+}
+
+func (c *cut) separates(source, target *node) bool {
+	return slices.Contains(c.sources, source) && slices.Contains(c.targets, target)
 }
 
 // stream is the packets of one kind to one address.

@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
@@ -66,11 +68,29 @@ func (p *process) Now() clock.Instant { return p.node.clock.Now() }
 // Send implements core.Host. A process that crashes in the middle of a step
 // finishes the step, but without effects.
 func (p *process) Send(address string, lane wire.Lane, frame []byte) {
-	if !p.isDead {
+	if p.isDead {
+		return
+	}
+	if !health.IsEnvelope(frame) {
 		sent := p.cluster.newPacket(p.node, p.address, address, frame)
 		p.step.sent = append(p.step.sent, sent)
 		p.sendPacket(sent, lane)
+		return
 	}
+	// Faults apply to the enclosed frame on both hops. The rules see it once, at its origin.
+	_, message, err := core.DecodeFrame(frame)
+	if err != nil {
+		p.failRule("M15", "sent an invalid envelope: %v", err)
+	}
+	envelope := message.(*health.Envelope)
+	sent := p.cluster.newPacket(p.node, p.address, envelope.Address, envelope.Frame)
+	if !envelope.IsForwarded {
+		p.step.sent = append(p.step.sent, new(*sent))
+	} else if sent.getKind() != health.KindPing {
+		p.cluster.counters["relayed frames"]++
+	}
+	sent.toAddress, sent.envelope = address, slices.Clone(frame)
+	p.sendPacket(sent, lane)
 }
 
 func (p *process) sendPacket(sent *packet, lane wire.Lane) {
@@ -156,8 +176,7 @@ func (p *process) beginStall(blocker *stall) (end func()) {
 func (p *process) receive(sent *packet) {
 	step := func() {
 		p.cluster.tracePacket("recv", sent)
-		p.step.received, p.step.startedAt = sent, p.core.Now()
-		if err := p.core.Receive(sent.fromAddress, sent.frame); err != nil {
+		if err := p.passToCore(sent); err != nil {
 			p.cluster.fail("%s rejected a frame from %s: %v", p.node.name, sent.fromAddress, err)
 		}
 	}
@@ -168,12 +187,26 @@ func (p *process) receive(sent *packet) {
 	}
 }
 
+func (p *process) passToCore(sent *packet) error {
+	if sent.envelope != nil {
+		origin, frame, err := p.core.OpenEnvelope(sent.fromAddress, sent.envelope)
+		if frame == nil {
+			return err
+		}
+		sent = new(*sent)
+		sent.fromAddress, sent.frame = origin, frame
+	}
+	p.step.received, p.step.startedAt = sent, p.core.Now()
+	return p.core.Receive(sent.fromAddress, sent.frame)
+}
+
 // startTicks runs both tick loops from one timer, which halves the events.
 func (p *process) startTicks() {
 	var tick func()
 	tickMembership := func() {
 		p.isControlTickPending = false
 		p.core.TickMembership()
+		p.sendHeartbeat()
 		if !p.cluster.settings.isLarge() {
 			p.step.tickStatus = new(p.core.Status())
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/protocol/core"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -52,7 +52,7 @@ func (r *flowRules) checkStep(s *step) {
 	if s.after.self != s.before.self {
 		clear(r.links)
 	}
-	if reply, isPing := s.getReceived().(*core.Ping); isPing && reply.IsReply && reply.SentAt != 0 {
+	if reply, isPing := s.getReceived().(*health.Ping); isPing && reply.IsReply && reply.SentAt != 0 {
 		state := r.getLink(s.received.getSender())
 		state.lastAnsweredPingAt, state.lastReplyStep, state.probedAt = max(state.lastAnsweredPingAt, reply.SentAt), s.index, 0
 	}
@@ -67,7 +67,7 @@ func (r *flowRules) checkStep(s *step) {
 
 func (r *flowRules) checkFrame(s *step, sent *packet) {
 	switch message := sent.message.(type) {
-	case *core.Ping:
+	case *health.Ping:
 		if state := r.getLink(sent.getRecipient()); !message.IsReply && message.SentAt != 0 {
 			// A tick also sends pings that are no probes (D2).
 			if state.lastPingAt = message.SentAt; state.probedAt == 0 && !s.isDataTick {
@@ -91,7 +91,7 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 }
 
 func (r *flowRules) checkCongestion(s *step, sent *packet) {
-	if probedAt := r.getLink(sent.getRecipient()).probedAt; probedAt != 0 && s.now.Monotonic-probedAt >= r.cluster.settings.config.PingInterval {
+	if probedAt := r.getLink(sent.getRecipient()).probedAt; probedAt != 0 && s.now.Monotonic-probedAt >= r.cluster.settings.config.Membership.Health.PingInterval {
 		r.failRule("B5", "sent %s to the congested %s", getMessageName(sent.message), sent.toAddress)
 	}
 }

@@ -24,20 +24,6 @@ func TestRequestWaitsForFormation(t *testing.T) {
 	})
 }
 
-func TestPartialPartitionExpelsOneSide(t *testing.T) {
-	runOnHealthyCluster(t, newStaticSettings(6), func(s *script) {
-		key := s.findKey()
-		home := s.getHome(key)
-		requester := s.listOthers(home)[0]
-		s.cutBothWays([]*node{home}, []*node{requester})
-		s.startOperation(requester, &operation{key: key, action: actionAcquire})
-		s.await("an expulsion", func() bool { return s.invariants.expulsionCount > 0 })
-		expelled := s.findLeader().process.core.Status().Expulsions
-		require.Len(t, expelled, 1)
-		require.Contains(t, []string{home.name, requester.name}, expelled[0].Name)
-	})
-}
-
 func TestIdlePeersAreNotPinged(t *testing.T) {
 	runOnHealthyCluster(t, newProductionSettings(5), func(s *script) {
 		s.acquireAndIncrement(s.nodes[1], "key")
@@ -57,7 +43,7 @@ func TestSlowFirstConnectionExpelsNobody(t *testing.T) {
 		}
 		s.startNode(joiner)
 		acquire := s.startOperation(joiner, &operation{key: key, action: actionAcquire})
-		s.runFor(3 * s.settings.config.PeerTimeout)
+		s.runFor(3 * s.settings.config.Membership.Health.PeerTimeout)
 		s.network.intercept = nil
 		require.NoError(t, s.awaitResult(acquire))
 		require.Zero(t, s.invariants.expulsionCount)

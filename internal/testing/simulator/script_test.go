@@ -48,13 +48,6 @@ func newStaticSettings(nodeCount int) settings {
 	return chosen
 }
 
-func newProductionSettings(nodeCount int) settings {
-	chosen := newQuietSettings(nodeCount)
-	chosen.config = core.DefaultConfig()
-	chosen.leaseDuration = chosen.config.Membership.LeaseDuration
-	return chosen
-}
-
 func (s *script) getPartition(key string) *clustermap.Partition {
 	newest := s.invariants.newest
 	return newest.Partitions[newest.HashKey(key)]

@@ -64,6 +64,13 @@ func newQuietSettings(nodeCount int) settings {
 	return s
 }
 
+func newProductionSettings(nodeCount int) settings {
+	chosen := newQuietSettings(nodeCount)
+	chosen.config = core.DefaultConfig()
+	chosen.leaseDuration = chosen.config.Membership.LeaseDuration
+	return chosen
+}
+
 // drawSettings varies every dimension independently, so that rare
 // combinations of limits and timeouts occur.
 func drawSettings(random *rand.Rand) settings {
@@ -73,7 +80,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.initialNodeCount = drawOne(random, s.nodeCount, s.nodeCount, min(s.nodeCount, 2+random.IntN(s.nodeCount)))
 	s.firstHomeTerm = drawOne[uint64](random, 1, 1000)
 	s.memoryDurability = random.IntN(5) == 0
-	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond)
+	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond, 15*time.Millisecond)
 	s.maxReadTime = drawOne(random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
 	s.maxSyncTime = drawOne(random, time.Millisecond, 8*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
 	s.maxUnsynced = drawOne(random, 1<<20, 1<<20, 4)
@@ -93,12 +100,12 @@ func drawSettings(random *rand.Rand) settings {
 // the cost of a run is proportional to its simulated time.
 func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	config.DeferTimeout = lease
-	config.PingInterval, config.PeerTimeout, config.FirstContactTimeout = lease/4, lease, 2*lease
+	config.Membership.Health.PingInterval, config.Membership.Health.PeerTimeout, config.Membership.Health.ConnectionTimeout = lease/4, lease, 2*lease
 
 	membership := &config.Membership
 	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
 	membership.RejoinBackoff, membership.RemovalTimeout = lease/4, 5*lease
-	membership.DemotionDelay, membership.DemotionBackoff, membership.SlowSync = lease/2, lease, lease/4
+	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 
 	placement := &membership.Placement
 	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10

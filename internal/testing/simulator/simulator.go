@@ -56,9 +56,12 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
 	err := c.catchFailure(func() {
-		if c.drawChance(experimentRate) {
+		switch choice := c.random.Float64(); {
+		case choice < faultPairRate:
+			runFaultPair(c)
+		case choice < experimentRate:
 			runExperiment(c, drawOne(c.random, experimentKinds...))
-		} else {
+		default:
 			runFaultRounds(c)
 		}
 	})

@@ -182,15 +182,15 @@ func TestFlappingNodeRegainsDutiesOnlyAfterBackoff(t *testing.T) {
 }
 
 // The transport's new connections are silent too, as behind a faulty proxy.
-func TestSilentDataLaneIsReportedAlthoughControlLaneWorks(t *testing.T) {
+func TestSilentDataLaneIsRelayedAlthoughControlLaneWorks(t *testing.T) {
 	runOnBalancedCluster(t, 5, func(s *script) {
 		s.network.intercept = func(sent *packet) bool {
 			isData := sent.getKind() >= wire.FirstCoreKind && !isControlPing(sent)
 			return isData && sent.source == s.nodes[3] && sent.toAddress == s.nodes[4].address
 		}
-		s.runTakeovers(s.nodes, time.Second)
-		s.runFor(3 * s.settings.config.FirstContactTimeout)
-		require.Positive(t, s.invariants.expulsionCount)
+		s.runTakeovers(s.nodes, 3*time.Second)
+		require.Less(t, s.runTakeovers(s.nodes, 3*s.settings.config.Membership.Health.ConnectionTimeout), 100*time.Millisecond, "simulated time")
+		require.Zero(t, s.invariants.expulsionCount)
 	})
 }
 

@@ -1,4 +1,0 @@
-package core
-
-// Ping is exported for the simulator's rule checks.
-type Ping = ping

@@ -1,0 +1,40 @@
+package core
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// syncTimer times the sync of one mutation of the store after another. The voter
+// mutex guards it.
+type syncTimer struct {
+	// position is 0 unless a sync has been awaited since startedAt.
+	position           uint64
+	startedAt, endedAt time.Duration
+	lastDelay          time.Duration
+}
+
+// measureSyncDelay returns the longer of the last sync's delay and that of the
+// current one so far, or 0 if there was none of late. It requires the voter mutex.
+func (c *Core) measureSyncDelay(now time.Duration) time.Duration {
+	voter, timer := &c.voter, &c.voter.syncTimer
+	if timer.position != 0 && timer.position <= voter.syncedPosition {
+		*timer = syncTimer{endedAt: now, lastDelay: now - timer.startedAt}
+	}
+	if timer.position != 0 {
+		return max(timer.lastDelay, now-timer.startedAt)
+	}
+	if now-timer.endedAt > c.config.Membership.Health.PingInterval {
+		if voter.view.getDemotion().Has(clustermap.SlowDisk) {
+			// A disk without replicas must still show whether it has recovered.
+			c.store.SetSyncMark(0, c.store.GetSyncMark(0))
+		} else {
+			timer.lastDelay = 0
+		}
+	}
+	if position := c.store.Position(); position > voter.syncedPosition {
+		timer.position, timer.startedAt = position, now
+	}
+	return timer.lastDelay
+}

@@ -1,0 +1,95 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// FaultSignals holds the reasons for a demotion that the latest reports show.
+type FaultSignals map[clustermap.Incarnation]clustermap.Demotion
+
+// observation summarizes what its observers report about one member. A faulty zone is an
+// end of five ninths of all links. So only the best observation counts, which neither a
+// slow observer nor one bad link can raise.
+type observation struct {
+	observerCount int
+	lowestDelay   time.Duration
+	// hasFastLink is set if some observer measures little more than its link's baseline.
+	hasFastLink bool
+}
+
+// CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
+func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
+	observations, lateCount := d.collectObservations(), 0
+	var roundTrips, syncDelays []time.Duration
+	for _, observed := range observations {
+		if roundTrips = append(roundTrips, observed.lowestDelay); observed.observerCount >= minObserverCount && !observed.hasFastLink {
+			lateCount++
+		}
+	}
+	if lateCount > 0 && 2*lateCount >= len(d.members) {
+		d.overloadedUntil = now + overloadMemoryLeases*lease
+	}
+	for _, state := range d.members {
+		if state.report.SyncDelay > 0 {
+			syncDelays = append(syncDelays, state.report.SyncDelay)
+		}
+	}
+	// In an idle cluster only a demoted member syncs, so the others' last delay must serve.
+	d.usualSyncDelay = cmp.Or(findUsualDelay(syncDelays), d.usualSyncDelay)
+
+	factor := time.Duration(slowDelayFactor)
+	if d.IsOverloaded(now) {
+		factor = overloadDelayFactor
+	}
+	signals, maxRoundTrip := FaultSignals{}, max(d.config.SlowRoundTrip, factor*findUsualDelay(roundTrips))
+	for _, state := range d.members {
+		if observed := observations[state.incarnation]; observed.observerCount >= minObserverCount && observed.lowestDelay > maxRoundTrip {
+			signals[state.incarnation] |= clustermap.Slow
+		}
+		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) {
+			signals[state.incarnation] |= clustermap.SlowDisk
+		}
+		if state.report.IsDiskFailed {
+			signals[state.incarnation] |= clustermap.FailedDisk
+		}
+	}
+	return signals
+}
+
+// collectObservations also notes the suspected members. It ignores reports about expelled
+// ones, which outlast them by a renewal.
+func (d *Detector) collectObservations() map[clustermap.Incarnation]observation {
+	observations, isSuspected := map[clustermap.Incarnation]observation{}, map[clustermap.Incarnation]bool{}
+	for _, observer := range d.members {
+		for _, peer := range observer.report.Unreachable {
+			isSuspected[peer] = true
+		}
+		for _, roundTrip := range observer.report.RoundTrips {
+			if observed := observations[roundTrip.Peer]; d.byIncarnation[roundTrip.Peer] != nil {
+				observations[roundTrip.Peer] = observation{
+					observerCount: observed.observerCount + 1,
+					lowestDelay:   min(cmp.Or(observed.lowestDelay, roundTrip.Delay), roundTrip.Delay),
+					hasFastLink:   observed.hasFastLink || roundTrip.Delay-roundTrip.Baseline <= max(d.config.SlowRoundTrip/2, roundTrip.Baseline/2),
+				}
+			}
+		}
+	}
+	for _, state := range d.members {
+		state.isSuspected = isSuspected[state.incarnation]
+	}
+	return observations
+}
+
+// findUsualDelay returns the highest of delays without their upper third, so that one zone
+// of three can be slow. It returns 0 for a single delay, and sorts delays.
+func findUsualDelay(delays []time.Duration) time.Duration {
+	if len(delays) < 2 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[len(delays)*2/3-1]
+}

@@ -1,0 +1,105 @@
+package health
+
+import (
+	"fmt"
+	"time"
+)
+
+// Config holds the timeouts of a Monitor and a Detector. Start from DefaultConfig.
+type Config struct {
+	// PingInterval is how long a peer may owe an answer before it is pinged, and how
+	// long it may leave a probe unanswered before it is congested (B5).
+	PingInterval time.Duration
+	// PeerTimeout is how long a peer may ignore the tests of all paths before it is
+	// unreachable (M8). It applies once for every 125 members, as does ConnectionTimeout.
+	PeerTimeout time.Duration
+	// ConnectionTimeout replaces PeerTimeout while a connection may only be waiting for a
+	// handshake or a reader: in an overload, or if the peer was never heard or answers on the control lane.
+	ConnectionTimeout time.Duration
+	// MaxSilence limits every excuse of a member that does not renew (M14). Takeovers
+	// of its records wait meanwhile.
+	MaxSilence time.Duration
+	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
+	// SlowSync, however fast the others are (D2).
+	SlowRoundTrip, SlowSync time.Duration
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		PingInterval:      250 * time.Millisecond,
+		PeerTimeout:       1500 * time.Millisecond,
+		ConnectionTimeout: 10 * time.Second,
+		MaxSilence:        10 * time.Second,
+		SlowRoundTrip:     20 * time.Millisecond,
+		SlowSync:          150 * time.Millisecond,
+	}
+}
+
+// Validate returns an error if a Monitor cannot run with c.
+func (c *Config) Validate() error {
+	if c.PingInterval <= 0 || c.PeerTimeout < c.PingInterval || c.ConnectionTimeout < c.PeerTimeout {
+		return fmt.Errorf("PingInterval is %v, PeerTimeout %v and ConnectionTimeout %v, expected positive values in ascending order",
+			c.PingInterval, c.PeerTimeout, c.ConnectionTimeout)
+	}
+	return nil
+}
+
+const (
+	// FormatVersion is the first format with relays, resignations and heartbeats (M12).
+	FormatVersion = 4
+	// HeartbeatInterval is the longest time between two heartbeats of a running node's watcher.
+	HeartbeatInterval = time.Second
+)
+
+// Probes (B5).
+const (
+	// probeSpacing is how many frames all members together send to one peer
+	// between two probes of each. Each sends at least minProbeSpacing.
+	probeSpacing    = 8192
+	minProbeSpacing = 16
+	// A frame counts once more for each probeSpacingBytes.
+	probeSpacingBytes = 2 << 10
+)
+
+// Paths (M15).
+const (
+	// testsPerLease sets the timeout of a test, so that a relay is found before a lease
+	// or an election timeout ends.
+	testsPerLease = 4
+	// maxBackoffFactor limits the interval between tests, in timeouts of a test. Where
+	// queues can explain a silence, every interval is that long.
+	maxBackoffFactor = 8
+	// recoveryReplyCount consecutive direct replies outlast the good phase of a link that
+	// flaps every second.
+	recoveryReplyCount = 5
+)
+
+// Round trips (D2, D4).
+const (
+	// roundTripWindow samples span more than twice a pause that expels nobody.
+	roundTripWindow = 9
+	// A measurement is reported for this many PingIntervals.
+	sampleLifetimeIntervals = 8
+	// baselinePeriod outlasts a burst. A lasting change of the network is no overload after two.
+	baselinePeriod = time.Minute
+	// minObserverCount keeps a slow member, to which all peers seem slow, from
+	// getting one of them demoted.
+	minObserverCount = 2
+	// A delay is slow if it is slowDelayFactor times the usual one. In an overload all are
+	// late, and by very different amounts.
+	slowDelayFactor     = 4
+	overloadDelayFactor = 32
+	// overloadMemoryLeases covers the members that are last to work off their backlog.
+	overloadMemoryLeases = 4
+)
+
+// Deadlines (M3, M14).
+const (
+	// A silence of more than this fraction of the members probably has one cause, which may pass.
+	widespreadFractionDivisor = 10
+	// unverifiedDelayLeases limits the wait for a member that may be late, if nothing shows that it is.
+	unverifiedDelayLeases = 10
+	// maxUnreachablePeers limits the size of a renewal.
+	maxUnreachablePeers = 64
+)

@@ -1,0 +1,206 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Detector is the leader's judgement of the members. It is not safe for concurrent use.
+//
+// Each member has one deadline: a lease after the later of its last complete renewal and
+// its last excuse. Excuses do not add up, and all end MaxSilence after that renewal:
+//
+//	Evidence                                    Counts
+//	a starvation notice from its watcher        always
+//	a heartbeat from its watcher                in an overload, or if it is demoted as slow
+//	it has no watcher                           in an overload, for ten leases
+//	over a tenth of the members are silent      for a lease, and until another of them returns
+//
+// A lost machine has a watcher that sends nothing, so it gets no excuse however loaded the
+// cluster is. All times are on a clock that stops while the leader itself is stalled (M3).
+type Detector struct {
+	config Config
+	// members is in the order of the map.
+	members       []*memberState
+	byIncarnation map[clustermap.Incarnation]*memberState
+
+	overloadedUntil, usualSyncDelay time.Duration
+}
+
+// memberState is what the leader knows about the health of one member.
+type memberState struct {
+	incarnation     clustermap.Incarnation
+	isDemotedAsSlow bool
+	report          Report
+
+	hasRenewed, hasWatcher, isSuspected bool
+	// confirmedAt is the last renewal which showed that the member also receives grants.
+	renewedAt, confirmedAt time.Duration
+	// grantDueAt is when its renewals should show the oldest unconfirmed grant, or 0.
+	grantDueAt time.Duration
+	// excusedUntil is the end of the silence that does not count.
+	excusedUntil time.Duration
+	// isInWidespreadSilence is set from a silence of many members until its next complete renewal.
+	isInWidespreadSilence bool
+	// resignedAt is when its present resignation began to count, and starvedUntil
+	// follows a starvation notice.
+	resignedAt, starvedUntil time.Duration
+}
+
+// NewDetector returns a detector without members.
+func NewDetector(config Config) *Detector { return &Detector{config: config} }
+
+// SetMembers follows the map. A member that is new to the detector is silent from
+// gracePeriod after now. With a gracePeriod, it has just joined.
+func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time.Duration) {
+	previous := d.byIncarnation
+	d.members, d.byIncarnation = d.members[:0], make(map[clustermap.Incarnation]*memberState, len(members))
+	for index := range members {
+		member := &members[index]
+		state := previous[member.Incarnation]
+		if state == nil {
+			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
+			if gracePeriod > 0 {
+				// A node whose round trip exceeds a lease would otherwise be expelled after every join.
+				state.grantDueAt = now + d.config.PeerTimeout
+			}
+		}
+		state.isDemotedAsSlow = member.Demotion.Has(clustermap.Slow)
+		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
+	}
+}
+
+// RecordRenewal takes the report of a member. A renewal that lacks an overdue grant counts
+// as silence, because its sender receives nothing (M3).
+func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, report Report, hasWatcher bool, now, lease time.Duration) {
+	state := d.byIncarnation[incarnation]
+	// After a pause, the member may renew before it reads the grant.
+	wasPaused := state.hasRenewed && now-state.renewedAt >= lease/2
+	if !report.HasMissedGrant || wasPaused && now >= state.grantDueAt {
+		state.grantDueAt = 0
+	}
+	if !state.report.IsInMinority {
+		state.resignedAt = now
+	}
+	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = report, now, true, hasWatcher
+	if state.grantDueAt != 0 && now >= state.grantDueAt {
+		return
+	}
+	if state.confirmedAt = now; state.isInWidespreadSilence {
+		state.isInWidespreadSilence = false
+		for _, other := range d.members {
+			if other.isInWidespreadSilence {
+				d.excuseSilence(other, min(now, other.confirmedAt+2*lease))
+			}
+		}
+	}
+}
+
+// RecordGrant notes a grant, for which a round trip to the coordinators took roundDuration.
+func (d *Detector) RecordGrant(incarnation clustermap.Incarnation, now, roundDuration time.Duration) {
+	state := d.byIncarnation[incarnation]
+	state.grantDueAt = cmp.Or(state.grantDueAt, now+2*roundDuration)
+}
+
+// RecordStarvation notes that a member uses the CPU, but that its membership layer does not run (M14).
+func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time.Duration) {
+	if state := d.byIncarnation[incarnation]; state != nil {
+		state.starvedUntil = now + d.config.MaxSilence
+		d.excuseSilence(state, now)
+	}
+}
+
+// RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
+// its silence, its connections have failed, which is no excuse (M14).
+func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
+	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.isDemotedAsSlow) {
+		d.excuseSilence(state, now)
+	}
+}
+
+// excuseSilence postpones an expulsion, which is always safe. It grants no lease.
+func (d *Detector) excuseSilence(state *memberState, until time.Duration) {
+	state.excusedUntil = max(state.excusedUntil, min(until, state.confirmedAt+d.config.MaxSilence))
+}
+
+// Failure is a member to which the leader must stop granting leases.
+type Failure struct {
+	Incarnation clustermap.Incarnation
+	Reason      clustermap.Reason
+	// IsWidespread is set if many members were silent at once, which says little about this one (D5).
+	IsWidespread bool
+}
+
+// ListFailures returns the members that have been silent for timeout, which is a lease and
+// its margin, and those whose resignations count. It skips those for which isLeaving is true.
+func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clustermap.Incarnation) bool) []Failure {
+	var silent, resigning []*memberState
+	for _, state := range d.members {
+		isSilent := now-state.confirmedAt >= timeout/2
+		if !isSilent && !state.report.IsInMinority || isLeaving(state.incarnation) {
+			continue
+		}
+		if isSilent {
+			silent = append(silent, state)
+		}
+		if state.report.IsInMinority {
+			resigning = append(resigning, state)
+		}
+	}
+	isWidespread := len(silent) > max(1, len(d.members)/widespreadFractionDivisor)
+	for _, state := range silent {
+		if isWidespread {
+			state.isInWidespreadSilence = true
+			d.excuseSilence(state, state.confirmedAt+timeout)
+		}
+		// A member that has not renewed with this leader may be its dead predecessor.
+		if d.IsOverloaded(now) && state.hasRenewed && !state.hasWatcher {
+			d.excuseSilence(state, min(now, state.confirmedAt+unverifiedDelayLeases*timeout))
+		}
+	}
+	// The peers that a member lacks may be about to be expelled. And if most members
+	// resign, no majority would remain for them to rejoin.
+	if isWidespread || 2*len(resigning) >= len(d.members) {
+		for _, state := range resigning {
+			state.resignedAt = now
+		}
+	}
+	return append(listSilentMembers(silent, now, timeout), d.listResignations(resigning, now, timeout)...)
+}
+
+// listSilentMembers lets the members that failed together leave in one epoch.
+func listSilentMembers(silent []*memberState, now, timeout time.Duration) (failures []Failure) {
+	getSilence := func(state *memberState) time.Duration { return now - max(state.confirmedAt, state.excusedUntil) }
+	if !slices.ContainsFunc(silent, func(state *memberState) bool { return getSilence(state) >= timeout }) {
+		return nil
+	}
+	for _, state := range silent {
+		if now-state.confirmedAt >= timeout && getSilence(state) >= timeout/2 {
+			failures = append(failures, Failure{state.incarnation, clustermap.ReasonSilent, state.isInWidespreadSilence})
+		}
+	}
+	return failures
+}
+
+// listResignations accepts those that were repeated for timeout (M8). A starved member's must
+// last MaxSilence, because its control loop may run while the readers of its connections do not.
+func (d *Detector) listResignations(resigning []*memberState, now, timeout time.Duration) (failures []Failure) {
+	for _, state := range resigning {
+		if duration := state.renewedAt - state.resignedAt; duration >= d.config.MaxSilence || duration >= timeout && now >= state.starvedUntil {
+			failures = append(failures, Failure{Incarnation: state.incarnation, Reason: clustermap.ReasonUnreachable})
+		}
+	}
+	return failures
+}
+
+// Assess returns what a grant tells the member.
+func (d *Detector) Assess(incarnation clustermap.Incarnation, now time.Duration) Assessment {
+	state := d.byIncarnation[incarnation]
+	return Assessment{IsOverloaded: d.IsOverloaded(now), IsSuspected: state != nil && state.isSuspected}
+}
+
+// IsOverloaded reports whether most members have recently answered late (D4).
+func (d *Detector) IsOverloaded(now time.Duration) bool { return now < d.overloadedUntil }

@@ -1,0 +1,150 @@
+package health
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// The kinds of this package's messages.
+const (
+	KindPing = wire.FirstCoreKind + iota
+	KindEnvelope
+)
+
+// NewMessage returns an empty message of the given kind, or nil if the kind does not
+// belong to this package.
+func NewMessage(kind wire.Kind) wire.Message {
+	switch kind {
+	case KindPing:
+		return new(Ping)
+	case KindEnvelope:
+		return new(Envelope)
+	default:
+		return nil
+	}
+}
+
+// Ping asks a peer for a reply, which repeats its times. Those are on the sender's monotonic clock.
+type Ping struct {
+	// Lane carries the ping and its reply.
+	Lane    wire.Lane
+	IsReply bool
+	// SentAt is set in a probe, which follows the frames that were sent before it (B4).
+	SentAt time.Duration
+	// TestedAt is set in a test of one path. Any process answers it, on that path (M15).
+	TestedAt time.Duration
+	// ProposesRelay asks the recipient of a relayed test to use that relay, unless its own path works.
+	ProposesRelay bool
+}
+
+// Kind implements wire.Message.
+func (*Ping) Kind() wire.Kind { return KindPing }
+
+// Code implements wire.Codable.
+func (p *Ping) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Lane)
+	wire.Bool(c, &p.IsReply)
+	wire.Int(c, &p.SentAt)
+	if c.Version() >= FormatVersion {
+		wire.Int(c, &p.TestedAt)
+		wire.Bool(c, &p.ProposesRelay)
+	}
+	if p.Lane >= wire.LaneCount {
+		c.Fail("ping has lane %d, expected less than %d", p.Lane, wire.LaneCount)
+	}
+}
+
+// IsTest reports whether the ping tests a path.
+func (p *Ping) IsTest() bool { return p.TestedAt != 0 }
+
+// Envelope carries a frame through one relay (M15).
+type Envelope struct {
+	Lane wire.Lane
+	// Address is the target until the relay sets IsForwarded, and then the origin.
+	Address     string
+	IsForwarded bool
+	Frame       []byte
+}
+
+// Kind implements wire.Message.
+func (*Envelope) Kind() wire.Kind { return KindEnvelope }
+
+// Code implements wire.Codable.
+func (e *Envelope) Code(c *wire.Codec) {
+	wire.Uint(c, &e.Lane)
+	wire.String(c, &e.Address)
+	wire.Bool(c, &e.IsForwarded)
+	wire.Remainder(c, &e.Frame)
+	if e.Lane > wire.BackgroundLane || len(e.Frame) == 0 || IsEnvelope(e.Frame) {
+		c.Fail("envelope has lane %d and %d frame bytes, expected a lane up to %d and a frame that is no envelope", e.Lane, len(e.Frame), wire.BackgroundLane)
+	}
+}
+
+// IsEnvelope reports whether frame holds an Envelope.
+func IsEnvelope(frame []byte) bool { return len(frame) > 0 && wire.Kind(frame[0]) == KindEnvelope }
+
+// Report is what a member has recently observed. Each renewal carries it to the leader.
+type Report struct {
+	RoundTrips []RoundTrip
+	// SyncDelay is how long a mutation takes to become durable, or 0 if there was none.
+	SyncDelay time.Duration
+	// Unreachable lists peers that answer on no path. The renewal encodes it separately.
+	Unreachable []clustermap.Incarnation
+	// IsInMinority says that the member lacks most direct links, and asks for its expulsion (M8).
+	IsInMinority bool
+	// HasMissedGrant says that no grant has arrived since the previous renewal (M3).
+	HasMissedGrant bool
+	IsDiskFailed   bool
+}
+
+// Code implements wire.Codable.
+func (r *Report) Code(c *wire.Codec) {
+	wire.Slice(c, &r.RoundTrips, wire.Struct)
+	wire.Int(c, &r.SyncDelay)
+	if c.Version() < FormatVersion {
+		var silentPeers []clustermap.Incarnation
+		var isBacklogged bool
+		wire.Slice(c, &silentPeers, wire.Uint)
+		wire.Bool(c, &r.IsDiskFailed)
+		wire.Bool(c, &isBacklogged)
+		return
+	}
+	wire.Bool(c, &r.IsDiskFailed)
+	wire.Bool(c, &r.IsInMinority)
+	wire.Bool(c, &r.HasMissedGrant)
+}
+
+// RoundTrip is the median time in which a peer answers on the data lane.
+type RoundTrip struct {
+	Peer  clustermap.Incarnation
+	Delay time.Duration
+	// Baseline is the lowest recent round trip to that peer.
+	Baseline time.Duration
+}
+
+// Code implements wire.Codable.
+func (r *RoundTrip) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Peer)
+	wire.Int(c, &r.Delay)
+	if c.Version() >= FormatVersion {
+		wire.Int(c, &r.Baseline)
+	}
+}
+
+// Assessment is what the leader has concluded from all Reports. Each grant carries it.
+type Assessment struct {
+	// IsOverloaded says that most members answer late (D4).
+	IsOverloaded bool
+	// IsSuspected says that a peer reports the recipient as unreachable (M8).
+	IsSuspected bool
+}
+
+// Code implements wire.Codable.
+func (a *Assessment) Code(c *wire.Codec) {
+	wire.Bool(c, &a.IsOverloaded)
+	if c.Version() >= FormatVersion {
+		wire.Bool(c, &a.IsSuspected)
+	}
+}

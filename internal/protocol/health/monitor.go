@@ -1,0 +1,202 @@
+package health
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Host is the environment of a Monitor. It must be safe for concurrent use.
+type Host interface {
+	clock.Clock
+	// Send copies frame and queues it on the direct link to address. It must not block.
+	Send(address string, lane wire.Lane, frame []byte)
+}
+
+// Monitor is one node's knowledge of its links. It is safe for concurrent use, and
+// outlasts the node's incarnations. Its mutexes precede only those of the Host.
+type Monitor struct {
+	config Config
+	host   Host
+	logger *slog.Logger
+	self   *Peer
+
+	directory atomic.Pointer[directory]
+	// directoryMutex orders the changes of directory.
+	directoryMutex sync.Mutex
+
+	controlRouter, dataRouter router
+	// The data router's mutex guards links and sampler.
+	links   linkSurvey
+	sampler roundTripSampler
+	report  atomic.Pointer[Report]
+
+	// TickControl sets these from the latest grant.
+	testTimeout               atomicTime
+	isOverloaded, isSuspected atomic.Bool
+	// hasTraffic is set by every data frame, so that an idle cluster sends no pings.
+	hasTraffic      atomic.Bool
+	forwardedFrames atomic.Uint64
+}
+
+// NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
+func NewMonitor(config Config, host Host, logger *slog.Logger, address string, isCoordinator func(name string) bool) *Monitor {
+	m := &Monitor{config: config, host: host, logger: logger, links: linkSurvey{zoneTestedAt: map[string]time.Duration{}}}
+	m.self = &Peer{monitor: m, address: address}
+	m.directory.Store(&directory{byAddress: map[string]*Peer{address: m.self}, sizeFactor: 1})
+	m.report.Store(new(Report))
+	// Every node is connected to the coordinators, so a late leader causes no handshakes.
+	m.controlRouter = router{monitor: m, lane: wire.ControlLane, isPreferred: func(relay, _ *clustermap.Member) bool { return isCoordinator(relay.Name) }}
+	m.dataRouter = router{monitor: m, lane: wire.DataLane, isPreferred: func(relay, target *clustermap.Member) bool {
+		return relay.Zone != target.Zone && relay.Zone != m.self.getMember().Zone
+	}}
+	return m
+}
+
+func (m *Monitor) readClock() time.Duration { return m.host.Now().Monotonic }
+
+// TickControl drives the paths of the control lane. Its arguments come from the latest grant.
+func (m *Monitor) TickControl(assessment Assessment, leaseDuration time.Duration) {
+	m.testTimeout.store(leaseDuration / testsPerLease)
+	m.isOverloaded.Store(assessment.IsOverloaded)
+	m.isSuspected.Store(assessment.IsSuspected)
+	m.controlRouter.mutex.Lock()
+	defer m.controlRouter.mutex.Unlock()
+	m.controlRouter.tick(m.readClock())
+}
+
+// TickData drives the other paths, and updates the Report, to which it adds syncDelay.
+func (m *Monitor) TickData(syncDelay time.Duration) {
+	m.dataRouter.mutex.Lock()
+	defer m.dataRouter.mutex.Unlock()
+	current, now := m.directory.Load(), m.readClock()
+	if now >= m.links.nextCheckAt || current.self != m.links.self {
+		// A node that has no requests of its own would not notice its broken links.
+		if m.isSuspected.Load() || len(m.links.unreachable) > 0 && current.canRelay() {
+			for _, peer := range current.members {
+				m.testZone(peer.getMember().Zone, now)
+			}
+		}
+		m.checkLinks(now)
+		m.connectToPeers()
+	}
+	m.dataRouter.tick(now)
+	if now >= m.sampler.nextSampleAt {
+		m.report.Store(&Report{RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay, Unreachable: m.links.unreachable, IsInMinority: m.links.isInMinority})
+	}
+}
+
+// GetReport takes no lock.
+func (m *Monitor) GetReport() Report { return *m.report.Load() }
+
+// Send is Peer.Send for any address.
+func (m *Monitor) Send(address string, lane wire.Lane, frame []byte) {
+	if peer := m.FindPeer(address); peer != nil {
+		peer.Send(lane, frame)
+	} else {
+		m.host.Send(address, lane, frame)
+	}
+}
+
+// ExpectFrame notes that the node at address owes an answer on lane.
+func (m *Monitor) ExpectFrame(address string, lane wire.Lane) {
+	if lane != wire.ControlLane {
+		if peer := m.FindPeer(address); peer != nil {
+			peer.ExpectFrame()
+		}
+	} else if address != m.self.address && m.directory.Load().canRelay() {
+		m.controlRouter.mutex.Lock()
+		defer m.controlRouter.mutex.Unlock()
+		m.controlRouter.expectAnswer(m.ensurePeer(address), m.readClock())
+	}
+}
+
+// RecordControlFrame notes a frame of membership from address.
+func (m *Monitor) RecordControlFrame(address string) {
+	if peer := m.FindPeer(address); peer != nil {
+		peer.controlPath.endSilence()
+	}
+}
+
+// ReceivePing handles a ping that came through relayAddress, or directly if that is empty.
+// It ignores epochs, so that a missing map does not make the node seem unreachable.
+func (m *Monitor) ReceivePing(fromAddress, relayAddress string, header wire.Header, ping *Ping) {
+	current, relay := m.directory.Load(), m.FindPeer(relayAddress)
+	sender, replyHeader := current.byAddress[fromAddress], current.newHeader()
+	replyHeader.Version, replyHeader.To = header.Version, header.From
+	reply := &Ping{Lane: ping.Lane, IsReply: true, SentAt: ping.SentAt, TestedAt: ping.TestedAt}
+	if ping.IsTest() {
+		if relay == nil && relayAddress != "" {
+			relay = m.ensurePeer(relayAddress)
+		}
+		if !ping.IsReply {
+			m.sendThrough(relay, fromAddress, ping.Lane, wire.AppendFrame(nil, replyHeader, reply))
+		}
+		m.handleTest(fromAddress, relay, ping)
+		return
+	}
+	if current.self == 0 || clustermap.Incarnation(header.To) != current.self {
+		return
+	}
+	if sender != nil && sender.getMember().Incarnation == clustermap.Incarnation(header.From) {
+		sender.recordPing(ping)
+	}
+	if !ping.IsReply {
+		m.Send(fromAddress, ping.Lane, wire.AppendFrame(nil, replyHeader, reply))
+	}
+}
+
+// handleTest passes a reply or a proposal to its router.
+func (m *Monitor) handleTest(fromAddress string, relay *Peer, test *Ping) {
+	if !test.IsReply && (relay == nil || !test.ProposesRelay) || !m.directory.Load().canRelay() {
+		return
+	}
+	r := &m.dataRouter
+	if test.Lane == wire.ControlLane {
+		r = &m.controlRouter
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch sender, now := m.ensurePeer(fromAddress), m.readClock(); {
+	case !test.IsReply:
+		r.handleProposal(sender, relay, now)
+	case test.TestedAt > now: // An earlier process at this address sent the test.
+	case relay != nil:
+		r.handleRelayedReply(sender, relay, test.TestedAt, now)
+	default:
+		sender.getPath(test.Lane).repliedAt.store(now)
+		r.handleDirectReply(sender, test.TestedAt, now)
+	}
+}
+
+// Status describes a node's links for operators.
+type Status struct {
+	// RelayedPeers and UnreachablePeers are names, in the order of the map.
+	RelayedPeers, UnreachablePeers []string
+	// IsInMinority is set while the node lacks a direct link to most members (M8).
+	IsInMinority bool
+	// IsClusterOverloaded is what the leader said in the latest grant (D4).
+	IsClusterOverloaded bool
+	// ForwardedFrames counts the frames that this node has passed on as a relay.
+	ForwardedFrames uint64
+}
+
+// GetStatus takes no lock, so it also answers while the data path is stuck.
+func (m *Monitor) GetStatus() Status {
+	report := m.GetReport()
+	status := Status{IsInMinority: report.IsInMinority, IsClusterOverloaded: m.isOverloaded.Load(), ForwardedFrames: m.forwardedFrames.Load()}
+	for _, peer := range m.directory.Load().members {
+		if member := peer.getMember(); slices.Contains(report.Unreachable, member.Incarnation) {
+			status.UnreachablePeers = append(status.UnreachablePeers, member.Name)
+		} else if peer.dataPath.relay.Load() != nil || peer.controlPath.relay.Load() != nil {
+			status.RelayedPeers = append(status.RelayedPeers, member.Name)
+		}
+	}
+	return status
+}

@@ -1,0 +1,176 @@
+package health
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Peer is all that a node knows about the process at one address. The data layers use
+// it without a lock, and a race between them costs at most an extra probe.
+//
+// A path delivers in order. So the reply to a ping proves that each earlier frame was handled
+// or lost, and a late reply that they are still queued. Such a ping is a probe. Probes tell
+// a slow peer from a lost frame (B4), and bound what an owner or a proxy queues at it (B5).
+type Peer struct {
+	monitor *Monitor
+	address string
+	// member is nil unless the installed map lists the address.
+	member atomic.Pointer[clustermap.Member]
+	// The bulk lane shares the path of the data lane.
+	dataPath, controlPath path
+
+	// drainedAt is when the newest answered probe was sent.
+	drainedAt atomicTime
+	// firstProbeAt is above drainedAt while a probe is outstanding, which was
+	// last repeated at lastProbeAt.
+	firstProbeAt, lastProbeAt atomicTime
+	unprobedFrameCount        atomic.Int64
+
+	roundTrips roundTrips
+	// wasHeard and wasContacted refer to the present incarnations of both nodes.
+	wasHeard, wasContacted atomic.Bool
+}
+
+// atomicTime is a reading of the monotonic clock.
+type atomicTime struct{ nanoseconds atomic.Int64 }
+
+func (t *atomicTime) load() time.Duration       { return time.Duration(t.nanoseconds.Load()) }
+func (t *atomicTime) store(value time.Duration) { t.nanoseconds.Store(int64(value)) }
+
+// setFlag avoids a write to a cache line that other processors read.
+func setFlag(flag *atomic.Bool) {
+	if !flag.Load() {
+		flag.Store(true)
+	}
+}
+
+func (p *Peer) getPath(lane wire.Lane) *path {
+	if lane == wire.ControlLane {
+		return &p.controlPath
+	}
+	return &p.dataPath
+}
+
+// Send copies frame and sends it on the current path.
+func (p *Peer) Send(lane wire.Lane, frame []byte) {
+	p.monitor.sendThrough(p.getPath(lane).relay.Load(), p.address, lane, frame)
+}
+
+// ExpectFrame notes that the peer owes an answer on the data or the bulk lane. In a large
+// cluster a pair talks so seldom that every one-way message would cost a ping, so the
+// silence begins only after several. See journal/scaling.md.
+func (p *Peer) ExpectFrame() {
+	if silence := &p.dataPath.silence; silence.Load() < p.monitor.directory.Load().sizeFactor {
+		silence.Add(1)
+	}
+}
+
+// RecordFrame notes a frame of a data layer from the peer.
+func (p *Peer) RecordFrame() {
+	p.dataPath.endSilence()
+	setFlag(&p.wasHeard)
+	setFlag(&p.monitor.hasTraffic)
+}
+
+// CountFrame follows a frame of frameBytes with a probe, if one is due.
+func (p *Peer) CountFrame(frameBytes int) {
+	frameCount := int(p.unprobedFrameCount.Add(int64(1 + frameBytes/probeSpacingBytes)))
+	if frameCount >= p.monitor.directory.Load().probeSpacing && !p.isProbing() {
+		p.sendProbe(p.monitor.readClock())
+	}
+}
+
+// HasDrained reports whether the peer has handled or lost every frame that was sent to it
+// up to sentAt. If that is not known, it sends a probe. After a change of the path or of
+// its connection, such a frame can still arrive.
+func (p *Peer) HasDrained(sentAt time.Duration) bool {
+	if p.drainedAt.load() > sentAt {
+		return true
+	}
+	p.sendProbe(p.monitor.readClock())
+	return false
+}
+
+// IsCongested reports whether the peer has left a probe unanswered for PingInterval.
+func (p *Peer) IsCongested() bool {
+	if !p.isProbing() {
+		return false
+	}
+	now := p.monitor.readClock()
+	isCongested := now-p.firstProbeAt.load() >= p.monitor.config.PingInterval
+	p.sendProbe(now)
+	return isCongested
+}
+
+func (p *Peer) isProbing() bool { return p.firstProbeAt.load() > p.drainedAt.load() }
+
+// sendProbe sends a new probe, or repeats the outstanding one if that is due.
+func (p *Peer) sendProbe(now time.Duration) {
+	switch {
+	case !p.isProbing():
+		p.firstProbeAt.store(now)
+	case now-p.lastProbeAt.load() < p.monitor.config.PingInterval/2:
+		return
+	}
+	p.lastProbeAt.store(now)
+	p.unprobedFrameCount.Store(0)
+	p.ExpectFrame()
+	p.sendPing(p.dataPath.relay.Load(), &Ping{Lane: wire.DataLane, SentAt: now})
+}
+
+// sendPing sends directly if relay is nil.
+func (p *Peer) sendPing(relay *Peer, ping *Ping) {
+	header := p.monitor.directory.Load().newHeader()
+	if member := p.member.Load(); member != nil {
+		header.To = uint64(member.Incarnation)
+	}
+	p.monitor.sendThrough(relay, p.address, ping.Lane, wire.AppendFrame(nil, header, ping))
+}
+
+// recordPing notes a ping from the peer that is no test.
+func (p *Peer) recordPing(ping *Ping) {
+	p.getPath(ping.Lane).endSilence()
+	setFlag(&p.wasHeard)
+	if !ping.IsReply {
+		return
+	}
+	now := p.monitor.readClock()
+	if ping.Lane == wire.ControlLane {
+		p.controlPath.repliedAt.store(now)
+	}
+	if ping.SentAt > p.drainedAt.load() {
+		p.drainedAt.store(ping.SentAt)
+	}
+	p.roundTrips.recordReply(ping.SentAt, now)
+}
+
+// forgetPings runs when the incarnation of either node changes, because only the former
+// ones would have answered. The paths belong to the addresses, and stay.
+func (p *Peer) forgetPings() {
+	p.firstProbeAt.store(0)
+	p.roundTrips.discardSamples()
+	p.wasHeard.Store(false)
+	p.wasContacted.Store(false)
+}
+
+func (p *Peer) isDemotedAsSlow() bool {
+	member := p.member.Load()
+	return member != nil && member.Demotion.Has(clustermap.Slow)
+}
+
+// isReliable reports whether the peer is a member that is expected to stay and to answer promptly.
+func (p *Peer) isReliable() bool {
+	member := p.member.Load()
+	return member != nil && !member.Draining && !member.Demotion.ExcludesHomes()
+}
+
+// getMember returns a Member with only the address as its name if the peer is none.
+func (p *Peer) getMember() *clustermap.Member {
+	if member := p.member.Load(); member != nil {
+		return member
+	}
+	return &clustermap.Member{Name: p.address}
+}

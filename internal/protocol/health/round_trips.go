@@ -1,0 +1,134 @@
+package health
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A node measures the round trips to a few peers. The leader compares the reports of all
+// members to find those that are slow (D2).
+
+// roundTripSample is one ping. answeredAt is 0 while it is outstanding.
+type roundTripSample struct{ sentAt, answeredAt time.Duration }
+
+// roundTrips holds the latest samples of one peer, oldest first.
+type roundTrips struct {
+	mutex   sync.Mutex
+	samples []roundTripSample
+	// lastPingAt includes the pings that got no sample.
+	lastPingAt time.Duration
+	// minimums are the lowest round trips of the current and the previous baselinePeriod.
+	minimums     [2]time.Duration
+	periodEndsAt time.Duration
+}
+
+func (r *roundTrips) discardSamples() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples = nil
+}
+
+// recordPing never replaces an outstanding sample, or no delay could exceed the span of
+// the window. It discards all samples if the previous ping was sent before since.
+func (r *roundTrips) recordPing(since, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.lastPingAt < since {
+		r.samples = r.samples[:0]
+	}
+	r.lastPingAt = now
+	if len(r.samples) == roundTripWindow && r.samples[0].answeredAt != 0 {
+		r.samples = slices.Delete(r.samples, 0, 1)
+	}
+	if len(r.samples) < roundTripWindow {
+		r.samples = append(r.samples, roundTripSample{sentAt: now})
+	}
+}
+
+// recordReply also ends the earlier samples, whose pings were lost.
+func (r *roundTrips) recordReply(sentAt, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range r.samples {
+		if sample := &r.samples[index]; sample.answeredAt == 0 && sample.sentAt <= sentAt {
+			sample.answeredAt = now
+			r.updateMinimums(now-sample.sentAt, now)
+		}
+	}
+}
+
+func (r *roundTrips) updateMinimums(delay, now time.Duration) {
+	if now >= r.periodEndsAt {
+		r.minimums, r.periodEndsAt = [...]time.Duration{delay, cmp.Or(r.minimums[0], delay)}, now+baselinePeriod
+	}
+	r.minimums[0] = min(r.minimums[0], delay)
+}
+
+// getBaseline returns the round trip without queueing, or 0 before the first answer.
+func (r *roundTrips) getBaseline() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return min(r.minimums[0], r.minimums[1])
+}
+
+// computeMedian needs a whole window without an answer before since. An outstanding ping
+// counts with its age.
+func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.samples) < roundTripWindow || cmp.Or(r.samples[0].answeredAt, r.lastPingAt) < since {
+		return 0, false
+	}
+	var delays [roundTripWindow]time.Duration
+	for index, sample := range r.samples {
+		delays[index] = cmp.Or(sample.answeredAt, now) - sample.sentAt
+	}
+	slices.Sort(delays[:])
+	return delays[roundTripWindow/2], true
+}
+
+// roundTripSampler schedules the pings to the observed peers.
+type roundTripSampler struct {
+	nextSampleAt time.Duration
+	// phase varies the interval, which could otherwise match a CPU quota's period.
+	phase float64
+}
+
+// sampleRoundTrips pings the observed peers, and returns the medians that are known.
+func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
+	sampler := &m.sampler
+	sampler.phase = math.Mod(sampler.phase+math.Phi, 1)
+	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(m.config.PingInterval/5))
+	hasTraffic, since := m.hasTraffic.Swap(false), now-sampleLifetimeIntervals*m.config.PingInterval
+	for _, peer := range m.directory.Load().observed {
+		if median, isKnown := peer.roundTrips.computeMedian(since, now); isKnown {
+			measured = append(measured, RoundTrip{peer.getMember().Incarnation, median, peer.roundTrips.getBaseline()})
+		}
+		// A baseline from the first burst would hide that overload.
+		if hasTraffic || peer.roundTrips.getBaseline() == 0 {
+			peer.roundTrips.recordPing(since, now)
+			peer.ExpectFrame()
+			peer.sendPing(peer.dataPath.relay.Load(), &Ping{Lane: wire.DataLane, SentAt: now})
+		}
+	}
+	return measured
+}
+
+// selectObservedPeers returns the members at fixed distances from self in a list that is
+// sorted by zone. Each member then has equally many observers, and they are in two other
+// zones, so that a slow zone neither hides its members nor makes others seem slow.
+func selectObservedPeers(members []*Peer, self *Peer) (observed []*Peer) {
+	sorted := slices.SortedStableFunc(slices.Values(members), func(a, b *Peer) int { return cmp.Compare(a.getMember().Zone, b.getMember().Zone) })
+	index, count := slices.Index(sorted, self), len(sorted)
+	for _, distance := range slices.Compact([]int{count / 3, count / 2, count - count/3}) {
+		if peer := sorted[(index+distance)%count]; peer != self {
+			observed = append(observed, peer)
+		}
+	}
+	return observed
+}

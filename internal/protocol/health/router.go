@@ -1,0 +1,299 @@
+package health
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// path is the way to one peer, for the control lane or for the other two (M15).
+//
+//	direct ── silence ──> search ── two round trips through one relay ──> relayed
+//	   ^                     │                                               │
+//	   └──── any frame ──────┘                                               │
+//	   └──────────── five direct replies in a row, or a late one ────────────┘
+//
+// A dead peer completes no round trip, and a paused one answers on the current path before
+// the second, so both cost only tests. A relayed path that falls silent is searched again.
+// Each end chooses for itself, so there is no agreement that a lost message could break.
+type path struct {
+	// relay is nil while frames go directly.
+	relay atomic.Pointer[Peer]
+	// silence is 0 after a frame from the peer. It counts the frames that need an answer, up
+	// to the size factor, and then the checks. A search sets it to searchedSilence. Counting
+	// checks rather than time keeps a pause of this node from counting against the peer.
+	silence atomic.Int32
+	// repliedAt is when the peer last answered a ping on the direct link.
+	repliedAt atomicTime
+	// isActive is set while the router lists the peer.
+	isActive atomic.Bool
+
+	// The router's mutex guards the other fields.
+	search search
+	// usedAt is when membership last expected an answer.
+	usedAt time.Duration
+	// queueingUntil follows a late reply on the direct link.
+	queueingUntil time.Duration
+	// These time the tests of the direct link. answeredTestAt is that of the newest with a reply.
+	lastTestAt, nextTestAt, answeredTestAt time.Duration
+	replyCount                             int
+}
+
+const searchedSilence = math.MaxInt32 / 2
+
+// searchCauses is the set of reasons to doubt a path. Any frame ends a silence. The other
+// causes need a reply, because the peer may not receive this node's frames.
+type searchCauses uint8
+
+const (
+	causeSilence searchCauses = 1 << iota
+	causeOtherLinks
+	// causeProposal is not passed back to the peer, or two nodes would test each other for ever.
+	causeProposal
+)
+
+// search is the zero value unless the current path is in doubt.
+type search struct {
+	causes                 searchCauses
+	startedAt, nextRoundAt time.Duration
+	roundCount             int
+	// waited is the sum of the timeouts that have ended, and timeout that of the current round.
+	waited, timeout time.Duration
+	// candidate is the relay that answered first, at candidateAt. It is tested alone in candidateRound.
+	candidate      *Peer
+	candidateAt    time.Duration
+	candidateRound int
+}
+
+func (p *path) endSilence() {
+	if p.silence.Load() != 0 {
+		p.silence.Store(0)
+	}
+}
+
+// isSearching reports whether a search has begun, and no frame has ended it since.
+func (p *path) isSearching() bool {
+	return p.search.causes&^causeSilence != 0 || p.search.causes != 0 && p.silence.Load() >= searchedSilence
+}
+
+// router chooses the paths of one lane. The control lane has its own, so that a lease
+// never waits for the mutex of a preempted data goroutine. All methods require the mutex.
+type router struct {
+	monitor *Monitor
+	lane    wire.Lane
+	// isPreferred reports whether relay is a first choice for the path to target.
+	isPreferred func(relay, target *clustermap.Member) bool
+
+	mutex sync.Mutex
+	// active lists the peers whose paths are searched or relayed.
+	active []*Peer
+}
+
+// beginSearch only adds cause to a running search.
+func (r *router) beginSearch(peer *Peer, cause searchCauses, now time.Duration) {
+	current := peer.getPath(r.lane)
+	if !current.isSearching() {
+		current.search = search{startedAt: now, nextRoundAt: now}
+	}
+	current.search.causes |= cause
+	if current.usedAt = now; cause == causeSilence {
+		current.silence.Store(searchedSilence)
+	}
+	if !current.isActive.Swap(true) {
+		r.active = append(r.active, peer)
+	}
+}
+
+// expectAnswer begins a search whose first round is a request that was just sent.
+func (r *router) expectAnswer(peer *Peer, now time.Duration) {
+	r.beginSearch(peer, causeSilence, now)
+	if peer.getPath(r.lane).search.roundCount == 0 {
+		r.beginRound(peer, now)
+	}
+}
+
+// handleProposal tests the current path, because a link that fails in one direction seems
+// to work from one of its ends. The peer has completed the first round trip through relay.
+func (r *router) handleProposal(peer, relay *Peer, now time.Duration) {
+	r.beginSearch(peer, causeProposal, now)
+	if current := peer.getPath(r.lane); current.search.candidate == nil && relay != current.relay.Load() {
+		s := &current.search
+		s.candidate, s.candidateAt, s.candidateRound = relay, now, max(s.roundCount, 1)+1
+		if s.roundCount > 1 { // The current path has already failed a test.
+			s.nextRoundAt = min(s.nextRoundAt, now+r.monitor.testTimeout.load()/2)
+		}
+	}
+}
+
+// tick must run on the goroutine that serves the lane, so that its stall counts against no peer.
+func (r *router) tick(now time.Duration) {
+	r.active = slices.DeleteFunc(r.active, func(peer *Peer) bool {
+		current := peer.getPath(r.lane)
+		r.tickPath(peer, current, now)
+		isActive := current.search.causes != 0 || current.relay.Load() != nil
+		current.isActive.Store(isActive)
+		return !isActive
+	})
+}
+
+func (r *router) tickPath(peer *Peer, current *path, now time.Duration) {
+	isControl, isMember := r.lane == wire.ControlLane, peer.member.Load() != nil
+	isUnused := isControl && now-current.usedAt > r.monitor.config.PeerTimeout || !isControl && !isMember
+	if isUnused || !current.isSearching() {
+		current.search = search{}
+	} else if now >= current.search.nextRoundAt {
+		r.runRound(peer, now)
+	}
+	switch relay := current.relay.Load(); {
+	case relay == nil:
+	case isUnused && !isMember:
+		current.relay.Store(nil)
+	case now >= current.nextTestAt:
+		r.testAlternatives(peer, relay, now)
+	}
+}
+
+// beginRound starts the timeout of the next round. Another connection has a shorter queue,
+// so a relay would take frames around a queue that B5 must see. Where one is likely, the
+// current path therefore gets more time.
+func (r *router) beginRound(peer *Peer, now time.Duration) {
+	m, current := r.monitor, peer.getPath(r.lane)
+	s := &current.search
+	s.roundCount++
+	factor := min(s.roundCount, maxBackoffFactor)
+	if now < current.queueingUntil || m.isOverloaded.Load() || peer.isDemotedAsSlow() || m.self.isDemotedAsSlow() {
+		factor = maxBackoffFactor
+	}
+	s.waited, s.timeout = s.waited+s.timeout, time.Duration(factor)*m.testTimeout.load()
+	s.nextRoundAt = now + s.timeout
+}
+
+// runRound tests the current path and, from the second round on, up to two relays.
+func (r *router) runRound(peer *Peer, now time.Duration) {
+	m, current := r.monitor, peer.getPath(r.lane)
+	s, test := &current.search, &Ping{Lane: r.lane, TestedAt: now}
+	// Only a relay that has completed a round trip is worth proposing to the peer.
+	proposal := &Ping{Lane: r.lane, TestedAt: now, ProposesRelay: s.causes != causeProposal}
+	r.beginRound(peer, now)
+	peer.sendPing(current.relay.Load(), proposal)
+
+	// Further connections are tried late, and not in an overload, because they need handshakes.
+	mayConnect := s.waited >= m.config.PeerTimeout/3 && !m.isOverloaded.Load()
+	if r.lane != wire.ControlLane && mayConnect {
+		peer.sendPing(nil, &Ping{Lane: wire.ControlLane})
+	}
+	switch {
+	case s.roundCount == 1 || !m.directory.Load().canRelay():
+	case s.roundCount == s.candidateRound:
+		peer.sendPing(s.candidate, proposal)
+	default:
+		s.candidate = nil
+		preferred, other := r.selectRelays(peer, uint64(now))
+		if preferred != nil {
+			peer.sendPing(preferred, test)
+		}
+		if other != nil && (r.lane != wire.ControlLane || mayConnect || preferred == nil || current.relay.Load() != nil) {
+			peer.sendPing(other, test)
+		}
+	}
+}
+
+// testAlternatives tests the direct link of a relayed path, and a successor of an unreliable relay.
+func (r *router) testAlternatives(peer, relay *Peer, now time.Duration) {
+	current, test := peer.getPath(r.lane), &Ping{Lane: r.lane, TestedAt: now}
+	if current.answeredTestAt < current.lastTestAt {
+		current.replyCount = 0
+	}
+	current.lastTestAt, current.nextTestAt = now, now+maxBackoffFactor*r.monitor.testTimeout.load()
+	peer.sendPing(nil, test)
+	if relay.isReliable() {
+		return
+	}
+	if successor := cmp.Or(r.selectRelays(peer, uint64(now))); successor != nil {
+		peer.sendPing(successor, test)
+	}
+}
+
+// selectRelays returns one of the preferred members and any other, or nil. A hash of
+// seed and both addresses spreads the paths over them.
+func (r *router) selectRelays(target *Peer, seed uint64) (preferred, other *Peer) {
+	targetMember := target.getMember()
+	preferred = r.selectRelay(target, seed, func(relay *Peer) bool { return relay.isReliable() && r.isPreferred(relay.getMember(), targetMember) })
+	return preferred, r.selectRelay(target, seed, func(relay *Peer) bool { return relay != preferred })
+}
+
+func (r *router) selectRelay(target *Peer, seed uint64, isEligible func(*Peer) bool) (selected *Peer) {
+	m, currentRelay := r.monitor, target.getPath(r.lane).relay.Load()
+	seed = xxh3.HashStringSeed(target.address, xxh3.HashStringSeed(m.self.address, seed))
+	var highestScore uint64
+	for _, relay := range m.directory.Load().members {
+		firstHop := relay.getPath(r.lane)
+		if relay == m.self || relay == target || relay == currentRelay || firstHop.relay.Load() != nil || firstHop.search.roundCount > 1 {
+			continue
+		}
+		if score := xxh3.HashStringSeed(relay.address, seed); score >= highestScore && isEligible(relay) {
+			selected, highestScore = relay, score
+		}
+	}
+	return selected
+}
+
+// handleRelayedReply takes the reply to a test of testedAt.
+func (r *router) handleRelayedReply(peer, relay *Peer, testedAt, now time.Duration) {
+	current := peer.getPath(r.lane)
+	switch s, currentRelay := &current.search, current.relay.Load(); {
+	case relay == currentRelay && testedAt >= s.startedAt, currentRelay != nil && !currentRelay.isReliable() && relay.isReliable():
+		r.setRelay(peer, relay, now)
+	case !current.isSearching() || testedAt < s.startedAt:
+	case s.candidate == nil:
+		// The delay lets a peer that has just resumed answer on all of its connections.
+		s.candidate, s.candidateAt, s.candidateRound = relay, now, s.roundCount+1
+		s.nextRoundAt = now + max(r.monitor.testTimeout.load()/2, now-testedAt)
+	case relay == s.candidate && testedAt > s.candidateAt:
+		r.setRelay(peer, relay, now)
+	}
+}
+
+// handleDirectReply takes the reply to a test of testedAt. A late one shows that the link
+// has a queue, and is not broken.
+func (r *router) handleDirectReply(peer *Peer, testedAt, now time.Duration) {
+	current, timeout := peer.getPath(r.lane), r.monitor.testTimeout.load()
+	if testedAt <= current.answeredTestAt {
+		return
+	}
+	current.answeredTestAt, current.nextTestAt = testedAt, testedAt+2*timeout
+	current.replyCount++
+	isLate := now-testedAt > timeout
+	if isLate {
+		current.queueingUntil = now + r.monitor.config.ConnectionTimeout
+	}
+	if isLate || current.relay.Load() == nil || current.replyCount >= recoveryReplyCount {
+		r.setRelay(peer, nil, now)
+	}
+}
+
+// setRelay ends the search. A nil relay selects the direct link.
+func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
+	m, current := r.monitor, peer.getPath(r.lane)
+	current.search = search{}
+	current.endSilence()
+	switch previous := current.relay.Swap(relay); {
+	case previous == relay:
+	case relay == nil:
+		m.logger.Info("the direct link works again", "peer", peer.getMember().Name, "lane", r.lane)
+	default:
+		m.logger.Warn("routing around a broken link", "peer", peer.getMember().Name, "lane", r.lane, "relay", relay.getMember().Name)
+		if current.replyCount = 0; r.lane != wire.ControlLane {
+			peer.lastProbeAt.store(0) // The outstanding probe is lost, so its repetition need not wait.
+			m.testZone(peer.getMember().Zone, now)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
+)
+
+func (n *testNode) crashAndMeasureExpulsion() time.Duration {
+	incarnation := n.self
+	n.crash()
+	return n.cluster.waitUntilExpelled(incarnation)
+}
+
+// runWithHeartbeats runs for duration or until the node's expulsion, and returns the elapsed time.
+func (n *testNode) runWithHeartbeats(duration time.Duration) time.Duration {
+	c, startedAt := n.cluster, n.cluster.now
+	watcher := &testNode{cluster: c, address: "watcher:1"}
+	for c.now < startedAt+duration && c.latestMap.IsMember(n.self) {
+		for _, entry := range n.layer.discovery.registry.Coordinators {
+			watcher.Send(entry.Address, &watcherNotice{Incarnation: n.self, IsHeartbeat: true})
+		}
+		c.run(60 * time.Millisecond)
+	}
+	return c.now - startedAt
+}
+
+func (n *testNode) isClusterOverloaded() bool {
+	assessment, _ := n.layer.GetAssessment()
+	return assessment.IsOverloaded
+}
+
+// startOverloadedCluster also returns the only member with a watcher.
+func startOverloadedCluster(t *testing.T) (*cluster, *testNode) {
+	c := startCluster(t, 8)
+	node := c.listPlainMembers()[0]
+	c.reportRoundTrips(c.nodes, c.nodes...)
+	node.runWithHeartbeats(3 * time.Second)
+	require.True(t, node.isClusterOverloaded())
+	return c, node
+}
+
+func TestLostMachineIsExpelledAfterOneLeaseInOverload(t *testing.T) {
+	for _, followsElection := range []bool{false, true} {
+		c, node := startOverloadedCluster(t)
+		if followsElection {
+			c.findLeader().layer.coordinator.node.TransferLeader(c.listFollowers()[0].layer.coordinator.identity.ID)
+			c.run(300 * time.Millisecond)
+			require.True(t, node.isClusterOverloaded())
+		}
+		require.Less(t, node.crashAndMeasureExpulsion(), DefaultConfig().LeaseDuration*6/5)
+	}
+}
+
+func TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion(t *testing.T) {
+	c := startCluster(t, 8)
+	node := c.listPlainMembers()[0]
+	c.reportRoundTrips(c.nodes, node)
+	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
+	node.pause(2 * time.Second)
+	require.GreaterOrEqual(t, node.runWithHeartbeats(3*time.Second), 3*time.Second, "its link may delay its renewals")
+	require.Less(t, node.crashAndMeasureExpulsion(), DefaultConfig().LeaseDuration*6/5)
+}
+
+func TestExcusesDoNotAddUp(t *testing.T) {
+	c, node := startOverloadedCluster(t)
+	startedAt := c.now
+	c.isolate(node)
+	node.starve(6 * time.Second)
+	node.runWithHeartbeats(time.Minute)
+	require.InDelta(t, DefaultConfig().Health.MaxSilence, c.now-startedAt, float64(time.Second/2))
+}
+
+func TestHeartbeatsExcuseNoSilenceWithoutOverload(t *testing.T) {
+	node := startCluster(t, 8).listPlainMembers()[0]
+	node.pause(time.Minute)
+	require.Less(t, node.runWithHeartbeats(time.Minute), DefaultConfig().LeaseDuration*3/2)
+}
+
+func TestOverloadExcusesMemberWithoutWatcherForTenLeases(t *testing.T) {
+	c, _ := startOverloadedCluster(t)
+	node := c.listPlainMembers()[1]
+	node.pause(3 * time.Second)
+	c.requireNoChange(4 * time.Second)
+	require.Less(t, node.crashAndMeasureExpulsion(), 12*DefaultConfig().LeaseDuration)
+}
+
+func TestMemberThatReceivesNothingIsExpelled(t *testing.T) {
+	c := startCluster(t, 5)
+	c.run(time.Second)
+	node := c.listPlainMembers()[0]
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
+	require.Less(t, c.waitUntil("the member is expelled", func() bool { return !c.latestMap.IsMember(node.self) }), 3*DefaultConfig().LeaseDuration)
+	c.run(10 * time.Second)
+	require.Len(t, c.latestMap.Members, 4)
+}
+
+func TestMemberInMinorityResignsOnceAndRejoinsPromptly(t *testing.T) {
+	c := startCluster(t, 6)
+	resigning, observer := c.listPlainMembers()[0], c.listPlainMembers()[1]
+	resigning.layer.SetHealth(health.Report{IsInMinority: true})
+	c.run(20 * time.Second)
+	require.EqualValues(t, 1, observer.layer.Stats().Expulsions)
+	require.Equal(t, clustermap.ReasonUnreachable, getLastExpulsion(t, observer).Reason)
+	require.Nil(t, c.latestMap.FindMemberByName(resigning.name))
+	require.Equal(t, c.latestMap.Epoch, resigning.current.Epoch, "it follows the map")
+
+	resigning.layer.SetHealth(health.Report{})
+	require.Less(t, c.waitUntilStable(), DefaultConfig().LeaseDuration)
+}
+
+func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
+	for resigningCount, duration := range map[int]time.Duration{1: 300 * time.Millisecond, 3: 15 * time.Second} {
+		c := startCluster(t, 6)
+		for _, isInMinority := range []bool{true, false} {
+			for _, node := range c.listPlainMembers()[:resigningCount] {
+				node.layer.SetHealth(health.Report{IsInMinority: isInMinority})
+			}
+			c.requireNoChange(duration)
+		}
+		c.requireNoChange(time.Second)
+	}
+}
+
+func TestReportedMemberIsExpelledOnlyInFormat3(t *testing.T) {
+	for _, version := range []uint32{3, 4} {
+		c := newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion = version })
+		c.startAll()
+		c.waitUntilStable()
+		reported := c.listPlainMembers()[0]
+		incarnation := reported.self
+		for _, node := range c.nodes[:3] {
+			node.layer.SetHealth(health.Report{Unreachable: []clustermap.Incarnation{incarnation}})
+		}
+		c.run(3 * time.Second)
+		assessment, _ := reported.layer.GetAssessment()
+		require.Equal(t, version == 4, assessment.IsSuspected)
+		require.Equal(t, version == 4, c.latestMap.IsMember(incarnation))
+		require.LessOrEqual(t, c.nodes[0].layer.Stats().Expulsions, uint64(1))
+	}
+}
+
+func TestSlowThirdOfMembersIsDemotedAndIsNoOverload(t *testing.T) {
+	c := startCluster(t, 12)
+	slow := c.listPlainMembers()[:4]
+	c.reportRoundTrips(c.nodes, slow...)
+	c.reportRoundTrips(slow, c.nodes...)
+	c.run(2 * time.Second)
+	require.ElementsMatch(t, slow, c.listDemoted())
+	require.False(t, c.nodes[0].isClusterOverloaded())
+}
+
+func TestSlowDiskDoesNotTakeSlotOfSlowMember(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, node := range c.nodes {
+		node.layer.SetHealth(health.Report{SyncDelay: time.Millisecond})
+	}
+	c.nodes[3].layer.SetHealth(health.Report{SyncDelay: time.Second})
+	c.run(2 * time.Second)
+	c.reportRoundTrips(c.nodes[:2], c.nodes[4])
+	c.run(2 * time.Second)
+	require.Equal(t, c.nodes[3:], c.listDemoted())
+}
+
+func TestHighBaselineIsNoOverload(t *testing.T) {
+	c := startCluster(t, 5)
+	var report health.Report
+	for _, node := range c.nodes {
+		report.RoundTrips = append(report.RoundTrips, health.RoundTrip{Peer: node.self, Delay: 34 * time.Millisecond, Baseline: 28 * time.Millisecond})
+	}
+	for _, node := range c.nodes {
+		node.layer.SetHealth(report)
+	}
+	c.run(time.Second)
+	require.False(t, c.nodes[0].isClusterOverloaded())
+}

@@ -1,0 +1,133 @@
+package mutation
+
+// healthMutations remove the rules of package health.
+var healthMutations = []mutation{
+	{
+		"M16 no wait in a widespread silence", "membership.TestMassSilenceGetsAnotherLeasePeriod",
+		forceFalse("protocol/health/detector.go", "len(silent) > max(1, len(d.members)/widespreadFractionDivisor)"),
+	},
+	{
+		"M16 a return from a widespread silence excuses nobody", "membership.TestLastMemberOfMassSilenceKeepsItsExtension",
+		forceFalse("protocol/health/detector.go", "other.isInWidespreadSilence"),
+	},
+	{
+		"M16 a member that receives nothing stays", "membership.TestMemberThatReceivesNothingIsExpelled",
+		forceTrue("protocol/health/detector.go", "!report.HasMissedGrant"),
+	},
+	{
+		"M16 excuses have no limit", "membership.TestExcusesDoNotAddUp membership.TestStarvedMemberIsExpelledAfterTimeout",
+		replaceText("protocol/health/detector.go", "min(until, state.confirmedAt+d.config.MaxSilence)", "until"),
+	},
+	{
+		"M16 an overload excuses a lost machine", "membership.TestLostMachineIsExpelledAfterOneLeaseInOverload",
+		forceTrue("protocol/health/detector.go", "!state.hasWatcher"),
+	},
+	{
+		"M16 an overload excuses no member without a watcher", "membership.TestOverloadExcusesMemberWithoutWatcherForTenLeases",
+		forceFalse("protocol/health/detector.go", "!state.hasWatcher"),
+	},
+	{
+		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
+		replaceText("protocol/health/detector.go", "MaxSilence\n\t\td.excuseSilence(state, now)", "MaxSilence"),
+	},
+	{
+		"M14 a heartbeat always excuses", "membership.TestHeartbeatsExcuseNoSilenceWithoutOverload",
+		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.isDemotedAsSlow"),
+	},
+	{
+		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
+		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isDemotedAsSlow"),
+	},
+	{
+		"M8 a member in a minority stays", "simulator.TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair",
+		forceFalse("protocol/health/links.go", "counts.requiresResignation()"),
+	},
+	{
+		"M8 a node in a minority joins", "membership.TestMemberInMinorityResignsOnceAndRejoinsPromptly",
+		forceTrue("protocol/membership/joins.go", "!waiting.request.IsWaiting"),
+	},
+	{
+		"M8 a node that does not hear the leader is admitted", "membership.TestNodeThatDoesNotHearLeaderIsNotAdmitted",
+		replaceText("protocol/membership/member.go", " || !m.hearsLeader()", ""),
+	},
+	{
+		"M8 a node joins before most links work", "health.TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork",
+		forceTrue("protocol/health/links.go", "counts.permitsJoin()"),
+	},
+	{
+		"M8 a suspected node tests no link", "health.TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork",
+		forceFalse("protocol/health/monitor.go", "m.isSuspected.Load()"),
+	},
+	{
+		"M8 a short silence counts in an overload", "health.TestSilenceMustLastLongerInOverload",
+		replaceText("protocol/health/links.go", " || m.isOverloaded.Load()", ""),
+	},
+	{
+		"M8 most members resign", "membership.TestResignationsThatAreBriefOrWidespreadExpelNobody",
+		forceFalse("protocol/health/detector.go", "2*len(resigning) >= len(d.members)"),
+	},
+	{
+		"M8 reports expel nobody in format 3", "membership.TestReportedMemberIsExpelledOnlyInFormat3",
+		skipStatement("protocol/membership/demotion.go", "d.selectReportedMember()"),
+	},
+	{
+		"M15 a silent data lane gets no relay", "simulator.TestPartialPartitionExpelsNobody",
+		skipStatement("protocol/health/links.go", "m.dataRouter.beginSearch(peer, causeSilence, now)"),
+	},
+	{
+		"M15 a silent control lane gets no relay", "simulator.TestNewNodeJoinsWithoutLinkToLeader",
+		forceFalse("protocol/core/control.go", "membership.ExpectsAnswer(message)"),
+	},
+	{
+		"M15 only the end that hears nothing searches", "health.TestBrokenLinkIsRelayedUntilItIsRepaired",
+		skipStatement("protocol/health/monitor.go", "r.handleProposal(sender, relay, now)"),
+	},
+	{
+		"M15 one round trip selects a relay", "health.TestRacePausedPeerResumesDuringSearch",
+		replaceText("protocol/health/router.go", "s.nextRoundAt = now + max(", "r.setRelay(peer, relay, now); s.nextRoundAt = now + max("),
+	},
+	{
+		"M15 one direct reply ends a relayed path", "health.TestLinkThatFlapsEverySecondStaysRelayed",
+		forceTrue("protocol/health/router.go", "current.replyCount >= recoveryReplyCount"),
+	},
+	{
+		"M15 a relay bypasses a queue", "health.TestQueueOnDirectLinkIsNotBypassed",
+		forceFalse("protocol/health/router.go", "now-testedAt > timeout"),
+	},
+	{
+		"M15 a draining relay stays", "health.TestUnreliableRelayIsReplacedWithoutLoss",
+		forceFalse("protocol/health/router.go", "!currentRelay.isReliable()"),
+	},
+	{
+		"M12 format 3 has relays", "health.TestFormat3HasNoRelays",
+		forceTrue("protocol/health/directory.go", "d.clusterMap.GetFormatVersion() >= FormatVersion"),
+	},
+	{
+		"D2 slowness is not relative to the others", "simulator.TestWidespreadSlownessDemotesNobody membership.TestSoleMemberWithTwoObserversIsComparedWithTheOthers",
+		forceTrue("protocol/health/comparison.go", "len(delays) < 2"),
+	},
+	{
+		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		replaceText("protocol/health/config.go", "minObserverCount = 2", "minObserverCount = 1"),
+	},
+	{
+		"D2 a slow observer counts", "membership.TestSlowThirdOfMembersIsDemotedAndIsNoOverload",
+		replaceText("protocol/health/comparison.go", "min(cmp.Or(", "max(cmp.Or("),
+	},
+	{
+		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",
+		forceFalse("protocol/health/comparison.go", "2*lateCount >= len(d.members)"),
+	},
+	{
+		"D4 a long round trip is an overload", "membership.TestHighBaselineIsNoOverload",
+		replaceText("protocol/health/comparison.go", "roundTrip.Delay-roundTrip.Baseline", "roundTrip.Delay"),
+	},
+	{
+		"D4 no round trip is measured as extreme", "health.TestRoundTripLongerThanWindowIsMeasured",
+		forceTrue("protocol/health/round_trips.go", "r.samples[0].answeredAt != 0"),
+	},
+	{
+		"D4 a slow disk takes the slot of a slow member", "membership.TestSlowDiskDoesNotTakeSlotOfSlowMember",
+		forceFalse("protocol/membership/demotion.go", "reason == clustermap.Slow"),
+	},
+}

@@ -1,0 +1,109 @@
+package simulator
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+var faultPairCount = flag.Uint64("fault-pairs", 16, "the number of seeds of TestRandomPairsOfLastingFaults")
+
+func TestRandomPairsOfLastingFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes under the race detector")
+	}
+	for seed := range *faultPairCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(seed, nil)
+			require.NoError(t, c.catchFailure(func() { runFaultPair(c) }))
+		})
+	}
+}
+
+func TestPartialPartitionExpelsNobody(t *testing.T) {
+	for name, injectFault := range map[string]func(s *script){
+		"one link":                          func(s *script) { s.cutBothWays(s.nodes[4:5], s.nodes[5:6]) },
+		"one direction":                     func(s *script) { s.network.addCut(&cut{sources: s.nodes[4:5], targets: s.nodes[5:6]}) },
+		"two groups":                        func(s *script) { s.cutBothWays(s.nodes[4:8], s.nodes[8:]) },
+		"leader and the other coordinators": func(s *script) { s.cutBothWays([]*node{s.findLeader()}, s.nodes[:3]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnBalancedCluster(t, 12, func(s *script) {
+				injectFault(s)
+				require.Less(t, s.runTakeovers(s.nodes, 6*time.Second), 1500*time.Millisecond, "simulated time")
+				require.Less(t, s.runTakeovers(s.nodes, 15*time.Second), 100*time.Millisecond, "simulated time")
+				require.Zero(t, s.invariants.expulsionCount+s.counters["demotions"])
+				require.Len(t, s.invariants.leaders, 1)
+				require.Positive(t, s.counters["relayed frames"])
+			})
+		})
+	}
+}
+
+func TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("leader ", isLeader), func(t *testing.T) {
+			runOnBalancedCluster(t, 9, func(s *script) {
+				resigning, peer := s.nodes[7], s.listOthers()[0]
+				if isLeader {
+					resigning = s.findLeader()
+				}
+				repair := s.cutBothWays([]*node{resigning}, s.shuffleNodes(func(n *node) bool { return n == peer }))
+				s.runTakeovers(s.nodes, 4*time.Second)
+				require.EqualValues(t, 1, s.invariants.expulsionCount)
+				s.runTakeovers(s.listOthers(resigning), 20*time.Second)
+				require.EqualValues(t, 1, s.invariants.expulsionCount)
+				require.False(t, resigning.process.core.IsReady())
+
+				// A new process has to find its broken links again.
+				s.stopNode(resigning, false)
+				s.startNode(resigning)
+				s.runTakeovers(s.listOthers(resigning), 20*time.Second)
+				require.LessOrEqual(t, s.invariants.expulsionCount, uint64(2))
+				require.False(t, resigning.process.core.IsReady())
+
+				repair()
+				s.runFor(2500 * time.Millisecond)
+				require.NotZero(t, resigning.process.core.Self())
+			})
+		})
+	}
+}
+
+func TestNewNodeJoinsWithoutLinkToLeader(t *testing.T) {
+	runOnBalancedCluster(t, 5, func(s *script) {
+		added := s.addNode()
+		s.cutBothWays([]*node{added}, []*node{s.findLeader()})
+		s.startNode(added)
+		s.runFor(3 * time.Second)
+		require.True(t, added.process.core.IsReady())
+		require.Zero(t, s.invariants.expulsionCount)
+	})
+}
+
+func TestSlowZoneIsDemotedAtAnyRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			chosen := newProductionSettings(6)
+			chosen.zoneCount, chosen.partitionCount, chosen.maxLatency, chosen.skipsRules = 3, 32, roundTrip/2, true
+			runScript(t, chosen, func(s *script) {
+				s.network.minLatency = chosen.maxLatency
+				s.startNodes()
+				s.awaitHealth()
+				s.runTakeovers(s.nodes, 2*time.Second)
+				s.nodes[2].process.beginSlowLink(150 * time.Millisecond)
+				s.nodes[5].process.beginSlowLink(150 * time.Millisecond)
+				s.runTakeovers(s.nodes, 3*time.Second)
+				for _, n := range s.nodes {
+					require.Equal(t, n.zone == "z2", s.getDemotion(n).Has(clustermap.Slow), n.name)
+				}
+			})
+		})
+	}
+}
