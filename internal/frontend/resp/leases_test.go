@@ -175,3 +175,15 @@ func TestIsolatedNodeDoesNotAnswerFromLocalState(t *testing.T) {
 	client.requireReply("ROAM.NOTICES "+lease+" 0 1", []any{int64(0), []any{}})
 	require.Len(t, client.callCommand("ROAM.NODES"), 3)
 }
+
+func TestCountLimitsEventsOfOneReply(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	for _, key := range []string{"a", "b"} {
+		client.requireReply("ROAM.RELEASE "+key+" "+client.callForString("ROAM.ACQUIRE "+key+" ONLOSS will")+" ABANDON", okReply)
+	}
+	client.requireError("ROAM.EVENTS 0 COUNT 0", "ERR count")
+	client.requireError("ROAM.EVENTS 0 COUNT", "ERR syntax")
+	for range 2 {
+		require.Len(t, client.callCommand("ROAM.EVENTS 0 COUNT 1"), 1)
+	}
+}

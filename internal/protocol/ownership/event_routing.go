@@ -53,7 +53,7 @@ type eventRouter struct {
 // strayEvent belongs to a record that is elsewhere. It is sent at most once, and not
 // after expiresAt, since its owner repeats it.
 type strayEvent struct {
-	event     clientapi.Event
+	*delivery
 	expiresAt time.Duration
 }
 
@@ -61,10 +61,19 @@ func newEventRouter(node *nodeState) *eventRouter {
 	return &eventRouter{nodeState: node, outbox: eventOutbox{byKey: map[string][]*delivery{}}}
 }
 
-func (r *eventRouter) addStray(event clientapi.Event) {
+func (r *eventRouter) addStray(event clientapi.Event) { r.queueStray(&delivery{event: event}) }
+
+func (r *eventRouter) queueStray(d *delivery) {
 	if len(r.strays) < maxStrayEvents {
-		r.strays = append(r.strays, strayEvent{event, r.now.Monotonic + r.config.GetMaxEventWait()})
+		r.strays = append(r.strays, strayEvent{d, r.now.Monotonic + r.config.GetMaxEventWait()})
 	}
+}
+
+// takeStray frees the event's data, because an eventHint keeps the delivery.
+func (r *eventRouter) takeStray(recipient clustermap.Incarnation) (event clientapi.Event) {
+	stray := takeFirst(&r.strays)
+	event, stray.event.Data, stray.recipient = stray.event, "", recipient
+	return event
 }
 
 func (r *eventRouter) recordAcknowledgement(key string, id clientapi.EventID) {
@@ -82,17 +91,16 @@ func (r *eventRouter) recordDrop(key string, id clientapi.EventID) {
 	}
 }
 
-// removeRecord ends the deliveries of a record that leaves, and returns a member that owes
-// an acknowledgement for one, or 0. Due events are still sent, so a move delays none.
-func (r *eventRouter) removeRecord(key string) (recipient clustermap.Incarnation) {
-	for _, d := range slices.Clone(r.outbox.byKey[key]) {
-		if d.isCommitted && d.dueAt <= r.now.Monotonic {
-			r.addStray(d.event)
+// removeRecord returns the deliveries of a record that leaves. Those that are due are
+// still sent, so a move delays none.
+func (r *eventRouter) removeRecord(key string) []*delivery {
+	removed := slices.Clone(r.outbox.byKey[key])
+	for _, d := range removed {
+		if r.outbox.remove(d); d.isCommitted && d.dueAt <= r.now.Monotonic {
+			r.queueStray(d)
 		}
-		recipient = max(recipient, d.recipient)
-		r.outbox.remove(d)
 	}
-	return recipient
+	return removed
 }
 
 func (r *eventRouter) hasSubscriber() bool {
@@ -124,7 +132,7 @@ func (r *eventRouter) routeEvents() {
 
 func (r *eventRouter) hasDueEvent() bool {
 	for len(r.strays) > 0 && r.strays[0].expiresAt <= r.now.Monotonic {
-		takeFirst(&r.strays)
+		r.takeStray(0)
 	}
 	return r.findDueDelivery() != nil || len(r.strays) > 0
 }
@@ -179,7 +187,7 @@ func (r *eventRouter) sendBatch(recipient clustermap.Incarnation) {
 
 func (r *eventRouter) takeDueEvent(recipient clustermap.Incarnation) clientapi.Event {
 	if len(r.strays) > 0 {
-		return takeFirst(&r.strays).event
+		return r.takeStray(recipient)
 	}
 	d := r.findDueDelivery()
 	if d.dueAt != d.firstDueAt {

@@ -45,10 +45,16 @@ func TestEventsFollowSubscriber(t *testing.T) {
 	c.requirePromptEvents()
 	c.moveSubscriber(c.rejoin(nodeB))
 	c.requirePromptEvents(waiting)
+}
 
-	c.expel(c.clusterMap.LastIncarnation)
+func TestCreditEndsWithItsMember(t *testing.T) {
+	c := newEventCluster(t)
+	c.moveSubscriber(nodeB)
+	c.requirePromptEvents(c.abandonKey("first"))
+
+	c.expel(nodeB)
 	c.moveSubscriber(nodeC)
-	c.requirePromptEvents(c.abandonKey("expelled"))
+	c.requirePromptEvents(c.abandonKey("second"))
 }
 
 func TestRaceSubscriberCrashesBeforeAcknowledgement(t *testing.T) {
@@ -157,14 +163,19 @@ func TestRaceRecordMovesBeforeAcknowledgement(t *testing.T) {
 }
 
 func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
-	c := newEventCluster(t)
-	c.moveSubscriber(nodeA)
-	working, event := c.addSink(nodeB), c.abandonKey(testKey)
-	c.requirePromptEvents(event)
-	c.nodes[nodeA].EvictRecords([]string{testKey})
-	require.Empty(t, c.nodes[nodeA].ListOwned())
+	for _, isSentFirst := range []bool{true, false} {
+		c := newEventCluster(t)
+		c.moveSubscriber(nodeA)
+		working, event := c.addSink(nodeB), c.abandonKey(testKey)
+		if isSentFirst {
+			c.tick(0)
+		}
+		c.nodes[nodeA].EvictRecords([]string{testKey})
+		require.Empty(t, c.nodes[nodeA].ListOwned())
+		c.requirePromptEvents(event)
 
-	c.runFor(eventRetryInterval + time.Second)
+		c.runFor(eventRetryInterval + time.Second)
 
-	require.Equal(t, []clientapi.Event{event}, working.events)
+		require.Equal(t, []clientapi.Event{event}, working.events)
+	}
 }

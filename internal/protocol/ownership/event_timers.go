@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/presence"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
@@ -27,8 +26,8 @@ type eventHint struct {
 	key string
 	// dueAt is monotonic.
 	dueAt time.Duration
-	// recipient owed an acknowledgement then, unless it is 0.
-	recipient clustermap.Incarnation
+	// deliveries have failed if the hint finds their events again (N12).
+	deliveries []*delivery
 }
 
 type eventTimer struct {
@@ -112,14 +111,14 @@ func (l *Layer) fireEventTimers() {
 // scheduleEventHint runs as e leaves. No voter hints while the header names this member,
 // and the next owner, if there is one, may never write the record.
 func (l *Layer) scheduleEventHint(e *entry) {
-	recipient, own := l.eventRouter.removeRecord(e.key), versioned.EncodeEventOwner(uint64(l.self))
+	deliveries, own := l.eventRouter.removeRecord(e.key), versioned.EncodeEventOwner(uint64(l.self))
 	if p := e.pipeline; e.holder == own || p != nil && p.sent != nil && p.sent.Holder == own {
-		l.queueEventHint(e.key, recipient)
+		l.queueEventHint(e.key, deliveries)
 	}
 }
 
-func (l *Layer) queueEventHint(key string, recipient clustermap.Incarnation) {
-	l.eventTimers.hints = append(l.eventTimers.hints, eventHint{key, l.now.Monotonic + l.config.EventRetryInterval, recipient})
+func (l *Layer) queueEventHint(key string, deliveries []*delivery) {
+	l.eventTimers.hints = append(l.eventTimers.hints, eventHint{key, l.now.Monotonic + l.config.EventRetryInterval, deliveries})
 }
 
 func (l *Layer) startEventHints() {
@@ -127,9 +126,12 @@ func (l *Layer) startEventHints() {
 		hint := takeFirst(hints)
 		l.startHint(&Request{Key: hint.key}, func(err error) {
 			if err != nil {
-				l.queueEventHint(hint.key, hint.recipient)
-			} else if l.eventRouter.outbox.byKey[hint.key] != nil {
-				l.eventRouter.subscribers.setFailureTime(hint.recipient, l.now.Monotonic)
+				l.queueEventHint(hint.key, hint.deliveries)
+			}
+			for _, d := range hint.deliveries {
+				if l.eventRouter.outbox.find(hint.key, d.event.ID) != nil {
+					l.eventRouter.subscribers.setFailureTime(d.recipient, l.now.Monotonic)
+				}
 			}
 		})
 	}

@@ -165,6 +165,7 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
 
 	c.requireSuccess(c.call(nodeC, Request{Acknowledged: expired}))
+	require.Equal(t, lost, decodeMetadata(c.stored[testKey].Metadata).Events.List[0].ID)
 	c.runFor(eventRetryInterval)
 	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost})
 }

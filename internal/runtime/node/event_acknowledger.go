@@ -98,7 +98,8 @@ func (n *Node) runAcknowledgementLoop() {
 		}
 		select {
 		case freeSlot <- struct{}{}:
-			time.Sleep(pace.Reserve().Delay())
+			// Those of one tick go together, and so share packets and syncs.
+			time.Sleep(pace.Reserve().Delay().Truncate(tickInterval))
 			n.submitAcknowledgement(n.acknowledger.removeFirst(), func() { <-slots })
 		case <-n.acknowledger.isNotEmpty:
 		case <-n.closed:

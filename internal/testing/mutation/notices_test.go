@@ -35,7 +35,7 @@ var noticeMutations = []mutation{
 		skipStatement("protocol/ownership/event_routing.go", "r.host.Send(recipient, &eventBatch{Events: events})"),
 	},
 	{
-		"N4 an expelled subscriber keeps receiving events", "ownership.TestEventsFollowSubscriber",
+		"N4 an expelled subscriber keeps receiving events", "ownership.TestCreditEndsWithItsMember",
 		forceFalse("protocol/ownership/event_subscribers.go", "!clusterMap.IsMember(listed.member)"),
 	},
 	{
@@ -76,7 +76,7 @@ var noticeMutations = []mutation{
 	},
 	{
 		"N11 a former owner does not hint", "ownership.TestEvictedRecordRepeatsItsEventElsewhere",
-		skipStatement("protocol/ownership/event_timers.go", "l.queueEventHint(e.key, recipient)"),
+		skipStatement("protocol/ownership/event_timers.go", "l.queueEventHint(e.key, deliveries)"),
 	},
 	{
 		"N11 voters ignore the departure of an event's owner", "simulator.TestEventOutlastsCrashOfItsOwner",
