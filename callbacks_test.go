@@ -63,6 +63,9 @@ func TestLocateNamesHolder(t *testing.T) {
 	location := locateKey(t, cluster.Node(0), "key")
 	require.Equal(t, "node-1", location.Holder)
 	require.Equal(t, handle.Token(), location.Token)
+	require.WithinDuration(t, time.Now(), location.AcquiredAt, 2*testcluster.Timeout)
+	require.NoError(t, handle.Set(t.Context(), string(make([]byte, 1000))))
+	require.InDelta(t, 1050, locateKey(t, cluster.Node(0), "key").RecordBytes, 50)
 
 	handle.Detach()
 	require.Empty(t, locateKey(t, cluster.Node(0), "key").Holder)

@@ -3,6 +3,7 @@ package roamkv
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
@@ -94,6 +95,10 @@ type Location struct {
 	// They are "" and 0 if there is none, or while its node is out of the cluster.
 	Holder string
 	Token  uint64
+	// AcquiredAt is the cluster time, in whole seconds, at which that handle was acquired.
+	AcquiredAt time.Time
+	// RecordBytes is the size that counts towards the record limit. It is 0 if there is no owner.
+	RecordBytes int
 }
 
 // Locate returns where a record is, without moving or creating it.

@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newLocateCommand(),
+		newReleaseCommand(),
 		newHotKeysCommand(),
 	)
 	root.AddCommand(newVersionCommand())

@@ -138,7 +138,7 @@ func printKeyPage(command *cobra.Command, client *admin.Client, prefix, cursor s
 }
 
 func newLocateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "locate KEY", Short: "Show a record's home, owner and replicas, without moving it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "locate KEY", Short: "Show a record's home, owner, handle, size and replicas, without moving it", Args: cobra.ExactArgs(1)}
 	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		location, err := client.LocateRecord(ctx, arguments[0])
 		if err != nil {
@@ -150,10 +150,36 @@ func newLocateCommand() *cobra.Command {
 			rows.addRow("Home:", location.Home)
 			rows.addRow("Owner:", cmp.Or(location.Owner, "none"))
 			rows.addRow("Holder:", cmp.Or(location.Holder, "none"))
+			if location.Token != 0 {
+				rows.addRow("Token:", location.Token)
+				rows.addRow("Acquired:", formatTime(location.AcquiredAt))
+			}
+			if location.RecordBytes != 0 {
+				rows.addRow("Size:", fmt.Sprint(location.RecordBytes, " bytes"))
+			}
 			rows.addRow("Sequence:", location.Sequence)
 			rows.addRow("Replicas:", strings.Join(location.Replicas, ", "))
 			return rows.flush()
 		})
+	})
+	return command
+}
+
+func newReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release KEY",
+		Short: "End the handle of a record",
+		Long:  "End the handle that 'roamkv locate' shows, on whichever node it is. Its holder is told, and its token never works again. The record stays.",
+		Args:  cobra.ExactArgs(1),
+	}
+	command.Flags().Uint64("token", 0, "end only this `token`, which need not have a current handle")
+	command.Flags().Bool("abandon", false, "also cause the handle's holder-loss event")
+	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		released, err := client.ReleaseHandle(ctx, buildRecordQuery(command, arguments[0], "token", "abandon"))
+		if err != nil {
+			return err
+		}
+		return printMessage(command, released, "Ended token %d.", released.Token)
 	})
 	return command
 }

@@ -74,13 +74,15 @@ type Field struct {
 
 // Location is a [roamkv.Location]. The sequence and the token are JSON strings because they can exceed 2^53.
 type Location struct {
-	Partition int      `json:"partition"`
-	Home      string   `json:"home"`
-	Owner     string   `json:"owner"`
-	Sequence  uint64   `json:"sequence,string"`
-	Replicas  []string `json:"replicas"`
-	Holder    string   `json:"holder"`
-	Token     uint64   `json:"token,string"`
+	Partition   int       `json:"partition"`
+	Home        string    `json:"home"`
+	Owner       string    `json:"owner"`
+	Sequence    uint64    `json:"sequence,string"`
+	Replicas    []string  `json:"replicas"`
+	Holder      string    `json:"holder"`
+	Token       uint64    `json:"token,string"`
+	AcquiredAt  time.Time `json:"acquired_at,omitzero"`
+	RecordBytes int       `json:"record_bytes"`
 }
 
 // HotKey is a record and its traffic over one monitor.LoadInterval.

@@ -114,6 +114,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.getRecord, "key", "field"))
 	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.setRecord, "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
+	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.listKeys, "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.readPage, "cluster_id", "cursor"))

@@ -263,7 +263,7 @@ func (c *connection) runLocate(arguments []string, _ requestOptions) error {
 
 func respondToLocate(c *connection, done *call) {
 	w, location := &c.output, c.server.node.ResolveLocation(done.request.Location)
-	w.writeMapHeader(7)
+	w.writeMapHeader(9)
 	w.writeIntegerPair("partition", int64(location.Partition))
 	w.writeBulk("home")
 	w.writeOptionalBulk(location.Home, location.Home != "")
@@ -276,4 +276,6 @@ func respondToLocate(c *connection, done *call) {
 	w.writeOptionalBulk(location.Holder, location.Holder != "")
 	w.writeBulk("token")
 	w.writeOptionalBulk(formatToken(location.Token), location.Token != 0)
+	w.writeIntegerPair("acquired_at", max(0, location.AcquiredAt.UnixMilli()))
+	w.writeIntegerPair("record_bytes", int64(location.RecordBytes))
 }

@@ -61,4 +61,8 @@ type Location struct {
 	Sequence uint64
 	// Token is that of the owner's current handle, or 0.
 	Token uint64
+	// AcquiredAt is when that handle was acquired, in Unix seconds.
+	AcquiredAt uint32
+	// RecordBytes is the size that counts towards the record limit.
+	RecordBytes int
 }

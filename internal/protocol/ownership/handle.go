@@ -1,7 +1,9 @@
 package ownership
 
 import (
+	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -18,6 +20,8 @@ type Handle struct {
 	// lost is nil until someone asks for the channel or the handle ends.
 	lost       atomic.Pointer[chan struct{}]
 	lossReason atomic.Uint32
+	// acquiredAt is in Unix seconds, so that the handle fits 64 bytes.
+	acquiredAt uint32
 	onLost     func(*Handle)
 	onChange   func(*Handle)
 }
@@ -68,6 +72,7 @@ func (h *Handle) end(reason clientapi.LossReason) {
 }
 
 func (l *Layer) attachHandle(e *entry, h *Handle) {
+	h.acquiredAt = cmp.Or(h.acquiredAt, uint32(l.now.Cluster/time.Second))
 	l.setHandle(e, h)
 	e.token.Store(h.token)
 	h.entry.Store(e)

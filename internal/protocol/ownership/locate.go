@@ -54,14 +54,18 @@ func (l *Layer) handleLocated(message *answer) {
 func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQuery) {
 	answered := &holderAnswer{ID: message.ID}
 	if e := l.findEntry(message.Key); e != nil {
-		answered.Token = e.token.Load()
+		answered.RecordBytes = len(e.readable.get())
+		if h := e.handle; h != nil {
+			answered.Token, answered.AcquiredAt = h.token, h.acquiredAt
+		}
 	}
 	l.host.Send(from, answered)
 }
 
 func (l *Layer) handleHolderAnswer(message *holderAnswer) {
 	if t := l.locates[message.ID]; t != nil {
-		t.request.Location.Token = message.Token
+		location := &t.request.Location
+		location.Token, location.AcquiredAt, location.RecordBytes = message.Token, message.AcquiredAt, message.RecordBytes
 		l.completeTask(t, nil)
 	}
 }
@@ -79,12 +83,20 @@ func (m *holderQuery) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 }
 
-// holderAnswer has the token of the owner's current handle, or 0.
-type holderAnswer struct{ ID, Token uint64 }
+// holderAnswer has the owner's part of a clientapi.Location.
+type holderAnswer struct {
+	ID, Token   uint64
+	AcquiredAt  uint32
+	RecordBytes int
+}
 
 func (*holderAnswer) Kind() wire.Kind { return kindHolderAnswer }
 
 func (m *holderAnswer) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Uint(c, &m.Token)
+	if c.Version() >= 4 {
+		wire.Uint(c, &m.AcquiredAt)
+		wire.Int(c, &m.RecordBytes)
+	}
 }

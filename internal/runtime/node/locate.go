@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -11,13 +12,15 @@ import (
 // Location is an clientapi.Location with nodes by name. roamkv.Location
 // documents the fields.
 type Location struct {
-	Partition int
-	Home      string
-	Owner     string
-	Sequence  uint64
-	Replicas  []string
-	Holder    string
-	Token     uint64
+	Partition   int
+	Home        string
+	Owner       string
+	Sequence    uint64
+	Replicas    []string
+	Holder      string
+	Token       uint64
+	AcquiredAt  time.Time
+	RecordBytes int
 }
 
 // Locate asks the home of key for its owner, and that for its handle. It neither moves nor creates the record.
@@ -40,13 +43,17 @@ func (n *Node) ResolveLocation(location clientapi.Location) Location {
 		return ""
 	}
 	resolved := Location{
-		Partition: int(location.Partition),
-		Home:      findName(location.Home),
-		Owner:     findName(location.Owner),
-		Sequence:  location.Sequence,
+		Partition:   int(location.Partition),
+		Home:        findName(location.Home),
+		Owner:       findName(location.Owner),
+		Sequence:    location.Sequence,
+		RecordBytes: location.RecordBytes,
 	}
 	if location.Token != 0 && resolved.Owner != "" {
 		resolved.Holder, resolved.Token = resolved.Owner, location.Token
+	}
+	if resolved.Token != 0 && location.AcquiredAt != 0 {
+		resolved.AcquiredAt = time.Unix(int64(location.AcquiredAt), 0).UTC()
 	}
 	for _, voter := range current.Partitions[location.Partition].Voters {
 		resolved.Replicas = append(resolved.Replicas, voter.Name)

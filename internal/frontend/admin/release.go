@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// Release names the token that an operator has ended.
+type Release struct {
+	Key   Text   `json:"key"`
+	Token uint64 `json:"token,string"`
+}
+
+// ReleaseHandle ends the token in query, or else that of the key's current handle.
+func (c *Client) ReleaseHandle(ctx context.Context, query url.Values) (Release, error) {
+	return callEndpoint[Release](ctx, c, http.MethodPost, "/v1/release", query, "")
+}
+
+func (s *Server) releaseHandle(request *http.Request) (any, error) {
+	key, query, err := parseKeyQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	isAbandoned, err := parseParameter(query, "abandon", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.selectToken(request.Context(), key, query)
+	if err != nil {
+		return nil, err
+	}
+	err = s.node.Execute(request.Context(), &node.Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: isAbandoned})
+	if errors.Is(err, clientapi.ErrFenced) {
+		return nil, newError(CodeRefused, "token %d of key %q is not current", token, key)
+	}
+	return Release{Text(key), token}, err
+}
+
+func (s *Server) selectToken(ctx context.Context, key string, query url.Values) (uint64, error) {
+	if query.Has("token") {
+		return parseParameter(query, "token", 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
+	}
+	location, err := s.node.Locate(ctx, key)
+	if err == nil && location.Token == 0 {
+		err = newError(CodeNotFound, "key %q has no current handle", key)
+	}
+	return location.Token, err
+}
