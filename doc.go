@@ -88,7 +88,7 @@
 //
 //   - [ErrUnavailable]: the operation was not applied. Retry it.
 //   - [ErrOutcomeUnknown]: it may have been applied. Retry it with the same
-//     [WithRequestID].
+//     [WithRequestID], unless the error is also [ErrRequestIDExpired].
 //   - [ErrFenced]: it was not applied, and the handle is no longer usable.
 //
 // Any other error means that the operation was rejected and not applied.

@@ -17,7 +17,8 @@ type Option struct {
 }
 
 // WithRequestID applies a write at most once. For at least 30 seconds, a
-// repeat with the same id and key, on any node, returns the first result.
+// repeat with the same id and key, on any node, returns the first result. An
+// outage of the record starts that time again; see also [ErrRequestIDExpired].
 // The id has at most 128 bytes, and must be new for each intended write: another
 // operation under it fails with [ErrRequestIDReused]. Get ignores it. A record keeps
 // 4 MiB of ids and results, enough for 3,000 increments a second, and then refuses

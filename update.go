@@ -122,9 +122,6 @@ func (u *update) failUnlessCommitted(ctx context.Context, current record.Record,
 
 // replayOutput gives a repeat the output of the first commit.
 func (u *update) replayOutput(current record.Record, encoded string) error {
-	if encoded == "" {
-		return nil // Data directory format 2 stored no output.
-	}
 	var first draftOutput
 	if err := wire.Decode([]byte(encoded), &first); err != nil {
 		return fmt.Errorf("%w: decode the result of the first Update: %w", ErrOutcomeUnknown, err)

@@ -33,6 +33,7 @@ The [manual](../README.md#documentation) describes the present.
 - [One set of changes, and a queue in the record](changes-and-queues.md)
 - [What outlasts a deletion, and full queues](queue-numbering.md)
 - [Request ids are a log in the record](request-ids.md)
+- [Request ids outlast outages, and purges have a cutoff](request-ids-in-outages.md)
 - [Operations on a hot record are forwarded](damping.md)
 - [A local read takes no mutex](local-read.md)
 - [Reads that depend on no clock are optional](confirmed-reads.md)
@@ -42,6 +43,7 @@ The [manual](../README.md#documentation) describes the present.
 
 - [Two voters and a spare, instead of a log for each owner](write-path.md)
 - [A write sends only the changed bytes](patches.md)
+- [Scans return only committed state](scans.md)
 - [Partitions are placed greedily, in groups](placement.md)
 - [A slow voter leaves the quorums at once](slow-voter.md)
 - [Half of the nodes store the copies](voter-subset.md)

@@ -1,12 +1,14 @@
 package faulttest
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
@@ -171,7 +173,7 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	observer := c.pickNode(drained)
 	c.network.resetSilence()
 	displaced, kept := drained.openSession(newKey("displaced")), observer.openSession(newKey("kept"))
-	startedAt := time.Now()
+	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained))
 	drained.beginDrain()
 	drained.waitForExit()
 	var departures []admin.Departure
@@ -185,6 +187,8 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	c.repairAll()
 	c.waitForProgress()
 
+	creationErr := stopCreating()
+	c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
 	require.Equal(c.t, call.Fenced, displaced.executeUntilAnswered(call.Increment).Outcome)
 	c.requireUnlessStalled(kept.execute(call.Increment).Outcome == call.Succeeded, "a handle on another node outlasts the drain", drained)
 	for _, key := range c.load.sharedKeys {
@@ -192,6 +196,30 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 			return o.Node != drained.name && o.CalledAt.After(startedAt) && o.Reply.IsRetryable()
 		})
 		c.requireUnlessStalled(failed == nil, fmt.Sprint("a drain causes no error on other nodes, but: ", failed), drained)
+	}
+}
+
+// startCreatingKeys keeps first writes of new keys in flight on nodes. stop returns the first failure.
+func startCreatingKeys(ctx context.Context, nodes []*node) (stop func() error) {
+	const writersPerNode = 2
+	ctx, cancel := context.WithCancel(ctx)
+	var writers errgroup.Group
+	for _, n := range slices.Repeat(nodes, writersPerNode) {
+		writers.Go(func() error {
+			for ctx.Err() == nil {
+				key := newKey("created")
+				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); reply.Outcome != call.Succeeded {
+					return fmt.Errorf("an increment of %s on %s returned %+v", key, n, reply)
+				} else if reply.Value != 1 {
+					n.cluster.t.Errorf("the first increment of %s returned %d", key, reply.Value)
+				}
+			}
+			return nil
+		})
+	}
+	return func() error {
+		cancel()
+		return writers.Wait()
 	}
 }
 

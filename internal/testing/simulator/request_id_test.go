@@ -44,13 +44,18 @@ func TestRequestIDOutlastsOutage(t *testing.T) {
 					s.execute(stopped[0].process, &operation{key: key, action: actionIncrement})
 					s.execute(stopped[0].process, first)
 					for range 2 {
+						stopped = listStopped(s) // The voters may have changed.
 						for _, n := range stopped {
 							s.stopNode(n, false)
 						}
 						s.runFor(2 * shortRetryWindow)
 						s.startNodes()
 						s.awaitHealth()
+						// The restart of one voter causes reconfigurations, which purge.
+						s.stopNode(s.listVoters(key)[0], false)
 						s.runFor(shortRetryWindow / 8)
+						s.startNodes()
+						s.awaitHealth()
 						s.readValue(stopped[0], key)
 					}
 

@@ -1,0 +1,50 @@
+# Request ids outlast outages, and purges have a cutoff
+
+## Problems
+
+- An increment that was retried with one id through a 47 s outage was applied twice. Its log entry had expired 40 s after it ran, although it had not even committed.
+- A repeat on a node without the handle got `FENCED`, and the paused first attempt was applied afterwards.
+- A new key's first write had an unknown outcome if its lookup was retried across a reconfiguration, because any reconfiguration might have purged its tombstone.
+- An id that the first release had stored returned its result to any write under that id.
+
+## Retention (O20)
+
+| Option | Outcome |
+|---|---|
+| Keep entries until they commit | Adopted, but it does not cover a committed write whose reply was lost |
+| Drop nothing for 30 s after a load | Rejected: a cold record is loaded for every write, so its log would never shrink. A handover would also lose the timer |
+| Store the end of that period in the record | Rejected: a second outage uses it up |
+| Stop a clock for each partition during outages | Rejected: it needs a list of outages on every node, beside the timeline of grace periods |
+| Start the window again when that timeline (N6) shows an outage | Chosen: nothing is stored, so it also works in format 3 |
+
+Repeated outages could then retain ids for ever. So expired entries take at most half of a log, and none under memory pressure.
+
+A recovery is a reconfiguration, and so purged the tombstones whose ids had expired in the outage. The leader therefore holds the cutoff back too.
+
+## A cut-off caller (O21)
+
+The record stays available and forgets the id, so no retention helps. An id carries no time, but the caller's node knows when it first received it.
+The answer is unknown if the record has dropped an entry that ran at most 10 s before then, or later.
+
+The stricter test, any entry that was unexpired at that time, was rejected. Nearly every busy session has one, so a write that had only waited for its node's rejoin would have failed for good.
+A client that moves to another node after the window is still beyond the store's knowledge.
+
+## A repeat without the handle (O15)
+
+| Option | Outcome |
+|---|---|
+| Answer `UNKNOWN` while the token is live | Rejected: after a crash, a front end that waits for `FENCED` before it acquires would retry until the grace period had ended its session |
+| Apply the write, since the token is the record's | Rejected: a handle could then write after `Detach` or a drain |
+| Log the refusal for the id | Rejected: that had [fenced current handles](request-ids.md) before |
+| Log it for the id and the token | Chosen. It is appended again until the token ends, since a pause can outlast the window |
+
+## The purge cutoff (O19)
+
+The first design had one cutoff for the map. While one partition is down, the repairs of the others would raise it, and every waiting write to a new key there would end as unknown.
+Holding it back would stop all purges instead. So each partition has its own. All changes of one delta get the same value, which keeps the delta short.
+
+The floor of request ids takes the metadata field that held the purged configuration number, so the stored layout is unchanged. A batch of format 3 keeps the old rule after the format is raised.
+
+## Ids of the first release
+
+They have no fingerprint. Returning their result can acknowledge a write that never ran, and ignoring them can apply one twice. They now give an unknown outcome, for the 40 s that they last.
