@@ -36,7 +36,7 @@ type Config struct {
 
 // policy is how a class differs from the others.
 type policy struct {
-	// roundTripCount scales targetLatency. A window with 0 never narrows.
+	// roundTripCount scales targetLatency. A window with 0 narrows only for its callers' timeouts.
 	roundTripCount int
 	// prefersNewest is for work that loses its position when its caller retries (B3).
 	prefersNewest bool
@@ -58,6 +58,9 @@ const (
 	slotBytes = 8 << 10
 	// groupsPerWindow makes a group a small share of its window.
 	groupsPerWindow = 32
+	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
+	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
+	competitorSlotRatio = 2
 
 	// Above targetLatency for each round trip, or its callers' timeout over
 	// timeoutMargin, a window narrows in proportion, by a factor of up to maxNarrowing.

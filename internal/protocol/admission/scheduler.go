@@ -44,6 +44,7 @@ func NewScheduler(config Config, start StartFunc) *Scheduler {
 	for class := range classCount {
 		s.classes[class].initialize(class, config.Limits[class])
 	}
+	s.classes[Acquires].competitor = &s.classes[Writes]
 	return s
 }
 

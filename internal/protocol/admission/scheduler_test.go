@@ -86,6 +86,34 @@ func TestWaitingWorkForOnePeerStartsTogether(t *testing.T) {
 	require.Empty(t, s.classes[Writes].openGroups)
 }
 
+func TestEachClassStartsWhileAllOthersAreBacklogged(t *testing.T) {
+	for class := range classCount {
+		s := newTestScheduler(8)
+		for other := range classCount {
+			if other != class {
+				s.submitMany(other, 100)
+			}
+		}
+
+		require.True(t, s.submit(class, "work")[0].slot.IsHeld(), "class %d", class)
+	}
+}
+
+func TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites(t *testing.T) {
+	s := newTestScheduler(1024)
+	acquires := &s.classes[Acquires]
+	acquires.limit, acquires.medianLatency = 256, 8*targetLatency
+	s.classes[Writes].medianLatency = 4 * targetLatency
+	s.submitMany(Writes, 256)
+	require.Equal(t, 128, s.CountFreeSlots(Acquires))
+
+	s.submit(Writes, "waiting")
+	require.Equal(t, 512, s.CountFreeSlots(Acquires))
+
+	acquires.medianTimeout = 2 * targetLatency * timeoutMargin
+	require.Equal(t, 128, s.CountFreeSlots(Acquires))
+}
+
 func TestReleasedWorkLeavesItsQueue(t *testing.T) {
 	s := newTestScheduler(1)
 	works := s.submit(Writes, "first", "released", "last")

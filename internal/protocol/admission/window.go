@@ -13,6 +13,9 @@ import (
 type window struct {
 	class             Class
 	limit, heldWeight int
+	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
+	// follows that class's, because each gets throughput in proportion to its slots.
+	competitor *classState
 	// sentinel closes the ring of the held slots. Its newer neighbour is the oldest.
 	sentinel      Slot
 	medianLatency time.Duration
@@ -31,17 +34,25 @@ func (w *window) initialize(class Class, limit int) {
 
 func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 
-// getLimit narrows the window while its work is slow. On a node with little
-// capacity, a whole window would queue for seconds in its peers' sockets.
 func (w *window) getLimit() int {
-	target := targetLatency * time.Duration(policies[w.class].roundTripCount)
-	if w.medianTimeout != 0 {
-		target = min(target, w.medianTimeout/timeoutMargin)
+	limit := w.narrowLimit(w.limit, targetLatency*time.Duration(policies[w.class].roundTripCount))
+	if c := w.competitor; c != nil && len(c.groups) > 0 {
+		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
+	}
+	return limit
+}
+
+// narrowLimit lowers limit while the work is slower than target, if that is not 0, or than
+// its callers' timeouts allow. On a node with little capacity, a whole window would
+// queue for seconds in its peers' sockets.
+func (w *window) narrowLimit(limit int, target time.Duration) int {
+	if allowed := w.medianTimeout / timeoutMargin; allowed != 0 {
+		target = min(cmp.Or(target, allowed), allowed)
 	}
 	if target == 0 || w.medianLatency <= target {
-		return w.limit
+		return limit
 	}
-	return max(int(time.Duration(w.limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
+	return max(int(time.Duration(limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
 }
 
 func (w *window) hold(s *Slot, now time.Duration) {

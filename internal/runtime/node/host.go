@@ -125,7 +125,7 @@ func (n *Node) runDataLoop() {
 		select {
 		case <-ticker.C:
 			tickCount++
-			n.tickData(tickCount)
+			ticker.runTick(func() { n.tickData(tickCount) })
 		case <-n.dataSignal:
 			n.installMap()
 		case <-n.closed:

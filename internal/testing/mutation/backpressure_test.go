@@ -7,6 +7,18 @@ var backPressureMutations = []mutation{
 		replaceText("runtime/node/intake.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
 	},
 	{
+		"B1 slow ticks follow each other", "node.TestIntervalFollowsSlowTick",
+		skipStatement("runtime/node/idle.go", "t.Reset(t.interval)"),
+	},
+	{
+		"B2 a backlog of writes takes the share of acquires", "admission.TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites",
+		forceFalse("protocol/admission/window.go", "len(c.groups) > 0"),
+	},
+	{
+		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
+		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
+	},
+	{
 		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
 		forceTrue("protocol/admission/window.go", "w.heldWeight < w.getLimit()"),
 	},
@@ -24,7 +36,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B2 a window ignores short timeouts", "admission.TestWindowNarrowsForShortTimeouts",
-		forceFalse("protocol/admission/window.go", "w.medianTimeout != 0"),
+		forceFalse("protocol/admission/window.go", "allowed != 0"),
 	},
 	{
 		"B2 an ordered acquire joins the backlog", "ownership.TestOrderedAcquireIsNotOvertaken",
