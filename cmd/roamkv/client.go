@@ -18,7 +18,7 @@ import (
 const (
 	defaultClientTimeout = 15 * time.Second
 	// actionTimeout exceeds a node's default timeouts for a drain and a removal.
-	actionTimeout     = 2 * time.Minute
+	actionTimeout     = 4 * time.Minute
 	completionTimeout = time.Second
 )
 

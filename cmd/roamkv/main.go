@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newConfigureCommand(),
 		newSafeToStopCommand(),
+		newRollCommand(),
 		newDrainCommand(),
 		newRemoveCommand(),
 		newStepTimeCommand(),

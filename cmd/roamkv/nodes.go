@@ -19,8 +19,13 @@ func newSafeToStopCommand() *cobra.Command {
 coordinators a quorum. A partition's must not need a slow or flapping node.
 The default is the node at --address. The exit code is 3 if not.`,
 	}
+	zones := command.Flags().StringArray("zone", nil, "check every member of this `zone`, as well as each NODE; may be repeated")
 	flags := addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, names []string) error {
-		safety, err := client.CheckSafeToStop(ctx, names)
+		zoneMembers, err := listMembersOfZones(ctx, client, *zones)
+		if err != nil {
+			return err
+		}
+		safety, err := client.CheckSafeToStop(ctx, slices.Concat(names, zoneMembers))
 		if err != nil {
 			return err
 		}
@@ -32,6 +37,24 @@ The default is the node at --address. The exit code is 3 if not.`,
 	})
 	command.ValidArgsFunction = flags.completeNodeNames
 	return command
+}
+
+func listMembersOfZones(ctx context.Context, client *admin.Client, zones []string) (names []string, err error) {
+	if len(zones) == 0 {
+		return nil, nil
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, zone := range zones {
+		members, err := status.ListZoneMembers(zone)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, members...)
+	}
+	return names, nil
 }
 
 func newDrainCommand() *cobra.Command {

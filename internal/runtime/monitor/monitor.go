@@ -53,7 +53,7 @@ type Monitor struct {
 func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	liveness := &Liveness{source: source, signal: wakeup.NewSignal()}
 	readiness := &Readiness{source: source, liveness: liveness, saturation: saturationDetector{source: source}}
-	reporter := &Reporter{source: source, readiness: readiness}
+	reporter := &Reporter{source: source, readiness: readiness, startedAt: time.Now()}
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
 	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
 	source.Queries.HandleTopic(ReportTopic, func(string) any { return reporter.BuildReport() })

@@ -26,6 +26,7 @@ const (
 type Reporter struct {
 	source    *Source
 	readiness *Readiness
+	startedAt time.Time
 
 	readings       singleflight.Group
 	describeServer atomic.Pointer[func() ServerReport]
@@ -40,6 +41,8 @@ type Report struct {
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
 	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
+	// StartedAt tells a restart from a rejoin. The second release omits it.
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// Downtime is nil until the node has a lease, and in the first run on a data directory.
 	Downtime *Downtime `json:"downtime,omitempty"`
 	ServerReport
@@ -102,7 +105,8 @@ func (r *Reporter) SetServerReporter(describe func() ServerReport) {
 func (r *Reporter) BuildReport() *Report {
 	load, loadErr := r.MeasureLoad(ReportedHotKeyCount)
 	report := &Report{
-		Name: r.source.Name, Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
+		Name: r.source.Name, StartedAt: r.startedAt,
+		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Load: load, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
 	if loadErr == nil {

@@ -1,0 +1,91 @@
+package roll
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+)
+
+// fakeCluster has two zones of two ready nodes.
+type fakeCluster struct {
+	mutex        sync.Mutex
+	status       admin.Status
+	unsafeReason string
+	restarted    []string
+}
+
+func newReport(isReady bool, startedAt time.Time) *admin.MemberReport {
+	return &admin.MemberReport{Report: monitor.Report{IsReady: isReady, StartedAt: startedAt}}
+}
+
+func newFakeCluster() *fakeCluster {
+	c := &fakeCluster{status: admin.Status{State: admin.StateHealthy}}
+	for _, name := range []string{"a1", "a2", "b1", "b2"} {
+		c.status.Nodes = append(c.status.Nodes, admin.Member{Name: name, Zone: name[:1], Report: newReport(true, time.Unix(1, 0))})
+	}
+	return c
+}
+
+func (c *fakeCluster) GetOverview(context.Context) (admin.Overview, error) {
+	status := c.status
+	status.Nodes = slices.Clone(status.Nodes)
+	return admin.Overview{Status: status}, nil
+}
+
+func (c *fakeCluster) CheckSafeToStop(context.Context, []string) (admin.Safety, error) {
+	return admin.Safety{IsSafe: c.unsafeReason == "", Reason: c.unsafeReason}, nil
+}
+
+func TestNextZoneWaitsForNewReadyProcessesAndSafety(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartNode   func(*fakeCluster, *admin.Member)
+		expectedError string
+	}{
+		"rejoin without restart": {func(_ *fakeCluster, m *admin.Member) { m.Incarnation++ }, "0 of 2 nodes are back, but not a1, a2"},
+		"not ready":              {func(_ *fakeCluster, m *admin.Member) { m.Report = newReport(false, time.Now()) }, "0 of 2 nodes are back"},
+		"no answer":              {func(_ *fakeCluster, m *admin.Member) { m.Report = nil }, "0 of 2 nodes are back"},
+		"degraded": {
+			func(c *fakeCluster, m *admin.Member) {
+				m.Report, c.status.State = newReport(true, time.Now()), admin.StateDegraded
+			},
+			"the cluster is degraded",
+		},
+		"unsafe": {
+			func(c *fakeCluster, m *admin.Member) {
+				m.Report, c.unsafeReason = newReport(true, time.Now()), "no quorum"
+			},
+			"[2/2] b: timed out after 1m0s: no quorum\nto continue the roll, repeat it with --zone \"b\"",
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newFakeCluster()
+			roll := Roll{Cluster: c, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.restarted = append(c.restarted, member.Name)
+				test.restartNode(c, c.status.FindMember(member.Name))
+				return nil
+			}}
+			batches, err := roll.PlanBatches(t.Context())
+			require.NoError(t, err)
+
+			require.ErrorContains(t, roll.RunBatches(t.Context(), batches), test.expectedError, name)
+			require.ElementsMatch(t, []string{"a1", "a2"}, c.restarted, name)
+		})
+	}
+}
+
+func TestBatchesFollowZoneOrderAndSizeLimit(t *testing.T) {
+	roll := Roll{Cluster: newFakeCluster(), Zones: []string{"b", "a"}, MaxNodeCount: 1}
+	batches, err := roll.PlanBatches(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []Batch{{"b", []string{"b1"}}, {"b", []string{"b2"}}, {"a", []string{"a1"}}, {"a", []string{"a2"}}}, batches)
+}
