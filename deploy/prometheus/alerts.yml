@@ -64,6 +64,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is slow, flaps or has a bad disk. 'roamkv status' says which."
+      - alert: RoamkvLinkBroken
+        expr: count by (job) (roamkv_relayed_peers > 0) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes reach some peers only through others. 'roamkv status' names the links."
+      - alert: RoamkvNodeInMinority
+        expr: roamkv_in_minority == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach most members, and stays out of the cluster. Check its network."
+      - alert: RoamkvClusterOverloaded
+        expr: max by (job) (avg_over_time(roamkv_cluster_overloaded[10m]) and roamkv_lease_valid == 1) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most nodes have answered their peers late for over a minute in ten. Check their CPU and network."
       - alert: RoamkvRequestsFailing
         expr: rate(roamkv_timeouts_total[5m]) + rate(roamkv_refusals_total[5m]) > 1
         for: 10m

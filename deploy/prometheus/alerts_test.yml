@@ -61,3 +61,16 @@ tests:
           - exp_labels: {job: roamkv, instance: a, severity: warning}
             exp_annotations:
               summary: "The wall clock of a differs from cluster time by 30s."
+  - name: a broken link alerts once for both of its ends
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_relayed_peers{job="roamkv", instance="a"}', values: 1x10}
+      - {series: 'roamkv_relayed_peers{job="roamkv", instance="b"}', values: 1x10}
+      - {series: 'roamkv_relayed_peers{job="roamkv", instance="c"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: RoamkvLinkBroken
+        exp_alerts:
+          - exp_labels: {job: roamkv, severity: warning}
+            exp_annotations:
+              summary: "2 nodes reach some peers only through others. 'roamkv status' names the links."

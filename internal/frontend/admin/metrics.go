@@ -92,6 +92,10 @@ func (m metricSink) addCluster(status Status, stats monitor.Stats) {
 		return
 	}
 	m.addGauge("unreachable_peers", len(stats.Links.UnreachablePeers), "Members that do not answer this node.")
+	m.addGauge("relayed_peers", len(stats.Links.RelayedPeers), "Members that this node reaches only through another.")
+	m.addCounter("relayed_frames", stats.Links.ForwardedFrames, "Frames that this node passed on between two others.")
+	m.addFlag("in_minority", stats.Links.IsInMinority, "Whether this node lacks a direct link to most members, and so stays out of the cluster.")
+	m.addFlag("cluster_overloaded", stats.Links.IsClusterOverloaded, "Whether most members answer their peers late.")
 	m.addCounter("joins", stats.Membership.Joins, "Incarnations of this process; more than one means that it was expelled.")
 	m.addCounter("expulsions", stats.Membership.Expulsions, "Expulsions of any member that this node saw.")
 	m.addCounter("leader_changes", stats.Membership.LeaderChanges, "Changes of leader that this node saw.")

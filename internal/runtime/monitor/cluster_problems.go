@@ -32,6 +32,12 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	if view.Map == nil {
 		return problems
 	}
+	if r.source.Core.HasLease() && r.source.Core.GetLinkMonitor().GetStatus().IsClusterOverloaded {
+		problems = append(problems, Problem{
+			Cause:  "the cluster is overloaded: most nodes answer their peers late, so requests queue and only extreme slowness demotes",
+			Repair: "if this lasts, check the hosts' CPU and network, and add capacity",
+		})
+	}
 	if backupID := view.Map.Settings.AwaitedBackup; backupID != "" {
 		problems = append(problems, Problem{Cause: "the cluster serves no client until all of backup " + backupID + " is restored", Repair: "run 'roamkv restore FILE'"})
 	}
@@ -124,7 +130,7 @@ var demotionRepairs = []struct {
 	{clustermap.Slow, "check the host for CPU limits, swapping and packet loss"},
 	{clustermap.SlowDisk, "check the disk's latency with 'iostat -x', or take the node out with 'roamkv drain'"},
 	{clustermap.FailedDisk, failedDiskRepair},
-	{clustermap.BrokenLink, "check the firewall and the routes between the nodes' peer ports"},
+	{clustermap.BrokenLink, brokenLinkRepair},
 	{clustermap.Flapping, "check the host for crashes, pauses and packet loss, or take the node out with 'roamkv drain'"},
 }
 

@@ -11,6 +11,7 @@ import (
 
 const (
 	failedDiskRepair    = "free space on the disk, or repair it. Restart the node on an empty one only while no partition is unavailable"
+	brokenLinkRepair    = "check the firewall and the routes between the nodes' peer ports"
 	stuckDataPathRepair = "end the process with 'kill -QUIT', which logs its goroutines, and start it again"
 )
 
@@ -30,6 +31,9 @@ func (r *Reporter) ListOwnProblems() (problems []Problem) {
 	addError(r.source.GetAddressError(), false, "")
 	if !HasCritical(problems) && !r.readiness.IsReadyForClients() && !r.readiness.IsReadyForRestore() {
 		problems = append(problems, Problem{IsCritical: !r.readiness.IsDraining(), Cause: "not ready: " + r.readiness.DescribeUnreadiness()})
+	}
+	if names := r.source.Core.GetLinkMonitor().GetStatus().RelayedPeers; len(names) > 0 {
+		problems = append(problems, Problem{Cause: "it reaches " + FormatNames(names) + " only through other nodes", Repair: brokenLinkRepair})
 	}
 	for _, warning := range r.listIgnoredLimits() {
 		problems = append(problems, Problem{Cause: warning})

@@ -52,6 +52,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return fmt.Sprintf("it waits for the coordinators %q to start", status.AwaitedCoordinators)
 	case status.RefusesToRunAlone:
 		return "its data directory knows no other node, so it waits to find a running cluster; a cluster of one node takes no join addresses"
+	case r.source.Core.Self() == 0 && r.source.Core.GetLinkMonitor().GetStatus().IsInMinority:
+		return "it lacks a direct link to most members, and joins again once they answer; " + brokenLinkRepair
 	case current == nil || r.source.Core.Self() == 0:
 		return r.describeFailedJoin()
 	case len(current.Members) < int(current.Settings.InitialNodeCount) && current.Partitions[0].ConfigNumber == 0:

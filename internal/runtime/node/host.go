@@ -4,6 +4,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/runtime/query"
+	"github.com/roamkv/roamkv/internal/runtime/transport"
 )
 
 // host connects the core to the transport and the clock. It implements
@@ -75,6 +76,18 @@ func (h host) HandleBatchEnd(lane wire.Lane) {
 		n.flushOutput()
 		n.expediteControl()
 	}
+}
+
+// queryTransport sends queries on the paths that the protocol uses (M15).
+type queryTransport struct {
+	*transport.Transport
+	links *health.Monitor
+}
+
+// Send implements query.Transport. A query that stays unanswered makes the node test that link.
+func (t queryTransport) Send(address string, lane wire.Lane, frame []byte) {
+	t.links.ExpectFrame(address, lane)
+	t.links.Send(address, lane, frame)
 }
 
 // isControlFrame reports whether the reader of frame also carries leases, and

@@ -58,7 +58,7 @@ func (n *Node) Queries() *query.Exchange { return n.queries }
 func (n *Node) GetDialError(address string) error { return n.transport.GetDialError(address) }
 
 func (n *Node) startMonitor(loaded *credentials.Credentials) {
-	n.queries = &query.Exchange{Transport: n.transport, Logger: n.logger, WaitUntil: n.waitUntil, Goroutines: &n.loops}
+	n.queries = &query.Exchange{Transport: queryTransport{n.transport, n.core.GetLinkMonitor()}, Logger: n.logger, WaitUntil: n.waitUntil, Goroutines: &n.loops}
 	n.monitor = monitor.Start(&monitor.Source{
 		Name: n.config.Name, Zone: n.config.Zone, DataDir: n.config.DataDir, Join: n.config.Join,
 		MaxKeyBytes: n.config.MaxKeyBytes, MaxRecordBytes: n.config.MaxRecordBytes,
