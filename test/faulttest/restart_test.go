@@ -199,12 +199,30 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	}
 }
 
-// startCreatingKeys keeps first writes of new keys in flight on nodes. stop returns the first failure.
+// The lookups of one node arrive after a drain has reconfigured their partitions.
+func TestDelayedFirstWritesOutlastDrain(t *testing.T) {
+	const writerCount = 32
+	runScenario(t, clusterOptions{nodeCount: 7, timeout: retryWindow / 2}, func(c *cluster) {
+		drained, origin := c.nodes[len(c.nodes)-2], c.nodes[len(c.nodes)-1]
+		// The lease outlasts the delay.
+		require.NoError(t, runBinary("configure", "--lease-duration", "5s", "--address", origin.process.Load().httpAddress))
+		c.waitForProgress()
+		stopCreating := startCreatingKeys(t.Context(), slices.Repeat([]*node{origin}, writerCount))
+		c.network.setLinks([]*node{origin}, excludeNodes(c.nodes, origin), linkDelaying)
+		drained.beginDrain()
+		time.Sleep(time.Second)
+		c.network.healLinks()
+		drained.waitForExit()
+
+		require.NoError(t, stopCreating())
+	})
+}
+
+// startCreatingKeys keeps the first write of a new key in flight on each of nodes. stop returns the first failure.
 func startCreatingKeys(ctx context.Context, nodes []*node) (stop func() error) {
-	const writersPerNode = 2
 	ctx, cancel := context.WithCancel(ctx)
 	var writers errgroup.Group
-	for _, n := range slices.Repeat(nodes, writersPerNode) {
+	for _, n := range nodes {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
 				key := newKey("created")
