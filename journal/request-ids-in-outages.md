@@ -48,3 +48,15 @@ The floor of request ids takes the metadata field that held the purged configura
 ## Ids of the first release
 
 They have no fingerprint. Returning their result can acknowledge a write that never ran, and ignoring them can apply one twice. They now give an unknown outcome, for the 40 s that they last.
+
+## Cost
+
+`go test -run none -bench RequestIDs -benchtime 2000x`, three alternating runs with four processors of a busy machine. The second build also has unrelated changes.
+The runs are too short for an id to expire or a cutoff to rise. Those add up to 10 bytes to a record's metadata.
+
+| For each increment with an id | CPU, µs | Bytes sent | Bytes stored |
+|---|---|---|---|
+| d015576 | 505, 451, 439 | 350-370 | 752-754 |
+| After | 570, 475, 475 | 359-366 | 779-793 |
+
+Without an id, the CPU times were 453, 431 and 448 µs before, and 564, 466 and 439 µs after.

@@ -23,6 +23,13 @@ The first guess was that a version on a majority has committed, as in Paxos. It 
 - During a reconfiguration, a commit also needs a majority of the next voters.
 - A load, unlike a Paxos prepare, does not fence earlier sequences. An abandoned write (O4) can reach every voter after its successor's load, and is then overwritten.
 
+Adding every scanned value to the simulator's history, as a read that never returns, made the linearizability search exponential: some seeds had not ended after ten minutes.
+
+## Cost
+
+`go test -run none -bench 'NodeSize/records=25000$/Scan' -benchtime 3x` scans 75,000 records of 1 KiB just after writing them. With four processors of a busy machine, alternating,
+d015576 took 823, 693 and 786 ms, and a build with this and unrelated changes 812, 906 and 829 ms.
+
 ## Remaining gap
 
 A voter remembers a load in memory, until the write-back arrives. That does not cover a load whose write-back stays on a minority while a reconfiguration copies an uncommitted version
