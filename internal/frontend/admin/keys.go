@@ -36,6 +36,9 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
 	}
 	partition, afterKey, err := parseKeyCursor(query.Get("cursor"), len(current.Partitions))
+	if query.Get("cursor") == "" {
+		err = s.node.BeginScan(request.Context())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,8 @@ type Cursor struct {
 	AfterKey []byte `json:"after_key"`
 	// EndPartition is the first partition beyond the range.
 	EndPartition clustermap.PartitionID `json:"end_partition"`
+	// IsContinuation is set in every cursor that ReadPage returns.
+	IsContinuation bool `json:"continuation,omitempty"`
 }
 
 // IsDone reports whether the whole range has been read.
@@ -35,6 +37,12 @@ type Page struct {
 // ReadPage reads the records that follow cursor from their voters, until it has
 // filled a batch or the range ends. It moves no record.
 func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, error) {
+	if !cursor.IsContinuation {
+		if err := source.BeginScan(ctx); err != nil {
+			return Page{}, err
+		}
+		cursor.IsContinuation = true
+	}
 	builder := pageBuilder{page: Page{Next: cursor}}
 	for next := &builder.page.Next; !next.IsDone() && len(builder.page.Batches) == 0; {
 		scanned, err := source.Scan(ctx, next.Partition, string(next.AfterKey), node.ScanOptions{WithValues: true})

@@ -138,6 +138,11 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 	if cursor >= partitionCount {
 		return nil, 0, errInvalidCursor
 	}
+	if cursor == 0 {
+		if err := s.node.BeginScan(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
 	var keys []string
 	end, keyBytes := min(cursor+maxPartitions, partitionCount), 0
 	for batchSize := uint64(1); cursor < end && int64(len(keys)) < options.count && keyBytes <= s.config.MaxOutputBytes; {

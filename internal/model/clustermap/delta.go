@@ -15,6 +15,9 @@ type Delta struct {
 	// Members lists the changed members and, in ascending order, the new ones.
 	Members    []Member
 	Partitions []PartitionChange
+	// Logs lists the new and the changed owner logs.
+	Logs        []Log
+	RemovedLogs []LogID
 	// Settings replaces the settings, unless it is nil.
 	Settings *Settings
 	// EndsRestore clears Settings.AwaitedBackup. Only deltas of format 2 have it.
@@ -56,6 +59,7 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 			return nil, fmt.Errorf("delta reuses incarnation %d", member.Incarnation)
 		}
 	}
+	next.applyLogChanges(delta)
 	next.Partitions = slices.Clone(m.Partitions)
 	changed := newInterner()
 	for index := range delta.Partitions {

@@ -20,6 +20,9 @@ func (s *Settings) Code(c *wire.Codec) {
 	s.Inherited.Code(c)
 	wire.Uint(c, &s.ConfiguredEpoch)
 	wire.Int(c, &s.FormerLeaseDuration)
+	if c.Version() >= 4 {
+		wire.Uint(c, &s.LogEpoch)
+	}
 }
 
 // decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,
@@ -77,6 +80,9 @@ func (m *Map) Code(c *wire.Codec) {
 		lists.codePartition(c, &fields)
 		*partition = decoded.internPartition(&fields)
 	})
+	if c.Version() >= 4 {
+		wire.Slice(c, &m.Logs, wire.Struct)
+	}
 	if len(m.Partitions) == 0 || len(m.Partitions) != int(m.Settings.PartitionCount) {
 		c.Fail("map has %d partitions, expected %d", len(m.Partitions), m.Settings.PartitionCount)
 	}
@@ -90,5 +96,9 @@ func (d *Delta) Code(c *wire.Codec) {
 	wire.Slice(c, &d.Partitions, new(changeCodec).codeChange)
 	if c.Version() >= 3 {
 		wire.Optional(c, &d.Settings)
+	}
+	if c.Version() >= 4 {
+		wire.Slice(c, &d.Logs, wire.Struct)
+		wire.Slice(c, &d.RemovedLogs, wire.Struct)
 	}
 }

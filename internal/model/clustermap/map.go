@@ -47,6 +47,8 @@ type Settings struct {
 	ConfiguredEpoch       uint64
 	// FormerLeaseDuration is not 0 while leases of a longer, earlier duration may be valid.
 	FormerLeaseDuration time.Duration
+	// LogEpoch is the epoch since which the map may list owner logs, or 0 (L1).
+	LogEpoch uint64
 }
 
 // Member is one incarnation of a node.
@@ -121,6 +123,8 @@ type Map struct {
 	// Members is sorted by incarnation.
 	Members    []Member
 	Partitions []*Partition
+	// Logs is sorted by ID.
+	Logs []Log
 }
 
 // New returns the map of epoch 0, with no members and no placement.
@@ -187,6 +191,14 @@ func (m *Map) IsMember(incarnation Incarnation) bool {
 // HasReplica reports whether incarnation holds one of replicas.
 func HasReplica(replicas []Replica, incarnation Incarnation) bool {
 	return slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Incarnation == incarnation })
+}
+
+// FindNewestVoter returns one voter that stands for all of those of p, or 0.
+func (p *Partition) FindNewestVoter() (newest Incarnation) {
+	for index := range p.Voters {
+		newest = max(newest, p.Voters[index].Incarnation)
+	}
+	return newest
 }
 
 // WriteQuorumSize returns the size of a majority of voterCount replicas.

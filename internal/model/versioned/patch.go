@@ -45,6 +45,22 @@ func NewPatch(base *Copy, value string, edits Edits) Patch {
 	return Patch{Base: base.Version, BaseChecksum: ComputeChecksum(base.Value), Checksum: ComputeChecksum(value), Edits: edits}
 }
 
+// MakePatch returns the patch from base to copied, or the zero Patch if its edits would
+// exceed about maxEditBytes. align, if not nil, returns the hint for DiffAligned.
+func MakePatch(base, copied *Copy, align func(base, value string) (int, int), maxEditBytes int) Patch {
+	var baseOffset, valueOffset int
+	if align != nil {
+		baseOffset, valueOffset = align(base.Value, copied.Value)
+	}
+	edits, isShort := DiffAligned(base.Value, copied.Value, baseOffset, valueOffset, maxEditBytes)
+	if !isShort {
+		return Patch{}
+	}
+	patch := NewPatch(base, copied.Value, edits)
+	patch.KeptLogBytes = copied.Log.CountKeptBytes(&base.Log)
+	return patch
+}
+
 // IsZero reports whether there is no patch.
 func (p *Patch) IsZero() bool { return p.Base == Version{} }
 
@@ -146,6 +162,17 @@ func (p *Patch) TrimCopy(copied Copy) Copy {
 		copied.Value, copied.Log.Data = "", copied.Log.Data[p.KeptLogBytes:]
 	}
 	return copied
+}
+
+// RestoreCopy is the inverse of TrimCopy.
+func (p *Patch) RestoreCopy(base *Copy, trimmed Copy) (Copy, error) {
+	if p.IsZero() {
+		return trimmed, nil
+	}
+	var valueErr, logErr error
+	trimmed.Value, valueErr = ApplyEdits(base.Value, []Edits{p.Edits}, p.Checksum)
+	trimmed.Log.Data, logErr = ApplyLogEdits(base.Log.Data, []LogEdit{{p.KeptLogBytes, trimmed.Log.Data}})
+	return trimmed, errors.Join(valueErr, logErr)
 }
 
 // ApplyEdits applies a chain to base, oldest first, and requires the result to

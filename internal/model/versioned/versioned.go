@@ -121,6 +121,23 @@ type Copy struct {
 	Log Log
 }
 
+// CountBytes returns the size of the contents of the copy.
+func (copied *Copy) CountBytes() int {
+	return len(copied.Value) + len(copied.Metadata) + len(copied.Log.Data)
+}
+
+// Source says how an owner obtained the copy that its next write follows.
+type Source uint8
+
+const (
+	// Committed is a copy that this owner or the previous one has committed.
+	Committed Source = iota
+	// Loaded is the highest copy in a read quorum, which may not have committed (R4).
+	Loaded
+	// Recovered is the result of a load whose grant had entries of an owner log (L11).
+	Recovered
+)
+
 // Code implements wire.Codable.
 func (copied *Copy) Code(c *wire.Codec) {
 	copied.Header.Code(c)

@@ -20,6 +20,7 @@ const (
 	FirstMembershipKind  Kind = 1
 	FirstCoreKind        Kind = 40
 	FirstReplicationKind Kind = 48
+	FirstOwnerLogKind    Kind = 88
 	FirstOwnershipKind   Kind = 96
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -16,6 +17,7 @@ type Config struct {
 	Membership  membership.Config
 	Replication replication.Config
 	Ownership   ownership.Config
+	OwnerLog    ownerlog.Config
 	// Logger receives changes of incarnation and of paths to peers. Nil
 	// discards them.
 	Logger *slog.Logger
@@ -35,6 +37,7 @@ func DefaultConfig() Config {
 		Membership:       membership.DefaultConfig(),
 		Replication:      replication.DefaultConfig(),
 		Ownership:        ownership.DefaultConfig(),
+		OwnerLog:         ownerlog.DefaultConfig(),
 		MaxDeferredBytes: 32 << 20,
 		DeferTimeout:     time.Second,
 	}
@@ -46,6 +49,7 @@ func (c *Config) validate() error {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.Ownership.Logger, c.Replication.AlignValues = c.Logger, record.AlignQueues
+	c.OwnerLog.AlignValues = record.AlignQueues
 	c.Ownership.MaxClockDrift = c.Membership.MaxClockDrift
 	if c.MaxDeferredBytes <= 0 || c.DeferTimeout <= 0 {
 		return fmt.Errorf("MaxDeferredBytes is %d and DeferTimeout %v, expected positive values",

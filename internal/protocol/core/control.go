@@ -24,6 +24,7 @@ type controlPlane struct {
 	isLeaveCalled bool
 
 	syncReports mailbox[syncReport]
+	logReport   atomic.Pointer[logReport]
 	mapRequest  atomic.Pointer[mapRequest]
 	diskFailed  atomic.Pointer[bool]
 
@@ -77,6 +78,9 @@ func (c *Core) TickMembership() {
 		if report.self == c.announced.Load().self {
 			control.layer.ReportSync(report.partition, report.number, report.isBlocked)
 		}
+	}
+	if logs := control.logReport.Load(); logs != nil && logs.self == c.announced.Load().self {
+		control.layer.ReportLogs(logs.report)
 	}
 	c.advanceDrain()
 	c.updateExitWatcher()

@@ -4,13 +4,13 @@
 //
 // # Locks
 //
-// Three mutexes guard the state machines: one for membership, one for
-// ownership together with the replication client, and one for the voter. No
+// Four mutexes guard the state machines: one for membership, one for ownership together
+// with its side of replication, one for the voter, and one for the holder of owner logs. No
 // goroutine holds two of them at once. A layer that has something for a layer
 // under another mutex publishes it in an atomic or a mailbox, and the other
 // layer's next tick collects it. So a lease never waits for data traffic.
 //
-// The order is: install mutex, then one of the three, then the leaf mutexes of
+// The order is: install mutex, then one of the four, then the leaf mutexes of
 // the epoch gate, the mailboxes, the monitor and the Host.
 package core
 
@@ -44,6 +44,9 @@ type Core struct {
 	control controlPlane
 	owner   ownerPlane
 	voter   voterPlane
+	holder  holderPlane
+
+	purgeTickets purgeTickets
 
 	// announced is membership's newest map, and installed the newest that the
 	// data layers have. Neither is nil.
@@ -65,9 +68,13 @@ type Core struct {
 	isClosed  atomic.Bool
 }
 
-// New starts a node on its replica store and its membership log, which held
-// storedEntries when it was opened.
-func New(config Config, host Host, store replication.Store, writer membership.LogWriter, storedEntries [][]byte) (*Core, error) {
+// Stored is what a node's logs held when they were opened.
+type Stored struct {
+	MembershipEntries, HolderWrites [][]byte
+}
+
+// New starts a node on its replica store and its logs.
+func New(config Config, host Host, store replication.Store, writer membership.LogWriter, stored Stored) (*Core, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -80,7 +87,10 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 	c.announced.Store(initial)
 	c.installed.Store(&view{announcement: initial})
 
-	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, writer, storedEntries)
+	if err := c.startHolder(stored.HolderWrites); err != nil {
+		return nil, err
+	}
+	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, writer, stored.MembershipEntries)
 	if err != nil {
 		return nil, fmt.Errorf("start membership: %w", err)
 	}
@@ -95,7 +105,7 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 func (c *Core) TickData() {
 	c.installAnnouncedMap()
 	now := c.host.Now().Monotonic
-	syncDelay := c.tickVoter(now)
+	syncDelay := max(c.tickVoter(now), c.tickHolder(now))
 	c.tickOwner(now)
 	c.gate.dropExpired(now-c.config.DeferTimeout, &c.counters)
 	c.monitor.TickData(syncDelay)
@@ -113,14 +123,15 @@ func (c *Core) Self() clustermap.Incarnation { return c.installed.Load().self }
 // IsReady reports whether the node is a member with a valid lease and cluster time,
 // is not draining, and every partition has a home and voters. After a restart it also
 // waits until the node's former copies are on two other disks, or again on its
-// own, and likewise its Raft log, so that an operator who replaces disks in turn
+// own, and likewise its Raft and owner logs, so that an operator who replaces disks in turn
 // loses nothing.
 func (c *Core) IsReady() bool { return c.HasLease() && c.IsReadyExceptForLease() }
 
 // IsReadyExceptForLease is for a node that serves without a leader, by confirming its reads.
 func (c *Core) IsReadyExceptForLease() bool {
 	installed := c.installed.Load()
-	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.isDraining.Load() && c.Now().IsSynchronized()
+	return installed.isPlaced && installed.isRestored && !c.lacksCoordinatorLog.Load() && !c.holder.status.Load().HasDoubtfulCopy &&
+		!c.isDraining.Load() && c.Now().IsSynchronized()
 }
 
 // HasLease reports whether the incarnation that Self returns may read locally.
@@ -135,6 +146,7 @@ func (c *Core) Close() {
 	}
 	last := &view{announcement: &announcement{clusterMap: c.Map()}}
 	c.installInVoter(last)
+	c.installInHolder(last)
 	c.installInOwner(last)
 	c.installed.Store(last)
 }

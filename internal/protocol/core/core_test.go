@@ -65,7 +65,7 @@ func newTestNode(t testing.TB) *testNode {
 	settings := clustermap.Settings{ClusterID: "test", PartitionCount: 2, InitialNodeCount: 1, FirstHomeTerm: 1}
 	require.NoError(t, membership.CreateCluster(*identity, settings, nil, n))
 	var err error
-	n.Core, err = New(config, n, n.store, n, n.entries)
+	n.Core, err = New(config, n, n.store, n, Stored{MembershipEntries: n.entries})
 	require.NoError(t, err)
 	return n
 }
@@ -250,7 +250,7 @@ func TestConcurrentUse(t *testing.T) {
 func TestInvalidConfig(t *testing.T) {
 	config := DefaultConfig()
 	config.Membership.Health.PeerTimeout = 0
-	_, err := New(config, nil, nil, nil, nil)
+	_, err := New(config, nil, nil, nil, Stored{})
 	require.ErrorContains(t, err, "PeerTimeout 0s")
 }
 

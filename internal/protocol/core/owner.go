@@ -17,9 +17,12 @@ import (
 type ownerPlane struct {
 	mutex sync.Mutex
 	endpoint
-	// layer and client are nil while the node is not a member.
+	// layer, client and logs are nil while the node is not a member.
 	layer  *ownership.Layer
 	client *replication.Client
+	logs   *logLayers
+	// batchSendAt is when the open batch of the owner log is due, or 0 if there is none.
+	batchSendAt atomic.Int64
 	// published is layer, for lock-free reads, or nil until the cluster is restored.
 	published atomic.Pointer[ownership.Layer]
 	// isBacklogged and isOverloaded are the layer's latest answers.
@@ -36,14 +39,17 @@ type ownerPlane struct {
 
 func (p *ownerPlane) receive(header wire.Header, message wire.Message) bool {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	if !p.admit(header) {
 		return false
 	}
 	p.sender = clustermap.Incarnation(header.From)
-	if header.Kind >= wire.FirstOwnershipKind {
+	switch {
+	case header.Kind >= wire.FirstOwnershipKind:
 		p.layer.Receive(p.sender, message)
-	} else {
+	case header.Kind >= wire.FirstOwnerLogKind:
+		p.receiveLogMessage(message)
+	default:
 		p.client.Receive(p.sender, message)
 	}
 	p.sender = 0
@@ -59,7 +65,7 @@ func (p *ownerPlane) publishBacklog() {
 func (c *Core) tickOwner(now time.Duration) {
 	owner := &c.owner
 	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
+	defer owner.unlock()
 	if owner.layer != nil {
 		for _, key := range c.voter.expiryHints.takeFirst(owner.layer.CountFreeHintSlots()) {
 			owner.layer.ExpireRecord(key)
@@ -68,6 +74,7 @@ func (c *Core) tickOwner(now time.Duration) {
 		owner.scannedKeys = nil
 		owner.client.Tick()
 		owner.layer.Tick()
+		c.tickLogs(now)
 	}
 	owner.isOverloaded.Store(owner.layer != nil && owner.layer.IsOverloaded())
 	owner.publishBacklog()
@@ -83,11 +90,13 @@ func (c *Core) tickOwner(now time.Duration) {
 func (c *Core) installInOwner(next *view) {
 	owner := &c.owner
 	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
+	defer owner.unlock()
 	if owner.layer != nil && next.self == owner.getSelf() {
 		awaitedRestore := owner.awaitsRestore()
 		owner.view = next
 		owner.client.InstallMap(next.clusterMap)
+		owner.logs.installMap(next.clusterMap)
+		owner.logs.recovery.AddTails(c.holder.status.Load().Tails)
 		owner.layer.InstallMap(next.clusterMap)
 		if awaitedRestore && !owner.awaitsRestore() {
 			owner.published.Store(owner.layer)
@@ -98,11 +107,12 @@ func (c *Core) installInOwner(next *view) {
 	if owner.layer != nil {
 		// M5: no record of an incarnation outlives it.
 		owner.published.Store(nil)
+		owner.logs.close()
 		for _, request := range owner.layer.Close() {
 			c.addWaitingRequest(request)
 		}
 		owner.client.Close()
-		owner.view, owner.layer, owner.client = nil, nil, nil
+		owner.view, owner.layer, owner.client, owner.logs = nil, nil, nil, nil
 	}
 	if c.isClosed.Load() {
 		owner.process.EndAllUnverified(clientapi.Closed)
@@ -118,10 +128,12 @@ func (c *Core) installInOwner(next *view) {
 func (c *Core) startOwner(first *view) {
 	owner := &c.owner
 	owner.view = first
-	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, &clientHost{c.host, flowControl{c, &owner.endpoint}})
+	sender := &clientHost{c.host, flowControl{c, &owner.endpoint}}
+	owner.client = replication.NewClient(c.config.Replication, first.self, first.clusterMap, sender)
+	owner.logs = c.newLogLayers(first, sender, owner.client)
 	host := &ownershipHost{c.host, flowControl{c, &owner.endpoint}, first.self}
-	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.client, &owner.process)
-	owner.client.SetListener(owner.layer)
+	owner.layer = ownership.New(c.config.Ownership, first.self, first.clusterMap, host, owner.logs.writer, owner.logs.tails, &owner.process)
+	owner.logs.writer.Listener = owner.layer
 	if c.isDraining.Load() {
 		owner.layer.Drain(0)
 	}

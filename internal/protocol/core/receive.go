@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -50,6 +51,8 @@ func newMessage(kind wire.Kind) wire.Message {
 	switch {
 	case kind >= wire.FirstOwnershipKind:
 		return ownership.NewMessage(kind)
+	case kind >= wire.FirstOwnerLogKind:
+		return ownerlog.NewMessage(kind)
 	case kind >= wire.FirstReplicationKind:
 		return replication.NewMessage(kind)
 	case kind >= wire.FirstCoreKind:
@@ -154,9 +157,12 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 // the sender's.
 func (c *Core) deliver(header wire.Header, message wire.Message) {
 	var isAdmitted bool
-	if replication.IsVoterKind(header.Kind) {
+	switch {
+	case replication.IsVoterKind(header.Kind):
 		isAdmitted = c.voter.receive(header, message)
-	} else {
+	case ownerlog.IsHolderKind(header.Kind):
+		isAdmitted = c.holder.receive(header, message)
+	default:
 		isAdmitted = c.owner.receive(header, message)
 	}
 	if !isAdmitted {

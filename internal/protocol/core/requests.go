@@ -22,7 +22,7 @@ var (
 func (c *Core) Submit(request *ownership.Request) {
 	request.ConfirmRead = request.ConfirmRead || c.config.Ownership.ConfirmReads
 	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
+	defer c.owner.unlock()
 	if request.RequestID != "" {
 		c.owner.process.TrackRequestID(request, c.host.Now())
 	}
@@ -72,7 +72,7 @@ func (p *ownerPlane) failWaitingRequest(request *ownership.Request) {
 func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 	owner := &c.owner
 	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
+	defer owner.unlock()
 	if owner.layer != nil {
 		return owner.layer.Detach(key, token)
 	}
@@ -83,7 +83,7 @@ func (c *Core) Detach(key string, token uint64) (hadHandle bool) {
 func (c *Core) Cancel(request *ownership.Request) {
 	owner := &c.owner
 	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
+	defer owner.unlock()
 	if owner.waiting.remove(request) {
 		owner.failWaitingRequest(request)
 	} else if owner.layer != nil {

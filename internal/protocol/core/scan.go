@@ -32,7 +32,7 @@ type pageScan struct {
 // and moves no record. The page has no Doubtful entries. done must not block or call the Core.
 func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options replication.ScanOptions, timeout time.Duration, done func(replication.ScanPage, error)) {
 	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
+	defer c.owner.unlock()
 	if c.owner.client == nil || c.owner.awaitsRestore() {
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return

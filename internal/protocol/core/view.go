@@ -103,6 +103,7 @@ func (c *Core) installAnnouncedMap() {
 	startedAt := c.host.Now().Monotonic
 	c.monitor.InstallMap(announced.clusterMap, announced.self)
 	next := newView(announced, previous, c.monitor)
+	c.installInHolder(next)
 	c.installInVoter(next)
 	c.installInOwner(next)
 	// Later frames wait for the mutex until next is published, so they do not

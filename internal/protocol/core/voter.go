@@ -150,4 +150,10 @@ func (h *voterHost) ReportSync(partition clustermap.PartitionID, number uint64, 
 	h.core.control.syncReports.put(syncReport{h.core.voter.getSelf(), partition, number, isBlocked})
 }
 
+func (h *voterHost) RequestBarrier() uint64 { return h.core.purgeTickets.issued.Add(1) }
+
+func (h *voterHost) HasPassedBarrier(ticket uint64) bool {
+	return h.core.purgeTickets.passed.Load() >= ticket
+}
+
 func (h *voterHost) ExpireRecord(key string) bool { return h.core.voter.expiryHints.put(key) }

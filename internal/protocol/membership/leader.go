@@ -18,6 +18,7 @@ type leader struct {
 	layer       *Layer
 	coordinator *coordinator
 	planner     *placement.Planner
+	logPlanner  *placement.LogPlanner
 	leases      *leaseTable
 	rounds      roundQueue
 	joiners     map[string]*joiner
@@ -42,6 +43,7 @@ func newLeader(c *coordinator) *leader {
 		layer:              l,
 		coordinator:        c,
 		planner:            placement.NewPlanner(l.config.Placement),
+		logPlanner:         placement.NewLogPlanner(l.config.Placement),
 		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
 		backoffs:           map[string]rejoinBackoff{},
@@ -126,7 +128,7 @@ func (d *leader) proposeMapChange() {
 	for _, entry := range d.coordinator.state.Coordinators.Current {
 		input.Coordinators = append(input.Coordinators, entry.Name)
 	}
-	delta := d.addSettingsChange(d.planner.Plan(current, input))
+	delta := d.logPlanner.Plan(current, d.addSettingsChange(d.planner.Plan(current, input)), input)
 	if delta == nil {
 		return
 	}

@@ -138,6 +138,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.time.update(request, grant.receivedAt)
 	d.inheritAvailability(request)
 	entry.unreachable, entry.awaitsFirstRenewal = request.Health.Unreachable, false
+	d.logPlanner.RecordReport(request.Incarnation, &request.Logs)
 	for _, report := range request.Reports {
 		if int(report.Partition) < len(current.Partitions) {
 			d.planner.RecordSync(current, request.Incarnation, report.Partition, report.ConfigNumber, report.Blocked)

@@ -48,6 +48,7 @@ type member struct {
 	assessment health.Assessment
 	// reports is sorted by partition.
 	reports []syncReport
+	logs    clustermap.LogReport
 	time    timeEstimate
 }
 
@@ -155,7 +156,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
-		Reports: m.reports, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
+		Reports: m.reports, Logs: m.logs, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
 	}
 	if request.Time.IsSynchronized && l.maps.current != nil {
 		request.AvailableSince, request.Epoch = l.reportAvailability(request.Time.Estimate), l.maps.current.Epoch
@@ -274,6 +275,9 @@ func (l *Layer) ReportSync(partition clustermap.PartitionID, number uint64, bloc
 	}
 	l.expediteRenewal()
 }
+
+// ReportLogs replaces what this incarnation's renewals say about owner logs.
+func (l *Layer) ReportLogs(report clustermap.LogReport) { l.member.logs = report }
 
 // Drain asks the leader to move this node's homes, replicas and coordinator
 // role to other nodes (M9).

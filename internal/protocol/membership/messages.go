@@ -195,6 +195,7 @@ type leaseRequest struct {
 	// Leaving says that the member has relinquished its lease for good (M9).
 	Leaving bool
 	Reports []syncReport
+	Logs    clustermap.LogReport
 	Health  health.Report
 	Time    timeReport
 	// AvailableSince is as in leaseReply, as far as the member knows from the map of Epoch (N6).
@@ -213,6 +214,9 @@ func (m *leaseRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.Leaving)
 	wire.Slice(c, &m.Health.Unreachable, wire.Uint)
 	wire.Slice(c, &m.Reports, wire.Struct)
+	if c.Version() >= 4 {
+		m.Logs.Code(c)
+	}
 	m.Health.Code(c)
 	m.Time.Code(c)
 	if c.Version() >= 4 {

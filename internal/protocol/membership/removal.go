@@ -141,15 +141,23 @@ func (d *leader) listLostDisks() []string {
 	return names
 }
 
-// inspectReplicas reports whether the node of request is an expelled voter whose disk is
-// not marked as lost, and whether it became a voter after the request was made.
+// inspectReplicas reports whether the node of request is an expelled voter or holder whose disk is
+// not marked as lost, and whether it became one after the request was made.
 func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasReplica, hasReturned bool) {
+	inspect := func(replica clustermap.Replica) {
+		if replica.Name == request.Name && !replica.DiskLost {
+			hasReplica = hasReplica || !current.IsMember(replica.Incarnation)
+			hasReturned = hasReturned || replica.Incarnation > request.LastIncarnation
+		}
+	}
 	for _, partition := range current.Partitions {
 		for _, replica := range partition.Voters {
-			if replica.Name == request.Name && !replica.DiskLost {
-				hasReplica = hasReplica || !current.IsMember(replica.Incarnation)
-				hasReturned = hasReturned || replica.Incarnation > request.LastIncarnation
-			}
+			inspect(replica)
+		}
+	}
+	for _, log := range current.Logs {
+		for _, holder := range log.Holders {
+			inspect(holder.Replica)
 		}
 	}
 	return hasReplica, hasReturned

@@ -120,15 +120,15 @@ func (l *Layer) admitLocalTasks(o *origin) bool {
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.
-func getVoterGroup(partition *clustermap.Partition) (peers admission.Peers) {
-	for index := range partition.Voters {
-		peers[0] = max(peers[0], partition.Voters[index].Incarnation)
-	}
-	return peers
+func getVoterGroup(partition *clustermap.Partition) admission.Peers {
+	return admission.Peers{partition.FindNewestVoter()}
 }
 
 // findBlockingVoters returns congested voters without which key has no write quorum.
 func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlocked bool) {
+	if l.replicator.IsLogging() {
+		return congested, false
+	}
 	voters := l.findPartition(key).Voters
 	promptCount := len(voters)
 	for index := range voters {
@@ -216,7 +216,7 @@ func (l *Layer) startCommit(p *pipeline) bool {
 		l.giveUpRecord(e)
 		return false
 	case p.isLoading:
-		l.replicator.Load(e.key, e.sequence)
+		l.replicator.Load(e.key, e.sequence, p.grantedEntries)
 	default:
 		l.advancePipeline(e)
 	}

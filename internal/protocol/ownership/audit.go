@@ -30,7 +30,7 @@ func (h *home) auditDirectories() {
 	for key, listed := range d.listings.all() {
 		if h.clusterMap.IsMember(listed.owner) {
 			claims[listed.owner] = append(claims[listed.owner], listed.makeClaim(key))
-		} else {
+		} else if !h.awaitsTail(d, listed.owner) {
 			d.removeListing(key)
 		}
 	}

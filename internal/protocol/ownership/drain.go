@@ -85,7 +85,7 @@ func (l *Layer) tickDrain() {
 			l.drain.addToken(e.handle)
 			l.revokeHandle(e, clientapi.Drained)
 		}
-		if l.drain.isAbrupt && e.pipeline == nil {
+		if l.drain.isAbrupt && e.pipeline == nil && !l.replicator.Flush(e.key) {
 			released = append(released, l.releaseEntry(e))
 			continue
 		}
@@ -94,9 +94,9 @@ func (l *Layer) tickDrain() {
 		if remaining > 0 {
 			continue
 		}
-		if e.pipeline == nil {
+		if e.pipeline == nil && !l.replicator.Flush(e.key) {
 			released = append(released, l.releaseEntry(e))
-		} else if e.hasCommitted() && e.pipeline.transfer == nil {
+		} else if e.hasCommitted() && l.startPipeline(e).transfer == nil {
 			l.stopServing(e)
 			l.advancePipeline(e)
 		}

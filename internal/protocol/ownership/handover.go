@@ -68,8 +68,14 @@ func (l *Layer) stopServing(e *entry) {
 }
 
 // giveUpRecord hands the record over, or else releases it. If its writes have
-// not committed, the next owner must load it (O4).
+// not committed, the next owner must load it (O4). A dirty record stays until its flush,
+// because no home would ask a member for its log (L5).
 func (l *Layer) giveUpRecord(e *entry) {
+	if l.replicator.Flush(e.key) {
+		l.stopServing(e)
+		e.pipeline.abandonAt = l.now.Monotonic
+		return
+	}
 	message, committed, isIdle := e.pipeline.transfer, e.getCommitted(), e.pipeline.isIdle()
 	l.removeEntry(e)
 	switch {

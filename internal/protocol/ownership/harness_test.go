@@ -93,7 +93,7 @@ func (c *testCluster) startNode(id clustermap.Incarnation, config Config) {
 
 func (c *testCluster) startIncarnation(id clustermap.Incarnation, config Config, process *Process) {
 	node := &testNode{cluster: c, hasLease: true}
-	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, process)
+	node.Layer = New(config, id, c.clusterMap, testHost{node, id}, testReplicator{node}, noTails{}, process)
 	c.nodes[id] = node
 }
 
@@ -131,7 +131,15 @@ func (r testReplicator) enqueue(key string, sequence uint64, accept func()) {
 	})
 }
 
-func (r testReplicator) Overwrite(key string, _, copied versioned.Copy) int {
+type noTails struct{}
+
+func (noTails) AwaitsTail(clustermap.Incarnation, clustermap.PartitionID) bool { return false }
+func (noTails) EncodeEntries(string) string                                    { return "" }
+
+func (testReplicator) IsLogging() bool   { return false }
+func (testReplicator) Flush(string) bool { return false }
+
+func (r testReplicator) Commit(key string, _, copied versioned.Copy, _ versioned.Source) int {
 	r.enqueue(key, copied.Version.Sequence, func() {
 		r.node.cluster.stored[key] = copied
 		r.node.OnCommitted(key, copied.Version)
@@ -139,7 +147,7 @@ func (r testReplicator) Overwrite(key string, _, copied versioned.Copy) int {
 	return len(copied.Value)
 }
 
-func (r testReplicator) Load(key string, sequence uint64) {
+func (r testReplicator) Load(key string, sequence uint64, _ string) {
 	r.enqueue(key, sequence, func() {
 		copied, found := r.node.cluster.stored[key]
 		r.node.OnLoaded(key, sequence, copied, found)

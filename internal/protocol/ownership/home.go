@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // other roles only by messages.
 type home struct {
 	*nodeState
+	tails           Tails
 	directories     map[clustermap.PartitionID]*directory
 	transfers       indexedSet[*pendingTransfer]
 	queuedBytes     int
@@ -23,9 +25,10 @@ type home struct {
 	rebuildStartedAt time.Duration
 }
 
-func newHome(node *nodeState) *home {
+func newHome(node *nodeState, tails Tails) *home {
 	return &home{
 		nodeState:    node,
+		tails:        tails,
 		directories:  map[clustermap.PartitionID]*directory{},
 		lastLookupID: map[clustermap.Incarnation]uint64{},
 		auditor:      auditor{lastRunAt: node.host.Now().Monotonic},
@@ -44,6 +47,7 @@ func (h *home) addStats(stats *Stats) {
 
 // directory is the home's state for one partition, in one home term (O1).
 type directory struct {
+	partition   clustermap.PartitionID
 	term        uint64
 	lastCounter uint64
 	listings    listingTable
@@ -52,6 +56,8 @@ type directory struct {
 	// unreported maps each member that has yet to finish its report to the
 	// index of its next page. The rebuild is complete when it is empty (O8).
 	unreported map[clustermap.Incarnation]uint32
+	// unlistedOwners were expelled without a finished report, so their logs may have any key (L10).
+	unlistedOwners []clustermap.Incarnation
 }
 
 // lookupQueue is the state of a key that cannot be served at once.
@@ -107,6 +113,8 @@ type pendingTransfer struct {
 	owner     clustermap.Incarnation
 	message   transfer
 	timer     retryTimer
+	// isReleased is set while the grant that ends the transfer waits for a tail (L10).
+	isReleased bool
 }
 
 // findDirectory returns the directory of key, or nil if this node is not its home.
@@ -126,16 +134,18 @@ func (h *home) handleLookup(from clustermap.Incarnation, message *lookup) {
 		return
 	}
 	request := waitingLookup{from: from, message: message, expiresAt: h.now.Monotonic + message.Timeout}
-	if d.queues[message.Key] == nil && d.isResolved(message.Key) {
+	if d.queues[message.Key] == nil && h.isResolved(d, message.Key) {
 		h.serveLookup(d, request)
 		return
 	}
 	h.enqueueLookup(d, request)
 }
 
-// isResolved reports whether the directory knows if key has an owner (O8).
-func (d *directory) isResolved(key string) bool {
-	return len(d.unreported) == 0 || d.listings.get(key).owner != 0
+// isResolved reports whether the directory knows if key has an owner (O8), and if it has
+// none, whether it may be granted.
+func (h *home) isResolved(d *directory, key string) bool {
+	owner := d.listings.get(key).owner
+	return h.clusterMap.IsMember(owner) || (owner != 0 || len(d.unreported) == 0) && !h.awaitsTail(d, owner)
 }
 
 func (d *directory) getQueue(key string) *lookupQueue {
@@ -171,7 +181,7 @@ func (h *home) enqueueLookup(d *directory, request waitingLookup) {
 // serveQueue serves the lookups that wait for key, until one needs a transfer.
 func (h *home) serveQueue(d *directory, key string) {
 	queue := d.queues[key]
-	if queue == nil || !d.isResolved(key) {
+	if queue == nil || !h.isResolved(d, key) {
 		return
 	}
 	for queue.transfer == nil && len(queue.waiting) > 0 {
@@ -199,7 +209,7 @@ func (h *home) serveLookup(d *directory, request waitingLookup) {
 	case current.owner == 0:
 		sequence := d.allocateSequence()
 		d.listings.put(message.Key, listing{owner: request.from, sequence: sequence, lookupID: message.ID})
-		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictGranted, Sequence: sequence})
+		h.sendGrant(received, message.Key, sequence)
 	case message.Purpose == purposeForward && h.host.IsCongested(current.owner):
 		h.sendAnswer(received, answer{Key: message.Key, Verdict: verdictOverloaded})
 	case message.Purpose == purposeForward:
@@ -230,7 +240,7 @@ func (h *home) sendTransfer(pending *pendingTransfer) {
 
 func (h *home) retransmitTransfers() {
 	for _, pending := range h.transfers {
-		if pending.timer.isDue(h.now.Monotonic, h.host, pending.owner) {
+		if !pending.isReleased && pending.timer.isDue(h.now.Monotonic, h.host, pending.owner) {
 			h.sendTransfer(pending)
 		}
 	}
@@ -256,6 +266,10 @@ func (d *directory) findTransfer(key string) *pendingTransfer {
 // finishTransfer applies the owner's answer, which was the attempt's hop number hops.
 func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, refused refusal, hops uint8) {
 	d, key, sequence := pending.directory, pending.message.Claim.Key, pending.message.NewSequence
+	if result == transferReleased && h.awaitsTail(d, pending.owner) {
+		pending.isReleased = true
+		return
+	}
 	received := pending.message.Attempt
 	received.Hops = hops
 	if result != transferRefused {
@@ -265,21 +279,15 @@ func (h *home) finishTransfer(pending *pendingTransfer, result transferResult, r
 	case transferRefused:
 		h.sendAnswer(received, answer{Key: key, Verdict: verdictDenied, Refusal: refused})
 	case transferReleased:
-		h.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence})
+		h.sendGrant(received, key, sequence)
 	}
 	d.queues[key].transfer = nil
 	h.transfers.remove(pending)
 	h.serveQueue(d, key)
 }
 
-// forgetRemovedMembers stops waiting for the members that the map has removed.
+// forgetRemovedMembers stops waiting for the members and logs that the map has removed.
 func (h *home) forgetRemovedMembers() {
-	// The removed owner may have handed over, so only the same requester can
-	// succeed it (O9).
-	h.transfers.visitAll(func(pending *pendingTransfer) {
-		if !h.clusterMap.IsMember(pending.owner) {
-			h.finishTransfer(pending, transferReleased, refusal{}, pending.message.Attempt.Hops)
-		}
-	})
 	h.forgetUnreportedMembers()
+	h.resumeGrants(slices.Sorted(maps.Keys(h.directories)))
 }

@@ -16,6 +16,7 @@
 package ownership
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,12 @@ type Host interface {
 // Replicator commits and loads records. It answers later, through the layer's
 // OnCommitted, OnLoaded, OnConfirmed and OnSuperseded.
 type Replicator interface {
-	Overwrite(key string, base, copied versioned.Copy) (sentBytes int)
-	Load(key string, sequence uint64)
+	Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int)
+	// IsLogging reports whether commits do without the voters.
+	IsLogging() bool
+	// Flush reports whether the voters may lack a commit of key. If so, OnCommitted follows (L5).
+	Flush(key string) (isDirty bool)
+	Load(key string, sequence uint64, entries string)
 	Confirm(key string, sequence, id uint64)
 	Cancel(key string)
 }
@@ -105,7 +110,7 @@ type Layer struct {
 
 // New returns the layer of incarnation self, whose first map is clusterMap. It
 // continues the handles that earlier incarnations have left in process.
-func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, process *Process) *Layer {
+func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, replicator Replicator, tails Tails, process *Process) *Layer {
 	l := &Layer{
 		nodeState:       nodeState{config: config, self: self, clusterMap: clustermap.New(clusterMap.Settings), host: host},
 		replicator:      replicator,
@@ -117,7 +122,7 @@ func New(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map,
 	l.process, l.unverified = process, &process.unverified
 	l.resumeSweep = newResumeSweep(l.unverified, host.Now().Monotonic-process.lastLeaseAt)
 	l.tokenReporter.nodeState, l.scheduler = &l.nodeState, newScheduler(l)
-	l.home, l.eventRouter = newHome(&l.nodeState), newEventRouter(&l.nodeState)
+	l.home, l.eventRouter = newHome(&l.nodeState, tails), newEventRouter(&l.nodeState)
 	l.InstallMap(clusterMap)
 	l.sweeper.lastRunAt = l.now.Monotonic
 	return l
@@ -190,7 +195,9 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 			delete(l.lastRelaySerial, member.Incarnation)
 		}
 	}
-	if len(changed) == 0 && !hasRemovals {
+	// A log whose disks are all lost is removed without a tail.
+	hasRemovedLog := slices.ContainsFunc(previous.ListSealedLogs(), func(log *clustermap.Log) bool { return next.FindLog(log.ID) == nil })
+	if len(changed) == 0 && !hasRemovals && !hasRemovedLog {
 		return
 	}
 	for _, partition := range changed {
@@ -200,7 +207,7 @@ func (l *Layer) InstallMap(next *clustermap.Map) {
 	// anything that could move a record.
 	l.startReports(changed)
 	l.cancelOldTransfers()
-	if hasRemovals {
+	if hasRemovals || hasRemovedLog {
 		l.home.forgetRemovedMembers()
 	}
 	l.restartLookups(hasRemovals)

@@ -91,7 +91,7 @@ func (l *Layer) sweepEntries() {
 			l.sweeper.nextIndex = 0
 		}
 		e := l.entrySet[l.sweeper.nextIndex]
-		isReleased := l.visitEntry(e, minIdleTime)
+		isReleased := l.visitEntry(e, minIdleTime) && !l.replicator.Flush(e.key)
 		if isReleased {
 			released = append(released, l.releaseEntry(e))
 		} else if l.staysAbove(forcedEvictionPercent) {
@@ -150,7 +150,12 @@ func (l *Layer) EvictRecords(keys []string) {
 	}
 	var released []claim
 	for _, key := range keys {
-		if e := l.findEntry(key); e != nil && e.canRelease() {
+		switch e := l.findEntry(key); {
+		case e == nil || !e.canRelease():
+		case l.replicator.Flush(key):
+			l.stopServing(e)
+			l.advancePipeline(e)
+		default:
 			released = append(released, l.releaseEntry(e))
 		}
 	}

@@ -336,6 +336,8 @@ type answer struct {
 	// Outcomes has an encoded outcome for each call that ran. The calls that
 	// follow them in the batch did not run, and never will.
 	Outcomes []string
+	// Entries accompany a grant. See Tails.EncodeEntries.
+	Entries string
 }
 
 func (*answer) Kind() wire.Kind { return kindAnswer }
@@ -350,6 +352,9 @@ func (m *answer) Code(c *wire.Codec) {
 	wire.Int(c, &m.Floor)
 	wire.Uint(c, &m.BatchID)
 	wire.Slice(c, &m.Outcomes, wire.String)
+	if c.Version() >= 4 {
+		wire.String(c, &m.Entries)
+	}
 	if m.Verdict > verdictLocated {
 		c.Fail("answer has verdict %d", m.Verdict)
 	}

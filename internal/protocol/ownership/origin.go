@@ -272,23 +272,24 @@ func (l *Layer) handleAnswer(message *answer) {
 		return
 	}
 	if message.Verdict == verdictGranted {
-		l.handleGrant(o, message.Sequence)
+		l.handleGrant(o, message.Sequence, message.Entries)
 		return
 	}
 	l.handleRefusal(o, message)
 }
 
 // handleGrant takes a record that no owner handed over, and loads it (O4).
-func (l *Layer) handleGrant(o *origin, sequence uint64) {
+func (l *Layer) handleGrant(o *origin, sequence uint64, entries string) {
 	if !l.isCurrentTerm(o.key, sequence) {
 		return
 	}
 	l.stats.Loads++
 	e := l.addEntry(o.key, sequence)
 	l.startPipeline(e).isLoading = true
+	e.pipeline.grantedEntries = entries
 	o.slot.MoveTo(&e.pipeline.slot)
 	if l.admitCommit(e) {
-		l.replicator.Load(e.key, e.sequence)
+		l.replicator.Load(e.key, e.sequence, entries)
 	}
 	o.dissolveForward()
 	l.acceptRecord(o, e)

@@ -55,6 +55,8 @@ type pipeline struct {
 	sentBuffer versioned.Copy
 	// loaded is the result of the load, if there was one.
 	loaded *versioned.Copy
+	// grantedEntries are the entries of sealed logs that the load applies (L11).
+	grantedEntries string
 
 	queued      []job // waiting for the load, cluster time or a turn
 	uncommitted []job // waiting for latest to be sent
@@ -130,12 +132,22 @@ func (p *pipeline) isIdle() bool {
 	return !p.isLoading && !p.isDirty && p.sent == nil && len(p.queued)+len(p.unconfirmed)+len(p.confirming) == 0
 }
 
-// getBase returns the copy that a quorum most probably holds (R11).
+// getBase returns the copy that the next write follows (R11).
 func (p *pipeline) getBase() versioned.Copy {
 	if p.loaded != nil {
 		return *p.loaded
 	}
 	return p.entry.getCommitted()
+}
+
+func (p *pipeline) getBaseSource() versioned.Source {
+	switch {
+	case p.loaded == nil:
+		return versioned.Committed
+	case p.grantedEntries != "":
+		return versioned.Recovered
+	}
+	return versioned.Loaded
 }
 
 // runJob starts j on an entry that is serving.
@@ -216,7 +228,7 @@ func (l *Layer) advancePipeline(e *entry) {
 		p.committing, p.uncommitted = p.uncommitted, p.committing
 		p.outsideChanges.markSent()
 		l.stats.Commits++
-		p.slot.SetBytes(l.replicator.Overwrite(e.key, p.getBase(), *p.sent))
+		p.slot.SetBytes(l.replicator.Commit(e.key, p.getBase(), *p.sent, p.getBaseSource()))
 	}
 	if len(p.unconfirmed) > 0 && len(p.confirming) == 0 {
 		p.confirming, p.unconfirmed, p.confirmID = p.unconfirmed, nil, l.allocateID()
@@ -308,6 +320,11 @@ func (l *Layer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fou
 // OnCommitted publishes the write in flight, and returns its jobs' results.
 func (l *Layer) OnCommitted(key string, version versioned.Version) {
 	p := l.findPipeline(key)
+	if p != nil && p.sent == nil && p.isLeaving {
+		l.advancePipeline(p.entry) // The record waited for this flush (L5).
+		l.admitWaitingWork()
+		return
+	}
 	if p == nil || p.sent == nil || p.sent.Version != version {
 		return
 	}

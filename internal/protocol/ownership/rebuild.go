@@ -29,6 +29,7 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 		return
 	}
 	d := &directory{
+		partition:  id,
 		term:       partition.HomeTerm,
 		queues:     map[string]*lookupQueue{},
 		unreported: map[clustermap.Incarnation]uint32{},
@@ -37,6 +38,9 @@ func (h *home) resetDirectory(id clustermap.PartitionID) {
 		if member := &h.clusterMap.Members[index]; h.mustReport(member, partition) {
 			d.unreported[member.Incarnation] = 0
 		}
+	}
+	for _, log := range h.clusterMap.ListSealedLogs() {
+		d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)
 	}
 	h.directories[id], h.rebuildStartedAt = d, h.now.Monotonic
 }
@@ -88,17 +92,21 @@ func (h *home) markReported(d *directory, member clustermap.Incarnation) {
 		return
 	}
 	d.unreported = nil
+	h.serveQueues(d)
+}
+
+func (h *home) serveQueues(d *directory) {
 	for _, key := range slices.Sorted(maps.Keys(d.queues)) {
 		h.serveQueue(d, key)
 	}
 }
 
 func (h *home) forgetUnreportedMembers() {
-	for _, id := range slices.Sorted(maps.Keys(h.directories)) {
-		d := h.directories[id]
+	for _, d := range h.directories {
 		for member := range d.unreported {
 			if !h.clusterMap.IsMember(member) {
-				h.markReported(d, member)
+				d.unlistedOwners = append(d.unlistedOwners, member)
+				delete(d.unreported, member)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,7 +31,7 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	if len(stalled) > 0 {
 		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
 	}
-	return CheckSoundQuorums(m, names)
+	return cmp.Or(checkLogsSurvive(m, isStopping), CheckSoundQuorums(m, names))
 }
 
 // losesQuorum reports whether replicas include a stopping node and have no live
@@ -48,7 +49,7 @@ func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping ma
 	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(replicas))
 }
 
-// HasDuties reports whether any partition depends on incarnation: as its home,
+// HasDuties reports whether an owner log or a partition depends on incarnation: as its home,
 // a current or next voter, or a disk that its recovery needs (M9).
 func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	member := m.FindMember(incarnation)
@@ -56,7 +57,7 @@ func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 		return false
 	}
 	isOwnDisk := func(replica clustermap.Replica) bool { return replica.Name == member.Name }
-	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
+	return holdsLog(m, member.Name) || slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool {
 		return partition.Home == incarnation || clustermap.HasReplica(partition.Next, incarnation) || slices.ContainsFunc(partition.Voters, isOwnDisk)
 	})
 }

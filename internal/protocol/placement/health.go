@@ -21,6 +21,11 @@ type Health struct {
 	DegradedPartitions int `json:"degraded_partitions"`
 	// UnavailablePartitions have no live write quorum.
 	UnavailablePartitions int `json:"unavailable_partitions"`
+	// Logs counts the owner logs. SealedLogs belong to expelled owners, and BlockedLogs
+	// are those of them that wait for a node.
+	Logs        int `json:"logs"`
+	SealedLogs  int `json:"sealed_logs"`
+	BlockedLogs int `json:"blocked_logs"`
 	// ReconfiguringPartitions are changing their voters. Periodic repairs do not count.
 	ReconfiguringPartitions int `json:"reconfiguring_partitions"`
 	// Waiting is sorted by node name.
@@ -32,7 +37,9 @@ type Health struct {
 type Waiting struct {
 	Node       string                   `json:"node"`
 	Partitions []clustermap.PartitionID `json:"partitions"`
-	Advice     string                   `json:"advice"`
+	// Logs counts the sealed owner logs that have no tail without the node (L8).
+	Logs   int    `json:"logs,omitempty"`
+	Advice string `json:"advice"`
 }
 
 // Diagnose summarizes m.
@@ -45,6 +52,7 @@ func Diagnose(m *clustermap.Map) Health {
 		}
 	}
 	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
+	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), countBlockedLogs(m)
 	hasDrainingVoter := false
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
@@ -60,7 +68,7 @@ func Diagnose(m *clustermap.Map) Health {
 			health.ReconfiguringPartitions++
 		}
 	}
-	health.IsSettled = !hasDrainingVoter && health.DegradedPartitions+health.ReconfiguringPartitions == 0
+	health.IsSettled = !hasDrainingVoter && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0
 	return health
 }
 
@@ -97,6 +105,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 			}
 		}
 	}
+	addAwaitedHolders(m, byNode)
 	var list []Waiting
 	for _, name := range slices.Sorted(maps.Keys(byNode)) {
 		list = append(list, byNode[name])
@@ -107,7 +116,8 @@ func listWaiting(m *clustermap.Map) []Waiting {
 // BlocksRecovery reports whether a recovery has found too few current disks, and
 // the named member's is one of the others (R8).
 func BlocksRecovery(m *clustermap.Map, name string) bool {
-	return slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool { return isBlockingSource(m, partition, name) })
+	return blocksLogRecovery(m, name) ||
+		slices.ContainsFunc(m.Partitions, func(partition *clustermap.Partition) bool { return isBlockingSource(m, partition, name) })
 }
 
 func isBlockingSource(m *clustermap.Map, partition *clustermap.Partition, name string) bool {

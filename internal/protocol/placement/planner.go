@@ -51,6 +51,12 @@ type Config struct {
 	// BatchInterval is the minimum time between deltas. Membership changes
 	// never wait for it.
 	BatchInterval time.Duration
+	// MinLogMemberCount is the size from which a cluster commits in owner logs (L1). The
+	// links of a smaller one are busy enough to batch direct writes.
+	MinLogMemberCount int
+	// LogHolderCount is the number of copies of an owner log. Two cost less, but after a power
+	// loss of all nodes every key would wait for the last of them (journal/owner-log.md).
+	LogHolderCount int
 }
 
 // DefaultConfig returns the production settings.
@@ -65,6 +71,8 @@ func DefaultConfig() Config {
 		MaxHomeMoves:      128,
 		RepairInterval:    10 * time.Minute,
 		BatchInterval:     100 * time.Millisecond,
+		MinLogMemberCount: 24,
+		LogHolderCount:    3,
 	}
 }
 
@@ -142,10 +150,7 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 		}
 		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
 	}
-	draft, err := current.Apply(delta)
-	if err != nil {
-		panic("placement: invalid member delta: " + err.Error())
-	}
+	draft := mustApply(current, delta)
 	p.planPartitions(draft, input)
 	for index, partition := range draft.Partitions {
 		if partition != current.Partitions[index] {
@@ -160,6 +165,14 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 	}
 	p.wakeAt, p.batchEndsAt = 0, input.Now+p.config.BatchInterval
 	return delta
+}
+
+func mustApply(current *clustermap.Map, delta *clustermap.Delta) *clustermap.Map {
+	draft, err := current.Apply(delta)
+	if err != nil {
+		panic("placement: invalid delta: " + err.Error())
+	}
+	return draft
 }
 
 func (p *Planner) isDue(epoch uint64, now time.Duration) bool {
@@ -235,6 +248,10 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	assignOrphanedHomes(draft)
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
+	}
+	if now >= p.rebalanceAt && countBlockedLogs(draft) > 0 {
+		// A new home grants nothing while any log has no tail (L10).
+		p.rebalanceAt = now + p.config.RebalanceDelay
 	}
 	if now >= p.rebalanceAt {
 		p.rebalanceAt = never

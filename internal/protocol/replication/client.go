@@ -83,9 +83,9 @@ func (c *Client) SetListener(listener Listener) { c.listener = listener }
 // or load of key, so that only the latest version is retransmitted (R2). base is
 // the copy that copied follows, or the zero Copy; only what has changed since is
 // sent, if that is much less (R11). It returns about the size of the message.
-func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes int) {
+func (c *Client) Overwrite(key string, base, copied versioned.Copy, options WriteOptions) (sentBytes int) {
 	assertVersionRises(base.Version, copied.Version)
-	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied)}
+	write := request{kind: writeKind, key: key, sequence: copied.Version.Sequence, copied: copied, patch: c.makePatch(&base, &copied), options: options}
 	sent := write.patch.TrimCopy(copied)
 	sentBytes = len(sent.Value) + len(sent.Log.Data) + len(write.patch.Edits)
 	if !write.patch.IsZero() {
@@ -93,6 +93,15 @@ func (c *Client) Overwrite(key string, base, copied versioned.Copy) (sentBytes i
 	}
 	c.startKeyRequest(c.writesAndLoads, write)
 	return sentBytes
+}
+
+// Expedite makes the outstanding lazy write of key an ordinary one.
+func (c *Client) Expedite(key string) {
+	if write := c.writesAndLoads[key]; write != nil && write.options.IsLazy {
+		write.options.IsLazy = false
+		c.beginAttempt(write, c.sender.Now().Monotonic)
+		heap.Fix(&c.queue, write.queueIndex)
+	}
 }
 
 // Confirm asks a write quorum whether this node still owns key under sequence
@@ -189,7 +198,7 @@ func (c *Client) handleAcknowledgement(from clustermap.Incarnation, acknowledgem
 		c.completeRequest(write)
 		c.stats.Writes++
 		c.listener.OnCommitted(acknowledgement.Key, acknowledgement.Version)
-	} else {
+	} else if !write.options.IsLazy {
 		c.scheduleHedge(write)
 	}
 }
@@ -281,6 +290,9 @@ func (c *Client) beginAttempt(outstanding *request, now time.Duration) {
 	outstanding.timeout, outstanding.retransmissions = c.config.RetransmitTimeout, nil
 	switch outstanding.kind {
 	case writeKind:
+		if outstanding.options.IsLazy {
+			outstanding.timeout = c.config.MaxRetransmitTimeout / 2
+		}
 		outstanding.spare = c.chooseSpare(outstanding, now)
 		outstanding.route, outstanding.lateRoute = c.chooseRoute(outstanding), proxyRoute{}
 	case loadKind:

@@ -402,6 +402,9 @@ func (n *testNode) ReportSync(partition clustermap.PartitionID, number uint64, b
 	n.reports[partition] = syncReport{number: number, blocked: blocked}
 }
 
+func (*testNode) RequestBarrier() uint64       { return 1 }
+func (*testNode) HasPassedBarrier(uint64) bool { return true }
+
 func (n *testNode) ExpireRecord(key string) bool {
 	if !n.refusesHints {
 		n.hints = append(n.hints, key)
@@ -428,7 +431,7 @@ func (n *testNode) GetCommitted(key string) versioned.Copy {
 
 func (n *testNode) overwrite(key string, base, copied versioned.Copy) {
 	n.written[key] = copied
-	n.client.Overwrite(key, base, copied)
+	n.client.Overwrite(key, base, copied, WriteOptions{})
 }
 
 func makeCopy(sequence, counter uint64, value string) versioned.Copy {
@@ -445,4 +448,6 @@ func makeTombstone(sequence, counter uint64) versioned.Copy {
 var noCopy versioned.Copy
 
 // Write is Overwrite without a base, which sends the whole value.
-func (c *Client) Write(key string, copied versioned.Copy) { c.Overwrite(key, versioned.Copy{}, copied) }
+func (c *Client) Write(key string, copied versioned.Copy) {
+	c.Overwrite(key, versioned.Copy{}, copied, WriteOptions{})
+}

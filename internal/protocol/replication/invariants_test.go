@@ -19,7 +19,7 @@ func TestBrokenInvariantPanicsBeforeAnyChange(t *testing.T) {
 	position, olderMap := voter.store.Position(), *voter.clusterMap
 	olderMap.Epoch--
 	for name, step := range map[string]func(){
-		"a version names a second value": func() { client.Overwrite("key", makeCopy(1, 1, "first"), makeCopy(1, 1, "second")) },
+		"a version names a second value": func() { client.Overwrite("key", makeCopy(1, 1, "first"), makeCopy(1, 1, "second"), WriteOptions{}) },
 		"the client's map goes back":     func() { client.InstallMap(&olderMap) },
 		"the voter's map goes back":      func() { voter.InstallMap(&olderMap) },
 		"a sync covers future writes":    func() { voter.OnSynced(position + 1) },

@@ -102,7 +102,7 @@ func (e *Entry) Code(c *wire.Codec) {
 }
 
 func (e *Entry) countBytes() int {
-	return len(e.Key) + len(e.Copy.Value) + len(e.Copy.Metadata) + len(e.Copy.Log.Data)
+	return len(e.Key) + e.Copy.CountBytes()
 }
 
 // KeyVersion names one copy of a key.
@@ -139,7 +139,16 @@ type WriteRequest struct {
 	IsSpare bool
 	Entry
 	// Patch, if not zero, replaces Copy.Value and the start of Copy.Log (R11).
-	Patch versioned.Patch
+	Patch   versioned.Patch
+	Options WriteOptions
+}
+
+// WriteOptions adapt a write to the flush of an owner log (L4).
+type WriteOptions struct {
+	// IsLazy lets the acknowledgement wait for a sync that the voter makes anyway.
+	IsLazy bool
+	// NeedsSync overrides memory durability, because the write replaces synced entries.
+	NeedsSync bool
 }
 
 // Kind implements wire.Message.
@@ -151,6 +160,10 @@ func (m *WriteRequest) Code(c *wire.Codec) {
 	wire.Bool(c, &m.IsSpare)
 	m.Entry.Code(c)
 	m.Patch.Code(c)
+	if c.Version() >= 4 {
+		wire.Bool(c, &m.Options.IsLazy)
+		wire.Bool(c, &m.Options.NeedsSync)
+	}
 }
 
 func (m *WriteRequest) makeAcknowledgement() Acknowledgement {

@@ -24,16 +24,7 @@ func (c *Client) makePatch(base, copied *versioned.Copy) versioned.Patch {
 		allowedCost = max(allowedCost, versioned.CostScale)
 	}
 	maxEditBytes := (len(copied.Value) + keptLogBytes) * allowedCost / (versioned.WholeValueCost * versioned.CostScale)
-	var baseOffset, valueOffset int
-	if c.config.AlignValues != nil {
-		baseOffset, valueOffset = c.config.AlignValues(base.Value, copied.Value)
-	}
-	edits, isShort := versioned.DiffAligned(base.Value, copied.Value, baseOffset, valueOffset, maxEditBytes)
-	if !isShort {
-		return versioned.Patch{}
-	}
-	patch := versioned.NewPatch(base, copied.Value, edits)
-	patch.KeptLogBytes = keptLogBytes
+	patch := versioned.MakePatch(base, copied, c.config.AlignValues, maxEditBytes)
 	if sent := patch.TrimCopy(*copied); patch.ComputeCost(&sent) > allowedCost {
 		return versioned.Patch{}
 	}
@@ -51,7 +42,7 @@ func drawAllowedCost(version versioned.Version, meanChainCost int) int {
 }
 
 func (r *request) makeWriteRequest() WriteRequest {
-	return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch}
+	return WriteRequest{ConfigNumber: r.number, Entry: Entry{Key: r.key, Copy: r.patch.TrimCopy(r.copied)}, Patch: r.patch, Options: r.options}
 }
 
 // handleBaseMissing sends the whole value, unless a later write has replaced it.
@@ -64,7 +55,7 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	if write == nil {
 		whole.Copy = c.listener.GetCommitted(refusal.Key)
 	} else if write.kind == writeKind {
-		whole.Copy, whole.IsSpare = write.copied, from == write.spare
+		whole.Copy, whole.IsSpare, whole.Options = write.copied, from == write.spare, write.options
 	}
 	if whole.Copy.Version != refusal.Version && !isRepairDue(&whole.Copy, refusal.Version) {
 		return

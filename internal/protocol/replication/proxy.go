@@ -26,7 +26,7 @@ type proxyRoute struct{ proxy, partner clustermap.Incarnation }
 func (c *Client) chooseRoute(write *request) proxyRoute {
 	voters := c.getConfiguration(write).Voters
 	if len(c.clusterMap.Members) < c.config.MinProxyMemberCount || len(c.queue) < c.config.MinProxyRequestCount ||
-		write.spare == 0 || clustermap.HasReplica(voters, c.self) {
+		c.clusterMap.MayHaveLogs() || write.spare == 0 || clustermap.HasReplica(voters, c.self) {
 		return proxyRoute{}
 	}
 	var route proxyRoute
@@ -111,7 +111,6 @@ func (v *Voter) handleProxyRequest(owner clustermap.Incarnation, message *ProxyR
 	if !isAccepted {
 		return
 	}
-	v.proxiedPosition = max(v.proxiedPosition, position)
 	v.proxiedWrite = ProxiedWrite{ProxyContext{Owner: owner, Position: position}, message.WriteRequest}
 	for _, replica := range v.clusterMap.Partitions[v.clusterMap.HashKey(message.Key)].Voters {
 		v.proxiedWrite.IsSpare = replica.Incarnation != message.Partner

@@ -25,6 +25,8 @@ type purgeTask struct {
 	listed          replicaSet
 	committed, sent bool
 	deadline        time.Duration
+	// barrierTicket is 0 if no owner log can have an entry that is older than a tombstone (L14).
+	barrierTicket uint64
 }
 
 // listTombstones fixes the list that goes with the sync mark number, and returns
@@ -102,7 +104,9 @@ func (v *Voter) advancePurges(now time.Duration) {
 func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget) bool {
 	voters := v.clusterMap.Partitions[task.partition].Voters
 	if !task.sent {
-		task.sent = true
+		if task.sent = true; v.clusterMap.MayHaveLogs() {
+			task.barrierTicket = v.host.RequestBarrier()
+		}
 		message := &TombstoneList{Partition: task.partition, CopiedConfigNumber: task.number, Tombstones: task.tombstones}
 		for _, replica := range voters {
 			if replica.Incarnation != v.self && v.clusterMap.IsMember(replica.Incarnation) {
@@ -113,6 +117,9 @@ func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget
 	}
 	if task.listed.count() < len(voters) {
 		return now >= task.deadline
+	}
+	if task.barrierTicket != 0 && !v.host.HasPassedBarrier(task.barrierTicket) {
+		return false
 	}
 	for len(task.tombstones) > 0 && !budget.isExhausted() && !v.store.IsBacklogged() {
 		tombstone := task.tombstones[0]

@@ -28,8 +28,9 @@ type request struct {
 	copied versioned.Copy
 	loadState
 	// patch, if not zero, is sent in place of copied.Value.
-	patch versioned.Patch
-	scan  *scan
+	patch   versioned.Patch
+	options WriteOptions
+	scan    *scan
 
 	// number is the configuration number under which replies count (R2).
 	number  uint64

@@ -97,7 +97,9 @@ func (r *request) getRetransmission(replica clustermap.Incarnation) *retransmiss
 // from its latest transmission, so that a lost message does not inflate the mean.
 func (c *Client) completeRequest(finished *request) {
 	latency := c.sender.Now().Monotonic - max(finished.sentAt, finished.retransmittedAt)
-	c.meanLatency += (min(latency, c.config.MaxRetransmitTimeout) - c.meanLatency) / latencySmoothing
+	if !finished.options.IsLazy {
+		c.meanLatency += (min(latency, c.config.MaxRetransmitTimeout) - c.meanLatency) / latencySmoothing
+	}
 	if proxy := cmp.Or(finished.route.proxy, finished.lateRoute.proxy); proxy != 0 {
 		c.proxyBatches.recordLatency(proxy, latency)
 	}

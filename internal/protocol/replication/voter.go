@@ -57,8 +57,8 @@ type Voter struct {
 	stats      VoterStats
 
 	syncedPosition uint64
-	// proxiedPosition covers the writes that this voter has accepted as their proxy.
-	proxiedPosition       uint64
+	// awaitedPosition covers the accepted writes whose owners wait for a sync.
+	awaitedPosition       uint64
 	ownerAcknowledgements acknowledgementQueue[Acknowledgement]
 	proxyAcknowledgements acknowledgementQueue[ProxiedAcknowledgement]
 	// proxiedWrite is reused, because a message passed to Send escapes.
@@ -162,7 +162,7 @@ func (v *Voter) SetOverloaded(isOverloaded bool) { v.writeReply.IsOverloaded = i
 
 // AwaitsSync reports whether an acknowledgement or a sync report waits for OnSynced.
 func (v *Voter) AwaitsSync() bool {
-	return v.countPendingAcknowledgements() > 0 || v.proxiedPosition > v.syncedPosition || len(v.copies.unsynced) > 0
+	return v.awaitedPosition > v.syncedPosition || len(v.copies.unsynced) > 0
 }
 
 func (v *Voter) countPendingAcknowledgements() int {
@@ -247,8 +247,11 @@ func (v *Voter) acceptWrite(from clustermap.Incarnation, message *WriteRequest) 
 		task.recordAcceptedWrite(message.Key)
 	}
 	v.stats.AcceptedWrites++
-	if !v.needsSync(configuration) {
+	if !v.needsSync(configuration) && !message.Options.NeedsSync {
 		return 0, true
+	}
+	if !message.IsSpare && !message.Options.IsLazy {
+		v.awaitedPosition = v.store.Position()
 	}
 	// The latest position covers the write even if an earlier message stored it.
 	return v.store.Position(), true

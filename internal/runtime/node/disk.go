@@ -1,20 +1,27 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
 
 // closeTimeout covers an fsync in progress and the final one.
 const closeTimeout = 2 * diskTimeout
 
 // runSyncLoop implements group commit: each fsync covers every mutation made
 // since the previous one began.
-func (n *Node) runSyncLoop() {
+func (n *Node) runSyncLoop() { n.runCommitLoop(n.syncSignal, n.commitGroup) }
+
+// runCommitLoop calls commit at each signal, and pauses after a failure.
+func (n *Node) runCommitLoop(signal wakeup.Signal, commit func() error) {
 	for {
 		select {
-		case <-n.syncSignal:
+		case <-signal:
 		case <-n.closed:
 			return
 		}
-		if !n.needsSync() || n.commitGroup() == nil {
+		if commit() == nil {
 			continue
 		}
 		select {
@@ -31,6 +38,9 @@ func (n *Node) needsSync() bool { return n.replicas.IsDirty() || n.getDiskError(
 
 // commitGroup syncs the replica log, and sends the acknowledgements.
 func (n *Node) commitGroup() error {
+	if !n.needsSync() {
+		return nil
+	}
 	position, err := n.syncReplicas()
 	n.watchdog.syncError.store(err)
 	if err != nil {
@@ -42,11 +52,17 @@ func (n *Node) commitGroup() error {
 }
 
 func (n *Node) syncReplicas() (position uint64, err error) {
-	if hook := n.syncHook.Load(); hook != nil {
-		defer n.watchdog.diskCalls.endCall(n.watchdog.diskCalls.beginCall())
-		if err := (*hook)(); err != nil {
-			return 0, err
-		}
+	if err := n.runSyncHook(); err != nil {
+		return 0, err
 	}
 	return n.replicas.Sync()
+}
+
+func (n *Node) runSyncHook() error {
+	hook := n.syncHook.Load()
+	if hook == nil {
+		return nil
+	}
+	defer n.watchdog.diskCalls.endCall(n.watchdog.diskCalls.beginCall())
+	return (*hook)()
 }

@@ -30,6 +30,11 @@ func (m monitoredFileSystem) Open(path string) (storage.File, error) {
 	return m.wrapFile(m.inner.Open(path))
 }
 
+func (m monitoredFileSystem) OpenDirect(path string) (storage.File, error) {
+	defer m.detector.endCall(m.detector.beginCall())
+	return m.wrapFile(m.inner.OpenDirect(path))
+}
+
 func (m monitoredFileSystem) Rename(oldPath, newPath string) error {
 	defer m.detector.endCall(m.detector.beginCall())
 	return m.inner.Rename(oldPath, newPath)

@@ -12,6 +12,7 @@
 //   - the loops of package monitor serve the status and the probes;
 //   - the voter loop handles the voter's frames while they are many;
 //   - the acknowledgement loop submits the acknowledgements of events;
+//   - the holder loop writes the copies of owner logs;
 //   - the readers read the replica log;
 //   - the sync loop commits the replica log in groups.
 package node
@@ -51,6 +52,7 @@ type Node struct {
 	acknowledger eventAcknowledger
 	directory    *storage.Directory
 	replicas     *storage.Log
+	logs         ownerLogs
 	// exitWatcher is nil if the node has none.
 	exitWatcher *exitwatcher.Link
 
@@ -122,6 +124,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 		intake:          intake{signal: wakeup.NewSignal()},
 		voterQueue:      voterQueue{signal: wakeup.NewSignal()},
 		acknowledger:    eventAcknowledger{isNotEmpty: wakeup.NewSignal()},
+		logs:            ownerLogs{writeSignal: wakeup.NewSignal()},
 		controlSignal:   wakeup.NewSignal(),
 		dataSignal:      wakeup.NewSignal(),
 		bulkSignal:      wakeup.NewSignal(),
@@ -146,6 +149,7 @@ func startOnFileSystem(config Config, fileSystem storage.FileSystem) (*Node, err
 	n.loops.Go(n.runBulkLoop)
 	n.loops.Go(n.runVoterLoop)
 	n.loops.Go(n.runSyncLoop)
+	n.loops.Go(n.runHolderLoop)
 	n.loops.Go(n.runAcknowledgementLoop)
 	for range readerCount {
 		n.loops.Go(n.runReader)
@@ -179,8 +183,10 @@ func (n *Node) connectCore(loaded *credentials.Credentials) (err error) {
 		return errors.Join(err, n.transport.Close())
 	}
 	controlLog, storedEntries := n.directory.Control()
+	stored := core.Stored{MembershipEntries: storedEntries}
+	n.logs.file, stored.HolderWrites = n.directory.TakeHolderLog()
 	writer := make(controlLogWriter, 1)
-	n.core, err = core.New(coreConfig, coreHost, n.replicas, writer, storedEntries)
+	n.core, err = core.New(coreConfig, coreHost, n.replicas, writer, stored)
 	if err != nil {
 		return errors.Join(err, n.transport.Close(), n.closeExitWatcher())
 	}
@@ -213,7 +219,8 @@ func (n *Node) releaseResources() error {
 	transportErr, watcherErr := n.transport.Close(), n.closeExitWatcher()
 	n.loops.Wait()
 	substitutesErr := n.substituteTicks.Acquire(context.Background(), maxSubstituteTicks)
-	return errors.Join(transportErr, watcherErr, substitutesErr, n.directory.Close())
+	sealErr := n.writeHolderLog() // L8
+	return errors.Join(transportErr, watcherErr, substitutesErr, sealErr, n.directory.Close())
 }
 
 // Name returns the node's name.

@@ -47,6 +47,7 @@ func (n *Node) Flush() {
 
 // flushOutput starts the I/O that the core has requested.
 func (n *Node) flushOutput() {
+	n.sendLogBatch()
 	n.transport.Flush()
 	n.requestDiskIO()
 }
@@ -55,6 +56,7 @@ func (n *Node) flushOutput() {
 // it leaves the sockets to the transport, which writes many callers' frames at once.
 func (n *Node) flushSoon() {
 	n.deliverDataLoopback()
+	n.sendLogBatch()
 	n.transport.FlushSoon()
 	n.requestDiskIO()
 }
@@ -62,6 +64,9 @@ func (n *Node) flushSoon() {
 // requestDiskIO starts the reads and the sync that other nodes wait for.
 func (n *Node) requestDiskIO() {
 	n.requestReader()
+	if _, isAwaited := n.core.HasHolderWrite(); isAwaited {
+		n.logs.writeSignal.Raise()
+	}
 	if n.core.AwaitsSync() || n.replicas.IsBacklogged() {
 		n.syncSignal.Raise()
 	}
@@ -72,6 +77,9 @@ func (n *Node) tickBackground(tickCount int) {
 	n.transport.AllowPacing(choosePollPeriod(n.core.Map(), n.relayCount.Swap(0)))
 	n.voterQueue.measureRate()
 	n.transport.TickBackground()
+	if hasData, _ := n.core.HasHolderWrite(); hasData && tickCount%backgroundSyncTicks == 0 {
+		n.logs.writeSignal.Raise()
+	}
 	if tickCount%backgroundSyncTicks == 0 && n.needsSync() {
 		n.syncSignal.Raise()
 	}

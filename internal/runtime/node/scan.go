@@ -17,6 +17,23 @@ import (
 // scanConcurrency is the number of partitions that Count and VisitRecords read at once.
 const scanConcurrency = 8
 
+// BeginScan must precede the first page of a scan, which then finds every write that
+// committed before the call (L13). Every error is retryable.
+func (n *Node) BeginScan(ctx context.Context) (err error) {
+	done := make(chan error, 1)
+	n.core.BeginScan(n.timeout, func(err error) { done <- err })
+	n.Flush()
+	select {
+	case <-ctx.Done():
+		err = ctx.Err()
+	case err = <-done:
+	}
+	if err != nil {
+		return WrapUnavailable(fmt.Errorf("begin a scan: %w", err))
+	}
+	return nil
+}
+
 // Scan returns the committed state of the page of a partition's records that
 // follows afterKey, and moves none of them. Every error is retryable.
 func (n *Node) Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options replication.ScanOptions) (replication.ScanPage, error) {
@@ -77,6 +94,9 @@ func (n *Node) scanCluster(ctx context.Context, options replication.ScanOptions)
 	return func(yield func(replication.Entry, error) bool) {
 		var pages []*partitionPage
 		partitionCount, err := n.waitForPartitionCount(ctx)
+		if err == nil {
+			err = n.BeginScan(ctx)
+		}
 		for next := clustermap.PartitionID(0); err == nil; err = n.readNextPages(ctx, pages, options) {
 			for _, page := range pages {
 				for _, entry := range page.Entries {

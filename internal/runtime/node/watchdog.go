@@ -24,9 +24,9 @@ var (
 // watchdog is the state of checkHealth.
 type watchdog struct {
 	diskCalls, dataPathCalls stallDetector
-	// syncError is the result of the latest commit.
-	syncError, diskError atomicError
-	isDataPathStuck      atomic.Bool
+	// syncError and holderError are the results of the latest commits of the two data logs.
+	syncError, holderError, diskError atomicError
+	isDataPathStuck                   atomic.Bool
 }
 
 type atomicError struct{ pointer atomic.Pointer[error] }
@@ -58,7 +58,7 @@ func (n *Node) checkHealth() {
 }
 
 func (n *Node) checkDisk(now time.Duration) {
-	err := cmp.Or(n.replicas.Err(), n.watchdog.syncError.load())
+	err := cmp.Or(n.replicas.Err(), n.watchdog.syncError.load(), n.watchdog.holderError.load())
 	if n.watchdog.diskCalls.measureStall(now) >= diskTimeout {
 		err = errDiskHung
 	}

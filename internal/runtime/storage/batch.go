@@ -52,6 +52,13 @@ func generateTag() uint64 {
 	return binary.LittleEndian.Uint64(random[:])
 }
 
+// readTag returns the tag of the first batch in file.
+func readTag(file io.ReaderAt) (uint64, error) {
+	var tag [8]byte
+	_, err := file.ReadAt(tag[:], 0)
+	return binary.LittleEndian.Uint64(tag[:]), err
+}
+
 // sealBatch fills in the header at the start of batch.
 func sealBatch(batch []byte, tag uint64, previousEnd location) {
 	binary.LittleEndian.PutUint64(batch, tag)

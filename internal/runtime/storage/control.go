@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,11 +53,9 @@ func (c *ControlLog) recoverEntries() ([][]byte, error) {
 	if size < batchHeaderBytes {
 		return nil, fmt.Errorf("%w: the file has only %d bytes", ErrCorrupt, size)
 	}
-	var tag [8]byte
-	if _, err := c.file.ReadAt(tag[:], 0); err != nil {
+	if c.tag, err = readTag(c.file); err != nil {
 		return nil, err
 	}
-	c.tag = binary.LittleEndian.Uint64(tag[:])
 
 	var entries [][]byte
 	var scanner batchScanner

@@ -5,6 +5,7 @@
 //	lock                     held by the process that has the directory open
 //	last-lease               written by package node
 //	control/log              see control.go
+//	owner-logs/even, odd     see holder_log.go
 //	replicas/manifest        see manifest.go
 //	replicas/NUMBER.segment  batches (batch.go) of entries (entry.go)
 //
@@ -74,13 +75,15 @@ type Directory struct {
 	replicas       *Log
 	control        *ControlLog
 	controlEntries [][]byte
+	holder         *HolderLog
+	holderWrites   [][]byte
 
 	closeOnce sync.Once
 	closeErr  error
 }
 
 // Open locks the data directory at path, creating it if need be, and recovers
-// both logs. Everything that it finds is durable when it returns (R1). A
+// its logs. Everything that it finds is durable when it returns (R1). A
 // corrupt log is renamed, reported to the logger and replaced by an empty one.
 func Open(path string, options Options) (*Directory, error) {
 	if path == "" {
@@ -110,6 +113,13 @@ func (d *Directory) open() (err error) {
 	}
 	err = d.openSubdirectory(controlDirectoryName, func(path string) (err error) {
 		d.control, d.controlEntries, err = openControlLog(fileSystem, path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = d.openSubdirectory(holderDirectoryName, func(path string) (err error) {
+		d.holder, d.holderWrites, err = openHolderLog(fileSystem, path)
 		return err
 	})
 	if err != nil {
@@ -160,7 +170,7 @@ func (d *Directory) establishIdentity(path string, expected identity) (int, erro
 	if !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, ErrCorrupt) {
 		return format, cause
 	}
-	for _, name := range []string{controlDirectoryName, replicaDirectoryName} {
+	for _, name := range []string{controlDirectoryName, holderDirectoryName, replicaDirectoryName} {
 		if err := d.quarantineSubdirectory(name, cause); err != nil {
 			return 0, err
 		}
@@ -217,6 +227,12 @@ func (d *Directory) Replicas() *Log { return d.replicas }
 // Control returns the control log and the entries that it held at Open.
 func (d *Directory) Control() (*ControlLog, [][]byte) { return d.control, d.controlEntries }
 
+// TakeHolderLog returns the holder log and, at the first call, the writes that it held at Open.
+func (d *Directory) TakeHolderLog() (_ *HolderLog, writes [][]byte) {
+	writes, d.holderWrites = d.holderWrites, nil
+	return d.holder, writes
+}
+
 // Close syncs and closes the logs, and releases the lock. It is idempotent.
 func (d *Directory) Close() error {
 	d.closeOnce.Do(func() {
@@ -225,6 +241,9 @@ func (d *Directory) Close() error {
 		}
 		if d.control != nil {
 			d.closeErr = errors.Join(d.closeErr, d.control.close())
+		}
+		if d.holder != nil {
+			d.closeErr = errors.Join(d.closeErr, d.holder.close())
 		}
 		if d.lock != nil {
 			d.closeErr = errors.Join(d.closeErr, d.lock.Close())

@@ -16,6 +16,9 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenDirect opens or creates a file whose every write is followed by Sync, and has an
+	// address, an offset and a size that are multiples of blockBytes.
+	OpenDirect(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	// List returns the sorted names in a directory.

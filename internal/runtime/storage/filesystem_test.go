@@ -80,6 +80,14 @@ func (c *crashFileSystem) Open(path string) (File, error) {
 	return found, nil
 }
 
+func (c *crashFileSystem) OpenDirect(path string) (File, error) {
+	file, err := c.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.Create(path)
+	}
+	return file, err
+}
+
 func (c *crashFileSystem) Rename(oldPath, newPath string) error {
 	moved, err := c.findInode(oldPath)
 	if err != nil {

@@ -17,14 +17,16 @@ import (
 
 // Sync uses fdatasync, which skips the file system's journal when only
 // existing blocks were overwritten. Other systems use (*os.File).Sync.
-//
-// While the runtime has idle processors it leaves a blocked thread its own, and a
+func (f osFile) Sync() error { return f.syncData(mayBlock()) }
+
+// mayBlock reports whether to wait for the disk in a system call. While the runtime
+// has idle processors it leaves a blocked thread its own, and a
 // blocking call is the cheapest. Otherwise it would wake two threads to take over
 // the processor, and the goroutine would return to the end of the run queue.
 // See journal/group-commit.md.
-func (f osFile) Sync() error {
+func mayBlock() bool {
 	schedulerSamples.Do(func() { isBlockingCheap.Store(hasIdleProcessors()) })
-	return f.syncData(isBlockingCheap.Load())
+	return isBlockingCheap.Load()
 }
 
 var (
@@ -42,7 +44,7 @@ func hasIdleProcessors() bool {
 func (f osFile) syncData(mayBlock bool) (err error) {
 	isSubmitted := false
 	if !mayBlock {
-		isSubmitted, err = syncAsynchronously(f.Fd())
+		_, isSubmitted, err = runAsynchronously(controlBlock{opcode: opcodeDataSync, descriptor: uint32(f.Fd())})
 	}
 	for isPending := !isSubmitted; isPending; isPending = errors.Is(err, syscall.EINTR) {
 		err = syscall.Fdatasync(int(f.Fd()))
@@ -53,7 +55,7 @@ func (f osFile) syncData(mayBlock bool) (err error) {
 	return nil
 }
 
-// asyncSyncer runs one fdatasync at a time through the kernel's asynchronous I/O
+// asyncSyncer runs one fdatasync or synchronous write at a time through the kernel's asynchronous I/O
 // interface. A goroutine then waits in the runtime's poller.
 type asyncSyncer struct {
 	context uintptr
@@ -67,13 +69,15 @@ type asyncSyncer struct {
 // controlBlock is struct iocb of linux/aio_abi.h. The fields that depend on the
 // byte order are both 0.
 type controlBlock struct {
-	_                [2]uint64
-	opcode           uint16
-	_                int16
-	descriptor       uint32
-	_                [4]uint64
-	flags            uint32
-	resultDescriptor uint32
+	_                 [2]uint64
+	opcode            uint16
+	_                 int16
+	descriptor        uint32
+	buffer, byteCount uint64
+	offset            int64
+	_                 uint64
+	flags             uint32
+	resultDescriptor  uint32
 }
 
 // completionEvent is struct io_event.
@@ -84,6 +88,7 @@ type completionEvent struct {
 }
 
 const (
+	opcodeWrite          = 1 // IOCB_CMD_PWRITE
 	opcodeDataSync       = 3 // IOCB_CMD_FDSYNC
 	flagResultDescriptor = 1 // IOCB_FLAG_RESFD
 )
@@ -91,27 +96,28 @@ const (
 // idleSyncers keeps syncers for reuse, because destroying one takes milliseconds.
 var idleSyncers = make(chan *asyncSyncer, 64)
 
-// syncAsynchronously returns false if the kernel lacks or refuses the interface.
-func syncAsynchronously(descriptor uintptr) (isSubmitted bool, err error) {
+// runAsynchronously submits nothing if the kernel lacks or refuses the interface.
+func runAsynchronously(request controlBlock) (result int, isSubmitted bool, err error) {
 	var s *asyncSyncer
 	select {
 	case s = <-idleSyncers:
 	default:
 		if s = newAsyncSyncer(); s == nil {
-			return false, nil
+			return 0, false, nil
 		}
 	}
-	if isSubmitted, err = s.sync(descriptor); err != nil {
+	if isSubmitted, err = s.run(request); err != nil {
 		// Its request may still be in flight, and would complete the next one early.
 		s.destroy()
-		return isSubmitted, err
+		return 0, isSubmitted, err
 	}
+	result = int(s.event.result)
 	select {
 	case idleSyncers <- s:
 	default:
 		s.destroy()
 	}
-	return isSubmitted, err
+	return result, isSubmitted, err
 }
 
 func newAsyncSyncer() *asyncSyncer {
@@ -128,7 +134,7 @@ func newAsyncSyncer() *asyncSyncer {
 		s.destroy()
 		return nil
 	}
-	s.request = &controlBlock{opcode: opcodeDataSync, flags: flagResultDescriptor, resultDescriptor: uint32(descriptor)}
+	s.request = &controlBlock{resultDescriptor: uint32(descriptor)}
 	return s
 }
 
@@ -137,9 +143,10 @@ func (s *asyncSyncer) destroy() {
 	s.completion.Close()
 }
 
-// sync never reads the eventfd: each completion is a new edge for the poller.
-func (s *asyncSyncer) sync(descriptor uintptr) (isSubmitted bool, err error) {
-	s.request.descriptor = uint32(descriptor)
+// run never reads the eventfd: each completion is a new edge for the poller.
+func (s *asyncSyncer) run(request controlBlock) (isSubmitted bool, err error) {
+	request.flags, request.resultDescriptor = flagResultDescriptor, s.request.resultDescriptor
+	*s.request = request
 	poll := func(uintptr) (isDone bool) {
 		if !isSubmitted {
 			count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))

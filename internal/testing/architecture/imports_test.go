@@ -42,6 +42,7 @@ var layers = [][]string{
 	{"internal/protocol/core"},
 	{"internal/protocol/ownership"},
 	{"internal/protocol/admission"},
+	{"internal/protocol/ownerlog"},
 	{"internal/protocol/replication"},
 	{"internal/protocol/membership"},
 	{"internal/protocol/placement", "internal/protocol/health"},

@@ -20,7 +20,7 @@ var demotionMutations = []mutation{
 	},
 	{
 		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
-		replaceText("protocol/placement/departure.go", "return CheckSoundQuorums(m, names)", "return nil"),
+		replaceText("protocol/placement/departure.go", "CheckSoundQuorums(m, names)", "nil"),
 	},
 	{
 		"D1 the first slow member keeps its replicas", "membership.TestSlowMembersLoseReplicasInTurn simulator.TestEveryExperiment",

@@ -172,7 +172,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O9 an expulsion cancels the transfer", "ownership.TestRaceOwnerIsExpelledAfterHandover",
-		replaceText("protocol/ownership/home.go", "pending, transferReleased,", "pending, transferRefused,"),
+		replaceText("protocol/ownership/grant.go", "pending, transferReleased,", "pending, transferRefused,"),
 	},
 	{
 		"O9 an expelled owner's entry stays valid", "ownership.TestForwardIsResolvedAfterOwnersCrash",

@@ -43,7 +43,13 @@ func (w *workload) startScan(p *process) {
 			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5)}, w.settings.leaseDuration, handlePage)
 		})
 	}
-	scanPage("")
+	p.runStep(func() {
+		p.core.BeginScan(w.settings.leaseDuration, func(err error) {
+			if err == nil {
+				w.schedule(0, func() { scanPage("") })
+			}
+		})
+	})
 }
 
 func (w *workload) checkScan(callIndex int64, expected map[string]versioned.Header, listed map[string]versioned.Version) {

@@ -35,6 +35,7 @@ type node struct {
 
 // cluster is the whole simulated system.
 type cluster struct {
+	appends appendIndex
 	scheduler
 	settings   settings
 	nodes      []*node
@@ -167,7 +168,7 @@ func (c *cluster) startNode(n *node) {
 	config := c.buildConfig(n)
 	config.ExitWatcher, config.Ownership.EventSink = &p.watcher, eventSink{p}
 	var err error
-	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants, &p.step}, p, n.disk.controlLog)
+	p.core, err = core.New(config, p, observedStore{p.disk.replicas, c.invariants, &p.step}, p, core.Stored{MembershipEntries: n.disk.controlLog, HolderWrites: n.disk.holderLog})
 	if err != nil {
 		c.fail("start %s: %v", n.name, err)
 	}

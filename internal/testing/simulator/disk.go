@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication/replicationtest"
 )
 
@@ -13,15 +14,25 @@ var errDisk = errors.New("simulated disk error")
 type disk struct {
 	replicas   *replicationtest.Store
 	controlLog [][]byte
+	// holderLog has the durable writes of the holder, and holderWrite the one in progress.
+	holderLog   [][]byte
+	holderWrite *ownerlog.FileWrite
 }
 
 func newEmptyDisk() *disk { return &disk{replicas: replicationtest.NewStore()} }
 
 // clone returns a copy that has keptCount of the unsynced mutations.
 func (d *disk) clone(keptCount int) *disk {
-	cloned := &disk{d.replicas.Clone(), slices.Clone(d.controlLog)}
+	cloned := &disk{replicas: d.replicas.Clone(), controlLog: slices.Clone(d.controlLog), holderLog: slices.Clone(d.holderLog)}
 	cloned.replicas.Crash(keptCount)
 	return cloned
+}
+
+func (d *disk) finishHolderWrite() {
+	if d.holderWrite.IsSnapshot {
+		d.holderLog = nil
+	}
+	d.holderLog, d.holderWrite = append(d.holderLog, slices.Clone(d.holderWrite.Data)), nil
 }
 
 // Append implements membership.Log.

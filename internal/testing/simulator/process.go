@@ -37,9 +37,10 @@ type process struct {
 	isDead bool
 	// paused stops everything, controlStall only membership (as a starved
 	// goroutine does), and syncStall only the fsyncs.
-	paused, controlStall, syncStall stall
-	isSyncing                       bool
-	isControlTickPending            bool
+	paused, controlStall, syncStall       stall
+	isSyncing                             bool
+	isBatchTimerArmed, isWritingHolderLog bool
+	isControlTickPending                  bool
 	// linkDelay is added to each data frame, and syncDelay to each fsync.
 	linkDelay, syncDelay time.Duration
 	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
@@ -143,6 +144,8 @@ func (p *process) runStep(step func()) {
 	default:
 		step()
 		if !p.isDead {
+			p.sendLogBatch()
+			p.startHolderWrite()
 			p.startSync()
 			p.startReads()
 			p.finishStep()

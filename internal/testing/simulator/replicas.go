@@ -103,7 +103,7 @@ func (v *invariants) checkAllReplicas() {
 }
 
 // checkReplicas asserts that every read quorum of live voters would load the
-// last commit of key or a later write (P1).
+// last commit of key or a later write, unless an owner log has it (P1).
 func (v *invariants) checkReplicas(key string) {
 	id := v.newest.HashKey(key)
 	partition, committed := v.newest.Partitions[id], v.commits[key]
@@ -121,7 +121,7 @@ func (v *invariants) checkReplicas(key string) {
 	}
 	// A tombstone may be purged, unless that uncovers an older value.
 	mayBePurged := v.tombstones[key].Compare(committed.Version) >= 0
-	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) {
+	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) && !v.isInEveryTail(key, committed.Version) {
 		v.cluster.fail("P1: a read quorum lacks a commit: %q committed %+v, and voters %v of epoch %d are behind",
 			key, committed, outdated, v.newest.Epoch)
 	}

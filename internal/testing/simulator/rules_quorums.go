@@ -6,6 +6,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -18,6 +19,8 @@ type quorumRules struct {
 	// confirmedStep has, for each key, the latest step that sent a request to which a write
 	// quorum replied. forwardedStep has the latest that received another owner's results.
 	confirmedStep, forwardedStep map[string]int
+	// loggedStep is the latest step that sent a batch which all holders have acknowledged (L3).
+	loggedStep int
 	// unusedScanCount counts the scans that have a quorum, less the pages returned.
 	unusedScanCount int
 }
@@ -74,14 +77,15 @@ func (r *quorumRules) checkStep(s *step) {
 		if previous, _ := s.before.findOwned(owned.Key); version == previous.Committed.Version || version.Sequence != owned.Sequence {
 			continue
 		}
-		if write := r.requests[quorumRequestID{owner: s.after.self, key: owned.Key, version: version}]; write == nil || !write.hasQuorum {
+		if write := r.requests[quorumRequestID{owner: s.after.self, key: owned.Key, version: version}]; (write == nil || !write.hasQuorum) &&
+			!r.cluster.appends.hasCommitted(owned.Key, version) {
 			r.failRule("R3", "committed %+v of %q without a write quorum under one number", version, owned.Key)
 		}
 	}
 	for _, completed := range s.completed {
 		o := completed.operation
 		needsQuorum := completed.request.Err == nil && o.action != actionLocate && (r.cluster.needsConfirmation(o) || !r.core.HasLease())
-		if needsQuorum && max(r.confirmedStep[o.key], r.forwardedStep[o.key]) < completed.firstStep {
+		if needsQuorum && max(r.confirmedStep[o.key], r.forwardedStep[o.key], r.loggedStep) < completed.firstStep {
 			r.failRule("O7", "answered %v without a lease that it may trust, or a later quorum", o)
 		}
 	}
@@ -129,6 +133,8 @@ func (r *quorumRules) recordReplies(received *packet) {
 		r.addReplies(quorumRequestID{owner: owner, key: message.Key, id: message.ID}, quorumReply{voter, message.ConfigNumber})
 	case *replication.ScanReply:
 		r.addReplies(quorumRequestID{owner: owner, id: message.ID}, quorumReply{voter, message.ConfigNumber})
+	case *ownerlog.AppendReply:
+		r.recordAppendReply(voter, message)
 	case *ownership.Answer:
 		if message.Verdict == ownership.VerdictExecuted {
 			r.forwardedStep[message.Key] = r.step.index

@@ -93,12 +93,14 @@ func drawSettings(random *rand.Rand) settings {
 	drawLimits(&s.config, random)
 	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
 	s.promptNoticeRate = drawOne(random, 0, 0.5, 1)
+	drawLogLimits(&s.config, random)
 	return s
 }
 
 // shrinkTimeouts scales the production timeouts down to a short lease, because
 // the cost of a run is proportional to its simulated time.
 func shrinkTimeouts(config *core.Config, lease time.Duration) {
+	shrinkLogTimeouts(config, lease)
 	config.DeferTimeout = lease
 	config.Membership.Health.PingInterval, config.Membership.Health.PeerTimeout, config.Membership.Health.ConnectionTimeout = lease/4, lease, 2*lease
 

@@ -78,15 +78,13 @@ func (s *Store) PutPatch(partition uint32, key string, copied versioned.Copy, pa
 	if !found || base.Version != patch.Base {
 		return false
 	}
-	value, err := versioned.ApplyEdits(base.Value, []versioned.Edits{patch.Edits}, patch.Checksum)
-	logData, logErr := versioned.ApplyLogEdits(base.Log.Data, []versioned.LogEdit{{KeptBytes: patch.KeptLogBytes, Appended: copied.Log.Data}})
-	if err != nil || logErr != nil || versioned.ComputeChecksum(base.Value) != patch.BaseChecksum {
+	copied, err := patch.RestoreCopy(&base, copied)
+	if err != nil || versioned.ComputeChecksum(base.Value) != patch.BaseChecksum {
 		panic(fmt.Sprintf("the patch of key %q does not match the value of its base version %v", key, patch.Base))
 	}
 	if s.patchCount++; s.patchCount%patchRefusalInterval == 0 {
 		return false
 	}
-	copied.Value, copied.Log.Data = value, logData
 	s.Put(partition, key, copied)
 	return true
 }

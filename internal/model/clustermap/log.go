@@ -1,0 +1,136 @@
+package clustermap
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// LogID identifies an owner log by its owner and the epoch that listed it.
+type LogID struct {
+	Owner Incarnation
+	Epoch uint64
+}
+
+// Compare orders logs by owner, and then by age.
+func (id LogID) Compare(other LogID) int {
+	return cmp.Or(cmp.Compare(id.Owner, other.Owner), cmp.Compare(id.Epoch, other.Epoch))
+}
+
+// Code implements wire.Codable.
+func (id *LogID) Code(c *wire.Codec) {
+	wire.Uint(c, &id.Owner)
+	wire.Uint(c, &id.Epoch)
+}
+
+// Log names the nodes on which one member commits its writes (L1).
+type Log struct {
+	ID      LogID
+	Holders []LogHolder
+	// IsClosed tells the owner to append no more, and to empty the log (L7).
+	IsClosed bool
+}
+
+// LogHolder is one copy of a log.
+type LogHolder struct {
+	Replica
+	// EmptyIncarnation is a later incarnation of the node whose empty or old disk
+	// blocks the recovery of the log, or 0 (L8).
+	EmptyIncarnation Incarnation
+}
+
+// Code implements wire.Codable.
+func (l *Log) Code(c *wire.Codec) {
+	l.ID.Code(c)
+	wire.Slice(c, &l.Holders, func(c *wire.Codec, holder *LogHolder) {
+		holder.Code(c)
+		wire.Uint(c, &holder.EmptyIncarnation)
+	})
+	wire.Bool(c, &l.IsClosed)
+}
+
+// FindHolder returns the holder on the node with the given name, or nil.
+func (l *Log) FindHolder(name string) *LogHolder {
+	for index := range l.Holders {
+		if l.Holders[index].Name == name {
+			return &l.Holders[index]
+		}
+	}
+	return nil
+}
+
+// LogReport is what a member tells the leader about owner logs. Each statement
+// remains true however late it arrives.
+type LogReport struct {
+	// LogEpoch is that of the map in the member's data layers (L13).
+	LogEpoch uint64
+	// CanHold says that the member's disk has stored its incarnation (L8).
+	CanHold bool
+	// Obsolete lists the logs whose committed writes are all on the voters (L7, L12).
+	Obsolete []LogID
+	// Missing lists the sealed logs that the disk of no running holder has stored (L8).
+	Missing []LogID
+}
+
+// Code implements wire.Codable.
+func (r *LogReport) Code(c *wire.Codec) {
+	wire.Uint(c, &r.LogEpoch)
+	wire.Bool(c, &r.CanHold)
+	wire.Slice(c, &r.Obsolete, wire.Struct)
+	wire.Slice(c, &r.Missing, wire.Struct)
+}
+
+// Equal reports whether r and other say the same.
+func (r *LogReport) Equal(other *LogReport) bool {
+	return r.LogEpoch == other.LogEpoch && r.CanHold == other.CanHold && slices.Equal(r.Obsolete, other.Obsolete) && slices.Equal(r.Missing, other.Missing)
+}
+
+// MayHaveLogs is false only if no member can have committed a write that the voters lack.
+func (m *Map) MayHaveLogs() bool { return m.Settings.LogEpoch != 0 }
+
+// IsSealed reports whether the owner of log has been expelled.
+func (m *Map) IsSealed(log *Log) bool { return !m.IsMember(log.ID.Owner) }
+
+// FindLog returns the log with the given id, or nil.
+func (m *Map) FindLog(id LogID) *Log {
+	if index := m.searchLogs(id); index < len(m.Logs) && m.Logs[index].ID == id {
+		return &m.Logs[index]
+	}
+	return nil
+}
+
+// ListLogs returns the logs of owner, oldest first.
+func (m *Map) ListLogs(owner Incarnation) []Log {
+	return m.Logs[m.searchLogs(LogID{Owner: owner}):m.searchLogs(LogID{Owner: owner + 1})]
+}
+
+// ListSealedLogs returns the logs of expelled owners.
+func (m *Map) ListSealedLogs() (sealed []*Log) {
+	for index := range m.Logs {
+		if log := &m.Logs[index]; m.IsSealed(log) {
+			sealed = append(sealed, log)
+		}
+	}
+	return sealed
+}
+
+func (m *Map) searchLogs(id LogID) int {
+	return sort.Search(len(m.Logs), func(index int) bool { return m.Logs[index].ID.Compare(id) >= 0 })
+}
+
+// applyLogChanges replaces m.Logs, which the previous map shares.
+func (m *Map) applyLogChanges(delta *Delta) {
+	if len(delta.RemovedLogs)+len(delta.Logs) == 0 {
+		return
+	}
+	m.Logs = slices.DeleteFunc(slices.Clone(m.Logs), func(log Log) bool { return slices.Contains(delta.RemovedLogs, log.ID) })
+	for _, log := range delta.Logs {
+		if existing := m.FindLog(log.ID); existing != nil {
+			*existing = log
+		} else {
+			m.Logs = slices.Insert(m.Logs, m.searchLogs(log.ID), log)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// logLayers are the parts of package ownerlog that run under the owner mutex, for one incarnation.
+type logLayers struct {
+	writer                    *ownerlog.Writer
+	tails                     *ownerlog.Tails
+	recovery                  *ownerlog.Recovery
+	scanBarrier, purgeBarrier *ownerlog.Barrier
+	nextPurgeBarrierAt        time.Duration
+}
+
+func (c *Core) newLogLayers(first *view, host ownerlog.Host, client *replication.Client) *logLayers {
+	config, current := c.config.OwnerLog, first.clusterMap
+	hint := func(key string, done func(error)) { c.owner.layer.Hint(key, done) }
+	return &logLayers{
+		writer:       ownerlog.NewWriter(config, first.self, current, host, client),
+		tails:        ownerlog.NewTails(current, host),
+		recovery:     ownerlog.NewRecovery(config, first.self, current, host, hint),
+		scanBarrier:  ownerlog.NewBarrier(config, ownerlog.Flushed, current, host),
+		purgeBarrier: ownerlog.NewBarrier(config, ownerlog.Truncated, current, host),
+	}
+}
+
+func (l *logLayers) installMap(next *clustermap.Map) {
+	l.writer.InstallMap(next)
+	l.tails.InstallMap(next)
+	l.recovery.InstallMap(next)
+	l.scanBarrier.InstallMap(next)
+	l.purgeBarrier.InstallMap(next)
+}
+
+func (l *logLayers) close() {
+	l.writer.Close()
+	l.scanBarrier.Close()
+}
+
+func (p *ownerPlane) receiveLogMessage(message wire.Message) {
+	switch message := message.(type) {
+	case *ownerlog.TailReport:
+		if p.logs.tails.HandleReport(p.sender, message) {
+			p.layer.OnTailReported(message.Partitions)
+		}
+	case *ownerlog.TailReply:
+		p.logs.recovery.HandleReply(message)
+	case *ownerlog.BarrierReply:
+		p.logs.scanBarrier.HandleReply(p.sender, message)
+		p.logs.purgeBarrier.HandleReply(p.sender, message)
+	default:
+		p.logs.writer.Receive(p.sender, message)
+	}
+}
+
+// purgeTickets order the voter's lists of tombstones and the owner's barriers (L14).
+type purgeTickets struct {
+	// A barrier has begun and ended since each ticket up to passed was issued.
+	issued, passed atomic.Uint64
+}
+
+// tickLogs runs under the owner mutex.
+func (c *Core) tickLogs(now time.Duration) {
+	logs, held := c.owner.logs, c.holder.status.Load()
+	logs.writer.Tick()
+	logs.recovery.AddTails(held.Tails)
+	logs.recovery.Tick(c.owner.layer.CountFreeHintSlots())
+	logs.scanBarrier.Tick()
+	logs.purgeBarrier.Tick()
+
+	if issued := c.purgeTickets.issued.Load(); issued > c.purgeTickets.passed.Load() && now >= logs.nextPurgeBarrierAt {
+		logs.nextPurgeBarrierAt = now + c.config.OwnerLog.PurgeInterval
+		logs.purgeBarrier.Await(2*c.config.OwnerLog.PurgeInterval, func(err error) {
+			if err == nil {
+				c.purgeTickets.passed.Store(issued)
+			}
+		})
+	}
+
+	current := c.owner.view
+	report := clustermap.LogReport{
+		LogEpoch: current.clusterMap.Settings.LogEpoch, CanHold: held.StoredIncarnation == current.self,
+		Obsolete: append(logs.writer.ListObsoleteLogs(), logs.recovery.ListObsoleteLogs()...), Missing: held.Missing,
+	}
+	if published := c.control.logReport.Load(); published == nil || published.self != current.self || !published.report.Equal(&report) {
+		c.control.logReport.Store(&logReport{current.self, report})
+	}
+}
+
+// logReport waits for the renewals of the incarnation self.
+type logReport struct {
+	self   clustermap.Incarnation
+	report clustermap.LogReport
+}
+
+// SendLogBatch sends the writes that have been logged, or returns the delay after which
+// to call it again. Call it after any other method. It locks only to send.
+func (c *Core) SendLogBatch() (delay time.Duration) {
+	owner := &c.owner
+	for sendAt := owner.batchSendAt.Load(); sendAt != 0; sendAt = owner.batchSendAt.Load() {
+		if delay = time.Duration(sendAt) - c.host.Now().Monotonic; delay > 0 {
+			return delay
+		}
+		owner.mutex.Lock()
+		if owner.logs != nil {
+			owner.logs.writer.SendBatch()
+		}
+		owner.unlock()
+	}
+	return 0
+}
+
+// unlock ends a call that may have written.
+func (p *ownerPlane) unlock() {
+	var sendAt int64
+	if p.logs != nil && p.logs.writer.HasOpenBatch() {
+		sendAt = max(int64(p.logs.writer.GetSendTime()), 1)
+	}
+	if p.batchSendAt.Load() != sendAt {
+		p.batchSendAt.Store(sendAt)
+	}
+	p.mutex.Unlock()
+}
+
+// BeginScan calls done once Scan finds every write that committed before the call (L13).
+// done must not block or call the Core.
+func (c *Core) BeginScan(timeout time.Duration, done func(error)) {
+	c.owner.mutex.Lock()
+	defer c.owner.unlock()
+	if c.owner.logs == nil || c.owner.awaitsRestore() {
+		done(c.owner.getWaitError())
+		return
+	}
+	c.owner.logs.scanBarrier.Await(min(timeout, clientapi.MaxDuration), done)
+}

@@ -1,0 +1,79 @@
+package ownerlog
+
+import "time"
+
+// Config holds the timeouts and limits of this package. Start from DefaultConfig.
+// journal/owner-log.md has the measurements behind them.
+type Config struct {
+	// BatchInterval is the time between the batches of a member with many independent
+	// writers. Each batch costs a sync on every holder, whatever its size.
+	BatchInterval time.Duration
+	// HedgeTimeout is the least that a batch waits for its last holder before its writes
+	// go to the voters, and MaxTimeout the most. MaxTimeout also limits every back-off.
+	HedgeTimeout, MaxTimeout time.Duration
+	// RetryInterval is the first delay before a message of a recovery or a barrier is repeated.
+	RetryInterval time.Duration
+
+	// The dirty records of one set of voters are flushed after FlushInterval, or when
+	// there are FlushGroupSize of them. More would save few packets, and lengthen the tail.
+	FlushInterval  time.Duration
+	FlushGroupSize int
+	// PurgeInterval is the least time between a member's barriers for purges (L14).
+	PurgeInterval time.Duration
+
+	// MaxLogBytes and MaxRecordBytes limit the entries that are not obsolete, and so
+	// the size of a tail and of a grant (L2).
+	MaxLogBytes, MaxRecordBytes int
+	// MaxMessageBytes ends a batch, or a page of a recovery.
+	MaxMessageBytes int
+
+	// AlignValues, if not nil, returns the hint for versioned.DiffAligned.
+	AlignValues func(base, value string) (baseOffset, valueOffset int)
+}
+
+// DefaultConfig returns the production settings, for a tick of about 10 ms.
+func DefaultConfig() Config {
+	return Config{
+		BatchInterval:   5 * time.Millisecond,
+		HedgeTimeout:    20 * time.Millisecond,
+		MaxTimeout:      time.Second,
+		RetryInterval:   100 * time.Millisecond,
+		FlushInterval:   time.Second,
+		FlushGroupSize:  256,
+		PurgeInterval:   time.Minute,
+		MaxLogBytes:     16 << 20,
+		MaxRecordBytes:  256 << 10,
+		MaxMessageBytes: 128 << 10,
+	}
+}
+
+const (
+	// An entry is repeated once its record has missed repeatFlushCount flushes (L6).
+	repeatFlushCount = 5
+	// One tick flushes up to messagesPerTick times MaxMessageBytes, which is far below
+	// the capacity of a connection's queue.
+	messagesPerTick = 8
+	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
+	snapshotRatio = 4
+	// A stalled log is probed after a quarter of the stall's age, so a short stall ends soon.
+	probeAgeDivisor = 4
+	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries
+	// again after pacingRetryBatches, so fewer than 1% of the batches wait in vain.
+	maxPacingCredit    = 8
+	pacingRetryBatches = 256
+	// A wait has paid if an entry came a fifth of the interval after the first.
+	lateEntryDivisor = 5
+)
+
+// backoff spaces the repetitions of a message. Its zero value is due.
+type backoff struct{ dueAt, interval time.Duration }
+
+// fire reports whether the message is due, and if so schedules the next repetition.
+func (b *backoff) fire(now time.Duration, config *Config) bool {
+	if now < b.dueAt {
+		return false
+	}
+	b.interval = min(max(2*b.interval, config.RetryInterval), config.MaxTimeout)
+	b.dueAt = now + b.interval
+	return true
+}

@@ -1,0 +1,114 @@
+package ownerlog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// Entry is one logged write (L2).
+type Entry struct {
+	Key  string
+	Copy versioned.Copy
+	// Patch, if not zero, replaces Copy.Value and the start of Copy.Log (R11).
+	Patch versioned.Patch
+	// BaseCount is how many of the key's preceding entries a load may need for Patch.
+	BaseCount uint32
+}
+
+// Code implements wire.Codable.
+func (e *Entry) Code(c *wire.Codec) {
+	wire.String(c, &e.Key)
+	e.Copy.Code(c)
+	e.Patch.Code(c)
+	wire.Uint(c, &e.BaseCount)
+}
+
+// entrySeries has no length prefix, so that an encoding can grow by appending.
+type entrySeries []Entry
+
+func (s *entrySeries) Code(c *wire.Codec) {
+	for index := 0; index < len(*s) || c.HasInput(); index++ {
+		if c.Decoding() {
+			*s = append(*s, Entry{})
+		}
+		(*s)[index].Code(c)
+	}
+}
+
+// DecodeEntries returns the entries in the payload of a Batch or a TailRecord.
+func DecodeEntries(payload string) []Entry {
+	var entries entrySeries
+	mustDecode(payload, &entries)
+	return entries
+}
+
+// mustDecode is for what this package has encoded, and checksums have covered ever since.
+func mustDecode(encoded string, value wire.Codable) {
+	if err := wire.Decode([]byte(encoded), value); err != nil {
+		panic(fmt.Sprintf("ownerlog: invalid entries: %v", err))
+	}
+}
+
+// Tail has the batches of a complete copy of a sealed log (L8). They never change.
+type Tail struct {
+	Log     clustermap.LogID
+	Batches []Batch
+}
+
+// listRecords returns the entries that a load may need, sorted by key.
+func (t *Tail) listRecords() []TailRecord {
+	chains := map[string]entrySeries{}
+	for _, batch := range t.Batches {
+		for _, entry := range DecodeEntries(batch.Payload) {
+			chain := chains[entry.Key]
+			chains[entry.Key] = append(chain[max(0, len(chain)-int(entry.BaseCount)):], entry)
+		}
+	}
+	records := make([]TailRecord, 0, len(chains))
+	for _, key := range slices.Sorted(maps.Keys(chains)) {
+		records = append(records, TailRecord{key, string(wire.Append(nil, new(chains[key])))})
+	}
+	return records
+}
+
+// grantedEntries are a key's entries from each tail that its home has (L9).
+type grantedEntries []grantedPayload
+
+type grantedPayload struct {
+	log     clustermap.LogID
+	payload string
+}
+
+func (g *grantedEntries) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]grantedPayload)(g), func(c *wire.Codec, granted *grantedPayload) {
+		granted.log.Code(c)
+		wire.String(c, &granted.payload)
+	})
+}
+
+// applyTo returns the newest copy that follows from loaded and the entries (L11).
+func (g grantedEntries) applyTo(loaded versioned.Copy, current *clustermap.Map) versioned.Copy {
+	var entries []Entry
+	for _, granted := range g {
+		// A purge of the key's tombstone may have followed the removal of a log.
+		if current.FindLog(granted.log) != nil {
+			entries = append(entries, DecodeEntries(granted.payload)...)
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b Entry) int { return a.Copy.Version.Compare(b.Copy.Version) })
+	for _, entry := range entries {
+		if entry.Copy.Version.Compare(loaded.Version) <= 0 || !entry.Patch.IsZero() && entry.Patch.Base != loaded.Version {
+			continue
+		}
+		var err error
+		if loaded, err = entry.Patch.RestoreCopy(&loaded, entry.Copy); err != nil {
+			panic(fmt.Sprintf("ownerlog: the entry of %q with version %v: %v", entry.Key, entry.Copy.Version, err))
+		}
+	}
+	return loaded
+}

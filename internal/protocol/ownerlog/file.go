@@ -1,0 +1,173 @@
+package ownerlog
+
+import (
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A Holder's state changes only by records, which it also queues for its file. A
+// snapshot is the series of records that rebuilds the state, and replaces the file.
+
+type recordKind uint8
+
+const (
+	// incarnationRecord says that an incarnation ran on this disk.
+	incarnationRecord recordKind = iota + 1
+	// batchRecord adds a start position and a batch to a copy.
+	batchRecord
+	// sealRecord says that a copy is complete.
+	sealRecord
+)
+
+type fileRecord struct {
+	Kind        recordKind
+	Incarnation clustermap.Incarnation
+	Append      Append
+}
+
+func (r *fileRecord) Code(c *wire.Codec) {
+	switch wire.Uint(c, &r.Kind); r.Kind {
+	case incarnationRecord:
+		wire.Uint(c, &r.Incarnation)
+	case batchRecord:
+		r.Append.Code(c)
+	case sealRecord:
+		r.Append.Log.Code(c)
+	default:
+		c.Fail("record kind %d is unknown", r.Kind)
+	}
+}
+
+// FileWrite is one write of a Holder's file. A crash must keep all of it or none.
+type FileWrite struct {
+	// Data is valid until FinishWrite.
+	Data []byte
+	// IsSnapshot says that Data replaces all earlier writes.
+	IsSnapshot bool
+}
+
+// fileState is the progress of a Holder's writes. One is in progress at a time.
+type fileState struct {
+	queued, writing []byte
+	// isAwaited is set if someone waits for queued to be durable.
+	isAwaited bool
+	// hasFailed is set from a failed write until a snapshot succeeds.
+	hasFailed bool
+	// byteCount is the size of this process's writes from its last snapshot on.
+	byteCount int
+
+	hasQueuedSeal, hasWritingSeal         bool
+	writingIncarnation, syncedIncarnation clustermap.Incarnation
+	// record is reused, because it escapes to the encoder.
+	record fileRecord
+}
+
+func (f *fileState) hasUnsyncedSeal() bool { return f.hasQueuedSeal || f.hasWritingSeal }
+
+func (f *fileState) queueRecord(record *fileRecord) {
+	f.record = *record
+	f.queued = wire.Append(f.queued, &f.record)
+}
+
+// storeRecord applies record, and queues it for the file.
+func (h *Holder) storeRecord(record *fileRecord) {
+	h.applyRecord(record)
+	h.file.queueRecord(record)
+	h.file.isAwaited = h.file.isAwaited || record.Kind != batchRecord
+	h.file.hasQueuedSeal = h.file.hasQueuedSeal || record.Kind == sealRecord
+}
+
+func (h *Holder) applyRecord(record *fileRecord) {
+	switch record.Kind {
+	case incarnationRecord:
+		h.storedIncarnations = append(h.storedIncarnations, record.Incarnation)
+	case batchRecord:
+		h.ensureCopy(record.Append.Log).add(record.Append.Start, record.Append.Batch)
+	case sealRecord:
+		held := h.ensureCopy(record.Append.Log)
+		held.state, held.sources = Complete, nil
+	}
+}
+
+// recordReader applies the records that it decodes.
+type recordReader struct{ holder *Holder }
+
+func (r recordReader) Code(c *wire.Codec) {
+	for c.HasInput() {
+		var record fileRecord
+		record.Code(c)
+		r.holder.applyRecord(&record)
+	}
+}
+
+func (h *Holder) replayWrites(storedWrites [][]byte) error {
+	for index, data := range storedWrites {
+		if err := wire.Decode(data, recordReader{h}); err != nil {
+			return fmt.Errorf("write %d of the owner logs' file: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// HasWrite reports whether TakeWrite has data, and whether someone waits for it.
+func (h *Holder) HasWrite() (hasData, isAwaited bool) {
+	return len(h.file.queued) > 0 || h.file.hasFailed, h.file.isAwaited
+}
+
+// TakeWrite returns the next write of the file. FinishWrite must precede the next call.
+func (h *Holder) TakeWrite() FileWrite {
+	f, liveBytes := &h.file, 0
+	for _, held := range h.copies {
+		held.writing, held.queued = held.queued, AppendReply{Positions: held.writing.Positions[:0]}
+		liveBytes += held.byteCount
+	}
+	isSnapshot := f.byteCount == 0 || f.hasFailed || f.byteCount > max(h.config.MaxLogBytes/snapshotRatio, snapshotRatio*liveBytes)
+	if isSnapshot {
+		f.byteCount = 0
+		h.queueSnapshot()
+	}
+	f.byteCount += len(f.queued)
+	f.writing, f.queued, f.isAwaited = f.queued, f.writing[:0], false
+	f.hasWritingSeal, f.hasQueuedSeal = f.hasUnsyncedSeal(), false
+	if count := len(h.storedIncarnations); count > 0 {
+		f.writingIncarnation = h.storedIncarnations[count-1]
+	}
+	return FileWrite{f.writing, isSnapshot}
+}
+
+func (h *Holder) queueSnapshot() {
+	f := &h.file
+	f.queued = f.queued[:0]
+	for _, incarnation := range h.storedIncarnations {
+		f.queueRecord(&fileRecord{Kind: incarnationRecord, Incarnation: incarnation})
+	}
+	for _, held := range h.copies {
+		f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Start: held.start}})
+		for _, batch := range held.batches {
+			f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Batch: batch}})
+		}
+		if held.state == Complete {
+			f.queueRecord(&fileRecord{Kind: sealRecord, Append: Append{Log: held.id}})
+		}
+	}
+}
+
+// FinishWrite takes the result of the last write. If it has failed, its appends stay unanswered.
+func (h *Holder) FinishWrite(err error) {
+	f := &h.file
+	if cap(f.writing) > messagesPerTick*h.config.MaxMessageBytes {
+		f.writing = nil
+	}
+	if f.hasFailed = err != nil; f.hasFailed {
+		return
+	}
+	for _, held := range h.copies {
+		h.acknowledgeWrite(held)
+	}
+	if f.hasWritingSeal || f.syncedIncarnation != f.writingIncarnation {
+		f.hasWritingSeal, f.syncedIncarnation = false, f.writingIncarnation
+		h.updateStatus()
+	}
+}

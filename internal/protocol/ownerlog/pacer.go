@@ -1,0 +1,51 @@
+package ownerlog
+
+import "time"
+
+// pacer decides when the open batch leaves. Waiting pays only if more writes arrive
+// meanwhile. They do from many independent devices, but not from a few callers that each
+// await their last write, nor from a hot key. So it waits only while recent waits have paid.
+type pacer struct {
+	interval   time.Duration
+	lastSentAt time.Duration
+	// credit is positive while batches wait for the interval.
+	credit int
+	// unpacedCount counts the batches that overlapped another since credit ran out.
+	unpacedCount int
+
+	// These describe the open batch.
+	openedAt                 time.Duration
+	hasLateEntry, hasOverlap bool
+}
+
+// recordEntry follows each addition to the open batch.
+func (p *pacer) recordEntry(now time.Duration, isFirst, isAnotherInFlight bool) {
+	p.hasOverlap = p.hasOverlap || isAnotherInFlight
+	if isFirst {
+		p.openedAt = now
+	}
+	// The callers that one acknowledgement releases arrive together.
+	p.hasLateEntry = now >= p.openedAt+p.interval/lateEntryDivisor
+}
+
+// getSendTime returns when the open batch is due.
+func (p *pacer) getSendTime(isAnotherInFlight bool) time.Duration {
+	if p.credit == 0 && !isAnotherInFlight {
+		return p.lastSentAt
+	}
+	return p.lastSentAt + p.interval
+}
+
+func (p *pacer) recordSend(now time.Duration) {
+	switch {
+	case p.credit > 0 && p.hasLateEntry:
+		p.credit = min(p.credit+2, maxPacingCredit)
+	case p.credit > 0:
+		p.credit--
+	case p.hasOverlap:
+		if p.unpacedCount++; p.unpacedCount == pacingRetryBatches {
+			p.credit, p.unpacedCount = 2, 0
+		}
+	}
+	p.lastSentAt, p.hasLateEntry, p.hasOverlap = now, false, false
+}

@@ -1,0 +1,197 @@
+package ownerlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// HintFunc runs an empty call on key (H12), and then calls done exactly once.
+type HintFunc func(key string, done func(error))
+
+// Recovery reports the tails that a node holds to the homes (L9), and gives each of
+// their records an owner, after which the log can be removed (L12).
+type Recovery struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	host       Host
+	hint       HintFunc
+	logs       []*recoveringLog
+}
+
+type recoveringLog struct {
+	id      clustermap.LogID
+	records map[clustermap.PartitionID][]TailRecord
+	// homes has the node for which each partition's records have been queued.
+	homes    []clustermap.Incarnation
+	reports  []*homeReport
+	lastPage uint64
+
+	// unhintedKeys wait for hintsStartAt, or for one of hintCount hints to end.
+	unhintedKeys []string
+	hintCount    int
+	hintsStartAt time.Duration
+}
+
+// homeReport has the pages that one home has not acknowledged. Only the first is in flight.
+type homeReport struct {
+	home  clustermap.Incarnation
+	pages []*TailReport
+	// lastPageBytes is the size of the records in the last page.
+	lastPageBytes int
+	retries       backoff
+}
+
+// NewRecovery returns the Recovery of incarnation self.
+func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, hint HintFunc) *Recovery {
+	return &Recovery{config: config, self: self, clusterMap: clusterMap, host: host, hint: hint}
+}
+
+// InstallMap forgets the removed logs, and reports the others to any new homes.
+func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
+	r.clusterMap = clusterMap
+	r.logs = slices.DeleteFunc(r.logs, func(log *recoveringLog) bool { return clusterMap.FindLog(log.id) == nil })
+	for _, log := range r.logs {
+		r.startReports(log)
+	}
+}
+
+// AddTails starts the recovery of those of tails that are new, and sealed in the installed map.
+func (r *Recovery) AddTails(tails []Tail) {
+	for _, tail := range tails {
+		listed := r.clusterMap.FindLog(tail.Log)
+		if listed == nil || !r.clusterMap.IsSealed(listed) || r.findLog(tail.Log) != nil {
+			continue
+		}
+		log := &recoveringLog{
+			id: tail.Log, records: map[clustermap.PartitionID][]TailRecord{},
+			homes:        make([]clustermap.Incarnation, len(r.clusterMap.Partitions)),
+			hintsStartAt: r.host.Now().Monotonic + r.computeHintDelay(listed),
+		}
+		for _, record := range tail.listRecords() {
+			partition := r.clusterMap.HashKey(record.Key)
+			log.records[partition] = append(log.records[partition], record)
+			log.unhintedKeys = append(log.unhintedKeys, record.Key)
+		}
+		r.logs = append(r.logs, log)
+		r.startReports(log)
+	}
+}
+
+// computeHintDelay lets the takeovers go first, and then the holders in turn, since one suffices.
+func (r *Recovery) computeHintDelay(log *clustermap.Log) time.Duration {
+	delay := r.config.FlushInterval / 2
+	for _, holder := range log.Holders {
+		if member := r.clusterMap.FindMemberByName(holder.Name); member != nil && member.Incarnation < r.self {
+			delay += r.config.MaxTimeout
+		}
+	}
+	return delay
+}
+
+func (r *Recovery) findLog(id clustermap.LogID) *recoveringLog {
+	for _, log := range r.logs {
+		if log.id == id {
+			return log
+		}
+	}
+	return nil
+}
+
+// startReports sends the records of each partition whose home has changed.
+func (r *Recovery) startReports(log *recoveringLog) {
+	started := map[clustermap.Incarnation]*homeReport{}
+	for index, partition := range r.clusterMap.Partitions {
+		home := partition.Home
+		if home == 0 || home == log.homes[index] {
+			continue
+		}
+		report := started[home]
+		if log.homes[index] = home; report == nil {
+			report = &homeReport{home: home}
+			started[home], log.reports = report, append(log.reports, report)
+			log.addPage(report)
+		}
+		page := report.pages[len(report.pages)-1]
+		for _, record := range log.records[clustermap.PartitionID(index)] {
+			if report.lastPageBytes >= r.config.MaxMessageBytes {
+				page = log.addPage(report)
+			}
+			page.Records = append(page.Records, record)
+			report.lastPageBytes += len(record.Key) + len(record.Payload)
+		}
+		page.Partitions = append(page.Partitions, clustermap.PartitionID(index))
+	}
+	r.sendDuePages(log, r.host.Now().Monotonic)
+}
+
+func (l *recoveringLog) addPage(report *homeReport) *TailReport {
+	l.lastPage++
+	page := &TailReport{TailReply: TailReply{Log: l.id, Page: l.lastPage}}
+	report.pages, report.lastPageBytes = append(report.pages, page), 0
+	return page
+}
+
+func (r *Recovery) sendDuePages(log *recoveringLog, now time.Duration) {
+	log.reports = slices.DeleteFunc(log.reports, func(report *homeReport) bool {
+		return len(report.pages) == 0 || !r.clusterMap.IsMember(report.home)
+	})
+	for _, report := range log.reports {
+		r.sendDuePage(report, now)
+	}
+}
+
+func (r *Recovery) sendDuePage(report *homeReport, now time.Duration) {
+	if len(report.pages) > 0 && report.retries.fire(now, &r.config) {
+		r.host.Send(report.home, wire.DataLane, report.pages[0])
+	}
+}
+
+// HandleReply sends the page that follows an acknowledged one.
+func (r *Recovery) HandleReply(reply *TailReply) {
+	log := r.findLog(reply.Log)
+	for index := 0; log != nil && index < len(log.reports); index++ {
+		if report := log.reports[index]; len(report.pages) > 0 && report.pages[0].Page == reply.Page {
+			report.pages, report.retries = report.pages[1:], backoff{}
+			r.sendDuePage(report, r.host.Now().Monotonic)
+		}
+	}
+}
+
+// Tick repeats the pages that are overdue, and starts up to hintLimit hints.
+func (r *Recovery) Tick(hintLimit int) {
+	for _, log := range r.logs {
+		now := r.host.Now().Monotonic
+		if r.sendDuePages(log, now); now >= log.hintsStartAt {
+			count := min(len(log.unhintedKeys), hintLimit)
+			r.startHints(log, count)
+			hintLimit -= count
+		}
+	}
+}
+
+func (r *Recovery) startHints(log *recoveringLog, count int) {
+	for range count {
+		key := log.unhintedKeys[0]
+		log.unhintedKeys = log.unhintedKeys[1:]
+		log.hintCount++
+		r.hint(key, func(err error) {
+			if log.hintCount--; err != nil {
+				log.unhintedKeys = append(log.unhintedKeys, key)
+			}
+		})
+	}
+}
+
+// ListObsoleteLogs returns the sealed logs whose hints have all been answered (L12).
+func (r *Recovery) ListObsoleteLogs() (ids []clustermap.LogID) {
+	for _, log := range r.logs {
+		if len(log.unhintedKeys)+log.hintCount == 0 {
+			ids = append(ids, log.id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,265 @@
+package ownerlog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// WriterStats is a snapshot of a Writer's counters.
+type WriterStats struct {
+	Entries, Batches uint64
+	// Flushes counts the direct writes of logged versions (L4), and Repeats the entries appended again (L6).
+	Flushes, Repeats uint64
+	// Stalls counts the times that a late holder made writes direct (L3), and
+	// Overflows the writes that were direct because the log was full (L2).
+	Stalls, Overflows uint64
+	DirtyRecords      int
+	// Bytes is the size of the batches that the holders of the open log retain.
+	Bytes int
+	// IsLogging is false while writes are direct.
+	IsLogging bool
+}
+
+// Writer commits the writes of one owner, in its log if it can and otherwise on the
+// voters. It stands between the owner and its replication.Client, and so is the Listener
+// of the latter. Its own listener gets OnCommitted for flushes too.
+type Writer struct {
+	config     Config
+	self       clustermap.Incarnation
+	clusterMap *clustermap.Map
+	host       Host
+	client     *replication.Client
+	replication.Listener
+
+	appender appender
+	// records has the dirty records.
+	records map[string]*dirtyRecord
+	flushes flushSchedule
+	// loads has the granted entries of each load in progress that has any.
+	loads map[string]grantedEntries
+	// confirmations has the outstanding confirmation of each key, if it is in a batch.
+	confirmations map[string]confirmation
+	stats         WriterStats
+}
+
+// NewWriter returns the Writer of one incarnation. Set its Listener next.
+func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, client *replication.Client) *Writer {
+	w := &Writer{
+		config: config, self: self, host: host, client: client,
+		records:       map[string]*dirtyRecord{},
+		flushes:       flushSchedule{byVoter: map[clustermap.Incarnation]*flushGroup{}},
+		loads:         map[string]grantedEntries{},
+		confirmations: map[string]confirmation{},
+	}
+	w.appender = newAppender(&w.config, host, &w.stats)
+	client.SetListener(w)
+	w.InstallMap(clusterMap)
+	return w
+}
+
+// InstallMap follows the Client's. It moves on to the owner's newest log (L7).
+func (w *Writer) InstallMap(clusterMap *clustermap.Map) {
+	w.clusterMap = clusterMap
+	previous := w.appender.current
+	if w.appender.installLogs(clusterMap.ListLogs(w.self), w.sendDirectly); w.appender.current != previous {
+		w.flushes.expediteAll()
+	}
+}
+
+// Close precedes the end of the incarnation, at which the owner drops even dirty
+// records. The Writer sends nothing afterwards, so their entries stay in the log.
+func (w *Writer) Close() {
+	w.appender = newAppender(&w.config, w.host, &w.stats)
+	clear(w.records)
+}
+
+// IsLogging reports whether a write would now be logged, unless it is large.
+func (w *Writer) IsLogging() bool {
+	return w.appender.isUsable() && w.appender.current.retainedBytes < w.config.MaxLogBytes
+}
+
+// Commit starts the write of copied, which follows base. It returns about the size of a message.
+func (w *Writer) Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int) {
+	record := w.records[key]
+	switch {
+	case source == versioned.Recovered:
+		// L12: so the first commit after a recovery makes the granted entries obsolete.
+		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{})
+	case w.IsLogging() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes:
+		if record == nil {
+			record = newDirtyRecord(key, base)
+			w.records[key] = record
+		}
+		// L2: the voters may never have a loaded version, and may purge a tombstone.
+		return w.appendWrite(record, &base, &copied, source == versioned.Committed && !base.Tombstone)
+	case w.appender.isUsable() && !w.IsLogging():
+		w.stats.Overflows++
+	}
+	if record == nil {
+		return w.client.Overwrite(key, base, copied, replication.WriteOptions{})
+	}
+	return w.sendToVoters(record, &copied, sendingUrgently)
+}
+
+func (w *Writer) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, mayPatch bool) (entryBytes int) {
+	var patch versioned.Patch
+	if mayPatch {
+		patch = versioned.MakePatch(base, copied, w.config.AlignValues, copied.CountBytes()/2)
+	}
+	now := w.host.Now().Monotonic
+	record.logged = *copied
+	w.scheduleFlush(record, now)
+	return w.appender.appendEntry(record, &patch, false, now)
+}
+
+// Load reads key from its voters, and applies the entries of its grant (L11).
+func (w *Writer) Load(key string, sequence uint64, entries string) {
+	if entries != "" {
+		var granted grantedEntries
+		mustDecode(entries, &granted)
+		w.loads[key] = granted
+	}
+	w.client.Load(key, sequence)
+}
+
+// OnLoaded implements replication.Listener.
+func (w *Writer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
+	if granted := w.loads[key]; granted != nil {
+		delete(w.loads, key)
+		copied = granted.applyTo(copied, w.clusterMap)
+		found = copied.Version != versioned.Version{}
+	}
+	w.Listener.OnLoaded(key, sequence, copied, found)
+}
+
+// confirmation is a request to prove ownership (O7).
+type confirmation struct {
+	key          string
+	sequence, id uint64
+}
+
+// Confirm shares the open batch, whose commit proves ownership (L3). Without one it
+// asks the voters, which need no sync.
+func (w *Writer) Confirm(key string, sequence, id uint64) {
+	open := w.appender.open
+	if open == nil {
+		w.client.Confirm(key, sequence, id)
+		return
+	}
+	w.confirmations[key] = confirmation{key, sequence, id}
+	open.confirmations = append(open.confirmations, w.confirmations[key])
+}
+
+// takeConfirmation ends the wait of requested for a batch, and reports whether it was outstanding.
+func (w *Writer) takeConfirmation(requested confirmation) bool {
+	isOutstanding := w.confirmations[requested.key] == requested
+	if isOutstanding {
+		delete(w.confirmations, requested.key)
+	}
+	return isOutstanding
+}
+
+// Cancel stops all requests for key, which must not be dirty (L5).
+func (w *Writer) Cancel(key string) {
+	if w.records[key] != nil {
+		panic(fmt.Sprintf("ownerlog: the owner gave up %q, which is dirty", key))
+	}
+	delete(w.loads, key)
+	delete(w.confirmations, key)
+	w.client.Cancel(key)
+}
+
+// OnSuperseded implements replication.Listener. A voter that has a successor's write
+// ignores an expelled owner, so a dirty record gets here only after a loss of disks.
+func (w *Writer) OnSuperseded(key string, sequence uint64) {
+	if record := w.records[key]; record != nil {
+		w.releaseEntries(record, record.logged.Version)
+	}
+	w.Listener.OnSuperseded(key, sequence)
+}
+
+// Receive handles an AppendReply or a BarrierRequest.
+func (w *Writer) Receive(from clustermap.Incarnation, message wire.Message) {
+	switch message := message.(type) {
+	case *AppendReply:
+		w.appender.handleReply(from, message, w.commitBatch)
+	case *BarrierRequest:
+		w.answerBarrier(from, *message)
+	}
+}
+
+// commitBatch reports the writes of a batch that every holder has acknowledged (L3).
+func (w *Writer) commitBatch(committed *sentBatch) {
+	for _, write := range committed.writes {
+		if write.isRepeat {
+			write.record.releaseBefore(committed)
+		}
+		w.Listener.OnCommitted(write.record.key, write.version)
+	}
+	for _, confirmed := range committed.confirmations {
+		if w.takeConfirmation(confirmed) {
+			w.OnConfirmed(confirmed.key, confirmed.id)
+		}
+	}
+}
+
+// sendDirectly gives the voters the requests of a batch that is late. It may still commit.
+func (w *Writer) sendDirectly(late *sentBatch) {
+	for _, write := range late.writes {
+		w.flushRecord(write.record, sendingUrgently)
+	}
+	for _, requested := range late.confirmations {
+		if w.takeConfirmation(requested) {
+			w.client.Confirm(requested.key, requested.sequence, requested.id)
+		}
+	}
+}
+
+// HasOpenBatch reports whether SendBatch has anything to send.
+func (w *Writer) HasOpenBatch() bool { return w.appender.open != nil }
+
+// GetSendTime returns the monotonic time from which SendBatch sends the open batch.
+func (w *Writer) GetSendTime() time.Duration { return w.appender.getSendTime() }
+
+// SendBatch sends the open batch if it is due.
+func (w *Writer) SendBatch() {
+	if now := w.host.Now().Monotonic; w.HasOpenBatch() && now >= w.GetSendTime() {
+		w.appender.sendBatch(now)
+	}
+}
+
+// Tick detects late holders, and flushes the records that are due.
+func (w *Writer) Tick() {
+	if len(w.appender.logs) == 0 {
+		return
+	}
+	now := w.host.Now().Monotonic
+	w.appender.tick(now, w.sendDirectly)
+	w.flushDueGroups(now)
+	w.repeatOldEntries(now)
+}
+
+// ListObsoleteLogs returns the closed logs that the leader may remove (L7).
+func (w *Writer) ListObsoleteLogs() (ids []clustermap.LogID) {
+	for _, log := range w.appender.logs {
+		if log != w.appender.current && log.findFirstLive() == nil {
+			ids = append(ids, log.id)
+		}
+	}
+	return ids
+}
+
+// Stats returns the current counters.
+func (w *Writer) Stats() WriterStats {
+	stats := w.stats
+	stats.DirtyRecords, stats.IsLogging = len(w.records), w.IsLogging()
+	if current := w.appender.current; current != nil {
+		stats.Bytes = current.retainedBytes
+	}
+	return stats
+}

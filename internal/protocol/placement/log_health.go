@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// listAwaitedHolders returns the holders for lack of which log has no tail, or would have
+// none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
+// so it may name some that a restarted holder does not need.
+func listAwaitedHolders(m *clustermap.Map, log *clustermap.Log, isStopping map[string]bool) (awaited []clustermap.LogHolder) {
+	copyCount, hasCurrentDisk := 0, false
+	for _, holder := range log.Holders {
+		member := m.FindMemberByName(holder.Name)
+		isRunning := member != nil && !isStopping[holder.Name]
+		if isRunning && member.GetProcess() <= holder.Incarnation {
+			return nil
+		}
+		if isRunning || holder.DiskLost {
+			copyCount++
+		}
+		if isRunning && member.Incarnation != holder.EmptyIncarnation {
+			hasCurrentDisk = true
+		} else if !holder.DiskLost {
+			awaited = append(awaited, holder)
+		}
+	}
+	if hasCurrentDisk && copyCount >= 2 {
+		return nil
+	}
+	return awaited
+}
+
+// visitAwaitedHolders calls visit for each holder that a sealed log waits for, and returns
+// the number of such logs.
+func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.LogHolder)) (blockedCount int) {
+	for _, log := range m.ListSealedLogs() {
+		awaited := listAwaitedHolders(m, log, nil)
+		for _, holder := range awaited {
+			visit(holder)
+		}
+		blockedCount += min(len(awaited), 1)
+	}
+	return blockedCount
+}
+
+func countBlockedLogs(m *clustermap.Map) int {
+	return visitAwaitedHolders(m, func(clustermap.LogHolder) {})
+}
+
+// blocksLogRecovery reports whether a sealed log waits because the named member's disk is empty or old.
+func blocksLogRecovery(m *clustermap.Map, name string) (isBlocking bool) {
+	visitAwaitedHolders(m, func(holder clustermap.LogHolder) {
+		isBlocking = isBlocking || holder.Name == name && m.IsMember(holder.EmptyIncarnation)
+	})
+	return isBlocking
+}
+
+// addAwaitedHolders adds the nodes that sealed logs wait for to byNode.
+func addAwaitedHolders(m *clustermap.Map, byNode map[string]Waiting) {
+	visitAwaitedHolders(m, func(holder clustermap.LogHolder) {
+		waiting := byNode[holder.Name]
+		waiting.Node, waiting.Logs, waiting.Advice = holder.Name, waiting.Logs+1, chooseAdvice(holder.Name, true, false)
+		if m.IsMember(holder.EmptyIncarnation) {
+			waiting.Advice = DescribeEmptyDisk(holder.Name)
+		}
+		if waiting.Partitions == nil {
+			waiting.Partitions = []clustermap.PartitionID{}
+		}
+		byNode[holder.Name] = waiting
+	})
+}
+
+// checkLogsSurvive returns an error if a log would have no tail without the nodes in isStopping.
+func checkLogsSurvive(m *clustermap.Map, isStopping map[string]bool) error {
+	for index := range m.Logs {
+		log := &m.Logs[index]
+		if owner := m.FindMember(log.ID.Owner); owner != nil && !isStopping[owner.Name] {
+			continue
+		}
+		var needed []string
+		for _, holder := range listAwaitedHolders(m, log, isStopping) {
+			if isStopping[holder.Name] {
+				needed = append(needed, holder.Name)
+			}
+		}
+		if len(needed) > 0 {
+			return fmt.Errorf("stopping %q would leave too few copies of an owner log, and its records would wait for their return", needed)
+		}
+	}
+	return nil
+}
+
+func holdsLog(m *clustermap.Map, name string) bool {
+	return slices.ContainsFunc(m.Logs, func(log clustermap.Log) bool { return log.FindHolder(name) != nil })
+}

@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// Members form groups, in different zones, that hold each other's logs. Each then has few
+// busy links and few syncs, and few combinations of failures include all holders of a log.
+// The members that are left over add their logs to the least loaded nodes (L1).
+
+// holderChoices maps each owner to the holders that its open log should have.
+type holderChoices map[clustermap.Incarnation][]*clustermap.Member
+
+func (c holderChoices) matches(log *clustermap.Log) bool {
+	return slices.EqualFunc(c[log.ID.Owner], log.Holders, func(member *clustermap.Member, holder clustermap.LogHolder) bool {
+		return member.Incarnation == holder.Incarnation
+	})
+}
+
+func (c holderChoices) makeLog(id clustermap.LogID) clustermap.Log {
+	log := clustermap.Log{ID: id}
+	for _, member := range c[id.Owner] {
+		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone}})
+	}
+	return log
+}
+
+// isGrouped reports whether owner is one of holderCount members that all have those holders.
+func (c holderChoices) isGrouped(owner *clustermap.Member, holderCount int) bool {
+	group := c[owner.Incarnation]
+	return countMemberZones(group) == holderCount && slices.Contains(group, owner) &&
+		!slices.ContainsFunc(group, func(partner *clustermap.Member) bool { return !slices.Equal(c[partner.Incarnation], group) })
+}
+
+// chooseHolders changes as few of the open logs of draft as it can. It omits the owners
+// for which candidates do not suffice.
+func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holderCount int) holderChoices {
+	isCandidate := map[*clustermap.Member]bool{}
+	for _, candidate := range candidates {
+		isCandidate[candidate] = true
+	}
+	chosen := holderChoices{}
+	for _, log := range draft.Logs {
+		for _, holder := range log.Holders {
+			if member := draft.FindMember(holder.Incarnation); isCandidate[member] && !log.IsClosed && !draft.IsSealed(&log) {
+				chosen[log.ID.Owner] = append(chosen[log.ID.Owner], member)
+			}
+		}
+	}
+	chosen.formGroups(slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return chosen.isGrouped(member, holderCount) }), holderCount)
+
+	logCounts := map[*clustermap.Member]int{}
+	for _, holders := range chosen {
+		for _, holder := range holders {
+			logCounts[holder]++
+		}
+	}
+	for index := range draft.Members {
+		owner := &draft.Members[index]
+		holders := chosen[owner.Incarnation]
+		if isCandidate[owner] && !slices.Contains(holders, owner) {
+			holders = append([]*clustermap.Member{owner}, holders[:min(len(holders), holderCount-1)]...)
+		}
+		for len(holders) < min(holderCount, len(candidates)) {
+			partner := choosePartner(holders, candidates, logCounts, holderCount)
+			holders = append(holders, partner)
+			logCounts[partner]++
+		}
+		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < holderCount || countMemberZones(holders) < 2 {
+			delete(chosen, owner.Incarnation)
+		}
+	}
+	return chosen
+}
+
+// formGroups takes members from the zones that have most, which leaves the fewest over.
+func (c holderChoices) formGroups(ungrouped []*clustermap.Member, holderCount int) {
+	var zones [][]*clustermap.Member
+	for _, member := range ungrouped {
+		index := slices.IndexFunc(zones, func(zone []*clustermap.Member) bool { return zone[0].Zone == member.Zone })
+		if index < 0 {
+			index, zones = len(zones), append(zones, nil)
+		}
+		zones[index] = append(zones[index], member)
+	}
+	for len(zones) >= holderCount {
+		slices.SortStableFunc(zones, func(a, b []*clustermap.Member) int { return len(b) - len(a) })
+		group := make([]*clustermap.Member, holderCount)
+		for index := range group {
+			group[index], zones[index] = zones[index][0], zones[index][1:]
+		}
+		for _, member := range sortMembers(group) {
+			c[member.Incarnation] = group
+		}
+		zones = slices.DeleteFunc(zones, func(zone []*clustermap.Member) bool { return len(zone) == 0 })
+	}
+}
+
+// choosePartner returns a further holder. A second zone is required, and a third only
+// preferred, so that the few nodes of a small zone do not hold every log.
+func choosePartner(holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int, holderCount int) (best *clustermap.Member) {
+	sharedZoneCost, bestCost := holderCount, 0
+	if countMemberZones(holders) < 2 {
+		sharedZoneCost = len(logCounts) + holderCount
+	}
+	for _, candidate := range candidates {
+		cost := logCounts[candidate]
+		if hasZone(holders, candidate.Zone) {
+			cost += sharedZoneCost
+		}
+		if !slices.Contains(holders, candidate) && (best == nil || cost < bestCost) {
+			best, bestCost = candidate, cost
+		}
+	}
+	return best
+}
+
+func sortMembers(members []*clustermap.Member) []*clustermap.Member {
+	slices.SortFunc(members, func(a, b *clustermap.Member) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return members
+}
+
+func hasZone(members []*clustermap.Member, zone string) bool {
+	return slices.ContainsFunc(members, func(member *clustermap.Member) bool { return member.Zone == zone })
+}
+
+func countMemberZones(members []*clustermap.Member) (count int) {
+	for index, member := range members {
+		if !hasZone(members[:index], member.Zone) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,152 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// maxLogsPerOwner bounds the map while an owner cannot empty its closed logs.
+const maxLogsPerOwner = 4
+
+// LogPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
+type LogPlanner struct {
+	config  Config
+	reports map[clustermap.Incarnation]*clustermap.LogReport
+	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
+	plannedEpoch uint64
+	batchEndsAt  time.Duration
+}
+
+// NewLogPlanner returns a planner for one leader term.
+func NewLogPlanner(config Config) *LogPlanner {
+	return &LogPlanner{config: config, reports: map[clustermap.Incarnation]*clustermap.LogReport{}}
+}
+
+// RecordReport takes the report in a member's renewal.
+func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clustermap.LogReport) {
+	previous := p.reports[from]
+	if previous == nil || previous.LogEpoch != report.LogEpoch || previous.CanHold != report.CanHold || len(report.Obsolete)+len(report.Missing) > 0 {
+		p.reports[from], p.plannedEpoch = new(*report), 0
+	}
+}
+
+// Plan adds the changes of logs to planned, which may be nil, and returns it or nil for
+// no change. A holder is thus replaced in the change that expels or demotes it.
+func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
+	isDue := planned != nil || len(input.LostDisks) > 0 || p.plannedEpoch != current.Epoch && input.Now >= p.batchEndsAt
+	if !isDue {
+		return nil
+	}
+	p.plannedEpoch, p.batchEndsAt = current.Epoch, input.Now+p.config.BatchInterval
+	maps.DeleteFunc(p.reports, func(from clustermap.Incarnation, _ *clustermap.LogReport) bool { return !current.IsMember(from) })
+	if !current.MayHaveLogs() && !p.needsLogs(current) {
+		return planned
+	}
+	delta := cmp.Or(planned, &clustermap.Delta{BaseEpoch: current.Epoch})
+	draft := mustApply(current, delta)
+	if needsLogs := p.needsLogs(draft); needsLogs != draft.MayHaveLogs() && len(draft.Logs) == 0 {
+		if delta.Settings = new(draft.Settings); needsLogs {
+			delta.Settings.LogEpoch = draft.Epoch
+		} else {
+			delta.Settings.LogEpoch = 0
+		}
+	} else {
+		p.planLogs(draft, delta, input.LostDisks)
+	}
+	if planned == nil && delta.Settings == nil && len(delta.Logs)+len(delta.RemovedLogs) == 0 {
+		return nil
+	}
+	p.plannedEpoch = 0
+	return delta
+}
+
+// needsLogs has a hysteresis of a third, so that the loss of one zone in three changes nothing.
+func (p *LogPlanner) needsLogs(m *clustermap.Map) bool {
+	minMemberCount := p.config.MinLogMemberCount
+	if m.MayHaveLogs() {
+		minMemberCount -= minMemberCount / 3
+	}
+	return len(m.Members) >= minMemberCount && m.GetFormatVersion() >= 4 && m.Settings.AwaitedBackup == "" && isPlaced(m)
+}
+
+// isAnnounced reports whether every member and every voter knows that the cluster may have
+// logs. A barrier that finds none in its map can then trust a quorum of voters (L13).
+func (p *LogPlanner) isAnnounced(draft *clustermap.Map) bool {
+	isUninformed := func(incarnation clustermap.Incarnation) bool {
+		return p.reports[incarnation] == nil || p.reports[incarnation].LogEpoch != draft.Settings.LogEpoch
+	}
+	return len(draft.Logs) > 0 ||
+		!slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return isUninformed(member.Incarnation) }) &&
+			!slices.ContainsFunc(draft.Partitions[0].Voters, func(voter clustermap.Replica) bool { return isUninformed(voter.Incarnation) })
+}
+
+func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {
+	var chosen holderChoices
+	if p.needsLogs(draft) && p.isAnnounced(draft) {
+		chosen = chooseHolders(draft, p.listCandidates(draft), p.config.LogHolderCount)
+	}
+	isObsolete := map[clustermap.LogID]bool{}
+	for _, report := range p.reports {
+		for _, id := range report.Obsolete {
+			isObsolete[id] = true
+		}
+	}
+	for _, log := range draft.Logs {
+		revised := p.reviseHolders(draft, log, lostDisks)
+		if revised.IsClosed = log.IsClosed || !chosen.matches(&log); !revised.IsClosed {
+			delete(chosen, log.ID.Owner)
+		}
+		hasDisk := slices.ContainsFunc(revised.Holders, func(holder clustermap.LogHolder) bool { return !holder.DiskLost })
+		if isObsolete[log.ID] || !hasDisk && draft.IsSealed(&log) {
+			delta.RemovedLogs = append(delta.RemovedLogs, log.ID)
+		} else if revised.IsClosed != log.IsClosed || !slices.Equal(revised.Holders, log.Holders) {
+			delta.Logs = append(delta.Logs, revised)
+		}
+	}
+	for _, owner := range slices.Sorted(maps.Keys(chosen)) {
+		if len(draft.ListLogs(owner)) < maxLogsPerOwner {
+			delta.Logs = append(delta.Logs, chosen.makeLog(clustermap.LogID{Owner: owner, Epoch: draft.Epoch}))
+		}
+	}
+}
+
+// listCandidates returns the members on which others' writes may depend.
+func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*clustermap.Member) {
+	// A new leader has no reports yet, but a holder has stored its incarnation.
+	isHolder := map[clustermap.Incarnation]bool{}
+	for _, log := range draft.Logs {
+		for _, holder := range log.Holders {
+			isHolder[holder.Incarnation] = true
+		}
+	}
+	for index := range draft.Members {
+		member := &draft.Members[index]
+		report := p.reports[member.Incarnation]
+		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.DelaysQuorums() {
+			candidates = append(candidates, member)
+		}
+	}
+	return candidates
+}
+
+// reviseHolders returns log with the disks marked that are declared lost, or block its recovery (L8).
+func (p *LogPlanner) reviseHolders(draft *clustermap.Map, log clustermap.Log, lostDisks []string) clustermap.Log {
+	log.Holders = slices.Clone(log.Holders)
+	for index := range log.Holders {
+		holder := &log.Holders[index]
+		if draft.IsMember(holder.Incarnation) {
+			continue
+		}
+		holder.DiskLost = holder.DiskLost || slices.Contains(lostDisks, holder.Name)
+		if member := draft.FindMemberByName(holder.Name); member != nil {
+			if report := p.reports[member.Incarnation]; report != nil && slices.Contains(report.Missing, log.ID) {
+				holder.EmptyIncarnation = member.Incarnation
+			}
+		}
+	}
+	return log
+}

@@ -1,0 +1,153 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"unsafe"
+)
+
+// The holder log stores a node's copies of owner logs. It has two files, which are
+// overwritten in turn, so that a commit changes no metadata of the file system. Each
+// begins with a snapshot under a new tag, and the one of the higher generation counts.
+//
+//	file     +----------------+-------+-----      payload  +---------------+------+---------+
+//	         | snapshot batch | batch | ...                | varint length | data | padding |
+//	         +----------------+-------+-----               +---------------+------+---------+
+//
+// A batch's previous end has the generation in place of a segment number. The padding
+// extends each batch to whole blocks, as direct I/O requires.
+const (
+	holderDirectoryName = "owner-logs"
+	blockBytes          = 4096
+	// holderGrowthBytes of zeros follow a batch that extends its file.
+	holderGrowthBytes = 1 << 20
+)
+
+var holderFileNames = [2]string{"even", "odd"}
+
+// HolderLog stores the writes of an ownerlog.Holder. It is not safe for concurrent use.
+type HolderLog struct {
+	fileSystem FileSystem
+	directory  string
+	// files are opened at their first write. The one in use is files[generation%2].
+	files [2]File
+	sizes [2]int64
+	// end is the generation and the offset of the next batch.
+	end    location
+	tag    uint64
+	buffer []byte
+}
+
+// openHolderLog also returns the data of the last snapshot and the writes after it.
+func openHolderLog(fileSystem FileSystem, directory string) (_ *HolderLog, writes [][]byte, _ error) {
+	h := &HolderLog{fileSystem: fileSystem, directory: directory}
+	for _, name := range holderFileNames {
+		end, fileWrites, err := readHolderFile(fileSystem, filepath.Join(directory, name))
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s/%s: %w", holderDirectoryName, name, err)
+		}
+		if end > h.end {
+			h.end, writes = end, fileWrites
+		}
+	}
+	return h, writes, nil
+}
+
+// readHolderFile makes what it returns durable, because the next snapshot overwrites the other file.
+func readHolderFile(fileSystem FileSystem, path string) (end location, writes [][]byte, _ error) {
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil || size < batchHeaderBytes {
+		return 0, nil, err
+	}
+	tag, err := readTag(file)
+	if err != nil || tag == 0 {
+		return 0, nil, err
+	}
+	var scanner batchScanner
+	for scanner.reset(file, 0, size, tag); scanner.scanBatch(); end = makeLocation(scanner.getPreviousEnd().getSegment(), scanner.end) {
+		payload, _ := scanner.getPayload()
+		reader := fieldReader{input: payload}
+		if writes = append(writes, slices.Clone(reader.readBytes())); reader.isMalformed || end != 0 && scanner.getPreviousEnd() != end {
+			return 0, nil, fmt.Errorf("%w: malformed batch at offset %d", ErrCorrupt, end.getOffset())
+		}
+	}
+	if err := scanner.checkTail(); err != nil {
+		return 0, nil, err
+	}
+	return end, writes, errors.Join(scanner.rewriteLastBatch(file, scanner.end), file.Sync())
+}
+
+// Write stores data durably. A crash keeps all of it or none. The first write of a
+// process, and the one after a failure, must be a snapshot.
+func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
+	start := h.end
+	if isSnapshot {
+		start, h.tag = makeLocation(start.getSegment()+1, 0), generateTag()
+	}
+	index := start.getSegment() % 2
+	if err := h.openFile(index); err != nil {
+		return err
+	}
+	batchBytes := (batchHeaderBytes + binary.MaxVarintLen32 + len(data) + blockBytes - 1) &^ (blockBytes - 1)
+	writeBytes := batchBytes
+	if start.getOffset()+int64(batchBytes) > h.sizes[index] {
+		writeBytes += holderGrowthBytes
+	}
+	buffer := h.getBuffer(writeBytes)
+	clear(buffer[len(appendField(buffer[:batchHeaderBytes], data)):])
+	sealBatch(buffer[:batchBytes], h.tag, start)
+	if err := writeAndSync(h.files[index], buffer, start.getOffset()); err != nil {
+		return err
+	}
+	h.end, h.sizes[index] = start+location(batchBytes), max(h.sizes[index], start.getOffset()+int64(writeBytes))
+	return nil
+}
+
+func (h *HolderLog) openFile(index uint32) error {
+	if h.files[index] != nil {
+		return nil
+	}
+	file, err := h.fileSystem.OpenDirect(filepath.Join(h.directory, holderFileNames[index]))
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err := errors.Join(err, h.fileSystem.SyncDirectory(h.directory)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	h.files[index], h.sizes[index] = file, size
+	return nil
+}
+
+// getBuffer returns byteCount bytes at an address that is a multiple of blockBytes.
+func (h *HolderLog) getBuffer(byteCount int) []byte {
+	if byteCount <= len(h.buffer) {
+		return h.buffer[:byteCount]
+	}
+	buffer := make([]byte, byteCount+blockBytes)
+	buffer = buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%blockBytes:][:byteCount]
+	if byteCount <= maxIdleBufferBytes {
+		h.buffer = buffer
+	}
+	return buffer
+}
+
+func (h *HolderLog) close() (err error) {
+	for _, file := range h.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

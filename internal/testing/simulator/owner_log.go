@@ -1,0 +1,61 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/protocol/core"
+)
+
+// This file does the I/O of owner logs for a process.
+
+func (p *process) sendLogBatch() {
+	if delay := p.core.SendLogBatch(); delay > 0 && !p.isBatchTimerArmed {
+		p.isBatchTimerArmed = true
+		p.cluster.schedule(delay, func() { p.runStep(func() { p.isBatchTimerArmed = false }) })
+	}
+	p.cluster.appends.recordAppends(p)
+}
+
+// startHolderWrite makes a write durable some time before the process learns of it, so a
+// crash can keep a write that was not acknowledged. So can a failure.
+func (p *process) startHolderWrite() {
+	if hasData, _ := p.core.HasHolderWrite(); !hasData || p.isWritingHolderLog {
+		return
+	}
+	p.isWritingHolderLog, p.disk.holderWrite = true, new(p.core.TakeHolderWrite())
+	halfTime := p.drawSyncTime() / 2
+	var err error
+	finish := func() {
+		p.isWritingHolderLog = false
+		p.core.FinishHolderWrite(err)
+	}
+	p.cluster.schedule(halfTime, func() {
+		p.runBehind(&p.syncStall, func() {
+			if p.isStoreFull {
+				err, halfTime = errDisk, tickInterval
+			}
+			if err == nil || p.cluster.drawChance(0.5) {
+				p.disk.finishHolderWrite()
+			}
+			p.cluster.schedule(halfTime, func() { p.runStep(finish) })
+		})
+	})
+}
+
+// shrinkLogTimeouts is the part of shrinkTimeouts for owner logs.
+func shrinkLogTimeouts(config *core.Config, lease time.Duration) {
+	logs := &config.OwnerLog
+	logs.MaxTimeout, logs.RetryInterval, logs.FlushInterval, logs.PurgeInterval = lease/2, lease/8, lease/2, lease
+}
+
+// drawLogLimits gives most clusters of three or more nodes owner logs.
+func drawLogLimits(config *core.Config, random *rand.Rand) {
+	placement, logs := &config.Membership.Placement, &config.OwnerLog
+	placement.MinLogMemberCount = drawOne(random, placement.MinLogMemberCount, placement.MinLogMemberCount, 1, 3, 3, 5)
+	logs.FlushInterval = drawOne(random, logs.FlushInterval, logs.FlushInterval/8, 4*logs.FlushInterval)
+	logs.FlushGroupSize = drawOne(random, logs.FlushGroupSize, logs.FlushGroupSize, 2)
+	logs.MaxLogBytes = drawOne(random, logs.MaxLogBytes, 16<<10, 2<<10)
+	logs.MaxRecordBytes = drawOne(random, logs.MaxRecordBytes, logs.MaxRecordBytes, 1<<10)
+	logs.MaxMessageBytes = drawOne(random, logs.MaxMessageBytes, 64)
+}
