@@ -29,6 +29,10 @@ const (
 // serveDevices accepts connections until listener is closed.
 func serveDevices(listener net.Listener, node *roamkv.Node) error {
 	for {
+		// In a reconnect storm, further devices wait in the listen queue.
+		if err := node.WaitForCapacity(context.Background()); err != nil {
+			return err
+		}
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil

@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/roamkvtest"
+	"github.com/roamkv/roamkv/server"
 )
 
 // startGateway serves devices from node, and returns their address.
@@ -97,4 +100,20 @@ func TestGatewayRejectsMalformedCommands(t *testing.T) {
 	require.Equal(t, "WELCOME 0", connected.sendCommand("HELLO phone 1"))
 	require.Equal(t, "BYE expected SEND message_id", connected.sendCommand("SEND"))
 	connected.requireClosed()
+}
+
+func TestGatewayServesProbesMetricsAndStatus(t *testing.T) {
+	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
+	httpConfig := server.Config{HTTPAddress: roamkvtest.PickAddress(t), NoPassword: true}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error, 1)
+	go func() { done <- serveUntilDrained(ctx, node, httpConfig, "127.0.0.1:0") }()
+	for _, path := range []string{"/probe", "/readyz", "/metrics", "/v1/status"} {
+		require.Eventually(t, func() bool {
+			response, err := http.Get("http://" + httpConfig.HTTPAddress + path)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		}, roamkvtest.Timeout, roamkvtest.PollInterval, path)
+	}
+	cancel()
+	require.NoError(t, <-done)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/server"
 )
 
 const (
@@ -31,26 +32,56 @@ const (
 )
 
 // runBroker serves MQTT clients until ctx ends, and then sends them to the other brokers.
-func runBroker(ctx context.Context, config roamkv.Config, address string) error {
-	node, err := roamkv.Open(ctx, config)
+func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfig server.Config) error {
+	broker := mqtt.New(&mqtt.Options{Logger: slog.Default()})
+	broker.Options.Capabilities.MaximumQos, broker.Options.Capabilities.MaximumPacketSize = 1, maxPacketBytes
+	if err := errors.Join(broker.AddHook(new(auth.AllowHook), nil), broker.AddHook(new(sessionHook), nil)); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	defer node.Close()
-	server, listener := mqtt.New(&mqtt.Options{Logger: slog.Default()}), listeners.NewTCP(listeners.Config{Address: address})
-	server.Options.Capabilities.MaximumQos, server.Options.Capabilities.MaximumPacketSize = 1, maxPacketBytes
-	if err := errors.Join(server.AddHook(new(auth.AllowHook), nil), server.AddHook(new(sessionHook), nil), listener.Init(server.Log)); err != nil {
+	// The listener stays open during the drain, since a load balancer takes time to notice it.
+	defer listener.Close()
+	httpServer, err := server.Listen(node, httpConfig)
+	if err != nil {
 		return err
 	}
-	go listener.Serve(func(listenerID string, connection net.Conn) error {
+	defer httpServer.Close()
+	slog.Info("serving probes, metrics and the status", "address", httpServer.HTTPAddress())
+	if err := node.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+
+	detectorCtx, stopDetector := context.WithCancel(context.Background())
+	defer stopDetector()
+	outages := startOutageDetector(detectorCtx, node)
+	clients := listeners.NewNet(address, pacedListener{listener, node})
+	if err := clients.Init(broker.Log); err != nil {
+		return err
+	}
+	go clients.Serve(func(listenerID string, connection net.Conn) error {
 		s := &session{Conn: connection, node: node}
-		defer s.endHandle()
-		return server.EstablishConnection(listenerID, s)
+		defer s.endHandle(outages)
+		return broker.EstablishConnection(listenerID, s)
 	})
 	slog.Info("accepting MQTT clients", "address", address)
 	_ = node.HandleEvents(ctx, func(ctx context.Context, will roamkv.Event) error { return publishMessage(ctx, node, will.Data) })
-	listener.Close(func(string) {})
 	return node.Drain(context.Background())
+}
+
+// pacedListener leaves a reconnect storm in the listen queue until node can serve it.
+type pacedListener struct {
+	net.Listener
+	node *roamkv.Node
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	if err := l.node.WaitForCapacity(context.Background()); err != nil {
+		return nil, err
+	}
+	return l.Listener.Accept()
 }
 
 // encodeMessage relies on MQTT, which forbids NUL in a topic.

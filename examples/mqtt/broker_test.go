@@ -118,7 +118,10 @@ func TestClientsOutlastPausesKillsAndRoll(t *testing.T) {
 			l.stopBroker(index, signal)
 			l.waitForDeliveries(offline)
 			l.startBroker(index)
-			l.waitUntilListening()
+			l.waitUntil("the broker accepts a client", func() bool {
+				_, err := l.tryConnect(&device{id: "first-client", isClean: true}, index)
+				return err == nil
+			})
 			l.waitForDeliveries(offline)
 		}
 	}
@@ -217,4 +220,21 @@ func TestFullQueueAffectsNoOtherClient(t *testing.T) {
 	c.waitUntil("the will is published", func() bool { return monitor.hasReceived(lost.id) })
 	require.True(t, c.subscribeDevice(offline, 2).isSessionPresent)
 	c.waitUntil("the backlog is delivered", func() bool { return offline.hasReceived(largest) })
+}
+
+// A load balancer closes the connections of a paused broker, which resumes before the device reconnects.
+func TestConnectionClosedDuringPauseHasGracePeriod(t *testing.T) {
+	c, monitor, roaming := startCluster(t), &device{id: willTopic}, &device{id: "roaming", hasWill: true}
+	backEnd, first := c.subscribeDevice(monitor, 1), c.connectDevice(roaming, 2)
+	c.sendSignal(2, syscall.SIGSTOP)
+	time.Sleep(minOutage * 3 / 2)
+	require.NoError(t, first.socket.Close())
+	c.sendSignal(2, syscall.SIGCONT)
+	c.connectDevice(&device{id: "after-rejoin"}, 2)
+	time.Sleep(time.Second) // the device's backoff
+
+	c.connectDevice(roaming, 0)
+	require.NoError(t, backEnd.publishPayload(willTopic, "last"))
+	c.waitUntil("the last message is delivered", func() bool { return monitor.hasReceived("last") })
+	require.False(t, monitor.hasReceived(roaming.id))
 }

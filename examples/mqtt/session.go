@@ -74,12 +74,12 @@ func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamk
 }
 
 // endHandle runs when the connection has closed, and decides when the will is due.
-func (s *session) endHandle() {
+func (s *session) endHandle(outages *outageDetector) {
 	switch {
 	case s.handle == nil:
 	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
 		_, _ = retryCall(func() (any, error) { return nil, s.handle.Release(context.Background()) })
-	case errors.Is(s.client.StopCause(), packets.ErrServerUnavailable): // unless the client reconnects
+	case errors.Is(s.client.StopCause(), packets.ErrServerUnavailable), outages.checkForOutage(): // unless the client reconnects
 		s.handle.Detach()
 	default: // now, or after the grace period if this fails
 		_ = s.handle.Abandon(context.Background())
