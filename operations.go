@@ -160,6 +160,9 @@ func (r recordRef) Expire(ctx context.Context, ttl time.Duration, options ...Opt
 // the cluster, and the next Acquire cancels it. While a handle holds the record, the timeout
 // applies and lasts even if the record has no contents. Otherwise the call does
 // nothing if the record does not exist.
+//
+// While a handle waits to resume, an operation by key that deletes or recreates
+// the contents removes the timeout.
 func (r recordRef) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
 	result, err := r.applyChange(ctx, ExpireWhenIdle(timeout), options)
 	return result.Found, err
