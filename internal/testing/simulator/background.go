@@ -33,7 +33,8 @@ func (w *workload) startScan(p *process) {
 			listed[entry.Key] = entry.Copy.Version
 		}
 		if page.Done {
-			w.checkScan(callIndex, expected, listed)
+			// The commits of this step are recorded when it ends.
+			w.schedule(0, func() { w.checkScan(callIndex, expected, listed) })
 		} else {
 			w.schedule(0, func() { scanPage(page.NextKey) })
 		}
@@ -61,22 +62,27 @@ func (w *workload) checkScan(callIndex int64, expected map[string]versioned.Head
 		}
 		switch {
 		case version.Compare(expected[key].Version) >= 0:
-		case isListed:
+		case isListed || w.history.operations[key] == nil:
 			w.fail("a scan missed a commit: %q has %+v, expected %+v", key, version, expected[key])
 		default:
 			// The owner may have answered between two operations of one commit.
-			w.history.recordScan(key, callIndex, 0)
+			w.history.recordAbsence(key, callIndex)
+		}
+		// A state that no owner has committed yet must be certain to commit.
+		if committed := w.invariants.commits[key]; isListed && version.Compare(committed.Version) > 0 {
+			w.invariants.checkReadQuorums("R16", key, version)
+		} else if !isListed && committed == expected[key] && !committed.Tombstone {
+			w.invariants.checkReadQuorums("R16", key, versioned.Version{Sequence: committed.Version.Sequence, Counter: committed.Version.Counter + 1})
 		}
 	}
 }
 
-// recordScan requires that key has had value since callIndex (R16).
-func (h *history) recordScan(key string, callIndex, value int64) *operation {
-	o := &operation{key: key, isScan: true, outcome: outcomeSucceeded, result: result{observed: snapshot{value: value}}}
+// recordAbsence requires that key has been absent at some time since callIndex (R16).
+func (h *history) recordAbsence(key string, callIndex int64) {
+	o := &operation{key: key, isScan: true, outcome: outcomeSucceeded}
 	h.recordCall(o)
 	h.recordReturn(o)
 	o.callIndex, o.calledAt = callIndex, 0
-	return o
 }
 
 // awaitCopies runs until, for each key, isSettled is true of the header on some voter that has the last commit.

@@ -104,9 +104,11 @@ func (v *invariants) checkAllReplicas() {
 
 // checkReplicas asserts that every read quorum of live voters would load the
 // last commit of key or a later write, unless an owner log has it (P1).
-func (v *invariants) checkReplicas(key string) {
+func (v *invariants) checkReplicas(key string) { v.checkReadQuorums("P1", key, v.commits[key].Version) }
+
+func (v *invariants) checkReadQuorums(rule, key string, version versioned.Version) {
 	id := v.newest.HashKey(key)
-	partition, committed := v.newest.Partitions[id], v.commits[key]
+	partition := v.newest.Partitions[id]
 	var outdated []clustermap.Incarnation
 	hasOldValue := false
 	for _, replica := range partition.Voters {
@@ -114,16 +116,16 @@ func (v *invariants) checkReplicas(key string) {
 		if p == nil || p.isDead || !v.newest.IsMember(replica.Incarnation) {
 			continue
 		}
-		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(committed.Version) < 0 {
+		if held, found := p.disk.replicas.GetHeader(uint32(id), key); held.Version.Compare(version) < 0 {
 			outdated = append(outdated, replica.Incarnation)
 			hasOldValue = hasOldValue || found && !held.Tombstone
 		}
 	}
 	// A tombstone may be purged, unless that uncovers an older value.
-	mayBePurged := v.tombstones[key].Compare(committed.Version) >= 0
-	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) && !v.isInEveryTail(key, committed.Version) {
-		v.cluster.fail("P1: a read quorum lacks a commit: %q committed %+v, and voters %v of epoch %d are behind",
-			key, committed, outdated, v.newest.Epoch)
+	mayBePurged := v.tombstones[key].Compare(version) >= 0
+	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) && !v.isInEveryTail(key, version) {
+		v.cluster.fail("%s: a read quorum lacks %+v of %q: voters %v of epoch %d are behind",
+			rule, version, key, outdated, v.newest.Epoch)
 	}
 }
 

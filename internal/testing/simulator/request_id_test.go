@@ -32,7 +32,7 @@ func (s *script) repeatOperation(n *node, o *operation) error {
 
 // The simulator compares each repeat with the first result, which a client would have lost.
 func TestRequestIDOutlastsOutage(t *testing.T) {
-	const key = "key"
+	const key = "retried"
 	for name, listStopped := range map[string]func(*script) []*node{
 		"two voters": func(s *script) []*node { return s.listVoters(key)[:2] },
 		"all nodes":  func(s *script) []*node { return s.nodes },
