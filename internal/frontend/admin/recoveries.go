@@ -58,7 +58,7 @@ func (l *recoveryLog) observeChange(change mapChange) {
 	recovery := &l.recent[len(l.recent)-1]
 	recovery.DurationSeconds = change.time.Sub(recovery.StartedAt).Seconds()
 	recovery.PeakDegradedPartitions = max(recovery.PeakDegradedPartitions, health.DegradedPartitions, affectedCount)
-	recovery.PeakUnavailablePartitions = max(recovery.PeakUnavailablePartitions, health.UnavailablePartitions)
+	recovery.PeakUnavailablePartitions = max(recovery.PeakUnavailablePartitions, view.CountFailingPartitions())
 	if since := cmp.Or(l.outageCountedUntil, view.LeaseLostAt); !since.IsZero() {
 		recovery.OutageSeconds += change.time.Sub(since).Seconds()
 	}

@@ -3,6 +3,7 @@ package bulk
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -24,10 +25,18 @@ type Outcome struct {
 	Failure string `json:"failure,omitempty"`
 }
 
+// Target is the part of a [node.Node] that WriteBatch needs.
+type Target interface {
+	Submit(request *node.Request)
+	Flush()
+	EvictRecords(keys []string)
+	GetClusterTime() (time.Time, bool)
+}
+
 // WriteBatch writes the entries concurrently, and overwrites no contents. It
 // returns within the request timeout, and leaves none of the records in the
 // node's memory.
-func WriteBatch(target *node.Node, batch *Batch, isRestore bool) Outcome {
+func WriteBatch(target Target, batch *Batch, isRestore bool) Outcome {
 	var pending sync.WaitGroup
 	onDone := func(*node.Request) { pending.Done() }
 	requests := make([]*node.Request, len(batch.Entries))

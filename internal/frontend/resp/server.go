@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
 
@@ -29,7 +28,7 @@ const warningInterval = 10 * time.Second
 // Server serves the Redis protocol.
 type Server struct {
 	config    Config
-	node      *node.Node
+	node      Store
 	throttle  *acceptThrottle
 	listeners []net.Listener
 	startedAt time.Time
@@ -68,7 +67,7 @@ type Stats struct {
 }
 
 // Listen starts a server for the node. Close the server before the node.
-func Listen(config Config, served *node.Node) (*Server, error) {
+func Listen(config Config, served Store) (*Server, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
