@@ -83,7 +83,8 @@
 // # Handle errors
 //
 // Every call honours its context, or [Config.Timeout] if the context has no
-// deadline. During a recovery, a call waits instead of failing at once. Test
+// deadline. It returns later only while the process has no CPU to spare.
+// During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
 //
 //   - [ErrUnavailable]: the operation was not applied. Retry it.

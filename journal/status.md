@@ -79,3 +79,22 @@ An operator who sets `zone` on the refused node alone gets only the warning for 
 
 One clock over 10 s off first made the state `degraded`. That held every roll, although no request depends on that clock and a full restart takes the coordinators' median.
 It is now a warning. The state is `degraded` only without a majority of correct coordinator clocks.
+
+## Rolls, pauses and partial outages
+
+A third trial found more.
+
+| False statement | Cause | Change |
+|---|---|---|
+| 3,950 records instead of 3,000 | A former voter keeps its copies for minutes | Each report says how many of its copies are in other voters' partitions |
+| A dead node vanished after a roll | Each history began with its process | A node that joins continues the history of an older member |
+| "0 unavailable" while half of the requests failed | Only write quorums counted | Partitions whose home is silent count too. A test compares the figure with failed writes in a split |
+| A request to start nodes that already ran | They were not members | The overview uses every answer that it got |
+| All nodes silent, after a pause of the asking one | Its timeout passed during the pause | It asks again if it was paused or expelled meanwhile |
+| `degraded` without a notice | The state and the notices had separate conditions | The state derives from the notices' list |
+
+Listing absent nodes in the map would also survive a full restart. It was not built, because it would make every map larger for the sake of a display.
+
+## A package of its own
+
+Forty of `node.Node`'s methods served only the status. They are now three types in package `monitor`, which sees the node through one struct of getters, and package `query`.

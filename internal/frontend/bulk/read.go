@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -34,9 +35,16 @@ type Page struct {
 	Next        Cursor `json:"next"`
 }
 
+// Source is the part of a [node.Node] that ReadPage needs.
+type Source interface {
+	BeginScan(ctx context.Context) (err error)
+	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
+	WaitForClusterTime(ctx context.Context) (time.Time, error)
+}
+
 // ReadPage reads the records that follow cursor from their voters, until it has
 // filled a batch or the range ends. It moves no record.
-func ReadPage(ctx context.Context, source *node.Node, cursor Cursor) (Page, error) {
+func ReadPage(ctx context.Context, source Source, cursor Cursor) (Page, error) {
 	if !cursor.IsContinuation {
 		if err := source.BeginScan(ctx); err != nil {
 			return Page{}, err

@@ -35,6 +35,9 @@ const (
 
 // connection is one client.
 type connection struct {
+	// prefetchKeys saves runWindow an allocation.
+	prefetchKeys [clientapi.MaxPrefetchKeys]string
+
 	server *Server
 	id     uint64
 	socket *socket
@@ -169,11 +172,12 @@ func (c *connection) parseWindow(window [][]string, input []byte) (commands [][]
 func (c *connection) runWindow(commands [][]string) {
 	c.server.commands.Add(uint64(len(commands)))
 	if len(commands) > 1 {
-		var keys [clientapi.MaxPrefetchKeys]string
+		keys := c.prefetchKeys[:len(commands)]
 		for index, arguments := range commands {
 			keys[index] = guessKey(arguments)
 		}
-		c.server.node.Prefetch(keys[:len(commands)])
+		c.server.node.Prefetch(keys)
+		clear(keys)
 	}
 	for _, arguments := range commands {
 		if c.waitForRoom(c.recentResultBytes + c.transaction.size); c.isClosing || c.ctx.Err() != nil {

@@ -26,6 +26,7 @@ type recordStore interface {
 	Detach(key string, token uint64) (hadHandle bool)
 	Flush()
 	FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error)
+	BeginScan(ctx context.Context) (err error)
 	Scan(ctx context.Context, partition clustermap.PartitionID, afterKey string, options node.ScanOptions) (node.ScanPage, error)
 	Count(ctx context.Context) (int, error)
 }
