@@ -51,7 +51,7 @@ func (s *Server) findPlacement(request *http.Request) (key string, placement Pla
 		}
 	}
 	for _, waiting := range view.Health.Waiting {
-		if slices.Contains(waiting.Partitions, id) {
+		if slices.Contains(waiting.Partitions, id) || waiting.Logs > 0 { // An owner log can have any key.
 			placement.Advice = append(placement.Advice, waiting.Advice)
 		}
 	}
@@ -77,6 +77,9 @@ func (s *Server) addPlacement(request *http.Request, err error) error {
 // checkExistence scans the voters, because a read could move the record.
 func (s *Server) checkExistence(request *http.Request) (any, error) {
 	key, placement, err := s.findPlacement(request)
+	if err == nil {
+		err = s.node.BeginScan(request.Context())
+	}
 	var page node.ScanPage
 	for err == nil && len(page.Entries) == 0 && !page.Done {
 		page, err = s.node.Scan(request.Context(), clustermap.PartitionID(placement.Partition), page.NextKey, node.ScanOptions{Prefix: key})

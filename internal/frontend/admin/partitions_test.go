@@ -132,3 +132,37 @@ func TestAbsenceOutlastsRestartOfEveryOtherNode(t *testing.T) {
 	}
 	require.Equal(t, expected.Address, c.waitForState(0, admin.StateHealthy, 3).Status.Absent[0].Address)
 }
+
+func TestStatusAccountsForOwnerLogs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 24 nodes")
+	}
+	c := startServedCluster(t, testcluster.Options{Nodes: 24})
+	coordinators, _ := c.splitByRole()
+	// The holders store no partition, so that their failure blocks nothing but logs.
+	var holders []int
+	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
+		require.Equal(t, admin.StateHealthy, overview.Status.State)
+		require.True(t, slices.ContainsFunc(c.Internal(0).Map().Logs, func(log clustermap.Log) bool {
+			holders = nil
+			for index := 1; index < c.Len(); index++ {
+				if member := overview.Status.FindMember(c.Config(index).Name); member != nil && member.Replicas == 0 && log.FindHolder(member.Name) != nil {
+					holders = append(holders, index)
+				}
+			}
+			remaining := slices.DeleteFunc(slices.Clone(coordinators), func(index int) bool { return slices.Contains(holders, index) })
+			return len(holders) == len(log.Holders) && 2*len(remaining) > len(coordinators)
+		}))
+	})
+
+	require.NoError(t, c.Node(holders[0]).Set(t.Context(), "logged", "value"))
+	_, body := sendRequest(t, startServer(t, c.Cluster, admin.Config{}), "GET /v1/exists?key=logged")
+	require.JSONEq(t, `{"exists": true}`, body)
+
+	for _, index := range holders {
+		c.Isolate(index)
+	}
+	status := c.waitForState(0, admin.StateUnavailable, holders...).Status
+	require.Zero(t, status.Health.UnavailablePartitions)
+	require.Regexp(t, "^the records in the owner logs of failed nodes wait for node-", status.Problems[0].Cause)
+}

@@ -49,7 +49,7 @@ func (l *recoveryLog) observeChange(change mapChange) {
 	// A short recovery can end between two polls, so the loss is also taken from the previous map.
 	affectedCount := countAffectedPartitions(change.previous, change.failed)
 	if len(l.recent) == 0 || !l.recent[len(l.recent)-1].EndedAt.IsZero() {
-		if !health.IsPlaced || !isLeaderless && len(change.failed)+health.UnavailablePartitions == 0 && (change.previous != nil || health.DegradedPartitions == 0) {
+		if !health.IsPlaced || !isLeaderless && len(change.failed) == 0 && !view.HasUnavailableRecords() && (change.previous != nil || health.DegradedPartitions == 0) {
 			return
 		}
 		l.recent = keepLast(append(l.recent, Recovery{StartedAt: cmp.Or(view.LeaseLostAt, change.time)}), maxRecoveryCount)
@@ -62,11 +62,11 @@ func (l *recoveryLog) observeChange(change mapChange) {
 	if since := cmp.Or(l.outageCountedUntil, view.LeaseLostAt); !since.IsZero() {
 		recovery.OutageSeconds += change.time.Sub(since).Seconds()
 	}
-	if l.outageCountedUntil = (time.Time{}); isLeaderless || health.UnavailablePartitions > 0 {
+	if l.outageCountedUntil = (time.Time{}); isLeaderless || view.HasUnavailableRecords() {
 		l.outageCountedUntil = change.time
 	}
 	recovery.Nodes = change.addFailedNames(recovery.Nodes)
-	if change.isMember && !isLeaderless && len(view.SilentSince)+health.DegradedPartitions == 0 && countVoters(view.Map) >= l.expectedVoterCount {
+	if change.isMember && !isLeaderless && len(view.SilentSince)+health.DegradedPartitions+health.BlockedLogs == 0 && countVoters(view.Map) >= l.expectedVoterCount {
 		recovery.EndedAt = change.time
 	}
 }

@@ -24,7 +24,7 @@ const (
 	StateAwaitingRestore State = "awaiting_restore"
 	// StateDegraded means that every partition is available, but the cluster is not healthy.
 	StateDegraded State = "degraded"
-	// StateUnavailable means that some partitions have no write quorum, or the coordinators no majority.
+	// StateUnavailable means that some partitions have no write quorum, an owner log no tail, or the coordinators no majority.
 	StateUnavailable State = "unavailable"
 	// StateUnknown means that the answering node is not a member, or has just resumed from a long pause.
 	StateUnknown State = "unknown"
@@ -166,7 +166,7 @@ func (s *Status) addProblems(problems ...monitor.Problem) {
 // chooseState is for a node with a lease.
 func chooseState(view *monitor.ClusterView, coordinators []clustermap.Coordinator) State {
 	switch {
-	case view.Health.UnavailablePartitions > 0:
+	case view.HasUnavailableRecords():
 		return StateUnavailable
 	case !view.Health.IsSettled || len(listDegradations(view, coordinators)) > 0 || len(view.SilentSince) > 0:
 		return StateDegraded

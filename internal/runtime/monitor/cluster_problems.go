@@ -114,7 +114,14 @@ func describeWaits(waits []placement.Waiting) (problems []Problem) {
 				partitions[id] = true
 			}
 		}
-		problem.Cause = fmt.Sprintf("%d partitions wait for %s", len(partitions), FormatNames(problem.Nodes))
+		var subjects []string
+		if len(partitions) > 0 {
+			subjects = append(subjects, fmt.Sprintf("%d partitions", len(partitions)))
+		}
+		if slices.ContainsFunc(groups[key], func(waiting placement.Waiting) bool { return waiting.Logs > 0 }) {
+			subjects = append(subjects, "the records in the owner logs of failed nodes")
+		}
+		problem.Cause = strings.Join(subjects, " and ") + " wait for " + FormatNames(problem.Nodes)
 		if len(problem.Nodes) > 1 {
 			problem.Repair += ". Do the same for the other nodes"
 		}

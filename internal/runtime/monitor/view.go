@@ -82,6 +82,11 @@ func (v *ClusterView) SplitCoordinators(coordinators []clustermap.Coordinator) (
 	return running, absent
 }
 
+// HasUnavailableRecords reports whether a partition lacks a write quorum, or an owner log a tail.
+func (v *ClusterView) HasUnavailableRecords() bool {
+	return v.Health.UnavailablePartitions+v.Health.BlockedLogs > 0
+}
+
 func (v *ClusterView) isMostlyUnavailable() bool {
 	return 2*v.Health.UnavailablePartitions > len(v.Map.Partitions)
 }

@@ -53,6 +53,7 @@ function renderTotals({ status: { nodes, absent, partitions, failing_partitions:
     createTotal("Nodes", totals.reporting_nodes, `in ${new Set(nodes.filter((node) => node.report).map((node) => node.zone)).size} zones`),
     createTotal("Not running", absent.length, "or not reachable", "unavailable"),
     createTotal("Unavailable", failingCount, `of ${formatCount(partitions)} partitions`, "unavailable"),
+    ...(health.blocked_logs > 0 ? [createTotal("Blocked logs", health.blocked_logs, "their records wait", "unavailable")] : []),
     createTotal("Degraded", health.degraded_partitions, `${formatCount(health.reconfiguring_partitions)} moving`, "degraded"),
     createTotal("Records", totals.records, "with recent deletions"),
     createTotal("In memory", totals.owned_records, `${formatBytes(totals.owned_bytes)}, ${formatRate(totals.handles)} held`),
