@@ -10,7 +10,9 @@ const (
 	// Commits are the loads and writes that have no other slot: those for other
 	// nodes, for expiry, and for lookups whose slots expired, as after a crash.
 	Commits Class = iota
-	// Writes are the requests for records that the node owns.
+	// FirstWrites complete the takeovers whose acquires changed nothing.
+	FirstWrites
+	// Writes are the other requests for records that the node owns.
 	Writes
 	// Resumes and Acquires last from the lookup to the first commit.
 	Resumes

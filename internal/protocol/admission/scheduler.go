@@ -66,7 +66,7 @@ func (s *Scheduler) IsQueued(work Work, class Class) bool {
 
 // IsBacklogged reports whether callers' requests for records wait.
 func (s *Scheduler) IsBacklogged() bool {
-	return slices.ContainsFunc([]Class{Writes, Resumes, Acquires, Forwards}, func(class Class) bool {
+	return slices.ContainsFunc([]Class{FirstWrites, Writes, Resumes, Acquires, Forwards}, func(class Class) bool {
 		return len(s.classes[class].groups)+len(s.classes[class].blocked.groups) > 0
 	})
 }

@@ -62,16 +62,14 @@ func (s *testScheduler) submitMany(class Class, count int) (submitted []*testWor
 	return submitted
 }
 
-// completeHeld completes the work that holds a slot, starts other work, and returns the former's count.
-func (s *testScheduler) completeHeld(works []*testWork) (completedCount int) {
+// completeHeld completes the work that holds a slot, and starts other work.
+func (s *testScheduler) completeHeld(works []*testWork) {
 	for _, work := range works {
 		if work.slot.IsHeld() {
 			work.slot.Complete(0)
-			completedCount++
 		}
 	}
 	s.StartWaiting(0)
-	return completedCount
 }
 
 func TestWaitingWorkForOnePeerStartsTogether(t *testing.T) {

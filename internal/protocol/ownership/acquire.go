@@ -152,6 +152,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 			request.Handle = new(Handle)
 		}
 		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
+		request.Handle.awaitsFirstWrite = isReadOnly(request.Operations)
 		l.attachHandle(e, request.Handle)
 	case l.unverified.isPending(resumed):
 		l.unverified.remove(resumed)

@@ -20,14 +20,15 @@ func newScheduler(l *Layer) *admission.Scheduler {
 	config := &l.config
 	return admission.NewScheduler(admission.Config{
 		Limits: [...]int{
-			admission.Commits:  config.MaxOtherCommits,
-			admission.Writes:   config.MaxLocalWrites,
-			admission.Resumes:  config.MaxLookups,
-			admission.Acquires: config.MaxLookups,
-			admission.Forwards: config.MaxLookups,
-			admission.Locates:  config.MaxLookups,
-			admission.Sweeps:   config.MaxSweepResumes,
-			admission.Hints:    config.MaxHints,
+			admission.Commits:     config.MaxOtherCommits,
+			admission.FirstWrites: config.MaxLookups,
+			admission.Writes:      config.MaxLocalWrites,
+			admission.Resumes:     config.MaxLookups,
+			admission.Acquires:    config.MaxLookups,
+			admission.Forwards:    config.MaxLookups,
+			admission.Locates:     config.MaxLookups,
+			admission.Sweeps:      config.MaxSweepResumes,
+			admission.Hints:       config.MaxHints,
 		},
 		MinSlotTimeout: config.MinSlotTimeout, MaxSlotTimeout: config.MaxSlotTimeout,
 	}, l.startWork)
@@ -107,16 +108,20 @@ func (l *Layer) canStartAtOnce(t *task) bool {
 // admitLocalTasks reports whether the requests of o may run on its owned record. If not, o
 // waits. A record that has just arrived needs no second slot.
 func (l *Layer) admitLocalTasks(o *origin) bool {
-	if class, isAdmitted := o.slot.GetClass(); isAdmitted && class != admission.Writes {
+	class := admission.Writes
+	if h := l.findEntry(o.key).handle; h != nil && h.awaitsFirstWrite && h.token == o.queue[0].request.Token {
+		class = admission.FirstWrites
+	}
+	if held, isAdmitted := o.slot.GetClass(); isAdmitted && held != class {
 		return true
 	}
-	if !l.scheduler.IsQueued(o, admission.Writes) {
+	if !l.scheduler.IsQueued(o, class) {
 		if voters, isBlocked := l.findBlockingVoters(o.key); isBlocked {
-			l.scheduler.Block(o, admission.Writes, voters)
+			l.scheduler.Block(o, class, voters)
 			return false
 		}
 	}
-	return l.scheduler.Admit(o, admission.Writes, getVoterGroup(l.findPartition(o.key)), l.now.Monotonic)
+	return l.scheduler.Admit(o, class, getVoterGroup(l.findPartition(o.key)), l.now.Monotonic)
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.

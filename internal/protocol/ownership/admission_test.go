@@ -84,6 +84,23 @@ func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	require.Equal(t, 1, acquire.AttemptCount)
 }
 
+func TestOnlyFirstWriteAfterAcquirePassesBacklog(t *testing.T) {
+	const backlogLength = 20
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquireKeys(backlogLength)
+	write := makeFencedRequest(c.acquire(nodeB), record.Increment(1))
+	var last *testRequest
+	for index := range backlogLength {
+		last = c.submitIncrement(strconv.Itoa(index), 0)
+	}
+
+	c.runUntilDone(c.submit(nodeB, write))
+	require.False(t, last.isDone)
+
+	c.runUntilDone(c.submit(nodeB, write))
+	require.True(t, last.isDone)
+}
+
 func TestLargeRecordRunsFewOperationsForEachCommit(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeB, record.SetField("padding", strings.Repeat("x", 1<<19)))
@@ -268,6 +285,21 @@ func TestNewestGenerationIsServedFirst(t *testing.T) {
 
 	require.ErrorIs(t, older.Err, clientapi.ErrStaleGeneration)
 	require.False(t, isLost(c.requireSuccess(newer).Handle))
+}
+
+func TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode(t *testing.T) {
+	for _, isUnordered := range []bool{false, true} {
+		c := newTestCluster(t)
+		var acquires []*testRequest
+		for generation := range uint64(3) {
+			acquires = append(acquires, c.submit(nodeA, Request{Action: clientapi.Acquire, Generation: generation + 1, Unordered: isUnordered}))
+		}
+
+		c.runUntilDone(acquires[2])
+
+		c.requireSuccess(acquires[2])
+		require.Equal(t, isUnordered, acquires[1].Handle == nil)
+	}
 }
 
 func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {

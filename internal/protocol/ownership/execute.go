@@ -65,6 +65,9 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	}
 	p.entry.useCount.Add(1)
 	l.stats.LocalOperations++
+	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite {
+		p.entry.handle.awaitsFirstWrite = false
+	}
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}
 	s.isFenced = isFenced(request, p.entry) && !l.isResuming(p.entry, request.Token)
 	s.token, s.firstSeenAt = request.Token, l.getFirstSeenTime(request)

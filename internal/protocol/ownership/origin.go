@@ -111,7 +111,8 @@ func (r *Request) getLookupClass() admission.Class {
 func (l *Layer) startLookup(o *origin) {
 	switch request := o.queue[0].request; {
 	case request.Action == clientapi.Acquire:
-		o.acquirer = o.queue[0]
+		o.acquirer = o.selectAcquirer()
+		request = o.acquirer.request
 		request.AttemptCount++
 		l.sendLookup(o, &lookup{Purpose: purposeAcquire, Generation: request.Generation, Condition: request.Condition})
 	case o.isOffered:
@@ -122,8 +123,27 @@ func (l *Layer) startLookup(o *origin) {
 	}
 }
 
+// selectAcquirer returns the first task, or else a later acquire whose generation supersedes
+// it (O3). A device that reconnects faster than its record can move would otherwise wait
+// for a refusal of each of its earlier connections.
+func (o *origin) selectAcquirer() *task {
+	selected := o.queue[0]
+	for _, t := range o.queue {
+		if t.isDone() {
+			continue
+		}
+		if !t.request.Unordered || selected.request.Generation == 0 {
+			break
+		}
+		if t.request.Generation > selected.request.Generation {
+			selected = t
+		}
+	}
+	return selected
+}
+
 func (l *Layer) updateOriginSet(o *origin) {
-	needsTicks := !o.slot.IsWaiting() && l.origins[o.key] == o
+	needsTicks := !o.slot.IsWaiting() && l.origins[o.key] == o && !l.awaitsResumeCommit(o)
 	if needsTicks && !o.isTicked {
 		l.originSet.add(o)
 	} else if !needsTicks && o.isTicked {

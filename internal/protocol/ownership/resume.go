@@ -52,6 +52,16 @@ func (l *Layer) awaitResume(o *origin) bool {
 	return h.resume != nil || awaitsReport || !l.queueResume(o, h)
 }
 
+// awaitsResumeCommit reports whether o can do nothing until a resume that has its record
+// ends. It needs no ticks until then, of which thousands would occupy a slow node.
+func (l *Layer) awaitsResumeCommit(o *origin) bool {
+	if o.lookupID != 0 || o.forward != nil || !o.dropCompletedTasks() {
+		return false
+	}
+	h := l.findAwaitedHandle(o.queue[0])
+	return h != nil && h.resume != nil
+}
+
 // queueResume makes the resume of h the first task of o. A draining node takes no
 // record back: it ends h instead, and returns false.
 func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
@@ -67,6 +77,7 @@ func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
 			l.unverified.End(h.key, h.token, fenced.reason)
 		} else if err != nil {
 			l.resumeSweep.awaitReport(h, l.now.Monotonic)
+			l.unverified.changed = append(l.unverified.changed, h)
 		}
 	})
 	o.queue = slices.Insert(o.queue, 0, h.resume)
@@ -104,7 +115,7 @@ func (l *Layer) tickHandles() {
 func (l *Layer) advanceResumes() {
 	for len(l.unverified.changed) > 0 {
 		h := takeFirst(&l.unverified.changed)
-		if h.resume != nil {
+		if h.resume != nil && !l.unverified.isPending(h) {
 			l.completeTask(h.resume, nil)
 		}
 		if o := l.origins[h.key]; o != nil {

@@ -94,3 +94,19 @@ func TestSweepRepeatsResumeThatFailsAfterItsCallTimedOut(t *testing.T) {
 
 	require.Equal(t, 1, node.Stats().Handles)
 }
+
+func TestCallNeedsNoTicksUntilItsResumeFails(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeA)
+	node := c.nodes[c.rejoin(nodeA)]
+	node.isQuorumBlocked = true
+	read := c.submit(node.self, makeFencedRequest(handle, record.Get()))
+	c.runUntilIdle()
+	require.Empty(t, node.originSet)
+
+	node.isQuorumBlocked, node.quorumCalls = false, nil
+	node.OnSuperseded(testKey, node.findEntry(testKey).sequence)
+	c.runFor(time.Second)
+
+	c.requireSuccess(read)
+}

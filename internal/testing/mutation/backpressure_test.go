@@ -19,6 +19,10 @@ var backPressureMutations = []mutation{
 		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
 	{
+		"O3 an origin sends superseded acquires first", "ownership.TestNewestGenerationOvertakesOnlyUnorderedAcquiresOfItsNode",
+		replaceText("protocol/ownership/origin.go", "o.selectAcquirer()", "o.queue[0]"),
+	},
+	{
 		"B2 a window has no limit", "ownership.TestForwardsAreBounded ownership.TestLoadsOfLateGrantsArePaced",
 		forceTrue("protocol/admission/window.go", "w.heldWeight < w.getLimit()"),
 	},

@@ -7,6 +7,14 @@ var resumeMutations = []mutation{
 		forceFalse("protocol/ownership/origin.go", "r.resumed != nil"),
 	},
 	{
+		"B2 a first write waits behind other writes", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
+		forceFalse("protocol/ownership/admission.go", "h.awaitsFirstWrite"),
+	},
+	{
+		"H7 a call misses the failure of its resume", "ownership.TestCallNeedsNoTicksUntilItsResumeFails",
+		skipStatement("protocol/ownership/resume.go", "l.unverified.changed = append(l.unverified.changed, h)"),
+	},
+	{
 		"B2 the windows of resumes narrow", "ownership.TestSlowResumesKeepTheirWindows",
 		forceFalse("protocol/admission/window.go", "target == 0"),
 	},
