@@ -22,6 +22,11 @@ The demotion comes about 1.4 s into the fault. Figures are `resume_s`, which is 
 
 Below their first row, the first two columns already have the smaller deltas. Some runs also had the first and third of the rejected changes below.
 
+Two more changes concern the crash at 1.05 s:
+
+- **A copy fetches equal versions from the source that answered first.** Every prototype had that stable sort, and I left it out of the first commit as irrelevant. Alone, it gives 11 to 20 s instead of never (43 s), in six runs each.
+- **A member without a lease repeats its sync reports only after a reply.** When Raft's quorum needed the slow node, renewals with thousands of reports grew to 110 KB/s there, and no map committed until the fault ended. That showed in three traced runs, and in none of 27 afterwards.
+
 With all four, a drain at 3 s took 0.55 to 0.60 s, against 1.3 to 1.4 s before and 0.10 to 0.14 s without the slow node.
 A crash at 3 s took 0.11 to 0.17 s beside 400 ms syncs, and 0.15 to 0.21 s beside 5% of a CPU.
 
@@ -34,7 +39,7 @@ These aimed at the crash at 1.05 s. None is in the code.
 | Change | Result |
 |---|---|
 | A load asks the slow voter only for its header | 7.7 to 15.6 s. Its link is full of replies to earlier loads |
-| A copy prefers the sound source among equal versions | 5.5 s to never |
+| Among equal versions, a copy prefers the sound source to the first that answered | 5.5 s to never |
 | The new voter first copies from the sound source alone | 9.4 to 10.6 s |
 | 128 partitions are copied at once, not 16 | Never, 4 of 4 |
 | Owners send the slow voter nothing until the copy ends | 6.4 s to never, median 9.4 s, against a median of 16 s; nine runs each |
@@ -46,6 +51,6 @@ These aimed at the crash at 1.05 s. None is in the code.
 ## Limits
 
 - **A crash beside a 1 Mbit/s link still takes five times as long as without it.** The slow node's report is 25 KB, and shares the link with its own writes.
-- **A crash before the demotion** costs 8 s or more at that bandwidth.
+- **A crash before the demotion** costs 11 to 20 s at that bandwidth, and over 28 s in some prototype runs.
 - **An idle node shows no symptom,** and regains its duties after 4 s. A crash just then waits for its second demotion: 1.8 to 2.1 s against 0.45 to 1.0 s, with six nodes on one core. At d015576 it took over 35 s.
 - A slow voter that no other node of its zone can replace stays. Only the refusal of `safe-to-stop` and `roamkv drain` helps there.

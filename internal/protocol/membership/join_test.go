@@ -192,6 +192,32 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 	require.Nil(t, findFunc(reporters[0].layer.member.reports, func(report syncReport) bool { return report.Partition == 0 }))
 }
 
+func TestUnansweredRenewalsDoNotRepeatSyncReports(t *testing.T) {
+	c := newCluster(t, 1, 5, nil)
+	for _, node := range c.nodes {
+		node.holdsReports = true
+	}
+	c.startAll()
+	c.waitUntilStable()
+	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
+	c.run(time.Second)
+	reporter, reportCount := c.listPlainMembers()[0], 0
+	reporter.layer.ReportSync(0, c.latestMap.Partitions[0].ConfigNumber, false)
+	for _, follower := range c.listFollowers() {
+		follower.pause(3 * time.Second)
+	}
+	c.run(time.Second)
+	c.shouldDrop = func(sent *packet) bool {
+		if request, isRenewal := sent.decode(t).(*leaseRequest); isRenewal {
+			reportCount += len(request.Reports)
+		}
+		return false
+	}
+	c.run(time.Second)
+	require.Zero(t, reportCount)
+	c.waitUntil("the report is repeated", func() bool { return reportCount > 0 })
+}
+
 // A coordinator's snapshot can be older than the map that its node has fetched.
 func TestOlderFullMapIsIgnored(t *testing.T) {
 	c := startCluster(t, 3)

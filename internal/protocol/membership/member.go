@@ -48,8 +48,10 @@ type member struct {
 	assessment health.Assessment
 	// reports is sorted by partition.
 	reports []syncReport
-	logs    clustermap.LogReport
-	time    timeEstimate
+	// reportedAt is when the last renewal with reports was sent, and answeredAt the last that has a reply.
+	reportedAt, answeredAt time.Duration
+	logs                   clustermap.LogReport
+	time                   timeEstimate
 }
 
 // sendTimeLog holds the send times of the latest renewals.
@@ -156,7 +158,7 @@ func (l *Layer) sendLeaseRequest() {
 	m := &l.member
 	request := &leaseRequest{
 		Incarnation: m.incarnation, SentAt: l.now, Draining: l.departure.draining, Decommissioning: l.departure.decommissioning, Leaving: l.departure.leaving,
-		Reports: m.reports, Logs: m.logs, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
+		Reports: m.selectReports(l.now), Logs: m.logs, Health: l.buildHealthReport(), Time: l.buildTimeReport(),
 	}
 	if request.Time.IsSynchronized && l.maps.current != nil {
 		request.AvailableSince, request.Epoch = l.reportAvailability(request.Time.Estimate), l.maps.current.Epoch
@@ -182,6 +184,16 @@ func (l *Layer) sendLeaseRequest() {
 	l.sendToCoordinator(&relays[(m.relayIndex+int(m.token>>48))%len(relays)], request)
 }
 
+// selectReports returns the sync reports of a renewal. A member without a lease repeats them
+// only after a reply, because thousands of them would swamp a coordinator that is late (R5).
+func (m *member) selectReports(now clock.Instant) []syncReport {
+	if !now.Before(m.expiresAt) && m.answeredAt < m.reportedAt {
+		return nil
+	}
+	m.reportedAt = now.Monotonic
+	return m.reports
+}
+
 func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	if reply.Origin != "" {
 		relayed := *reply
@@ -200,6 +212,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	} else {
 		m.relayAnswered = true
 	}
+	m.answeredAt = max(m.answeredAt, reply.SentAt.Monotonic)
 	if reply.RegistryIndex > l.discovery.registry.Index {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(true))
 	}

@@ -184,7 +184,8 @@ func (v *Voter) finishComparison(task *copyTask) {
 }
 
 // selectHighestVersions returns, in key order, the highest listed version of
-// each key whose hash is at most lastHash.
+// each key whose hash is at most lastHash. Of equal versions it takes that of the
+// earliest reply, so that a slow source sends only what no other has (R17).
 func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []bool) []fetch {
 	var listed []fetch
 	for _, reply := range replies {
@@ -194,7 +195,7 @@ func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []
 			}
 		}
 	}
-	slices.SortFunc(listed, func(a, b fetch) int {
+	slices.SortStableFunc(listed, func(a, b fetch) int {
 		return cmp.Or(strings.Compare(a.Key, b.Key), b.Version.Compare(a.Version))
 	})
 	return slices.CompactFunc(listed, func(a, b fetch) bool { return a.Key == b.Key })

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -166,5 +167,17 @@ func BenchmarkCopyLostNode(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+func TestEqualVersionsComeFromSourceThatAnsweredFirst(t *testing.T) {
+	reply := new(CompareReply)
+	for index := range 100 {
+		reply.Versions = append(reply.Versions, KeyVersion{Key: fmt.Sprint("key-", index)})
+	}
+	fetches := selectHighestVersions([]sourceReply{{2, reply}, {1, reply}}, math.MaxUint32, []bool{false})
+	require.Len(t, fetches, len(reply.Versions))
+	for _, selected := range fetches {
+		require.EqualValues(t, 2, selected.source, selected.Key)
 	}
 }

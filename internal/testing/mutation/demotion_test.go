@@ -19,6 +19,14 @@ var demotionMutations = []mutation{
 		replaceText("protocol/placement/slow_voter.go", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
 	},
 	{
+		"R17 a copy fetches from a slow source what another has", "replication.TestEqualVersionsComeFromSourceThatAnsweredFirst",
+		replaceText("protocol/replication/copy.go", "slices.SortStableFunc(listed,", "slices.SortFunc(listed,"),
+	},
+	{
+		"R5 unanswered renewals repeat sync reports", "membership.TestUnansweredRenewalsDoNotRepeatSyncReports",
+		forceFalse("protocol/membership/member.go", "m.answeredAt < m.reportedAt"),
+	},
+	{
 		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
 		replaceText("protocol/placement/departure.go", "CheckSoundQuorums(m, names)", "nil"),
 	},
