@@ -85,9 +85,9 @@ func (h *Handle) Key() string { return h.key }
 // Pass it to other systems so that they can reject a former holder too.
 func (h *Handle) Token() uint64 { return h.handle.Token() }
 
-// Lost returns a channel that is closed once the handle has ended. On a node that
-// is cut off, the notice can come late. Safety does not depend on it: the handle's
-// operations stop succeeding at the takeover.
+// Lost returns a channel that is closed once the handle has ended. That follows a
+// takeover's commit, and can come late on a node that is cut off. Safety does not depend
+// on it: the handle's operations stop succeeding at the takeover.
 func (h *Handle) Lost() <-chan struct{} { return h.handle.Lost() }
 
 // LossReason returns why the handle has ended, or [NotLost].
