@@ -14,6 +14,8 @@ The [manual](../README.md#documentation) describes the present.
 ## Membership and failures
 
 - [How long a lease lasts, and when the leader waits longer](leases.md)
+- [Leases run on the raw clock](clock-rates.md)
+- [Relays, resignations and one deadline](health.md)
 - [A second process reports a crash](exit-watcher.md)
 - [A slow node loses duties, not its membership](demotion.md)
 - [Elections survive slow disks, slow links and duplicate processes](elections.md)

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -285,6 +286,35 @@ func TestPartitions(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The proxy holds all frames of the broken links, so their connections and dials time out too.
+func TestBrokenLinksOfLeaderAreRelayedAndReported(t *testing.T) {
+	runScenario(t, unloadedMachine, func(c *cluster) {
+		leader := c.findLeader()
+		others := excludeNodes(c.nodes, leader)
+		kept, incarnation := others[0].openSession(newKey("kept")), getIncarnation(leader.getStatus(), others[0])
+		c.network.setLinks([]*node{leader}, others[:2], linkDelaying)
+		c.network.setLinks(others[:2], []*node{leader}, linkDelaying)
+		c.waitUntil("the status names the links", func() bool {
+			return strings.Contains(fmt.Sprint(leader.getStatus().Problems), "only through other nodes")
+		})
+		time.Sleep(4 * faultDuration)
+		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
+		require.Equal(c.t, incarnation, getIncarnation(leader.getStatus(), others[0]))
+	})
+}
+
+func TestNodeWithOneLinkStaysOutAndSaysWhy(t *testing.T) {
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		leader := c.findLeader()
+		resigning := c.pickNode(leader)
+		c.network.setLinks([]*node{resigning}, excludeNodes(c.nodes, resigning, leader), linkDropping)
+		c.waitUntil("it has resigned", func() bool {
+			return strings.Contains(fmt.Sprint(resigning.getStatus().Problems), "lacks a direct link to most members")
+		})
+		require.Never(c.t, func() bool { return getIncarnation(leader.getStatus(), resigning) != 0 }, 3*faultDuration, 100*time.Millisecond)
+	})
 }
 
 // Every node creates the same new keys at once, while one of them fails.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -298,6 +299,22 @@ func TestProcessOfAnotherNamespaceIsNotSampled(t *testing.T) {
 	for range 2 * starvedPollCount {
 		require.False(t, detector.isStarved(processID{PID: os.Getpid(), Namespace: "pid:[1]"}, 0))
 	}
+}
+
+func TestHeartbeatsNeedTicksAndAreFrequentOnlyWithoutGrant(t *testing.T) {
+	var detector starvationDetector
+	link := &Link{page: new(page)}
+	current := &plan{ExitPlan: membership.ExitPlan{Heartbeat: []byte("heartbeat")}, Process: getOwnProcessID()}
+	require.LessOrEqual(t, int(unsafe.Sizeof(page{})), pageBytes)
+
+	link.RecordTick(false)
+	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
+	detector.heartbeatAt = time.Now().Add(time.Hour)
+	link.RecordTick(false)
+	require.Nil(t, detector.selectNotice(current, link.page))
+	link.RecordTick(true)
+	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
+	require.Nil(t, detector.selectNotice(current, link.page), "the node has not ticked")
 }
 
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
