@@ -58,6 +58,7 @@ Start with back-pressure, which is the present design. The next two entries led 
 The others cover separate resources: the Go scheduler, clients' buffers and the network.
 
 - [Requests wait by key, before they run](back-pressure.md)
+- [A failure waits only for a processor](deadlines.md)
 - [A crash's takeovers must not stall other records](recovery-time.md)
 - [Where the time to resume goes](resume-trace.md)
 - [Fixed windows and early refusal, since replaced](admission-control.md)
@@ -85,6 +86,7 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 - [Pipelines, prefetching and `GOMAXPROCS` in the Redis server](redis-front-end.md)
 - [Tools and third-party clients have modules of their own](modules.md)
 - [Every node shows the whole cluster](status.md)
+- [Probes and drains behind a load balancer](probes.md)
 - [A generated password by default](default-password.md)
 - [A backup is a scan, and a restore excludes clients](backup-and-restore.md)
 - [An import sizes its reads and verifies its source](import-safety.md)
