@@ -71,7 +71,7 @@ The simulator found all but the fifth, mostly with random pairs of lasting fault
 - **A node that could send to the leader but not hear it** was admitted and expelled five times in 13 s. A joiner now waits for a reply before it asks for admission.
 - **Each end searched for its relay alone.** A follower needed 0.65 s, so a leader that was cut from both followers lost its term. The first end now proposes the relay that it has found.
 - **"No grant since my previous renewal"** was true of every renewal that arrived, when every second one was lost. The leader now compares the newest grant that successive renewals name.
-- **Two members resigned instead of the one that had a single link,** because they lacked that member and another zone. The member with most broken links now goes first.
+- **Two members resigned instead of the one that had a single link,** because they lacked that member and another zone. This is open: membership settles, but seeds 75 and 77 of `-fault-pairs 100` fail. The leader should first accept the member with most broken links.
 - **"More than half of the links are broken"** leaves two halves without a common relay. "At least half" expels a node needlessly when four nodes in three zones lose one zone link. Exactly half now resigns only if some peer is unreachable.
 - **An idle cluster had no baseline,** so its first burst was no overload. Each observed peer is now measured once without traffic.
 

@@ -73,19 +73,28 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 	}
 }
 
+// Renewal is what the leader learns from a member's request for a lease.
+type Renewal struct {
+	Report Report
+	// HasNewGrant says that the member has received a grant since the last renewal that arrived.
+	HasNewGrant bool
+	// HasWatcher says that the heartbeats of its exit watcher arrive.
+	HasWatcher bool
+}
+
 // RecordRenewal takes the report of a member. A renewal that lacks an overdue grant counts
 // as silence, because its sender receives nothing (M3).
-func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, report Report, hasWatcher bool, now, lease time.Duration) {
+func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Renewal, now, lease time.Duration) {
 	state := d.byIncarnation[incarnation]
 	// After a pause, the member may renew before it reads the grant.
 	wasPaused := state.hasRenewed && now-state.renewedAt >= lease/2
-	if !report.HasMissedGrant || wasPaused && now >= state.grantDueAt {
+	if renewal.HasNewGrant || wasPaused && now >= state.grantDueAt {
 		state.grantDueAt = 0
 	}
 	if !state.report.IsInMinority {
 		state.resignedAt = now
 	}
-	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = report, now, true, hasWatcher
+	state.report, state.renewedAt, state.hasRenewed, state.hasWatcher = renewal.Report, now, true, renewal.HasWatcher
 	if state.grantDueAt != 0 && now >= state.grantDueAt {
 		return
 	}

@@ -94,9 +94,7 @@ type Report struct {
 	Unreachable []clustermap.Incarnation
 	// IsInMinority says that the member lacks most direct links, and asks for its expulsion (M8).
 	IsInMinority bool
-	// HasMissedGrant says that no grant has arrived since the previous renewal (M3).
-	HasMissedGrant bool
-	IsDiskFailed   bool
+	IsDiskFailed bool
 }
 
 // Code implements wire.Codable.
@@ -113,7 +111,6 @@ func (r *Report) Code(c *wire.Codec) {
 	}
 	wire.Bool(c, &r.IsDiskFailed)
 	wire.Bool(c, &r.IsInMinority)
-	wire.Bool(c, &r.HasMissedGrant)
 }
 
 // RoundTrip is the median time in which a peer answers on the data lane.

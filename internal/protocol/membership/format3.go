@@ -27,9 +27,7 @@ func (d *leader) selectReportedMember() {
 	counts := map[clustermap.Incarnation]int{}
 	for sender, entry := range d.leases.members {
 		for _, target := range entry.unreachable {
-			if target == sender { // It receives nothing.
-				counts[sender] += len(current.Members)
-			} else if d.isRenewing(sender) && d.isRenewing(target) {
+			if d.isRenewing(sender) && d.isRenewing(target) {
 				counts[sender]++
 				counts[target]++
 			}

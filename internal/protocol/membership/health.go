@@ -39,8 +39,17 @@ func ExpectsAnswer(message wire.Message) bool {
 
 func (l *Layer) buildHealthReport() health.Report {
 	report := l.member.health
-	report.IsDiskFailed, report.HasMissedGrant = !l.hasWorkingDisk(), l.member.grantedAt < l.member.lastRequestAt
+	report.IsDiskFailed = !l.hasWorkingDisk()
 	return report
+}
+
+// recordHealth must precede the update of entry.time, which has the member's newest grant so far.
+func (d *leader) recordHealth(entry *lease, request *leaseRequest) {
+	d.leases.detector.RecordRenewal(request.Incarnation, health.Renewal{
+		Report:      request.Health,
+		HasNewGrant: entry.time.NewestGrant.precedes(request.Time.NewestGrant),
+		HasWatcher:  d.coordinator.heartbeats.hasWatcher(request.Incarnation, d.layer.now.Monotonic),
+	}, d.getTableTime(), d.getLeaseDuration())
 }
 
 // selectFailedMembers stops granting to the members that the Detector has given up (M3, M8).

@@ -126,6 +126,15 @@ func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
 	}
 }
 
+func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.listPlainMembers()[0]
+	c.shouldDrop = func(sent *packet) bool {
+		return sent.from == node && sent.kind == leaseRequestKind && node.layer.Stats().LeaseRequests%2 != 0
+	}
+	c.requireNoChange(5 * time.Second)
+}
+
 func TestReportedMemberIsExpelledOnlyInFormat3(t *testing.T) {
 	for _, version := range []uint32{3, 4} {
 		c := newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion = version })

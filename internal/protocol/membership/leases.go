@@ -130,8 +130,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 		d.sendLeaseReply(&grant, 0)
 		return
 	}
-	hasWatcher := d.coordinator.heartbeats.hasWatcher(request.Incarnation, grant.receivedAt)
-	d.leases.detector.RecordRenewal(request.Incarnation, request.Health, hasWatcher, d.getTableTime(), d.getLeaseDuration())
+	d.recordHealth(entry, request)
 	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning

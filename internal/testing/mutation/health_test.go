@@ -12,7 +12,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M16 a member that receives nothing stays", "membership.TestMemberThatReceivesNothingIsExpelled",
-		forceTrue("protocol/health/detector.go", "!report.HasMissedGrant"),
+		forceTrue("protocol/health/detector.go", "renewal.HasNewGrant"),
 	},
 	{
 		"M16 excuses have no limit", "membership.TestExcusesDoNotAddUp membership.TestStarvedMemberIsExpelledAfterTimeout",
