@@ -86,6 +86,7 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 - [Pipelines, prefetching and `GOMAXPROCS` in the Redis server](redis-front-end.md)
 - [Tools and third-party clients have modules of their own](modules.md)
 - [Every node shows the whole cluster](status.md)
+- [The examples behind a real HAProxy](load-balancer.md)
 - [Probes and drains behind a load balancer](probes.md)
 - [A generated password by default](default-password.md)
 - [A backup is a scan, and a restore excludes clients](backup-and-restore.md)
