@@ -33,6 +33,7 @@ The [manual](../README.md#documentation) describes the present.
 - [How holders and subscribers are informed](notices.md)
 - [An isolated node fails, and a cursor reports its gaps](isolation.md)
 - [Event delivery follows acknowledgements](event-delivery.md)
+- [Finding the key or the disk at fault](diagnosis.md)
 - [One set of changes, and a queue in the record](changes-and-queues.md)
 - [What outlasts a deletion, and full queues](queue-numbering.md)
 - [Request ids are a log in the record](request-ids.md)

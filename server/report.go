@@ -10,7 +10,10 @@ import (
 
 // buildReport describes the listeners for the status of the cluster.
 func (s *Server) buildReport(policy access.Policy, version, peerAddress string) monitor.ServerReport {
-	report := monitor.ServerReport{Version: version, HasHTTP: s.http != nil, IsAtConnectionLimit: s.client != nil && s.client.IsAtConnectionLimit()}
+	report := monitor.ServerReport{Version: version, HasHTTP: s.http != nil}
+	if s.client != nil {
+		report.IsAtConnectionLimit, report.Limits = s.client.IsAtConnectionLimit(), s.client.Stats().Limits
+	}
 	if s.http != nil {
 		report.URL = buildURL(s.http.Address(), peerAddress, policy.UsesTLS())
 	}

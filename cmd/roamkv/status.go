@@ -53,12 +53,14 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output io.Writer, overview *admin.Overview) error {
 	rows, status := newTable(output), &overview.Status
 	addSummary(rows, overview)
-	addSection(rows, status.Nodes, "NODE ZONE ADDRESS ROLE HOMES REPLICAS OWNED OPS/S P99 LAG VERSION CERTIFICATE CA CLOCK", func(member admin.Member) []any {
+	addSection(rows, status.Nodes, "NODE ZONE ADDRESS ROLE HOMES REPLICAS OWNED OPS/S P99 SYNC RTT LAG VERSION CERTIFICATE CA CLOCK", func(member admin.Member) []any {
 		return append([]any{member.Name, member.Zone, member.Address, describeRole(member, status.Leader), member.Homes, member.Replicas}, describeReport(member.Report)...)
 	})
 	addSection(rows, overview.HotKeys[:min(len(overview.HotKeys), maxRecentRows)], "OPS/S OWNER HOT-KEY", func(hotKey admin.HotKey) []any {
 		return []any{formatRate(hotKey.OperationsPerSecond), hotKey.Node, hotKey.Key}
 	})
+	addSection(rows, overview.FlappingKeys, "ACQUIRES FLAPPING-KEY", func(key admin.FrequentKey) []any { return []any{key.Count, key.Key} })
+	addSection(rows, overview.FailingKeys, "FAILURES FAILING-KEY ERROR", func(key admin.FrequentKey) []any { return []any{key.Count, key.Key, key.Error} })
 	addSection(rows, selectRecent(overview.Recoveries), "FAILURE OUTAGE RECOVERY NODES", func(recovery admin.Recovery) []any {
 		duration := formatSeconds(recovery.DurationSeconds, 100*time.Millisecond)
 		if recovery.EndedAt.IsZero() {
@@ -155,7 +157,7 @@ func describeRole(member admin.Member, leader string) string {
 
 func describeReport(report *admin.MemberReport) []any {
 	if report == nil {
-		return []any{"?", "?", "?", "?", "?", "?", "?", "?"}
+		return []any{"?", "?", "?", "?", "?", "?", "?", "?", "?", "?"}
 	}
 	offset := "?"
 	if report.ClockOffsetSeconds != nil {
@@ -166,7 +168,8 @@ func describeReport(report *admin.MemberReport) []any {
 		authority += fmt.Sprintf("+%d", otherCount)
 	}
 	return []any{
-		report.OwnedRecords, formatRate(report.OperationsPerSecond), formatSeconds(report.Latency.P99Seconds, 100*time.Microsecond), describeLag(report),
+		report.OwnedRecords, formatRate(report.OperationsPerSecond), formatSeconds(report.Latency.P99Seconds, 100*time.Microsecond),
+		formatSeconds(report.SyncTime.P50Seconds, 100*time.Microsecond), formatSeconds(report.RoundTripTime.P50Seconds, 100*time.Microsecond), describeLag(report),
 		cmp.Or(report.Version, "?"), report.Certificate.ExpiresAt.Format(time.DateOnly), authority, offset,
 	}
 }

@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions have no write quorum. 'roamkv status' names the nodes that they wait for."
+      - alert: RoamkvOwnerLogsBlocked
+        expr: max by (job) (roamkv_owner_logs_blocked and roamkv_lease_valid == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The records of {{ $value }} failed nodes wait for their logs. 'roamkv status' names the nodes to start."
       - alert: RoamkvNoLeader
         expr: max by (job) (roamkv_lease_valid) == 0
         for: 1m
@@ -111,3 +117,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from cluster time by {{ $value | humanizeDuration }}."
+      - alert: RoamkvSlowDisk
+        expr: histogram_quantile(0.5, rate(roamkv_storage_sync_duration_seconds_bucket[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The median sync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: RoamkvSlowPeers
+        expr: histogram_quantile(0.5, rate(roamkv_peer_round_trip_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The median round trip of {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: RoamkvNearLimit
+        expr: roamkv_limit_usage / roamkv_limit_capacity > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its {{ $labels.limit }}."
+      - alert: RoamkvEventsOverdue
+        expr: sum by (job) (roamkv_events_overdue) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} events are not being acknowledged. Their subscribers are absent, failing or too slow."
+      - alert: RoamkvEventsDropped
+        expr: sum by (job) (increase(roamkv_events_dropped_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Events were dropped before a subscriber acknowledged them."

@@ -74,3 +74,44 @@ tests:
           - exp_labels: {job: roamkv, severity: warning}
             exp_annotations:
               summary: "2 nodes reach some peers only through others. 'roamkv status' names the links."
+  - name: syncs of 15 ms alert, and those of 1 ms do not
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_storage_sync_duration_seconds_bucket{instance="a", le="0.008"}', values: 0x20}
+      - {series: 'roamkv_storage_sync_duration_seconds_bucket{instance="a", le="0.016"}', values: 0+600x20}
+      - {series: 'roamkv_storage_sync_duration_seconds_bucket{instance="a", le="+Inf"}', values: 0+600x20}
+      - {series: 'roamkv_storage_sync_duration_seconds_bucket{instance="b", le="0.001"}', values: 0+600x20}
+      - {series: 'roamkv_storage_sync_duration_seconds_bucket{instance="b", le="+Inf"}', values: 0+600x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RoamkvSlowDisk
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The median sync of a takes 12ms."
+  - name: only the limit that is reached alerts
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_limit_usage{instance="a", limit="client_leases"}', values: 1024x10}
+      - {series: 'roamkv_limit_capacity{instance="a", limit="client_leases"}', values: 1024x10}
+      - {series: 'roamkv_limit_usage{instance="a", limit="scans"}', values: 0x10}
+      - {series: 'roamkv_limit_capacity{instance="a", limit="scans"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RoamkvNearLimit
+        exp_alerts:
+          - exp_labels: {instance: a, limit: client_leases, severity: warning}
+            exp_annotations:
+              summary: "a uses 100% of its client_leases."
+  - name: a short backlog of events does not alert
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_events_overdue{job="roamkv", instance="a"}', values: 9000x2 0x5 30x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: RoamkvEventsOverdue}
+      - eval_time: 16m
+        alertname: RoamkvEventsOverdue
+        exp_alerts:
+          - exp_labels: {job: roamkv, severity: warning}
+            exp_annotations:
+              summary: "30 events are not being acknowledged. Their subscribers are absent, failing or too slow."

@@ -39,9 +39,13 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink, stats := metricSink(metrics), c.server.node.Monitor().ReadStats()
 	sink.addCluster(c.server.buildStatus(stats), stats)
+	sink.addFlag("isolated", c.server.node.CheckIsolation() != nil, "Whether the node reaches neither a leader nor most members.")
 	if !stats.IsMissing {
 		sink.addOwnership(stats)
+		sink.addSessions(stats)
+		sink.addLimits(stats.ListLimits())
 		sink.addReplication(stats)
+		sink.addOwnerLog(stats)
 		sink.addTransport(stats)
 	}
 	if getStats := c.server.config.GetClientStats; getStats != nil {
@@ -88,6 +92,9 @@ func (m metricSink) addCluster(status Status, stats monitor.Stats) {
 	m.addGauge("partitions_unavailable", status.Health.UnavailablePartitions, "Partitions without a write quorum.")
 	m.addGauge("partitions_degraded", status.Health.DegradedPartitions, "Partitions that lack a copy.")
 	m.addGauge("partitions_reconfiguring", status.Health.ReconfiguringPartitions, "Partitions that are changing their voters.")
+	m.addGauge("owner_logs", status.Health.Logs, "Owner logs of the cluster.")
+	m.addGauge("owner_logs_sealed", status.Health.SealedLogs, "Logs of expelled owners that are being recovered.")
+	m.addGauge("owner_logs_blocked", status.Health.BlockedLogs, "Sealed logs whose records wait for a holder's node.")
 	if stats.IsMissing {
 		return
 	}
@@ -124,11 +131,38 @@ func (m metricSink) addOwnership(stats monitor.Stats) {
 	m.addCounter("refusals", owner.Refusals, "Requests refused at a limit.")
 	m.addCounter("timeouts", owner.Timeouts, "Requests that timed out.")
 	m.addCounter("unknown_outcomes", owner.UnknownOutcomes, "Writes that ended with an unknown outcome.")
-	m.addLatency("execute", &owner.ExecuteLatency)
-	m.addLatency("acquire", &owner.AcquireLatency)
+	const latencyHelp = "Latency of the node's requests, failures included. Reads from local memory are not timed."
+	m.addHistogram("request_duration_seconds", &owner.ExecuteLatency, latencyHelp, prometheus.Labels{"action": "execute"})
+	m.addHistogram("request_duration_seconds", &owner.AcquireLatency, latencyHelp, prometheus.Labels{"action": "acquire"})
+	for name, length := range owner.QueueLengths {
+		m.addMetric("queue_length", "Work that waits in an internal queue.", prometheus.GaugeValue, float64(length), prometheus.Labels{"queue": name})
+	}
 }
 
-func (m metricSink) addLatency(action string, histogram *clientapi.LatencyHistogram) {
+func (m metricSink) addSessions(stats monitor.Stats) {
+	for index, count := range stats.Ownership.EndedHandles {
+		if reason := clientapi.LossReason(index); reason != clientapi.NotLost {
+			m.addMetric("ended_handles_total", "Handles of this process that have ended.", prometheus.CounterValue, float64(count), prometheus.Labels{"reason": reason.String()})
+		}
+	}
+	events := stats.Ownership.Events
+	m.addGauge("events_pending", events.Pending, "Unacknowledged events of the records in the node's memory.")
+	m.addGauge("events_overdue", events.Overdue, "Events that have been pending for over 15 seconds.")
+	m.addCounter("events_created", events.Created, "Events stored for a lost holder or an expired record.")
+	m.addCounter("events_repeated", events.Repeated, "Events sent again, because their subscriber did not acknowledge them.")
+	m.addCounter("events_acknowledged", events.Acknowledged, "Events removed by an acknowledgement.")
+	m.addCounter("events_dropped", events.Dropped, "Unacknowledged events removed after an hour, or by 16 newer ones of their record.")
+}
+
+func (m metricSink) addLimits(limits []monitor.Limit) {
+	for _, limit := range limits {
+		labels := prometheus.Labels{"limit": limit.Name}
+		m.addMetric("limit_usage", "Use of a bounded queue or resource.", prometheus.GaugeValue, float64(limit.Used), labels)
+		m.addMetric("limit_capacity", "The bound of roamkv_limit_usage.", prometheus.GaugeValue, float64(limit.Limit), labels)
+	}
+}
+
+func (m metricSink) addHistogram(name string, histogram *clientapi.LatencyHistogram, help string, labels prometheus.Labels) {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for index, bucketCount := range histogram.Counts {
@@ -136,9 +170,7 @@ func (m metricSink) addLatency(action string, histogram *clientapi.LatencyHistog
 			buckets[clientapi.GetLatencyBound(index).Seconds()] = count
 		}
 	}
-	description := prometheus.NewDesc("roamkv_request_duration_seconds",
-		"Latency of the node's requests, failures included. Reads from local memory are not timed.", nil, prometheus.Labels{"action": action})
-	m <- prometheus.MustNewConstHistogram(description, count, histogram.SumSeconds, buckets)
+	m <- prometheus.MustNewConstHistogram(prometheus.NewDesc("roamkv_"+name, help, nil, labels), count, histogram.SumSeconds, buckets)
 }
 
 func (m metricSink) addReplication(stats monitor.Stats) {
@@ -157,8 +189,22 @@ func (m metricSink) addReplication(stats monitor.Stats) {
 	m.addGauge("storage_disk_bytes", int(disk.DiskBytes), "Size of the replica log.")
 	m.addGauge("storage_unsynced_bytes", int(disk.UnsyncedBytes), "Bytes that await a sync.")
 	m.addCounter("storage_syncs", disk.Syncs, "Syncs of the replica log.")
+	m.addHistogram("storage_sync_duration_seconds", &disk.SyncLatency, "Time to write and sync one batch of the replica log or of the owner logs.", nil)
 	m.addCounter("storage_written_bytes", disk.WrittenBytes, "Bytes written to the replica log.")
 	m.addCounter("storage_compacted_bytes", disk.CompactedBytes, "Bytes rewritten by compaction.")
+}
+
+func (m metricSink) addOwnerLog(stats monitor.Stats) {
+	log := stats.OwnerLog
+	m.addFlag("owner_log_active", log.IsLogging, "Whether the node's writes commit in its owner log.")
+	m.addGauge("owner_log_bytes", log.Bytes, "Size of the batches that the log's holders retain.")
+	m.addGauge("owner_log_dirty_records", log.DirtyRecords, "Records whose latest write the voters lack.")
+	m.addCounter("owner_log_entries", log.Entries, "Writes appended to the log.")
+	m.addCounter("owner_log_batches", log.Batches, "Batches sent to the log's holders.")
+	m.addCounter("owner_log_flushes", log.Flushes, "Logged versions written to the voters.")
+	m.addCounter("owner_log_repeats", log.Repeats, "Entries appended again, because their records stayed dirty.")
+	m.addCounter("owner_log_stalls", log.Stalls, "Times that a late holder made writes go to the voters.")
+	m.addCounter("owner_log_overflows", log.Overflows, "Writes that went to the voters because the log was full.")
 }
 
 func (m metricSink) addTransport(stats monitor.Stats) {
@@ -166,6 +212,8 @@ func (m metricSink) addTransport(stats monitor.Stats) {
 	m.addGauge("certificate_expiry_timestamp_seconds", int(peers.CertificateExpiresAt.Unix()), "Expiry of the node certificate.")
 	m.addGauge("peer_connections", peers.Connections, "Open connections to other nodes.")
 	m.addGauge("peer_queued_bytes", peers.QueuedBytes, "Bytes that wait to be sent to other nodes.")
+	m.addHistogram("peer_round_trip_seconds", &stats.Links.RoundTrips, "Time in which peers answer a ping that queues behind the data.", nil)
+	m.addCounter("peer_abandoned_frames", stats.AbandonedFrames, "Frames dropped because too many waited for a newer map, or for too long.")
 	m.addCounter("peer_silent_connections", peers.SilentConnections, "Connections that were closed because they ignored probes.")
 	m.addCounter("peer_sent_frames", peers.FramesSent, "Frames sent.")
 	m.addCounter("peer_received_frames", peers.FramesReceived, "Frames received.")
@@ -178,6 +226,7 @@ func (m metricSink) addTransport(stats monitor.Stats) {
 }
 
 func (m metricSink) addClients(stats resp.Stats) {
+	m.addLimits(stats.Limits)
 	m.addGauge("client_connections", stats.OpenConnections, "Open Redis connections.")
 	m.addCounter("client_accepted_connections", stats.AcceptedConnections, "Redis connections accepted.")
 	m.addCounter("client_refused_connections", stats.RefusedConnections, "Redis connections refused at the limit.")

@@ -38,6 +38,9 @@ type Activity struct {
 	Time    time.Time `json:"time"`
 	Totals  Totals    `json:"totals"`
 	HotKeys []HotKey  `json:"hot_keys"`
+	// FlappingKeys are acquired again and again, and the requests of FailingKeys fail.
+	FlappingKeys []FrequentKey `json:"flapping_keys,omitempty"`
+	FailingKeys  []FrequentKey `json:"failing_keys,omitempty"`
 	// Recoveries lists the recent ones, oldest first.
 	Recoveries []Recovery `json:"recoveries"`
 }
@@ -67,6 +70,9 @@ func computeLatency(counts monitor.LatencyCounts) Latency {
 type MemberReport struct {
 	monitor.Report
 	Latency Latency `json:"latency,omitzero"`
+	// SyncTime is that of its disk, and RoundTripTime that of its pings to a few peers.
+	SyncTime      Latency `json:"sync_latency,omitzero"`
+	RoundTripTime Latency `json:"round_trip,omitzero"`
 	// EpochLag counts the changes of the map that the member has missed for a whole measurement.
 	EpochLag uint64 `json:"epoch_lag"`
 }
@@ -222,11 +228,16 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 		totals.Add(report.Usage)
 		load.Add(&report.Load)
 		o.HotKeys = append(o.HotKeys, convertHotKeys(member.Name, report.HotKeys)...)
-		member.Report = &MemberReport{*report, computeLatency(report.ExecuteLatency), firstEpoch - min(firstEpoch, report.Epoch)}
+		o.FlappingKeys = mergeFrequentKeys(o.FlappingKeys, report.FlappingKeys)
+		o.FailingKeys = mergeFrequentKeys(o.FailingKeys, report.FailingKeys)
+		member.Report = &MemberReport{
+			Report: *report, EpochLag: firstEpoch - min(firstEpoch, report.Epoch),
+			Latency: computeLatency(report.ExecuteLatency), SyncTime: computeLatency(report.SyncLatency), RoundTripTime: computeLatency(report.RoundTrips),
+		}
 		member.Report.Load, member.Report.Problems = monitor.Load{Rates: report.Rates}, nil
 	}
 	totals.Rates, totals.Latency, totals.AcquireLatency = load.Rates, computeLatency(load.ExecuteLatency), computeLatency(load.AcquireLatency)
-	o.HotKeys = mergeHotKeys(o.HotKeys)
+	o.HotKeys, o.FlappingKeys, o.FailingKeys = mergeHotKeys(o.HotKeys), selectMostFrequent(o.FlappingKeys), selectMostFrequent(o.FailingKeys)
 }
 
 // estimateRecordCount matches voters by name, because the disk of a restarted node also

@@ -105,6 +105,9 @@ func (s *Server) buildStatus(stats monitor.Stats) Status {
 	status.Self.Usage = stats.GetUsage()
 	var own monitor.ProblemSet
 	own.Add(s.node.Name(), append(s.monitor.ListOwnProblems(), stats.ListProblems()...)...)
+	if getStats := s.config.GetClientStats; getStats != nil {
+		own.Add(s.node.Name(), monitor.ListLimitProblems(getStats().Limits)...)
+	}
 	status.addProblems(own.List()...)
 	return status
 }

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
 
@@ -51,8 +52,8 @@ type Server struct {
 	authenticationFailures, slowClients     atomic.Uint64
 }
 
-// Stats is a snapshot of a server's counters. All but OpenConnections and
-// MemoryBytes count from the start.
+// Stats is a snapshot of a server's counters. All but OpenConnections,
+// MemoryBytes and Limits count from the start.
 type Stats struct {
 	OpenConnections        int
 	AcceptedConnections    uint64
@@ -64,6 +65,7 @@ type Stats struct {
 	SlowClients uint64
 	// MemoryBytes is the used part of Config.MaxMemoryBytes.
 	MemoryBytes int64
+	Limits      []monitor.Limit
 }
 
 // Listen starts a server for the node. Close the server before the node.
@@ -112,6 +114,7 @@ func (s *Server) Stats() Stats {
 		AuthenticationFailures: s.authenticationFailures.Load(),
 		SlowClients:            s.slowClients.Load(),
 		MemoryBytes:            s.budget.usedBytes.Load(),
+		Limits:                 s.listLimits(),
 	}
 }
 

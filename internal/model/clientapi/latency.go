@@ -26,5 +26,13 @@ func (h *LatencyHistogram) AddDuration(duration time.Duration) {
 	h.SumSeconds += duration.Seconds()
 }
 
+// Add adds the counts of other.
+func (h *LatencyHistogram) Add(other *LatencyHistogram) {
+	for index, count := range other.Counts {
+		h.Counts[index] += count
+	}
+	h.SumSeconds += other.SumSeconds
+}
+
 // GetLatencyBound returns the inclusive upper bound of a bucket.
 func GetLatencyBound(index int) time.Duration { return firstLatencyBound << index }

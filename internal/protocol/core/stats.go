@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -17,11 +18,13 @@ type counters struct {
 // Stats is a snapshot of every layer. Ownership, Client and Voter start from
 // zero with each incarnation.
 type Stats struct {
-	Membership membership.Stats
-	Links      health.Status
-	Ownership  ownership.Stats
-	Client     replication.ClientStats
-	Voter      replication.VoterStats
+	Membership  membership.Stats
+	Links       health.Status
+	Ownership   ownership.Stats
+	Client      replication.ClientStats
+	Voter       replication.VoterStats
+	Replication replication.Usage
+	OwnerLog    ownerlog.WriterStats
 
 	HasLease bool
 	// WaitingRequests wait for the node to become a member.
@@ -53,14 +56,18 @@ func (c *Core) Stats() Stats {
 	stats.WaitingRequests = c.owner.waiting.len()
 	if c.owner.layer != nil {
 		stats.Ownership, stats.Client = c.owner.layer.Stats(), c.owner.client.Stats()
+		stats.OwnerLog = c.owner.logs.writer.Stats()
+		c.owner.client.AddUsage(&stats.Replication)
 	}
 	stats.Ownership.UnverifiedHandles = c.owner.process.CountUnverified()
+	stats.Ownership.EndedHandles = c.owner.process.CountEndedHandles()
 	stats.Ownership.Handles += stats.Ownership.UnverifiedHandles
 	c.owner.mutex.Unlock()
 
 	c.voter.mutex.Lock()
 	if c.voter.layer != nil {
 		stats.Voter = c.voter.layer.Stats()
+		c.voter.layer.AddUsage(&stats.Replication)
 	}
 	c.voter.mutex.Unlock()
 	return stats
@@ -84,6 +91,16 @@ func (c *Core) FindHotKeys(sample ownership.UseSample, limit int) []ownership.Ho
 		return nil
 	}
 	return c.owner.layer.FindHotKeys(sample, limit)
+}
+
+// ListProblemKeys returns up to limit keys of each kind.
+func (c *Core) ListProblemKeys(limit int) ownership.ProblemKeys {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	if c.owner.layer == nil {
+		return ownership.ProblemKeys{}
+	}
+	return c.owner.layer.ListProblemKeys(limit)
 }
 
 // ListOwned returns the records that the node owns, for checks of invariants.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -43,6 +44,7 @@ type Monitor struct {
 	// hasTraffic is set by every data frame, so that an idle cluster sends no pings.
 	hasTraffic      atomic.Bool
 	forwardedFrames atomic.Uint64
+	histogram       roundTripHistogram
 }
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
@@ -185,12 +187,15 @@ type Status struct {
 	IsClusterOverloaded bool
 	// ForwardedFrames counts the frames that this node has passed on as a relay.
 	ForwardedFrames uint64
+	// RoundTrips times the answered pings of the data lane.
+	RoundTrips clientapi.LatencyHistogram
 }
 
-// GetStatus takes no lock, so it also answers while the data path is stuck.
+// GetStatus takes no lock of the routers, so it also answers while the data path is stuck.
 func (m *Monitor) GetStatus() Status {
 	report := m.GetReport()
 	status := Status{IsInMinority: report.IsInMinority, IsClusterOverloaded: m.isOverloaded.Load(), ForwardedFrames: m.forwardedFrames.Load()}
+	status.RoundTrips = m.histogram.getCounts()
 	for _, peer := range m.directory.Load().members {
 		if member := peer.getMember(); slices.Contains(report.Unreachable, member.Incarnation) {
 			status.UnreachablePeers = append(status.UnreachablePeers, member.Name)

@@ -140,6 +140,8 @@ func (p *Peer) recordPing(ping *Ping) {
 	now := p.monitor.readClock()
 	if ping.Lane == wire.ControlLane {
 		p.controlPath.repliedAt.store(now)
+	} else if ping.SentAt != 0 {
+		p.monitor.histogram.addDuration(now - ping.SentAt)
 	}
 	if ping.SentAt > p.drainedAt.load() {
 		p.drainedAt.store(ping.SentAt)

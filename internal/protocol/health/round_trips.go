@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -90,6 +91,24 @@ func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Durati
 	}
 	slices.Sort(delays[:])
 	return delays[roundTripWindow/2], true
+}
+
+// roundTripHistogram has the round trips to all peers, for operators.
+type roundTripHistogram struct {
+	mutex  sync.Mutex
+	counts clientapi.LatencyHistogram
+}
+
+func (h *roundTripHistogram) addDuration(duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.counts.AddDuration(duration)
+}
+
+func (h *roundTripHistogram) getCounts() clientapi.LatencyHistogram {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.counts
 }
 
 // roundTripSampler schedules the pings to the observed peers.

@@ -28,6 +28,9 @@ type Handle struct {
 	onChange   func(*Handle)
 }
 
+// EndedHandleCounts is indexed by clientapi.LossReason.
+type EndedHandleCounts [clientapi.Expired + 1]uint64
+
 var closedChannel = func() *chan struct{} {
 	channel := make(chan struct{})
 	close(channel)
@@ -62,7 +65,8 @@ func (h *Handle) Read() (record.Record, bool) {
 }
 
 // end tells the holder of a handle that is no longer current or unverified.
-func (h *Handle) end(reason clientapi.LossReason) {
+func (h *Handle) end(reason clientapi.LossReason, counts *EndedHandleCounts) {
+	counts[reason]++
 	h.lossReason.Store(uint32(reason))
 	if channel := h.lost.Swap(closedChannel); channel != nil {
 		close(*channel)
@@ -96,7 +100,7 @@ func (l *Layer) takeHandle(e *entry) *Handle {
 // revokeHandle ends the handle of e, if it has one.
 func (l *Layer) revokeHandle(e *entry, reason clientapi.LossReason) {
 	if h := l.takeHandle(e); h != nil {
-		h.end(reason)
+		h.end(reason, &l.unverified.endedCounts)
 	}
 }
 

@@ -199,6 +199,7 @@ func (h *home) serveQueue(d *directory, key string) {
 // serveLookup handles a lookup of a resolved key with no transfer in flight.
 func (h *home) serveLookup(d *directory, request waitingLookup) {
 	message, received := request.message, request.getAttempt()
+	h.countLookup(message)
 	current := d.listings.get(message.Key)
 	if !h.clusterMap.IsMember(current.owner) {
 		current = listing{}

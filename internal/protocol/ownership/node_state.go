@@ -14,6 +14,8 @@ type nodeState struct {
 	host       Host
 	// now is the time at which the current call into the layer began.
 	now clock.Instant
+
+	diagnostics keyDiagnostics
 }
 
 // findPartition returns the placement of key in the installed map.

@@ -25,6 +25,9 @@ type Process struct {
 // CountUnverified returns the number of unverified handles.
 func (p *Process) CountUnverified() int { return len(p.unverified.byKey) }
 
+// CountEndedHandles counts from the start of the process.
+func (p *Process) CountEndedHandles() EndedHandleCounts { return p.unverified.endedCounts }
+
 // IsUnverified reports whether the handle with token may still resume.
 func (p *Process) IsUnverified(key string, token uint64) bool {
 	return p.unverified.find(key, token) != nil

@@ -3,6 +3,7 @@ package ownership
 import (
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
 // Stats is a snapshot of the layer's gauges and counters.
@@ -46,10 +47,22 @@ type Stats struct {
 	UnknownOutcomes uint64
 
 	Events EventStats
+	// EndedHandles is added by the node.
+	EndedHandles EndedHandleCounts
+	// Memory has the limit at which the node takes no new records. HomeQueue is in bytes too.
+	Memory, HomeQueue clientapi.Usage
+	// QueueLengths has the queues that only their callers bound, by name.
+	QueueLengths map[string]int
 
 	// ExecuteLatency and AcquireLatency time the admitted requests from Submit to
 	// Done, failures included. Lock-free reads are not submitted.
 	ExecuteLatency, AcquireLatency clientapi.LatencyHistogram
+}
+
+// queueNames has the classes whose work waits for a slot (B2).
+var queueNames = [...]string{
+	admission.Commits: "commits", admission.Writes: "writes", admission.Resumes: "resumes",
+	admission.Acquires: "acquires", admission.Forwards: "forwards", admission.Locates: "locates",
 }
 
 // Stats takes time in proportion to the number of owned records.
@@ -61,6 +74,12 @@ func (l *Layer) Stats() Stats {
 	}
 	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
 	stats.Events = l.eventRouter.getStats()
+	stats.Memory = clientapi.NewUsage(l.ownedBytes-l.sweeper.releasableBytes, l.config.MaxMemoryBytes/100*admissionPercent)
+	stats.HomeQueue = clientapi.NewUsage(l.home.queuedBytes, l.config.MaxQueuedBytes)
+	stats.QueueLengths = map[string]int{"detachments": len(l.process.detachQueue), "event_hints": len(l.eventTimers.hints)}
+	for class, name := range queueNames {
+		stats.QueueLengths[name] = l.scheduler.CountWaiting(admission.Class(class))
+	}
 	l.home.addStats(&stats)
 	return stats
 }

@@ -206,6 +206,7 @@ func (l *Layer) completeTask(t *task, err error) {
 		return
 	}
 	l.recordLatency(t)
+	l.diagnoseTask(t, err)
 	request := l.removeTask(t)
 	request.Err = err
 	request.Done(request)

@@ -28,6 +28,8 @@ type unverifiedHandles struct {
 	all indexedSet[*unverifiedHandle]
 	// changed has those whose waiting calls may be able to continue (H7).
 	changed []*unverifiedHandle
+	// endedCounts also has the handles that ended while they were current.
+	endedCounts EndedHandleCounts
 }
 
 func (u *unverifiedHandles) add(h *unverifiedHandle) {
@@ -52,7 +54,7 @@ func (u *unverifiedHandles) End(key string, token uint64, reason clientapi.LossR
 	h := u.find(key, token)
 	if h != nil {
 		u.remove(h)
-		h.end(reason)
+		h.end(reason, &u.endedCounts)
 	}
 	return h != nil
 }

@@ -32,7 +32,14 @@ type Load struct {
 	Rates
 	ExecuteLatency LatencyCounts `json:"execute_latency_counts,omitzero"`
 	AcquireLatency LatencyCounts `json:"acquire_latency_counts,omitzero"`
+	SyncLatency    LatencyCounts `json:"sync_latency_counts,omitzero"`
+	RoundTrips     LatencyCounts `json:"round_trip_counts,omitzero"`
 	HotKeys        []HotKey      `json:"hot_keys,omitempty"`
+	// FlappingKeys and FailingKeys cover the last 30 to 60 seconds.
+	FlappingKeys []FrequentKey `json:"flapping_keys,omitempty"`
+	FailingKeys  []FrequentKey `json:"failing_keys,omitempty"`
+	// bypassesLog is set if the owner log was full, or stalled throughout (L2, L3).
+	bypassesLog bool
 }
 
 // LatencyCounts has the buckets of an clientapi.LatencyHistogram.
@@ -43,6 +50,22 @@ type HotKey struct {
 	Key                 []byte  `json:"key"`
 	OperationsPerSecond float64 `json:"operations_per_s"`
 	IsContended         bool    `json:"contended"`
+}
+
+// FrequentKey is an ownership.FrequentKey that survives JSON.
+type FrequentKey struct {
+	Key   []byte `json:"key"`
+	Count int    `json:"count"`
+	Error string `json:"error,omitempty"`
+}
+
+func convertFrequentKeys(keys []ownership.FrequentKey) (converted []FrequentKey) {
+	for index, key := range keys {
+		if converted = append(converted, FrequentKey{Key: []byte(key.Key), Count: key.Count}); key.LastError != nil {
+			converted[index].Error = key.LastError.Error()
+		}
+	}
+	return converted
 }
 
 // Add adds the rates and the latencies of other.
@@ -77,13 +100,19 @@ func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
 // calls share one measurement. hotKeyLimit must be positive.
 func (r *Reporter) MeasureLoad(hotKeyLimit int) (Load, error) {
 	return readDataPath(r, "load "+strconv.Itoa(hotKeyLimit), LoadInterval+statsTimeout, func() Load {
-		self, before, sample, startedAt := r.source.Core.Self(), r.source.Core.Stats().Ownership, r.source.Core.SampleUses(), time.Now()
+		self, before, sample, startedAt := r.source.Core.Self(), r.source.GetStats(), r.source.Core.SampleUses(), time.Now()
 		select {
 		case <-time.After(LoadInterval):
 		case <-r.source.Closed:
 		}
-		after := r.source.Core.Stats().Ownership
-		load := computeLoad(&before, &after, time.Since(startedAt))
+		after := r.source.GetStats()
+		load := computeLoad(&before.Ownership, &after.Ownership, time.Since(startedAt))
+		load.SyncLatency = subtractHistograms(&after.Storage.SyncLatency, &before.Storage.SyncLatency)
+		load.RoundTrips = subtractHistograms(&after.Links.RoundTrips, &before.Links.RoundTrips)
+		load.bypassesLog = after.OwnerLog.Overflows > before.OwnerLog.Overflows ||
+			after.OwnerLog.Stalls > 0 && !before.OwnerLog.IsLogging && !after.OwnerLog.IsLogging && len(r.source.Core.Map().Logs) > 0
+		keys := r.source.Core.ListProblemKeys(ReportedHotKeyCount)
+		load.FlappingKeys, load.FailingKeys = convertFrequentKeys(keys.Flapping), convertFrequentKeys(keys.Failing)
 		for _, hotKey := range r.source.Core.FindHotKeys(sample, hotKeyLimit) {
 			load.HotKeys = append(load.HotKeys, HotKey{[]byte(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
 		}
@@ -95,8 +124,7 @@ func (r *Reporter) MeasureLoad(hotKeyLimit int) (Load, error) {
 }
 
 func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
-	subtract := func(later, earlier uint64) uint64 { return later - min(later, earlier) }
-	computeRate := func(later, earlier uint64) float64 { return float64(subtract(later, earlier)) / elapsed.Seconds() }
+	computeRate := func(later, earlier uint64) float64 { return float64(later-min(later, earlier)) / elapsed.Seconds() }
 	load := Load{Rates: Rates{
 		OperationsPerSecond: computeRate(after.Operations, before.Operations),
 		CommitsPerSecond:    computeRate(after.Commits, before.Commits),
@@ -105,11 +133,16 @@ func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
 		FailuresPerSecond: max(computeRate(after.Timeouts, before.Timeouts),
 			computeRate(after.Refusals+after.UnknownOutcomes, before.Refusals+before.UnknownOutcomes)),
 	}}
-	for index := range load.ExecuteLatency {
-		load.ExecuteLatency[index] = subtract(after.ExecuteLatency.Counts[index], before.ExecuteLatency.Counts[index])
-		load.AcquireLatency[index] = subtract(after.AcquireLatency.Counts[index], before.AcquireLatency.Counts[index])
-	}
+	load.ExecuteLatency = subtractHistograms(&after.ExecuteLatency, &before.ExecuteLatency)
+	load.AcquireLatency = subtractHistograms(&after.AcquireLatency, &before.AcquireLatency)
 	return load
+}
+
+func subtractHistograms(later, earlier *clientapi.LatencyHistogram) (counts LatencyCounts) {
+	for index, count := range later.Counts {
+		counts[index] = count - min(count, earlier.Counts[index])
+	}
+	return counts
 }
 
 // ReadStats is Stats with a timeout.

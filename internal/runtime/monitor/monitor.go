@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
@@ -77,6 +78,8 @@ type Stats struct {
 	core.Stats
 	Transport transport.Stats
 	Storage   storage.Stats
+	// QueuedEvents wait for a subscriber of this node, and EventAcknowledgements for their commits.
+	QueuedEvents, EventAcknowledgements clientapi.Usage
 	// IsMissing is set if the data path is stuck, so that only HasLease is known.
 	IsMissing bool
 }

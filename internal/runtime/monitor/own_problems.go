@@ -57,17 +57,6 @@ func chooseMembershipRepair(err error) string {
 	}
 }
 
-// ListProblems returns the problems of the node that only its statistics show.
-func (s *Stats) ListProblems() []Problem {
-	if !s.Ownership.IsAtMemoryLimit {
-		return nil
-	}
-	return []Problem{{
-		IsCritical: true, Cause: "its records have reached max_memory_bytes, so it refuses new ones",
-		Repair: "restart it with a higher --max-memory-bytes, or add nodes",
-	}}
-}
-
 // listIgnoredLimits describes the limits of the node's configuration that differ
 // from the cluster's.
 func (r *Reporter) listIgnoredLimits() (warnings []string) {

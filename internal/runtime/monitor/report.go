@@ -70,6 +70,8 @@ type ServerReport struct {
 	IsAtConnectionLimit        bool      `json:"at_connection_limit,omitempty"`
 	// ReloadError is why the previous passwords or certificate stay in use.
 	ReloadError string `json:"reload_error,omitempty"`
+	// Limits are those of the listeners. Only their problems are sent.
+	Limits []Limit `json:"-"`
 }
 
 // Usage counts what is in a node's memory and on its disk.
@@ -109,6 +111,11 @@ func (r *Reporter) BuildReport() *Report {
 		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Load: load, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
+	if load.bypassesLog {
+		report.Problems = append(report.Problems, Problem{
+			Cause: "its owner log is full or stalled, so its writes go to the voters and cost more", Repair: "look for a node with slow syncs or round trips",
+		})
+	}
 	if loadErr == nil {
 		stats := r.ReadStats()
 		report.Usage, report.CopyingPartitions, report.UnsyncedBytes = stats.GetUsage(), stats.Voter.CopyingPartitions, stats.Storage.UnsyncedBytes
@@ -125,6 +132,7 @@ func (r *Reporter) BuildReport() *Report {
 	}
 	if describe := r.describeServer.Load(); describe != nil {
 		report.ServerReport = (*describe)()
+		report.Problems = append(report.Problems, ListLimitProblems(report.Limits)...)
 	}
 	report.Version = cmp.Or(report.Version, getLibraryVersion())
 	return report

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -14,6 +16,23 @@ type ownerLogs struct {
 	writeSignal wakeup.Signal
 	// isTimerArmed is set while a timer will send the open batch, if nothing else does first.
 	isTimerArmed atomic.Bool
+
+	latencyMutex sync.Mutex
+	syncLatency  clientapi.LatencyHistogram
+}
+
+func (l *ownerLogs) recordSync(duration time.Duration) {
+	l.latencyMutex.Lock()
+	defer l.latencyMutex.Unlock()
+	l.syncLatency.AddDuration(duration)
+}
+
+// addSyncs returns stats with the syncs of the holder's file.
+func (l *ownerLogs) addSyncs(stats storage.Stats) storage.Stats {
+	l.latencyMutex.Lock()
+	defer l.latencyMutex.Unlock()
+	stats.SyncLatency.Add(&l.syncLatency)
+	return stats
 }
 
 // sendLogBatch passes the writes that are due to the transport and to this node's holder.
@@ -44,7 +63,9 @@ func (n *Node) writeHolderLog() error {
 	write := n.core.TakeHolderWrite()
 	err := n.runSyncHook()
 	if err == nil {
+		startedAt := time.Now()
 		err = n.logs.file.Write(write.Data, write.IsSnapshot)
+		n.logs.recordSync(time.Since(startedAt))
 	}
 	n.core.FinishHolderWrite(err)
 	return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
@@ -27,7 +28,11 @@ func (n *Node) Status() monitor.Status {
 
 // Stats takes time in proportion to the number of records that the node owns.
 func (n *Node) Stats() monitor.Stats {
-	return monitor.Stats{Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.replicas.Stats()}
+	return monitor.Stats{
+		Stats: n.core.Stats(), Transport: n.transport.Stats(), Storage: n.logs.addSyncs(n.replicas.Stats()),
+		QueuedEvents:          clientapi.NewUsage(n.events.countQueued(), maxQueuedEvents),
+		EventAcknowledgements: clientapi.NewUsage(n.acknowledger.countWaiting(), maxQueuedEvents),
+	}
 }
 
 // IsReady reports whether the node is a member with a lease, is not draining,

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -106,9 +107,11 @@ func (l *Log) writeBatch() error {
 	}
 	batch.assertFollows(previousEnd)
 	sealBatch(batch.data, target.tag, previousEnd)
+	startedAt := time.Now()
 	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
 		return l.recordResult(committing, err)
 	}
+	duration := time.Since(startedAt)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -118,6 +121,7 @@ func (l *Log) writeBatch() error {
 		l.writing.data = nil
 	}
 	l.counters.Syncs++
+	l.counters.SyncLatency.AddDuration(duration)
 	l.counters.WrittenBytes += uint64(len(batch.data))
 	return l.recordResultLocked(committing, nil)
 }

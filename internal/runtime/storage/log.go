@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -64,6 +65,10 @@ type Stats struct {
 	CompactedBytes, CompactedSegments uint64
 	// ReadRequests counts the entries read, which for a chain are several.
 	ReadRequests uint64
+	// MaxUnsyncedBytes is the threshold of IsBacklogged.
+	MaxUnsyncedBytes int64
+	// SyncLatency times the write and the sync of each batch.
+	SyncLatency clientapi.LatencyHistogram
 }
 
 // GetHeader returns the header of the copy of key, from memory.
@@ -157,6 +162,7 @@ func (l *Log) Stats() Stats {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	stats := l.counters
+	stats.MaxUnsyncedBytes = l.options.MaxUnsyncedBytes
 	stats.Keys, stats.LiveBytes = l.index.keyCount, l.index.liveBytes
 	stats.Segments, stats.UnsyncedBytes = len(l.segments), l.countUnsyncedBytes()
 	for _, s := range l.segments {

@@ -23,6 +23,8 @@ type Stats struct {
 	Handshakes, HandshakeFailures uint64
 	// SilentConnections counts those that were closed because they ignored probes.
 	SilentConnections uint64
+	// MaxQueuedBytes is the limit of QueuedBytes.
+	MaxQueuedBytes int
 }
 
 type counters struct {
@@ -40,6 +42,7 @@ func (t *Transport) Stats() Stats {
 	return Stats{
 		Connections:          len(t.connections),
 		QueuedBytes:          int(c.queuedBytes.Load()),
+		MaxQueuedBytes:       maxTotalQueueBytes,
 		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
 		FramesSent:           c.framesSent.Load(),
 		FramesReceived:       c.framesReceived.Load(),

@@ -2,7 +2,7 @@
 // Finds a record. The URL's fragment holds the key, so that a lookup can be linked to.
 
 import { describeError, fetchJSON } from "./api.js";
-import { createElement, createTable, formatText, formatTime, getElement } from "./elements.js";
+import { createElement, createTable, formatBytes, formatText, formatTime, getElement } from "./elements.js";
 
 /** @typedef {import("./types.js").Text} Text */
 
@@ -45,8 +45,12 @@ async function loadExistence(key) {
 
 /** @param {string} key */
 async function loadOwner(key) {
-  const { owner, holder, sequence } = await fetchJSON("v1/locate", { key });
-  return [owner ? `${owner}, ${holder ? "with" : "without"} a handle, at sequence ${sequence}` : "none (in no node's memory)"];
+  const { owner, holder, sequence, acquired_at: acquiredAt, record_bytes: size } = await fetchJSON("v1/locate", { key });
+  return [
+    owner ? `${owner}, ${holder ? "with" : "without"} a handle, at sequence ${sequence}` : "none (in no node's memory)",
+    acquiredAt ? `, acquired at ${formatTime(acquiredAt)}` : "",
+    size ? `, ${formatBytes(size)}` : "",
+  ];
 }
 
 /**

@@ -58,6 +58,9 @@ const defineReportColumn = (title, help, getValue, render) =>
 /** @type {(title: string, help: string, getValue: (report: Report) => number, format: (value: number) => string) => Column} */
 const defineNumberColumn = (title, help, getValue, format) => defineReportColumn(title, help, getValue, (report) => format(getValue(report)));
 
+/** @param {number} seconds */
+const formatLatency = (seconds) => (seconds ? formatDuration(seconds) : "–");
+
 /** @type {Column[]} */
 const columns = [
   { title: "Node", help: "Links to the node's own page", getValue: ({ name }) => name, render: ({ name, address, report }) => createLink(report?.url, name, address) },
@@ -68,7 +71,9 @@ const columns = [
   },
   defineNumberColumn("Ops/s", "Operations on the records that it owns", (report) => report.operations_per_s, formatRate),
   defineNumberColumn("Failed/s", "Requests that timed out or were refused", (report) => report.failures_per_s, formatRate),
-  defineNumberColumn("p99", "Latency, without local reads", (report) => report.latency?.p99_s ?? 0, (seconds) => (seconds ? formatDuration(seconds) : "–")),
+  defineNumberColumn("p99", "Latency, without local reads", (report) => report.latency?.p99_s ?? 0, formatLatency),
+  defineNumberColumn("Sync", "Median time in which its disk syncs", (report) => report.sync_latency?.p50_s ?? 0, formatLatency),
+  defineNumberColumn("RTT", "Median round trip to its peers", (report) => report.round_trip?.p50_s ?? 0, formatLatency),
   defineNumberColumn("Owned", "Records in its memory", (report) => report.owned_records, formatCount),
   defineNumberColumn("Memory", "Size of those records", (report) => report.owned_bytes, formatBytes),
   { title: "Replicas", help: "Partitions on its disk", getValue: ({ replicas }) => replicas, render: ({ replicas }) => formatCount(replicas) },

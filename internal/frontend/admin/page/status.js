@@ -60,14 +60,24 @@ function renderTotals({ status: { nodes, absent, partitions, failing_partitions:
     createTotal("Failures/s", totals.failures_per_s, "timeouts and refusals", "unavailable"));
 }
 
+/** @param {import("./types.js").Text} key */
+function createKeyLink(key) {
+  return createElement("code", "", createLink(typeof key === "string" ? formatLookupFragment(key) : undefined, formatText(key), ""));
+}
+
 /** @param {Overview} overview */
-function renderTables({ status, hot_keys: hotKeys, recoveries }) {
+function renderTables({ status, hot_keys: hotKeys, flapping_keys: flappingKeys = [], failing_keys: failingKeys = [], recoveries }) {
+  const problemKeys = [...flappingKeys, ...failingKeys];
+  getElement("problem-keys-section").hidden = problemKeys.length === 0;
+  setChildren("problem-keys", createTable(["Key", "Count", "Of"],
+    problemKeys.map(({ key, count, error }) => [createKeyLink(key), String(count), formatText(error ?? "acquires")]), ""));
+
   getElement("absent-section").hidden = status.absent.length === 0;
   setChildren("absent", createTable(["Node", "Zone", "Since", "Contact"],
     status.absent.map(({ name, zone, time, contact }) => [createElement("span", "accent unavailable", name), zone, formatTime(time), contact]), ""));
 
   setChildren("hot-keys", createTable(["Key", "Owner", "Ops/s"], hotKeys.map(({ key, node, contended, operations_per_s: rate }) => [
-    createElement("code", "", createLink(typeof key === "string" ? formatLookupFragment(key) : undefined, formatText(key), "")),
+    createKeyLink(key),
     contended ? `${node}, contended` : node,
     formatRate(rate),
   ]), "No operations."));
