@@ -27,6 +27,7 @@ The [manual](../README.md#documentation) describes the present.
 ## Sessions and records
 
 - [The record stores its token, so a handle outlasts an expulsion](handles.md)
+- [Handles resume when they are used](lazy-resumes.md)
 - [Grace periods count absences, and restart after outages](grace-periods.md)
 - [A failed acquire withdraws its token](failed-acquires.md)
 - [A takeover is one commit](takeovers.md)
@@ -52,6 +53,7 @@ The [manual](../README.md#documentation) describes the present.
 - [A slow voter leaves the quorums at once](slow-voter.md)
 - [Half of the nodes store the copies](voter-subset.md)
 - [A large cluster writes through one voter of a triple](proxied-writes.md)
+- [Writes commit in the log of their owner](owner-log.md)
 
 ## Overload
 
@@ -63,6 +65,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [A crash's takeovers must not stall other records](recovery-time.md)
 - [Where the time to resume goes](resume-trace.md)
 - [Fixed windows and early refusal, since replaced](admission-control.md)
+- [Each class of work has a share](admission-shares.md)
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)
 - [What 240 and 1,000 nodes needed](scaling.md)

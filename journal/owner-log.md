@@ -1,0 +1,50 @@
+# The owner log
+
+Status: built (L1 to L14), and off by default. `placement.Config.MinLogMemberCount` turns it on, as the simulator does.
+
+## Problem
+
+At 240 nodes an owner writes to 120 voters over links that are too quiet to batch, so the cost of a write grows with the cluster ([voter-subset.md](voter-subset.md)).
+
+## Choices
+
+These are reasoned, not measured.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Copies of a log | Three, all of which sync | Two: after a power loss of all nodes, one that stays down blocks every key |
+| A late holder | The batch's writes go to the voters | Retransmission, which needs the payloads and contiguous positions. An unavailable partition could then keep a holder behind a gap for ever |
+| When a record is dirty | While it has any entry | Only after a commit, which needs a second copy of the record and a rule for abandoned entries |
+| Removing a sealed log | A recovered record is written back directly, so an ordinary hint suffices | A hint that waits for a flush |
+| Scans without logs | The map announces logs before it lists any | A barrier over all members, which would let one dead node block the scans of a small cluster |
+| The batch interval | Only while waiting collects more writes | A fixed 5 ms, which a sequential caller would pay on each write |
+
+## The first run at 240 nodes
+
+`roamkv bench workloads/fleet-events.json --clock-uncertainty 50ms` on 120 virtual machines of 4 cores, with logs from 24 members. There was one run of each, the new build first.
+The host took 0.6 cores from a typical machine, and about half of all time from the slowest. The new build also has the new health and admission rules, and printed the writer's counters every 2 s.
+
+| | d015576 | 29c73d3 |
+|---|---|---|
+| Steady write p50; p99, ms | 21.5; 220 | 13.3; 171 |
+| Busy cores of a machine before the first fault | Not reported | 1.38 |
+| Loading the records, s | 86 | 117 |
+| A voter crashes: last device, s | 0.49 | 0.76 |
+| 4x burst, million operations/s | 1.86 | 1.88 |
+| A crash in the burst: last device, s | 10.6 | **Never**; 99% in 8.3 |
+| Storm, takeovers/s | 307,000 | 363,000 |
+| A rack is lost: last device, s | 11.0 | **Never**; 99% in 10.5 |
+| Unfinished operations | 0 | **225,540** |
+| Peak memory of a process, MB | 494 | 1,358 |
+| Violations, unreadable records, false expulsions | 0 | 0 |
+
+The backlog of the burst never drained, and **the cause is unknown**. The stuck devices were spread over many nodes, which suggests one saturated home or triple of voters.
+The one node whose counters were read logged throughout, with 51 short stalls and no overflow. Only the summary of the run survives.
+
+Suspects, none tested:
+
+- Flushes ignore B5. Logged writes do not wait for congested voters either, so nothing slows a saturated voter's input until a log has 16 MiB.
+- A lazy flush has no hedge, and after 500 ms asks all three voters.
+- The new health rules may not demote a saturated home in an overload, or moving a slow voter's replicas (R17) may add to its load.
+
+The same build with logs off must run next, to tell the log from the other changes. Two holders, direct I/O against `fdatasync`, and the interval have no figures yet.
