@@ -102,10 +102,12 @@ func (h *Holder) updateCopy(held *logCopy, holder clustermap.Incarnation, isSeal
 	case held.state == Complete:
 	case holder == h.self && !isSealed:
 		held.state = Open
+	case !slices.Contains(h.storedIncarnations, holder):
+		// Even a later incarnation may have run elsewhere, while this process was paused.
 	case holder >= h.firstIncarnation:
 		// This process has seen every append that the node accepted.
 		h.storeRecord(&fileRecord{Kind: sealRecord, Append: Append{Log: held.id}})
-	case slices.Contains(h.storedIncarnations, holder):
+	default:
 		held.state = Incomplete
 	}
 }

@@ -89,7 +89,7 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	switch {
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
-		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{})
+		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
 	case w.IsLogging() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes:
 		if record == nil {
 			record = newDirtyRecord(key, base)

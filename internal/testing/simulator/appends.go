@@ -10,10 +10,13 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// appendIndex has every batch that an owner has sent. Its zero value is empty.
+// appendIndex has every batch that an owner has sent.
 type appendIndex struct {
 	byPosition map[logPosition]*sentAppend
-	byWrite    map[replication.KeyVersion][]*sentAppend
+	// byKey is in the order of sending.
+	byKey map[string][]sentEntry
+	// flushed has the highest version of each key that a write quorum has acknowledged.
+	flushed map[string]versioned.Version
 }
 
 type logPosition struct {
@@ -28,11 +31,17 @@ type sentAppend struct {
 	awaited []clustermap.LogHolder
 }
 
+type sentEntry struct {
+	ownerlog.Entry
+	batch *sentAppend
+}
+
+func newAppendIndex() appendIndex {
+	return appendIndex{map[logPosition]*sentAppend{}, map[string][]sentEntry{}, map[string]versioned.Version{}}
+}
+
 // recordAppends indexes the batches that the current step of p has sent.
 func (x *appendIndex) recordAppends(p *process) {
-	if x.byPosition == nil {
-		*x = appendIndex{map[logPosition]*sentAppend{}, map[replication.KeyVersion][]*sentAppend{}}
-	}
 	for _, sent := range p.step.sent {
 		if sent.getKind() != ownerlog.KindAppend {
 			continue
@@ -44,22 +53,62 @@ func (x *appendIndex) recordAppends(p *process) {
 			continue
 		}
 		x.byPosition[at] = &sentAppend{at, p.step.index, slices.Clone(log.Holders)}
-		for _, entry := range ownerlog.DecodeEntries(message.Batch.Payload) {
-			write := replication.KeyVersion{Key: entry.Key, Version: entry.Copy.Version}
-			x.byWrite[write] = append(x.byWrite[write], x.byPosition[at])
+		for _, decodedEntry := range ownerlog.DecodeEntries(message.Batch.Payload) {
+			entry := sentEntry{decodedEntry, x.byPosition[at]}
+			x.byKey[entry.Key], p.step.logged = append(x.byKey[entry.Key], entry), append(p.step.logged, entry)
+			p.cluster.invariants.recordEntry(&entry.Entry)
 			p.cluster.counters["logged writes"]++
 		}
 	}
 }
 
+// recordEntry makes a logged version known to the checks of its commit, which precedes its flush.
+func (v *invariants) recordEntry(entry *ownerlog.Entry) {
+	if entry.Patch.IsZero() {
+		v.recordVersion(entry.Key, entry.Copy)
+	} else if base := v.findVersion(entry.Key, entry.Patch.Base); base != nil {
+		restored, err := entry.Patch.RestoreCopy(&base.Copy, entry.Copy)
+		if err != nil || base.Tombstone {
+			v.cluster.fail("L2: %+v of %q is a patch of %+v, with the error %v", entry.Copy.Version, entry.Key, base.Header, err)
+		}
+		v.recordVersion(entry.Key, restored)
+	}
+}
+
+func (x *appendIndex) hasEntry(key string, matches func(*sentEntry) bool) bool {
+	entries := x.byKey[key]
+	for index := len(entries) - 1; index >= 0; index-- {
+		if matches(&entries[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *appendIndex) isLogged(write replication.KeyVersion) bool {
+	return x.hasEntry(write.Key, func(entry *sentEntry) bool { return entry.Copy.Version == write.Version })
+}
+
 // hasCommitted reports whether every holder has acknowledged an entry of the given write (L3).
 func (x *appendIndex) hasCommitted(key string, version versioned.Version) bool {
-	return slices.ContainsFunc(x.byWrite[replication.KeyVersion{Key: key, Version: version}], func(sent *sentAppend) bool { return len(sent.awaited) == 0 })
+	return x.hasEntry(key, func(entry *sentEntry) bool { return entry.Copy.Version == version && len(entry.batch.awaited) == 0 })
+}
+
+func (x *appendIndex) isFlushed(key string, version versioned.Version) bool {
+	return x.flushed[key].Compare(version) >= 0
+}
+
+// isObsolete reports whether the voters have entry (L4), or a later whole entry has committed (L6).
+func (x *appendIndex) isObsolete(entry *sentEntry) bool {
+	return x.isFlushed(entry.Key, entry.Copy.Version) || x.hasEntry(entry.Key, func(later *sentEntry) bool {
+		batch := later.batch
+		return batch.log.Owner == entry.batch.log.Owner && batch.position > entry.batch.position && len(batch.awaited) == 0 && later.Patch.IsZero()
+	})
 }
 
 func (r *quorumRules) recordAppendReply(from clustermap.Incarnation, reply *ownerlog.AppendReply) {
 	for _, position := range reply.Positions {
-		if sent := r.cluster.appends.byPosition[logPosition{reply.Log, position}]; sent != nil {
+		if sent := r.cluster.appends.byPosition[logPosition{reply.Log, position}]; sent != nil && reply.Log.Owner == r.step.before.self {
 			sent.awaited = slices.DeleteFunc(sent.awaited, func(holder clustermap.LogHolder) bool { return holder.Incarnation == from })
 			if len(sent.awaited) == 0 {
 				r.loggedStep = max(r.loggedStep, sent.step)
@@ -68,15 +117,18 @@ func (r *quorumRules) recordAppendReply(from clustermap.Incarnation, reply *owne
 	}
 }
 
-// isInEveryTail reports whether the newest map lists a log with an entry of the given
-// write, and each of its holders that has not restarted still has that entry (L4, L8).
+// isInEveryTail reports whether the newest map lists a log with an entry of the given write, each
+// of its holders that has not restarted still has that entry, and a load reaches its base (L2, L4, L8).
 func (v *invariants) isInEveryTail(key string, version versioned.Version) bool {
-	return slices.ContainsFunc(v.cluster.appends.byWrite[replication.KeyVersion{Key: key, Version: version}], func(sent *sentAppend) bool {
-		log := v.newest.FindLog(sent.log)
+	return v.cluster.appends.hasEntry(key, func(entry *sentEntry) bool {
+		if entry.Copy.Version != version {
+			return false
+		}
+		log := v.newest.FindLog(entry.batch.log)
 		return log != nil && !slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool {
 			p := v.incarnations[holder.Incarnation]
-			return p != nil && !p.isDead && !p.holdsBatch(sent.logPosition)
-		})
+			return p != nil && !p.isDead && !p.holdsBatch(entry.batch.logPosition)
+		}) && (entry.Patch.IsZero() || v.listOutdatedQuorum(key, entry.Patch.Base) == nil)
 	})
 }
 

@@ -35,12 +35,12 @@ type node struct {
 
 // cluster is the whole simulated system.
 type cluster struct {
-	appends appendIndex
 	scheduler
 	settings   settings
 	nodes      []*node
 	network    network
 	invariants *invariants
+	appends    appendIndex
 	// clients is nil while the cluster forms.
 	clients *workload
 	onEvent func(clientapi.Event)
@@ -52,7 +52,7 @@ type cluster struct {
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {
-	c := &cluster{trace: trace, counters: map[string]uint64{}}
+	c := &cluster{trace: trace, appends: newAppendIndex(), counters: map[string]uint64{}}
 	c.random = rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))
 	c.network = network{cluster: c, listeners: map[string]*node{}, replayable: map[stream][]*packet{}}
 	c.invariants = newInvariants(c)
@@ -191,6 +191,8 @@ func (c *cluster) stopNode(n *node, losesData bool) {
 	keptCount := unsyncedCount
 	if losesData {
 		keptCount = drawOne(c.random, 0, c.random.IntN(keptCount+1))
+	} else {
+		p.persistHolderWrites()
 	}
 	c.tracef("%s stops, and keeps %d of %d unsynced mutations", n.name, keptCount, unsyncedCount)
 	n.disk = n.disk.clone(keptCount)

@@ -26,8 +26,11 @@ func (p *process) startHolderWrite() {
 	p.isWritingHolderLog, p.disk.holderWrite = true, new(p.core.TakeHolderWrite())
 	halfTime := p.drawSyncTime() / 2
 	var err error
+	coveredStep := p.step.index
 	finish := func() {
-		p.isWritingHolderLog = false
+		if p.isWritingHolderLog = false; err == nil {
+			p.syncedHolderStep = coveredStep
+		}
 		p.core.FinishHolderWrite(err)
 	}
 	p.cluster.schedule(halfTime, func() {
@@ -41,6 +44,17 @@ func (p *process) startHolderWrite() {
 			p.cluster.schedule(halfTime, func() { p.runStep(finish) })
 		})
 	})
+}
+
+// persistHolderWrites is for a crash that keeps all unsynced data.
+func (p *process) persistHolderWrites() {
+	if p.disk.holderWrite != nil {
+		p.disk.finishHolderWrite()
+	}
+	if hasData, _ := p.core.HasHolderWrite(); hasData {
+		p.disk.holderWrite = new(p.core.TakeHolderWrite())
+		p.disk.finishHolderWrite()
+	}
 }
 
 // shrinkLogTimeouts is the part of shrinkTimeouts for owner logs.

@@ -41,6 +41,8 @@ type process struct {
 	isSyncing                             bool
 	isBatchTimerArmed, isWritingHolderLog bool
 	isControlTickPending                  bool
+	// syncedHolderStep is the last step whose appends are durable.
+	syncedHolderStep int
 	// linkDelay is added to each data frame, and syncDelay to each fsync.
 	linkDelay, syncDelay time.Duration
 	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.

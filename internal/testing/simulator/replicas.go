@@ -66,13 +66,15 @@ func (s observedStore) Remove(partition uint32, key string) {
 	s.invariants.cluster.schedule(0, func() { s.invariants.checkReplicas(key) })
 }
 
-// checkValue asserts that a version names one value, however a voter obtained it (R1).
 func (s observedStore) checkValue(partition uint32, key string) {
-	held, found, err := s.Get(partition, key)
-	if !found || err != nil {
-		return
+	if held, found, err := s.Get(partition, key); found && err == nil {
+		s.invariants.recordVersion(key, held)
 	}
-	v, stored := s.invariants, &recordVersion{Copy: held}
+}
+
+// recordVersion asserts that a version names one value, however a voter or a log obtained it (R1).
+func (v *invariants) recordVersion(key string, held versioned.Copy) {
+	stored := &recordVersion{Copy: held}
 	first := storeIfAbsent(v.versions, replication.KeyVersion{Key: key, Version: held.Version}, stored)
 	if first.Copy != held {
 		v.cluster.fail("R1: a version of %q names two copies, %+v and %+v", key, first.Copy, held)
@@ -107,9 +109,15 @@ func (v *invariants) checkAllReplicas() {
 func (v *invariants) checkReplicas(key string) { v.checkReadQuorums("P1", key, v.commits[key].Version) }
 
 func (v *invariants) checkReadQuorums(rule, key string, version versioned.Version) {
+	if outdated := v.listOutdatedQuorum(key, version); outdated != nil {
+		v.cluster.fail("%s: a read quorum lacks %+v of %q: voters %v of epoch %d are behind", rule, version, key, outdated, v.newest.Epoch)
+	}
+}
+
+// listOutdatedQuorum returns voters from which a load would miss version, or nil.
+func (v *invariants) listOutdatedQuorum(key string, version versioned.Version) (outdated []clustermap.Incarnation) {
 	id := v.newest.HashKey(key)
 	partition := v.newest.Partitions[id]
-	var outdated []clustermap.Incarnation
 	hasOldValue := false
 	for _, replica := range partition.Voters {
 		p := v.incarnations[replica.Incarnation]
@@ -124,9 +132,9 @@ func (v *invariants) checkReadQuorums(rule, key string, version versioned.Versio
 	// A tombstone may be purged, unless that uncovers an older value.
 	mayBePurged := v.tombstones[key].Compare(version) >= 0
 	if len(outdated) >= clustermap.ReadQuorumSize(len(partition.Voters)) && (!mayBePurged || hasOldValue) && !v.isInEveryTail(key, version) {
-		v.cluster.fail("%s: a read quorum lacks %+v of %q: voters %v of epoch %d are behind",
-			rule, version, key, outdated, v.newest.Epoch)
+		return outdated
 	}
+	return nil
 }
 
 // checkSyncMarks asserts that the voters of each reconfiguration that has

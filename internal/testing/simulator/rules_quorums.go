@@ -159,6 +159,9 @@ func (r *quorumRules) addReplies(id quorumRequestID, replies ...quorumReply) {
 		r.unusedScanCount++
 	default:
 		r.confirmedStep[id.key] = max(r.confirmedStep[id.key], request.firstStep)
+		if appends := &r.cluster.appends; !appends.isFlushed(id.key, id.version) {
+			appends.flushed[id.key] = id.version
+		}
 	}
 }
 

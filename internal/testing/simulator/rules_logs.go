@@ -1,0 +1,132 @@
+package simulator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// logOwnerRules asserts that an owner keeps each entry and its record until the entry is obsolete (L4 to L7).
+type logOwnerRules struct {
+	*process
+	// live has the entries of the current incarnation that were not obsolete at the last step.
+	live []sentEntry
+	// sent has the highest version of each key that a voter was asked to acknowledge.
+	sent map[string]versioned.Version
+}
+
+func newLogOwnerRules(p *process) *logOwnerRules {
+	return &logOwnerRules{process: p, sent: map[string]versioned.Version{}}
+}
+
+func (r *logOwnerRules) checkStep(s *step) {
+	appends := &r.cluster.appends
+	r.live = slices.DeleteFunc(append(r.live, s.logged...), func(entry sentEntry) bool {
+		return entry.batch.log.Owner != s.after.self || appends.isFlushed(entry.Key, entry.Copy.Version)
+	})
+	for index := range r.live {
+		entry := &r.live[index]
+		if !s.after.hasSequence(entry.Key, entry.Copy.Version.Sequence) {
+			r.failRule("L5", "gave up %q before the flush of %+v", entry.Key, entry.Copy.Version)
+		}
+		if s.after.installed != s.before.installed && s.after.installed.FindLog(entry.batch.log) == nil && !appends.isObsolete(entry) {
+			r.failRule("L7", "needs %+v of %q, whose log has been removed", entry.Copy.Version, entry.Key)
+		}
+		for _, message := range listSent[*ownerlog.Append](s) {
+			if message.Log == entry.batch.log && message.Start > entry.batch.position && !appends.isObsolete(entry) {
+				r.failRule("L4", "sent a start position beyond %+v of %q, which is not obsolete", entry.Copy.Version, entry.Key)
+			}
+		}
+	}
+	for _, write := range listSent[*replication.WriteRequest](s) {
+		if write.IsSpare {
+			continue
+		}
+		if write.Copy.Version.Compare(r.sent[write.Key]) < 0 {
+			r.failRule("L4", "sent %+v of %q after %+v", write.Copy.Version, write.Key, r.sent[write.Key])
+		}
+		r.sent[write.Key] = write.Copy.Version
+	}
+}
+
+// holderRules asserts that a holder's replies follow its syncs (L3, L14).
+type holderRules struct {
+	*process
+	// These have the first step that received each batch, and each start position.
+	batchSteps, startSteps map[logPosition]int
+}
+
+func newHolderRules(p *process) *holderRules {
+	return &holderRules{p, map[logPosition]int{}, map[logPosition]int{}}
+}
+
+func (r *holderRules) checkStep(s *step) {
+	if message, isAppend := s.getReceived().(*ownerlog.Append); isAppend {
+		storeIfAbsent(r.batchSteps, logPosition{message.Log, message.Batch.Position}, s.index)
+		storeIfAbsent(r.startSteps, logPosition{message.Log, message.Start}, s.index)
+	}
+	for _, reply := range listSent[*ownerlog.AppendReply](s) {
+		for _, position := range reply.Positions {
+			if r.batchSteps[logPosition{reply.Log, position}] > r.syncedHolderStep && !r.cluster.settings.memoryDurability {
+				r.failRule("L3", "acknowledged batch %d of %+v before its sync", position, reply.Log)
+			}
+		}
+		if r.startSteps[logPosition{reply.Log, reply.SyncedStart}] > r.syncedHolderStep {
+			r.failRule("L14", "reported the start position %d of %+v before its sync", reply.SyncedStart, reply.Log)
+		}
+	}
+}
+
+// purgeRules asserts that no tail can have an entry that is older than a purged tombstone (L14).
+type purgeRules struct{ *process }
+
+func (r purgeRules) checkStep(s *step) {
+	for _, removed := range s.mutations {
+		if !removed.isRemoval || !removed.header.Tombstone {
+			continue
+		}
+		if partition := s.after.getPartition(removed.key); len(partition.Next) > 0 || !clustermap.HasReplica(partition.Voters, s.after.self) {
+			continue // A merge (R6) or a former voter has discarded it.
+		}
+		for _, entry := range r.cluster.appends.byKey[removed.key] {
+			holdsEntry := func(p *process) bool { return p.holdsBatch(entry.batch.logPosition) && p.isHolderOf(entry.batch.log) }
+			if entry.Copy.Version.Compare(removed.header.Version) < 0 && slices.ContainsFunc(r.cluster.listProcesses(), holdsEntry) {
+				r.failRule("L14", "purged %q, although %+v has %+v", removed.key, entry.batch.log, entry.Copy.Version)
+			}
+		}
+	}
+}
+
+// isHolderOf is false after a restart, because the copy could then be old, and is no tail by itself (L8).
+func (p *process) isHolderOf(id clustermap.LogID) bool {
+	v := p.cluster.invariants
+	log := v.newest.FindLog(id)
+	return log != nil && slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool { return v.incarnations[holder.Incarnation] == p })
+}
+
+// awaitTruncation asserts that every batch sent so far leaves the logs, and that no
+// sealed or closed log stays in the map (L4, L7, L12).
+func (c *cluster) awaitTruncation() {
+	sent := maps.Clone(c.appends.byPosition)
+	c.waitUntil(convergenceTimeout, func() error {
+		newest := c.invariants.newest
+		for _, log := range newest.Logs {
+			if log.IsClosed || newest.IsSealed(&log) {
+				return fmt.Errorf("a log has not been removed: %+v", log)
+			}
+		}
+		for _, p := range c.listProcesses() {
+			for _, held := range p.core.ListLogCopies() {
+				if len(held.Batches) > 0 && sent[logPosition{held.Log, held.Batches[0].Position}] != nil {
+					return fmt.Errorf("a log has not been truncated: %s has batch %d of %+v", p.node.name, held.Batches[0].Position, held.Log)
+				}
+			}
+		}
+		return nil
+	})
+}
