@@ -142,7 +142,7 @@ func TestRaceAppendFollowsTailReport(t *testing.T) {
 		deliverAppends := s.network.addCut(&cut{sources: uninformed, targets: []*node{informed}, isDelay: true})
 		write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement, token: token})
 		read := s.startOperation(s.owner, &operation{key: s.key, token: token, confirmRead: true})
-		s.requireValue(2)
+		s.acquireAndIncrement(s.successors[0], s.key)
 		deliverAppends()
 		require.Error(t, s.awaitResult(write))
 		require.Error(t, s.awaitResult(read))

@@ -1,0 +1,157 @@
+package mutation
+
+// ownerLogMutations remove the rules of docs/protocol/owner-log.md.
+var ownerLogMutations = []mutation{
+	{
+		"L1 logs end at the size at which they begin", "simulator.TestLogsBeginAndEndWithClusterSize",
+		skipStatement("protocol/placement/logs.go", "minMemberCount -= minMemberCount / 3"),
+	},
+	{
+		"L1 an expulsion removes the owner's log", "simulator.TestSealedLogIsRemovedAfterWriteBack",
+		forceTrue("protocol/placement/logs.go", "!hasDisk"),
+	},
+	{
+		"L2 an entry is a patch of a loaded version", "simulator.TestRaceWriteBackOfUncommittedVersionIsLogged",
+		forceTrue("protocol/ownerlog/writer.go", "source == versioned.Committed"),
+	},
+	{
+		"L2 an entry is a patch of a tombstone", "simulator.TestEntryAfterTombstoneIsWhole",
+		forceTrue("protocol/ownerlog/writer.go", "!base.Tombstone"),
+	},
+	{
+		"L2 a log has no size limit", "simulator.TestWritesBeyondLimitAreDirect",
+		forceTrue("protocol/ownerlog/writer.go", "w.appender.current.retainedBytes < w.config.MaxLogBytes"),
+	},
+	{
+		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
+		forceTrue("protocol/ownerlog/writer.go", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
+	},
+	{
+		"L3 two holders commit a batch", "simulator.TestRaceAppendFollowsTailReport",
+		replaceText("protocol/ownerlog/appender.go", "\t\tcase 1:\n", "\t\tcase 1:\n onCommit(batch)\n"),
+	},
+	{
+		"L3 a holder acknowledges before its sync", "simulator.TestPowerLossOfAllNodesKeepsLoggedWrites",
+		forceTrue("protocol/ownerlog/holder.go", "h.clusterMap.Settings.MemoryDurability"),
+	},
+	{
+		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",
+		skipStatement("protocol/ownerlog/appender.go", "log.stalledAt = 0"),
+	},
+	{
+		"L4 a flush makes later entries obsolete", "simulator.TestRaceWriteCommitsDuringFlush",
+		forceTrue("protocol/ownerlog/flush.go", "entry.version.Compare(flushed) <= 0"),
+	},
+	{
+		"L4 a flush follows a higher version", "simulator.TestRaceFlushFollowsDirectDelete",
+		forceFalse("protocol/ownerlog/flush.go", "order < 0"),
+	},
+	{
+		"L5 a dirty record is handed over", "simulator.TestRaceDirtyRecordIsAskedToLeave",
+		forceFalse("protocol/ownership/handover.go", "l.replicator.Flush(e.key)"),
+	},
+	{
+		"L5 a dirty record is released", "simulator.TestRaceDirtyRecordIsAskedToLeave",
+		forceFalse("protocol/ownership/memory.go", "l.replicator.Flush(e.key)"),
+	},
+	{
+		"L6 no entry is repeated", "simulator.TestUnavailableVotersDoNotFillLog",
+		skipStatement("protocol/ownerlog/writer.go", "w.repeatOldEntries(now)"),
+	},
+	{
+		"L6 a repetition counts before its commit", "simulator.TestRaceOwnerCrashesWhileChangingLogs",
+		replaceText("protocol/ownerlog/appender.go", "\tif isRepeat {\n", "\tif isRepeat {\n defer record.releaseBefore(open)\n"),
+	},
+	{
+		"L7 a closed log is removed with its entries", "simulator.TestRaceAppendToClosedLogIsAcknowledgedLate",
+		forceTrue("protocol/ownerlog/writer.go", "log.findFirstLive() == nil"),
+	},
+	{
+		"L7 a drain does not wait for logs", "simulator.TestDrainedNodeLeavesNoLog",
+		forceFalse("protocol/placement/departure.go", "holdsLog(m, member.Name)"),
+	},
+	{
+		"L8 one restarted copy is a tail", "simulator.TestOldDiskAloneIsNoTail",
+		forceTrue("protocol/ownerlog/merge.go", "copyCount >= 2"),
+	},
+	{
+		"L8 empty disks are an empty log", "simulator.TestEmptyHoldersAwaitDeclarations",
+		forceTrue("protocol/ownerlog/merge.go", "bestState == Incomplete"),
+	},
+	{
+		"L8 a merge ignores the higher start position", "simulator.TestRaceOldDiskHasEntryOfPurgedKey",
+		replaceText("protocol/ownerlog/merge.go", ", Start: reply.Start", ""),
+	},
+	{
+		"L8 a process seals the copy of its replacement", "simulator.TestRaceReplacedProcessRejoins",
+		forceFalse("protocol/ownerlog/holder.go", "!slices.Contains(h.storedIncarnations, holder)"),
+	},
+	{
+		"L8 a process that kept running needs a merge", "simulator.TestPausedHolderRecoversLogAlone",
+		forceFalse("protocol/ownerlog/holder.go", "holder >= h.firstIncarnation"),
+	},
+	{
+		"L9 only the first grant has the entries", "simulator.TestRaceFirstLoaderOfTailCrashes",
+		replaceText("protocol/ownerlog/tails.go", "\tgranted := t.entries[key]\n", "\tgranted := t.entries[key]\n delete(t.entries, key)\n"),
+	},
+	{
+		"L9 a new home gets no tail", "simulator.TestRaceHomeChangesDuringLoadOfTail",
+		replaceText("protocol/ownerlog/recovery.go", "home == log.homes[index]", "log.homes[index] != 0"),
+	},
+	{
+		"L10 a grant does not wait for the listed owner's tail", "simulator.TestGrantWaitsForTail",
+		forceFalse("protocol/ownership/grant.go", "h.tails.AwaitsTail(lastOwner, d.partition)"),
+	},
+	{
+		"L10 an expulsion ends a transfer without the tail", "simulator.TestGrantWaitsForTail",
+		forceFalse("protocol/ownership/home.go", "h.awaitsTail(d, pending.owner)"),
+	},
+	{
+		"L10 the audit removes an owner without a tail", "simulator.TestGrantWaitsForTail",
+		forceFalse("protocol/ownership/audit.go", "h.awaitsTail(d, listed.owner)"),
+	},
+	{
+		"L10 a new home ignores sealed logs", "simulator.TestGrantWaitsForTail",
+		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
+	},
+	{
+		"L10 a home ignores the log of an unreported member", "simulator.TestGrantWaitsForTail",
+		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, member)"),
+	},
+	{
+		"L11 a load applies an older entry", "simulator.TestRaceDirectWriteFollowsEntry",
+		forceFalse("protocol/ownerlog/entry.go", "entry.Copy.Version.Compare(loaded.Version) <= 0"),
+	},
+	{
+		"L11 a load applies the entries of a removed log", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",
+		forceTrue("protocol/ownerlog/entry.go", "current.FindLog(granted.log) != nil"),
+	},
+	{
+		"L12 a log is removed while its hints are unanswered", "simulator.TestSealedLogIsRemovedAfterWriteBack",
+		replaceText("protocol/ownerlog/recovery.go", "+log.hintCount == 0", " == 0"),
+	},
+	{
+		"L12 the write-back of a recovered record is logged", "simulator.TestScanWaitsForLoggedWrite",
+		forceFalse("protocol/ownerlog/writer.go", "source == versioned.Recovered"),
+	},
+	{
+		"L12 the write-back of a recovered record needs no sync", "simulator.TestMemoryDurabilityKeepsLoggedWrites",
+		replaceText("protocol/ownerlog/writer.go", "NeedsSync: true", ""),
+	},
+	{
+		"L13 a barrier ignores sealed logs", "simulator.TestScanWaitsForLoggedWrite",
+		forceFalse("protocol/ownerlog/barrier.go", "!b.replies[log.ID.Owner].IsReached"),
+	},
+	{
+		"L13 a repetition passes a barrier", "simulator.TestScanWaitsForLoggedWrite",
+		skipStatement("protocol/ownerlog/appender.go", "open.origin = min(open.origin, record.entries[0].batch.origin)"),
+	},
+	{
+		"L14 a purge needs no barrier", "simulator.TestRacePurgeIsDueBeforeTruncation",
+		forceFalse("protocol/replication/purge.go", "task.barrierTicket != 0"),
+	},
+	{
+		"L14 a purge waits only for flushes", "simulator.TestRacePurgeIsDueBeforeTruncation",
+		forceFalse("protocol/ownerlog/appender.go", "goal == Truncated"),
+	},
+}
