@@ -12,13 +12,22 @@ import (
 type FaultSignals map[clustermap.Incarnation]clustermap.Demotion
 
 // observation summarizes what its observers report about one member. A faulty zone is an
-// end of five ninths of all links. So only the best observation counts, which neither a
+// end of five ninths of all links. So the best observation must agree, which neither a
 // slow observer nor one bad link can raise.
 type observation struct {
 	observerCount int
 	lowestDelay   time.Duration
+	// delays has every observer's median.
+	delays []time.Duration
 	// hasFastLink is set if some observer measures little more than its link's baseline.
 	hasFastLink bool
+}
+
+// exceeds reports whether most observers measure more than limit, and none under half of it.
+// The medians of a throttled member vary, and the lowest of three is often just below limit.
+func (o observation) exceeds(limit time.Duration) bool {
+	slices.Sort(o.delays)
+	return o.delays[(len(o.delays)-1)/2] > limit && o.lowestDelay > limit/2
 }
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
@@ -47,7 +56,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	}
 	signals, maxRoundTrip := FaultSignals{}, max(d.config.SlowRoundTrip, factor*findUsualDelay(roundTrips))
 	for _, state := range d.members {
-		if observed := observations[state.incarnation]; observed.observerCount >= minObserverCount && observed.lowestDelay > maxRoundTrip {
+		if observed := observations[state.incarnation]; observed.observerCount >= minObserverCount && observed.exceeds(maxRoundTrip) {
 			signals[state.incarnation] |= clustermap.Slow
 		}
 		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) {
@@ -73,6 +82,7 @@ func (d *Detector) collectObservations() map[clustermap.Incarnation]observation 
 				observations[roundTrip.Peer] = observation{
 					observerCount: observed.observerCount + 1,
 					lowestDelay:   min(cmp.Or(observed.lowestDelay, roundTrip.Delay), roundTrip.Delay),
+					delays:        append(observed.delays, roundTrip.Delay),
 					hasFastLink:   observed.hasFastLink || roundTrip.Delay-roundTrip.Baseline <= max(d.config.SlowRoundTrip/2, roundTrip.Baseline/2),
 				}
 			}

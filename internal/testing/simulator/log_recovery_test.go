@@ -191,16 +191,16 @@ func (s *logScript) startStalledLoad(loader *node) {
 func TestGrantWaitsForTail(t *testing.T) {
 	for name, fail := range map[string]func(s *logScript){
 		"transfer in progress": func(s *logScript) {
-			s.cutPower(s.owner)
+			s.cutPower(s.holders...)
 			s.startOperation(s.successors[0], &operation{key: s.key, action: actionAcquire})
 			s.runFor(tickInterval)
 		},
 		"audit": func(s *logScript) {
-			s.cutPower(s.owner)
+			s.cutPower(s.holders...)
 			s.runFor(10 * s.lease)
 		},
 		"home term that begins after the expulsion": func(s *logScript) {
-			s.cutPower(s.owner)
+			s.cutPower(s.holders...)
 			s.awaitExpulsion(s.owner)
 			s.cutPower(s.getHome(s.key))
 		},
@@ -208,7 +208,7 @@ func TestGrantWaitsForTail(t *testing.T) {
 			home, reports := s.getHome(s.key), s.holdMessages("ownership.report")
 			s.cutPower(home)
 			s.awaitExpulsion(home)
-			s.cutPower(s.owner)
+			s.cutPower(s.holders...)
 			s.awaitExpulsion(s.owner)
 			s.runFor(s.lease)
 			s.releaseMessages(reports)
@@ -219,12 +219,9 @@ func TestGrantWaitsForTail(t *testing.T) {
 			chosen.config.Ownership.AuditInterval = chosen.leaseDuration
 			runLogScript(t, chosen, func(s *logScript) {
 				s.writeDirtyRecord()
-				// The partners can neither report the tail nor become homes.
-				s.network.addCut(&cut{sources: []*node{s.owner}, targets: s.nodes, kind: replication.KindWriteRequest})
-				heal := s.cutBothWays(s.partners, s.nodes)
 				fail(s)
 				finishRead := s.startBlockedRead()
-				heal()
+				s.startNodes()
 				finishRead()
 			})
 		})
