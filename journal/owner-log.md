@@ -48,3 +48,15 @@ Suspects, none tested:
 - The new health rules may not demote a saturated home in an overload, or moving a slow voter's replicas (R17) may add to its load.
 
 The same build with logs off must run next, to tell the log from the other changes. Two holders, direct I/O against `fdatasync`, and the interval have no figures yet.
+
+## Faults in recovery
+
+Two lost acknowledged writes, and each now has a test. A paused process that rejoined after its replacement had held a log reported its own empty copy as the tail.
+With `memory` durability, a sealed log was removed before any voter had synced the write-back.
+
+These are open. The first three come from reading the code, and have not been reproduced:
+
+- With `memory` durability, `assessMerge` accepts two restarted copies from one zone, whose power loss could then lose writes.
+- `listAwaitedHolders` takes a rejoined process for the holder that its replacement was, so the status can be wrong.
+- A barrier without logs ignores the next voters of partition 0.
+- No test is known to catch the mutation "L10 a home ignores the log of an unreported member".

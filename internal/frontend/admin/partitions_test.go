@@ -139,6 +139,9 @@ func TestStatusAccountsForOwnerLogs(t *testing.T) {
 	}
 	c := startServedCluster(t, testcluster.Options{Nodes: 24})
 	coordinators, _ := c.splitByRole()
+	for index := range c.Len() {
+		c.Internal(index).SetMinLogMemberCount(c.Len())
+	}
 	// The holders store no partition, so that their failure blocks nothing but logs.
 	var holders []int
 	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {

@@ -155,6 +155,13 @@ func (c *Core) RequestSettings(request membership.SettingsRequest) {
 	}
 }
 
+// SetMinLogMemberCount is membership.Layer.SetMinLogMemberCount.
+func (c *Core) SetMinLogMemberCount(count int) {
+	c.control.mutex.Lock()
+	defer c.control.mutex.Unlock()
+	c.control.layer.SetMinLogMemberCount(count)
+}
+
 // Stop ends the node's membership for good, and reports cause in the status.
 func (c *Core) Stop(cause error) {
 	c.control.mutex.Lock()

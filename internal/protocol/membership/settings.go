@@ -139,3 +139,6 @@ func findCommonVersion(members []clustermap.Member) uint32 {
 	}
 	return version
 }
+
+// SetMinLogMemberCount replaces that field of Config.Placement, from the next change of the map on.
+func (l *Layer) SetMinLogMemberCount(count int) { l.config.Placement.MinLogMemberCount = count }

@@ -14,7 +14,7 @@ const maxLogsPerOwner = 4
 
 // LogPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
 type LogPlanner struct {
-	config  Config
+	config  *Config
 	reports map[clustermap.Incarnation]*clustermap.LogReport
 	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
 	plannedEpoch uint64
@@ -22,7 +22,7 @@ type LogPlanner struct {
 }
 
 // NewLogPlanner returns a planner for one leader term.
-func NewLogPlanner(config Config) *LogPlanner {
+func NewLogPlanner(config *Config) *LogPlanner {
 	return &LogPlanner{config: config, reports: map[clustermap.Incarnation]*clustermap.LogReport{}}
 }
 

@@ -19,3 +19,6 @@ func (n *Node) SetSyncHook(hook func() error) { n.syncHook.Store(&hook) }
 
 // SetWallClockOffset adds offset to this node's readings of the wall clock.
 func (n *Node) SetWallClockOffset(offset time.Duration) { n.clock.wallOffset.Store(int64(offset)) }
+
+// SetMinLogMemberCount turns on owner logs from count members, while this node is the leader.
+func (n *Node) SetMinLogMemberCount(count int) { n.core.SetMinLogMemberCount(count) }

@@ -81,12 +81,12 @@ type batchScanner struct {
 	err error
 }
 
-func (s *batchScanner) reset(file io.ReaderAt, start, size int64, tag uint64) {
+func (s *batchScanner) reset(file io.ReaderAt, size int64, tag uint64) {
 	if s.reader == nil {
 		s.reader = bufio.NewReaderSize(nil, readBufferBytes)
 	}
-	s.file, s.size, s.tag, s.end, s.err = file, min(size, maxFileBytes), tag, start, nil
-	s.reader.Reset(io.NewSectionReader(file, start, size-start))
+	s.file, s.size, s.tag, s.end, s.err = file, min(size, maxFileBytes), tag, 0, nil
+	s.reader.Reset(io.NewSectionReader(file, 0, size))
 }
 
 // scanBatch advances to the next batch, and reports whether there is a valid one.

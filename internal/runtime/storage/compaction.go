@@ -39,7 +39,7 @@ func (l *Log) compactOldest(scanner *batchScanner, pace throttle) error {
 	l.mutex.Unlock()
 
 	var copiedBytes int64
-	for scanner.reset(oldest.file, 0, oldest.end, oldest.tag); scanner.scanBatch(); {
+	for scanner.reset(oldest.file, oldest.end, oldest.tag); scanner.scanBatch(); {
 		err := visitEntries(scanner, oldest.number, func(e *entry, encoded []byte, at location) error {
 			addedBytes, err := l.preserveEntry(e, encoded, at)
 			copiedBytes += addedBytes

@@ -59,7 +59,7 @@ func (c *ControlLog) recoverEntries() ([][]byte, error) {
 
 	var entries [][]byte
 	var scanner batchScanner
-	for scanner.reset(c.file, 0, size, c.tag); scanner.scanBatch(); c.end = scanner.end {
+	for scanner.reset(c.file, size, c.tag); scanner.scanBatch(); c.end = scanner.end {
 		payload, _ := scanner.getPayload()
 		reader := fieldReader{input: payload}
 		for len(reader.input) > 0 {

@@ -75,7 +75,7 @@ func readHolderFile(fileSystem FileSystem, path string) (end location, writes []
 		return 0, nil, err
 	}
 	var scanner batchScanner
-	for scanner.reset(file, 0, size, tag); scanner.scanBatch(); end = makeLocation(scanner.getPreviousEnd().getSegment(), scanner.end) {
+	for scanner.reset(file, size, tag); scanner.scanBatch(); end = makeLocation(scanner.getPreviousEnd().getSegment(), scanner.end) {
 		payload, _ := scanner.getPayload()
 		reader := fieldReader{input: payload}
 		if writes = append(writes, slices.Clone(reader.readBytes())); reader.isMalformed || end != 0 && scanner.getPreviousEnd() != end {

@@ -120,7 +120,7 @@ func (l *Log) replaySegment(s *segment, scanner *batchScanner) (err error) {
 		l.index.applyEntry(e, at, int64(len(encoded)))
 		return nil
 	}
-	for scanner.reset(s.file, 0, s.size, s.tag); scanner.scanBatch(); s.end = scanner.end {
+	for scanner.reset(s.file, s.size, s.tag); scanner.scanBatch(); s.end = scanner.end {
 		previousEnd := scanner.getPreviousEnd()
 		if previousEnd.getSegment() < l.manifest.first {
 			previousEnd = 0 // The preceding batch was compacted.
