@@ -140,5 +140,5 @@ func findCommonVersion(members []clustermap.Member) uint32 {
 	return version
 }
 
-// SetMinLogMemberCount replaces that field of Config.Placement, from the next change of the map on.
+// SetMinLogMemberCount replaces that field of Config.Placement.
 func (l *Layer) SetMinLogMemberCount(count int) { l.config.Placement.MinLogMemberCount = count }

@@ -38,7 +38,7 @@ func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clusterma
 // no change. A holder is thus replaced in the change that expels or demotes it.
 func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
 	isDue := planned != nil || len(input.LostDisks) > 0 || p.plannedEpoch != current.Epoch && input.Now >= p.batchEndsAt
-	if !isDue {
+	if mustAnnounce := p.needsLogs(current) && !current.MayHaveLogs(); !isDue && !mustAnnounce {
 		return nil
 	}
 	p.plannedEpoch, p.batchEndsAt = current.Epoch, input.Now+p.config.BatchInterval
