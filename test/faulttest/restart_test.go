@@ -171,6 +171,8 @@ func TestRollingRestartWithDrain(t *testing.T) {
 
 func (c *cluster) drainWithoutErrors(drained *node) {
 	observer := c.pickNode(drained)
+	// In format 3, as the previous release documents, a first write may get an unknown outcome (O19).
+	hasPurgeCutoff := observer.getStatus().FormatVersion != 3
 	c.network.resetSilence()
 	displaced, kept := drained.openSession(newKey("displaced")), observer.openSession(newKey("kept"))
 	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained))
@@ -188,7 +190,9 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	c.waitForProgress()
 
 	creationErr := stopCreating()
-	c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
+	if hasPurgeCutoff {
+		c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
+	}
 	require.Equal(c.t, call.Fenced, displaced.executeUntilAnswered(call.Increment).Outcome)
 	c.requireUnlessStalled(kept.execute(call.Increment).Outcome == call.Succeeded, "a handle on another node outlasts the drain", drained)
 	for _, key := range c.load.sharedKeys {
