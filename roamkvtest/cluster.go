@@ -41,6 +41,8 @@ type Options struct {
 	Partitions int
 	Durability roamkv.Durability
 	Settings   roamkv.ClusterSettings
+	// NodesPerVoter is that of [roamkv.ClusterOptions].
+	NodesPerVoter int
 	// Configure, if not nil, modifies the configuration of each node.
 	Configure func(*roamkv.Config)
 }

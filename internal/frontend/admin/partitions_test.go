@@ -135,9 +135,10 @@ func TestAbsenceOutlastsRestartOfEveryOtherNode(t *testing.T) {
 
 func TestStatusAccountsForOwnerLogs(t *testing.T) {
 	if testing.Short() {
-		t.Skip("starts 24 nodes")
+		t.Skip("starts 27 nodes")
 	}
-	c := startServedCluster(t, testcluster.Options{Nodes: 24})
+	// Six voters and three coordinators rule out at most eight of the nine groups of holders.
+	c := startServedCluster(t, testcluster.Options{Nodes: 27, NodesPerVoter: 8})
 	coordinators, _ := c.splitByRole()
 	for index := range c.Len() {
 		c.Internal(index).SetMinLogMemberCount(c.Len())
