@@ -73,11 +73,12 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.addConfig(address)
 	}
 	requireNoError(t, roamkv.CreateCluster(c.configs[0], roamkv.ClusterOptions{
-		Nodes:        nodeCount,
-		Coordinators: c.ListFirstCoordinators(),
-		Partitions:   cmp.Or(options.Partitions, defaultPartitionCount),
-		Durability:   options.Durability,
-		Settings:     options.Settings,
+		Nodes:         nodeCount,
+		Coordinators:  c.ListFirstCoordinators(),
+		Partitions:    cmp.Or(options.Partitions, defaultPartitionCount),
+		Durability:    options.Durability,
+		NodesPerVoter: options.NodesPerVoter,
+		Settings:      options.Settings,
 	}))
 	c.RestartAll()
 	c.WaitUntilSettled()
