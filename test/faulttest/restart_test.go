@@ -172,10 +172,13 @@ func TestRollingRestartWithDrain(t *testing.T) {
 func (c *cluster) drainWithoutErrors(drained *node) {
 	observer := c.pickNode(drained)
 	// In format 3, as the previous release documents, a first write may get an unknown outcome (O19).
-	hasPurgeCutoff := observer.getStatus().FormatVersion != 3
+	var allowedOutcomes []call.Outcome
+	if observer.getStatus().FormatVersion == 3 {
+		allowedOutcomes = []call.Outcome{call.Unknown}
+	}
 	c.network.resetSilence()
 	displaced, kept := drained.openSession(newKey("displaced")), observer.openSession(newKey("kept"))
-	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained))
+	startedAt, stopCreating := time.Now(), startCreatingKeys(c.t.Context(), excludeNodes(c.listRunning(), drained), allowedOutcomes...)
 	drained.beginDrain()
 	drained.waitForExit()
 	var departures []admin.Departure
@@ -190,9 +193,7 @@ func (c *cluster) drainWithoutErrors(drained *node) {
 	c.waitForProgress()
 
 	creationErr := stopCreating()
-	if hasPurgeCutoff {
-		c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
-	}
+	c.requireUnlessStalled(creationErr == nil, fmt.Sprint("a drain fails no first write on other nodes, but: ", creationErr), drained)
 	require.Equal(c.t, call.Fenced, displaced.executeUntilAnswered(call.Increment).Outcome)
 	c.requireUnlessStalled(kept.execute(call.Increment).Outcome == call.Succeeded, "a handle on another node outlasts the drain", drained)
 	for _, key := range c.load.sharedKeys {
@@ -222,15 +223,18 @@ func TestDelayedFirstWritesOutlastDrain(t *testing.T) {
 	})
 }
 
-// startCreatingKeys keeps the first write of a new key in flight on each of nodes. stop returns the first failure.
-func startCreatingKeys(ctx context.Context, nodes []*node) (stop func() error) {
+// startCreatingKeys keeps the first write of a new key in flight on each of nodes. stop returns the
+// first failure outside allowedOutcomes.
+func startCreatingKeys(ctx context.Context, nodes []*node, allowedOutcomes ...call.Outcome) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var writers errgroup.Group
 	for _, n := range nodes {
 		writers.Go(func() error {
 			for ctx.Err() == nil {
 				key := newKey("created")
-				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); reply.Outcome != call.Succeeded {
+				if reply := n.attemptCall(call.Request{Action: call.Increment, Key: key}); slices.Contains(allowedOutcomes, reply.Outcome) {
+					continue
+				} else if reply.Outcome != call.Succeeded {
 					return fmt.Errorf("an increment of %s on %s returned %+v", key, n, reply)
 				} else if reply.Value != 1 {
 					n.cluster.t.Errorf("the first increment of %s returned %d", key, reply.Value)
