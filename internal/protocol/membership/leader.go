@@ -43,7 +43,7 @@ func newLeader(c *coordinator) *leader {
 		layer:              l,
 		coordinator:        c,
 		planner:            placement.NewPlanner(l.config.Placement),
-		logPlanner:         placement.NewLogPlanner(&l.config.Placement),
+		logPlanner:         placement.NewLogPlanner(l.config.Placement),
 		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
 		backoffs:           map[string]rejoinBackoff{},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // SettingsRequest asks the leader to change the cluster's settings. It has no reply.
@@ -141,4 +142,9 @@ func findCommonVersion(members []clustermap.Member) uint32 {
 }
 
 // SetMinLogMemberCount replaces that field of Config.Placement.
-func (l *Layer) SetMinLogMemberCount(count int) { l.config.Placement.MinLogMemberCount = count }
+func (l *Layer) SetMinLogMemberCount(count int) {
+	l.config.Placement.MinLogMemberCount = count
+	if l.coordinator != nil && l.coordinator.leader != nil {
+		l.coordinator.leader.logPlanner = placement.NewLogPlanner(l.config.Placement)
+	}
+}

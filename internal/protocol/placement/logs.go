@@ -14,7 +14,7 @@ const maxLogsPerOwner = 4
 
 // LogPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
 type LogPlanner struct {
-	config  *Config
+	config  Config
 	reports map[clustermap.Incarnation]*clustermap.LogReport
 	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
 	plannedEpoch uint64
@@ -22,7 +22,7 @@ type LogPlanner struct {
 }
 
 // NewLogPlanner returns a planner for one leader term.
-func NewLogPlanner(config *Config) *LogPlanner {
+func NewLogPlanner(config Config) *LogPlanner {
 	return &LogPlanner{config: config, reports: map[clustermap.Incarnation]*clustermap.LogReport{}}
 }
 
@@ -38,7 +38,7 @@ func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clusterma
 // no change. A holder is thus replaced in the change that expels or demotes it.
 func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, input Input) *clustermap.Delta {
 	isDue := planned != nil || len(input.LostDisks) > 0 || p.plannedEpoch != current.Epoch && input.Now >= p.batchEndsAt
-	if mustAnnounce := p.needsLogs(current) && !current.MayHaveLogs(); !isDue && !mustAnnounce {
+	if !isDue {
 		return nil
 	}
 	p.plannedEpoch, p.batchEndsAt = current.Epoch, input.Now+p.config.BatchInterval
