@@ -96,7 +96,7 @@
 //
 // # Stop a node
 //
-// [Node.Drain] hands the node's duties to other nodes while it keeps serving,
+// [Node.Drain] hands the node's roles to other nodes while it keeps serving,
 // so that no request stalls. [Node.Close] without Drain is as safe as a crash:
 // no acknowledged write is lost, but some records stall for about half a second.
 package roamkv

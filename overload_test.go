@@ -25,7 +25,7 @@ func TestOverloadedCallsAreAppliedAsTheyReport(t *testing.T) {
 	for index := range keyCount * callersPerKey {
 		callers.Go(func() {
 			keyIndex := index % keyCount
-			// Deadlines of every length end calls in the intake, in the queues and in flight.
+			// Deadlines of every length end calls in the submission queue, in the queues and in flight.
 			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Microsecond<<(index%13))
 			defer cancel()
 			switch _, err := node.Increment(ctx, strconv.Itoa(keyIndex), "count", 1); {

@@ -44,7 +44,7 @@ type Member struct {
 	// Coordinator is set on the three or five nodes that keep the member list.
 	Coordinator bool
 	Draining    bool
-	// Demoted is set while other members have some of its duties, because it is slow,
+	// Demoted is set while other members have some of its roles, because it is slow,
 	// flaps or has a bad disk. It still serves its handles. Warnings has the reason.
 	Demoted bool
 }

@@ -64,7 +64,7 @@ type Config struct {
 
 	// EnablePprof serves the process's profiles under /debug/pprof/.
 	EnablePprof bool
-	// Drain handles 'roamkv drain'. It should stop the application's intake,
+	// Drain handles 'roamkv drain'. It should stop the application's accepting of work,
 	// call [roamkv.Node.Drain], and let the process exit. If nil, the command
 	// is refused, since a drained node does not serve again.
 	Drain func(context.Context) error

@@ -60,7 +60,7 @@ func listMembersOfZones(ctx context.Context, client *admin.Client, zones []strin
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain [NODE]",
-		Short: "Hand a node's records and duties to the others, and stop it",
+		Short: "Hand a node's records and roles to the others, and stop it",
 		Long: `Drain the node at --address, and wait until it has left the cluster and every record has three
 copies on other nodes. Its process then exits. With NODE, refuse unless that is the node's name.
 Interrupting this command does not stop the drain. For a restart, SIGTERM copies less.`,

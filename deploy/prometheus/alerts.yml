@@ -64,7 +64,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps rejoining. Look for pauses, CPU throttling or packet loss."
       - alert: RoamkvNodeDemoted
-        # A node that is slow only with duties alternates.
+        # A node that is slow only with roles alternates.
         expr: avg_over_time(roamkv_demoted[10m]) > 0.5
         for: 5m
         labels: {severity: warning}

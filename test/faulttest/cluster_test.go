@@ -336,7 +336,7 @@ func (c *cluster) listCoordinators(status admin.Status) (coordinators []*node) {
 	return coordinators
 }
 
-// location names the nodes that have a duty for one key.
+// location names the nodes that have a role for one key.
 type location struct {
 	home   *node
 	voters []*node

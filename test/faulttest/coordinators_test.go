@@ -118,7 +118,7 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		time.Sleep(faultDuration)
 		// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
 		if !slices.Equal(owner.getStatus().Nodes, before.Nodes) {
-			c.requireUnlessStalled(false, "the members and their duties do not change, so the records' locations are known", dead...)
+			c.requireUnlessStalled(false, "the members and their roles do not change, so the records' locations are known", dead...)
 			return
 		}
 

@@ -34,7 +34,7 @@ func (n *node) startThrottling() (stop func()) {
 	})
 }
 
-func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
+func TestThrottledNodeLosesRolesAndKeepsHandles(t *testing.T) {
 	runScenario(t, unloadedMachine, func(c *cluster) {
 		slow := c.findLeader()
 		kept := slow.openSession(newKey("kept"))
@@ -42,7 +42,7 @@ func TestThrottledNodeLosesDutiesAndKeepsHandles(t *testing.T) {
 		c.waitForMember(slow, "is demoted", isDemotedWithoutRoles)
 		require.Equal(c.t, call.Succeeded, kept.executeUntilAnswered(call.Increment).Outcome)
 		stop()
-		c.waitForMember(slow, "regains its duties", func(member admin.Member) bool { return member.Homes > 0 && member.Replicas > 0 })
+		c.waitForMember(slow, "regains its roles", func(member admin.Member) bool { return member.Homes > 0 && member.Replicas > 0 })
 	})
 }
 
@@ -67,7 +67,7 @@ func TestStopBesideSlowVoterIsRefusedUntilItIsReplaced(t *testing.T) {
 	})
 }
 
-func TestFlappingNodeRejoinsWithoutDuties(t *testing.T) {
+func TestFlappingNodeRejoinsWithoutRoles(t *testing.T) {
 	runScenario(t, unloadedMachine, func(c *cluster) {
 		flapping := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
 		stop := repeatUntilStopped(func() {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Role names the node of an event by its duties. A node has exactly one.
+// Role names the node of an event by its roles. A node has exactly one.
 type Role string
 
 // The roles.

@@ -83,7 +83,7 @@ type Member struct {
 	Incarnation   uint64 `json:"incarnation"`
 	IsCoordinator bool   `json:"coordinator"`
 	IsDraining    bool   `json:"draining"`
-	// Demotion lists, with commas, the reasons for which other members have its duties.
+	// Demotion lists, with commas, the reasons for which other members have its roles.
 	Demotion string `json:"demotion,omitempty"`
 	// Homes and Replicas count the partitions of which it is the home and a voter.
 	Homes    int `json:"homes"`

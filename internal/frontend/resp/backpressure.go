@@ -30,7 +30,7 @@ func (c *connection) applyBackpressure() {
 	c.flushLargeOutput()
 	for c.pipeline.isFull() || c.pipeline.count > 0 && (c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count)) {
 		c.flushOutput()
-		c.drained.Wait()
+		c.pipelineShrank.Wait()
 	}
 }
 

@@ -55,9 +55,9 @@ type connection struct {
 	// mutex guards the fields below. The node never takes it, so it may be held
 	// during calls of the node.
 	mutex sync.Mutex
-	// drained is signalled when calls leave the pipeline.
-	drained  sync.Cond
-	pipeline pipeline
+	// pipelineShrank is signalled when calls leave the pipeline.
+	pipelineShrank sync.Cond
+	pipeline       pipeline
 	// output holds the replies that precede every call in the pipeline.
 	output         replyWriter
 	needsNodeFlush bool
@@ -89,7 +89,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 	if tlsConfig != nil {
 		c.stream = tls.Server(socket, tlsConfig)
 	}
-	c.drained.L = &c.mutex
+	c.pipelineShrank.L = &c.mutex
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
 	c.setRole(server.config.Access.Authenticate(""))
 	return c

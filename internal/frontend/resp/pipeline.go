@@ -181,7 +181,7 @@ func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
 func (c *connection) waitUntilIdle() {
 	for c.pipeline.count > 0 {
 		c.flushOutput()
-		c.drained.Wait()
+		c.pipelineShrank.Wait()
 	}
 }
 
@@ -197,7 +197,7 @@ func (c *connection) runResponder(stop <-chan struct{}) {
 		c.writeCompletedCalls()
 		c.handleLostHandles()
 		c.flushOutput()
-		c.drained.Signal()
+		c.pipelineShrank.Signal()
 		c.mutex.Unlock()
 	}
 }

@@ -48,7 +48,7 @@ type socket struct {
 	unsent       []byte
 	sendCallback func(descriptor uintptr) bool
 	backlog      [][]byte
-	// backlogBytes includes the chunk that drainBacklog is writing. That
+	// backlogBytes includes the chunk that flushBacklog is writing. That
 	// goroutine runs exactly while backlogBytes is positive and err is nil.
 	backlogBytes    int
 	maxBacklogBytes int
@@ -87,7 +87,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	case err != nil:
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return 0, cmp.Or(s.err, err) // drainBacklog may have closed the socket
+		return 0, cmp.Or(s.err, err) // flushBacklog may have closed the socket
 	case s.reading.err != nil:
 		return 0, s.reading.err
 	case s.reading.size == 0 && len(buffer) > 0:
@@ -108,7 +108,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if len(s.unsent) > 0 && s.err == nil {
 		s.appendBacklog(s.unsent)
 		if !isDraining {
-			go s.drainBacklog()
+			go s.flushBacklog()
 		}
 	}
 	s.unsent = nil
@@ -119,7 +119,7 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 // sendUnsent makes one write that does not block. It ignores errors, because
-// drainBacklog then repeats the write and reports those that last.
+// flushBacklog then repeats the write and reports those that last.
 func (s *socket) sendUnsent(descriptor uintptr) bool {
 	size, _ := nonblocking.Write(descriptor, s.unsent)
 	s.unsent = s.unsent[max(size, 0):]
@@ -139,8 +139,8 @@ func (s *socket) appendBacklog(data []byte) {
 	}
 }
 
-// drainBacklog sends the backlog, and closes the socket of a client that stalls.
-func (s *socket) drainBacklog() {
+// flushBacklog sends the backlog, and closes the socket of a client that stalls.
+func (s *socket) flushBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var chunk []byte

@@ -2,7 +2,7 @@ package clustermap
 
 import "strings"
 
-// Demotion is the set of reasons for which a member is exempt from duties (D1). It
+// Demotion is the set of reasons for which a member is exempt from roles (D1). It
 // keeps its lease, its records and its handles.
 type Demotion uint8
 

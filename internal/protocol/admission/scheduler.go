@@ -85,7 +85,7 @@ func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration
 	case c.contains(slot):
 		return false
 	case s.CountFreeSlots(class) > 0:
-		c.hold(slot, now)
+		c.acquireSlot(slot, now)
 		return true
 	default:
 		c.add(work, peers, c.limit/groupsPerWindow)
@@ -95,7 +95,7 @@ func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration
 
 // Hold gives slot to work that must not wait, even if the window of class is full.
 func (s *Scheduler) Hold(slot *Slot, class Class, now time.Duration) {
-	s.classes[class].hold(slot, now)
+	s.classes[class].acquireSlot(slot, now)
 }
 
 // Block keeps work out of the queue of class while peers are congested. Slots expire, so
@@ -136,7 +136,7 @@ func (s *Scheduler) StartWaiting(now time.Duration) {
 				break
 			}
 			c.takeGroup(index, func(work Work) {
-				c.hold(work.GetSlot(), now)
+				c.acquireSlot(work.GetSlot(), now)
 				c.updateCredits(s.start(work, class))
 			})
 		}
@@ -164,7 +164,7 @@ func (c *classState) updateCredits(isStarted bool) {
 
 // ExpireSlots frees the slots of work that is far slower than the rest. Call it on every tick.
 func (s *Scheduler) ExpireSlots(now time.Duration) {
-	if s.classes[Writes].hasPromptCompletion {
+	if s.classes[Writes].hasFastCompletion {
 		// The cluster is not overloaded, so stalled acquires wait for a silent owner.
 		s.classes[Acquires].stallTimeout = 0
 	}

@@ -23,8 +23,8 @@ type window struct {
 	medianTimeout time.Duration
 	// stallTimeout doubles while full windows expire and nothing completes.
 	stallTimeout time.Duration
-	// hasPromptCompletion is set if work took at most targetLatency since the last tick.
-	hasPromptCompletion bool
+	// hasFastCompletion is set if work took at most targetLatency since the last tick.
+	hasFastCompletion bool
 }
 
 func (w *window) initialize(class Class, limit int) {
@@ -55,7 +55,7 @@ func (w *window) narrowLimit(limit int, target time.Duration) int {
 	return max(int(time.Duration(limit)*target/w.medianLatency), w.limit/maxNarrowing, 1)
 }
 
-func (w *window) hold(s *Slot, now time.Duration) {
+func (w *window) acquireSlot(s *Slot, now time.Duration) {
 	s.Release()
 	*s = Slot{window: w, weight: 1, startedAt: now, older: w.sentinel.older, newer: &w.sentinel}
 	s.link()
@@ -63,7 +63,7 @@ func (w *window) hold(s *Slot, now time.Duration) {
 }
 
 func (w *window) recordLatency(latency time.Duration) {
-	w.hasPromptCompletion = w.hasPromptCompletion || latency <= targetLatency
+	w.hasFastCompletion = w.hasFastCompletion || latency <= targetLatency
 	w.medianLatency, w.stallTimeout = updateMedian(w.medianLatency, latency), 0
 }
 
@@ -83,7 +83,7 @@ func updateMedian(median, sample time.Duration) time.Duration {
 func (w *window) expireSlots(now time.Duration, config *Config) {
 	timeout := min(max(slotTimeoutMargin*w.medianLatency, w.stallTimeout, config.MinSlotTimeout), config.MaxSlotTimeout)
 	wasFull := !w.hasFreeSlot()
-	w.hasPromptCompletion = false
+	w.hasFastCompletion = false
 	for oldest := w.sentinel.newer; oldest != &w.sentinel && now-oldest.startedAt >= timeout; oldest = w.sentinel.newer {
 		oldest.setWeight(0)
 	}

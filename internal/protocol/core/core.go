@@ -62,7 +62,7 @@ type Core struct {
 	lacksCoordinatorLog atomic.Bool
 
 	isDraining atomic.Bool
-	// isDrained is set while the node has neither duties nor records (M9).
+	// isDrained is set while the node has neither roles nor records (M9).
 	isDrained atomic.Bool
 	hasLeft   atomic.Bool
 	isClosed  atomic.Bool

@@ -33,8 +33,8 @@ type endpoint struct {
 	writer frameWriter
 }
 
-// admit reports whether header is from a member and for this incarnation.
-func (e *endpoint) admit(header wire.Header) bool {
+// acceptsHeader reports whether header is from a member and for this incarnation.
+func (e *endpoint) acceptsHeader(header wire.Header) bool {
 	if e.view == nil || clustermap.Incarnation(header.To) != e.view.self {
 		return false
 	}

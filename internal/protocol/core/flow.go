@@ -8,16 +8,16 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
-// flowControl connects the layers under the mutex of endpoint to the probes of their peers (B4, B5).
+// flowControl connects the layers under the mutex of endpoint to the markers of their peers (B4, B5).
 type flowControl struct {
 	core     *Core
 	endpoint *endpoint
 }
 
-// HasDrained is health.Peer.HasDrained. It is true of an expelled peer.
-func (f flowControl) HasDrained(to clustermap.Incarnation, sentAt time.Duration) bool {
+// HasConsumed is health.Peer.HasConsumed. It is true of an expelled peer.
+func (f flowControl) HasConsumed(to clustermap.Incarnation, sentAt time.Duration) bool {
 	receiver := f.endpoint.view.peers[to]
-	return receiver == nil || receiver.HasDrained(sentAt)
+	return receiver == nil || receiver.HasConsumed(sentAt)
 }
 
 // IsCongested is health.Peer.IsCongested. It is false of an expelled peer.
@@ -26,14 +26,14 @@ func (f flowControl) IsCongested(to clustermap.Incarnation) bool {
 	return receiver != nil && receiver.IsCongested()
 }
 
-// send is sendAndProbe for the owner's layers.
+// send is sendWithMarker for the owner's layers.
 func (f flowControl) send(to clustermap.Incarnation, lane wire.Lane, message wire.Message) {
 	isReply := to == f.core.owner.sender || message.Kind() == ownership.KindTokenReport
-	f.sendAndProbe(to, lane, message, !isReply)
+	f.sendWithMarker(to, lane, message, !isReply)
 }
 
-// sendAndProbe sends message, and a probe behind it if one is due.
-func (f flowControl) sendAndProbe(to clustermap.Incarnation, lane wire.Lane, message wire.Message, isRequest bool) {
+// sendWithMarker sends message, and a marker behind it if one is due.
+func (f flowControl) sendWithMarker(to clustermap.Incarnation, lane wire.Lane, message wire.Message, isRequest bool) {
 	if receiver, frameBytes := f.endpoint.send(to, lane, message, isRequest); receiver != nil {
 		receiver.CountFrame(frameBytes)
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// probeSpacing frames to the only peer cause a probe.
-const probeSpacing = 8192
+// markerSpacing frames to the only peer cause a marker.
+const markerSpacing = 8192
 
 // newProbingNode returns a ready node, which is its own only peer.
 func newProbingNode(t *testing.T) (*testNode, flowControl) {
@@ -21,23 +21,23 @@ func newProbingNode(t *testing.T) (*testNode, flowControl) {
 	return n, flowControl{n.Core, &n.owner.endpoint}
 }
 
-func TestPeerHasDrainedOnlyWhatPrecededAnAnsweredProbe(t *testing.T) {
+func TestPeerHasConsumedOnlyWhatPrecededAnAnsweredMarker(t *testing.T) {
 	n, flow := newProbingNode(t)
-	beforeProbe := n.Now().Monotonic
+	beforeMarker := n.Now().Monotonic
 	n.now.Add(int64(time.Millisecond))
 
-	require.False(t, flow.HasDrained(n.Self(), beforeProbe))
-	require.False(t, flow.HasDrained(n.Self(), beforeProbe))
-	require.Len(t, n.frames.items, 1, "one probe serves every question")
+	require.False(t, flow.HasConsumed(n.Self(), beforeMarker))
+	require.False(t, flow.HasConsumed(n.Self(), beforeMarker))
+	require.Len(t, n.frames.items, 1, "one marker serves every question")
 	n.deliverFrames(t)
 
-	require.True(t, flow.HasDrained(n.Self(), beforeProbe))
-	require.False(t, flow.HasDrained(n.Self(), n.Now().Monotonic))
+	require.True(t, flow.HasConsumed(n.Self(), beforeMarker))
+	require.False(t, flow.HasConsumed(n.Self(), n.Now().Monotonic))
 }
 
-func TestPeerIsCongestedUntilItAnswersARepeatedProbe(t *testing.T) {
+func TestPeerIsCongestedUntilItAnswersARepeatedMarker(t *testing.T) {
 	n, flow := newProbingNode(t)
-	for range probeSpacing {
+	for range markerSpacing {
 		flow.send(n.Self(), wire.BackgroundLane, &replication.StaleNumber{})
 	}
 	n.frames.takeAll()
@@ -50,10 +50,10 @@ func TestPeerIsCongestedUntilItAnswersARepeatedProbe(t *testing.T) {
 	require.False(t, flow.IsCongested(n.Self()))
 }
 
-func TestProxiedWritesAreProbed(t *testing.T) {
+func TestProxiedWritesAreFollowedByMarkers(t *testing.T) {
 	n, _ := newProbingNode(t)
 	host := voterHost{n.host, flowControl{n.Core, &n.voter.endpoint}}
-	for range probeSpacing {
+	for range markerSpacing {
 		host.Send(n.Self(), wire.BackgroundLane, &replication.ProxiedWrite{})
 	}
 	n.now.Add(int64(n.config.Membership.Health.PingInterval))

@@ -74,7 +74,7 @@ func (c *Core) ListLogCopies() []ownerlog.Tail {
 func (p *holderPlane) receive(header wire.Header, message wire.Message) bool {
 	p.mutex.Lock()
 	defer p.unlock()
-	if !p.admit(header) {
+	if !p.acceptsHeader(header) {
 		return false
 	}
 	p.layer.Receive(clustermap.Incarnation(header.From), message)

@@ -74,7 +74,7 @@ func getLane(kind wire.Kind) wire.Lane {
 }
 
 // IsVoterInput reports whether frame is one of the data lane for the voter, or a
-// probe, which must stay behind them (B4). Other frames may overtake these.
+// marker, which must stay behind them (B4). Other frames may overtake these.
 func IsVoterInput(frame []byte) bool {
 	if len(frame) == 0 {
 		return false
@@ -83,8 +83,8 @@ func IsVoterInput(frame []byte) bool {
 		return replication.IsVoterKind(kind) && getLane(kind) == wire.DataLane
 	}
 	_, message, _ := DecodeFrame(frame)
-	probe, isValid := message.(*health.Ping)
-	return isValid && probe.Lane == wire.DataLane && !probe.IsReply && !probe.IsTest()
+	marker, isValid := message.(*health.Ping)
+	return isValid && marker.Lane == wire.DataLane && !marker.IsReply && !marker.IsTest()
 }
 
 // Receive handles one frame and does not retain it. It fails only if the frame

@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-func TestVoterInputIncludesOnlyTheProbesOfTheDataLane(t *testing.T) {
+func TestVoterInputIncludesOnlyTheMarkersOfTheDataLane(t *testing.T) {
 	for message, expected := range map[wire.Message]bool{
 		&replication.WriteRequest{}:                      true,
 		&replication.LoadRequest{}:                       true,

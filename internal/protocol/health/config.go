@@ -8,7 +8,7 @@ import (
 // Config holds the timeouts of a Monitor and a Detector. Start from DefaultConfig.
 type Config struct {
 	// PingInterval is how long a peer may owe an answer before it is pinged, and how
-	// long it may leave a probe unanswered before it is congested (B5).
+	// long it may leave a marker unanswered before it is congested (B5).
 	PingInterval time.Duration
 	// PeerTimeout is how long a peer may ignore the tests of all paths before it is
 	// unreachable (M8). It applies once for every 125 members, as does ConnectionTimeout.
@@ -52,14 +52,14 @@ const (
 	HeartbeatInterval = time.Second
 )
 
-// Probes (B5).
+// Markers (B5).
 const (
-	// probeSpacing is how many frames all members together send to one peer
-	// between two probes of each. Each sends at least minProbeSpacing.
-	probeSpacing    = 8192
-	minProbeSpacing = 16
-	// A frame counts once more for each probeSpacingBytes.
-	probeSpacingBytes = 2 << 10
+	// markerSpacing is how many frames all members together send to one peer
+	// between two markers of each. Each sends at least minMarkerSpacing.
+	markerSpacing    = 8192
+	minMarkerSpacing = 16
+	// A frame counts once more for each markerSpacingBytes.
+	markerSpacingBytes = 2 << 10
 )
 
 // Paths (M15).

@@ -22,8 +22,8 @@ type directory struct {
 	// observed are the peers whose round trips the node measures (D2).
 	observed []*Peer
 
-	sizeFactor   int32
-	probeSpacing int
+	sizeFactor    int32
+	markerSpacing int
 }
 
 func (d *directory) canRelay() bool { return d.clusterMap.GetFormatVersion() >= FormatVersion }
@@ -51,7 +51,7 @@ func (m *Monitor) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarna
 
 func (m *Monitor) indexMembers(next, previous *directory) {
 	members := next.clusterMap.Members
-	next.sizeFactor, next.probeSpacing = int32(next.clusterMap.GetSizeFactor()), max(probeSpacing/max(len(members), 1), minProbeSpacing)
+	next.sizeFactor, next.markerSpacing = int32(next.clusterMap.GetSizeFactor()), max(markerSpacing/max(len(members), 1), minMarkerSpacing)
 	next.members, next.byAddress, next.observed = make([]*Peer, len(members)), make(map[string]*Peer, len(members)), nil
 	for index := range members {
 		member := &members[index]

@@ -59,11 +59,11 @@ func (m *Monitor) checkLinks(now time.Duration) {
 	survey.unreachable, survey.isInMinority = unreachable, isInMinority
 }
 
-// checkSilence begins a search at the third check of a silence, or as soon as a probe is overdue.
+// checkSilence begins a search at the third check of a silence, or as soon as a marker is overdue.
 func (m *Monitor) checkSilence(peer *Peer, sizeFactor int32, now time.Duration) {
 	switch silence := peer.dataPath.silence.Load(); {
 	case silence == 0:
-	case silence >= sizeFactor+2, peer.isProbing() && now-peer.firstProbeAt.load() > m.testTimeout.load():
+	case silence >= sizeFactor+2, peer.awaitsMarker() && now-peer.firstMarkerAt.load() > m.testTimeout.load():
 		m.dataRouter.beginSearch(peer, causeSilence, now)
 	case silence >= sizeFactor:
 		peer.dataPath.silence.CompareAndSwap(silence, silence+1)

@@ -31,7 +31,7 @@ type Ping struct {
 	// Lane carries the ping and its reply.
 	Lane    wire.Lane
 	IsReply bool
-	// SentAt is set in a probe, which follows the frames that were sent before it (B4).
+	// SentAt is set in a marker, which follows the frames that were sent before it (B4).
 	SentAt time.Duration
 	// TestedAt is set in a test of one path. Any process answers it, on that path (M15).
 	TestedAt time.Duration

@@ -9,10 +9,10 @@ import (
 )
 
 // Peer is all that a node knows about the process at one address. The data layers use
-// it without a lock, and a race between them costs at most an extra probe.
+// it without a lock, and a race between them costs at most an extra marker.
 //
 // A path delivers in order. So the reply to a ping proves that each earlier frame was handled
-// or lost, and a late reply that they are still queued. Such a ping is a probe. Probes tell
+// or lost, and a late reply that they are still queued. Such a ping is a marker. Markers tell
 // a slow peer from a lost frame (B4), and bound what an owner or a proxy queues at it (B5).
 type Peer struct {
 	monitor *Monitor
@@ -22,12 +22,12 @@ type Peer struct {
 	// The bulk lane shares the path of the data lane.
 	dataPath, controlPath path
 
-	// drainedAt is when the newest answered probe was sent.
-	drainedAt atomicTime
-	// firstProbeAt is above drainedAt while a probe is outstanding, which was
-	// last repeated at lastProbeAt.
-	firstProbeAt, lastProbeAt atomicTime
-	unprobedFrameCount        atomic.Int64
+	// consumedAt is when the newest answered marker was sent.
+	consumedAt atomicTime
+	// firstMarkerAt is above consumedAt while a marker is outstanding, which was
+	// last repeated at lastMarkerAt.
+	firstMarkerAt, lastMarkerAt atomicTime
+	unmarkedFrameCount          atomic.Int64
 
 	roundTrips roundTrips
 	// wasHeard and wasContacted refer to the present incarnations of both nodes.
@@ -75,48 +75,48 @@ func (p *Peer) RecordFrame() {
 	setFlag(&p.monitor.hasTraffic)
 }
 
-// CountFrame follows a frame of frameBytes with a probe, if one is due.
+// CountFrame follows a frame of frameBytes with a marker, if one is due.
 func (p *Peer) CountFrame(frameBytes int) {
-	frameCount := int(p.unprobedFrameCount.Add(int64(1 + frameBytes/probeSpacingBytes)))
-	if frameCount >= p.monitor.directory.Load().probeSpacing && !p.isProbing() {
-		p.sendProbe(p.monitor.readClock())
+	frameCount := int(p.unmarkedFrameCount.Add(int64(1 + frameBytes/markerSpacingBytes)))
+	if frameCount >= p.monitor.directory.Load().markerSpacing && !p.awaitsMarker() {
+		p.sendMarker(p.monitor.readClock())
 	}
 }
 
-// HasDrained reports whether the peer has handled or lost every frame that was sent to it
-// up to sentAt. If that is not known, it sends a probe. After a change of the path or of
+// HasConsumed reports whether the peer has handled or lost every frame that was sent to it
+// up to sentAt. If that is not known, it sends a marker. After a change of the path or of
 // its connection, such a frame can still arrive.
-func (p *Peer) HasDrained(sentAt time.Duration) bool {
-	if p.drainedAt.load() > sentAt {
+func (p *Peer) HasConsumed(sentAt time.Duration) bool {
+	if p.consumedAt.load() > sentAt {
 		return true
 	}
-	p.sendProbe(p.monitor.readClock())
+	p.sendMarker(p.monitor.readClock())
 	return false
 }
 
-// IsCongested reports whether the peer has left a probe unanswered for PingInterval.
+// IsCongested reports whether the peer has left a marker unanswered for PingInterval.
 func (p *Peer) IsCongested() bool {
-	if !p.isProbing() {
+	if !p.awaitsMarker() {
 		return false
 	}
 	now := p.monitor.readClock()
-	isCongested := now-p.firstProbeAt.load() >= p.monitor.config.PingInterval
-	p.sendProbe(now)
+	isCongested := now-p.firstMarkerAt.load() >= p.monitor.config.PingInterval
+	p.sendMarker(now)
 	return isCongested
 }
 
-func (p *Peer) isProbing() bool { return p.firstProbeAt.load() > p.drainedAt.load() }
+func (p *Peer) awaitsMarker() bool { return p.firstMarkerAt.load() > p.consumedAt.load() }
 
-// sendProbe sends a new probe, or repeats the outstanding one if that is due.
-func (p *Peer) sendProbe(now time.Duration) {
+// sendMarker sends a new marker, or repeats the outstanding one if that is due.
+func (p *Peer) sendMarker(now time.Duration) {
 	switch {
-	case !p.isProbing():
-		p.firstProbeAt.store(now)
-	case now-p.lastProbeAt.load() < p.monitor.config.PingInterval/2:
+	case !p.awaitsMarker():
+		p.firstMarkerAt.store(now)
+	case now-p.lastMarkerAt.load() < p.monitor.config.PingInterval/2:
 		return
 	}
-	p.lastProbeAt.store(now)
-	p.unprobedFrameCount.Store(0)
+	p.lastMarkerAt.store(now)
+	p.unmarkedFrameCount.Store(0)
 	p.ExpectFrame()
 	p.sendPing(p.dataPath.relay.Load(), &Ping{Lane: wire.DataLane, SentAt: now})
 }
@@ -143,8 +143,8 @@ func (p *Peer) recordPing(ping *Ping) {
 	} else if ping.SentAt != 0 {
 		p.monitor.histogram.addDuration(now - ping.SentAt)
 	}
-	if ping.SentAt > p.drainedAt.load() {
-		p.drainedAt.store(ping.SentAt)
+	if ping.SentAt > p.consumedAt.load() {
+		p.consumedAt.store(ping.SentAt)
 	}
 	p.roundTrips.recordReply(ping.SentAt, now)
 }
@@ -152,7 +152,7 @@ func (p *Peer) recordPing(ping *Ping) {
 // forgetPings runs when the incarnation of either node changes, because only the former
 // ones would have answered. The paths belong to the addresses, and stay.
 func (p *Peer) forgetPings() {
-	p.firstProbeAt.store(0)
+	p.firstMarkerAt.store(0)
 	p.roundTrips.discardSamples()
 	p.wasHeard.Store(false)
 	p.wasContacted.Store(false)

@@ -23,7 +23,7 @@ func sampleRoundTrips(r *roundTrips, from, until, delay time.Duration) (medians 
 	return medians
 }
 
-// In an overload only a delay of seconds is a symptom, and it must show for most of the time (D3, D4).
+// In an overload only a delay of seconds is a fault signal, and it must show for most of the time (D3, D4).
 func TestRoundTripLongerThanWindowIsMeasured(t *testing.T) {
 	medians := sampleRoundTrips(new(roundTrips), time.Second, time.Minute, 6*time.Second)
 	slowCount := 0

@@ -292,7 +292,7 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 	default:
 		m.logger.Warn("routing around a broken link", "peer", peer.getMember().Name, "lane", r.lane, "relay", relay.getMember().Name)
 		if current.replyCount = 0; r.lane != wire.ControlLane {
-			peer.lastProbeAt.store(0) // The outstanding probe is lost, so its repetition need not wait.
+			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
 			m.testZone(peer.getMember().Zone, now)
 		}
 	}

@@ -61,7 +61,7 @@ type Config struct {
 	// RejoinBackoff is how long a node that was expelled as unreachable stays
 	// out (M8). It doubles with each repetition, up to 16 times this value.
 	RejoinBackoff time.Duration
-	// DemotionDelay is how long a symptom must last, and DemotionBackoff how long a
+	// DemotionDelay is how long a fault signal must last, and DemotionBackoff how long a
 	// first demotion outlasts it (D3).
 	DemotionDelay, DemotionBackoff time.Duration
 	// RemovalTimeout limits RemoveNode.

@@ -71,9 +71,9 @@ type peer struct {
 	wallTime      time.Duration
 	isDiskLost    bool
 	resigning     bool
-	// isProbed is set from probedAt, when another address claimed its ID, until it answers.
-	isProbed bool
-	probedAt time.Duration
+	// isChallenged is set from challengedAt, when another address claimed its ID, until it answers.
+	isChallenged bool
+	challengedAt time.Duration
 }
 
 func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
@@ -137,7 +137,7 @@ func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 		return
 	}
 	switch {
-	case message.PayloadKind == probePayload:
+	case message.PayloadKind == challengePayload:
 		c.send(message.From, noPayload, nil)
 	case message.PayloadKind == logRequestPayload:
 		c.send(message.From, logReportPayload, wire.EncodeVersioned(c.layer.maps.current.GetFormatVersion(), &c.log))

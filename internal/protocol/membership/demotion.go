@@ -16,7 +16,7 @@ const (
 	demotionDivisor     = 8
 	slowDemotionDivisor = 3
 	// The limits of a back-off, in multiples of DemotionBackoff. That of a slow
-	// member is higher, because it may seem sound only for lack of duties.
+	// member is higher, because it may seem healthy only for lack of roles.
 	maxFlappingBackoffFactor = 4
 	maxSlowBackoffFactor     = 16
 	// demotionMemoryFactor is how long the leader remembers a back-off after its

@@ -33,7 +33,7 @@ func (c *cluster) listDemoted() []*testNode {
 	})
 }
 
-func TestDemotionNeedsTwoObserversAndLastingSymptom(t *testing.T) {
+func TestDemotionNeedsTwoObserversAndLastingFaultSignal(t *testing.T) {
 	c := startCluster(t, 5)
 	slow := c.nodes[4]
 	c.reportRoundTrips(c.nodes[:1], slow)
@@ -176,7 +176,7 @@ func TestOnlySyncingMemberIsComparedWithEarlierSyncs(t *testing.T) {
 	require.Equal(t, c.nodes[3:], c.listDemoted())
 }
 
-func TestCrashLoopRegainsDutiesOnlyAfterBackoff(t *testing.T) {
+func TestCrashLoopRegainsRolesOnlyAfterBackoff(t *testing.T) {
 	for name, crash := range map[string]func(*testNode){
 		"with a watcher":    func(node *testNode) { node.crashWithWatcher()() },
 		"without a watcher": (*testNode).crash,

@@ -11,12 +11,12 @@ import (
 // other's start number for ever, and force an election each time. So every
 // coordinator listens to only one address for each ID (M7).
 
-// probeTimeoutElections is for how many election timeouts the address of an ID may
-// ignore probes before another address replaces it.
-const probeTimeoutElections = 2
+// challengeTimeoutElections is for how many election timeouts the address of an ID may
+// ignore challenges before another address replaces it.
+const challengeTimeoutElections = 2
 
 // admitSender reports whether the process at address may act as the coordinator id.
-// If not, it probes the process that does. Of two live processes, all coordinators
+// If not, it challenges the process that does. Of two live processes, all coordinators
 // choose the same: the one in the registry, or else the one with the lower address.
 func (c *coordinator) admitSender(id uint64, address string) bool {
 	l, known := c.layer, c.peers[id]
@@ -30,15 +30,15 @@ func (c *coordinator) admitSender(id uint64, address string) bool {
 	if known.address == "" || address == known.address || address == listed.Address || known.address != listed.Address && address < known.address {
 		return true
 	}
-	if !known.isProbed {
-		known.isProbed, known.probedAt = true, l.now.Monotonic
+	if !known.isChallenged {
+		known.isChallenged, known.challengedAt = true, l.now.Monotonic
 		c.peers[id] = known
 	}
-	if l.now.Monotonic-known.probedAt >= probeTimeoutElections*l.config.ElectionTimeout {
+	if l.now.Monotonic-known.challengedAt >= challengeTimeoutElections*l.config.ElectionTimeout {
 		return true
 	}
 	if c.barrierCount == 0 {
-		c.sendToAddress(id, known.address, probePayload, nil)
+		c.sendToAddress(id, known.address, challengePayload, nil)
 	}
 	return false
 }

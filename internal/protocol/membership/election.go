@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// promptCampaignCount is the number of campaigns in a row that use the base
+	// baseTimeoutCampaignCount is the number of campaigns in a row that use the base
 	// timeout. A split vote needs a second one.
-	promptCampaignCount = 2
+	baseTimeoutCampaignCount = 2
 	// campaignMemoryLeases is how many lease durations without a campaign end a series.
 	campaignMemoryLeases = 20
 	// maxTimeoutDoublings lets an election outlast a sync of logWriteTimeout.
@@ -44,8 +44,8 @@ func (c *coordinator) recordCampaign() {
 func (c *coordinator) getElectionTimeout() time.Duration {
 	l := c.layer
 	leaseFactor := min(max(float64(l.member.leaseDuration)/float64(l.config.LeaseDuration), 1), maxLeaseScale)
-	backoff := min(1+max(c.campaigns.getCount(l.now.Monotonic)-promptCampaignCount, 0), l.maps.current.GetSizeFactor())
-	backoff = max(backoff, 1<<min(max(c.leaderlessTermCount-promptCampaignCount, 0), maxTimeoutDoublings))
+	backoff := min(1+max(c.campaigns.getCount(l.now.Monotonic)-baseTimeoutCampaignCount, 0), l.maps.current.GetSizeFactor())
+	backoff = max(backoff, 1<<min(max(c.leaderlessTermCount-baseTimeoutCampaignCount, 0), maxTimeoutDoublings))
 	return time.Duration(float64(l.config.ElectionTimeout) * leaseFactor * float64(backoff))
 }
 

@@ -72,7 +72,7 @@ func (d *leader) acceptJoin(address string, incarnation clustermap.Incarnation) 
 	config, current := &d.layer.config, d.getMap()
 	reply := &joinReply{Token: d.coordinator.state.Tokens[incarnation], Incarnation: incarnation, Epoch: current.Epoch}
 	if len(current.Members) > 2*config.FanOut {
-		if source := &current.Members[config.Random.IntN(len(current.Members))]; d.isPrompt(source) {
+		if source := &current.Members[config.Random.IntN(len(current.Members))]; d.isResponsive(source) {
 			reply.MapSource = source.Address
 		}
 	}

@@ -175,7 +175,7 @@ func (d *leader) pushUpdate(update *mapUpdate, isUrgent bool) {
 	for _, member := range current.Members {
 		switch {
 		case member.JoinEpoch == current.Epoch || member.Address == l.config.Address:
-		case d.isPrompt(&member):
+		case d.isResponsive(&member):
 			grouped = append(grouped, member.Address)
 		default:
 			direct = append(direct, member.Address)

@@ -114,8 +114,8 @@ func (d *leader) isRenewing(incarnation clustermap.Incarnation) bool {
 	return entry != nil && entry.hasRenewed && entry.removalReason == 0 && d.getTableTime()-entry.renewedAt < d.getLeaseDuration()/2
 }
 
-// isPrompt reports whether others may depend on a member to pass on a map quickly.
-func (d *leader) isPrompt(member *clustermap.Member) bool {
+// isResponsive reports whether others may depend on a member to pass on a map quickly.
+func (d *leader) isResponsive(member *clustermap.Member) bool {
 	return d.isRenewing(member.Incarnation) && !member.Demotion.ExcludesHomes()
 }
 

@@ -331,7 +331,7 @@ const (
 	raftPayload                   // a raftpb.Message
 	logRequestPayload             // empty: asks for a logReportPayload (M6, step 4)
 	logReportPayload              // the sender's raftLog
-	probePayload                  // empty: asks for any answer (M7)
+	challengePayload              // empty: asks for any answer (M7)
 )
 
 // coordinatorMessage is the envelope of all traffic between coordinators.

@@ -107,7 +107,7 @@ func TestLeaderThatCommitsNothingResetsNoBackoff(t *testing.T) {
 	t.Parallel()
 	forEachSeed(t, func(t *testing.T, c *cluster) {
 		former := c.findLeader()
-		lastTerm := former.layer.coordinator.log.Term + promptCampaignCount + 2
+		lastTerm := former.layer.coordinator.log.Term + baseTimeoutCampaignCount + 2
 		survivors := c.listFollowers()
 		former.crash()
 		c.shouldDrop = func(sent *packet) bool {

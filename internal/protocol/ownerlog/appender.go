@@ -73,8 +73,8 @@ type appender struct {
 	payload      []byte
 	lastPosition uint64
 	pacer        pacer
-	// probedAt is when the last batch without entries left.
-	probedAt time.Duration
+	// polledAt is when the last batch without entries left.
+	polledAt time.Duration
 
 	// These are reused, because they escape to the encoder.
 	entry   Entry
@@ -231,12 +231,12 @@ func (a *appender) tick(now time.Duration, onLate func(*sentBatch)) {
 
 	interval := a.config.RetryInterval
 	if log.stalledAt != 0 {
-		interval = min((now-log.stalledAt)/probeAgeDivisor, a.config.MaxTimeout)
+		interval = min((now-log.stalledAt)/pollAgeDivisor, a.config.MaxTimeout)
 	} else if len(log.retained) == 0 || log.retained[0].liveCount > 0 {
 		return
 	}
-	if a.open == nil && now >= max(a.probedAt, a.pacer.lastSentAt)+interval {
-		a.probedAt = now
+	if a.open == nil && now >= max(a.polledAt, a.pacer.lastSentAt)+interval {
+		a.polledAt = now
 		a.transmit(a.newBatch(), "", now)
 	}
 }

@@ -55,8 +55,8 @@ const (
 	messagesPerTick = 8
 	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
 	snapshotRatio = 4
-	// A stalled log is probed after a quarter of the stall's age, so a short stall ends soon.
-	probeAgeDivisor = 4
+	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
+	pollAgeDivisor = 4
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries
 	// again after pacingRetryBatches, so fewer than 1% of the batches wait in vain.
 	maxPacingCredit    = 8

@@ -135,16 +135,16 @@ func (l *Layer) findBlockingVoters(key string) (congested admission.Peers, isBlo
 		return congested, false
 	}
 	voters := l.findPartition(key).Voters
-	promptCount := len(voters)
+	responsiveCount := len(voters)
 	for index := range voters {
 		if voter := voters[index].Incarnation; l.host.IsCongested(voter) {
-			if promptCount--; congested[0] == 0 {
+			if responsiveCount--; congested[0] == 0 {
 				congested[0] = voter
 			}
 			congested[1] = voter
 		}
 	}
-	return congested, congested[0] != 0 && promptCount < clustermap.WriteQuorumSize(len(voters))
+	return congested, congested[0] != 0 && responsiveCount < clustermap.WriteQuorumSize(len(voters))
 }
 
 func (l *Layer) areCongested(peers admission.Peers) bool {

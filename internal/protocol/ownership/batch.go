@@ -66,14 +66,14 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	m := p.latest.getMetadata()
 	m.dropExpired(l.now.UnixMilli())
 	completed, otherBytes := m.findBatch(origin)
-	refusal := answer{Key: p.entry.key, Verdict: verdictBelowFloor, Floor: m.Floor}
+	refusal := answer{Key: p.entry.key, AnswerKind: answerBelowFloor, Floor: m.Floor}
 	switch {
 	case completed != nil && completed.ID == forwarded.ID:
 		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
 		return true
 	case completed != nil && completed.ID > forwarded.ID, l.isBelowFloor(p, forwarded):
 	case otherBytes >= l.config.MaxCompletedBatchBytes:
-		refusal.Verdict = verdictOverloaded
+		refusal.AnswerKind = answerOverloaded
 	default:
 		version := p.latest.version
 		j.outcomes = l.executeCalls(p, forwarded.Calls)

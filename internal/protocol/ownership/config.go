@@ -204,5 +204,5 @@ func (t *retryTimer) schedule(now time.Duration, config *Config) {
 
 // isDue is false while the message may still be in the queue to its receiver (B4).
 func (t *retryTimer) isDue(now time.Duration, host Host, receiver clustermap.Incarnation) bool {
-	return t.interval == 0 || now >= t.dueAt && host.HasDrained(receiver, t.sentAt)
+	return t.interval == 0 || now >= t.dueAt && host.HasConsumed(receiver, t.sentAt)
 }

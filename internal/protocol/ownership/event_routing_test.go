@@ -27,7 +27,7 @@ func (c *eventCluster) abandonKey(key string) clientapi.Event {
 	return clientapi.Event{Key: key, ID: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}, Data: "will"}
 }
 
-func (c *eventCluster) requirePromptEvents(expected ...clientapi.Event) {
+func (c *eventCluster) requireImmediateEvents(expected ...clientapi.Event) {
 	c.t.Helper()
 	c.runFor(50 * time.Millisecond)
 	require.Equal(c.t, expected, c.takeEvents())
@@ -36,37 +36,37 @@ func (c *eventCluster) requirePromptEvents(expected ...clientapi.Event) {
 func TestEventsFollowSubscriber(t *testing.T) {
 	c := newEventCluster(t)
 	c.moveSubscriber(nodeB)
-	c.requirePromptEvents(c.abandonKey("remote"))
+	c.requireImmediateEvents(c.abandonKey("remote"))
 	c.moveSubscriber(nodeC)
-	c.requirePromptEvents(c.abandonKey("moved"))
+	c.requireImmediateEvents(c.abandonKey("moved"))
 
 	c.moveSubscriber(0)
 	waiting := c.abandonKey("waiting")
-	c.requirePromptEvents()
+	c.requireImmediateEvents()
 	c.moveSubscriber(c.rejoin(nodeB))
-	c.requirePromptEvents(waiting)
+	c.requireImmediateEvents(waiting)
 }
 
 func TestCreditEndsWithItsMember(t *testing.T) {
 	c := newEventCluster(t)
 	c.moveSubscriber(nodeB)
-	c.requirePromptEvents(c.abandonKey("first"))
+	c.requireImmediateEvents(c.abandonKey("first"))
 
 	c.expel(nodeB)
 	c.moveSubscriber(nodeC)
-	c.requirePromptEvents(c.abandonKey("second"))
+	c.requireImmediateEvents(c.abandonKey("second"))
 }
 
 func TestRaceSubscriberCrashesBeforeAcknowledgement(t *testing.T) {
 	c := newEventCluster(t)
 	c.moveSubscriber(nodeC)
 	event := c.abandonKey(testKey)
-	c.requirePromptEvents(event)
+	c.requireImmediateEvents(event)
 
 	c.expel(nodeC)
 	c.moveSubscriber(nodeB)
 	c.runFor(eventRetryInterval)
-	c.requirePromptEvents(event)
+	c.requireImmediateEvents(event)
 }
 
 func TestQueryForSubscribersIsRepeated(t *testing.T) {
@@ -91,7 +91,7 @@ func TestEventWithoutSubscriberCostsNoWrite(t *testing.T) {
 	require.Equal(t, version, c.stored[testKey].Version)
 	require.Equal(t, EventStats{Pending: 1, Overdue: 1, Created: 1}, c.nodes[nodeA].Stats().Events)
 	c.moveSubscriber(nodeB)
-	c.requirePromptEvents(event)
+	c.requireImmediateEvents(event)
 }
 
 // addSink gives node id a subscriber of its own.
@@ -151,7 +151,7 @@ func TestRaceRecordMovesBeforeAcknowledgement(t *testing.T) {
 	c := newEventCluster(t)
 	event := c.abandonKey(testKey)
 	c.acquire(nodeB)
-	c.requirePromptEvents(event)
+	c.requireImmediateEvents(event)
 
 	for elapsed := time.Second; elapsed < DefaultConfig().EventRetryInterval; elapsed += time.Second {
 		c.acquire(nodeC)
@@ -159,7 +159,7 @@ func TestRaceRecordMovesBeforeAcknowledgement(t *testing.T) {
 		require.Empty(t, c.takeEvents())
 	}
 	c.runFor(2 * time.Second)
-	c.requirePromptEvents(event)
+	c.requireImmediateEvents(event)
 }
 
 func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
@@ -172,7 +172,7 @@ func TestEvictedRecordRepeatsItsEventElsewhere(t *testing.T) {
 		}
 		c.nodes[nodeA].EvictRecords([]string{testKey})
 		require.Empty(t, c.nodes[nodeA].ListOwned())
-		c.requirePromptEvents(event)
+		c.requireImmediateEvents(event)
 
 		c.runFor(eventRetryInterval + time.Second)
 

@@ -149,12 +149,12 @@ func TestExpiryEventOutlastsRelease(t *testing.T) {
 	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1000))
 	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
 	c.runFor(time.Second)
-	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}})
+	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}})
 
 	c.execute(nodeA, record.Set("unreported", 1))
 	c.runFor(time.Second)
 	require.False(t, c.execute(nodeA, record.Get()).Found)
-	c.requirePromptEvents()
+	c.requireImmediateEvents()
 }
 
 func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
@@ -162,10 +162,10 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, ReportsExpiry: true}, record.Set("value", 0), record.SetIdleTimeout(1))
 	lost, expired := clientapi.EventID{Kind: clientapi.HolderLost, Token: c.handle.Token()}, clientapi.EventID{Kind: clientapi.RecordExpired, Token: c.handle.Token()}
 	c.nodes[nodeA].Detach(testKey, c.handle.Token())
-	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
+	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: lost}, clientapi.Event{Key: testKey, ID: expired})
 
 	c.requireSuccess(c.call(nodeC, Request{Acknowledged: expired}))
 	require.Equal(t, lost, decodeMetadata(c.stored[testKey].Metadata).Events.List[0].ID)
 	c.runFor(eventRetryInterval)
-	c.requirePromptEvents(clientapi.Event{Key: testKey, ID: lost})
+	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: lost})
 }

@@ -23,7 +23,7 @@ func (h *home) awaitsTail(d *directory, lastOwner clustermap.Incarnation) bool {
 }
 
 func (h *home) sendGrant(received attempt, key string, sequence uint64) {
-	h.sendAnswer(received, answer{Key: key, Verdict: verdictGranted, Sequence: sequence, Entries: h.tails.EncodeEntries(key)})
+	h.sendAnswer(received, answer{Key: key, AnswerKind: answerGranted, Sequence: sequence, Entries: h.tails.EncodeEntries(key)})
 }
 
 // OnTailReported serves the lookups that waited for the tails of partitions.

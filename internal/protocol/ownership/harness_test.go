@@ -108,7 +108,7 @@ func (h testHost) GetTimeline() *presence.Timeline { return h.node.cluster.timel
 func (h testHost) IsCongested(peer clustermap.Incarnation) bool {
 	return h.node.cluster.congested == peer
 }
-func (h testHost) HasDrained(peer clustermap.Incarnation, _ time.Duration) bool {
+func (h testHost) HasConsumed(peer clustermap.Incarnation, _ time.Duration) bool {
 	return !h.IsCongested(peer)
 }
 func (h testHost) Send(to clustermap.Incarnation, message wire.Message) {

@@ -20,8 +20,8 @@ const (
 	TransferReleased = transferReleased
 	TransferRefused  = transferRefused
 	RefusedForToken  = refusedForToken
-	VerdictExecuted  = verdictExecuted
-	VerdictOffered   = verdictOffered
+	AnswerExecuted   = answerExecuted
+	AnswerOffered    = answerOffered
 )
 
 // DecodeMetadata decodes versioned.Copy.Metadata, and panics if it is invalid.

@@ -47,7 +47,7 @@ func (t *task) getFailureTime() time.Duration {
 // Submit starts a request. Requests for one key run in the order of submission.
 func (l *Layer) Submit(request *Request) {
 	request.Err, request.Handle, request.AttemptCount = nil, nil, 0
-	if err := l.admit(request); err != nil {
+	if err := l.validateRequest(request); err != nil {
 		request.Err = err
 		request.Done(request)
 		return
@@ -98,8 +98,8 @@ func (l *Layer) Cancel(request *Request) {
 	}
 }
 
-// admit checks request against the limits.
-func (l *Layer) admit(request *Request) error {
+// validateRequest checks request against the limits.
+func (l *Layer) validateRequest(request *Request) error {
 	if !l.beginCall() {
 		return fmt.Errorf("%w: the node has left the cluster", clientapi.ErrUnavailable)
 	}

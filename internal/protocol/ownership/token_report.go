@@ -111,14 +111,14 @@ func (r *tokenReporter) tick() {
 	r.backlogs = slices.DeleteFunc(r.backlogs, r.advanceBacklog)
 }
 
-// advanceBacklog sends the next reports once the receiver has answered a probe (B4),
+// advanceBacklog sends the next reports once the receiver has answered a marker (B4),
 // since a connection to a node that has just returned may not work yet.
 func (r *tokenReporter) advanceBacklog(b *reportBacklog) (isFinished bool) {
 	member := r.clusterMap.FindMemberByProcess(b.process)
 	if member == nil {
 		return r.now.Monotonic >= b.expiresAt
 	}
-	if r.host.HasDrained(member.Incarnation, b.sentAt) {
+	if r.host.HasConsumed(member.Incarnation, b.sentAt) {
 		b.sentAt = r.now.Monotonic
 		for range min(len(b.reports), r.config.MaxKeysPerMessage) {
 			r.host.Send(member.Incarnation, takeFirst(&b.reports))

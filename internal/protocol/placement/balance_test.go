@@ -67,7 +67,7 @@ func TestRollingRestartCopiesNothing(t *testing.T) {
 			c.drain(listNames(zone)...)
 			c.run(time.Second)
 			for _, incarnation := range c.findIncarnations(listNames(zone)...) {
-				require.False(t, HasDuties(c.current, incarnation))
+				require.False(t, HasRoles(c.current, incarnation))
 			}
 			c.expel(listNames(zone)...)
 			c.run(3 * time.Second)

@@ -21,7 +21,7 @@ func (c *testCluster) isHome(name string) bool {
 	return slices.ContainsFunc(c.current.Partitions, func(partition *clustermap.Partition) bool { return partition.Home == incarnation })
 }
 
-func TestDemotedMemberLosesOnlyAffectedDuties(t *testing.T) {
+func TestDemotedMemberLosesOnlyAffectedRoles(t *testing.T) {
 	for demotion, kept := range map[clustermap.Demotion]struct{ homes, replicas bool }{
 		clustermap.Slow:       {replicas: true},
 		persistentlySlow:      {},

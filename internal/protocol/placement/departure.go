@@ -49,9 +49,9 @@ func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping ma
 	return isAffected && remainingCount < clustermap.WriteQuorumSize(len(replicas))
 }
 
-// HasDuties reports whether an owner log or a partition depends on incarnation: as its home,
+// HasRoles reports whether an owner log or a partition depends on incarnation: as its home,
 // a current or next voter, or a disk that its recovery needs (M9).
-func HasDuties(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
+func HasRoles(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 	member := m.FindMember(incarnation)
 	if member == nil {
 		return false

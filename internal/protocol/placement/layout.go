@@ -49,8 +49,8 @@ func (n *node) canHoldReplicas() bool {
 	return n != nil && n.incarnation != 0 && !n.isDraining && !n.demotion.Has(clustermap.FailedDisk)
 }
 
-func (n *node) isSound() bool    { return n.isAvailable() && !n.demotion.DelaysQuorums() }
-func (n *node) canReceive() bool { return n.isSound() && n.isSelected }
+func (n *node) isHealthy() bool  { return n.isAvailable() && !n.demotion.DelaysQuorums() }
+func (n *node) canReceive() bool { return n.isHealthy() && n.isSelected }
 func (n *node) isSurplus() bool  { return n.isAvailable() && !n.isSelected && n.load > 0 }
 
 // assignment names the nodes that should hold a partition.
@@ -240,7 +240,7 @@ func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 		var replacement *node
 		switch {
 		case holder.isAvailable():
-		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isSound) < 2:
+		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isHealthy) < 2:
 			if replacement = l.chooseSuccessor(g, slot); replacement == nil && !holder.canHoldReplicas() {
 				replacement = l.chooseDemotedNode(g)
 			}

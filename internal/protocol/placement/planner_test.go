@@ -78,7 +78,7 @@ func TestRecoveryWaitsForEveryDisk(t *testing.T) {
 	require.Equal(t, "n2", waiting[0].Node)
 	require.Contains(t, waiting[0].Advice, "declare its disk lost")
 	require.Error(t, CheckSafeToStop(c.current, []string{"n1"}))
-	require.True(t, HasDuties(c.current, c.findIncarnations("n1")[0]))
+	require.True(t, HasRoles(c.current, c.findIncarnations("n1")[0]))
 	require.NoError(t, CheckSafeToStop(c.current, []string{"n3"}))
 	require.ErrorContains(t, CheckSafeToStop(c.current, []string{"n9"}), `"n9" is not a member`)
 
@@ -151,7 +151,7 @@ func TestDrainWithNowhereToGoKeepsReplicas(t *testing.T) {
 	c.join("n3", "n4")
 	c.run(time.Second)
 	c.requireReplicas([]string{"n3", "n4"}, nil)
-	require.False(t, HasDuties(c.current, 1))
+	require.False(t, HasRoles(c.current, 1))
 }
 
 func TestRepairVisitsEveryPartitionInSmallBatches(t *testing.T) {

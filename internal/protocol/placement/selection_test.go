@@ -139,7 +139,7 @@ func TestDrainOfEveryVoterSelectsOthers(t *testing.T) {
 	c.drain(drained...)
 	c.run(time.Second)
 	for _, incarnation := range c.findIncarnations(drained...) {
-		require.False(t, HasDuties(c.current, incarnation))
+		require.False(t, HasRoles(c.current, incarnation))
 	}
 	c.expel(drained...)
 	c.runUntilStable()

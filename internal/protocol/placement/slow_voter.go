@@ -27,7 +27,7 @@ func (l *layout) chooseSoundPair(draft *clustermap.Map, id int, partition *clust
 		return nil
 	}
 	for _, holder := range l.assignments[id].slots {
-		if holder.isSound() {
+		if holder.isHealthy() {
 			candidates = append(candidates, holder.makeReplica())
 		}
 	}

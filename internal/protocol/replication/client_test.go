@@ -239,4 +239,4 @@ func TestClientWriteDoesNotAllocate(t *testing.T) {
 
 func (discardingSender) IsCongested(clustermap.Incarnation) bool { return false }
 
-func (discardingSender) HasDrained(clustermap.Incarnation, time.Duration) bool { return true }
+func (discardingSender) HasConsumed(clustermap.Incarnation, time.Duration) bool { return true }

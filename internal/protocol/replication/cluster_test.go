@@ -60,7 +60,7 @@ type testNode struct {
 	crashed    bool
 	// holdsReads leaves the voter's reads for the test to perform.
 	holdsReads bool
-	// isCongested is set while the node answers no probe.
+	// isCongested is set while the node answers no marker.
 	isCongested bool
 
 	written      map[string]versioned.Copy
@@ -394,7 +394,7 @@ func (n *testNode) IsCongested(peer clustermap.Incarnation) bool {
 	return n.cluster.nodes[peer-1].isCongested
 }
 
-func (n *testNode) HasDrained(peer clustermap.Incarnation, _ time.Duration) bool {
+func (n *testNode) HasConsumed(peer clustermap.Incarnation, _ time.Duration) bool {
 	return !n.IsCongested(peer)
 }
 

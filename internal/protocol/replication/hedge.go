@@ -14,14 +14,14 @@ import (
 // late. A load has a spare too. Safety does not depend on the choice. See
 // journal/write-path.md.
 
-// slowVoter was recently late with an acknowledgement.
-type slowVoter struct {
+// latePenalty names a voter that was recently late with an acknowledgement.
+type latePenalty struct {
 	incarnation clustermap.Incarnation
 	until       time.Duration
 }
 
 // chooseSpare returns the voter that a write or load can do without, or 0 if it should
-// ask all. That is a slow or draining voter, or else the newest other than this node.
+// ask all. That is a late or draining voter, or else the newest other than this node.
 // Owners thus agree on a spare, which then seldom syncs.
 func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap.Incarnation {
 	configuration := c.getConfiguration(outstanding)
@@ -30,8 +30,8 @@ func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap
 	if c.config.HedgeTimeout == 0 || len(voters) != 3 || needsNextVoters || !isServing(configuration) {
 		return 0
 	}
-	c.slowVoters = slices.DeleteFunc(c.slowVoters, func(slow slowVoter) bool { return now >= slow.until })
-	spare, spareDelay := -1, promptVoter
+	c.latePenalties = slices.DeleteFunc(c.latePenalties, func(penalty latePenalty) bool { return now >= penalty.until })
+	spare, spareDelay := -1, responsiveVoter
 	for index := range voters {
 		candidate := voters[index].Incarnation
 		delay := c.classifyVoter(candidate)
@@ -51,35 +51,35 @@ func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap
 type voterDelay uint8
 
 const (
-	promptVoter voterDelay = iota
+	responsiveVoter voterDelay = iota
 	lateVoter
 	// A drainingVoter is busy giving up its records, just when others load them.
 	drainingVoter
 	congestedVoter
-	unsoundVoter
+	demotedVoter
 )
 
 func (c *Client) classifyVoter(voter clustermap.Incarnation) voterDelay {
 	switch member := c.clusterMap.FindMember(voter); {
 	case member == nil || member.Demotion.DelaysQuorums():
-		return unsoundVoter
+		return demotedVoter
 	case c.sender.IsCongested(voter):
 		return congestedVoter
 	case member.Draining:
 		return drainingVoter
-	case c.isSlow(voter):
+	case c.isLate(voter):
 		return lateVoter
 	}
-	return promptVoter
+	return responsiveVoter
 }
 
-func (c *Client) isSlow(voter clustermap.Incarnation) bool {
-	return slices.ContainsFunc(c.slowVoters, func(slow slowVoter) bool { return slow.incarnation == voter })
+func (c *Client) isLate(voter clustermap.Incarnation) bool {
+	return slices.ContainsFunc(c.latePenalties, func(penalty latePenalty) bool { return penalty.incarnation == voter })
 }
 
-func (c *Client) markSlow(voter clustermap.Incarnation, now time.Duration) {
-	if !c.isSlow(voter) {
-		c.slowVoters = append(c.slowVoters, slowVoter{voter, now + c.config.SlowVoterPenalty})
+func (c *Client) markLate(voter clustermap.Incarnation, now time.Duration) {
+	if !c.isLate(voter) {
+		c.latePenalties = append(c.latePenalties, latePenalty{voter, now + c.config.LateVoterPenalty})
 	}
 }
 
@@ -108,7 +108,7 @@ func (c *Client) scheduleHedge(outstanding *request) {
 func (c *Client) hedge(outstanding *request, now time.Duration) {
 	for index, replica := range c.getConfiguration(outstanding).Voters {
 		if !outstanding.replied.voters.contains(index) && replica.Incarnation != outstanding.spare {
-			c.markSlow(replica.Incarnation, now)
+			c.markLate(replica.Incarnation, now)
 		}
 	}
 	c.stats.Hedges++

@@ -68,22 +68,22 @@ func (c *Client) computeProxyTimeout() time.Duration {
 }
 
 // hedgeProxiedWrite sends a late write directly, once a quorum has answered
-// probes (R14). Until then the cause may be overload, which a hedge would worsen.
+// markers (R14). Until then the cause may be overload, which a hedge would worsen.
 func (c *Client) hedgeProxiedWrite(write *request, now time.Duration) {
 	voters := c.getConfiguration(write).Voters
-	var drained replicaSet
+	var consumed replicaSet
 	for index := range voters {
-		if c.sender.HasDrained(voters[index].Incarnation, write.sentAt) {
-			drained |= 1 << index
+		if c.sender.HasConsumed(voters[index].Incarnation, write.sentAt) {
+			consumed |= 1 << index
 		}
 	}
-	if !drained.isMajority(voters, true) {
-		write.retransmitAt = now + min((now-write.sentAt)/drainPollDivisor, c.config.MaxRetransmitTimeout)
+	if !consumed.isMajority(voters, true) {
+		write.retransmitAt = now + min((now-write.sentAt)/markerPollDivisor, c.config.MaxRetransmitTimeout)
 		return
 	}
 	c.stats.Hedges++
 	for index := range voters {
-		if voter := voters[index].Incarnation; drained.contains(index) {
+		if voter := voters[index].Incarnation; consumed.contains(index) {
 			c.sendHedge(write, voter, now)
 		}
 	}
@@ -94,14 +94,14 @@ func (c *Client) hedgeProxiedWrite(write *request, now time.Duration) {
 // avoidLateRoute makes one voter of a committed write's late route the spare. If
 // both have answered, the link between them may be at fault.
 func (c *Client) avoidLateRoute(write *request) {
-	slowVoter := write.lateRoute.partner
-	if slowVoter == 0 {
+	lateIncarnation := write.lateRoute.partner
+	if lateIncarnation == 0 {
 		return
 	}
-	if write.replied.voters&findReplica(c.getConfiguration(write).Voters, slowVoter) != 0 {
-		slowVoter = write.lateRoute.proxy
+	if write.replied.voters&findReplica(c.getConfiguration(write).Voters, lateIncarnation) != 0 {
+		lateIncarnation = write.lateRoute.proxy
 	}
-	c.markSlow(slowVoter, c.sender.Now().Monotonic)
+	c.markLate(lateIncarnation, c.sender.Now().Monotonic)
 }
 
 // handleProxyRequest passes on only a write that this voter has accepted, so the

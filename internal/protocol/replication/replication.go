@@ -32,9 +32,9 @@ type Sender interface {
 // ClientHost is the environment of a Client.
 type ClientHost interface {
 	Sender
-	// HasDrained reports whether peer has handled or lost every message that was
+	// HasConsumed reports whether peer has handled or lost every message that was
 	// sent to it up to sentAt. If that is not known, the host finds out (B4).
-	HasDrained(peer clustermap.Incarnation, sentAt time.Duration) bool
+	HasConsumed(peer clustermap.Incarnation, sentAt time.Duration) bool
 }
 
 // Listener receives the results of a Client. It may call the Client.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt(t *testing.T) {
+func TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))

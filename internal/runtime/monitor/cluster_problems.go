@@ -147,7 +147,7 @@ func listDemotions(current *clustermap.Map) []Problem {
 		for _, entry := range demotionRepairs {
 			if member.Demotion.Has(entry.reason) {
 				problems.Add(member.Name, Problem{
-					Cause:  fmt.Sprintf("demoted (%s), so it serves its own records while other nodes take over its duties", entry.reason),
+					Cause:  fmt.Sprintf("demoted (%s), so it serves its own records while other nodes take over its roles", entry.reason),
 					Repair: entry.repair,
 				})
 			}

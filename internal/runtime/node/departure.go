@@ -14,7 +14,7 @@ import (
 // ErrTooFewNodes is returned by Drain if no other nodes can take over.
 var ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over its replicas")
 
-// Drain hands over the node's duties and records, and waits until it has left
+// Drain hands over the node's roles and records, and waits until it has left
 // the cluster (M9).
 func (n *Node) Drain(ctx context.Context) error {
 	n.monitor.AnnounceDrain()
@@ -52,10 +52,10 @@ func (c Config) planDrain(ctx context.Context, handleCount int) (delay, period t
 	return cmp.Or(delay, max(0, min(period/2, maxDrainDelay, (timeout-period)/4))), period
 }
 
-// lacksSuccessors reports whether the node has duties that the remaining members cannot take.
+// lacksSuccessors reports whether the node has roles that the remaining members cannot take.
 func (n *Node) lacksSuccessors() bool {
 	self, current := n.core.Self(), n.core.Map()
-	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasDuties(current, self)
+	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasRoles(current, self)
 }
 
 // Decommission makes a later Drain keep three copies, for a node that will not return.

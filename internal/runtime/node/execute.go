@@ -67,8 +67,8 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		request.Timeout, request.FinishTimeout = max(time.Until(deadline), time.Nanosecond), finishTimeout
 	}
 	if request.Action == clientapi.Acquire {
-		n.intake.acquireCount.Add(1)
-		defer n.intake.acquireCount.Add(-1)
+		n.submissions.acquireCount.Add(1)
+		defer n.submissions.acquireCount.Add(-1)
 	}
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)

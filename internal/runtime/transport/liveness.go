@@ -10,13 +10,13 @@ import (
 
 // The kernel notices a peer that stops acknowledging, but not a proxy that
 // acknowledges and stops forwarding. So a connection that has written and then
-// reads nothing is probed, and closed if it stays silent. The next frame dials a
+// reads nothing gets an echo request, and closed if it stays silent. The next frame dials a
 // new one. An idle connection is left alone. See journal/silent-connections.md.
 
 const (
 	// Silence is counted in checks, so that a pause of this process closes nothing.
 	livenessInterval = 500 * time.Millisecond
-	probeAfterChecks = 2
+	echoAfterChecks  = 2
 	closeAfterChecks = 6
 	// In overload, pollers run seconds late, and a closure would add a handshake and
 	// lose the queued frames. So once a silence of lateAnswerChecks has ended by
@@ -27,11 +27,11 @@ const (
 	maxClosuresPerCheck = 8
 
 	// No message has kind 0, so these frames are the transport's own.
-	probeFrame     = "\x00?"
-	heartbeatFrame = "\x00!"
+	echoRequestFrame = "\x00?"
+	heartbeatFrame   = "\x00!"
 )
 
-var errSilent = errors.New("peer does not answer a probe")
+var errSilent = errors.New("peer does not answer an echo request")
 
 // liveness is the recent activity of one connection.
 type liveness struct {
@@ -65,11 +65,11 @@ func (l *liveness) check() (frame string, isLateAnswer bool) {
 		l.readOnlyChecks = 0
 	}
 	switch {
-	case l.readOnlyChecks >= probeAfterChecks:
-		// On a slow link, the peer's probe waits behind the frames that are arriving.
+	case l.readOnlyChecks >= echoAfterChecks:
+		// On a slow link, the peer's echo request waits behind the frames that are arriving.
 		return heartbeatFrame, false
-	case l.silentChecks >= probeAfterChecks:
-		return probeFrame, false
+	case l.silentChecks >= echoAfterChecks:
+		return echoRequestFrame, false
 	default:
 		return "", isLateAnswer
 	}
@@ -131,9 +131,9 @@ func (t *Transport) closeSilentConnections(connections []*connection, minSilentC
 	}
 }
 
-// handleOwnFrame answers a probe, and reports whether frame is the transport's own.
+// handleOwnFrame answers an echo request, and reports whether frame is the transport's own.
 func (c *connection) handleOwnFrame(frame []byte) bool {
-	if string(frame) == probeFrame {
+	if string(frame) == echoRequestFrame {
 		c.sendOwnFrame(heartbeatFrame)
 		return true
 	}

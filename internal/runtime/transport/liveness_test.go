@@ -90,7 +90,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 }
 
 // A dial of an alias, such as a seed's host name, is answered on another connection.
-func TestPeerThatSendsNoFramesAnswersProbes(t *testing.T) {
+func TestPeerThatSendsNoFramesAnswersEchoRequests(t *testing.T) {
 	for _, advertiseAddress := range []string{"", "localhost:0"} {
 		directory := createCredentials(t)
 		sender := startPeer(t, directory)
@@ -99,7 +99,7 @@ func TestPeerThatSendsNoFramesAnswersProbes(t *testing.T) {
 		sender.sendAndFlush(address, "frame")
 		receiver.receiveFrame(t)
 		receivedBytes := sender.Stats().BytesReceived
-		sender.getConnection(address).sendOwnFrame(probeFrame)
+		sender.getConnection(address).sendOwnFrame(echoRequestFrame)
 		waitUntil(t, func() bool { return sender.Stats().BytesReceived > receivedBytes })
 		require.Empty(t, sender.frames)
 		require.Empty(t, receiver.frames)
@@ -107,7 +107,7 @@ func TestPeerThatSendsNoFramesAnswersProbes(t *testing.T) {
 }
 
 func TestLivenessCheck(t *testing.T) {
-	// Input: r is a read, w a write and b both. Output: ? is a probe, ! a heartbeat and x the closure.
+	// Input: r is a read, w a write and b both. Output: ? is an echo request, ! a heartbeat and x the closure.
 	for input, expected := range map[string]string{
 		"........": "........",
 		"b.......": "........",
@@ -127,7 +127,7 @@ func TestLivenessCheck(t *testing.T) {
 			if state.silentChecks >= limit.update(isLateAnswer) {
 				actual += "x"
 			} else {
-				actual += map[string]string{"": ".", probeFrame: "?", heartbeatFrame: "!"}[frame]
+				actual += map[string]string{"": ".", echoRequestFrame: "?", heartbeatFrame: "!"}[frame]
 			}
 		}
 		require.Equal(t, expected, actual, "input %q", input)
@@ -147,7 +147,7 @@ func TestStalledPollerKeepsItsConnections(t *testing.T) {
 	sender.sendAndFlush(receiver.Address(), "frame")
 	<-stalled
 	receivedBytes := sender.Stats().BytesReceived
-	sender.getConnection(receiver.Address()).sendOwnFrame(probeFrame)
+	sender.getConnection(receiver.Address()).sendOwnFrame(echoRequestFrame)
 	waitUntil(t, func() bool { return sender.Stats().BytesReceived > receivedBytes })
 	require.Zero(t, sender.Stats().SilentConnections+receiver.Stats().SilentConnections)
 }

@@ -12,9 +12,9 @@ const (
 	// minPollPause follows even a round that outlasts its period, so that the sync
 	// loop and the callers get a turn on a busy processor.
 	minPollPause = 100 * time.Microsecond
-	// maxPromptFlushes is the number of calls of FlushSoon between two polls that
+	// maxImmediateFlushes is the number of calls of FlushSoon between two polls that
 	// write at once.
-	maxPromptFlushes = 4
+	maxImmediateFlushes = 4
 	// measurementWindow is the time over which the pacer measures the frame rate.
 	measurementWindow = 50 * time.Millisecond
 	// trialWindow replaces it when pacing begins, so that a failed trial delays few calls.
@@ -105,7 +105,7 @@ func (t *Transport) FlushSoon() {
 	p := &t.pacer
 	switch {
 	case t.dirtyLinks[wire.DataLane].isEmpty():
-	case p.flushCount.Add(1) <= maxPromptFlushes:
+	case p.flushCount.Add(1) <= maxImmediateFlushes:
 		t.Flush()
 	case p.isPacing.Load():
 	case p.isFlushPending.CompareAndSwap(false, true):

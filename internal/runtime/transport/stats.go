@@ -21,7 +21,7 @@ type Stats struct {
 	// Writes and Reads count socket operations, without handshakes.
 	Writes, Reads                 uint64
 	Handshakes, HandshakeFailures uint64
-	// SilentConnections counts those that were closed because they ignored probes.
+	// SilentConnections counts those that were closed because they ignored echo requests.
 	SilentConnections uint64
 	// MaxQueuedBytes is the limit of QueuedBytes.
 	MaxQueuedBytes int

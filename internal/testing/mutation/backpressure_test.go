@@ -4,7 +4,7 @@ package mutation
 var backPressureMutations = []mutation{
 	{
 		"B1 a caller queues on the core's mutex", "node.TestCallersDoNotWaitForBusyCore",
-		replaceText("runtime/node/intake.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
+		replaceText("runtime/node/submission_queue.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
 	},
 	{
 		"B1 slow ticks follow each other", "node.TestIntervalFollowsSlowTick",
@@ -55,12 +55,12 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission/scheduler.go", "c.newestFirstCredits > 0"),
 	},
 	{
-		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatDrainedIt",
-		forceTrue("protocol/replication/retransmission.go", "c.sender.HasDrained(replica, state.sentAt)"),
+		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt",
+		forceTrue("protocol/replication/retransmission.go", "c.sender.HasConsumed(replica, state.sentAt)"),
 	},
 	{
 		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
-		forceTrue("protocol/ownership/config.go", "host.HasDrained(receiver, t.sentAt)"),
+		forceTrue("protocol/ownership/config.go", "host.HasConsumed(receiver, t.sentAt)"),
 	},
 	{
 		"B5 a congested voter gets third copies", "replication.TestCongestedVoterGetsNoWrites",
@@ -112,6 +112,6 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
-		forceTrue("runtime/node/capacity.go", "n.intake.acquireCount.Load() < maxPendingAcquires"),
+		forceTrue("runtime/node/capacity.go", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
 	},
 }

@@ -3,7 +3,7 @@ package mutation
 // demotionMutations remove rules D1 to D5.
 var demotionMutations = []mutation{
 	{
-		"D1 a slow member stays a home", "placement.TestDemotedMemberLosesOnlyAffectedDuties simulator.TestSlowMemberLosesDutiesAndKeepsHandles",
+		"D1 a slow member stays a home", "placement.TestDemotedMemberLosesOnlyAffectedRoles simulator.TestSlowMemberLosesRolesAndKeepsHandles",
 		forceFalse("protocol/placement/homes.go", "member.Demotion.ExcludesHomes()"),
 	},
 	{
@@ -47,7 +47,7 @@ var demotionMutations = []mutation{
 		forceTrue("protocol/membership/promotion.go", "len(staying) >= target"),
 	},
 	{
-		"D3 a passing symptom demotes", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		"D3 a passing fault signal demotes", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
 		forceFalse("protocol/membership/demotion.go", "duration < delay"),
 	},
 	{
@@ -63,11 +63,11 @@ var demotionMutations = []mutation{
 		forceTrue("protocol/membership/demotion.go", "limit > 0"),
 	},
 	{
-		"D5 a flapping node regains its duties at once", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		"D5 a flapping node regains its roles at once", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
 		forceFalse("protocol/membership/demotion.go", "isCutOff || record.wasExpelled"),
 	},
 	{
-		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsDutiesOnlyAfterBackoff",
+		"D5 a restart inherits the back-off", "simulator.TestFlappingNodeRegainsRolesOnlyAfterBackoff",
 		forceFalse("protocol/membership/demotion.go", "!request.IsRejoin"),
 	},
 	{
@@ -75,7 +75,7 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/placement/layout.go", "member.Decommissioning"),
 	},
 	{
-		"D5 a crash loop regains its duties at once", "membership.TestCrashLoopRegainsDutiesOnlyAfterBackoff",
+		"D5 a crash loop regains its roles at once", "membership.TestCrashLoopRegainsRolesOnlyAfterBackoff",
 		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
 	},
 	{

@@ -4,7 +4,7 @@ package mutation
 var exitMutations = []mutation{
 	{
 		"B2 acquires for a silent owner hold back the others", "ownership.TestStalledAcquiresExpireSteadilyWhileWritesAreFast",
-		forceFalse("protocol/admission/scheduler.go", "s.classes[Writes].hasPromptCompletion"),
+		forceFalse("protocol/admission/scheduler.go", "s.classes[Writes].hasFastCompletion"),
 	},
 	{
 		"H9 an abrupt drain leaves its tokens attached", "ownership.TestAbruptDrainThatCannotLeaveStillDetachesTokens",

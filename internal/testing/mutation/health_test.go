@@ -107,7 +107,7 @@ var healthMutations = []mutation{
 		forceTrue("protocol/health/comparison.go", "len(delays) < 2"),
 	},
 	{
-		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingSymptom",
+		"D2 one observer suffices", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
 		replaceText("protocol/health/config.go", "minObserverCount = 2", "minObserverCount = 1"),
 	},
 	{

@@ -48,14 +48,14 @@ var proxyMutations = []mutation{
 	},
 	{
 		"B4 a queued proxied write is hedged", "replication.TestProxiedWriteIsNotDuplicatedInOverload",
-		forceFalse("protocol/replication/proxy.go", "!drained.isMajority(voters, true)"),
+		forceFalse("protocol/replication/proxy.go", "!consumed.isMajority(voters, true)"),
 	},
 	{
 		"B5 a proxy queues writes for a congested voter", "replication.TestProxySkipsCongestedVoter",
 		forceFalse("protocol/replication/proxy.go", "v.host.IsCongested(replica.Incarnation)"),
 	},
 	{
-		"B5 a proxy sends no probes", "core.TestProxiedWritesAreProbed",
+		"B5 a proxy sends no markers", "core.TestProxiedWritesAreFollowedByMarkers",
 		forceFalse("protocol/core/voter.go", "message.Kind() == replication.KindProxiedWrite"),
 	},
 }

@@ -79,8 +79,8 @@ var resumeMutations = []mutation{
 		skipStatement("protocol/ownership/token_report.go", "r.sendReport(next.entry, next.process)"),
 	},
 	{
-		"H19 kept reports precede the answer to a probe", "ownership.TestRaceRecordChangesDuringAbsence",
-		forceTrue("protocol/ownership/token_report.go", "r.host.HasDrained(member.Incarnation, b.sentAt)"),
+		"H19 kept reports precede the answer to a marker", "ownership.TestRaceRecordChangesDuringAbsence",
+		forceTrue("protocol/ownership/token_report.go", "r.host.HasConsumed(member.Incarnation, b.sentAt)"),
 	},
 	{
 		"H19 reports for an absent process are dropped", "ownership.TestRaceRecordChangesDuringAbsence",

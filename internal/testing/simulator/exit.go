@@ -35,8 +35,8 @@ func (p *process) reportExit() {
 // scheduleExitNotice follows the end of p with a prompt notice, a late one or none.
 func (p *process) scheduleExitNotice() {
 	switch c := p.cluster; {
-	case c.settings.promptNoticeRate == 0:
-	case c.drawChance(c.settings.promptNoticeRate):
+	case c.settings.immediateNoticeRate == 0:
+	case c.drawChance(c.settings.immediateNoticeRate):
 		c.schedule(c.drawDuration(0, c.settings.maxLatency), p.reportExit)
 	case c.drawChance(0.5):
 		c.schedule(c.drawSkewedDuration(10*c.settings.leaseDuration), p.reportExit)
@@ -79,7 +79,7 @@ func (p *process) sendHeartbeat() {
 	if p.core.IsGrantOverdue() {
 		interval = c.settings.leaseDuration / 5
 	}
-	if c.settings.promptNoticeRate > 0 && len(p.watcher.plan.Heartbeat) > 0 && c.now >= p.watcher.heartbeatAt+interval {
+	if c.settings.immediateNoticeRate > 0 && len(p.watcher.plan.Heartbeat) > 0 && c.now >= p.watcher.heartbeatAt+interval {
 		p.watcher.heartbeatAt = c.now
 		p.sendFromWatcher(p.watcher.plan.Heartbeat)
 	}

@@ -46,7 +46,7 @@ func TestDeviceResumesSoonAfterExit(t *testing.T) {
 	for _, role := range []string{"owner", "owner and home", "owner and leader"} {
 		t.Run(role, func(t *testing.T) {
 			chosen := newProductionSettings(6)
-			chosen.promptNoticeRate = 1
+			chosen.immediateNoticeRate = 1
 			runOnHealthyCluster(t, chosen, func(s *script) {
 				key := s.findKey()
 				others := s.listOthers(s.getHome(key))

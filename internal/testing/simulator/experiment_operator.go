@@ -97,7 +97,7 @@ func (e *experiment) addZone() {
 func (e *experiment) upgradeNodes() {
 	config := &e.settings.config.Membership
 	config.MaxFormatVersion++
-	e.settings.promptNoticeRate = 1
+	e.settings.immediateNoticeRate = 1
 	for _, n := range e.nodes {
 		e.restartAfterExpulsion(n)
 		e.awaitHealth()
@@ -111,7 +111,7 @@ func (e *experiment) upgradeNodes() {
 	config.MaxFormatVersion--
 	e.startNode(n)
 	e.expectWithin(5*e.lease, "M12: the refusal of the former release", func() bool { return errors.Is(n.process.core.Status().FatalError, wire.ErrNewerFormat) })
-	e.settings.promptNoticeRate = 0 // It has no notice.
+	e.settings.immediateNoticeRate = 0 // It has no notice.
 	e.stopNode(n, false)
 	config.MaxFormatVersion++
 	e.startNode(n)
@@ -144,7 +144,7 @@ func (e *experiment) decommissionNode() {
 
 // loseVoters stops one or two nodes for longer than their replicas are reserved.
 func (e *experiment) loseVoters() {
-	e.expellable, e.settings.promptNoticeRate = e.shuffleNodes(e.isCoordinator)[:1+e.random.IntN(2)], 1
+	e.expellable, e.settings.immediateNoticeRate = e.shuffleNodes(e.isCoordinator)[:1+e.random.IntN(2)], 1
 	for _, n := range e.expellable {
 		e.stopNode(n, true)
 	}

@@ -135,7 +135,7 @@ func (e *experiment) exitWithNotice() {
 	if plan := &p.watcher.plan; e.drawChance(0.5) {
 		plan.Coordinators = []string{drawOne(e.random, plan.Coordinators...)}
 	}
-	e.expellable, e.settings.promptNoticeRate = []*node{n}, 1
+	e.expellable, e.settings.immediateNoticeRate = []*node{n}, 1
 	e.stopNode(n, true)
 	for _, duplicate := range lastFrames {
 		e.schedule(e.drawSkewedDuration(8*e.settings.maxLatency), func() { e.network.deliver(duplicate) })
@@ -181,7 +181,7 @@ func (e *experiment) crashBesideFlappingNode() {
 func (e *experiment) crashAndPauseVoters() {
 	voters := drawOne(e.random, e.invariants.newest.Partitions...).Voters
 	nodes := e.shuffleNodes(func(n *node) bool { return !clustermap.HasReplica(voters, n.process.core.Self()) })
-	e.expellable, e.settings.promptNoticeRate = nodes[:2], drawOne(e.random, 0.0, 1)
+	e.expellable, e.settings.immediateNoticeRate = nodes[:2], drawOne(e.random, 0.0, 1)
 	e.pauseFor(nodes[0], e.drawDuration(e.lease, 4*e.lease))
 	e.stopNode(nodes[1], true)
 	e.runFor(4 * e.lease)
@@ -189,7 +189,7 @@ func (e *experiment) crashAndPauseVoters() {
 	e.startNode(nodes[1])
 }
 
-// expectServiceWithout waits until crashed has no duty, and every partition has a write quorum.
+// expectServiceWithout waits until crashed has no role, and every partition has a write quorum.
 func (e *experiment) expectServiceWithout(crashed *node, description string) {
 	e.expectWithin(20*e.lease, description, func() bool {
 		newest := e.invariants.newest
@@ -210,7 +210,7 @@ func (e *experiment) restartAfterExpulsion(n *node) {
 // crashRepeatedly expects a demotion at the third restart (D5).
 func (e *experiment) crashRepeatedly() {
 	n := e.shuffleNodes(e.isCoordinator)[0]
-	e.settings.promptNoticeRate = drawOne(e.random, 0.0, 1)
+	e.settings.immediateNoticeRate = drawOne(e.random, 0.0, 1)
 	for range 2 {
 		e.restartAfterExpulsion(n)
 		e.awaitHealth()

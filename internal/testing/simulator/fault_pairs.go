@@ -50,7 +50,7 @@ type faultPairRun struct {
 
 func runFaultPair(c *cluster) {
 	chosen := newProductionSettings(drawOne(c.random, 6, 7, 9))
-	chosen.zoneCount, chosen.partitionCount, chosen.promptNoticeRate, chosen.skipsRules = fullCopyCount, 16, 1, true
+	chosen.zoneCount, chosen.partitionCount, chosen.immediateNoticeRate, chosen.skipsRules = fullCopyCount, 16, 1, true
 	chosen.maxLatency = drawOne(c.random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond, 15*time.Millisecond)
 	c.configure(chosen)
 	c.network.minLatency = chosen.maxLatency * 3 / 4

@@ -167,7 +167,7 @@ func (j *injector) sendBurst(n *node) {
 
 func (j *injector) stallControl(n *node) {
 	j.scheduleRepair(n.process.beginStall(&n.process.controlStall))
-	if j.settings.promptNoticeRate > 0 {
+	if j.settings.immediateNoticeRate > 0 {
 		n.process.reportStarvation()
 	}
 }

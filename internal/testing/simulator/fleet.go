@@ -30,7 +30,7 @@ func RunFleet(seed uint64, nodeCount int, handshakeTime time.Duration, report io
 		chosen := newQuietSettings(nodeCount)
 		chosen.zoneCount, chosen.partitionCount, chosen.config = nodeCount/fleetNodesPerZone, fleetPartitionCount, core.DefaultConfig()
 		chosen.leaseDuration, chosen.maxLatency = chosen.config.Membership.LeaseDuration, 400*time.Microsecond
-		chosen.handshakeTime, chosen.promptNoticeRate = handshakeTime, 1
+		chosen.handshakeTime, chosen.immediateNoticeRate = handshakeTime, 1
 		c.configure(chosen)
 		f := &fleet{workload: newWorkload(c), report: report}
 		f.formCluster()
@@ -43,7 +43,7 @@ func RunFleet(seed uint64, nodeCount int, handshakeTime time.Duration, report io
 				zone = append(zone, n)
 			}
 		}
-		c.settings.promptNoticeRate = 0 // It loses power.
+		c.settings.immediateNoticeRate = 0 // It loses power.
 		f.crash("a zone", zone...)
 		f.history.check()
 	})

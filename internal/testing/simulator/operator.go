@@ -51,7 +51,7 @@ func (j *injector) finishDrain(n *node) {
 	j.schedule(j.drawSkewedDuration(j.settings.leaseDuration), func() { j.startNode(n) })
 }
 
-// isNeeded reports whether a node that has drained still has a duty, as it does
+// isNeeded reports whether a node that has drained still has a role, as it does
 // if the drain timed out.
 func (j *injector) isNeeded(n *node) bool {
 	newest := j.invariants.newest

@@ -13,7 +13,7 @@ import (
 )
 
 // logScript has three groups of three nodes, each of which holds the logs of its members.
-// The first group has all other duties, so a failure in the others affects only logs.
+// The first group has all other roles, so a failure in the others affects only logs.
 type logScript struct {
 	*script
 	lease time.Duration

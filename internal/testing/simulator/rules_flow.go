@@ -28,8 +28,8 @@ type flowRules struct {
 type link struct {
 	lastPingAt, lastAnsweredPingAt time.Duration
 	lastReplyStep                  int
-	// probedAt is when the first probe since the last reply was sent, or 0.
-	probedAt time.Duration
+	// markerSentAt is when the first marker since the last reply was sent, or 0.
+	markerSentAt time.Duration
 }
 
 type proxiedWrite struct {
@@ -54,7 +54,7 @@ func (r *flowRules) checkStep(s *step) {
 	}
 	if reply, isPing := s.getReceived().(*health.Ping); isPing && reply.IsReply && reply.SentAt != 0 {
 		state := r.getLink(s.received.getSender())
-		state.lastAnsweredPingAt, state.lastReplyStep, state.probedAt = max(state.lastAnsweredPingAt, reply.SentAt), s.index, 0
+		state.lastAnsweredPingAt, state.lastReplyStep, state.markerSentAt = max(state.lastAnsweredPingAt, reply.SentAt), s.index, 0
 	}
 	if refusal, isRefusal := s.getHandled().(*replication.BaseMissing); isRefusal {
 		r.checkRefusedPatch(s, refusal)
@@ -69,9 +69,9 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 	switch message := sent.message.(type) {
 	case *health.Ping:
 		if state := r.getLink(sent.getRecipient()); !message.IsReply && message.SentAt != 0 {
-			// A tick also sends pings that are no probes (D2).
-			if state.lastPingAt = message.SentAt; state.probedAt == 0 && !s.isDataTick {
-				state.probedAt = message.SentAt
+			// A tick also sends pings that are no markers (D2).
+			if state.lastPingAt = message.SentAt; state.markerSentAt == 0 && !s.isDataTick {
+				state.markerSentAt = message.SentAt
 			}
 		}
 	case *replication.ProxyRequest:
@@ -91,7 +91,7 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 }
 
 func (r *flowRules) checkCongestion(s *step, sent *packet) {
-	if probedAt := r.getLink(sent.getRecipient()).probedAt; probedAt != 0 && s.now.Monotonic-probedAt >= r.cluster.settings.config.Membership.Health.PingInterval {
+	if markerSentAt := r.getLink(sent.getRecipient()).markerSentAt; markerSentAt != 0 && s.now.Monotonic-markerSentAt >= r.cluster.settings.config.Membership.Health.PingInterval {
 		r.failRule("B5", "sent %s to the congested %s", getMessageName(sent.message), sent.toAddress)
 	}
 }
@@ -99,11 +99,11 @@ func (r *flowRules) checkCongestion(s *step, sent *packet) {
 func (r *flowRules) checkRetransmission(s *step, sent *packet) {
 	firstStep := storeIfAbsent(r.firstSteps, xxh3.Hash(sent.frame), s.index)
 	if s.isDataTick && firstStep < s.index && r.getLink(sent.getRecipient()).lastReplyStep < firstStep {
-		r.failRule("B4", "repeated %s before %s answered a probe", getMessageName(sent.message), sent.toAddress)
+		r.failRule("B4", "repeated %s before %s answered a marker", getMessageName(sent.message), sent.toAddress)
 	}
 }
 
-// checkHedge asserts that a late proxied write waits for a majority to answer probes (R14).
+// checkHedge asserts that a late proxied write waits for a majority to answer markers (R14).
 func (r *flowRules) checkHedge(s *step, direct *replication.WriteRequest) {
 	id := getNumberedVersion(direct.ConfigNumber, &direct.Entry)
 	write, wasProxied := r.proxied[id]
@@ -117,7 +117,7 @@ func (r *flowRules) checkHedge(s *step, direct *replication.WriteRequest) {
 		}
 	}
 	if 2*answeredCount <= len(voters) {
-		r.failRule("R14", "hedged %+v after %d voters answered probes", id, answeredCount)
+		r.failRule("R14", "hedged %+v after %d voters answered markers", id, answeredCount)
 	}
 }
 

@@ -136,7 +136,7 @@ func (r *quorumRules) recordReplies(received *packet) {
 	case *ownerlog.AppendReply:
 		r.recordAppendReply(voter, message)
 	case *ownership.Answer:
-		if message.Verdict == ownership.VerdictExecuted {
+		if message.AnswerKind == ownership.AnswerExecuted {
 			r.forwardedStep[message.Key] = r.step.index
 		}
 	}

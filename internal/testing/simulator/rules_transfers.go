@@ -124,7 +124,7 @@ func (r *transferRules) checkOffer(s *step, answer *ownership.Answer) {
 	owned, _ := s.before.findOwned(answer.Key)
 	arrivedAt, isContended := r.contendedAt[keySequence{answer.Key, owned.Sequence}]
 	holdTime := s.now.Monotonic - arrivedAt
-	if answer.Verdict == ownership.VerdictOffered && isContended && !s.installsMap() && holdTime < r.cluster.settings.config.Ownership.Damping.MinHoldTime {
+	if answer.AnswerKind == ownership.AnswerOffered && isContended && !s.installsMap() && holdTime < r.cluster.settings.config.Ownership.Damping.MinHoldTime {
 		r.failRule("O12", "offered the contended record %q after %v", answer.Key, holdTime)
 	}
 }

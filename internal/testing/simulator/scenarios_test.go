@@ -182,7 +182,7 @@ func TestSplitHealsWithoutOperator(t *testing.T) {
 	})
 }
 
-// The draining member cannot give up its duties until another node has joined.
+// The draining member cannot give up its roles until another node has joined.
 func TestNodeJoinsWhileSecondMemberDrains(t *testing.T) {
 	chosen := newQuietSettings(3)
 	chosen.initialNodeCount = 2

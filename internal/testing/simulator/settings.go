@@ -36,8 +36,8 @@ type settings struct {
 	maxSkew  time.Duration
 	// hasWrongClocks lets faults exceed maxSkew by hours.
 	hasWrongClocks bool
-	// promptNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
-	promptNoticeRate float64
+	// immediateNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
+	immediateNoticeRate float64
 
 	// skipsRules saves about a quarter of the time of a long script.
 	skipsRules bool
@@ -92,7 +92,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.faultsDuringFormation = random.IntN(10) == 0
 	drawLimits(&s.config, random)
 	s.nodesPerVoter = drawOne[uint32](random, 1, 2, 4)
-	s.promptNoticeRate = drawOne(random, 0, 0.5, 1)
+	s.immediateNoticeRate = drawOne(random, 0, 0.5, 1)
 	drawLogLimits(&s.config, random)
 	return s
 }

@@ -54,7 +54,7 @@ func (s *script) hasHomes(n *node) bool {
 	return slices.ContainsFunc(s.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return s.findNode(partition.Home) == n })
 }
 
-func TestSlowMemberLosesDutiesAndKeepsHandles(t *testing.T) {
+func TestSlowMemberLosesRolesAndKeepsHandles(t *testing.T) {
 	for name, begin := range slowFaults {
 		for _, isLeader := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/leader ", isLeader), func(t *testing.T) {
@@ -162,7 +162,7 @@ func TestBrokenLinkStallsOtherNodesOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestFlappingNodeRegainsDutiesOnlyAfterBackoff(t *testing.T) {
+func TestFlappingNodeRegainsRolesOnlyAfterBackoff(t *testing.T) {
 	runOnBalancedCluster(t, 6, func(s *script) {
 		flapping := s.nodes[5]
 		for round := range 6 {

@@ -242,7 +242,7 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 		}
 		if o.result.isApplied {
 			runOnce(&w.onWrite)
-			w.probeFormerOwners(k)
+			w.readOnFormerOwners(k)
 		}
 		if o.err != nil && o.action >= actionAcquire && !errors.Is(o.err, clientapi.ErrFenced) && !errors.Is(o.err, clientapi.ErrStaleGeneration) {
 			w.drawRetirement(k)
@@ -254,9 +254,9 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	})
 }
 
-// probeFormerOwners reads k after a write, on every other process that still
+// readOnFormerOwners reads k after a write, on every other process that still
 // has it in memory. Some also continue the newest session there (H4).
-func (w *workload) probeFormerOwners(k *key) {
+func (w *workload) readOnFormerOwners(k *key) {
 	hasKey := func(owned ownership.OwnedRecord) bool { return owned.Key == k.name }
 	last := w.invariants.owners[k.name]
 	for _, p := range w.listProcesses() {

@@ -8,7 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
-// maxRetainedCommands limits the capacity of the intake that survives a burst.
+// maxRetainedCommands limits the capacity of the submission queue that survives a burst.
 const maxRetainedCommands = 4096
 
 // command submits a request or, if cancelled is not nil, cancels it.
@@ -17,10 +17,10 @@ type command struct {
 	cancelled *completion
 }
 
-// intake passes callers' commands to the core in order, one goroutine at a time
+// submissionQueue passes callers' commands to the core in order, one goroutine at a time
 // (B1). Callers therefore never queue on the core's mutex, where they would be in
 // front of the acknowledgements that complete their requests.
-type intake struct {
+type submissionQueue struct {
 	signal wakeup.Signal
 	// acquireCount counts the acquires whose callers wait in Execute.
 	acquireCount atomic.Int32
@@ -33,10 +33,10 @@ type intake struct {
 }
 
 // postCommand runs posted on the caller's goroutine if it need not wait, and
-// reports whether it did. Otherwise the intake loop runs it, so that the stack of
+// reports whether it did. Otherwise the submission loop runs it, so that the stack of
 // a waiting caller stays small.
 func (n *Node) postCommand(posted command) (hasRun bool) {
-	q := &n.intake
+	q := &n.submissions
 	q.mutex.Lock()
 	wasBusy := q.isBusy
 	hasRun = q.isClosed || !wasBusy && !n.core.IsBacklogged()
@@ -65,9 +65,9 @@ func (n *Node) runCommand(posted command) {
 	posted.cancelled.finishStep()
 }
 
-// runIntakeLoop runs the commands that callers have left.
-func (n *Node) runIntakeLoop() {
-	q := &n.intake
+// runSubmissionLoop runs the commands that callers have left.
+func (n *Node) runSubmissionLoop() {
+	q := &n.submissions
 	var batch []command
 	for isClosed := false; !isClosed; {
 		select {
@@ -86,7 +86,7 @@ func (n *Node) runIntakeLoop() {
 }
 
 // swapCommands returns the queued commands, and reuses the memory of finished.
-func (q *intake) swapCommands(finished []command, isClosed bool) []command {
+func (q *submissionQueue) swapCommands(finished []command, isClosed bool) []command {
 	if clear(finished); cap(finished) > maxRetainedCommands {
 		finished = nil
 	}
