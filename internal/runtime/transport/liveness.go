@@ -10,7 +10,7 @@ import (
 
 // The kernel notices a peer that stops acknowledging, but not a proxy that
 // acknowledges and stops forwarding. So a connection that has written and then
-// reads nothing gets an echo request, and closed if it stays silent. The next frame dials a
+// reads nothing gets an echo request, and is closed if it stays silent. The next frame dials a
 // new one. An idle connection is left alone. See journal/silent-connections.md.
 
 const (

@@ -26,7 +26,10 @@ const (
 // subpackages and the packages of lower rows.
 var layers = [][]string{
 	{"cmd/roamkv", "cmd/etcdbench", "examples", "test/faulttest"},
-	{"internal/testing/architecture", "internal/testing/compatibility", "internal/testing/mutation", "internal/testing/simulator"},
+	{
+		"internal/testing/architecture", "internal/testing/benchmark", "internal/testing/compatibility",
+		"internal/testing/integration", "internal/testing/mutation", "internal/testing/simulator",
+	},
 	{"internal/bench", "internal/command/devcluster", "internal/testing/release"},
 	{"internal/command/daemon", "internal/command/roll", "internal/command/terminal", "internal/frontend/importer"},
 	{"internal/frontend/backup"},

@@ -1,4 +1,4 @@
-package roamkv_test
+package benchmark
 
 import (
 	"fmt"
@@ -141,7 +141,8 @@ func BenchmarkTakeover(b *testing.B) {
 	require.NoError(b, cluster.Node(0).Set(b.Context(), "key", strings.Repeat("v", benchmarkValueBytes)))
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		acquireHandle(b, cluster.Node(index%2), "key")
+		_, err := cluster.Node(index%2).Acquire(b.Context(), "key")
+		require.NoError(b, err)
 	}
 }
 

@@ -1,4 +1,4 @@
-package roamkv_test
+package benchmark
 
 import (
 	"strings"
@@ -18,7 +18,9 @@ func BenchmarkHotKey(b *testing.B) {
 	for _, operation := range []string{"Increment", "Enqueue"} {
 		b.Run(operation, func(b *testing.B) {
 			cluster, ctx := testcluster.Start(b, testcluster.Options{}), b.Context()
-			handle, writer := acquireHandle(b, cluster.Node(0), "key"), cluster.Node(1)
+			handle, err := cluster.Node(0).Acquire(b.Context(), "key")
+			require.NoError(b, err)
+			writer := cluster.Node(1)
 			require.NoError(b, handle.SetField(ctx, "state", strings.Repeat("v", benchmarkValueBytes)))
 			var startedCount atomic.Int64
 			b.ResetTimer()

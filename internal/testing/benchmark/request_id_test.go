@@ -1,4 +1,4 @@
-package roamkv_test
+package benchmark
 
 import (
 	"fmt"

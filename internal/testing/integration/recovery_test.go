@@ -1,4 +1,4 @@
-package roamkv_test
+package integration
 
 import (
 	"context"

@@ -1,0 +1,2 @@
+// Package integration tests the public API on clusters of real nodes in one process.
+package integration
