@@ -36,7 +36,7 @@ type timedOperation struct {
 	scheduledAt, endedAt time.Duration
 	latency, serviceTime time.Duration
 	isCompleted          bool
-	// window is the index of an event, or workload.Steady.
+	// window is the index of an event, workload.Steady or workload.Restarting.
 	window int
 }
 
@@ -121,10 +121,7 @@ func (m *Meter) addOperation(entry *history.Entry) {
 	}
 	op.isCompleted = entry.Completion == history.Succeeded && op.endedAt <= m.run.Workload.Duration.Duration()+completionMargin
 
-	window := &m.totals.Steady
-	if op.window != workload.Steady {
-		window = &m.totals.Events[op.window].Window
-	}
+	window := m.totals.getWindow(op.window)
 	window[entry.Class].addTimedOperation(&op)
 	if entry.Class == history.ClassUnlock {
 		return
@@ -132,7 +129,7 @@ func (m *Meter) addOperation(entry *history.Entry) {
 	if entry.Kind == history.KindLock || (entry.Kind == history.KindNone && history.Kind(entry.Count) == history.KindLock) {
 		window[Locks].addTimedOperation(&op)
 	}
-	if op.window != workload.Steady && op.isTimed() {
+	if op.window >= 0 && op.isTimed() {
 		m.operations = append(m.operations, op)
 		if !slices.Contains(m.windows, op.window) {
 			m.windows = append(m.windows, op.window)
@@ -187,6 +184,18 @@ func (m *Meter) addToTimeline(op *timedOperation) {
 		if op.Class == history.ClassTakeover {
 			ended.Takeovers++
 		}
+	}
+}
+
+// getWindow takes a result of workload.FindWindow.
+func (t *Totals) getWindow(window int) *Window {
+	switch window {
+	case workload.Steady:
+		return &t.Steady
+	case workload.Restarting:
+		return &t.Restarts
+	default:
+		return &t.Events[window].Window
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // Totals is everything that a report is built from. Times count from the start
 // of the traffic.
 type Totals struct {
-	Verdict history.Verdict
-	Steady  Window
+	Verdict          history.Verdict
+	Steady, Restarts Window
 	// Events has one element for each event of the workload.
 	Events []Event
 	// Timeline has one element for each worker.SampleInterval.
@@ -227,6 +227,7 @@ func NewTotals(load *workload.Workload) *Totals {
 func (t *Totals) Merge(other *Totals) {
 	t.Verdict.Merge(&other.Verdict)
 	t.Steady.merge(&other.Steady)
+	t.Restarts.merge(&other.Restarts)
 	for index := range other.Events {
 		t.Events[index].merge(&other.Events[index])
 	}

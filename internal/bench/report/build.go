@@ -41,13 +41,15 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
+		Restarts: buildTraffic(&totals.Restarts, b.measureWindow(workload.Restarting)),
 	}
 	for node, count := range totals.LostHandleCounts {
 		if report.LostHandles += count; count > 0 {
 			report.LostHandlesByNode[node] = count
 		}
 	}
-	report.UnfinishedOps, report.SupersededOps = report.Steady.FailedOps, report.Steady.SupersededOps
+	report.UnfinishedOps = report.Steady.FailedOps + report.Restarts.FailedOps
+	report.SupersededOps = report.Steady.SupersededOps + report.Restarts.SupersededOps
 	for index := range report.Events {
 		report.Events[index] = b.buildEvent(index)
 		report.UnfinishedOps += report.Events[index].FailedOps
@@ -85,7 +87,8 @@ func (b *builder) measureWindow(window int) (length time.Duration) {
 	end := b.load.Duration.Duration()
 	boundaries := []time.Duration{0, end}
 	for _, event := range b.load.Events {
-		boundaries = append(boundaries, event.At.Duration(), min(event.GetWindowEnd(), end))
+		restartAt, restartEnd := event.GetRestartWindow()
+		boundaries = append(boundaries, event.At.Duration(), min(event.GetWindowEnd(), end), min(restartAt, end), min(restartEnd, end))
 	}
 	slices.Sort(boundaries)
 	for index, boundary := range boundaries[1:] {

@@ -54,6 +54,24 @@ func buildEventReport(t *testing.T, event string, entries []history.Entry, addSa
 	return Build(&target.Plan{Workload: load}, summary, merged)
 }
 
+func TestRestartIsNotSteady(t *testing.T) {
+	failed := newOperation(3, 3, history.ClassWrite, 7200, 9000)
+	failed.Completion = history.Failed
+	report := buildEventReport(t, `{"at_s": 4, "action": "kill", "nodes": [1], "restart_after_s": 3}`, []history.Entry{
+		newOperation(0, 0, history.ClassWrite, 6500, 6502),
+		newOperation(0, 0, history.ClassRead, 7100, 7400),
+		newOperation(0, 0, history.ClassWrite, 9000, 9001),
+		failed,
+	}, nil)
+
+	require.EqualValues(t, 6, report.Steady.Seconds)
+	require.EqualValues(t, 2_000, report.Steady.Latency.All.Max)
+	require.EqualValues(t, 300_000, report.Restarts.Latency.Read.Max)
+	require.EqualValues(t, 1, report.Restarts.OfferedOpsPerSecond)
+	require.EqualValues(t, 1, report.UnfinishedOps)
+	require.Zero(t, report.Events[0].Latency.All.Count)
+}
+
 func TestOperationsBelongToTheWindowOfTheirScheduledTime(t *testing.T) {
 	report := buildReport(t, []history.Entry{
 		newOperation(0, 0, history.ClassWrite, 3990, 4010),

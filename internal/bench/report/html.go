@@ -23,8 +23,8 @@ type htmlPage struct {
 	// EventSpans are the events' windows. DegradedSpans and FailedSpans are the
 	// times at which copies were missing and operations never succeeded.
 	EventSpans, DegradedSpans, FailedSpans []span
-	// Restarts mark when the nodes of each event start again.
-	Restarts []tick
+	// RestartSpans are the windows in which the nodes of each event start again.
+	RestartSpans []span
 }
 
 type latencyRow struct {
@@ -60,8 +60,8 @@ func (r *Report) buildPage() htmlPage {
 		page.EventSpans = append(page.EventSpans, axis.newSpan(float64(event.AtSeconds), float64(event.WindowEndSeconds), fmt.Sprint(index+1)))
 	}
 	for index, planned := range r.Workload.Events {
-		if planned.RestartAfter != nil && planned.GetEnd().Seconds() < axis.endSeconds {
-			page.Restarts = append(page.Restarts, tick{axis.getPosition(planned.GetEnd().Seconds()), fmt.Sprintf("%d. restart", index+1)})
+		if start, end := planned.GetRestartWindow(); start < end && start.Seconds() < axis.endSeconds {
+			page.RestartSpans = append(page.RestartSpans, axis.newSpan(start.Seconds(), end.Seconds(), fmt.Sprintf("%d. restart", index+1)))
 		}
 	}
 	addActionLabels(page.EventSpans, r.Events)

@@ -3,7 +3,8 @@
 //
 // An event's window runs from its start until 2 s after its duration. By its
 // scheduled time, an operation belongs to the latest open window, or else to
-// [Steady]. A recovery that outlasts its window therefore shows in Steady.
+// Restarts in the 2 s after a node's restart, or else to [Steady]. A recovery that
+// outlasts its window therefore shows in Steady.
 //
 // An operation has stalled if it takes over 250 ms. One that has not succeeded
 // 15 s after the traffic ends has failed, and its latency is [Never].
@@ -97,7 +98,9 @@ type Report struct {
 	DiskMBPerNode Figure `json:"disk_mb_per_node"`
 	PeakRSSMB     Figure `json:"peak_rss_mb"`
 
-	Steady   Steady     `json:"steady"`
+	Steady Steady `json:"steady"`
+	// Restarts covers the 2 s after each restart of a node, outside the windows of events.
+	Restarts Traffic    `json:"restarts,omitzero"`
 	Hot      Hot        `json:"hot"`
 	Events   []Event    `json:"events"`
 	Timeline []Interval `json:"timeline"`
@@ -163,7 +166,7 @@ type Traffic struct {
 	StalledOps  ByClass[int64] `json:"stalled_ops"`
 }
 
-// Steady describes the time outside the windows of events.
+// Steady describes the time outside the windows of events and restarts.
 type Steady struct {
 	Seconds         Figure `json:"duration_s"`
 	OpsPerCPUSecond Figure `json:"ops_per_cpu_s"`

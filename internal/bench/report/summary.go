@@ -95,6 +95,9 @@ func (r *Report) writeEvents(text *strings.Builder) {
 	for index := range r.Events {
 		r.Events[index].writeRecovery(text)
 	}
+	if latency := r.Restarts.Latency.All; latency.Count > 0 {
+		fmt.Fprintf(text, "after the restarts: p99 %s ms, slowest operation %s ms\n", formatMicroseconds(latency.P99), formatMicroseconds(latency.Max))
+	}
 }
 
 func (e *Event) writeRecovery(text *strings.Builder) {

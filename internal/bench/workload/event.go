@@ -133,17 +133,32 @@ func (e *Event) GetEnd() time.Duration {
 // GetWindowEnd returns the end of the period that the report attributes to the event.
 func (e *Event) GetWindowEnd() time.Duration { return (e.At + e.Duration).Duration() + windowTail }
 
-// Steady is the result of FindWindow outside the windows of events.
-const Steady = -1
+// GetRestartWindow returns the period that follows the restart of the event's nodes.
+// It is empty if they do not restart.
+func (e *Event) GetRestartWindow() (start, end time.Duration) {
+	if e.RestartAfter == nil {
+		return 0, 0
+	}
+	return e.GetEnd(), e.GetEnd() + windowTail
+}
 
-// FindWindow returns the index of the latest event whose window is open at the
-// given time, or Steady.
+// The results of FindWindow outside the windows of events.
+const (
+	Steady     = -1
+	Restarting = -2
+)
+
+// FindWindow returns the index of the latest event whose window is open at the given
+// time. Without one, it returns Restarting in the window of a restart, and else Steady.
 func (w *Workload) FindWindow(at time.Duration) int {
 	latest := Steady
 	for index := range w.Events {
 		event := &w.Events[index]
-		if event.At.Duration() <= at && at < event.GetWindowEnd() && (latest == Steady || event.At >= w.Events[latest].At) {
+		if event.At.Duration() <= at && at < event.GetWindowEnd() && (latest < 0 || event.At >= w.Events[latest].At) {
 			latest = index
+		}
+		if start, end := event.GetRestartWindow(); latest == Steady && start <= at && at < end {
+			latest = Restarting
 		}
 	}
 	return latest
