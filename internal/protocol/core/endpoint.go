@@ -1,6 +1,8 @@
 package core
 
 import (
+	"sync"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
@@ -28,10 +30,22 @@ func (w *frameWriter) encode(header wire.Header, message wire.Message) []byte {
 // that a frame carries the epoch of the map on which its layer acted, and so
 // that admitting a frame and handling it are one atomic step.
 type endpoint struct {
+	mutex sync.Mutex
 	// view is nil while the node is not a member.
 	view   *view
 	writer frameWriter
 }
+
+// plane is an endpoint with its layers.
+type plane interface {
+	lock()
+	// unlock also publishes the layers' state that is read without the mutex.
+	unlock()
+	acceptsHeader(wire.Header) bool
+	handleMessage(from clustermap.Incarnation, message wire.Message)
+}
+
+func (e *endpoint) lock() { e.mutex.Lock() }
 
 // acceptsHeader reports whether header is from a member and for this incarnation.
 func (e *endpoint) acceptsHeader(header wire.Header) bool {

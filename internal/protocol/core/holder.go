@@ -1,7 +1,6 @@
 package core
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 // holderPlane keeps the node's copies of owner logs. It has its own mutex, so that other
 // members' commits wait neither for this node's callers nor for its replicas.
 type holderPlane struct {
-	mutex sync.Mutex
 	endpoint
 	layer *ownerlog.Holder
 	// These are the layer's answers as of the last unlock.
@@ -71,14 +69,8 @@ func (c *Core) ListLogCopies() []ownerlog.Tail {
 	return c.holder.layer.ListCopies()
 }
 
-func (p *holderPlane) receive(header wire.Header, message wire.Message) bool {
-	p.mutex.Lock()
-	defer p.unlock()
-	if !p.acceptsHeader(header) {
-		return false
-	}
-	p.layer.Receive(clustermap.Incarnation(header.From), message)
-	return true
+func (p *holderPlane) handleMessage(from clustermap.Incarnation, message wire.Message) {
+	p.layer.Receive(from, message)
 }
 
 // tickHolder returns what measureSyncDelay does, for the file of owner logs (D2).

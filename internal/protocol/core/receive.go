@@ -156,16 +156,23 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 // deliver passes a message to its data layer, whose map is at least as new as
 // the sender's.
 func (c *Core) deliver(header wire.Header, message wire.Message) {
-	var isAdmitted bool
-	switch {
-	case replication.IsVoterKind(header.Kind):
-		isAdmitted = c.voter.receive(header, message)
-	case ownerlog.IsHolderKind(header.Kind):
-		isAdmitted = c.holder.receive(header, message)
-	default:
-		isAdmitted = c.owner.receive(header, message)
-	}
-	if !isAdmitted {
+	receiver := c.selectPlane(header.Kind)
+	receiver.lock()
+	defer receiver.unlock()
+	if !receiver.acceptsHeader(header) {
 		c.counters.rejectedFrames.Add(1)
+		return
+	}
+	receiver.handleMessage(clustermap.Incarnation(header.From), message)
+}
+
+func (c *Core) selectPlane(kind wire.Kind) plane {
+	switch {
+	case replication.IsVoterKind(kind):
+		return &c.voter
+	case ownerlog.IsHolderKind(kind):
+		return &c.holder
+	default:
+		return &c.owner
 	}
 }
