@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -45,6 +46,12 @@ func (g *epochGate) deferFrame(frame deferredFrame, counters *counters) bool {
 	g.frames = append(g.frames, frame)
 	g.byteCount += frame.byteCount
 	return true
+}
+
+func (g *epochGate) getUsage() clientapi.Usage {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return clientapi.NewUsage(g.byteCount, g.maxBytes)
 }
 
 // advance records that epoch is installed, and returns the frames that waited

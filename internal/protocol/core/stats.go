@@ -3,6 +3,7 @@ package core
 import (
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
@@ -36,6 +37,8 @@ type Stats struct {
 	// DeferredFrames waited for a newer map. AbandonedFrames needed one, and
 	// exceeded DeferTimeout or MaxDeferredBytes.
 	DeferredFrames, AbandonedFrames uint64
+	// DeferredBytes is the size of those that wait now.
+	DeferredBytes clientapi.Usage
 }
 
 // Stats takes each layer's mutex in turn.
@@ -46,6 +49,7 @@ func (c *Core) Stats() Stats {
 		MalformedFrames: c.counters.malformedFrames.Load(),
 		RejectedFrames:  c.counters.rejectedFrames.Load(),
 		DeferredFrames:  c.counters.deferredFrames.Load(),
+		DeferredBytes:   c.gate.getUsage(),
 		AbandonedFrames: c.counters.abandonedFrames.Load(),
 	}
 	c.control.mutex.Lock()

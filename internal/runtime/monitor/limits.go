@@ -24,6 +24,7 @@ type Limit struct {
 
 // ListLimits returns the limits of the node, without those of its listeners.
 func (s *Stats) ListLimits() []Limit {
+	link := s.Transport.LongestQueue
 	return []Limit{
 		{"record_memory_bytes", s.Ownership.Memory, "", ""},
 		{"home_queue_bytes", s.Ownership.HomeQueue, "refuses lookups", "look for a hot key or a slow node"},
@@ -33,6 +34,8 @@ func (s *Stats) ListLimits() []Limit {
 		{"record_reads", s.Replication.Loads, "ignores loads", slowDiskRepair},
 		{"page_reads", s.Replication.Pages, "ignores scans and copies", slowDiskRepair},
 		{"peer_queue_bytes", clientapi.NewUsage(s.Transport.QueuedBytes, s.Transport.MaxQueuedBytes), "drops messages", "check the network"},
+		{"link_queue_bytes", clientapi.NewUsage(link.Bytes, link.MaxBytes), "drops messages to " + link.Address, "check that node, and the network to it"},
+		{"deferred_frame_bytes", s.DeferredBytes, "drops messages that need a newer map", "check the network to the coordinators"},
 		{"queued_events", s.QueuedEvents, "delays events", subscriberRepair},
 		{"event_acknowledgements", s.EventAcknowledgements, "refuses acknowledgements", subscriberRepair},
 	}

@@ -25,6 +25,13 @@ type Stats struct {
 	SilentConnections uint64
 	// MaxQueuedBytes is the limit of QueuedBytes.
 	MaxQueuedBytes int
+	LongestQueue   LinkQueue
+}
+
+// LinkQueue describes the frames that wait for one peer on one lane.
+type LinkQueue struct {
+	Address         string
+	Bytes, MaxBytes int
 }
 
 type counters struct {
@@ -36,6 +43,7 @@ type counters struct {
 
 // Stats returns the current statistics.
 func (t *Transport) Stats() Stats {
+	longestQueue := t.findLongestQueue()
 	t.connectionsMutex.Lock()
 	defer t.connectionsMutex.Unlock()
 	c := &t.counters
@@ -43,6 +51,7 @@ func (t *Transport) Stats() Stats {
 		Connections:          len(t.connections),
 		QueuedBytes:          int(c.queuedBytes.Load()),
 		MaxQueuedBytes:       maxTotalQueueBytes,
+		LongestQueue:         longestQueue,
 		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
 		FramesSent:           c.framesSent.Load(),
 		FramesReceived:       c.framesReceived.Load(),
@@ -56,4 +65,18 @@ func (t *Transport) Stats() Stats {
 		HandshakeFailures:    c.handshakeFailures.Load(),
 		SilentConnections:    c.silentConnections.Load(),
 	}
+}
+
+func (t *Transport) findLongestQueue() LinkQueue {
+	t.linksMutex.RLock()
+	defer t.linksMutex.RUnlock()
+	longest := LinkQueue{MaxBytes: maxLinkQueueBytes}
+	for _, l := range t.links {
+		l.mutex.Lock()
+		if length := l.queue.getLength(); length > longest.Bytes {
+			longest.Address, longest.Bytes = l.address, length
+		}
+		l.mutex.Unlock()
+	}
+	return longest
 }

@@ -126,6 +126,9 @@ func TestStalledPeerNeitherBlocksFlushNorGrowsQueue(t *testing.T) {
 	stats := sender.Stats()
 	require.Positive(t, stats.FramesDropped)
 	require.LessOrEqual(t, stats.QueuedBytes, maxLinkQueueBytes+lengthBytes+len(frame))
+	require.Equal(t, stalled.Address(), stats.LongestQueue.Address)
+	require.Positive(t, stats.LongestQueue.Bytes)
+	require.Equal(t, maxLinkQueueBytes, stats.LongestQueue.MaxBytes)
 	sender.sendAndFlush(healthy.Address(), "unaffected")
 	require.Equal(t, "unaffected", healthy.receiveFrame(t).frame)
 }
