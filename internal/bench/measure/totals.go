@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/bench/history"
+	"github.com/roamkv/roamkv/internal/bench/worker"
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
@@ -14,6 +15,8 @@ import (
 type Totals struct {
 	Verdict          history.Verdict
 	Steady, Restarts Window
+	// SteadyTakeovers and Event.Takeovers come from the samples of the workers.
+	SteadyTakeovers worker.TakeoverSummary
 	// Events has one element for each event of the workload.
 	Events []Event
 	// Timeline has one element for each worker.SampleInterval.
@@ -91,6 +94,7 @@ func (w *Window) merge(other *Window) {
 // Event holds the effects of one event.
 type Event struct {
 	Window     Window
+	Takeovers  worker.TakeoverSummary
 	Unaffected Histogram
 	// ResumeTimes covers the displaced devices that had a write acknowledged.
 	ResumeTimes Histogram
@@ -127,6 +131,7 @@ type Slice struct{ UsedCount, StalledCount int64 }
 
 func (e *Event) merge(other *Event) {
 	e.Window.merge(&other.Window)
+	e.Takeovers.Merge(&other.Takeovers)
 	e.Unaffected.Merge(&other.Unaffected)
 	e.ResumeTimes.Merge(&other.ResumeTimes)
 	for node, resumption := range other.Resumptions {
@@ -227,6 +232,7 @@ func NewTotals(load *workload.Workload) *Totals {
 func (t *Totals) Merge(other *Totals) {
 	t.Verdict.Merge(&other.Verdict)
 	t.Steady.merge(&other.Steady)
+	t.SteadyTakeovers.Merge(&other.SteadyTakeovers)
 	t.Restarts.merge(&other.Restarts)
 	for index := range other.Events {
 		t.Events[index].merge(&other.Events[index])

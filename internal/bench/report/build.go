@@ -41,7 +41,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
-		Restarts: buildTraffic(&totals.Restarts, b.measureWindow(workload.Restarting)),
+		Restarts: buildTraffic(&totals.Restarts, new(worker.TakeoverSummary), b.measureWindow(workload.Restarting)),
 	}
 	for node, count := range totals.LostHandleCounts {
 		if report.LostHandles += count; count > 0 {
@@ -120,14 +120,14 @@ func (b *builder) buildSteady() Steady {
 		RSSMBPerNode:    computeRatio(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
 		CoresPerVoter:   computeCores(sum.VoterCPU, sum.VoterCount),
 		RSSMBPerVoter:   computeRatio(sum.VoterResidentBytes, sum.VoterCount) / bytesPerMB,
-		Traffic:         buildTraffic(&b.totals.Steady, length),
+		Traffic:         buildTraffic(&b.totals.Steady, &b.totals.SteadyTakeovers, length),
 
 		BusyCoresPerMachine:   computeCores(sum.MachineCPU, sum.MachineCount),
 		StolenCoresPerMachine: computeCores(sum.StolenCPU, sum.MachineCount),
 	}
 }
 
-func buildTraffic(window *measure.Window, length time.Duration) Traffic {
+func buildTraffic(window *measure.Window, traces *worker.TakeoverSummary, length time.Duration) Traffic {
 	all, takeovers, unlocks := window.SumClasses(), &window[history.ClassTakeover], &window[history.ClassUnlock]
 	localCount := window[history.ClassRead].FirstAttempts + window[history.ClassWrite].FirstAttempts
 	return Traffic{
@@ -143,6 +143,8 @@ func buildTraffic(window *measure.Window, length time.Duration) Traffic {
 		Latency:                    buildByClass(window, &all, func(class *measure.Class) Latency { return buildLatency(&class.Latency) }),
 		ServiceTime:                buildByClass(window, &all, func(class *measure.Class) Latency { return buildLatency(&class.ServiceTime) }),
 		StalledOps:                 buildByClass(window, &all, func(class *measure.Class) int64 { return class.Stalled }),
+		MeanTakeover:               buildStages(&traces.Sum, traces.Count),
+		SlowestTakeovers:           buildTakeovers(traces.Slowest),
 	}
 }
 

@@ -10,12 +10,8 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
-const (
-	// minSliceSize is the fewest used records from which stalls are extrapolated.
-	minSliceSize = 100
-	// slowestNodeCount shows whether a tail lies on a few machines or on all.
-	slowestNodeCount = 10
-)
+// minSliceSize is the fewest used records from which stalls are extrapolated.
+const minSliceSize = 100
 
 func (b *builder) buildEvent(index int) Event {
 	event, totals := &b.load.Events[index], &b.totals.Events[index]
@@ -32,7 +28,7 @@ func (b *builder) buildEvent(index int) Event {
 		BacklogDrainedSeconds:     b.measureBacklogDrain(event),
 		LatencyNormalSeconds:      b.measureLatencyRecovery(event),
 		Unowned:                   b.buildUnowned(event, totals.Unowned),
-		Traffic:                   buildTraffic(&totals.Window, b.measureWindow(index)),
+		Traffic:                   buildTraffic(&totals.Window, &totals.Takeovers, b.measureWindow(index)),
 	}
 	built.GoodputPerSecond, built.TakeoversPerSecond = b.measureRates(event)
 	built.MaxStallSeconds = max(built.Latency.All.Max, built.Latency.Unlock.Max) / 1e6
@@ -61,7 +57,7 @@ func listSlowestNodes(resumptions []measure.Resumption) (nodes []NodeResumption)
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b NodeResumption) int { return cmp.Compare(b.ResumeSeconds, a.ResumeSeconds) })
-	return nodes[:min(len(nodes), slowestNodeCount)]
+	return nodes[:min(len(nodes), worker.SlowestNodeCount)]
 }
 
 // findWorstSlice returns the highest share of stalled records in any of slices.

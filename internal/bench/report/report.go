@@ -164,6 +164,10 @@ type Traffic struct {
 	Latency     Latencies      `json:"latency_us"`
 	ServiceTime Latencies      `json:"service_time_us"`
 	StalledOps  ByClass[int64] `json:"stalled_ops"`
+	// MeanTakeover divides the mean latency of the takeovers that were not superseded. SlowestTakeovers
+	// has the slowest one of each of the ten slowest nodes. Both omit the last 2 s of a killed node.
+	MeanTakeover     Stages     `json:"mean_takeover_us"`
+	SlowestTakeovers []Takeover `json:"slowest_takeovers,omitempty"`
 }
 
 // Steady describes the time outside the windows of events and restarts.

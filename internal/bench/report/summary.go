@@ -94,6 +94,7 @@ func (r *Report) writeEvents(text *strings.Builder) {
 	_ = table.Flush() // a strings.Builder does not fail
 	for index := range r.Events {
 		r.Events[index].writeRecovery(text)
+		r.Events[index].writeTakeovers(text)
 	}
 	if latency := r.Restarts.Latency.All; latency.Count > 0 {
 		fmt.Fprintf(text, "after the restarts: p99 %s ms, slowest operation %s ms\n", formatMicroseconds(latency.P99), formatMicroseconds(latency.Max))

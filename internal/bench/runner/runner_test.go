@@ -51,9 +51,9 @@ func (u unfencedTarget) Connect(plan *target.Plan, node int) (target.Client, err
 
 type unfencedClient struct{ target.Client }
 
-func (c unfencedClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, int, error) {
-	handle, retryCount, err := c.Client.Acquire(ctx, key, generation)
-	return unfencedHandle{handle, c.SelectKey(key)}, retryCount, err
+func (c unfencedClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, error) {
+	handle, err := c.Client.Acquire(ctx, key, generation)
+	return unfencedHandle{handle, c.SelectKey(key)}, err
 }
 
 type unfencedHandle struct {

@@ -60,8 +60,8 @@ type Client interface {
 	// SelectKey returns the record with key, for calls that check no token.
 	SelectKey(key string) Record
 	// Acquire takes the record over. The record need not exist, and an equal
-	// generation succeeds. retryCount is the number of lookups that were repeated.
-	Acquire(ctx context.Context, key string, generation uint64) (handle Handle, retryCount int, err error)
+	// generation succeeds. A store may fill the clientapi.Trace of ctx.
+	Acquire(ctx context.Context, key string, generation uint64) (Handle, error)
 	// SetPartition drops the traffic to the nodes for which shouldDrop returns
 	// true with outbound set, and the traffic from those for which it does
 	// without. Nil heals the partition.
@@ -86,12 +86,11 @@ type Combiner interface {
 	AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (Takeover, error)
 }
 
-// Takeover is the result of AcquireAndWrite. After an error only RetryCount is set.
+// Takeover is the result of AcquireAndWrite.
 type Takeover struct {
 	Handle Handle
 	// Previous is the record before the write.
-	Previous   Contents
-	RetryCount int
+	Previous Contents
 }
 
 // Contents is the result of a read. It is zero if the record does not exist.

@@ -125,7 +125,7 @@ func (w *worker) appendEntry(op *operation, entry history.Entry) *history.Entry 
 	entry.Key, entry.Class, entry.Node = op.key, op.class, uint16(w.config.Node)
 	entry.ScheduledLag = uint32((entry.Invoked - op.scheduledAt).Microseconds())
 	entry.StartedLag = uint32((entry.Invoked - op.startedAt).Microseconds())
-	entry.RetryCount = uint16(min(op.retryCount, math.MaxUint16))
+	entry.RetryCount = uint16(min(op.countRetries(), math.MaxUint16))
 	stored, err := w.history.Append(entry)
 	if err != nil {
 		w.abort(err)

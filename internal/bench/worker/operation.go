@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 const (
@@ -29,7 +30,9 @@ type operation struct {
 	scheduledAt, startedAt time.Duration
 
 	retryCount int
-	lastCall   *history.Entry
+	// trace is nil until the operation acquires.
+	trace    *clientapi.Trace
+	lastCall *history.Entry
 	// isWritten is set once the acquire has made the operation's write too.
 	isWritten bool
 
@@ -39,6 +42,14 @@ type operation struct {
 	// holder is that of the latest lock call, and lockToken is set if it was granted.
 	holder    uint64
 	lockToken string
+}
+
+// countRetries includes the lookups that the store repeated inside a call.
+func (op *operation) countRetries() int {
+	if op.trace == nil {
+		return op.retryCount
+	}
+	return op.retryCount + op.trace.RetryCount
 }
 
 // runOperation runs op until it ends or ctx does, and records how it ended.
@@ -55,6 +66,9 @@ func (w *worker) runOperation(ctx context.Context, op *operation) {
 		_ = w.endCall(w.beginCall(op, history.Entry{Kind: history.KindNone, Count: uint32(op.kind)}), nil)
 	}
 	op.lastCall.Completion = completion
+	if op.class == history.ClassTakeover && completion != history.Superseded {
+		w.recordTakeover(op, completion == history.Succeeded)
+	}
 	switch {
 	case completion != history.Succeeded:
 	case op.request != nil:
@@ -70,7 +84,7 @@ func (w *worker) releaseLock(ctx context.Context, lock *operation) {
 		w.contendForLock(ctx, lock)
 	}
 	// Reusing the operation saves an allocation.
-	lock.class, lock.kind, lock.scheduledAt, lock.retryCount = history.ClassUnlock, history.KindUnlock, w.clock.Now(), 0
+	lock.class, lock.kind, lock.scheduledAt, lock.retryCount, lock.trace = history.ClassUnlock, history.KindUnlock, w.clock.Now(), 0, nil
 	w.runOperation(ctx, lock)
 }
 

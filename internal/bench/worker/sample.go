@@ -49,7 +49,7 @@ func (w *worker) sendSample(needsCounters bool) {
 	}
 	w.sampler.incarnation = sample.Health.Incarnation
 	if needsCounters || sample.At >= w.sampler.nextCountersAt {
-		sample.Counters = new(w.client.GetCounters())
+		sample.Counters, sample.Takeovers = new(w.client.GetCounters()), w.takeovers.takeSummaries()
 		w.sampler.nextCountersAt = sample.At + counterInterval
 		w.sampler.measureWatcher(sample.Health.WatcherPID)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/bench/target"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 // session is one connection of a device. By default its operations run
@@ -62,6 +63,10 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	}
 	ctx, cancel := w.withCallDeadline(ctx, op)
 	defer cancel()
+	if op.trace == nil {
+		op.trace = new(clientapi.Trace)
+	}
+	ctx = clientapi.WithTrace(ctx, op.trace)
 	var handle target.Handle
 	var err error
 	if combiner := w.findCombiner(op); combiner != nil {

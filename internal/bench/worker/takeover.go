@@ -29,7 +29,6 @@ func (w *worker) acquireAndWrite(ctx context.Context, op *operation, combiner ta
 		Invoked: write.Invoked, Returned: history.Never, Outcome: history.OutcomeUnknown,
 	})
 	result, err := combiner.AcquireAndWrite(ctx, w.load.FormatKey(op.key), uint64(op.session.generation), payload)
-	op.retryCount += result.RetryCount
 	if err != nil {
 		_, _ = w.endCall(acquire, err), w.endCall(write, err)
 		return nil, err
@@ -49,8 +48,7 @@ func (w *worker) acquireAndWrite(ctx context.Context, op *operation, combiner ta
 // acquireRecord makes one acquire without a write, and records it.
 func (w *worker) acquireRecord(ctx context.Context, op *operation) (target.Handle, error) {
 	entry := w.beginCall(op, history.Entry{Kind: history.KindAcquire, Count: op.session.generation})
-	handle, retryCount, err := w.client.Acquire(ctx, w.load.FormatKey(op.key), uint64(op.session.generation))
-	op.retryCount += retryCount
+	handle, err := w.client.Acquire(ctx, w.load.FormatKey(op.key), uint64(op.session.generation))
 	if err != nil {
 		_ = w.endCall(entry, err)
 		return nil, err

@@ -42,6 +42,7 @@ type worker struct {
 	start                atomic.Int64
 	loadedKeys, readKeys atomic.Int64
 	sampler              sampler
+	takeovers            takeoverTracer
 	// until is Config.Until, or the end of an event that selects and stops this node.
 	until atomic.Int64
 	// faultMutex orders the changes of the injected faults.

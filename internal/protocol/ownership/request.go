@@ -55,6 +55,8 @@ type Request struct {
 	Timeout time.Duration
 	// FinishTimeout extends Timeout for a write that has run or an acquire that has been sent.
 	FinishTimeout time.Duration
+	// Trace, if not nil, gets the stages of an Acquire.
+	Trace *clientapi.Trace
 	// Done is called exactly once, under the layer's lock and possibly inside
 	// Submit. It must not block or call the layer.
 	Done func(*Request)

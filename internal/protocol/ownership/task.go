@@ -52,6 +52,7 @@ func (l *Layer) Submit(request *Request) {
 		request.Done(request)
 		return
 	}
+	request.Trace.BeginStage(clientapi.StageAdmission, l.now.Monotonic)
 	if t := l.addTask(request); !l.deferAcquire(t) {
 		l.dispatch(t)
 		l.admitWaitingWork()
@@ -206,6 +207,7 @@ func (l *Layer) completeTask(t *task, err error) {
 		return
 	}
 	l.recordLatency(t)
+	l.traceStage(t, clientapi.StageReturn)
 	l.diagnoseTask(t, err)
 	request := l.removeTask(t)
 	request.Err = err

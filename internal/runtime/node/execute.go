@@ -69,6 +69,11 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 	if request.Action == clientapi.Acquire {
 		n.submissions.acquireCount.Add(1)
 		defer n.submissions.acquireCount.Add(-1)
+		if trace := clientapi.FindTrace(ctx); trace != nil {
+			request.Trace = trace
+			trace.BeginCall(n.clock.getElapsed())
+			defer func() { trace.EndCall(n.clock.getElapsed()) }()
+		}
 	}
 	waiter := completions.Get().(*completion)
 	waiter.stepCount.Store(1)
@@ -90,7 +95,6 @@ func (n *Node) Execute(ctx context.Context, request *ownership.Request) error {
 		<-waiter.done
 	}
 	completions.Put(waiter)
-	countRetries(ctx, request)
 	if request.Err == nil {
 		n.failures.recordSuccess()
 		return nil

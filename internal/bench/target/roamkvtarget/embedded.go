@@ -36,13 +36,12 @@ func (c *embeddedClient) Close() error { return c.public.Close() }
 
 func (c *embeddedClient) SelectKey(key string) target.Record { return &embeddedKey{c.public, key} }
 
-func (c *embeddedClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, int, error) {
-	var retryCount int
-	handle, err := c.public.Acquire(node.WithRetryCounter(ctx, &retryCount), key, roamkv.WithGeneration(generation))
+func (c *embeddedClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, error) {
+	handle, err := c.public.Acquire(ctx, key, roamkv.WithGeneration(generation))
 	if err != nil {
-		return nil, retryCount, err
+		return nil, err
 	}
-	return &embeddedHandle{handle, c.internal}, retryCount, nil
+	return &embeddedHandle{handle, c.internal}, nil
 }
 
 // combiningClient implements target.Combiner. It is a separate type so that
@@ -54,7 +53,7 @@ func (c combiningClient) AcquireAndWrite(ctx context.Context, key string, genera
 	if payload == "" {
 		changes[0] = roamkv.Increment(countField, 1)
 	}
-	handle, previous, err := c.public.AcquireAndApply(node.WithRetryCounter(ctx, &result.RetryCount), key, changes, roamkv.WithGeneration(generation))
+	handle, previous, err := c.public.AcquireAndApply(ctx, key, changes, roamkv.WithGeneration(generation))
 	if result.Previous, err = decodeFields(previous, err); err == nil {
 		result.Handle = &embeddedHandle{handle, c.internal}
 	}

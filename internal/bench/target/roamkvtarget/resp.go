@@ -88,16 +88,16 @@ func (c *respClient) Close() error {
 
 func (c *respClient) SelectKey(key string) target.Record { return &respRecord{client: c, key: key} }
 
-func (c *respClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, int, error) {
+func (c *respClient) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, error) {
 	connection := c.lanes[lookupLane]
 	command := connection.B().Arbitrary("ROAM.ACQUIRE", key, "GENERATION", strconv.FormatUint(generation, 10)).Build()
 	token, err := connection.Do(ctx, command).AsUint64()
 	if err = classifyError(err); errors.Is(err, target.ErrFenced) {
-		return nil, 0, target.ErrStaleGeneration
+		return nil, target.ErrStaleGeneration
 	} else if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return &respRecord{client: c, key: key, token: token, tokenText: strconv.FormatUint(token, 10)}, 0, nil
+	return &respRecord{client: c, key: key, token: token, tokenText: strconv.FormatUint(token, 10)}, nil
 }
 
 // respRecord is a handle if it has a token.

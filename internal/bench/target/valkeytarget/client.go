@@ -79,12 +79,12 @@ func (c *client) newRecord(key string) *record {
 
 func (c *client) SelectKey(key string) target.Record { return c.newRecord(key) }
 
-func (c *client) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, int, error) {
+func (c *client) Acquire(ctx context.Context, key string, generation uint64) (target.Handle, error) {
 	acquired := c.newRecord(key)
 	if err := acquired.acquire(ctx, generation); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return acquired, 0, nil
+	return acquired, nil
 }
 
 func (c *client) AcquireAndWrite(ctx context.Context, key string, generation uint64, payload string) (target.Takeover, error) {

@@ -60,7 +60,7 @@ func TestFencingSurvivesAFailover(t *testing.T) {
 	deployment, connected := startCluster(ctx, t)
 	acquire := func(generation uint64) (handle target.Handle) {
 		require.NoError(t, peer.RetryUntilSuccess(ctx, func() (err error) {
-			handle, _, err = connected.Acquire(ctx, "key", generation)
+			handle, err = connected.Acquire(ctx, "key", generation)
 			return err
 		}))
 		return handle
@@ -81,7 +81,7 @@ func TestFencingSurvivesAFailover(t *testing.T) {
 	contents, _ := current.(target.ContentsCarrier).TakeAcquiredContents()
 	require.Equal(t, target.Contents{Payload: "first", Count: 1}, contents)
 
-	_, _, err = connected.Acquire(ctx, "key", 1)
+	_, err = connected.Acquire(ctx, "key", 1)
 	require.ErrorIs(t, err, target.ErrStaleGeneration)
 	_, incrementErr := replaced.Increment(ctx)
 	_, readErr := replaced.Read(ctx)

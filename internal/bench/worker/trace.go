@@ -1,0 +1,112 @@
+package worker
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+)
+
+// SlowestNodeCount shows whether a tail lies on a few machines or on all.
+const SlowestNodeCount = 10
+
+// StageTimes divides the latency of takeovers.
+type StageTimes struct {
+	// Total runs from the scheduled time, and Generator from then until the first call.
+	Total, Generator time.Duration
+	Store            [clientapi.StageCount]time.Duration
+}
+
+func (s *StageTimes) add(other *StageTimes) {
+	s.Total, s.Generator = s.Total+other.Total, s.Generator+other.Generator
+	for stage, duration := range other.Store {
+		s.Store[stage] += duration
+	}
+}
+
+// TakeoverTrace describes one takeover, from its scheduled time to the end of its first write.
+type TakeoverTrace struct {
+	Node int
+	// ScheduledAt counts from the start of the traffic.
+	ScheduledAt time.Duration
+	IsFinished  bool
+	RetryCount  int
+	Times       StageTimes
+	// These are those of clientapi.Trace.
+	Home, Owner string
+	Voters      []string
+}
+
+// TakeoverSummary describes the takeovers of one window.
+type TakeoverSummary struct {
+	Count int64
+	Sum   StageTimes
+	// Slowest has the slowest takeover of each of the slowest nodes, in descending order.
+	Slowest []TakeoverTrace
+}
+
+// Merge adds other, which covers other takeovers.
+func (s *TakeoverSummary) Merge(other *TakeoverSummary) {
+	s.Count += other.Count
+	s.Sum.add(&other.Sum)
+	for index := range other.Slowest {
+		s.addCandidate(&other.Slowest[index])
+	}
+}
+
+func (s *TakeoverSummary) addCandidate(trace *TakeoverTrace) {
+	switch index := slices.IndexFunc(s.Slowest, func(kept TakeoverTrace) bool { return kept.Node == trace.Node }); {
+	case index < 0:
+		s.Slowest = append(s.Slowest, *trace)
+	case trace.Times.Total > s.Slowest[index].Times.Total:
+		s.Slowest[index] = *trace
+	default:
+		return
+	}
+	slices.SortFunc(s.Slowest, func(a, b TakeoverTrace) int { return cmp.Compare(b.Times.Total, a.Times.Total) })
+	s.Slowest = s.Slowest[:min(len(s.Slowest), SlowestNodeCount)]
+}
+
+// takeoverTracer collects a worker's takeovers between two samples.
+type takeoverTracer struct {
+	mutex    sync.Mutex
+	byWindow map[int]*TakeoverSummary
+}
+
+func (t *takeoverTracer) addTrace(window int, trace *TakeoverTrace) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byWindow == nil {
+		t.byWindow = map[int]*TakeoverSummary{}
+	}
+	summary := t.byWindow[window]
+	if summary == nil {
+		summary = new(TakeoverSummary)
+		t.byWindow[window] = summary
+	}
+	summary.Count++
+	summary.Sum.add(&trace.Times)
+	summary.addCandidate(trace)
+}
+
+func (t *takeoverTracer) takeSummaries() (byWindow map[int]*TakeoverSummary) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byWindow, t.byWindow = t.byWindow, nil
+	return byWindow
+}
+
+// recordTakeover follows the end of op.
+func (w *worker) recordTakeover(op *operation, isFinished bool) {
+	trace := TakeoverTrace{
+		Node: w.config.Node, ScheduledAt: op.scheduledAt - time.Duration(w.start.Load()), IsFinished: isFinished, RetryCount: op.countRetries(),
+		Times: StageTimes{Total: w.clock.Now() - op.scheduledAt, Generator: op.startedAt - op.scheduledAt},
+	}
+	// A later operation of the device may have acquired first.
+	if acquires := op.trace; acquires != nil {
+		trace.Times.Store, trace.Home, trace.Owner, trace.Voters = acquires.Durations, acquires.Home, acquires.Owner, acquires.Voters
+	}
+	w.takeovers.addTrace(w.load.FindWindow(trace.ScheduledAt), &trace)
+}
