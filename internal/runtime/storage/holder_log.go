@@ -45,19 +45,27 @@ type HolderLog struct {
 // openHolderLog also returns the data of the last snapshot and the writes after it.
 func openHolderLog(fileSystem FileSystem, directory string) (_ *HolderLog, writes [][]byte, _ error) {
 	h := &HolderLog{fileSystem: fileSystem, directory: directory}
-	for _, name := range holderFileNames {
+	var failures [2]error
+	var generations [2]uint32
+	for index, name := range holderFileNames {
 		end, fileWrites, err := readHolderFile(fileSystem, filepath.Join(directory, name))
-		if err != nil {
-			return nil, nil, fmt.Errorf("%s/%s: %w", holderDirectoryName, name, err)
-		}
-		if end > h.end {
+		if generations[index] = end.getSegment(); err != nil {
+			failures[index] = fmt.Errorf("%s/%s: %w", holderDirectoryName, name, err)
+		} else if end > h.end {
 			h.end, writes = end, fileWrites
 		}
 	}
-	return h, writes, nil
+	for index, err := range failures {
+		// A torn snapshot can leave the first sector of the generation before last, and destroy others.
+		if errors.Is(err, ErrCorrupt) && generations[index]+1 == h.end.getSegment() {
+			failures[index] = nil
+		}
+	}
+	return h, writes, errors.Join(failures[:]...)
 }
 
 // readHolderFile makes what it returns durable, because the next snapshot overwrites the other file.
+// With ErrCorrupt, end has the generation that the file's first header states.
 func readHolderFile(fileSystem FileSystem, path string) (end location, writes [][]byte, _ error) {
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -70,7 +78,9 @@ func readHolderFile(fileSystem FileSystem, path string) (end location, writes []
 	if err != nil || size < batchHeaderBytes {
 		return 0, nil, err
 	}
-	tag, err := readTag(file)
+	var header [batchHeaderBytes]byte
+	_, err = file.ReadAt(header[:], 0)
+	tag, start := binary.LittleEndian.Uint64(header[:]), location(binary.LittleEndian.Uint64(header[16:]))
 	if err != nil || tag == 0 {
 		return 0, nil, err
 	}
@@ -79,11 +89,11 @@ func readHolderFile(fileSystem FileSystem, path string) (end location, writes []
 		payload, _ := scanner.getPayload()
 		reader := fieldReader{input: payload}
 		if writes = append(writes, slices.Clone(reader.readBytes())); reader.isMalformed || end != 0 && scanner.getPreviousEnd() != end {
-			return 0, nil, fmt.Errorf("%w: malformed batch at offset %d", ErrCorrupt, end.getOffset())
+			return start, nil, fmt.Errorf("%w: malformed batch at offset %d", ErrCorrupt, end.getOffset())
 		}
 	}
 	if err := scanner.checkTail(); err != nil {
-		return 0, nil, err
+		return start, nil, err
 	}
 	return end, writes, errors.Join(scanner.rewriteLastBatch(file, scanner.end), file.Sync())
 }
