@@ -52,7 +52,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Partitions are placed greedily, in groups](placement.md)
 - [A slow voter leaves the quorums at once](slow-voter.md)
 - [Half of the nodes store the copies](voter-subset.md)
-- [A large cluster writes through one voter of a triple](proxied-writes.md)
+- [Triples of voters, and the proxied writes that owner logs replaced](proxied-writes.md)
 - [Writes commit in the log of their owner](owner-log.md)
 
 ## Overload

@@ -1,5 +1,8 @@
 # Proxied writes and triples
 
+Status: replaced by [the owner log](owner-log.md). `5624ce3` is the last commit whose owners send proxied writes, with the hedge (R14) and the batching for slow proxies (B9).
+Voters still pass them on, because owners of `d015576` use them as proxies during a roll. Triples remain.
+
 ## Problem
 
 At 240 nodes an owner writes to 120 voters, so its links are too quiet to batch. A write cost about seven packets, and packets limited the cluster (`scaling.md`).

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/mutation"
 	"github.com/roamkv/roamkv/internal/testing/release"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
@@ -63,7 +64,7 @@ func TestRollFromPreviousRelease(t *testing.T) {
 }
 
 // buildPreviousRelease returns a value for clusterOptions.binaryDirectory.
-func buildPreviousRelease(t *testing.T) (outputDirectory string) {
+func buildPreviousRelease(t *testing.T, patches ...mutation.Patch) (outputDirectory string) {
 	if testing.Short() {
 		t.Skip("the fault suite does not run with -short")
 	}
@@ -72,6 +73,11 @@ func buildPreviousRelease(t *testing.T) (outputDirectory string) {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(suiteDirectory, path), source, 0o600))
+	}
+	sources, err := mutation.Apply(filepath.Join(suiteDirectory, "../../internal"), patches)
+	require.NoError(t, err)
+	for path, source := range sources {
+		require.NoError(t, os.WriteFile(path, []byte(source), 0o600))
 	}
 	// With -trimpath, the build cache does not depend on the temporary directory.
 	release.RunCommand(t, suiteDirectory, "go", "build", "-trimpath", "-o", outputDirectory, "github.com/roamkv/roamkv/cmd/roamkv", "./embeddednode")

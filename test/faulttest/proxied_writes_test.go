@@ -7,27 +7,35 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
-// proxyingPatches make nodes proxy their writes (R13) in a cluster of any size, under any load.
+// proxyingPatches make the previous release proxy its writes (R13) in a cluster of any size, under any load.
 var proxyingPatches = []mutation.Patch{
 	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyMemberCount", New: "0"},
 	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyRequestCount", New: "0"},
 }
 
-// Each fault strikes while a partner's acknowledgement is on its way to a proxy.
+// Three nodes run the previous release. Each fault strikes while a partner's acknowledgement
+// is on its way to a proxy of this release.
 func TestProxiedWrites(t *testing.T) {
-	directory := buildPatchedBinaries(t, proxyingPatches)
+	previousDirectory := buildPreviousRelease(t, proxyingPatches...)
 	t.Parallel()
 	for _, durability := range durabilities {
 		t.Run(string(durability), func(t *testing.T) {
-			options := clusterOptions{nodeCount: 7, zoneCount: 3, durability: durability, binaryDirectory: directory}
-			runScenario(t, options, func(c *cluster) {
+			c := createCluster(t, clusterOptions{nodeCount: 7, zoneCount: 3, durability: durability, binaryDirectory: previousDirectory})
+			c.history.hasPreviousRelease = true
+			for _, n := range c.nodes[3:] {
+				n.binaryDirectory = binaryDirectory
+			}
+			c.repairAll()
+			c.runRound(func(c *cluster) {
 				for _, inject := range []func(message){
 					func(reply message) { reply.to.kill() },
 					func(reply message) { reply.from.kill() },
 					func(reply message) { reply.to.pause() },
 					func(reply message) { c.network.setLinks([]*node{reply.from}, []*node{reply.to}, linkDelaying) },
 				} {
-					hasFired := c.network.armTrigger(func(m message) bool { return m.hasType("replication.ProxiedReply") }, inject)
+					hasFired := c.network.armTrigger(func(m message) bool {
+						return m.to.binaryDirectory == binaryDirectory && m.hasType("replication.ProxiedReply")
+					}, inject)
 					c.waitUntil("a partner acknowledges a write", hasFired)
 					time.Sleep(faultDuration)
 					c.repairAll()

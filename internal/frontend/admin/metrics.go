@@ -176,7 +176,6 @@ func (m metricSink) addHistogram(name string, histogram *clientapi.LatencyHistog
 func (m metricSink) addReplication(stats monitor.Stats) {
 	voter, disk := stats.Voter, stats.Storage
 	m.addCounter("replication_retransmissions", stats.Client.Retransmissions, "Requests sent to replicas again.")
-	m.addCounter("replication_proxied_writes", stats.Client.ProxiedWrites, "Writes sent to their replicas through one of them.")
 	m.addCounter("replica_writes", voter.AcceptedWrites, "Writes accepted as a replica.")
 	m.addCounter("replica_dropped_writes", voter.DroppedWrites, "Writes ignored because the disk was backlogged.")
 	m.addCounter("replica_merged_reads", voter.MergedReads, "Retransmitted requests whose disk read was still pending.")

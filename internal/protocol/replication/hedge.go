@@ -112,11 +112,7 @@ func (c *Client) hedge(outstanding *request, now time.Duration) {
 		}
 	}
 	c.stats.Hedges++
-	c.sendHedge(outstanding, outstanding.spare, now)
+	c.sender.Send(outstanding.spare, wire.DataLane, c.makeMessage(outstanding, outstanding.spare))
+	outstanding.getRetransmission(outstanding.spare).sentAt = now
 	outstanding.spare, outstanding.retransmitAt = 0, now+outstanding.timeout
-}
-
-func (c *Client) sendHedge(outstanding *request, voter clustermap.Incarnation, now time.Duration) {
-	c.sender.Send(voter, wire.DataLane, c.makeMessage(outstanding, voter))
-	outstanding.getRetransmission(voter).sentAt = now
 }

@@ -77,3 +77,15 @@ func TestSpareGetsItsOwnWriteIfNoOtherVoterIsMember(t *testing.T) {
 	c.runUntilIdle(allPackets)
 	c.requireHeld("c", "second", written)
 }
+
+func TestOverloadedVoterBecomesSpare(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	owner := c.getNode("o")
+	c.getNode("a").voter.SetOverloaded(true)
+	owner.client.Write("first", makeCopy(1, 1, "value"))
+	c.runUntilIdle(allPackets)
+
+	owner.client.Write("second", makeCopy(1, 1, "value"))
+	c.runUntilIdle(matchNodes("obc"))
+	require.Contains(t, owner.committed, "second")
+}

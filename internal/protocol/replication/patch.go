@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"container/heap"
 	"math/bits"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -62,14 +61,8 @@ func (c *Client) handleBaseMissing(from clustermap.Incarnation, refusal *BaseMis
 	}
 	if whole.IsSpare {
 		c.sendSpareCopy(from, &whole)
-		return
-	}
-	c.sender.Send(from, wire.DataLane, &whole)
-	if write.route.proxy != 0 {
-		// The refusal ended the route, so the other voters must be asked directly.
-		write.route = proxyRoute{}
-		c.transmit(write, c.sender.Now().Monotonic)
-		heap.Fix(&c.queue, write.queueIndex)
+	} else {
+		c.sender.Send(from, wire.DataLane, &whole)
 	}
 }
 

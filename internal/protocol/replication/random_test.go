@@ -60,9 +60,6 @@ func newSchedule(t *testing.T, seed uint64) *schedule {
 	config.RetransmitTimeout, config.CopyTimeout, config.MaxCopyTimeout = 2*tickInterval, 5*tickInterval, 20*tickInterval
 	config.KeysPerDigest, config.MaxFetchKeys, config.MaxPageKeys, config.CopyWindow = 2, 2, 3, 1
 	config.DiscardDelay, config.WorkPerTick = 30*tickInterval, 200
-	if seed%2 == 1 {
-		config.MinProxyMemberCount, config.MinProxyRequestCount = 0, 0
-	}
 	s := &schedule{
 		testCluster: newEmptyCluster(t, config, clustermap.Settings{PartitionCount: 2}, randomNodeNames),
 		random:      rand.New(rand.NewPCG(seed, 0)),

@@ -37,11 +37,7 @@ type request struct {
 	replied tally
 	// spare is the voter that a write or load has not asked for a reply, or 0.
 	spare clustermap.Incarnation
-	// route is set while a write waits for its proxy. A hedge moves it to lateRoute.
-	route, lateRoute proxyRoute
 
-	// isHeld is set while a write that has a route waits for others to its proxy (B9).
-	isHeld bool
 	// retransmissions is nil until the request is overdue.
 	retransmissions []retransmission
 	retransmittedAt time.Duration

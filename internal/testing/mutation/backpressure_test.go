@@ -87,11 +87,7 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
 	},
 	{
-		"B9 each write for a slow proxy leaves alone", "replication.TestWritesForSlowProxyLeaveTogether",
-		replaceText("protocol/replication/proxy_batch.go", "return batch.sendAt", "return now"),
-	},
-	{
-		"B10 an overloaded voter stays a proxy", "replication.TestOverloadedProxyBecomesSpare",
+		"B10 an overloaded voter is not made the spare", "replication.TestOverloadedVoterBecomesSpare",
 		forceFalse("protocol/replication/client.go", "message.IsOverloaded"),
 	},
 	{

@@ -1,6 +1,6 @@
 package mutation
 
-// proxyMutations remove rules R12 to R15, and B4 and B5 for proxied writes.
+// proxyMutations remove rules R12, R13 and R15, and B5 for proxied writes.
 var proxyMutations = []mutation{
 	{
 		"R12 every member is a voter", "placement.TestSelectionSize",
@@ -27,14 +27,6 @@ var proxyMutations = []mutation{
 		replaceText("protocol/replication/proxy.go", "add(position, proxy,", "add(0*position, proxy,"),
 	},
 	{
-		"R14 a late route is used again", "replication.TestLateRouteIsHedgedAndThenAvoided",
-		skipStatement("protocol/replication/client.go", "c.avoidLateRoute(write)"),
-	},
-	{
-		"R14 a refused patch waits for the hedge", "replication.TestProxiedPatchWithoutBaseNeedsNoTimeout",
-		forceFalse("protocol/replication/patch.go", "write.route.proxy != 0"),
-	},
-	{
 		"R15 several nodes share the replicas of a lost voter", "placement.TestTriplesSurviveSimultaneousReplacements",
 		skipStatement("protocol/placement/layout.go", "holder.successor = best"),
 	},
@@ -45,10 +37,6 @@ var proxyMutations = []mutation{
 	{
 		"R15 overlapping groups stay", "placement.TestOverlappingLayoutConvergesToTriples",
 		forceFalse("protocol/placement/balance.go", "l.tripleCount > 0"),
-	},
-	{
-		"B4 a queued proxied write is hedged", "replication.TestProxiedWriteIsNotDuplicatedInOverload",
-		forceFalse("protocol/replication/proxy.go", "!consumed.isMajority(voters, true)"),
 	},
 	{
 		"B5 a proxy queues writes for a congested voter", "replication.TestProxySkipsCongestedVoter",

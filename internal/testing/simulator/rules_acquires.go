@@ -50,8 +50,8 @@ func (r *acquireRules) checkStep(s *step) {
 
 func (r *acquireRules) recordSentToken(s *step, key string) {
 	for _, sent := range s.sent {
-		write := findWrite(sent.message)
-		if _, isRelayed := sent.message.(*replication.ProxiedWrite); isRelayed || write == nil || write.Key != key {
+		write, isWrite := sent.message.(*replication.WriteRequest)
+		if !isWrite || write.Key != key {
 			continue
 		}
 		// Only an acquire makes the owner's sequence the token (H2).

@@ -12,14 +12,12 @@ import (
 )
 
 // flowRules checks when a process repeats a message, and when it holds one back
-// (B4, B5, B8, R11, R14).
+// (B4, B5, B8, R11).
 type flowRules struct {
 	*process
 	links map[clustermap.Incarnation]*link
 	// firstSteps has the step that first sent each request, by the hash of its frame.
 	firstSteps map[uint64]int
-	// proxied has the writes that were sent only to a proxy so far.
-	proxied map[numberedVersion]proxiedWrite
 	// scanCount counts the scans that were served on arrival since the last tick.
 	scanCount int
 }
@@ -32,13 +30,8 @@ type link struct {
 	markerSentAt time.Duration
 }
 
-type proxiedWrite struct {
-	stepIndex      int
-	proxy, partner clustermap.Incarnation
-}
-
 func newFlowRules(p *process) *flowRules {
-	return &flowRules{process: p, links: map[clustermap.Incarnation]*link{}, firstSteps: map[uint64]int{}, proxied: map[numberedVersion]proxiedWrite{}}
+	return &flowRules{process: p, links: map[clustermap.Incarnation]*link{}, firstSteps: map[uint64]int{}}
 }
 
 func (r *flowRules) getLink(peer clustermap.Incarnation) *link {
@@ -74,16 +67,11 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 				state.markerSentAt = message.SentAt
 			}
 		}
-	case *replication.ProxyRequest:
-		r.proxied[getNumberedVersion(message.ConfigNumber, &message.Entry)] = proxiedWrite{s.index, sent.getRecipient(), message.Partner}
-	case *replication.ProxiedWrite:
-		r.checkCongestion(s, sent)
 	case *replication.WriteRequest:
 		if message.IsSpare {
 			r.checkCongestion(s, sent)
 		} else {
 			r.checkRetransmission(s, sent)
-			r.checkHedge(s, message)
 		}
 	case *replication.ConfirmRequest, *ownership.Transfer:
 		r.checkRetransmission(s, sent)
@@ -103,39 +91,14 @@ func (r *flowRules) checkRetransmission(s *step, sent *packet) {
 	}
 }
 
-// checkHedge asserts that a late proxied write waits for a majority to answer markers (R14).
-func (r *flowRules) checkHedge(s *step, direct *replication.WriteRequest) {
-	id := getNumberedVersion(direct.ConfigNumber, &direct.Entry)
-	write, wasProxied := r.proxied[id]
-	if delete(r.proxied, id); !wasProxied || !s.isDataTick || s.installsMap() {
-		return
-	}
-	voters, answeredCount := s.after.getPartition(direct.Key).Voters, 0
-	for _, voter := range voters {
-		if r.getLink(voter.Incarnation).lastReplyStep > write.stepIndex || !s.after.installed.IsMember(voter.Incarnation) {
-			answeredCount++
-		}
-	}
-	if 2*answeredCount <= len(voters) {
-		r.failRule("R14", "hedged %+v after %d voters answered markers", id, answeredCount)
-	}
-}
-
-// checkRefusedPatch asserts that the whole value follows at once (R11), and that the
-// refusal of a proxy or its partner ends their route (R14).
+// checkRefusedPatch asserts that the whole value follows at once (R11).
 func (r *flowRules) checkRefusedPatch(s *step, refusal *replication.BaseMissing) {
-	voter, expectedCount := s.received.getSender(), 0
 	owned, _ := s.before.findOwned(refusal.Key)
-	write, state := r.proxied[numberedVersion{refusal.ConfigNumber, refusal.KeyVersion}], r.getLink(voter)
-	switch order := owned.Committed.Version.Compare(refusal.Version); {
-	case owned.Sequence != refusal.Version.Sequence || s.before.getPartition(refusal.Key).ConfigNumber != refusal.ConfigNumber:
-	case order == 0 && owned.IsIdle && state.lastAnsweredPingAt == state.lastPingAt:
-		expectedCount = 1
-	case order < 0 && (voter == write.proxy || voter == write.partner):
-		expectedCount = 2
-	}
-	if len(s.sent) < expectedCount {
-		r.failRule("R11", "answered %+v with %d writes, expected at least %d", *refusal, len(s.sent), expectedCount)
+	state := r.getLink(s.received.getSender())
+	isCurrent := owned.Sequence == refusal.Version.Sequence && owned.Committed.Version == refusal.Version &&
+		s.before.getPartition(refusal.Key).ConfigNumber == refusal.ConfigNumber
+	if isCurrent && owned.IsIdle && state.lastAnsweredPingAt == state.lastPingAt && len(s.sent) == 0 {
+		r.failRule("R11", "did not answer %+v with a write", *refusal)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -49,19 +48,6 @@ func newQuorumRules(p *process) *quorumRules {
 	return &quorumRules{process: p, requests: map[quorumRequestID]*quorumRequest{}, confirmedStep: map[string]int{}, forwardedStep: map[string]int{}}
 }
 
-// findWrite returns the write that message carries, or nil.
-func findWrite(message wire.Message) *replication.WriteRequest {
-	switch message := message.(type) {
-	case *replication.WriteRequest:
-		return message
-	case *replication.ProxyRequest:
-		return &message.WriteRequest
-	case *replication.ProxiedWrite:
-		return &message.WriteRequest
-	}
-	return nil
-}
-
 func (r *quorumRules) checkStep(s *step) {
 	if s.received != nil {
 		r.recordReplies(s.received)
@@ -101,9 +87,8 @@ func (c *cluster) needsConfirmation(o *operation) bool {
 func (r *quorumRules) recordRequest(s *step, sent *packet) {
 	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index}
 	switch message := sent.message.(type) {
-	case *replication.WriteRequest, *replication.ProxyRequest:
-		write := findWrite(message)
-		id.key, id.version = write.Key, write.Copy.Version
+	case *replication.WriteRequest:
+		id.key, id.version = message.Key, message.Copy.Version
 	case *replication.ConfirmRequest:
 		id.key, id.id = message.Key, message.ID
 	case *replication.ScanRequest:
@@ -127,12 +112,12 @@ func (r *quorumRules) recordReplies(received *packet) {
 	case *replication.WriteReply:
 		for _, acknowledgement := range message.Acknowledgements {
 			id := quorumRequestID{owner: owner, key: acknowledgement.Key, version: acknowledgement.Version}
-			r.addReplies(id, quorumReply{voter, acknowledgement.ConfigNumber}, quorumReply{acknowledgement.Partner, acknowledgement.ConfigNumber})
+			r.addReply(id, quorumReply{voter, acknowledgement.ConfigNumber})
 		}
 	case *replication.ConfirmReply:
-		r.addReplies(quorumRequestID{owner: owner, key: message.Key, id: message.ID}, quorumReply{voter, message.ConfigNumber})
+		r.addReply(quorumRequestID{owner: owner, key: message.Key, id: message.ID}, quorumReply{voter, message.ConfigNumber})
 	case *replication.ScanReply:
-		r.addReplies(quorumRequestID{owner: owner, id: message.ID}, quorumReply{voter, message.ConfigNumber})
+		r.addReply(quorumRequestID{owner: owner, id: message.ID}, quorumReply{voter, message.ConfigNumber})
 	case *ownerlog.AppendReply:
 		r.recordAppendReply(voter, message)
 	case *ownership.Answer:
@@ -142,14 +127,13 @@ func (r *quorumRules) recordReplies(received *packet) {
 	}
 }
 
-// addReplies counts replies, which have one configuration number.
-func (r *quorumRules) addReplies(id quorumRequestID, replies ...quorumReply) {
+func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	request := r.requests[id]
 	if request == nil || request.hasQuorum {
 		return
 	}
-	request.replies = append(request.replies, replies...)
-	number, isWrite := replies[0].configNumber, id.id == 0
+	request.replies = append(request.replies, reply)
+	number, isWrite := reply.configNumber, id.id == 0
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
 		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite))

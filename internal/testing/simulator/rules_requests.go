@@ -59,8 +59,8 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 		return
 	}
 	sendsWrite := slices.ContainsFunc(s.sent, func(sent *packet) bool {
-		write := findWrite(sent.message)
-		return write != nil && write.Key == o.key && parseRecord(getRecord(&write.Copy)).observed.value == o.getValue()
+		write, isWrite := sent.message.(*replication.WriteRequest)
+		return isWrite && write.Key == o.key && parseRecord(getRecord(&write.Copy)).observed.value == o.getValue()
 	})
 	if sendsWrite {
 		r.failRule("H8", "sent %v without a lease or a confirmation", o)

@@ -46,9 +46,8 @@ func (r *transferRules) checkStep(s *step) {
 	}
 	for _, sent := range s.sent {
 		switch message := sent.message.(type) {
-		case *replication.WriteRequest, *replication.ProxyRequest:
-			write := findWrite(message)
-			r.written[write.Key] = write.Copy.Version
+		case *replication.WriteRequest:
+			r.written[message.Key] = message.Copy.Version
 		case *replication.LoadRequest:
 			r.written[message.Key] = versioned.Version{Sequence: message.Sequence}
 		case *ownership.Handover:

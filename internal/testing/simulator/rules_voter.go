@@ -37,10 +37,6 @@ func (r *voterRules) checkStep(s *step) {
 			for _, acknowledgement := range reply.Acknowledgements {
 				r.checkAcknowledgement(s, acknowledgement)
 			}
-		case *replication.ProxiedReply:
-			for _, proxied := range reply.Acknowledgements {
-				r.checkAcknowledgement(s, proxied.Acknowledgement)
-			}
 		case *replication.ConfirmReply:
 			r.checkClaim(s, reply.Claim)
 		case *replication.LoadReply:

@@ -165,8 +165,6 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	// The records are so small that only a high cost lets them be patched.
 	replication.MeanChainCost = drawOne(random, replication.MeanChainCost, 100, 1000)
 	replication.DiscardDelay = drawOne(random, replication.DiscardDelay, lease, lease/10)
-	replication.MinProxyMemberCount = drawOne(random, replication.MinProxyMemberCount, 0, 0)
-	replication.MinProxyRequestCount = drawOne(random, replication.MinProxyRequestCount, 0, 0)
 
 	ownership := &config.Ownership
 	ownership.IdleTimeout = drawOne(random, ownership.IdleTimeout, lease, lease/10)
