@@ -36,6 +36,8 @@ type Log struct {
 // LogHolder is one copy of a log.
 type LogHolder struct {
 	Replica
+	// Process is the id of the process that ran the incarnation (H14).
+	Process Incarnation
 	// EmptyIncarnation is a later incarnation of the node whose empty or old disk
 	// blocks the recovery of the log, or 0 (L8).
 	EmptyIncarnation Incarnation
@@ -46,6 +48,7 @@ func (l *Log) Code(c *wire.Codec) {
 	l.ID.Code(c)
 	wire.Slice(c, &l.Holders, func(c *wire.Codec, holder *LogHolder) {
 		holder.Code(c)
+		wire.Uint(c, &holder.Process)
 		wire.Uint(c, &holder.EmptyIncarnation)
 	})
 	wire.Bool(c, &l.IsClosed)
@@ -92,6 +95,14 @@ func (m *Map) MayHaveLogs() bool { return m.Settings.LogEpoch != 0 }
 
 // IsSealed reports whether the owner of log has been expelled.
 func (m *Map) IsSealed(log *Log) bool { return !m.IsMember(log.ID.Owner) }
+
+// CanMergeCopies reports whether the copies of holders together have every committed batch of
+// their log, although none of their processes has kept running (L8). One disk may be old, and
+// with memory durability a whole zone may have lost its unsynced batches.
+func (m *Map) CanMergeCopies(holders []LogHolder) bool {
+	return len(holders) >= 2 &&
+		(!m.Settings.MemoryDurability || slices.ContainsFunc(holders, func(holder LogHolder) bool { return holder.Zone != holders[0].Zone }))
+}
 
 // FindLog returns the log with the given id, or nil.
 func (m *Map) FindLog(id LogID) *Log {

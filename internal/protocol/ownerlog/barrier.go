@@ -108,26 +108,35 @@ func (b *Barrier) advance() {
 	}
 	for index := range b.clusterMap.Members {
 		member := b.clusterMap.Members[index].Incarnation
-		if reply := b.replies[member]; !reply.IsReached && (b.clusterMap.MayHaveLogs() || clustermap.HasReplica(b.listWitnesses(), member)) {
+		if reply := b.replies[member]; !reply.IsReached && (b.clusterMap.MayHaveLogs() || b.isWitness(member)) {
 			b.host.Send(member, wire.DataLane, &BarrierRequest{ID: b.roundID, Goal: b.goal, End: reply.End})
 		}
 	}
 }
 
-// listWitnesses returns voters of which a majority would know if the cluster had begun
-// to use logs. Their replies would then bring that map (M1).
-func (b *Barrier) listWitnesses() []clustermap.Replica { return b.clusterMap.Partitions[0].Voters }
+// getWitnesses returns a configuration of which any write quorum would know if the cluster
+// had begun to use logs. Its replies would then bring a newer map (M1).
+func (b *Barrier) getWitnesses() *clustermap.Partition { return b.clusterMap.Partitions[0] }
+
+func (b *Barrier) isWitness(member clustermap.Incarnation) bool {
+	return clustermap.HasReplica(b.getWitnesses().Voters, member) || clustermap.HasReplica(b.getWitnesses().Next, member)
+}
+
+func (b *Barrier) hasMajority(replicas []clustermap.Replica) bool {
+	missingCount := clustermap.WriteQuorumSize(len(replicas))
+	for _, replica := range replicas {
+		if b.replies[replica.Incarnation].IsReached {
+			missingCount--
+		}
+	}
+	return missingCount <= 0
+}
 
 func (b *Barrier) isComplete() bool {
 	current := b.clusterMap
 	if !current.MayHaveLogs() {
-		missingCount := clustermap.WriteQuorumSize(len(b.listWitnesses()))
-		for _, witness := range b.listWitnesses() {
-			if b.replies[witness.Incarnation].IsReached {
-				missingCount--
-			}
-		}
-		return missingCount <= 0
+		witnesses := b.getWitnesses()
+		return b.hasMajority(witnesses.Voters) && (len(witnesses.Next) == 0 || b.hasMajority(witnesses.Next))
 	}
 	for index := range current.Members {
 		if !b.replies[current.Members[index].Incarnation].IsReached {

@@ -27,8 +27,8 @@ type Holder struct {
 	// clusterMap is nil before the first map, and self is 0 while the node is no member.
 	clusterMap *clustermap.Map
 	self       clustermap.Incarnation
-	// firstIncarnation is this process's first, or 0.
-	firstIncarnation clustermap.Incarnation
+	// process is the id of this process (H14), or 0 before its first join.
+	process clustermap.Incarnation
 	// storedIncarnations has those of this disk that a log names or may yet name.
 	storedIncarnations []clustermap.Incarnation
 	copies             []*logCopy
@@ -71,10 +71,10 @@ func (h *Holder) ensureCopy(id clustermap.LogID) *logCopy {
 // self is 0 while the node is no member, and before it exits.
 func (h *Holder) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {
 	h.clusterMap, h.self = clusterMap, self
-	if h.firstIncarnation == 0 {
-		h.firstIncarnation = self
+	if self != 0 {
+		h.process = clusterMap.FindMember(self).GetProcess()
 	}
-	if h.firstIncarnation == 0 {
+	if h.process == 0 {
 		return // Until the first join, the map may be older than the file.
 	}
 	h.copies = slices.DeleteFunc(h.copies, func(held *logCopy) bool { return clusterMap.FindLog(held.id) == nil })
@@ -83,7 +83,7 @@ func (h *Holder) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnat
 		log := &clusterMap.Logs[index]
 		if holder := log.FindHolder(h.name); holder != nil {
 			named = append(named, holder.Incarnation)
-			h.updateCopy(h.ensureCopy(log.ID), holder.Incarnation, clusterMap.IsSealed(log))
+			h.updateCopy(h.ensureCopy(log.ID), holder, clusterMap.IsSealed(log))
 		}
 	}
 	if self != 0 {
@@ -96,18 +96,16 @@ func (h *Holder) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnat
 	h.updateStatus()
 }
 
-// updateCopy sets the state of a copy whose log names the incarnation holder of this node.
-func (h *Holder) updateCopy(held *logCopy, holder clustermap.Incarnation, isSealed bool) {
+// updateCopy sets the state of a copy whose log names holder on this node.
+func (h *Holder) updateCopy(held *logCopy, holder *clustermap.LogHolder, isSealed bool) {
 	switch {
 	case held.state == Complete:
-	case holder == h.self && !isSealed:
+	case holder.Incarnation == h.self && !isSealed:
 		held.state = Open
-	case !slices.Contains(h.storedIncarnations, holder):
-		// Even a later incarnation may have run elsewhere, while this process was paused.
-	case holder >= h.firstIncarnation:
+	case holder.Process == h.process:
 		// This process has seen every append that the node accepted.
 		h.storeRecord(&fileRecord{Kind: sealRecord, Append: Append{Log: held.id}})
-	default:
+	case slices.Contains(h.storedIncarnations, holder.Incarnation):
 		held.state = Incomplete
 	}
 }

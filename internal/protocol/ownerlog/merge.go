@@ -5,8 +5,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// This file completes a copy that a restart has left in doubt (L8). Every holder synced
-// every committed batch, and at most one disk is old, so the union of two copies has them all.
+// This file completes a copy that a restart has left in doubt (L8). Every holder accepted
+// every committed batch, so the union of two copies that fail independently has them all.
 
 // mergeSource is the progress of reading another node's copy.
 type mergeSource struct {
@@ -27,22 +27,23 @@ const (
 
 // assessMerge waits for every holder that runs, although two suffice: that also survives two old disks.
 func (h *Holder) assessMerge(held *logCopy, log *clustermap.Log) mergeOutcome {
-	bestState, copyCount, isWaiting := held.state, 0, false
+	var merged []clustermap.LogHolder
+	bestState, isWaiting := held.state, false
 	for _, holder := range log.Holders {
 		member := h.clusterMap.FindMemberByName(holder.Name)
 		if holder.Name == h.name || member == nil && holder.DiskLost {
-			copyCount++
+			merged = append(merged, holder)
 		} else if member != nil {
 			source := held.sources[member.Incarnation]
 			if source == nil || !source.isFinished {
 				isWaiting = true
 				continue
 			}
-			bestState, copyCount = max(bestState, source.state), copyCount+1
+			bestState, merged = max(bestState, source.state), append(merged, holder)
 		}
 	}
 	switch {
-	case bestState == Complete, !isWaiting && bestState == Incomplete && copyCount >= 2:
+	case bestState == Complete, !isWaiting && bestState == Incomplete && h.clusterMap.CanMergeCopies(merged):
 		return mergeComplete
 	case !isWaiting && bestState == Missing:
 		return mergeLacksCurrentDisk

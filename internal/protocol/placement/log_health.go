@@ -11,15 +11,16 @@ import (
 // none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
 // so it may name some that a restarted holder does not need.
 func listAwaitedHolders(m *clustermap.Map, log *clustermap.Log, isStopping map[string]bool) (awaited []clustermap.LogHolder) {
-	copyCount, hasCurrentDisk := 0, false
+	var mergeable []clustermap.LogHolder
+	hasCurrentDisk := false
 	for _, holder := range log.Holders {
 		member := m.FindMemberByName(holder.Name)
 		isRunning := member != nil && !isStopping[holder.Name]
-		if isRunning && member.GetProcess() <= holder.Incarnation {
+		if isRunning && member.GetProcess() == holder.Process {
 			return nil
 		}
 		if isRunning || holder.DiskLost {
-			copyCount++
+			mergeable = append(mergeable, holder)
 		}
 		if isRunning && member.Incarnation != holder.EmptyIncarnation {
 			hasCurrentDisk = true
@@ -27,7 +28,7 @@ func listAwaitedHolders(m *clustermap.Map, log *clustermap.Log, isStopping map[s
 			awaited = append(awaited, holder)
 		}
 	}
-	if hasCurrentDisk && copyCount >= 2 {
+	if hasCurrentDisk && m.CanMergeCopies(mergeable) {
 		return nil
 	}
 	return awaited

@@ -23,7 +23,9 @@ func (c holderChoices) matches(log *clustermap.Log) bool {
 func (c holderChoices) makeLog(id clustermap.LogID) clustermap.Log {
 	log := clustermap.Log{ID: id}
 	for _, member := range c[id.Owner] {
-		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone}})
+		log.Holders = append(log.Holders, clustermap.LogHolder{
+			Replica: clustermap.Replica{Incarnation: member.Incarnation, Name: member.Name, Zone: member.Zone}, Process: member.GetProcess(),
+		})
 	}
 	return log
 }

@@ -72,7 +72,11 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 one restarted copy is a tail", "simulator.TestOldDiskAloneIsNoTail",
-		forceTrue("protocol/ownerlog/merge.go", "copyCount >= 2"),
+		forceTrue("model/clustermap/log.go", "len(holders) >= 2"),
+	},
+	{
+		"L8 the unsynced copies of one zone are a tail", "ownerlog.TestMemoryDurabilityMergesCopiesOfTwoZones",
+		forceTrue("model/clustermap/log.go", "!m.Settings.MemoryDurability"),
 	},
 	{
 		"L8 empty disks are an empty log", "simulator.TestEmptyHoldersAwaitDeclarations",
@@ -84,11 +88,15 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 a process seals the copy of its replacement", "simulator.TestRaceReplacedProcessRejoins",
-		forceFalse("protocol/ownerlog/holder.go", "!slices.Contains(h.storedIncarnations, holder)"),
+		replaceText("protocol/ownerlog/holder.go", "holder.Process == h.process", "holder.Incarnation >= h.process"),
+	},
+	{
+		"L8 the status takes a process for its replacement", "simulator.TestRaceReplacedProcessRejoins",
+		replaceText("protocol/placement/log_health.go", "== holder.Process", "<= holder.Incarnation"),
 	},
 	{
 		"L8 a process that kept running needs a merge", "simulator.TestPausedHolderRecoversLogAlone",
-		forceFalse("protocol/ownerlog/holder.go", "holder >= h.firstIncarnation"),
+		forceFalse("protocol/ownerlog/holder.go", "holder.Process == h.process"),
 	},
 	{
 		"L9 only the first grant has the entries", "simulator.TestRaceFirstLoaderOfTailCrashes",
@@ -115,7 +123,7 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, log.ID.Owner)"),
 	},
 	{
-		"L10 a home ignores the log of an unreported member", "simulator.TestGrantWaitsForTail",
+		"L10 a home ignores the log of an unreported member", "simulator.TestRaceOwnerIsExpelledBeforeItsReport",
 		skipStatement("protocol/ownership/rebuild.go", "d.unlistedOwners = append(d.unlistedOwners, member)"),
 	},
 	{
@@ -141,6 +149,10 @@ var ownerLogMutations = []mutation{
 	{
 		"L13 a barrier ignores sealed logs", "simulator.TestScanWaitsForLoggedWrite",
 		forceFalse("protocol/ownerlog/barrier.go", "!b.replies[log.ID.Owner].IsReached"),
+	},
+	{
+		"L13 a barrier without logs ignores the next voters", "ownerlog.TestRaceBarrierWithoutLogsReachesOnlyFormerVoters",
+		forceTrue("protocol/ownerlog/barrier.go", "len(witnesses.Next) == 0"),
 	},
 	{
 		"L13 a repetition passes a barrier", "simulator.TestScanWaitsForLoggedWrite",

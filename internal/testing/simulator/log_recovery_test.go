@@ -132,6 +132,7 @@ func TestRaceReplacedProcessRejoins(t *testing.T) {
 		resume()
 		finishRead := s.startBlockedRead()
 		require.True(t, replaced.process.core.HasLease())
+		require.Equal(t, len(s.holders), s.countBlockedLogs())
 		s.startNode(s.owner)
 		finishRead()
 	})
@@ -204,15 +205,6 @@ func TestGrantWaitsForTail(t *testing.T) {
 			s.awaitExpulsion(s.owner)
 			s.cutPower(s.getHome(s.key))
 		},
-		"expulsion during a rebuild": func(s *logScript) {
-			home, reports := s.getHome(s.key), s.holdMessages("ownership.report")
-			s.cutPower(home)
-			s.awaitExpulsion(home)
-			s.cutPower(s.holders...)
-			s.awaitExpulsion(s.owner)
-			s.runFor(s.lease)
-			s.releaseMessages(reports)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			chosen := newLogSettings()
@@ -226,6 +218,27 @@ func TestGrantWaitsForTail(t *testing.T) {
 			})
 		})
 	}
+}
+
+// L10: the directory never lists the key, and the log is sealed after the home term began.
+func TestRaceOwnerIsExpelledBeforeItsReport(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		// The next home is in the older group, which must therefore survive.
+		s.holders, s.successors, s.owner = s.successors, s.holders, s.successors[0]
+		s.writeDirtyRecord()
+		formerHome, reports := s.getHome(s.key), s.holdMessages("ownership.report")
+		s.cutPower(formerHome)
+		s.awaitExpulsion(formerHome)
+		term := s.getPartition(s.key).HomeTerm
+		s.cutPower(s.holders...)
+		s.awaitExpulsion(s.owner)
+		s.runFor(s.lease)
+		s.releaseMessages(reports)
+		finishRead := s.startBlockedRead()
+		require.Equal(t, term, s.getPartition(s.key).HomeTerm)
+		s.startNodes()
+		finishRead()
+	})
 }
 
 // L9 and L10: the new home learns of the key only from a loader, which never commits.

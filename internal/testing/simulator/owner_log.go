@@ -17,6 +17,16 @@ func (p *process) sendLogBatch() {
 	p.cluster.appends.recordAppends(p)
 }
 
+// sendOverdueLogBatch gives a batch whose timer is late, as after a pause, a step of its own.
+// The rules would otherwise take it for an effect of the next step's input.
+func (p *process) sendOverdueLogBatch() {
+	if p.isBatchTimerArmed {
+		if p.sendLogBatch(); len(p.step.sent) > 0 {
+			p.finishStep()
+		}
+	}
+}
+
 // startHolderWrite makes a write durable some time before the process learns of it, so a
 // crash can keep a write that was not acknowledged. So can a failure.
 func (p *process) startHolderWrite() {

@@ -183,7 +183,7 @@ func TestRaceWriteCommitsDuringFlush(t *testing.T) {
 	})
 }
 
-// L4: a flush becomes due while a direct delete is unanswered. It could arrive after the purge.
+// L4: a transfer makes a flush urgent while a direct delete is unanswered. It could arrive after the purge.
 func TestRaceFlushFollowsDirectDelete(t *testing.T) {
 	runLogScript(t, newPurgingLogSettings(), func(s *logScript) {
 		s.incrementValue(s.owner)
@@ -192,11 +192,13 @@ func TestRaceFlushFollowsDirectDelete(t *testing.T) {
 		resumeReplies := s.dropMessagesTo(replication.KindWriteReply, s.owner)
 		deletion := s.startOperation(s.owner, &operation{key: s.key, action: actionDelete})
 		s.runFor(s.settings.config.OwnerLog.FlushInterval)
-		s.owner.process.runStep(func() { s.owner.process.core.Drain(0) })
-		s.runFor(3 * s.lease)
+		acquire := s.startOperation(s.successors[0], &operation{key: s.key, action: actionAcquire})
+		s.runFor(s.settings.config.Ownership.HandoverTimeout + s.lease)
 		resumeReplies()
 		resumeAppends()
 		require.NoError(t, s.awaitResult(deletion))
+		require.NoError(t, s.awaitResult(acquire))
+		s.execute(s.successors[0].process, &operation{key: s.key, action: actionRelease, token: acquire.operation.result.token})
 		s.await("the purge", s.isPurged)
 		s.requireValue(0)
 	})

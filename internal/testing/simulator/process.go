@@ -144,6 +144,7 @@ func (p *process) runStep(step func()) {
 	case p.paused.depth > 0:
 		p.paused.steps = append(p.paused.steps, func() { p.runStep(step) })
 	default:
+		p.sendOverdueLogBatch()
 		step()
 		if !p.isDead {
 			p.sendLogBatch()

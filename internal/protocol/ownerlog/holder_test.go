@@ -1,0 +1,82 @@
+package ownerlog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// holderNode runs a Holder on a file in memory, and queues the messages that it sends.
+type holderNode struct {
+	*Holder
+	file [][]byte
+	sent []sentMessage
+}
+
+type sentMessage struct {
+	to      clustermap.Incarnation
+	message wire.Message
+}
+
+func (*holderNode) Now() clock.Instant { return clock.Instant{} }
+
+func (n *holderNode) Send(to clustermap.Incarnation, _ wire.Lane, message wire.Message) {
+	n.sent = append(n.sent, sentMessage{to, message})
+}
+
+func (n *holderNode) start(t *testing.T, name string) {
+	var err error
+	n.Holder, err = NewHolder(DefaultConfig(), name, n, n.file)
+	require.NoError(t, err)
+}
+
+// installEverywhere gives current to its members, and delivers their messages until none is left.
+func installEverywhere(nodes map[string]*holderNode, current *clustermap.Map) {
+	for _, member := range current.Members {
+		nodes[member.Name].sent = nil
+		nodes[member.Name].InstallMap(current, member.Incarnation)
+	}
+	for isBusy := true; isBusy; {
+		isBusy = false
+		for _, member := range current.Members {
+			for sender := nodes[member.Name]; len(sender.sent) > 0; sender.sent, isBusy = sender.sent[1:], true {
+				nodes[current.FindMember(sender.sent[0].to).Name].Receive(member.Incarnation, sender.sent[0].message)
+			}
+		}
+	}
+}
+
+// L8: one zone loses power before its holders have synced a batch, and the third holder is paused.
+func TestMemoryDurabilityMergesCopiesOfTwoZones(t *testing.T) {
+	log, batch := clustermap.Log{ID: clustermap.LogID{Owner: 1}}, Batch{Position: 1, Payload: "entries"}
+	current, nodes := &clustermap.Map{Settings: clustermap.Settings{MemoryDurability: true, LogEpoch: 1}}, map[string]*holderNode{}
+	for index, name := range []string{"a1", "a2", "b1"} {
+		replica := clustermap.Replica{Incarnation: clustermap.Incarnation(index + 1), Name: name, Zone: name[:1]}
+		log.Holders = append(log.Holders, clustermap.LogHolder{Replica: replica, Process: replica.Incarnation})
+		current.Members, nodes[name] = append(current.Members, clustermap.Member{Incarnation: replica.Incarnation, Name: name}), new(holderNode)
+		nodes[name].start(t, name)
+	}
+	current.Logs = []clustermap.Log{log}
+	installEverywhere(nodes, current)
+	for _, n := range nodes {
+		n.file = append(n.file, slices.Clone(n.TakeWrite().Data))
+		n.FinishWrite(nil)
+		n.Receive(log.ID.Owner, &Append{Log: log.ID, Start: 1, Batch: batch})
+		require.Len(t, n.sent, 1, "the acknowledgement")
+	}
+
+	nodes["a1"].start(t, "a1")
+	nodes["a2"].start(t, "a2")
+	current.Members = []clustermap.Member{{Incarnation: 4, Name: "a1"}, {Incarnation: 5, Name: "a2"}}
+	installEverywhere(nodes, current)
+	require.Empty(t, nodes["a1"].GetStatus().Tails)
+
+	current.Members = append(current.Members, clustermap.Member{Incarnation: 6, Process: 3, Name: "b1"})
+	installEverywhere(nodes, current)
+	require.Equal(t, []Tail{{log.ID, []Batch{batch}}}, nodes["a1"].GetStatus().Tails)
+}
