@@ -16,10 +16,10 @@ import (
 type commandKind uint8
 
 const (
-	noCommand     commandKind = iota // Raft's empty entry, or a change of coordinators
-	markerCommand                    // no body (M6)
-	mapCommand                       // MapChange
-	timeCommand                      // Time (T6)
+	noCommand         commandKind = iota // Raft's empty entry, or a change of coordinators
+	checkpointCommand                    // no body (M6)
+	mapCommand                           // MapChange
+	timeCommand                          // Time (T6)
 )
 
 // command is the data of a normal Raft entry.
@@ -31,7 +31,7 @@ type command struct {
 
 func (o *command) Code(c *wire.Codec) {
 	switch wire.Uint(c, &o.Kind); o.Kind {
-	case markerCommand:
+	case checkpointCommand:
 	case mapCommand:
 		o.MapChange.Code(c)
 	case timeCommand:

@@ -11,8 +11,8 @@ import (
 const (
 	// bootstrapID is the Raft ID of the node that creates a cluster.
 	bootstrapID = 1
-	// firstMarkerIndex is the index and the term of a cluster's first registry.
-	firstMarkerIndex = 1
+	// firstCheckpointIndex is the index and the term of a cluster's first registry.
+	firstCheckpointIndex = 1
 )
 
 // CreateCluster writes the state of a new cluster to log, which must be empty
@@ -67,7 +67,7 @@ func newBootstrapState(config *Config, settings clustermap.Settings, coordinator
 			raftVoters = append(raftVoters, clustermap.Coordinator{ID: bootstrapID + uint64(len(raftVoters)), Name: name, IsRaftVoter: true})
 		}
 	}
-	first := registry{Index: firstMarkerIndex, Term: firstMarkerIndex, LastID: raftVoters[len(raftVoters)-1].ID, Coordinators: raftVoters}
+	first := registry{Index: firstCheckpointIndex, Term: firstCheckpointIndex, LastID: raftVoters[len(raftVoters)-1].ID, Coordinators: raftVoters}
 	settings.FormatVersion, settings.Inherited = config.MaxFormatVersion, config.Limits
 	settings.Inherited.LeaseDuration = config.LeaseDuration
 	return &replicatedState{
@@ -92,7 +92,7 @@ func encodeBootstrapRecords(state *replicatedState) [][]byte {
 // two first registries neither is newer, so only the operator can choose (M7).
 func (c *coordinator) checkCreation(shown *registry) {
 	own := &c.layer.discovery.registry
-	if c.recovery == nil || own.Index != firstMarkerIndex || shown.Index != firstMarkerIndex {
+	if c.recovery == nil || own.Index != firstCheckpointIndex || shown.Index != firstCheckpointIndex {
 		return
 	}
 	if ownNames, shownNames := own.Coordinators.listNames(), shown.Coordinators.listNames(); !slices.Equal(ownNames, shownNames) {

@@ -25,7 +25,7 @@ type (
 type LogSummary struct {
 	Term, Vote, Commit  uint64
 	LastIndex, LastTerm uint64
-	// RaftVoters has those of the last committed marker, and those of the last entry.
+	// RaftVoters has those of the last committed checkpoint, and those of the last entry.
 	RaftVoters [2][]clustermap.Coordinator
 	// Start is the coordinator's own start number. It is zero in a report.
 	Start Start

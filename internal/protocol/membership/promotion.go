@@ -81,13 +81,13 @@ func (d *leader) transferLeadership() bool {
 	return true
 }
 
-// proposeCoordinatorChange proposes the marker of the last change, or else the
+// proposeCoordinatorChange proposes the checkpoint of the last change, or else the
 // next change (M6). A dropped proposal is decided again later.
 func (d *leader) proposeCoordinatorChange() {
 	l, c := d.layer, d.coordinator
 	set := &c.state.Coordinators
-	if set.NeedsMarker {
-		d.propose(&command{Kind: markerCommand})
+	if set.NeedsCheckpoint {
+		d.propose(&command{Kind: checkpointCommand})
 		return
 	}
 	if l.now.Monotonic < d.nextReviewAt {
@@ -99,7 +99,7 @@ func (d *leader) proposeCoordinatorChange() {
 		d.nextReviewAt = l.now.Monotonic + time.Duration(len(d.getMap().Members))*l.config.EpochIntervalPerMember
 		return
 	}
-	change.MarkerIndex = set.Marked.Index
+	change.CheckpointIndex = set.Marked.Index
 	l.logger.Info("changing coordinators", "name", change.Coordinator.Name, "raft_id", change.Coordinator.ID,
 		"is_voter", change.Coordinator.IsRaftVoter, "remove", change.Remove)
 	_ = c.node.ProposeConfChange(change.toConfChange(d.getMap().GetFormatVersion()))

@@ -179,7 +179,7 @@ func TestRaceAppendFromFormerStartArrivesLate(t *testing.T) {
 
 // M6: the leader's log ends with a removal that shrinks the configuration. The
 // restarted coordinator must hear from a read quorum of the previous one too,
-// because until the marker commits a leader may still commit under it.
+// because until the checkpoint commits a leader may still commit under it.
 func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitUntilPlacedAndStable()
@@ -188,7 +188,7 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 
 	// The other follower gets the removal of the leader, but not what follows it.
 	removal := &coordinatorChange{
-		MarkerIndex: leading.state.Coordinators.Marked.Index, Remove: true,
+		CheckpointIndex: leading.state.Coordinators.Marked.Index, Remove: true,
 		Coordinator: *leading.state.Coordinators.Current.findByID(leading.identity.ID),
 	}
 	c.shouldDrop = func(sent *packet) bool { return c.isRaftMessage(sent, raftpb.MsgAppResp) }
@@ -217,16 +217,16 @@ func TestRaceOldDiskWhileLeaderUsesPreviousConfiguration(t *testing.T) {
 }
 
 // M6: a committed removal is not enough to drop the previous configuration.
-func TestRecoveryCoversConfigurationsSinceLastCommittedMarker(t *testing.T) {
+func TestRecoveryCoversConfigurationsSinceLastCommittedCheckpoint(t *testing.T) {
 	raftVoters := coordinatorList{{ID: 1, IsRaftVoter: true}, {ID: 2, IsRaftVoter: true}, {ID: 3, IsRaftVoter: true}}
 	config := DefaultConfig()
 	state := newBootstrapState(&config, clustermap.Settings{PartitionCount: 1}, nil)
 	state.Coordinators = coordinatorSet{Marked: registry{Index: 1, Term: 1, LastID: 3, Coordinators: raftVoters}, Current: raftVoters}
-	removal, err := proto.Marshal((&coordinatorChange{MarkerIndex: 1, Coordinator: raftVoters[2], Remove: true}).toConfChange(wire.Version))
+	removal, err := proto.Marshal((&coordinatorChange{CheckpointIndex: 1, Coordinator: raftVoters[2], Remove: true}).toConfChange(wire.Version))
 	require.NoError(t, err)
 	log := &raftLog{SnapshotIndex: 1, SnapshotTerm: 1, Snapshot: state.encodeSnapshot(), Entries: []*raftpb.Entry{
 		{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
-		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(markerCommand)}},
+		{Index: new(uint64(3)), Term: new(uint64(1)), Data: []byte{byte(checkpointCommand)}},
 	}}
 	for log.Commit = 1; log.Commit <= 3; log.Commit++ {
 		configurations := listConfigurations(log)

@@ -62,7 +62,7 @@ func (c *coordinator) tickRecovery() {
 		return
 	}
 	// Reports that predate the registry can never suffice, so they are requested again.
-	if _, hasMarker := c.selectLog(); !hasMarker {
+	if _, hasCheckpoint := c.selectLog(); !hasCheckpoint {
 		clear(r.reports)
 	}
 	recipients := slices.Concat(append(configurations, l.discovery.registry.Coordinators)...)
@@ -109,9 +109,9 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 }
 
 // selectLog returns the highest log, with the highest commit index and term that
-// the reports prove (M6, step 5). The registry proves that its marker is
-// committed; hasMarker is false if the log lacks it, and so cannot be the highest.
-func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
+// the reports prove (M6, step 5). The registry proves that its checkpoint is
+// committed; hasCheckpoint is false if the log lacks it, and so cannot be the highest.
+func (c *coordinator) selectLog() (selected raftLog, hasCheckpoint bool) {
 	logsByID := maps.Clone(c.recovery.reports)
 	logsByID[c.identity.ID] = &c.log
 	// The bootstrap node's log comes last and so loses ties: after a second creation, its
@@ -130,12 +130,12 @@ func (c *coordinator) selectLog() (selected raftLog, hasMarker bool) {
 		selected.Term = max(selected.Term, log.Term)
 	}
 	known := &c.layer.discovery.registry
-	hasMarker = selected.raiseCommit(known.Index, known.Term)
-	return selected, hasMarker
+	hasCheckpoint = selected.raiseCommit(known.Index, known.Term)
+	return selected, hasCheckpoint
 }
 
 // listConfigurations returns every configuration of a valid, non-empty log from
-// its last committed marker onward, pending ones included.
+// its last committed checkpoint onward, pending ones included.
 func listConfigurations(log *raftLog) []coordinatorList {
 	set := mustDecodeState(log.Snapshot).Coordinators
 	committedCount := log.Commit - log.SnapshotIndex

@@ -24,30 +24,30 @@ func makeLog(commit uint64, terms ...uint64) *raftLog {
 func TestRecoverySelectsLogByTermAndRaisesCommit(t *testing.T) {
 	longest, newest := makeLog(2, 1, 1, 1, 1), makeLog(1, 1, 1, 2)
 	c := &coordinator{layer: new(Layer), recovery: &recovery{reports: map[uint64]*raftLog{1: longest, 2: newest}}}
-	selected, hasMarker := c.selectLog()
-	require.True(t, hasMarker)
+	selected, hasCheckpoint := c.selectLog()
+	require.True(t, hasCheckpoint)
 	require.Equal(t, newest.Entries, selected.Entries)
 	require.Equal(t, longest.Commit, selected.Commit)
 
 	c.layer.discovery.registry = registry{Index: 3, Term: 3}
-	selected, hasMarker = c.selectLog()
-	require.False(t, hasMarker, "another entry has committed at index 3")
+	selected, hasCheckpoint = c.selectLog()
+	require.False(t, hasCheckpoint, "another entry has committed at index 3")
 	require.Equal(t, longest.Commit, selected.Commit)
 }
 
 // M6 and M1.
-func TestCoordinatorChangeNeedsCurrentMarker(t *testing.T) {
+func TestCoordinatorChangeNeedsCurrentCheckpoint(t *testing.T) {
 	raftVoters := coordinatorList{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	set := coordinatorSet{Marked: registry{Index: 1, LastID: 4, Coordinators: raftVoters}, Current: raftVoters}
-	applyRemoval := func(id, markerIndex uint64) bool {
-		data, err := proto.Marshal((&coordinatorChange{MarkerIndex: markerIndex, Coordinator: clustermap.Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
+	applyRemoval := func(id, checkpointIndex uint64) bool {
+		data, err := proto.Marshal((&coordinatorChange{CheckpointIndex: checkpointIndex, Coordinator: clustermap.Coordinator{ID: id}, Remove: true}).toConfChange(wire.Version))
 		require.NoError(t, err)
 		return set.applyEntry(mustDecodeEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}))
 	}
 	require.True(t, applyRemoval(4, 1))
-	require.False(t, applyRemoval(3, 1), "the first change has no marker yet")
-	set.applyEntry(&decodedEntry{index: 4, command: command{Kind: markerCommand}})
-	require.False(t, applyRemoval(3, 1), "the change was decided on an earlier marker")
+	require.False(t, applyRemoval(3, 1), "the first change has no checkpoint yet")
+	set.applyEntry(&decodedEntry{index: 4, command: command{Kind: checkpointCommand}})
+	require.False(t, applyRemoval(3, 1), "the change was decided on an earlier checkpoint")
 	require.True(t, applyRemoval(3, 4))
 }
 

@@ -38,10 +38,10 @@ func findFunc[T any](elements []T, matches func(T) bool) *T {
 	return nil
 }
 
-// registry lists the coordinators as of a committed marker (M6).
+// registry lists the coordinators as of a committed checkpoint (M6).
 // Every node stores the newest one that it has seen.
 type registry struct {
-	// Index and Term identify the marker in the Raft log.
+	// Index and Term identify the checkpoint in the Raft log.
 	Index, Term uint64
 	// LastID is the highest Raft ID ever assigned.
 	LastID       uint64
@@ -70,14 +70,14 @@ func (d *registry) permitsID(id uint64, name string) bool {
 
 // coordinatorChange adds, replaces or removes one coordinator.
 type coordinatorChange struct {
-	// MarkerIndex is the marker on which the change was decided (M1).
-	MarkerIndex uint64
-	Coordinator clustermap.Coordinator
-	Remove      bool
+	// CheckpointIndex is the checkpoint on which the change was decided (M1).
+	CheckpointIndex uint64
+	Coordinator     clustermap.Coordinator
+	Remove          bool
 }
 
 func (o *coordinatorChange) Code(c *wire.Codec) {
-	wire.Uint(c, &o.MarkerIndex)
+	wire.Uint(c, &o.CheckpointIndex)
 	o.Coordinator.Code(c)
 	wire.Bool(c, &o.Remove)
 }
@@ -96,30 +96,30 @@ func (o *coordinatorChange) toConfChange(version uint32) *raftpb.ConfChange {
 // coordinatorSet is the part of the replicated state that lists the coordinators.
 type coordinatorSet struct {
 	Marked registry
-	// Current differs from Marked by one change while NeedsMarker is set.
-	Current     coordinatorList
-	NeedsMarker bool
+	// Current differs from Marked by one change while NeedsCheckpoint is set.
+	Current         coordinatorList
+	NeedsCheckpoint bool
 }
 
 func (s *coordinatorSet) Code(c *wire.Codec) {
 	s.Marked.Code(c)
 	wire.Slice(c, (*[]clustermap.Coordinator)(&s.Current), wire.Struct)
-	wire.Bool(c, &s.NeedsMarker)
+	wire.Bool(c, &s.NeedsCheckpoint)
 }
 
-// applyEntry applies entry if it is a marker or a coordinator change. It reports
+// applyEntry applies entry if it is a checkpoint or a coordinator change. It reports
 // whether a change took effect.
 func (s *coordinatorSet) applyEntry(entry *decodedEntry) bool {
-	if entry.Kind == markerCommand && s.NeedsMarker {
+	if entry.Kind == checkpointCommand && s.NeedsCheckpoint {
 		lastID := max(s.Marked.LastID, s.Current[len(s.Current)-1].ID)
 		s.Marked = registry{Index: entry.index, Term: entry.term, LastID: lastID, Coordinators: s.Current}
-		s.NeedsMarker = false
+		s.NeedsCheckpoint = false
 	}
 	change := &entry.coordinatorChange
-	if entry.confChange == nil || change.MarkerIndex != s.Marked.Index || s.NeedsMarker {
+	if entry.confChange == nil || change.CheckpointIndex != s.Marked.Index || s.NeedsCheckpoint {
 		return false
 	}
-	s.Current, s.NeedsMarker = slices.Clone(s.Current), true
+	s.Current, s.NeedsCheckpoint = slices.Clone(s.Current), true
 	switch existing := s.Current.findByID(change.Coordinator.ID); {
 	case change.Remove:
 		s.Current = slices.DeleteFunc(s.Current, func(entry clustermap.Coordinator) bool { return entry.ID == change.Coordinator.ID })

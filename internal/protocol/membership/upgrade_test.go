@@ -17,7 +17,7 @@ func TestCoordinatorStopsAtEntryThatItCannotApply(t *testing.T) {
 		"command kind 99 is unknown": func(c *coordinator) error { return c.node.Propose([]byte{0, wire.Version, 99}) },
 		"truncated":                  func(c *coordinator) error { return c.node.Propose([]byte{0, wire.Version, byte(mapCommand)}) },
 		"upgrade roamkv": func(c *coordinator) error {
-			return c.node.Propose(wire.EncodeVersioned(wire.Version+1, &command{Kind: markerCommand}))
+			return c.node.Propose(wire.EncodeVersioned(wire.Version+1, &command{Kind: checkpointCommand}))
 		},
 		"malformed encoding": func(c *coordinator) error {
 			return c.node.ProposeConfChange(&raftpb.ConfChange{NodeId: new(uint64(9)), Context: []byte{1}})

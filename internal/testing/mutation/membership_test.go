@@ -142,7 +142,7 @@ var membershipMutations = []mutation{
 		replaceText("protocol/membership/recovery.go", "range configurations {", "range configurations[len(configurations)-1:] {"),
 	},
 	{
-		"M6 recovery ignores the configuration at the marker", "membership.TestRecoveryCoversConfigurationsSinceLastCommittedMarker",
+		"M6 recovery ignores the configuration at the checkpoint", "membership.TestRecoveryCoversConfigurationsSinceLastCommittedCheckpoint",
 		replaceText("protocol/membership/recovery.go", "{set.Marked.Coordinators, set.Current}", "{set.Current}"),
 	},
 	{
@@ -174,16 +174,16 @@ var membershipMutations = []mutation{
 		forceFalse("protocol/membership/raft_log.go", "r.getTerm(index) != term"),
 	},
 	{
-		"M6 a change of coordinators does not wait for the marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
-		replaceText("protocol/membership/registry.go", "|| s.NeedsMarker {", "{"),
+		"M6 a change of coordinators does not wait for the checkpoint", "membership.TestCoordinatorChangeNeedsCurrentCheckpoint",
+		replaceText("protocol/membership/registry.go", "|| s.NeedsCheckpoint {", "{"),
 	},
 	{
-		"M6 a change of coordinators applies to any marker", "membership.TestCoordinatorChangeNeedsCurrentMarker",
-		forceFalse("protocol/membership/registry.go", "change.MarkerIndex != s.Marked.Index"),
+		"M6 a change of coordinators applies to any checkpoint", "membership.TestCoordinatorChangeNeedsCurrentCheckpoint",
+		forceFalse("protocol/membership/registry.go", "change.CheckpointIndex != s.Marked.Index"),
 	},
 	{
 		"M6 recovery keeps reports that precede its directory", "membership.TestRecoveryRequestsReportsThatPrecedeItsRegistryAgain",
-		replaceText("protocol/membership/recovery.go", "c.selectLog(); !hasMarker", "c.selectLog(); false && !hasMarker"),
+		replaceText("protocol/membership/recovery.go", "c.selectLog(); !hasCheckpoint", "c.selectLog(); false && !hasCheckpoint"),
 	},
 	{
 		"M6 a wiped coordinator skips recovery", "membership.TestWipedCoordinatorDoesNotSkipRecovery",
