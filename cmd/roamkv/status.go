@@ -94,6 +94,9 @@ func addSummary(rows table, overview *admin.Overview) {
 		if voters := slices.DeleteFunc(slices.Clone(status.Nodes), func(member admin.Member) bool { return member.Replicas == 0 }); len(voters) < len(status.Nodes) {
 			rows.addRow("Voters:", fmt.Sprintf("%d of the nodes store copies", len(voters)))
 		}
+		if health.Logs > 0 {
+			rows.addRow("Owner logs:", fmt.Sprintf("%d (%d of failed nodes, %d blocked)", health.Logs, health.SealedLogs, health.BlockedLogs))
+		}
 		rows.addRow("Records:", fmt.Sprintf("about %d (%s on all disks), %d in memory (%s), %d with handles",
 			totals.Records, humanize.IBytes(uint64(totals.DiskBytes)), totals.OwnedRecords, humanize.IBytes(uint64(totals.OwnedBytes)), totals.Handles))
 		rows.addRow("Per second:", fmt.Sprintf("%.0f operations, %.0f commits, %.0f moves, %.0f failures",

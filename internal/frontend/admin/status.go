@@ -88,6 +88,8 @@ type Member struct {
 	// Homes and Replicas count the partitions of which it is the home and a voter.
 	Homes    int `json:"homes"`
 	Replicas int `json:"replicas"`
+	// LogHolders names the nodes on which its writes commit, if it has an owner log.
+	LogHolders []string `json:"log_holders,omitempty"`
 	// ClockOffsetSeconds is its wall clock minus cluster time. Only the 32 largest
 	// offsets of at least 0.1 s are present.
 	ClockOffsetSeconds float64 `json:"clock_offset_s,omitempty"`
@@ -197,7 +199,8 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
 	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to other nodes", health.ReconfiguringPartitions)
-	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions == 0, "", "a draining node still stores copies")
+	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0, "", "a draining node still stores copies")
+	addProblem(health.SealedLogs > health.BlockedLogs, "", "scans and backups wait for the recovery of %d owner logs of failed nodes", health.SealedLogs-health.BlockedLogs)
 	return problems
 }
 
@@ -231,10 +234,22 @@ func listMembers(current *clustermap.Map, coordinators []clustermap.Coordinator)
 			Demotion:      member.Demotion.String(),
 			Homes:         homes[member.Incarnation],
 			Replicas:      replicas[member.Incarnation],
+			LogHolders:    listLogHolders(current, member.Incarnation),
 		}
 	}
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(monitor.CompareNames(a.Zone, b.Zone), monitor.CompareNames(a.Name, b.Name))
 	})
 	return members
+}
+
+func listLogHolders(current *clustermap.Map, owner clustermap.Incarnation) (names []string) {
+	for _, log := range current.ListLogs(owner) {
+		for _, holder := range log.Holders {
+			if !log.IsClosed {
+				names = append(names, holder.Name)
+			}
+		}
+	}
+	return names
 }
