@@ -105,6 +105,9 @@ func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
 }
 
 func (c *cluster) runRound(script func(*cluster)) {
+	if c.options.binaryDirectory == loggingBinaryDirectory {
+		c.waitUntilLogging()
+	}
 	c.startLoad()
 	c.waitForProgress()
 	script(c)

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -110,21 +111,14 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 			opened := owner.openSession(newKey("targeted"))
 			locations[opened] = c.locateKey(opened.key)
 		}
-		// Between the two kills, a majority would remove dead[0] upon its exit notice (M13).
-		c.network.setLinks(dead[1:], coordinators[2:], linkDropping)
-		dead[0].kill()
-		dead[1].kill()
-		c.network.healLinks()
-		time.Sleep(faultDuration)
-		// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
-		if !slices.Equal(owner.getStatus().Nodes, before.Nodes) {
-			c.requireUnlessStalled(false, "the members and their roles do not change, so the records' locations are known", dead...)
+		if !c.killCoordinators(before, dead) {
 			return
 		}
 
+		hasLog := c.hasRunningHolders(before, owner)
 		var probes sync.WaitGroup
 		for opened, located := range locations {
-			probes.Go(func() { probeWithoutCoordinators(opened, located, requester) })
+			probes.Go(func() { probeWithoutCoordinators(opened, located, requester, hasLog) })
 		}
 		probes.Wait()
 		require.NotEqual(t, admin.StateHealthy, owner.getStatus().State)
@@ -136,9 +130,25 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 	})
 }
 
-// probeWithoutCoordinators requires reads and writes to work if and only if a
-// write quorum is alive, and a move if the home is too.
-func probeWithoutCoordinators(opened session, located location, requester *node) {
+// killCoordinators kills dead, a majority, and reports whether the members and their roles are still those of before.
+func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchanged bool) {
+	// Between the kills, a majority would remove dead[0] upon its exit notice (M13).
+	c.network.setLinks(dead[1:], excludeNodes(c.listCoordinators(before), dead...), linkDropping)
+	for _, n := range dead {
+		n.kill()
+	}
+	c.network.healLinks()
+	time.Sleep(faultDuration)
+	// The epoch may rise, because a periodic repair (R9) reconfigures partitions without moving them.
+	isUnchanged = reflect.DeepEqual(c.pickNode().getStatus().Nodes, before.Nodes)
+	c.requireUnlessStalled(isUnchanged, "the members and their roles do not change, so the records' locations are known", dead...)
+	return isUnchanged
+}
+
+// probeWithoutCoordinators requires reads and writes to work if and only if a write quorum
+// is alive, and a move if the home is too. If all holders of the owner's log are alive, a
+// write needs no voter, and a read may share its batch.
+func probeWithoutCoordinators(opened session, located location, requester *node, hasLog bool) {
 	hasQuorum := len(slices.DeleteFunc(slices.Clone(located.voters), func(n *node) bool { return !n.isRunning() })) >= 2
 	checkCall := func(n *node, request call.Request, isPossible bool) {
 		execute := n.execute
@@ -149,7 +159,9 @@ func probeWithoutCoordinators(opened session, located location, requester *node)
 			n.cluster.t.Errorf("%+v on %s returned %+v, with home %s and voters %v", request, n, reply, located.home, located.voters)
 		}
 	}
-	checkCall(opened.node, opened.newRequest(call.Get), hasQuorum)
-	checkCall(opened.node, opened.newRequest(call.Increment), hasQuorum)
+	if hasQuorum || !hasLog {
+		checkCall(opened.node, opened.newRequest(call.Get), hasQuorum)
+	}
+	checkCall(opened.node, opened.newRequest(call.Increment), hasQuorum || hasLog)
 	checkCall(requester, call.Request{Action: call.Acquire, Key: opened.key}, hasQuorum && located.home.isRunning())
 }

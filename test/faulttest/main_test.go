@@ -7,12 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
@@ -20,10 +20,12 @@ import (
 var (
 	raceNodes     = flag.Bool("race-nodes", false, "build the nodes with the race detector")
 	prefersMemory = flag.Bool("memory", false, "use memory durability in the scenarios that name no durability")
+	prefersLogs   = flag.Bool("logs", false, "commit in owner logs in every scenario")
 )
 
-// binaryDirectory holds the executables roamkv and embeddednode.
-var binaryDirectory string
+// binaryDirectory holds the executables roamkv and embeddednode. Those in
+// loggingBinaryDirectory have owner logs from logHolderCount members.
+var binaryDirectory, loggingBinaryDirectory string
 
 func TestMain(m *testing.M) {
 	flag.Parse()
@@ -52,11 +54,17 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	if testing.Short() {
 		return m.Run(), nil
 	}
-	if binaryDirectory, err = os.MkdirTemp("", "roamkv-faulttest-bin"); err != nil {
+	if loggingBinaryDirectory, err = os.MkdirTemp("", "roamkv-faulttest-bin"); err != nil {
 		return 0, err
 	}
-	defer os.RemoveAll(binaryDirectory)
-	if err := buildBinaries(binaryDirectory); err != nil {
+	defer os.RemoveAll(loggingBinaryDirectory)
+	var builds errgroup.Group
+	builds.Go(func() error { return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount)) })
+	if binaryDirectory = loggingBinaryDirectory; !*prefersLogs {
+		binaryDirectory = filepath.Join(loggingBinaryDirectory, "unpatched")
+		builds.Go(func() error { return buildBinaries(binaryDirectory) })
+	}
+	if err := builds.Wait(); err != nil {
 		return 0, err
 	}
 	if err := startStallProbe(binaryDirectory); err != nil {
@@ -65,23 +73,30 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	return m.Run(), nil
 }
 
-func buildBinaries(outputDirectory string, extraFlags ...string) error {
-	arguments := []string{"build", "-race=" + strconv.FormatBool(*raceNodes), "-o", outputDirectory}
-	build := exec.Command("go", slices.Concat(arguments, extraFlags, []string{"github.com/roamkv/roamkv/cmd/roamkv", "./embeddednode"})...)
+func buildBinaries(outputDirectory string, patches ...mutation.Patch) error {
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return err
+	}
+	rootDirectory, err := filepath.Abs("../../internal")
+	if err != nil {
+		return err
+	}
+	overlayPath, err := mutation.WriteOverlay(rootDirectory, outputDirectory, patches)
+	if err != nil {
+		return err
+	}
+	build := exec.Command("go", "build", "-race="+strconv.FormatBool(*raceNodes), "-overlay", overlayPath, "-o", outputDirectory,
+		"github.com/roamkv/roamkv/cmd/roamkv", "./embeddednode")
 	build.Stdout, build.Stderr = os.Stdout, os.Stderr
 	return build.Run()
 }
 
 // buildPatchedBinaries returns a value for clusterOptions.binaryDirectory.
-func buildPatchedBinaries(t *testing.T, patches []mutation.Patch) (outputDirectory string) {
+func buildPatchedBinaries(t *testing.T, patches ...mutation.Patch) (outputDirectory string) {
 	if testing.Short() {
 		t.Skip("the fault suite does not run with -short")
 	}
-	rootDirectory, err := filepath.Abs("../../internal")
-	require.NoError(t, err)
-	overlayPath, err := mutation.WriteOverlay(rootDirectory, t.TempDir(), patches)
-	require.NoError(t, err)
 	outputDirectory = t.TempDir()
-	require.NoError(t, buildBinaries(outputDirectory, "-overlay", overlayPath))
+	require.NoError(t, buildBinaries(outputDirectory, patches...))
 	return outputDirectory
 }

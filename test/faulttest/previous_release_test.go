@@ -23,44 +23,56 @@ import (
 // M12, with the real code of both releases. Much of the time is the minute before the format rises.
 func TestRollFromPreviousRelease(t *testing.T) {
 	previousDirectory := buildPreviousRelease(t)
-	runScenario(t, clusterOptions{binaryDirectory: previousDirectory, timeout: retryWindow / 2}, func(c *cluster) {
-		c.history.hasPreviousRelease = true
-		u := startUpgrade(c)
-		// Each release gets nodes of both interfaces, and a coordinator.
-		first, last := c.nodes[:2], c.nodes[2:]
-		u.rollNodes(binaryDirectory, first...)
-		for _, n := range []*node{first[0], first[1], last[0], last[2], c.findLeader()} {
-			u.pauseNode(n)
-			u.crashNode(n)
-		}
+	t.Parallel()
+	for name, directory := range map[string]string{"without logs": binaryDirectory, "with logs": loggingBinaryDirectory} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, clusterOptions{binaryDirectory: previousDirectory, timeout: retryWindow / 2}, func(c *cluster) { c.rollFromPreviousRelease(directory) })
+		})
+	}
+}
 
-		// The previous release must read whatever this one has written so far, also after a crash.
-		u.rollNodes(previousDirectory, first[0])
-		first[1].binaryDirectory = previousDirectory
-		u.crashNode(first[1])
-		require.EqualValues(t, release.FormatVersion, c.waitUntilHealthy().FormatVersion)
+// rollFromPreviousRelease ends with the executables in directory on every node.
+func (c *cluster) rollFromPreviousRelease(directory string) {
+	t, previousDirectory := c.t, c.options.binaryDirectory
+	c.history.hasPreviousRelease = true
+	u := startUpgrade(c)
+	// Each release gets nodes of both interfaces, and a coordinator.
+	first, last := c.nodes[:2], c.nodes[2:]
+	u.rollNodes(directory, first...)
+	for _, n := range []*node{first[0], first[1], last[0], last[2], c.findLeader()} {
+		u.pauseNode(n)
+		u.crashNode(n)
+	}
 
-		u.rollNodes(binaryDirectory, slices.Concat(last, first)...)
-		c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version })
-		for _, n := range c.listOneNodeOfEachKind() {
-			u.pauseNode(n) // It resumes handles of the former format.
-		}
-		u.stopSessions()
-		for _, n := range c.nodes {
-			u.wills.requireHeldSessions(n)
-		}
+	// The previous release must read whatever this one has written so far, also after a crash.
+	u.rollNodes(previousDirectory, first[0])
+	first[1].binaryDirectory = previousDirectory
+	u.crashNode(first[1])
+	require.EqualValues(t, release.FormatVersion, c.waitUntilHealthy().FormatVersion)
 
-		// All logs now have entries of both formats.
-		c.killAll()
-		u.repairAll()
-		refused := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
-		refused.kill()
-		refused.requireRefusal(previousDirectory)
-		u.repairAll()
-		u.wills.requireEvents()
-		u.stopClients()
-		u.queue.requireAllEntries(c, c.listRedisNodes()[0])
-	})
+	u.rollNodes(directory, slices.Concat(last, first)...)
+	c.waitUntil("the format rises", func() bool { return c.waitUntilHealthy().FormatVersion == wire.Version })
+	if directory == loggingBinaryDirectory {
+		c.waitUntilLogging()
+	}
+	for _, n := range c.listOneNodeOfEachKind() {
+		u.pauseNode(n) // It resumes handles of the former format.
+	}
+	u.stopSessions()
+	for _, n := range c.nodes {
+		u.wills.requireHeldSessions(n)
+	}
+
+	// All logs now have entries of both formats.
+	c.killAll()
+	u.repairAll()
+	refused := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+	refused.kill()
+	refused.requireRefusal(previousDirectory)
+	u.repairAll()
+	u.wills.requireEvents()
+	u.stopClients()
+	u.queue.requireAllEntries(c, c.listRedisNodes()[0])
 }
 
 // buildPreviousRelease returns a value for clusterOptions.binaryDirectory.

@@ -229,10 +229,13 @@ func (n *node) wipeDisk() {
 	require.NoError(n.cluster.t, os.RemoveAll(n.getDataDirectory()))
 }
 
-// corruptDisk inverts one written byte in each file of one log, or of both.
+// corruptDisk inverts one written byte in each file of one log, or of several.
 func (n *node) corruptDisk() {
 	n.waitForExit()
 	logs := pickOne([][]string{{"replicas"}, {"control"}, {"replicas", "control"}})
+	if rand.IntN(2) == 0 {
+		logs = append(logs, "owner-logs")
+	}
 	n.cluster.logEvent("corrupt %q of %s", logs, n)
 	for _, name := range logs {
 		require.NoError(n.cluster.t, filepath.WalkDir(filepath.Join(n.getDataDirectory(), name), corruptFile))

@@ -58,8 +58,11 @@ func (c *cluster) repeatSteps(steps ...func(*redis.Client)) (stop func()) {
 
 // getRedisClient returns nil if the node is embedded or not connected.
 func (n *node) getRedisClient() *redis.Client {
+	if n.isEmbedded || !n.isRunning() {
+		return nil
+	}
 	established := n.process.Load().connection.Load()
-	if established == nil || n.isEmbedded || !n.isRunning() {
+	if established == nil {
 		return nil
 	}
 	return (*established).(redisConnection).Client

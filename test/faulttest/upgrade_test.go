@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,11 @@ func addField(path, followingStatement string) mutation.Patch {
 
 // M12. The timeout is long, as in TestRollingRestartWithDrain.
 func TestRollingUpgradeToNextFormat(t *testing.T) {
-	nextReleaseDirectory := buildPatchedBinaries(t, nextReleasePatches)
+	patches := slices.Clone(nextReleasePatches)
+	if *prefersLogs {
+		patches = append(patches, setMinLogMemberCount(logHolderCount))
+	}
+	nextReleaseDirectory := buildPatchedBinaries(t, patches...)
 	runScenario(t, clusterOptions{nodeCount: 4, timeout: retryWindow / 2}, func(c *cluster) {
 		rollNodes := func(directory string, nodes ...*node) {
 			c.options.binaryDirectory = directory

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/roamkv/roamkv"
+	internalnode "github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -52,6 +54,15 @@ func (s *Service) Execute(request call.Request, reply *call.Reply) error { //nol
 	if err != nil && !errors.Is(err, roamkv.ErrLocked) {
 		*reply = call.Reply{Outcome: classifyError(err), Error: err.Error()}
 	}
+	return nil
+}
+
+// SetSyncDelay is the remote procedure that slows the node's disk.
+func (s *Service) SetSyncDelay(delay time.Duration, _ *struct{}) error { //nolint:unparam // net/rpc requires the result
+	internalnode.From(s.node).SetSyncHook(func() error {
+		time.Sleep(delay)
+		return nil
+	})
 	return nil
 }
 
