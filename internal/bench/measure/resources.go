@@ -46,13 +46,7 @@ func (m *ProcessMeter) AddSample(sample worker.Sample) {
 	if sample.Counters != nil {
 		m.addCounters(sample.Counters, sample.At)
 	}
-	for window, summary := range sample.Takeovers {
-		if window == workload.Steady {
-			m.totals.SteadyTakeovers.Merge(summary)
-		} else {
-			m.totals.Events[window].Takeovers.Merge(summary)
-		}
-	}
+	m.totals.Takeovers.Merge(sample.Takeovers)
 	endIndex := int(sample.At.Round(worker.SampleInterval) / worker.SampleInterval)
 	if endIndex <= 0 {
 		m.previous.CPU = sample.CPU

@@ -15,8 +15,8 @@ import (
 type Totals struct {
 	Verdict          history.Verdict
 	Steady, Restarts Window
-	// SteadyTakeovers and Event.Takeovers come from the samples of the workers.
-	SteadyTakeovers worker.TakeoverSummary
+	// Takeovers comes from the samples of the workers.
+	Takeovers worker.TakeoverSummaries
 	// Events has one element for each event of the workload.
 	Events []Event
 	// Timeline has one element for each worker.SampleInterval.
@@ -94,7 +94,6 @@ func (w *Window) merge(other *Window) {
 // Event holds the effects of one event.
 type Event struct {
 	Window     Window
-	Takeovers  worker.TakeoverSummary
 	Unaffected Histogram
 	// ResumeTimes covers the displaced devices that had a write acknowledged.
 	ResumeTimes Histogram
@@ -131,7 +130,6 @@ type Slice struct{ UsedCount, StalledCount int64 }
 
 func (e *Event) merge(other *Event) {
 	e.Window.merge(&other.Window)
-	e.Takeovers.Merge(&other.Takeovers)
 	e.Unaffected.Merge(&other.Unaffected)
 	e.ResumeTimes.Merge(&other.ResumeTimes)
 	for node, resumption := range other.Resumptions {
@@ -232,7 +230,7 @@ func NewTotals(load *workload.Workload) *Totals {
 func (t *Totals) Merge(other *Totals) {
 	t.Verdict.Merge(&other.Verdict)
 	t.Steady.merge(&other.Steady)
-	t.SteadyTakeovers.Merge(&other.SteadyTakeovers)
+	t.Takeovers.Merge(other.Takeovers)
 	t.Restarts.merge(&other.Restarts)
 	for index := range other.Events {
 		t.Events[index].merge(&other.Events[index])

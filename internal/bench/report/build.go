@@ -41,7 +41,7 @@ func Build(plan *target.Plan, summary *schedule.Summary, totals *measure.Totals)
 		PeakRSSMB:     computeRatio(cluster.PeakResidentBytes, bytesPerMB),
 
 		Steady: b.buildSteady(), Hot: b.buildHot(), Events: make([]Event, len(load.Events)), Timeline: b.buildTimeline(),
-		Restarts: buildTraffic(&totals.Restarts, new(worker.TakeoverSummary), b.measureWindow(workload.Restarting)),
+		Restarts: buildTraffic(&totals.Restarts, totals.Takeovers.GetSummary(workload.Restarting), b.measureWindow(workload.Restarting)),
 	}
 	for node, count := range totals.LostHandleCounts {
 		if report.LostHandles += count; count > 0 {
@@ -120,7 +120,7 @@ func (b *builder) buildSteady() Steady {
 		RSSMBPerNode:    computeRatio(sum.ResidentBytes, sum.WorkerCount) / bytesPerMB,
 		CoresPerVoter:   computeCores(sum.VoterCPU, sum.VoterCount),
 		RSSMBPerVoter:   computeRatio(sum.VoterResidentBytes, sum.VoterCount) / bytesPerMB,
-		Traffic:         buildTraffic(&b.totals.Steady, &b.totals.SteadyTakeovers, length),
+		Traffic:         buildTraffic(&b.totals.Steady, b.totals.Takeovers.GetSummary(workload.Steady), length),
 
 		BusyCoresPerMachine:   computeCores(sum.MachineCPU, sum.MachineCount),
 		StolenCoresPerMachine: computeCores(sum.StolenCPU, sum.MachineCount),

@@ -28,7 +28,7 @@ func (b *builder) buildEvent(index int) Event {
 		BacklogDrainedSeconds:     b.measureBacklogDrain(event),
 		LatencyNormalSeconds:      b.measureLatencyRecovery(event),
 		Unowned:                   b.buildUnowned(event, totals.Unowned),
-		Traffic:                   buildTraffic(&totals.Window, &totals.Takeovers, b.measureWindow(index)),
+		Traffic:                   buildTraffic(&totals.Window, b.totals.Takeovers.GetSummary(index), b.measureWindow(index)),
 	}
 	built.GoodputPerSecond, built.TakeoversPerSecond = b.measureRates(event)
 	built.MaxStallSeconds = max(built.Latency.All.Max, built.Latency.Unlock.Max) / 1e6

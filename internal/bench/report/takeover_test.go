@@ -20,12 +20,13 @@ func TestEventListsSlowestTakeoverOfEachNode(t *testing.T) {
 			times.Store[clientapi.StageLoad] = 700 * time.Millisecond
 			summary := &worker.TakeoverSummary{Count: 1, Sum: times, Slowest: []worker.TakeoverTrace{{Node: node, Times: times, Home: "node-1"}}}
 			machine := measure.NewTotals(load)
-			measure.NewProcessMeter(load, machine, node, 0).AddSample(worker.Sample{Takeovers: map[int]*worker.TakeoverSummary{0: summary}})
+			measure.NewProcessMeter(load, machine, node, 0).AddSample(worker.Sample{Takeovers: worker.TakeoverSummaries{0: summary, workload.Restarting: summary}})
 			totals.Merge(machine)
 		}
 	})
 
 	event := report.Events[0]
+	require.Equal(t, event.MeanTakeover, report.Restarts.MeanTakeover)
 	require.Equal(t, Stages{Total: 2e6, Generator: 1e5, Load: 7e5, Other: 1.2e6}, event.MeanTakeover)
 	require.Equal(t, []Takeover{
 		{Node: 2, Home: "node-1", Stages: Stages{Total: 3e6, Generator: 1e5, Load: 7e5, Other: 2.2e6}},

@@ -75,6 +75,6 @@ type Sample struct {
 	LoadedKeys, ReadKeys int64
 	Health               target.Health
 	Counters             *target.Counters `json:",omitempty"`
-	// Takeovers has those that ended since it was last sent, by the window of their scheduled time.
-	Takeovers map[int]*TakeoverSummary `json:",omitempty"`
+	// Takeovers has those that ended since it was last sent.
+	Takeovers TakeoverSummaries `json:",omitempty"`
 }

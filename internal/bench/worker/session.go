@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/roamkv/roamkv/internal/bench/history"
 	"github.com/roamkv/roamkv/internal/bench/target"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
@@ -20,6 +21,8 @@ type session struct {
 	inFlight     sync.WaitGroup
 	// lastRequest is the latest acknowledged request id, or nil.
 	lastRequest atomic.Pointer[request]
+	// borrowedTrace is for the takeover, if a later operation has overtaken it and acquired.
+	borrowedTrace atomic.Pointer[clientapi.Trace]
 	// queue is nil unless the workload has goroutine_per_device.
 	queue *deviceQueue
 
@@ -77,6 +80,9 @@ func (w *worker) acquireHandle(ctx context.Context, op *operation) (*target.Hand
 	if err != nil {
 		s.isSuperseded = errors.Is(err, target.ErrStaleGeneration)
 		return nil, err
+	}
+	if op.class == history.ClassRead || op.class == history.ClassWrite {
+		s.borrowedTrace.Store(new(*op.trace))
 	}
 	s.handle.Store(&handle)
 	return &handle, nil

@@ -47,12 +47,29 @@ type TakeoverSummary struct {
 	Slowest []TakeoverTrace
 }
 
+// TakeoverSummaries is keyed by the window of the scheduled time, as workload.FindWindow returns it.
+type TakeoverSummaries map[int]*TakeoverSummary
+
+// GetSummary returns the summary of window, which it adds if there is none.
+func (s *TakeoverSummaries) GetSummary(window int) *TakeoverSummary {
+	if *s == nil {
+		*s = TakeoverSummaries{}
+	}
+	if (*s)[window] == nil {
+		(*s)[window] = new(TakeoverSummary)
+	}
+	return (*s)[window]
+}
+
 // Merge adds other, which covers other takeovers.
-func (s *TakeoverSummary) Merge(other *TakeoverSummary) {
-	s.Count += other.Count
-	s.Sum.add(&other.Sum)
-	for index := range other.Slowest {
-		s.addCandidate(&other.Slowest[index])
+func (s *TakeoverSummaries) Merge(other TakeoverSummaries) {
+	for window, added := range other {
+		summary := s.GetSummary(window)
+		summary.Count += added.Count
+		summary.Sum.add(&added.Sum)
+		for index := range added.Slowest {
+			summary.addCandidate(&added.Slowest[index])
+		}
 	}
 }
 
@@ -72,26 +89,19 @@ func (s *TakeoverSummary) addCandidate(trace *TakeoverTrace) {
 // takeoverTracer collects a worker's takeovers between two samples.
 type takeoverTracer struct {
 	mutex    sync.Mutex
-	byWindow map[int]*TakeoverSummary
+	byWindow TakeoverSummaries
 }
 
 func (t *takeoverTracer) addTrace(window int, trace *TakeoverTrace) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.byWindow == nil {
-		t.byWindow = map[int]*TakeoverSummary{}
-	}
-	summary := t.byWindow[window]
-	if summary == nil {
-		summary = new(TakeoverSummary)
-		t.byWindow[window] = summary
-	}
+	summary := t.byWindow.GetSummary(window)
 	summary.Count++
 	summary.Sum.add(&trace.Times)
 	summary.addCandidate(trace)
 }
 
-func (t *takeoverTracer) takeSummaries() (byWindow map[int]*TakeoverSummary) {
+func (t *takeoverTracer) takeSummaries() (byWindow TakeoverSummaries) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	byWindow, t.byWindow = t.byWindow, nil
@@ -104,8 +114,7 @@ func (w *worker) recordTakeover(op *operation, isFinished bool) {
 		Node: w.config.Node, ScheduledAt: op.scheduledAt - time.Duration(w.start.Load()), IsFinished: isFinished, RetryCount: op.countRetries(),
 		Times: StageTimes{Total: w.clock.Now() - op.scheduledAt, Generator: op.startedAt - op.scheduledAt},
 	}
-	// A later operation of the device may have acquired first.
-	if acquires := op.trace; acquires != nil {
+	if acquires := cmp.Or(op.session.borrowedTrace.Swap(nil), op.trace); acquires != nil {
 		trace.Times.Store, trace.Home, trace.Owner, trace.Voters = acquires.Durations, acquires.Home, acquires.Owner, acquires.Voters
 	}
 	w.takeovers.addTrace(w.load.FindWindow(trace.ScheduledAt), &trace)
