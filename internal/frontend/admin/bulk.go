@@ -62,9 +62,9 @@ func checkBackupID(backupID, awaitedID string) error {
 
 // waitForReadyMap returns the map once the node is a member of a serving cluster.
 func (s *Server) waitForReadyMap(request *http.Request) (*clustermap.Map, error) {
-	ctx, cancel := s.node.WithDefaultTimeout(request.Context())
+	ctx, cancel := s.store.WithDefaultTimeout(request.Context())
 	defer cancel()
-	if err := s.node.WaitUntilReady(ctx); err != nil {
+	if err := s.store.WaitUntilReady(ctx); err != nil {
 		return nil, newError(CodeUnavailable, "%v", err)
 	}
 	return s.node.Map(), nil
@@ -79,7 +79,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	for _, partition := range current.Partitions {
 		terms.HighestTerm = max(terms.HighestTerm, partition.HomeTerm)
 	}
-	terms.ClusterTime, err = s.node.WaitForClusterTime(request.Context())
+	terms.ClusterTime, err = s.store.WaitForClusterTime(request.Context())
 	return terms, err
 }
 
@@ -96,7 +96,7 @@ func (s *Server) readPage(request *http.Request) (any, error) {
 	if json.Unmarshal([]byte(query.Get("cursor")), &cursor) != nil || int(cursor.EndPartition) > len(current.Partitions) {
 		return nil, newError(CodeInvalid, "the parameter cursor must be a JSON cursor whose end_partition is at most %d", len(current.Partitions))
 	}
-	return bulk.ReadPage(request.Context(), s.node, cursor)
+	return bulk.ReadPage(request.Context(), s.store, cursor)
 }
 
 func (s *Server) writeBatch(request *http.Request) (any, error) {
@@ -119,7 +119,7 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if backupID != "" && s.node.GetTimeStatus().IsAhead {
 		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
-	return bulk.WriteBatch(s.node, batch, backupID != ""), nil
+	return bulk.WriteBatch(s.store, batch, backupID != ""), nil
 }
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
@@ -131,5 +131,5 @@ func (s *Server) endRestore(request *http.Request) (any, error) {
 	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
 	}
-	return struct{}{}, s.node.EndRestore(request.Context())
+	return struct{}{}, s.controller.EndRestore(request.Context())
 }

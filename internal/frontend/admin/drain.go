@@ -33,7 +33,7 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	s.config.Logger.Info("an operator requested a drain", "force", isForced, "remote_address", request.RemoteAddr)
-	s.node.Decommission()
+	s.controller.Decommission()
 	if err := s.config.Drain(request.Context()); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "%v", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
@@ -116,7 +115,7 @@ func (l *historyLog) adoptHistory(past history, requestMap *clustermap.Map) (isA
 	return true
 }
 
-func (l *historyLog) getHistory(source *node.Node) history {
+func (l *historyLog) getHistory(source observedNode) history {
 	l.observeNode(source)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -130,7 +129,7 @@ func (l *historyLog) forgetAbsence(name string) {
 	l.absences = slices.DeleteFunc(l.absences, func(absence Absence) bool { return absence.Name == name })
 }
 
-func (l *historyLog) observeNode(source *node.Node) {
+func (l *historyLog) observeNode(source observedNode) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	view, now := source.Monitor().GetClusterView(), time.Now()

@@ -37,7 +37,7 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 	}
 	partition, afterKey, err := parseKeyCursor(query.Get("cursor"), len(current.Partitions))
 	if query.Get("cursor") == "" {
-		err = s.node.BeginScan(request.Context())
+		err = s.store.BeginScan(request.Context())
 	}
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 			result.Cursor = strconv.Itoa(partition) + "." + url.QueryEscape(afterKey)
 			break
 		}
-		page, err := s.node.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, node.ScanOptions{Prefix: query.Get("prefix")})
+		page, err := s.store.Scan(request.Context(), clustermap.PartitionID(partition), afterKey, node.ScanOptions{Prefix: query.Get("prefix")})
 		if err != nil {
 			return nil, err
 		}

@@ -78,11 +78,11 @@ func (s *Server) addPlacement(request *http.Request, err error) error {
 func (s *Server) checkExistence(request *http.Request) (any, error) {
 	key, placement, err := s.findPlacement(request)
 	if err == nil {
-		err = s.node.BeginScan(request.Context())
+		err = s.store.BeginScan(request.Context())
 	}
 	var page node.ScanPage
 	for err == nil && len(page.Entries) == 0 && !page.Done {
-		page, err = s.node.Scan(request.Context(), clustermap.PartitionID(placement.Partition), page.NextKey, node.ScanOptions{Prefix: key})
+		page, err = s.store.Scan(request.Context(), clustermap.PartitionID(placement.Partition), page.NextKey, node.ScanOptions{Prefix: key})
 	}
 	return map[string]bool{"exists": slices.ContainsFunc(page.Entries, func(entry node.ScanEntry) bool { return entry.Key == key })}, err
 }

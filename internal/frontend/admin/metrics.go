@@ -11,7 +11,6 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/resp"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/support/asynclog"
 )
 
@@ -28,7 +27,7 @@ func (s *Server) newMetricsHandler() http.Handler {
 type collector struct{ server *Server }
 
 // NewCollector returns the metrics of source, without a listener.
-func NewCollector(config Config, source *node.Node) prometheus.Collector {
+func NewCollector(config Config, source observedNode) prometheus.Collector {
 	return collector{&Server{config: config, node: source, monitor: source.Monitor()}}
 }
 
@@ -37,7 +36,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	sink, stats := metricSink(metrics), c.server.node.Monitor().ReadStats()
+	sink, stats := metricSink(metrics), c.server.monitor.ReadStats()
 	sink.addCluster(c.server.buildStatus(stats), stats)
 	sink.addFlag("isolated", c.server.node.CheckIsolation() != nil, "Whether the node reaches neither a leader nor most members.")
 	if !stats.IsMissing {

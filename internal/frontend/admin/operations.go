@@ -70,7 +70,7 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
 	ctx, cancel := context.WithTimeout(request.Context(), removalTimeout)
 	defer cancel()
-	if err := s.node.RemoveNode(ctx, name, isDiskLost); err != nil {
+	if err := s.controller.RemoveNode(ctx, name, isDiskLost); err != nil {
 		return nil, err
 	}
 	s.forgetNode(name)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/query"
 )
 
@@ -180,7 +179,7 @@ func (s *Server) fetchLongestHistory(members []Member, reports map[string]*monit
 }
 
 // queryMembers returns the replies of members other than source, by address.
-func queryMembers[T any](source *node.Node, topic query.Topic, argument string, members ...Member) map[string]*T {
+func queryMembers[T any](source observedNode, topic query.Topic, argument string, members ...Member) map[string]*T {
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
 	request := query.Request{Topic: topic, Argument: argument}

@@ -35,7 +35,7 @@ func (s *Server) releaseHandle(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.node.Execute(request.Context(), &node.Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: isAbandoned})
+	err = s.store.Execute(request.Context(), &node.Request{Action: clientapi.Release, Key: key, Token: token, IsAbandoned: isAbandoned})
 	if errors.Is(err, clientapi.ErrFenced) {
 		return nil, newError(CodeRefused, "token %d of key %q is not current", token, key)
 	}
@@ -46,7 +46,7 @@ func (s *Server) selectToken(ctx context.Context, key string, query url.Values) 
 	if query.Has("token") {
 		return parseParameter(query, "token", 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
 	}
-	location, err := s.node.Locate(ctx, key)
+	location, err := s.store.Locate(ctx, key)
 	if err == nil && location.Token == 0 {
 		err = newError(CodeNotFound, "key %q has no current handle", key)
 	}

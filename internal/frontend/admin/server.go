@@ -52,14 +52,16 @@ type Config struct {
 
 // Server serves one node's HTTP interface.
 type Server struct {
-	config   Config
-	public   *roamkv.Node
-	node     *node.Node
-	monitor  *monitor.Monitor
-	listener net.Listener
-	http     *http.Server
-	limiter  *connectionLimiter
-	stopped  chan struct{}
+	config     Config
+	public     *roamkv.Node
+	node       observedNode
+	store      recordStore
+	controller clusterController
+	monitor    *monitor.Monitor
+	listener   net.Listener
+	http       *http.Server
+	limiter    *connectionLimiter
+	stopped    chan struct{}
 
 	history    historyLog
 	overviews  singleflight.Group
@@ -73,8 +75,11 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, public: public, node: node.From(public), monitor: node.From(public).Monitor(), listener: listener, stopped: make(chan struct{})}
-	s.limiter = newConnectionLimiter()
+	internal := node.From(public)
+	s := &Server{
+		config: config, public: public, node: internal, store: internal, controller: internal, monitor: internal.Monitor(),
+		listener: listener, limiter: newConnectionLimiter(), stopped: make(chan struct{}),
+	}
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
 		ConnContext:    addSocketToContext,

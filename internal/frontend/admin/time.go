@@ -13,7 +13,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // timeStepTimeout covers the expulsion of a member that does not answer (T8).
@@ -40,7 +39,7 @@ type TimeStep struct {
 	IsApplied bool    `json:"applied"`
 }
 
-func (s *Status) describeClocks(source *node.Node) {
+func (s *Status) describeClocks(source observedNode) {
 	status := source.GetTimeStatus()
 	if status.ClusterTime.IsZero() {
 		return
@@ -75,7 +74,7 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	step, err := s.node.PlanTimeStep()
+	step, err := s.controller.PlanTimeStep()
 	if errors.Is(err, monitor.ErrClocksDisagree) {
 		return nil, newError(CodeRefused, "%v; correct the clocks first", err)
 	}
@@ -85,7 +84,7 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 	s.config.Logger.Warn("an operator requested a step of cluster time", "step", step, "remote_address", request.RemoteAddr)
 	ctx, cancel := context.WithTimeout(request.Context(), timeStepTimeout)
 	defer cancel()
-	if err := s.node.StepClusterTime(ctx, step); err != nil {
+	if err := s.controller.StepClusterTime(ctx, step); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "step cluster time by %v: %v", step, err)
 	}
 	return TimeStep{step.Seconds(), true}, nil

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -23,6 +24,8 @@ type (
 	ScanEntry = replication.Entry
 	// Health summarizes a map for operators.
 	Health = placement.Health
+	// TimeStatus compares the wall clocks with cluster time.
+	TimeStatus = membership.TimeStatus
 )
 
 // CheckSafeToStop returns an error if stopping the named nodes at once could stall a partition of m.

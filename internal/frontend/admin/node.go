@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/query"
+)
+
+// observedNode is the part of a [node.Node] that the status and the metrics need. It changes nothing.
+type observedNode interface {
+	Name() string
+	Address() string
+	Self() clustermap.Incarnation
+	Map() *clustermap.Map
+	HasLease() bool
+	Status() monitor.Status
+	GetTimeStatus() node.TimeStatus
+	GetDialError(address string) error
+	CheckIsolation() error
+	Monitor() *monitor.Monitor
+	Queries() *query.Exchange
+}
+
+// recordStore has the operations on records that the public API lacks.
+type recordStore interface {
+	bulk.Source
+	bulk.Target
+	Execute(ctx context.Context, request *node.Request) error
+	Locate(ctx context.Context, key string) (node.Location, error)
+	WaitUntilReady(ctx context.Context) error
+	WithDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc)
+}
+
+// clusterController has the operator's commands.
+type clusterController interface {
+	Decommission()
+	RemoveNode(ctx context.Context, name string, isDiskLost bool) error
+	EndRestore(ctx context.Context) error
+	PlanTimeStep() (time.Duration, error)
+	StepClusterTime(ctx context.Context, step time.Duration) error
+}
