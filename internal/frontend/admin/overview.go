@@ -26,7 +26,7 @@ const (
 )
 
 // Overview is the Status, completed by asking every node. The status page and
-// 'roamkv status' show it. It takes a little over monitor.LoadInterval.
+// 'roamkv status' show it. It takes a little over monitor.TrafficInterval.
 type Overview struct {
 	Status Status `json:"status"`
 	Activity
@@ -114,7 +114,7 @@ func (s *Server) surveyNodes() (view *monitor.ClusterView, before Status, report
 		view = s.monitor.GetClusterView()
 		before = s.describeCluster(s.history.getHistory(s.node), view)
 		reports = s.collectReports(before)
-		if isRepeat || s.node.Self() == self && time.Since(startedAt) < monitor.LoadInterval+queryTimeout+minPauseDuration {
+		if isRepeat || s.node.Self() == self && time.Since(startedAt) < monitor.TrafficInterval+queryTimeout+minPauseDuration {
 			return view, before, reports
 		}
 	}
@@ -146,10 +146,10 @@ func (s *Server) collectReports(status Status) map[string]*monitor.Report {
 
 	own, startedAt := make(chan *monitor.Report), time.Now()
 	go func() { own <- s.monitor.BuildReport() }()
-	ctx, cancel := context.WithTimeout(context.Background(), monitor.LoadInterval+queryTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), monitor.TrafficInterval+queryTimeout)
 	defer cancel()
 	request := query.Request{Topic: monitor.ReportTopic, Addresses: slices.Collect(maps.Keys(names)), IsAwaited: func(address string) bool {
-		return time.Since(startedAt) < monitor.LoadInterval+absentQueryTimeout || s.monitor.GetClusterView().IsRunning(names[address])
+		return time.Since(startedAt) < monitor.TrafficInterval+absentQueryTimeout || s.monitor.GetClusterView().IsRunning(names[address])
 	}}
 	request.UsesControlLane = func(address string) bool { return status.isAbsent(names[address]) }
 	reports := map[string]*monitor.Report{}
@@ -216,7 +216,7 @@ func (s *Server) describeContact(absence Absence, reports map[string]*monitor.Re
 }
 
 func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uint64) {
-	totals, load := &o.Totals, monitor.Load{}
+	totals, traffic := &o.Totals, monitor.Traffic{}
 	for index := range o.Status.Nodes {
 		member := &o.Status.Nodes[index]
 		report := findMemberReport(*member, reports)
@@ -225,7 +225,7 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 		}
 		totals.ReportingNodes++
 		totals.Add(report.Usage)
-		load.Add(&report.Load)
+		traffic.Add(&report.Traffic)
 		o.HotKeys = append(o.HotKeys, convertHotKeys(member.Name, report.HotKeys)...)
 		o.FlappingKeys = mergeFrequentKeys(o.FlappingKeys, report.FlappingKeys)
 		o.FailingKeys = mergeFrequentKeys(o.FailingKeys, report.FailingKeys)
@@ -233,9 +233,9 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 			Report: *report, EpochLag: firstEpoch - min(firstEpoch, report.Epoch),
 			Latency: computeLatency(report.ExecuteLatency), SyncTime: computeLatency(report.SyncLatency), RoundTripTime: computeLatency(report.RoundTrips),
 		}
-		member.Report.Load, member.Report.Problems = monitor.Load{Rates: report.Rates}, nil
+		member.Report.Traffic, member.Report.Problems = monitor.Traffic{Rates: report.Rates}, nil
 	}
-	totals.Rates, totals.Latency, totals.AcquireLatency = load.Rates, computeLatency(load.ExecuteLatency), computeLatency(load.AcquireLatency)
+	totals.Rates, totals.Latency, totals.AcquireLatency = traffic.Rates, computeLatency(traffic.ExecuteLatency), computeLatency(traffic.AcquireLatency)
 	o.HotKeys, o.FlappingKeys, o.FailingKeys = mergeHotKeys(o.HotKeys), selectMostFrequent(o.FlappingKeys), selectMostFrequent(o.FailingKeys)
 }
 

@@ -85,7 +85,7 @@ type Location struct {
 	RecordBytes int       `json:"record_bytes"`
 }
 
-// HotKey is a record and its traffic over one monitor.LoadInterval.
+// HotKey is a record and its traffic over one monitor.TrafficInterval.
 type HotKey struct {
 	Key                 Text    `json:"key"`
 	Node                string  `json:"node"`
@@ -209,8 +209,8 @@ func (s *Server) listHotKeys(request *http.Request) (any, error) {
 	if limit < 1 || limit > maxHotKeyCount {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
-	load, err := s.monitor.MeasureLoad(limit)
-	return convertHotKeys(s.node.Name(), load.HotKeys), err
+	traffic, err := s.monitor.MeasureTraffic(limit)
+	return convertHotKeys(s.node.Name(), traffic.HotKeys), err
 }
 
 func convertHotKeys(owner string, measured []monitor.HotKey) []HotKey {

@@ -47,7 +47,7 @@ type Report struct {
 	Downtime *Downtime `json:"downtime,omitempty"`
 	ServerReport
 	Usage
-	Load
+	Traffic
 	// FormerRecords is the part of ReplicaRecords in partitions of which the node is no voter.
 	FormerRecords int `json:"former_records"`
 	// CopyingPartitions and UnsyncedBytes show how far its disk lags.
@@ -103,26 +103,26 @@ func (r *Reporter) SetServerReporter(describe func() ServerReport) {
 	r.describeServer.Store(&describe)
 }
 
-// BuildReport takes LoadInterval.
+// BuildReport takes TrafficInterval.
 func (r *Reporter) BuildReport() *Report {
-	load, loadErr := r.MeasureLoad(ReportedHotKeyCount)
+	traffic, trafficErr := r.MeasureTraffic(ReportedHotKeyCount)
 	report := &Report{
 		Name: r.source.Name, StartedAt: r.startedAt,
 		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
-		Downtime: r.downtime.Load(), Load: load, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
+		Downtime: r.downtime.Load(), Traffic: traffic, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
-	if load.bypassesLog {
+	if traffic.bypassesLog {
 		report.Problems = append(report.Problems, Problem{
 			Cause: "its owner log is full or stalled, so its writes go to the voters and cost more", Repair: "look for a node with slow syncs or round trips",
 		})
 	}
-	if loadErr == nil {
+	if trafficErr == nil {
 		stats := r.ReadStats()
 		report.Usage, report.CopyingPartitions, report.UnsyncedBytes = stats.GetUsage(), stats.Voter.CopyingPartitions, stats.Storage.UnsyncedBytes
 		report.FormerRecords = report.ReplicaRecords - r.countVoterRecords()
 		report.Problems = append(report.Problems, stats.ListProblems()...)
 	} else if r.source.GetDataPathError() == nil {
-		report.Problems = append(report.Problems, Problem{IsCritical: true, Cause: loadErr.Error(), Repair: stuckDataPathRepair})
+		report.Problems = append(report.Problems, Problem{IsCritical: true, Cause: trafficErr.Error(), Repair: stuckDataPathRepair})
 	}
 	if current := r.source.Core.Map(); current != nil {
 		report.Epoch = current.Epoch

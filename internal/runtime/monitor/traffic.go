@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// LoadInterval is the time over which MeasureLoad counts.
-	LoadInterval = time.Second
+	// TrafficInterval is the time over which MeasureTraffic counts.
+	TrafficInterval = time.Second
 	// statsTimeout limits the wait for the mutexes of the data path.
 	statsTimeout = time.Second
 )
 
 var errDataPathBusy = fmt.Errorf("%w: the data path did not respond within %v", clientapi.ErrUnavailable, statsTimeout)
 
-// Rates are those of one LoadInterval.
+// Rates are those of one TrafficInterval.
 type Rates struct {
 	OperationsPerSecond float64 `json:"operations_per_s"`
 	CommitsPerSecond    float64 `json:"commits_per_s"`
@@ -27,8 +27,8 @@ type Rates struct {
 	FailuresPerSecond float64 `json:"failures_per_s"`
 }
 
-// Load is the traffic of one LoadInterval.
-type Load struct {
+// Traffic describes the requests of one TrafficInterval.
+type Traffic struct {
 	Rates
 	ExecuteLatency LatencyCounts `json:"execute_latency_counts,omitzero"`
 	AcquireLatency LatencyCounts `json:"acquire_latency_counts,omitzero"`
@@ -69,14 +69,14 @@ func convertFrequentKeys(keys []ownership.FrequentKey) (converted []FrequentKey)
 }
 
 // Add adds the rates and the latencies of other.
-func (l *Load) Add(other *Load) {
-	l.OperationsPerSecond += other.OperationsPerSecond
-	l.CommitsPerSecond += other.CommitsPerSecond
-	l.MovesPerSecond += other.MovesPerSecond
-	l.FailuresPerSecond += other.FailuresPerSecond
-	for index := range l.ExecuteLatency {
-		l.ExecuteLatency[index] += other.ExecuteLatency[index]
-		l.AcquireLatency[index] += other.AcquireLatency[index]
+func (t *Traffic) Add(other *Traffic) {
+	t.OperationsPerSecond += other.OperationsPerSecond
+	t.CommitsPerSecond += other.CommitsPerSecond
+	t.MovesPerSecond += other.MovesPerSecond
+	t.FailuresPerSecond += other.FailuresPerSecond
+	for index := range t.ExecuteLatency {
+		t.ExecuteLatency[index] += other.ExecuteLatency[index]
+		t.AcquireLatency[index] += other.AcquireLatency[index]
 	}
 }
 
@@ -96,36 +96,36 @@ func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
 	return 0
 }
 
-// MeasureLoad takes LoadInterval. Nothing is sampled while nobody asks, and concurrent
+// MeasureTraffic takes TrafficInterval. Nothing is sampled while nobody asks, and concurrent
 // calls share one measurement. hotKeyLimit must be positive.
-func (r *Reporter) MeasureLoad(hotKeyLimit int) (Load, error) {
-	return readDataPath(r, "load "+strconv.Itoa(hotKeyLimit), LoadInterval+statsTimeout, func() Load {
+func (r *Reporter) MeasureTraffic(hotKeyLimit int) (Traffic, error) {
+	return readDataPath(r, "traffic "+strconv.Itoa(hotKeyLimit), TrafficInterval+statsTimeout, func() Traffic {
 		self, before, sample, startedAt := r.source.Core.Self(), r.source.GetStats(), r.source.Core.SampleUses(), time.Now()
 		select {
-		case <-time.After(LoadInterval):
+		case <-time.After(TrafficInterval):
 		case <-r.source.Closed:
 		}
 		after := r.source.GetStats()
-		load := computeLoad(&before.Ownership, &after.Ownership, time.Since(startedAt))
-		load.SyncLatency = subtractHistograms(&after.Storage.SyncLatency, &before.Storage.SyncLatency)
-		load.RoundTrips = subtractHistograms(&after.Links.RoundTrips, &before.Links.RoundTrips)
-		load.bypassesLog = after.OwnerLog.Overflows > before.OwnerLog.Overflows ||
+		traffic := computeTraffic(&before.Ownership, &after.Ownership, time.Since(startedAt))
+		traffic.SyncLatency = subtractHistograms(&after.Storage.SyncLatency, &before.Storage.SyncLatency)
+		traffic.RoundTrips = subtractHistograms(&after.Links.RoundTrips, &before.Links.RoundTrips)
+		traffic.bypassesLog = after.OwnerLog.Overflows > before.OwnerLog.Overflows ||
 			after.OwnerLog.Stalls > 0 && !before.OwnerLog.IsLogging && !after.OwnerLog.IsLogging && len(r.source.Core.Map().Logs) > 0
 		keys := r.source.Core.ListProblemKeys(ReportedHotKeyCount)
-		load.FlappingKeys, load.FailingKeys = convertFrequentKeys(keys.Flapping), convertFrequentKeys(keys.Failing)
+		traffic.FlappingKeys, traffic.FailingKeys = convertFrequentKeys(keys.Flapping), convertFrequentKeys(keys.Failing)
 		for _, hotKey := range r.source.Core.FindHotKeys(sample, hotKeyLimit) {
-			load.HotKeys = append(load.HotKeys, HotKey{[]byte(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
+			traffic.HotKeys = append(traffic.HotKeys, HotKey{[]byte(hotKey.Key), hotKey.OperationsPerSecond, hotKey.IsContended})
 		}
 		if self == 0 || r.source.Core.Self() != self {
-			return Load{} // the counters restart with each incarnation
+			return Traffic{} // the counters restart with each incarnation
 		}
-		return load
+		return traffic
 	})
 }
 
-func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
+func computeTraffic(before, after *ownership.Stats, elapsed time.Duration) Traffic {
 	computeRate := func(later, earlier uint64) float64 { return float64(later-min(later, earlier)) / elapsed.Seconds() }
-	load := Load{Rates: Rates{
+	traffic := Traffic{Rates: Rates{
 		OperationsPerSecond: computeRate(after.Operations, before.Operations),
 		CommitsPerSecond:    computeRate(after.Commits, before.Commits),
 		MovesPerSecond:      computeRate(after.MovesIn, before.MovesIn),
@@ -133,9 +133,9 @@ func computeLoad(before, after *ownership.Stats, elapsed time.Duration) Load {
 		FailuresPerSecond: max(computeRate(after.Timeouts, before.Timeouts),
 			computeRate(after.Refusals+after.UnknownOutcomes, before.Refusals+before.UnknownOutcomes)),
 	}}
-	load.ExecuteLatency = subtractHistograms(&after.ExecuteLatency, &before.ExecuteLatency)
-	load.AcquireLatency = subtractHistograms(&after.AcquireLatency, &before.AcquireLatency)
-	return load
+	traffic.ExecuteLatency = subtractHistograms(&after.ExecuteLatency, &before.ExecuteLatency)
+	traffic.AcquireLatency = subtractHistograms(&after.AcquireLatency, &before.AcquireLatency)
+	return traffic
 }
 
 func subtractHistograms(later, earlier *clientapi.LatencyHistogram) (counts LatencyCounts) {
