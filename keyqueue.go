@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // maxWaitersPerKey limits the Update calls that wait for one key on one node.
@@ -62,6 +64,19 @@ func (q *keyQueue) leave(key string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.admitNext(key)
+}
+
+// findLongest returns the key with the most waiters, and their count.
+func (q *keyQueue) findLongest() (longest monitor.KeyUsage) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	longest.Limit = maxWaitersPerKey
+	for key, waiters := range q.waiters {
+		if count := int64(len(waiters)); count > longest.Used {
+			longest.Key, longest.Used = key, count
+		}
+	}
+	return longest
 }
 
 func (q *keyQueue) admitNext(key string) {

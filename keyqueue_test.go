@@ -39,4 +39,7 @@ func TestKeyQueueRefusesWaitersAboveLimit(t *testing.T) {
 	queue.waiters["key"] = make([]chan struct{}, maxWaitersPerKey)
 	require.ErrorIs(t, queue.enter(t.Context(), "key"), ErrUnavailable)
 	require.NoError(t, queue.enter(t.Context(), "other"))
+	longest := queue.findLongest()
+	require.Equal(t, "key", longest.Key)
+	require.Equal(t, longest.Limit, longest.Used)
 }

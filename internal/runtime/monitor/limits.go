@@ -22,12 +22,19 @@ type Limit struct {
 	Effect, Repair string
 }
 
+// KeyUsage is the use of a limit that applies to each key.
+type KeyUsage struct {
+	Key string
+	clientapi.Usage
+}
+
 // ListLimits returns the limits of the node, without those of its listeners.
 func (s *Stats) ListLimits() []Limit {
 	link := s.Transport.LongestQueue
 	return []Limit{
 		{"record_memory_bytes", s.Ownership.Memory, "", ""},
 		{"home_queue_bytes", s.Ownership.HomeQueue, "refuses lookups", "look for a hot key or a slow node"},
+		{"waiting_updates", s.WaitingUpdates.Usage, fmt.Sprintf("refuses updates of %q", s.WaitingUpdates.Key), "use changes, which share commits, instead of Update"},
 		{"scans", s.Replication.Scans, "refuses scans", "run fewer scans at once"},
 		{"unsynced_bytes", clientapi.NewUsage(s.Storage.UnsyncedBytes, s.Storage.MaxUnsyncedBytes), "stores no copies", slowDiskRepair},
 		{"unsynced_writes", s.Replication.Acknowledgements, "stores no copies", slowDiskRepair},

@@ -80,6 +80,8 @@ type Stats struct {
 	Storage   storage.Stats
 	// QueuedEvents wait for a subscriber of this node, and EventAcknowledgements for their commits.
 	QueuedEvents, EventAcknowledgements clientapi.Usage
+	// WaitingUpdates is for the key with the most. Only ReadStats sets it.
+	WaitingUpdates KeyUsage
 	// IsMissing is set if the data path is stuck, so that only HasLease is known.
 	IsMissing bool
 }

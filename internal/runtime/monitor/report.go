@@ -28,9 +28,10 @@ type Reporter struct {
 	readiness *Readiness
 	startedAt time.Time
 
-	readings       singleflight.Group
-	describeServer atomic.Pointer[func() ServerReport]
-	downtime       atomic.Pointer[Downtime]
+	readings               singleflight.Group
+	describeServer         atomic.Pointer[func() ServerReport]
+	findLongestUpdateQueue atomic.Pointer[func() KeyUsage]
+	downtime               atomic.Pointer[Downtime]
 }
 
 // Report is what a node says about itself in the status of the cluster.
@@ -101,6 +102,11 @@ func (u *Usage) Add(other Usage) {
 // SetServerReporter makes describe supply that part of every Report.
 func (r *Reporter) SetServerReporter(describe func() ServerReport) {
 	r.describeServer.Store(&describe)
+}
+
+// SetUpdateQueueReporter makes findLongest supply Stats.WaitingUpdates. Those calls wait in the public API.
+func (r *Reporter) SetUpdateQueueReporter(findLongest func() KeyUsage) {
+	r.findLongestUpdateQueue.Store(&findLongest)
 }
 
 // BuildReport takes TrafficInterval.

@@ -149,6 +149,9 @@ func subtractHistograms(later, earlier *clientapi.LatencyHistogram) (counts Late
 func (r *Reporter) ReadStats() Stats {
 	stats, err := readDataPath(r, "stats", statsTimeout, r.source.GetStats)
 	stats.HasLease, stats.IsMissing = r.source.Core.HasLease(), err != nil
+	if findLongest := r.findLongestUpdateQueue.Load(); findLongest != nil {
+		stats.WaitingUpdates = (*findLongest)()
+	}
 	return stats
 }
 
