@@ -1,6 +1,6 @@
 # Measurements on one machine
 
-[Performance](../docs/performance.md) has the current figures. This entry compares them with their targets, and keeps further runs.
+This entry compares [the second release's figures](second-release-figures.md) with their targets, and keeps further runs.
 
 ## Overload
 
