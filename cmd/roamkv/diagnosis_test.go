@@ -1,17 +1,24 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/command/devcluster"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 )
 
 func scrapeMetrics(t *testing.T, node devcluster.Node) string {
@@ -70,4 +77,27 @@ func TestOperatorDiagnosesIncidents(t *testing.T) {
 	} {
 		require.Regexp(t, "\nroamkv_"+expected, metrics)
 	}
+}
+
+// A starved node's own round trips and syncs look normal.
+func TestStatusShowsNodeThatIsStarvedOfCPU(t *testing.T) {
+	t.Parallel()
+	_, nodes := startDev(t, t.TempDir())
+	const pause = 150 * time.Millisecond
+	var throttler sync.WaitGroup
+	t.Cleanup(throttler.Wait)
+	throttler.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(pause / 10) {
+			assert.NoError(t, syscall.Kill(nodes[1].PID, syscall.SIGSTOP))
+			time.Sleep(pause)
+			assert.NoError(t, syscall.Kill(nodes[1].PID, syscall.SIGCONT))
+		}
+	})
+	waitUntil(t, func() bool {
+		var status admin.Status
+		require.NoError(t, json.Unmarshal([]byte(requireExitCode(t, exitSuccess, "status", "--json", "--address", nodes[0].HTTPAddress)), &status))
+		return slices.ContainsFunc(status.Nodes, func(member admin.Member) bool {
+			return member.Name == nodes[1].Name && member.Report != nil && member.Report.PauseSeconds > pause.Seconds()/2
+		})
+	})
 }

@@ -53,7 +53,7 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output io.Writer, overview *admin.Overview) error {
 	rows, status := newTable(output), &overview.Status
 	addSummary(rows, overview)
-	addSection(rows, status.Nodes, "NODE ZONE ADDRESS ROLE HOMES REPLICAS OWNED OPS/S P99 SYNC RTT LAG VERSION CERTIFICATE CA CLOCK", func(member admin.Member) []any {
+	addSection(rows, status.Nodes, "NODE ZONE ADDRESS ROLE HOMES REPLICAS OWNED OPS/S P99 SYNC RTT PAUSE LAG VERSION CERTIFICATE CA CLOCK", func(member admin.Member) []any {
 		return append([]any{member.Name, member.Zone, member.Address, describeRole(member, status.Leader), member.Homes, member.Replicas}, describeReport(member.Report)...)
 	})
 	addSection(rows, overview.HotKeys[:min(len(overview.HotKeys), maxRecentRows)], "OPS/S OWNER HOT-KEY", func(hotKey admin.HotKey) []any {
@@ -160,7 +160,7 @@ func describeRole(member admin.Member, leader string) string {
 
 func describeReport(report *admin.MemberReport) []any {
 	if report == nil {
-		return []any{"?", "?", "?", "?", "?", "?", "?", "?", "?", "?"}
+		return []any{"?", "?", "?", "?", "?", "?", "?", "?", "?", "?", "?"}
 	}
 	offset := "?"
 	if report.ClockOffsetSeconds != nil {
@@ -172,7 +172,8 @@ func describeReport(report *admin.MemberReport) []any {
 	}
 	return []any{
 		report.OwnedRecords, formatRate(report.OperationsPerSecond), formatSeconds(report.Latency.P99Seconds, 100*time.Microsecond),
-		formatSeconds(report.SyncTime.P50Seconds, 100*time.Microsecond), formatSeconds(report.RoundTripTime.P50Seconds, 100*time.Microsecond), describeLag(report),
+		formatSeconds(report.SyncTime.P50Seconds, 100*time.Microsecond), formatSeconds(report.RoundTripTime.P50Seconds, 100*time.Microsecond),
+		formatSeconds(report.PauseSeconds, time.Millisecond), describeLag(report),
 		cmp.Or(report.Version, "?"), report.Certificate.ExpiresAt.Format(time.DateOnly), authority, offset,
 	}
 }

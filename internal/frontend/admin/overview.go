@@ -233,7 +233,7 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 			Report: *report, EpochLag: firstEpoch - min(firstEpoch, report.Epoch),
 			Latency: computeLatency(report.ExecuteLatency), SyncTime: computeLatency(report.SyncLatency), RoundTripTime: computeLatency(report.RoundTrips),
 		}
-		member.Report.Traffic, member.Report.Problems = monitor.Traffic{Rates: report.Rates}, nil
+		member.Report.Traffic, member.Report.Problems = monitor.Traffic{Rates: report.Rates, PauseSeconds: report.PauseSeconds}, nil
 	}
 	totals.Rates, totals.Latency, totals.AcquireLatency = traffic.Rates, computeLatency(traffic.ExecuteLatency), computeLatency(traffic.AcquireLatency)
 	o.HotKeys, o.FlappingKeys, o.FailingKeys = mergeHotKeys(o.HotKeys), selectMostFrequent(o.FlappingKeys), selectMostFrequent(o.FailingKeys)

@@ -12,6 +12,8 @@ import (
 const (
 	// TrafficInterval is the time over which MeasureTraffic counts.
 	TrafficInterval = time.Second
+	// pauseCheckInterval is well below the 100 ms period of a CPU quota, whose pauses it must not skip.
+	pauseCheckInterval = 20 * time.Millisecond
 	// statsTimeout limits the wait for the mutexes of the data path.
 	statsTimeout = time.Second
 )
@@ -38,6 +40,8 @@ type Traffic struct {
 	// FlappingKeys and FailingKeys cover the last 30 to 60 seconds.
 	FlappingKeys []FrequentKey `json:"flapping_keys,omitempty"`
 	FailingKeys  []FrequentKey `json:"failing_keys,omitempty"`
+	// PauseSeconds is the longest time for which the process was due to run and did not.
+	PauseSeconds float64 `json:"pause_s,omitempty"`
 	// bypassesLog is set if the owner log was full, or stalled throughout (L2, L3).
 	bypassesLog bool
 }
@@ -101,12 +105,10 @@ func (c *LatencyCounts) ComputeQuantile(quantile float64) float64 {
 func (r *Reporter) MeasureTraffic(hotKeyLimit int) (Traffic, error) {
 	return readDataPath(r, "traffic "+strconv.Itoa(hotKeyLimit), TrafficInterval+statsTimeout, func() Traffic {
 		self, before, sample, startedAt := r.source.Core.Self(), r.source.GetStats(), r.source.Core.SampleUses(), time.Now()
-		select {
-		case <-time.After(TrafficInterval):
-		case <-r.source.Closed:
-		}
+		longestPause := r.measureLongestPause()
 		after := r.source.GetStats()
 		traffic := computeTraffic(&before.Ownership, &after.Ownership, time.Since(startedAt))
+		traffic.PauseSeconds = longestPause.Seconds()
 		traffic.SyncLatency = subtractHistograms(&after.Storage.SyncLatency, &before.Storage.SyncLatency)
 		traffic.RoundTrips = subtractHistograms(&after.Links.RoundTrips, &before.Links.RoundTrips)
 		traffic.bypassesLog = after.OwnerLog.Overflows > before.OwnerLog.Overflows ||
@@ -121,6 +123,21 @@ func (r *Reporter) MeasureTraffic(hotKeyLimit int) (Traffic, error) {
 		}
 		return traffic
 	})
+}
+
+// measureLongestPause takes TrafficInterval. A node under a CPU quota sends its pings and starts
+// its syncs only while it runs, so their times do not show that it is starved.
+func (r *Reporter) measureLongestPause() (longest time.Duration) {
+	for endAt := time.Now().Add(TrafficInterval); time.Now().Before(endAt); {
+		dueAt := time.Now().Add(pauseCheckInterval)
+		select {
+		case <-time.After(pauseCheckInterval):
+			longest = max(longest, time.Since(dueAt))
+		case <-r.source.Closed:
+			return longest
+		}
+	}
+	return longest
 }
 
 func computeTraffic(before, after *ownership.Stats, elapsed time.Duration) Traffic {

@@ -74,6 +74,7 @@ const columns = [
   defineNumberColumn("p99", "Latency, without local reads", (report) => report.latency?.p99_s ?? 0, formatLatency),
   defineNumberColumn("Sync", "Median time in which its disk syncs", (report) => report.sync_latency?.p50_s ?? 0, formatLatency),
   defineNumberColumn("RTT", "Median round trip to its peers", (report) => report.round_trip?.p50_s ?? 0, formatLatency),
+  defineNumberColumn("Pause", "Longest time for which its process waited for a processor", (report) => report.pause_s ?? 0, formatLatency),
   defineNumberColumn("Owned", "Records in its memory", (report) => report.owned_records, formatCount),
   defineNumberColumn("Memory", "Size of those records", (report) => report.owned_bytes, formatBytes),
   { title: "Replicas", help: "Partitions on its disk", getValue: ({ replicas }) => replicas, render: ({ replicas }) => formatCount(replicas) },

@@ -8,7 +8,7 @@
  * @typedef {{owned_records: number, owned_bytes: number, handles: number, disk_bytes: number}} Usage
  * @typedef {{expires_at: string, authority: string, trusted_authorities: string[]}} Certificate
  * @typedef {{epoch_lag: number, copying_partitions: number, unsynced_bytes: number}} Lag
- * @typedef {Load & Usage & Lag & {ready: boolean, version: string, url?: string, clock_offset_s?: number, certificate: Certificate, sync_latency?: Latency, round_trip?: Latency}} Report
+ * @typedef {Load & Usage & Lag & {ready: boolean, version: string, url?: string, clock_offset_s?: number, certificate: Certificate, sync_latency?: Latency, round_trip?: Latency, pause_s?: number}} Report
  * @typedef {{name: string, zone: string, address: string, coordinator: boolean, draining: boolean, demotion?: string, homes: number, replicas: number, report?: Report}} Member
  * @typedef {{blocked_logs: number, degraded_partitions: number, unavailable_partitions: number, reconfiguring_partitions: number}} Health
  * @typedef {{critical: boolean, cause: string, repair?: string, nodes?: string[]}} Problem
