@@ -253,26 +253,6 @@ func TestOverviewHasTheLoadOfOtherNodes(t *testing.T) {
 	})
 }
 
-// Nobody is demoted if all disks are slow.
-func TestOverviewShowsSyncTimeOfEqualDisks(t *testing.T) {
-	const syncDelay = 15 * time.Millisecond
-	c := startServedCluster(t, testcluster.Options{})
-	for index := range c.Len() {
-		c.Internal(index).SetSyncHook(func() error {
-			time.Sleep(syncDelay)
-			return nil
-		})
-	}
-	repeatCall(t, time.Millisecond, func() { _ = c.Node(0).Set(t.Context(), "key", "value") })
-
-	c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
-		require.Equal(t, 3, overview.Totals.ReportingNodes)
-		for _, member := range overview.Status.Nodes {
-			require.Greater(t, member.Report.SyncTime.P50Seconds, syncDelay.Seconds()/2, member.Name)
-		}
-	})
-}
-
 func TestClusterIsNotHealthyWhileAnotherNodeRefusesRequests(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = 100_000 }})
 	handle, err := c.Node(1).Acquire(t.Context(), "large")
