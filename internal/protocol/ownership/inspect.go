@@ -21,6 +21,7 @@ const (
 	TransferRefused  = transferRefused
 	RefusedForToken  = refusedForToken
 	AnswerExecuted   = answerExecuted
+	AnswerGranted    = answerGranted
 	AnswerOffered    = answerOffered
 )
 

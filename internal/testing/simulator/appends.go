@@ -17,6 +17,8 @@ type appendIndex struct {
 	byKey map[string][]sentEntry
 	// flushed has the highest version of each key that a write quorum has acknowledged.
 	flushed map[string]versioned.Version
+	// purged has the highest tombstone of each key that a voter has purged.
+	purged map[string]versioned.Version
 }
 
 type logPosition struct {
@@ -37,7 +39,7 @@ type sentEntry struct {
 }
 
 func newAppendIndex() appendIndex {
-	return appendIndex{map[logPosition]*sentAppend{}, map[string][]sentEntry{}, map[string]versioned.Version{}}
+	return appendIndex{map[logPosition]*sentAppend{}, map[string][]sentEntry{}, map[string]versioned.Version{}, map[string]versioned.Version{}}
 }
 
 // recordAppends indexes the batches that the current step of p has sent.

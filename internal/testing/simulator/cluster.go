@@ -29,6 +29,8 @@ type node struct {
 	backup *disk
 	// process is nil while the node is down.
 	process *process
+	// replacedProcess is paused on another disk while process runs under its name, or is nil.
+	replacedProcess *process
 	// isRemoved is set if the node is not expected to return.
 	isRemoved bool
 }
@@ -161,8 +163,10 @@ func (c *cluster) startNode(n *node) {
 		return
 	}
 	c.tracef("%s starts at %s", n.name, n.address)
-	n.clock.startProcess(c.drawDuration(0, time.Second))
-	p := &process{cluster: c, node: n, address: n.address, disk: n.disk}
+	if n.clock.resume(); n.replacedProcess == nil {
+		n.clock.startProcess(c.drawDuration(0, time.Second))
+	}
+	p := &process{cluster: c, node: n, address: n.address, zone: n.zone, disk: n.disk}
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	config := c.buildConfig(n)

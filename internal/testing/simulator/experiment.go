@@ -22,7 +22,7 @@ type experimentKind struct {
 	run                        func(e *experiment)
 }
 
-var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments)
+var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, logExperiments)
 
 type experiment struct {
 	*workload
@@ -43,6 +43,10 @@ func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
 	membership.Health.ConnectionTimeout = 8 * s.leaseDuration
 	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites = 4, 4
+	isAboutLogs := slices.ContainsFunc(logExperiments, func(other experimentKind) bool { return other.name == kind.name })
+	if isAboutLogs || random.IntN(2) == 0 {
+		membership.Placement.MinLogMemberCount = fullCopyCount
+	}
 	return s
 }
 

@@ -63,6 +63,7 @@ func (e *experiment) crashBeforeOutage() {
 	holder := e.shuffleNodes(e.isCoordinator)[0]
 	token := e.execute(holder.process, &operation{key: key, action: actionAcquire, setsValue: true}).token
 	e.stop()
+	e.awaitTruncation() // A record that is only in a log needs no read of a disk.
 	for _, p := range e.listProcesses() {
 		e.schedule(outageDuration, p.beginStall(&p.readers.stall))
 	}

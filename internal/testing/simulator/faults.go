@@ -14,7 +14,7 @@ type fault struct {
 	inject func(j *injector, target *node)
 }
 
-var faults = []fault{
+var generalFaults = []fault{
 	{"crash", 6, (*injector).crash},
 	{"crash during a write of the membership log", 2, (*injector).crashAtControlWrite},
 	{"power loss of a zone", 2, (*injector).crashZone},

@@ -58,6 +58,7 @@ func (h *history) check() {
 		for _, o := range operations {
 			o.followsAcquire = firstAcquire >= 0 && (o.outcome == outcomeUnknown || operations[firstAcquire].callIndex < o.returnIndex)
 		}
+		operations = dropImpliedAbsences(operations)
 		h.checkEndedTokens(operations)
 		h.checkReportedTokens(operations)
 		h.checkGenerations(operations)
@@ -68,19 +69,36 @@ func (h *history) check() {
 	}
 }
 
+// dropImpliedAbsences removes each absence that a scan saw if an earlier one lies within its
+// interval. A burst of scans would otherwise make the search exponential.
+func dropImpliedAbsences(operations []*operation) (kept []*operation) {
+	var latestCallIndex int64
+	for _, o := range operations {
+		if o.isScan && o.result.observed.value == 0 {
+			if o.callIndex <= latestCallIndex {
+				continue
+			}
+			latestCallIndex = o.callIndex
+		}
+		kept = append(kept, o)
+	}
+	return kept
+}
+
+// searchTimeout counts as a violation. A search usually takes milliseconds.
+const searchTimeout = time.Minute
+
 // isLinearizable first leaves out the unknown writes that nobody saw, because
 // they make the search exponential. That can only reject more histories. It
 // wrongly rejects one in which such a write kept the record, and so its idle
 // timeout, in existence until another unknown write replaced the value.
 func isLinearizable(model porcupine.Model, operations []*operation) bool {
-	// fullSearchTimeout counts as a violation.
-	const fullSearchTimeout = 10 * time.Second
 	converted, unseen := convertOperations(operations)
-	if porcupine.CheckOperations(model, converted) {
+	if porcupine.CheckOperationsTimeout(model, converted, searchTimeout) == porcupine.Ok {
 		return true
 	}
 	return slices.ContainsFunc(operations, func(o *operation) bool { return o.action == actionSetIdleTimeout }) &&
-		porcupine.CheckOperationsTimeout(model, append(converted, unseen...), fullSearchTimeout) == porcupine.Ok
+		porcupine.CheckOperationsTimeout(model, append(converted, unseen...), searchTimeout) == porcupine.Ok
 }
 
 // convertOperations keeps the operations that may have had an effect or that
@@ -154,7 +172,7 @@ func (h *history) checkSubmissionOrder(operations []*operation) {
 // longest linearizable prefix.
 func describeHistory(model porcupine.Model, operations []*operation) string {
 	converted, _ := convertOperations(operations)
-	_, info := porcupine.CheckOperationsVerbose(model, converted, 0)
+	_, info := porcupine.CheckOperationsVerbose(model, converted, searchTimeout)
 	var longest []porcupine.Operation
 	for _, prefix := range info.PartialLinearizationsOperations()[0] {
 		if len(prefix) > len(longest) {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 // random subset of the faults, so that some runs have many of one kind.
 type injector struct {
 	*cluster
-	// faults is the table of that name, whose functions cannot refer to it.
+	// faults has the tables of faults, to which their functions cannot refer.
 	faults       []fault
 	weights      []int
 	meanInterval time.Duration
@@ -40,15 +41,17 @@ func newInjector(clients *workload) *injector {
 	j := &injector{
 		cluster:        c,
 		maxActiveCount: drawOne(c.random, 1, 1, 2, 2, 3, 100),
-		faults:         faults,
-		weights:        make([]int, len(faults)),
+		faults:         slices.Concat(generalFaults, logFaults),
 		meanInterval:   drawOne[time.Duration](c.random, 1, 2, 4, 8) * c.settings.leaseDuration / 4,
 		canSuspend:     c.drawChance(0.5),
 	}
-	for index, kind := range faults {
-		j.weights[index] = drawOne(c.random, 0, 0, 1, 4) * kind.weight
+	for index, kind := range j.faults {
+		j.weights = append(j.weights, drawOne(c.random, 0, 0, 1, 4)*kind.weight)
+		if c.settings.favorsLogFaults && index >= len(generalFaults) {
+			j.weights[index] += logFaultFactor * kind.weight
+		}
 	}
-	j.weights[c.random.IntN(len(faults))]++
+	j.weights[c.random.IntN(len(j.weights))]++
 	return j
 }
 
@@ -122,7 +125,7 @@ func (j *injector) scheduleNextFault() {
 		}
 		switch j.random.IntN(5) {
 		case 0:
-			j.injectAtNextFrame(kind)
+			j.runAtNextFrame(j.drawKind(), func(target *node) { j.inject(kind, target) })
 		case 1:
 			j.invariants.onMapChange = injectSoon
 		case 2:
@@ -193,15 +196,14 @@ func (j *injector) injectSecondFault(target *node, duration time.Duration) {
 	}
 }
 
-// injectAtNextFrame injects a fault at the sender or receiver of the next frame of
-// a random kind. That hits short phases, such as a handover or a copy.
-func (j *injector) injectAtNextFrame(kind fault) {
-	trigger := j.drawKind()
+// runAtNextFrame calls action with the sender or receiver of the next frame of the kind
+// trigger. That hits short phases, such as a handover or a copy.
+func (j *injector) runAtNextFrame(trigger wire.Kind, action func(*node)) {
 	j.network.intercept = func(sent *packet) bool {
 		if sent.getKind() == trigger {
 			j.network.intercept = nil
-			target := drawOne(j.random, sent.source, j.network.listeners[sent.toAddress])
-			j.scheduleInRound(j.drawDuration(0, 2*j.settings.maxLatency), func() { j.inject(kind, target) })
+			target := drawOne(j.random, sent.source, cmp.Or(j.network.listeners[sent.toAddress], sent.source))
+			j.scheduleInRound(j.drawDuration(0, 2*j.settings.maxLatency), func() { action(target) })
 		}
 		return false
 	}

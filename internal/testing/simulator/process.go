@@ -25,14 +25,14 @@ type stall struct {
 // process is one run of a node, from its start to its crash. It does for a
 // core what package node does with goroutines, sockets and files.
 type process struct {
-	cluster     *cluster
-	node        *node
-	address     string
-	core        *core.Core
-	disk        *disk
-	connections connections
-	readers     readers
-	watcher     exitWatcher
+	cluster       *cluster
+	node          *node
+	address, zone string
+	core          *core.Core
+	disk          *disk
+	connections   connections
+	readers       readers
+	watcher       exitWatcher
 
 	isDead bool
 	// paused stops everything, controlStall only membership (as a starved

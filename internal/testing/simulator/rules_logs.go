@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -82,6 +83,60 @@ func (r *holderRules) checkStep(s *step) {
 	}
 }
 
+// tailRules asserts that tails and grants have the entries that a load needs (L8 to L10).
+type tailRules struct{ *process }
+
+func (r tailRules) checkStep(s *step) {
+	for range listSent[*ownerlog.CopyReply](s) {
+		r.countLogEvent("pages of merged logs")
+	}
+	for _, report := range listSent[*ownerlog.TailReport](s) {
+		if r.cluster.invariants.newest.FindLog(report.Log) != nil {
+			r.checkTail(report.Log)
+		}
+	}
+	for _, answer := range listSent[*ownership.Answer](s) {
+		if answer.AnswerKind == ownership.AnswerGranted {
+			r.checkGrant(s, answer)
+		}
+	}
+}
+
+func (r tailRules) checkTail(id clustermap.LogID) {
+	appends := &r.cluster.appends
+	for _, key := range slices.Sorted(maps.Keys(appends.byKey)) {
+		for _, entry := range appends.byKey[key] {
+			switch version := entry.Copy.Version; {
+			case entry.batch.log != id:
+			case r.holdsBatch(entry.batch.logPosition):
+				if version.Compare(appends.purged[key]) < 0 {
+					r.failRule("L8", "reported a tail of %+v with %+v of %q, which has been purged since", id, version, key)
+				}
+			case len(entry.batch.awaited) == 0 && !appends.isObsolete(&entry):
+				r.failRule("L8", "reported a tail of %+v without %+v of %q", id, version, key)
+			}
+		}
+	}
+}
+
+func (r tailRules) checkGrant(s *step, grant *ownership.Answer) {
+	c, committed := r.cluster, r.cluster.invariants.commits[grant.Key].Version
+	if grant.Entries != "" {
+		r.countLogEvent("grants with entries")
+	} else if committed.Sequence < grant.Sequence && c.appends.hasCommitted(grant.Key, committed) && !c.appends.isFlushed(grant.Key, committed) &&
+		c.invariants.newest.IsMember(s.after.self) && c.invariants.owners[grant.Key].sequence < grant.Sequence {
+		r.failRule("L10", "granted %q without entries, although only a log has %+v", grant.Key, committed)
+	}
+}
+
+// countLogEvent shows that the schedules exercise logs under each durability.
+func (p *process) countLogEvent(name string) {
+	if p.cluster.settings.memoryDurability {
+		name += ", with memory durability"
+	}
+	p.cluster.counters[name]++
+}
+
 // purgeRules asserts that no tail can have an entry that is older than a purged tombstone (L14).
 type purgeRules struct{ *process }
 
@@ -92,6 +147,10 @@ func (r purgeRules) checkStep(s *step) {
 		}
 		if partition := s.after.getPartition(removed.key); len(partition.Next) > 0 || !clustermap.HasReplica(partition.Voters, s.after.self) {
 			continue // A merge (R6) or a former voter has discarded it.
+		}
+		if appends := &r.cluster.appends; len(appends.byKey[removed.key]) > 0 && removed.header.Version.Compare(appends.purged[removed.key]) > 0 {
+			appends.purged[removed.key] = removed.header.Version
+			r.countLogEvent("purges of logged keys")
 		}
 		for _, entry := range r.cluster.appends.byKey[removed.key] {
 			holdsEntry := func(p *process) bool { return p.holdsBatch(entry.batch.logPosition) && p.isHolderOf(entry.batch.log) }
@@ -107,6 +166,18 @@ func (p *process) isHolderOf(id clustermap.LogID) bool {
 	v := p.cluster.invariants
 	log := v.newest.FindLog(id)
 	return log != nil && slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool { return v.incarnations[holder.Incarnation] == p })
+}
+
+// awaitLogging asserts that no log stays stalled (L3).
+func (c *cluster) awaitLogging() {
+	c.waitUntil(convergenceTimeout, func() error {
+		for _, p := range c.listProcesses() {
+			if len(c.invariants.newest.ListLogs(p.core.Self())) > 0 && !p.core.Stats().OwnerLog.IsLogging {
+				return fmt.Errorf("L3: %s has a log, but writes directly", p.node.name)
+			}
+		}
+		return nil
+	})
 }
 
 // awaitTruncation asserts that every batch sent so far leaves the logs, and that no

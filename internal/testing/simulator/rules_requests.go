@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -14,7 +16,7 @@ import (
 // requestRules checks how a process treats its own clients' requests and handles.
 type requestRules struct {
 	*process
-	// membershipSeenAt is the monotonic time of the last lease or voter's reply (H8).
+	// membershipSeenAt is the monotonic time of the last lease, or reply of a voter or a holder (H8).
 	membershipSeenAt time.Duration
 	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
 	acquireCount int
@@ -23,8 +25,8 @@ type requestRules struct {
 func newRequestRules(p *process) *requestRules { return &requestRules{process: p} }
 
 func (r *requestRules) checkStep(s *step) {
-	if s.received != nil && (s.received.getKind() == replication.KindWriteReply || s.received.getKind() == replication.KindConfirmReply) ||
-		s.installsMap() || r.core.HasLease() {
+	replyKinds := []wire.Kind{replication.KindWriteReply, replication.KindConfirmReply, ownerlog.KindAppendReply}
+	if s.received != nil && slices.Contains(replyKinds, s.received.getKind()) || s.installsMap() || r.core.HasLease() {
 		r.membershipSeenAt = s.now.Monotonic
 	}
 	if s.submitted == nil {
@@ -62,7 +64,11 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 		write, isWrite := sent.message.(*replication.WriteRequest)
 		return isWrite && write.Key == o.key && parseRecord(getRecord(&write.Copy)).observed.value == o.getValue()
 	})
-	if sendsWrite {
+	logsWrite := slices.ContainsFunc(s.logged, func(entry sentEntry) bool {
+		logged := r.cluster.invariants.findVersion(entry.Key, entry.Copy.Version)
+		return entry.Key == o.key && logged != nil && parseRecord(getRecord(&logged.Copy)).observed.value == o.getValue()
+	})
+	if sendsWrite || logsWrite {
 		r.failRule("H8", "sent %v without a lease or a confirmation", o)
 	}
 }

@@ -45,6 +45,7 @@ type settings struct {
 	roundCount            int
 	faultPhase            time.Duration
 	faultsDuringFormation bool
+	favorsLogFaults       bool
 }
 
 // isLarge reports whether checks that are linear in the cluster size would

@@ -17,6 +17,7 @@
 //	clock     rate drift; wall clocks that step by hours; an operator's step of cluster time
 //	operator  drain, join, removal, a change of zone or settings, a disk declared lost that returns;
 //	          an upgrade from the former format
+//	log       several holders of an owner log fail just after a write, or during its recovery
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
@@ -73,7 +74,9 @@ func Run(seed uint64, trace io.Writer) Result {
 
 func runFaultRounds(c *cluster) {
 	var outdated []*process
-	if chosen := drawSettings(c.random); c.drawChance(upgradeRate) {
+	if c.drawChance(logRate) {
+		c.configure(drawLogSettings(c.random))
+	} else if chosen := drawSettings(c.random); c.drawChance(upgradeRate) {
 		outdated = c.configureForUpgrade(chosen)
 	} else {
 		c.configure(chosen)

@@ -24,7 +24,7 @@ func newRuleCheckers(p *process) []ruleChecker {
 	return []ruleChecker{
 		frameRules{p}, newVoterRules(p), newCopyRules(p), newQuorumRules(p), newFlowRules(p), newTransferRules(p),
 		newRequestRules(p), newLeaseRules(p), &coordinatorRules{process: p}, newMemberTimeRules(p), &leaderTimeRules{process: p},
-		newSlewRules(p), newAcquireRules(p), newReportRules(p), newLogOwnerRules(p), newHolderRules(p), purgeRules{p},
+		newSlewRules(p), newAcquireRules(p), newReportRules(p), newLogOwnerRules(p), newHolderRules(p), tailRules{p}, purgeRules{p},
 	}
 }
 

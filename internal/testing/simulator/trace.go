@@ -53,6 +53,12 @@ func (c *cluster) traceMap(current *clustermap.Map) {
 			fmt.Fprintf(&text, " sources=%v", partition.RecoverySources)
 		}
 	}
+	for _, log := range current.Logs {
+		fmt.Fprintf(&text, " | log %d/%d closed=%t holders=", log.ID.Owner, log.ID.Epoch, log.IsClosed)
+		for _, holder := range log.Holders {
+			fmt.Fprintf(&text, "%d,", holder.Incarnation)
+		}
+	}
 	c.tracef("map e%d%s", current.Epoch, text.String())
 }
 

@@ -17,6 +17,7 @@ func (w *workload) verify() {
 	w.awaitDetaches()
 	w.awaitAudits()
 	w.awaitTruncation()
+	w.awaitLogging()
 	// Only a full restart before the first commit of cluster time sets it back further (T6).
 	canAwaitDeadlines := w.getTimeSetback() < time.Minute
 	if w.drawChance(0.5) && canAwaitDeadlines {

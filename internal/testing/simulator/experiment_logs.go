@@ -1,0 +1,74 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file has the experiments that show that owner logs cost no availability.
+
+var logExperiments = []experimentKind{
+	{"power loss of all nodes, of which one stays down", 6, 9, (*experiment).restartAllButOne},
+	{"logged writes without a Raft quorum", 5, 7, (*experiment).writeWithoutRaftQuorum},
+}
+
+// writeEveryPartition makes random nodes of writers own one key of each partition.
+func (e *experiment) writeEveryPartition(writers []*node) (owners map[string]*node, keys []string) {
+	owners = map[string]*node{}
+	for id := range e.invariants.newest.Partitions {
+		key := e.listKeysOf(clustermap.PartitionID(id), 1)[0]
+		owners[key], keys = drawOne(e.random, writers...), append(keys, key)
+		e.execute(owners[key].process, &operation{key: key, action: actionAcquire, setsValue: true})
+	}
+	return owners, keys
+}
+
+func (e *experiment) countVotersAmong(key string, nodes ...*node) (count int) {
+	for _, voter := range e.invariants.newest.Partitions[e.invariants.newest.HashKey(key)].Voters {
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.name == voter.Name }) {
+			count++
+		}
+	}
+	return count
+}
+
+// restartAllButOne expects every partition to serve unless the missing node is its voter (R8),
+// although another node may have an old or empty disk (L8).
+func (e *experiment) restartAllButOne() {
+	missing := e.shuffleNodes(e.isCoordinator)[0]
+	others := e.shuffleNodes(func(n *node) bool { return n == missing })
+	oldDisk := others[0].disk.clone(0)
+	_, keys := e.writeEveryPartition(e.nodes)
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range e.nodes {
+		e.stopNode(n, true)
+	}
+	others[0].disk = drawOne(e.random, others[0].disk, oldDisk, newEmptyDisk())
+	for _, n := range others {
+		e.startNode(n)
+	}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return e.countVotersAmong(key, missing) > 0 })
+	for _, key := range keys {
+		e.execute(drawOne(e.random, others...).process, &operation{key: key})
+	}
+	e.startNode(missing)
+}
+
+// writeWithoutRaftQuorum expects an owner to keep writing where two voters are alive, whether
+// or not its log has lost a holder that nobody can replace (L3).
+func (e *experiment) writeWithoutRaftQuorum() {
+	stopped := e.shuffleNodes(func(n *node) bool { return !e.isCoordinator(n) })[1:]
+	owners, keys := e.writeEveryPartition(e.shuffleNodes(func(n *node) bool { return slices.Contains(stopped, n) }))
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range stopped {
+		e.stopNode(n, true)
+	}
+	e.runFor(e.drawDuration(0, 3*e.lease))
+	for _, key := range keys {
+		if e.countVotersAmong(key, stopped...) <= 1 {
+			e.execute(owners[key].process, &operation{key: key, action: actionIncrement})
+		}
+	}
+	e.startNodes()
+}
