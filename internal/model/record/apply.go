@@ -28,8 +28,9 @@ type Context struct {
 	Held bool
 	// HasHandle is set while the token's handle is also known to exist.
 	HasHandle bool
-	// IsNewSession is set for the step of an acquire that continues no token.
-	IsNewSession bool
+	// HasSuspendedIdleTimeout is set while the token keeps an idle timeout for its next
+	// handle (Q1). An operation that removes the timeout then counts as a change.
+	HasSuspendedIdleTimeout bool
 	// FormatVersion is the cluster's format (M12).
 	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
@@ -45,9 +46,7 @@ type Context struct {
 // instead: nothing changes, and only reads that precede every change keep their results.
 func Apply(current Record, operations []Operation, context Context, results []Result) (next Record, changed bool) {
 	context.MaxBytes = cmp.Or(context.MaxBytes, DefaultMaxBytes)
-	if next = current; context.IsNewSession {
-		next = next.TrimIdleTimeout()
-	}
+	next = current
 	resultBytes, unchangedCount := 0, 0
 	for index := range operations {
 		edit := editor{state: next.decode(), record: next, context: context}
@@ -133,7 +132,7 @@ func (e *editor) run(operation *Operation) Result {
 		return e.runRead(operation)
 	}
 	if operation.Kind != KindPersist {
-		e.clearIdleTimeoutOfLostHandle()
+		e.trimIdleTimeout()
 	}
 	return e.runWrite(operation)
 }
@@ -248,25 +247,17 @@ func (e *editor) commit(parts ...string) {
 	e.record, e.changed = e.encode(parts...), true
 }
 
-// clearIdleTimeoutOfLostHandle keeps new contents from inheriting the idle timeout that
-// a record without contents stores for its token to resume with (Q1).
-func (e *editor) clearIdleTimeoutOfLostHandle() {
-	if !e.exists() && e.context.HasSession && !e.context.HasHandle {
+// trimIdleTimeout keeps new contents from inheriting the idle timeout of earlier ones,
+// unless a handle holds the record (Q1).
+func (e *editor) trimIdleTimeout() {
+	if !e.exists() && !e.context.HasHandle {
 		e.clearIdleTimeout()
 	}
 }
 
 func (e *editor) commitDeletion() {
 	e.clearContents()
-	if !e.context.HasSession {
-		e.clearIdleTimeout()
-	}
-	e.clearIdleTimeoutOfLostHandle()
-	e.commit()
-}
-
-func (e *editor) commitEmptyContents() {
-	e.clearContents()
+	e.trimIdleTimeout()
 	e.commit()
 }
 
@@ -356,7 +347,7 @@ func (e *editor) replace(operation *Operation) Result {
 		e.contentType, e.queue = source.contentType, source.queue
 		e.commit(source.contents)
 	case e.exists():
-		e.commitEmptyContents()
+		e.commitDeletion()
 	}
 	return result
 }

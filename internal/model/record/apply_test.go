@@ -187,18 +187,20 @@ func TestIdleTimeoutOutlastsContentsDuringSession(t *testing.T) {
 	}
 }
 
-func TestIdleTimeoutWithoutSessionOutlastsOnlyLastField(t *testing.T) {
-	o := newOwner(t)
-	o.runStep(SetField("a", "1"), SetIdleTimeout(100), DeleteFields("a"))
-	require.Equal(t, o.context.Now+100, o.record.IdleExpiresAt())
-	o.run(SetField("b", "2"))
-	require.Equal(t, int64(100), o.run(GetIdleTimeout()).Number)
+func TestIdleTimeoutWithoutHandleEndsWithContents(t *testing.T) {
+	for _, removal := range []Operation{Delete(), DeleteFields("a"), Replace(""), SetExpiry(0)} {
+		o := newOwner(t)
+		o.runStep(SetField("a", "1"), SetIdleTimeout(100), removal)
+		require.Zero(t, o.record.IdleTimeout(), removal)
+		require.False(t, o.run(SetIdleTimeout(100)).Applied)
 
-	o.run(DeleteFields("b"))
-	require.False(t, o.run(Delete()).Applied)
-	require.Zero(t, o.record.IdleTimeout())
-	o.runStep(Set("a", 0), SetIdleTimeout(100), Delete(), SetIdleTimeout(100))
-	require.Zero(t, o.record.IdleTimeout())
+		o.runStep(SetField("a", "1"), SetIdleTimeout(100))
+		var draft Draft
+		drafted, _ := draft.Apply(o.record, DeleteFields("a"), DefaultMaxBytes)
+		drafted, _ = draft.Apply(drafted, SetField("b", "2"), DefaultMaxBytes)
+		o.run(draft.BuildCommit(drafted, ""))
+		require.Zero(t, o.record.IdleTimeout())
+	}
 }
 
 func TestNextValueDoesNotInheritIdleTimeout(t *testing.T) {
@@ -206,14 +208,7 @@ func TestNextValueDoesNotInheritIdleTimeout(t *testing.T) {
 		"deleted after the handle ended":  func(o *owner) { o.setSession(true, false); o.run(Delete()) },
 		"deleted and set in one step":     func(o *owner) { o.setSession(true, false); o.runStep(Delete(), Set("new", 0)) },
 		"deleted before the handle ended": func(o *owner) { o.run(Delete()); o.setSession(true, false) },
-		"deleted before a resume":         func(o *owner) { o.setSession(true, false); o.run(Delete()); o.setSession(true, true) },
 		"expired after the handle ended":  func(o *owner) { o.setSession(true, false); o.advanceTime(10) },
-		"deleted before a takeover": func(o *owner) {
-			o.run(Delete())
-			o.context.IsNewSession = true
-			o.runStep()
-			o.context.IsNewSession = false
-		},
 	} {
 		o := newOwner(t)
 		o.setSession(true, true)

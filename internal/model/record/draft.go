@@ -1,6 +1,10 @@
 package record
 
-import "github.com/roamkv/roamkv/internal/model/wire"
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
 
 // maxDeferredOperations allows a Draft to release and take every lock.
 const maxDeferredOperations = 4 * MaxLocks
@@ -37,17 +41,19 @@ func (d *Draft) Apply(current Record, operation Operation, maxBytes int) (next R
 		return current, result
 	case KindPersist:
 		d.expiry = ""
-	case KindDelete:
-		d.deferred = append(d.deferred, SetIdleTimeout(0).With(asDeletion).encode())
 	}
 	if operation.isDeferred() {
 		d.deferred = append(d.deferred, operation.encode())
 		return current, result
 	}
 	next, result = ApplyToContents(current, operation, maxBytes)
+	isDeletion := result.Applied && !next.Exists()
+	if isDeletion || operation.Kind == KindDelete {
+		d.deferred = append(d.deferred, SetIdleTimeout(0).With(asDeletion).encode())
+	}
 	if operation.Kind == KindSet && operation.Number != 0 {
 		d.expiry = SetExpiry(operation.Number).encode()
-	} else if operation.Kind == KindSet && !operation.hasFlag(KeepExpiry) || result.Applied && !next.Exists() {
+	} else if operation.Kind == KindSet && !operation.hasFlag(KeepExpiry) || isDeletion {
 		d.expiry = Persist().With(keepIdleTimeout).encode()
 	}
 	return next, result
@@ -70,6 +76,18 @@ func (o Operation) encode() string { return string(wire.Append(nil, &o)) }
 
 func (o *Operation) isDeferred() bool {
 	return o.Kind == KindSetExpiry || o.Kind == KindPersist || o.Kind == KindSetIdleTimeout || o.Kind == KindLock || o.Kind == KindUnlock
+}
+
+// OverridesIdleTimeout reports whether the operation sets or removes the idle timeout
+// other than by removing the contents.
+func (o *Operation) OverridesIdleTimeout() bool {
+	if o.Kind != KindReplace {
+		return (o.Kind == KindSetIdleTimeout || o.Kind == KindPersist) && !o.hasFlag(asDeletion|keepIdleTimeout)
+	}
+	return slices.ContainsFunc(o.Fields, func(encoded string) bool {
+		var deferred Operation
+		return wire.Decode([]byte(encoded), &deferred) == nil && deferred.OverridesIdleTimeout()
+	})
 }
 
 // commitDraft runs a Replace and its deferred operations, all or none.

@@ -85,7 +85,7 @@ func (e *editor) setExpiry(operation *Operation) Result {
 }
 
 func (e *editor) persist(operation *Operation) Result {
-	if e.expiresAt != 0 || e.idleTimeout != 0 {
+	if e.expiresAt != 0 || e.idleTimeout != 0 || e.context.HasSuspendedIdleTimeout {
 		if e.expiresAt = 0; !operation.hasFlag(keepIdleTimeout) {
 			e.clearIdleTimeout()
 		}
@@ -101,7 +101,7 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.hasFlag(asDeletion) && (e.context.HasHandle || e.idleTimeout == 0) {
 		return Result{Found: e.exists()}
 	}
-	if e.exists() || e.context.HasHandle || e.idleTimeout != 0 {
+	if e.exists() || e.context.HasHandle || operation.Number == 0 && e.context.HasSuspendedIdleTimeout {
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)
 		e.commit(e.contents)

@@ -190,7 +190,7 @@ func (e *editor) deleteFields(operation *Operation) Result {
 	switch {
 	case result.Number == 0:
 	case len(hash) == 0 && !e.queue.exists:
-		e.commitEmptyContents()
+		e.commitDeletion()
 	default:
 		e.commit(viewString(hash))
 	}

@@ -13,8 +13,7 @@
 // ends only when it is unlocked or reaches its own expiry. The expiry belongs to
 // the contents, and is removed with them.
 //
-// The idle timeout outlasts the removal of the last field. It outlasts a deletion
-// or an expiry only for the handle that holds the record (Q1).
+// So does the idle timeout, unless a handle holds the record (Q1).
 package record
 
 import (
@@ -171,9 +170,14 @@ func (r Record) TrimIdleTimeout() Record {
 	if r.Exists() || !r.hasSection(hasIdleTimeout) {
 		return r
 	}
+	return r.WithIdleTimeout(0)
+}
+
+// WithIdleTimeout returns the record with that idle timeout in milliseconds, which is not running.
+func (r Record) WithIdleTimeout(timeout int64) Record {
 	decoded := r.decode()
-	decoded.clearIdleTimeout()
-	return decoded.encode()
+	decoded.idleTimeout, decoded.idleExpiresAt = timeout, 0
+	return decoded.encode(decoded.contents)
 }
 
 // WithIdleStart returns the record with its idle timeout, if it has one, running since

@@ -103,22 +103,24 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	if refused := p.latest.checkAcquire(request.Condition, request.Generation); refused.Cause != notRefused {
 		return l.refuseAcquire(p, request, refused)
 	}
+	if l.mustAwaitWithdrawals(p, request) {
+		return errProvisionalToken
+	}
 	token := tokenState{Token: p.entry.sequence, Options: request.Options}
 	if request.resumed != nil {
 		token = *p.latest.getToken()
-		token.GraceDeadline = 0
+		token.GraceDeadline, token.SuspendedIdleTimeout = 0, 0
 	} else if request.Condition.ClientID != "" {
 		token.Retried = request.Condition
 	}
 
-	s := step{operations: request.Operations, results: request.Results, isAcquire: true, isNewSession: request.Condition.Token == 0}
+	l.prepareIdleTimeout(p, request.Condition.Token != 0)
+	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
 	s.firstSeenAt = l.getFirstSeenTime(request)
 	result, isChanged := l.applyOnce(p, request.RequestID, s)
-	if result != statusApplied {
+	if result != statusApplied || hasFailure(request.Results) {
+		l.revertIdleTimeout(p)
 		return l.convertStatus(result, request)
-	}
-	if hasFailure(request.Results) {
-		return nil
 	}
 	t.inDoubt = true
 	if request.resumed == nil {

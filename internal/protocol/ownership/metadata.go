@@ -40,8 +40,8 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 		m.Events.Code(c)
 	}
 	// Format 3 ends here.
-	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() {
-		wire.Uint(c, &m.Token.InheritedToken)
+	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 {
+		m.Token.codeFormat4(c)
 		wire.Slice(c, &m.Replaced, wire.Struct)
 	}
 }

@@ -12,7 +12,6 @@ type step struct {
 	usesHandle bool
 	// isAcquire runs the operations as the record's holder, and applies all or none.
 	isAcquire    bool
-	isNewSession bool
 	hasRequestID bool
 	// token is the request's, or 0. firstSeenAt is the result of getFirstSeenTime at its origin.
 	token       uint64
@@ -29,7 +28,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	}
 	context := l.buildRecordContext(p)
 	if s.isAcquire {
-		context.Held, context.HasSession, context.HasHandle, context.IsNewSession = true, true, true, s.isNewSession
+		context.Held, context.HasSession, context.HasHandle, context.HasSuspendedIdleTimeout = true, true, true, false
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
@@ -45,6 +44,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	}
 	previous := p.latest.record
 	l.setRecord(p, next)
+	p.discardSuspendedIdleTimeout(&s)
 	if !s.isAcquire {
 		l.followIdleTimeout(p, previous, s.operations)
 	}

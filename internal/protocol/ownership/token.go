@@ -33,8 +33,10 @@ type tokenState struct {
 	Retried clientapi.Condition
 	Options clientapi.TokenOptions
 	// InheritedToken is 0 unless Token was withdrawn too late to be removed. It is then the
-	// one whose Options it has taken over, or else Token (H22). Code omits it.
+	// one whose Options it has taken over, or else Token (H22).
 	InheritedToken uint64
+	// SuspendedIdleTimeout, in milliseconds, applies again once the token has a handle (Q1).
+	SuspendedIdleTimeout int64
 }
 
 func (s *tokenState) Code(c *wire.Codec) {
@@ -43,6 +45,12 @@ func (s *tokenState) Code(c *wire.Codec) {
 	wire.Uint(c, &s.EndReason)
 	s.Retried.Code(c)
 	s.Options.Code(c)
+}
+
+// codeFormat4 codes the fields that Code omits.
+func (s *tokenState) codeFormat4(c *wire.Codec) {
+	wire.Uint(c, &s.InheritedToken)
+	wire.Int(c, &s.SuspendedIdleTimeout)
 }
 
 // isLive reports whether the token is attached or detached.

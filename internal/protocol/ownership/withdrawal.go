@@ -14,7 +14,7 @@ import (
 // Only the acquire's process knows whether its caller got the token. To any other owner
 // the token is provisional for as long as the record stores what it has replaced.
 
-// maxReplacedTokens bounds a chain of provisional tokens. A further one drops the oldest.
+// maxReplacedTokens bounds a chain of provisional tokens.
 const maxReplacedTokens = 8
 
 var errProvisionalToken = fmt.Errorf("%w: the outcome of the record's latest acquire is not known yet", clientapi.ErrUnavailable)
@@ -32,7 +32,7 @@ type replacedToken struct {
 
 func (r *replacedToken) Code(c *wire.Codec) {
 	r.State.Code(c)
-	wire.Uint(c, &r.State.InheritedToken)
+	r.State.codeFormat4(c)
 	wire.Uint(c, &r.Holder)
 	wire.Uint(c, &r.Generation)
 	wire.Bool(c, &r.IsFinal)
@@ -49,6 +49,9 @@ func (r *replacedToken) removeLimit() {
 // replacement stays, but takes over the grace period and the loss event of r (H22).
 func (r *replacedToken) undoReplacement(successor replacedToken) replacedToken {
 	if !r.IsFinal {
+		if r.State.isLive() {
+			r.State.SuspendedIdleTimeout = cmp.Or(successor.State.SuspendedIdleTimeout, r.State.SuspendedIdleTimeout)
+		}
 		return *r
 	}
 	state, options := &successor.State, r.State.Options
@@ -111,13 +114,25 @@ func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64)
 // could change that, it waits for a present process, and overrules an absent one (H22).
 func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) error {
 	if p.latest.mayAcceptLater(request.Condition, request.Generation) {
-		if process, _ := decodeAttachment(p.latest.holder); l.clusterMap.FindMemberByProcess(process) != nil {
+		if l.isHolderPresent(p) {
 			return errProvisionalToken
 		}
 		p.latest.finalizeReplacements()
 		p.markChanged()
 	}
 	return refused.makeError(request)
+}
+
+func (l *Layer) isHolderPresent(p *pipeline) bool {
+	process, _ := decodeAttachment(p.latest.holder)
+	return l.clusterMap.FindMemberByProcess(process) != nil
+}
+
+// mustAwaitWithdrawals reports whether an acquire would drop the oldest replaced token, which
+// may be the real holder's, although the latest token's process is about to shorten the chain (H21).
+func (l *Layer) mustAwaitWithdrawals(p *pipeline, request *Request) bool {
+	m := p.latest.getMetadata()
+	return len(m.Replaced) == maxReplacedTokens && request.Condition.Token != m.Token.Token && l.isHolderPresent(p)
 }
 
 // mustWithdraw reports whether the latest token is that of a failed acquire of this process.
@@ -177,5 +192,6 @@ func (l *Layer) setTokens(p *pipeline, tokens []replacedToken) {
 	if l.setToken(p, last.State); last.HasMissedExpiry {
 		l.reportExpiry(p)
 	}
+	l.revertIdleTimeout(p)
 	l.applyExpiry(p)
 }

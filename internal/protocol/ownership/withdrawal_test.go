@@ -225,3 +225,21 @@ func TestTakeoversStoreOneReplacedTokenUntilFirstWrite(t *testing.T) {
 	c.call(nodeC, makeFencedRequest(handle, record.Increment(1)))
 	require.Empty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
 }
+
+func TestRaceFailedAcquiresFillChainOfReplacedTokens(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxHints, config.MaxSweepResumes = 0, 0 }) // delays the withdrawals
+	handle, failing := c.acquire(nodeA), []clustermap.Incarnation{nodeB, nodeC}
+	for index := range maxReplacedTokens {
+		c.failAcquire(failing[index%2], makeAcquire(0))
+		failing[index%2] = c.rejoin(failing[index%2])
+	}
+
+	require.ErrorIs(t, c.call(failing[0], makeAcquire(0)).Err, errProvisionalToken)
+
+	for _, id := range failing {
+		c.nodes[id].config.MaxHints = 1
+		c.rejoin(id)
+		c.runFor(2 * time.Second)
+	}
+	c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Get())))
+}

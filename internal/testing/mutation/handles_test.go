@@ -12,7 +12,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H1 a deletion removes a session's idle timeout", "record.TestIdleTimeoutOutlastsContentsDuringSession",
-		replaceText("model/record/apply.go", "if !e.context.HasSession {\n\t\te.clearIdleTimeout()", "{\n\t\te.clearIdleTimeout()"),
+		replaceText("model/record/apply.go", "!e.exists() && !e.context.HasHandle", "!e.exists()"),
 	},
 	{
 		"H2 an acquire returns before its token commits", "ownership.TestAcquireReturnsAfterItsTokenCommits",

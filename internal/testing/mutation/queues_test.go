@@ -3,16 +3,28 @@ package mutation
 // queueMutations remove rules Q1 to Q4.
 var queueMutations = []mutation{
 	{
-		"Q1 a token without a handle keeps the idle timeout", "record.TestNextValueDoesNotInheritIdleTimeout",
-		replaceText("model/record/apply.go", "e.clearIdleTimeoutOfLostHandle()\n\te.commit()", "e.commit()"),
+		"Q1 a token without a handle keeps the idle timeout", "record.TestIdleTimeoutWithoutHandleEndsWithContents",
+		replaceText("model/record/apply.go", "e.trimIdleTimeout()\n\te.commit()", "e.commit()"),
 	},
 	{
 		"Q1 new contents inherit a lost handle's idle timeout", "record.TestNextValueDoesNotInheritIdleTimeout",
 		forceFalse("model/record/apply.go", "operation.Kind != KindPersist"),
 	},
 	{
-		"Q1 a new session inherits the idle timeout of a deleted record", "record.TestNextValueDoesNotInheritIdleTimeout",
-		forceFalse("model/record/apply.go", "context.IsNewSession"),
+		"Q1 a new session inherits the idle timeout of a deleted record", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
+		skipStatement("protocol/ownership/idle_timeout.go", "next = next.TrimIdleTimeout()"),
+	},
+	{
+		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
+		skipStatement("protocol/ownership/execute.go", "l.suspendIdleTimeout(p, next)"),
+	},
+	{
+		"Q1 a withdrawn acquire restores an idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
+		skipStatement("protocol/ownership/withdrawal.go", "l.revertIdleTimeout(p)"),
+	},
+	{
+		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
+		skipStatement("protocol/ownership/step.go", "p.discardSuspendedIdleTimeout(&s)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",

@@ -59,6 +59,10 @@ var tokenMutations = []mutation{
 		replaceText("protocol/ownership/withdrawal.go", "len(tokens)-maxReplacedTokens", "len(tokens)-1"),
 	},
 	{
+		"H21 failed acquires displace the holder's token", "ownership.TestRaceFailedAcquiresFillChainOfReplacedTokens",
+		forceFalse("protocol/ownership/acquire.go", "l.mustAwaitWithdrawals(p, request)"),
+	},
+	{
 		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",
 		skipStatement("protocol/ownership/token_report.go", "token = tokenState{}"),
 	},
