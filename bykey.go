@@ -76,6 +76,11 @@ func (n *Node) TrimQueue(ctx context.Context, key string, sequence uint64, optio
 	return n.selectKey(key).TrimQueue(ctx, sequence, options...)
 }
 
+// TrimQueueThrough is [Handle.TrimQueueThrough] by key.
+func (n *Node) TrimQueueThrough(ctx context.Context, key string, cursor QueueCursor, options ...Option) (removedCount int, err error) {
+	return n.selectKey(key).TrimQueueThrough(ctx, cursor, options...)
+}
+
 // Update is [Handle.Update] by key.
 func (n *Node) Update(ctx context.Context, key string, modify func(*Draft) error, options ...Option) error {
 	return n.selectKey(key).Update(ctx, modify, options...)

@@ -110,6 +110,11 @@ func EnqueueWithLimit(value string, limit QueueLimit) Change {
 // TrimQueue is [Handle.TrimQueue] as a change.
 func TrimQueue(sequence uint64) Change { return Change{operation: record.TrimQueue(sequence)} }
 
+// TrimQueueThrough is [Handle.TrimQueueThrough] as a change.
+func TrimQueueThrough(cursor QueueCursor) Change {
+	return Change{operation: record.TrimQueueThrough(cursor.cursor)}
+}
+
 // TakeLock is [Handle.Lock] as a change. If another holder has the lock, all the
 // changes of its call fail with [ErrLocked].
 func TakeLock(name, holder string, ttl time.Duration) Change {

@@ -71,8 +71,8 @@ var (
 	// ErrQueueFull reports an [EnqueueWithLimit] whose entry was rejected.
 	ErrQueueFull = record.ErrQueueFull
 
-	// ErrQueueReset reports a cursor above the queue's last sequence number, which
-	// therefore belongs to an earlier queue of the key. Read again from 0.
+	// ErrQueueReset reports a cursor or a sequence number of an earlier queue of the key.
+	// Read again from the zero cursor.
 	ErrQueueReset = record.ErrQueueReset
 
 	// ErrLockNotHeld reports an operation whose [WithLock] has ended.

@@ -112,11 +112,19 @@ func (r recordRef) Enqueue(ctx context.Context, value string, options ...Option)
 	return uint64(result.Number), err
 }
 
-// TrimQueue removes the queue's entries up to and including sequence. Read them
-// first, with [Record.ReadQueue]. It fails with [ErrQueueReset] if the queue has not
-// reached sequence, except that math.MaxInt64 and above remove all entries.
+// TrimQueue removes the queue's entries up to and including sequence. It fails with
+// [ErrQueueReset] if the queue has not reached sequence, except that math.MaxInt64 and above
+// remove all entries. Numbers can repeat between tokens, so without a handle use
+// [Handle.TrimQueueThrough].
 func (r recordRef) TrimQueue(ctx context.Context, sequence uint64, options ...Option) (removedCount int, err error) {
 	result, err := r.applyChange(ctx, TrimQueue(sequence), options)
+	return int(result.Number), err
+}
+
+// TrimQueueThrough removes the entries up to and including that of cursor, which comes from
+// [Record.ReadQueue]. It fails with [ErrQueueReset] if cursor belongs to an earlier queue of the key.
+func (r recordRef) TrimQueueThrough(ctx context.Context, cursor QueueCursor, options ...Option) (removedCount int, err error) {
+	result, err := r.applyChange(ctx, TrimQueueThrough(cursor), options)
 	return int(result.Number), err
 }
 
@@ -161,8 +169,8 @@ func (r recordRef) Expire(ctx context.Context, ttl time.Duration, options ...Opt
 // applies and lasts even if the record has no contents. Otherwise the call does
 // nothing if the record does not exist.
 //
-// While a handle waits to resume, an operation by key that deletes or recreates
-// the contents removes the timeout.
+// Without a handle, the timeout ends with the contents, so the key's next value does not
+// inherit it. A session that continues, by a resume or [IfToken], has it again.
 func (r recordRef) ExpireWhenIdle(ctx context.Context, timeout time.Duration, options ...Option) (exists bool, err error) {
 	result, err := r.applyChange(ctx, ExpireWhenIdle(timeout), options)
 	return result.Found, err

@@ -30,15 +30,24 @@ func (r Record) Fields() iter.Seq2[string, string] { return r.encoded.Fields() }
 // FieldCount returns the number of fields, which is 0 for a byte string.
 func (r Record) FieldCount() int { return r.encoded.FieldCount() }
 
-// ReadQueue returns the queue's entries that follow cursor, which is 0 or the sequence
-// number of the last entry that the caller has read. missedCount entries between cursor
-// and those have been trimmed, dropped or deleted.
+// ReadQueue returns the queue's entries that follow cursor, which is zero or came with
+// the last entry that the caller has read. missedCount entries between cursor and those
+// have been trimmed, dropped or deleted.
 //
-// It fails with [ErrQueueReset] if cursor is above [Record.LastSequence], and entries is
-// then empty. A cursor that was read under a live token never is.
-func (r Record) ReadQueue(cursor uint64) (entries iter.Seq2[uint64, string], missedCount uint64, err error) {
-	missedCount, err = r.encoded.Queue().CheckCursor(cursor)
-	return r.QueueAfter(cursor), missedCount, err
+// It fails with [ErrQueueReset] if cursor belongs to an earlier queue of the key, and entries
+// is then empty. That never happens while the token under which cursor was read is live.
+func (r Record) ReadQueue(cursor QueueCursor) (entries iter.Seq2[QueueCursor, string], missedCount uint64, err error) {
+	queue := r.encoded.Queue()
+	if missedCount, err = queue.CheckCursor(cursor.cursor); err != nil {
+		queue = record.Queue{}
+	}
+	return func(yield func(QueueCursor, string) bool) {
+		for sequence, value := range queue.SkipThrough(cursor.Sequence()).All() {
+			if !yield(QueueCursor{queue.GetCursor(sequence)}, value) {
+				return
+			}
+		}
+	}, missedCount, err
 }
 
 // QueueAfter iterates in order over the sequence numbers and values of the queue's

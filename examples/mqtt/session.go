@@ -31,9 +31,9 @@ type session struct {
 	handle    *roamkv.Handle
 	isPresent bool
 
-	mutex        sync.Mutex
-	inFlight     map[uint16]bool // packet ids that await a PUBACK; nil before the CONNACK
-	sentSequence uint64
+	mutex      sync.Mutex
+	inFlight   map[uint16]bool // packet ids that await a PUBACK; nil before the CONNACK
+	sentCursor roamkv.QueueCursor
 }
 
 // acquireHandle takes the session from whichever broker has it.
@@ -111,19 +111,19 @@ func (s *session) sendMessages(updateInFlight func()) {
 		return
 	}
 	if previousCount > 0 && len(s.inFlight) == 0 {
-		s.closeOnError(s.applyChanges(roamkv.TrimQueue(s.sentSequence)))
+		s.closeOnError(s.applyChanges(roamkv.TrimQueueThrough(s.sentCursor)))
 	}
 	record, err := retryCall(func() (roamkv.Record, error) { return s.handle.Get(context.Background()) })
-	messages, _, cursorErr := record.ReadQueue(s.sentSequence)
+	messages, _, cursorErr := record.ReadQueue(s.sentCursor)
 	err = cmp.Or(err, cursorErr)
 	trimmedSequence := record.LastSequence() - uint64(record.QueueLength())
-	for sequence, message := range messages {
-		if err != nil || sequence > trimmedSequence+maxInFlight {
+	for cursor, message := range messages {
+		if err != nil || cursor.Sequence() > trimmedSequence+maxInFlight {
 			break
 		}
-		packet := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1}, PacketID: uint16(sequence%math.MaxUint16) + 1}
+		packet := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1}, PacketID: uint16(cursor.Sequence()%math.MaxUint16) + 1}
 		packet.TopicName, packet.Payload = decodeMessage(message)
-		s.inFlight[packet.PacketID], s.sentSequence, err = true, sequence, s.client.WritePacket(packet)
+		s.inFlight[packet.PacketID], s.sentCursor, err = true, cursor, s.client.WritePacket(packet)
 	}
 	s.closeOnError(err)
 }

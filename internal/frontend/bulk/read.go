@@ -85,7 +85,7 @@ func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
 	if err := entry.Record.Validate(); err != nil || entry.isExpired(now) {
 		return err
 	}
-	entry.Record = entry.Record.TrimRemovedQueue() // It belongs to a token, which a backup omits (Q2).
+	entry.Record = entry.Record.WithPortableQueue()
 	b.page.RecordCount++
 	b.page.HighestTerm = max(b.page.HighestTerm, versioned.GetTerm(scanned.Copy.Version.Sequence))
 	if b.batch.Add(entry); b.batch.IsFull() {

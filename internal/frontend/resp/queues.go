@@ -2,7 +2,7 @@ package resp
 
 import (
 	"math"
-	"strconv"
+	"slices"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -42,54 +42,59 @@ func parseEnqueue(arguments []string) (_ record.Operation, err error) {
 }
 
 func parseTrimQueue(arguments []string) (record.Operation, error) {
-	sequence, err := parseSequence(arguments[0])
-	return record.TrimQueue(sequence), err
+	cursor, err := parseQueueCursor(arguments[0])
+	return record.TrimQueueThrough(cursor), err
 }
 
-// parseReadQueue parses: sequence [COUNT count] [WITHMISSED]
+// parseReadQueue parses: cursor [COUNT count] [WITHMISSED] [WITHCURSORS]
 func parseReadQueue(arguments []string) (record.Operation, error) {
-	if hasWithMissed(arguments) {
-		arguments = arguments[:len(arguments)-1]
-	}
-	sequence, err := parseSequence(arguments[0])
+	cursor, err := parseQueueCursor(arguments[0])
 	count := uint64(math.MaxUint64)
-	switch {
-	case err != nil, len(arguments) == 1:
-	case len(arguments) == 3 && strings.EqualFold(arguments[1], "COUNT"):
-		count, err = parsePositiveInteger("count", arguments[2])
-	default:
-		err = errSyntax
+	for rest := arguments[1:]; len(rest) > 0 && err == nil; rest = rest[1:] {
+		switch option := strings.ToUpper(rest[0]); {
+		case option == "COUNT" && len(rest) > 1:
+			rest = rest[1:]
+			count, err = parsePositiveInteger("count", rest[0])
+		case option != "WITHMISSED" && option != "WITHCURSORS":
+			err = errSyntax
+		}
 	}
-	return record.ReadQueue(sequence, min(count, maxQueueReplyEntries)), err
+	if count = min(count, maxQueueReplyEntries); cursor.HasQueueID() || containsOption(arguments, "WITHCURSORS") {
+		return record.ReadQueueWithID(cursor, count), err
+	}
+	return record.ReadQueue(cursor.Sequence, count), err
 }
 
-func hasWithMissed(arguments []string) bool {
-	return len(arguments) > 1 && strings.EqualFold(arguments[len(arguments)-1], "WITHMISSED")
+func containsOption(arguments []string, option string) bool {
+	return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, option) })
 }
 
-func parseSequence(argument string) (uint64, error) {
-	sequence, err := strconv.ParseUint(argument, 10, 64)
-	if err != nil {
-		return 0, newError("ERR sequence number '%s' is not an unsigned integer", truncateArgument(argument))
+func parseQueueCursor(argument string) (record.Cursor, error) {
+	cursor, isValid := record.ParseCursor(argument)
+	if !isValid {
+		return cursor, newError("ERR '%s' is neither a sequence number nor a queue cursor", truncateArgument(argument))
 	}
-	return sequence, nil
+	return cursor, nil
 }
 
 func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
-	queue := result.Queue()
-	missedCount, err := queue.CheckCursor(uint64(read.operation.Number))
+	queue, hasCursors := read.operation.DecodeQueue(result), containsOption(read.arguments, "WITHCURSORS")
+	missedCount, err := queue.CheckCursor(read.operation.GetCursor())
 	if err != nil {
 		w.writeError(err)
 		return
 	}
-	if hasWithMissed(read.arguments) {
+	if containsOption(read.arguments, "WITHMISSED") {
 		w.writeArrayHeader(2)
 		w.writeInteger(int64(missedCount))
 	}
 	w.writeArrayHeader(queue.Len())
 	for sequence, value := range queue.All() {
-		w.writeArrayHeader(2)
-		w.writeInteger(int64(sequence))
+		if w.writeArrayHeader(2); hasCursors {
+			w.writeBulk(queue.GetCursor(sequence).String())
+		} else {
+			w.writeInteger(int64(sequence))
+		}
 		w.writeBulk(value)
 	}
 }

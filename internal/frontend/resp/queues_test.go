@@ -59,3 +59,27 @@ func TestQueueReportsLimitGapAndReset(t *testing.T) {
 	backEnd.requireError("ROAM.TRIMQUEUE key 2", "QUEUERESET")
 	backEnd.requireReply("ROAM.READQUEUE key 0", []any{[]any{int64(1), "c"}})
 }
+
+func TestCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	reader, writer := connectClient(t, servers[0]), connectClient(t, servers[1])
+	readFirstCursor := func() string {
+		return reader.callCommand("ROAM.READQUEUE key 0 WITHCURSORS COUNT 1").([]any)[0].([]any)[0].(string)
+	}
+	writer.requireReply("ROAM.ENQUEUE key old", int64(1))
+	oldCursor := readFirstCursor()
+	reader.requireReply("ROAM.READQUEUE key "+oldCursor+" WITHCURSORS WITHMISSED", []any{int64(0), []any{}})
+
+	writer.requireReply("DEL key", int64(1))
+	writer.requireReply("ROAM.ENQUEUE key first", int64(1))
+	writer.requireReply("ROAM.ENQUEUE key second", int64(2))
+
+	for _, client := range []*testClient{reader, writer} {
+		client.requireError("ROAM.READQUEUE key "+oldCursor, "QUEUERESET")
+		client.requireError("ROAM.TRIMQUEUE key "+oldCursor, "QUEUERESET")
+		client.requireError("ROAM.TRIMQUEUE key 1@", "ERR")
+	}
+	newCursor := readFirstCursor()
+	reader.requireReply("ROAM.READQUEUE key "+newCursor, []any{[]any{int64(2), "second"}})
+	reader.requireReply("ROAM.TRIMQUEUE key "+newCursor, int64(1))
+}

@@ -334,9 +334,11 @@ func (e *editor) replace(operation *Operation) Result {
 		if operation.hasFlag(IfAbsent) && e.idleTimeout != 0 {
 			source.idleTimeout, source.idleExpiresAt = e.idleTimeout, e.idleExpiresAt
 		}
-		if e.context.keepsQueueNumbering() {
-			source.queue = source.queue.renumberAfter(e.queue.lastSequence)
+		if !e.context.keepsQueueNumbering() {
+			e.queue = Queue{}
 		}
+		source.queue = source.queue.renumberAfter(e.queue.lastSequence)
+		source.queue.id = e.context.selectQueueID(e.queue)
 		e.state = source
 		e.expire(&e.context)
 		e.commit(e.contents)
@@ -344,6 +346,7 @@ func (e *editor) replace(operation *Operation) Result {
 		if !source.queue.exists || source.queue.lastSequence < e.queue.lastSequence {
 			source.queue = source.queue.renumberAfter(e.queue.lastSequence)
 		}
+		source.queue.id = e.context.selectQueueID(e.queue)
 		e.contentType, e.queue = source.contentType, source.queue
 		e.commit(source.contents)
 	case e.exists():

@@ -65,7 +65,7 @@ func (d *Draft) HasDeferredOperations() bool { return len(d.deferred) > 0 || d.e
 // BuildCommit returns a Replace that also runs the deferred operations, and returns result
 // in Value. It is one operation, so that all drafts look alike to a request id (O16).
 func (d *Draft) BuildCommit(source Record, result string) Operation {
-	commit := ReplaceWithResult(source.TrimRemovedQueue(), result)
+	commit := ReplaceWithResult(source.WithPortableQueue(), result)
 	if commit.Fields = d.deferred; d.expiry != "" {
 		commit.Fields = append(commit.Fields, d.expiry)
 	}

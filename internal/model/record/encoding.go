@@ -18,12 +18,13 @@ import (
 //	| flags | revision | [expiry] | [idle]     | [locks]         | [queue]         | contents |
 //	|   1   |    16    |    8     | timeout 8, | first expiry 8, | last trimmed 8, |          |
 //	|       |          |          | end 8      | size 4, lock... | last 8, size 4, |          |
-//	|       |          |          |            |                 | entry...        |          |
+//	|       |          |          |            |                 | entry..., [id]  |          |
 //	+-------+----------+----------+------------+-----------------+-----------------+----------+
 //
 //	flags   format version (2 bits), queue, locks, idle, expiry, type (2 bits)
 //	lock    token 16, expiry 8, name, holder
-//	queue   last is 0 if the queue was removed, and only its numbering remains
+//	queue   last is 0 if the queue was removed, and only its numbering remains;
+//	        the highest bit of last trimmed is the flag of the id, which is a version
 //	hash    name, value, name, value, ...
 //
 // Names, holders, field values and entries are prefixed with their length as a varint.
@@ -43,6 +44,7 @@ const (
 	idleBytes        = 16
 	locksHeaderBytes = 12
 	queueHeaderBytes = 20
+	hasQueueID       = 1 << 63
 	maxHeaderBytes   = fixedHeaderBytes + expiryBytes + idleBytes + locksHeaderBytes
 )
 
@@ -99,29 +101,37 @@ func (r Record) decode() (decoded state) {
 }
 
 func decodeQueue(section string) Queue {
-	trimmedSequence, lastSequence := readUint64(section), readUint64(section[8:])
-	return Queue{trimmedSequence, cmp.Or(lastSequence, trimmedSequence), section[queueHeaderBytes:], lastSequence != 0}
+	trimmedSequence, lastSequence, rest := readUint64(section)&^hasQueueID, readUint64(section[8:]), section[queueHeaderBytes:]
+	end := len(rest)
+	if readUint64(section)&hasQueueID != 0 {
+		end = max(0, end-versionBytes)
+	}
+	return Queue{trimmedSequence, cmp.Or(lastSequence, trimmedSequence), rest[:end], rest[end:], lastSequence != 0}
 }
 
 func (q Queue) appendHeader(header []byte, addedBytes int) []byte {
 	if !q.exists {
 		q.lastSequence = 0
 	}
+	if q.id != "" {
+		q.trimmedSequence |= hasQueueID
+	}
 	header = appendInt64(appendInt64(header, int64(q.trimmedSequence)), int64(q.lastSequence))
-	return binary.LittleEndian.AppendUint32(header, uint32(len(q.entries)+addedBytes))
+	return binary.LittleEndian.AppendUint32(header, uint32(len(q.entries)+addedBytes+len(q.id)))
 }
 
 // encode returns the record with this header whose contents are the
 // concatenation of parts. It allocates once.
-func (s *state) encode(parts ...string) Record { return s.encodeWithLongerQueue(0, parts...) }
+func (s *state) encode(parts ...string) Record { return s.encodeWithNewEntry("", "", parts...) }
 
-// encodeWithLongerQueue is encode, except that the first addedBytes of parts extend the queue.
-func (s *state) encodeWithLongerQueue(addedBytes int, parts ...string) Record {
+// encodeWithNewEntry is encode, except that the encoded length and the value extend the queue.
+func (s *state) encodeWithNewEntry(length, value string, parts ...string) Record {
+	addedBytes := len(length) + len(value)
 	var buffer [maxHeaderBytes]byte
 	header := s.appendHeader(buffer[:0])
 	size := len(header) + len(s.locks)
 	if s.queue.lastSequence != 0 {
-		size += queueHeaderBytes + len(s.queue.entries)
+		size += queueHeaderBytes + len(s.queue.entries) + addedBytes + len(s.queue.id)
 	}
 	for _, part := range parts {
 		size += len(part)
@@ -132,7 +142,9 @@ func (s *state) encodeWithLongerQueue(addedBytes int, parts ...string) Record {
 	builder.WriteString(s.locks)
 	if s.queue.lastSequence != 0 {
 		builder.Write(s.queue.appendHeader(buffer[:0], addedBytes))
-		builder.WriteString(s.queue.entries)
+		for _, part := range [...]string{s.queue.entries, length, value, s.queue.id} {
+			builder.WriteString(part)
+		}
 	}
 	for _, part := range parts {
 		builder.WriteString(part)

@@ -13,7 +13,7 @@ import (
 func FuzzApply(f *testing.F) {
 	operations := []Operation{
 		SetFields("a", "1", "b", "2.5"), SetExpiry(100), SetIdleTimeout(50), AcquireLock("lock", "holder", 20),
-		Enqueue("first"), Enqueue(""), ReadQueue(1, 5), TrimQueue(1), TrimQueue(9), EnqueueWithLimit("third", 1, 9).With(DropOldest),
+		Enqueue("first"), Enqueue(""), ReadQueue(1, 5), ReadQueueWithID(Cursor{}, 5), TrimQueueThrough(Queue{}.GetCursor(1)), TrimQueue(1), TrimQueue(9), EnqueueWithLimit("third", 1, 9).With(DropOldest),
 		IncrementField("a", 1), IncrementFieldFloat("b", "1e3"), DeleteFields("a"), Set("12", 0).With(KeepExpiry),
 		Increment(1), SetRange(5, "x"), GetRange(-3, 9), ReleaseLock("lock", "holder", ""), Restore(newHash("a", "b")), Delete(),
 	}

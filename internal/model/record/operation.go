@@ -91,6 +91,8 @@ const (
 	asDeletion
 	// DropOldest makes EnqueueWithLimit remove the oldest entries instead of failing.
 	DropOldest
+	// returnsQueueID marks a ReadQueueWithID.
+	returnsQueueID
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
@@ -120,7 +122,7 @@ func (o *Operation) IsReadOnly() bool { return o.Kind <= lastReadOnlyKind }
 
 // GetMinFormatVersion returns the first format in which an owner can run the operation (M12).
 func (o *Operation) GetMinFormatVersion() uint32 {
-	if o.Kind == KindEnqueueWithLimit {
+	if o.Kind == KindEnqueueWithLimit || o.hasFlag(returnsQueueID) {
 		return queueFormatVersion
 	}
 	return wire.MinVersion

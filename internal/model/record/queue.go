@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// queueFormatVersion is the first format with removed queues, limits and their failures.
+	// queueFormatVersion is the first format with removed queues, ids, limits and their failures.
 	queueFormatVersion = 4
 	// fieldReserveDivisor gives the fraction of the size limit that a backlog of entries
 	// leaves free, so that a session can still write its fields: 16 KiB by default.
@@ -22,6 +22,8 @@ type Queue struct {
 	// The entries have the sequence numbers above trimmedSequence, up to lastSequence.
 	trimmedSequence, lastSequence uint64
 	entries                       string
+	// id is the encoded version at which the numbering began, or "" if that was before format 4 (Q3).
+	id string
 	// exists is false if the record has no queue, or only the numbering of a removed one.
 	exists bool
 }
@@ -37,13 +39,23 @@ func EnqueueWithLimit(value string, maxCount, maxBytes int64) Operation {
 
 // TrimQueue removes the entries up to and including sequence, and returns their count in Number.
 // It fails with ErrQueueReset if the queue has not reached sequence.
-func TrimQueue(sequence uint64) Operation {
-	return Operation{Kind: KindTrimQueue, Number: int64(sequence)}
+func TrimQueue(sequence uint64) Operation { return TrimQueueThrough(Cursor{Sequence: sequence}) }
+
+// TrimQueueThrough is a TrimQueue that also fails if cursor belongs to another queue.
+func TrimQueueThrough(cursor Cursor) Operation {
+	return Operation{Kind: KindTrimQueue, Number: int64(cursor.Sequence), Expected: cursor.queueID}
 }
 
-// ReadQueue returns in Result.Queue() up to maxCount entries that follow afterSequence.
+// ReadQueue returns, for DecodeQueue, up to maxCount entries that follow afterSequence.
 func ReadQueue(afterSequence, maxCount uint64) Operation {
 	return Operation{Kind: KindReadQueue, Number: int64(afterSequence), SecondNumber: int64(maxCount)}
+}
+
+// ReadQueueWithID is a ReadQueue whose result can check and return cursors.
+func ReadQueueWithID(after Cursor, maxCount uint64) Operation {
+	read := ReadQueue(after.Sequence, maxCount).With(returnsQueueID)
+	read.Expected = after.queueID
+	return read
 }
 
 // Queue returns the queue of the record, which is the zero Queue if it has none.
@@ -59,10 +71,26 @@ func (r Record) TrimRemovedQueue() Record {
 	return decoded.encode(decoded.contents)
 }
 
-// Queue returns the result of ReadQueue.
-func (r *Result) Queue() Queue {
-	count, _ := countStrings(r.Value)
-	return Queue{trimmedSequence: uint64(r.Number), lastSequence: uint64(r.Number) + uint64(count), entries: r.Value, exists: r.Found}
+// WithPortableQueue returns the record without what only its owner may set: the id of
+// its queue, and the numbering of a removed one. Format 3 can decode the result.
+func (r Record) WithPortableQueue() Record {
+	if r = r.TrimRemovedQueue(); r.Queue().id == "" {
+		return r
+	}
+	decoded := r.decode()
+	decoded.queue.id = ""
+	return decoded.encode(decoded.contents)
+}
+
+// DecodeQueue returns the entries in the result of o, which reads the queue.
+func (o *Operation) DecodeQueue(result *Result) Queue {
+	queue := Queue{trimmedSequence: uint64(result.Number), entries: result.Value, exists: result.Found}
+	if o.hasFlag(returnsQueueID) {
+		queue.id, queue.entries, _ = cutString(result.Value)
+	}
+	count, _ := countStrings(queue.entries)
+	queue.lastSequence = queue.trimmedSequence + uint64(count)
+	return queue
 }
 
 // Len returns the number of entries.
@@ -95,22 +123,8 @@ func (q Queue) SkipThrough(sequence uint64) Queue {
 	return q
 }
 
-// CheckCursor returns how many entries after cursor are no longer in the queue. It fails
-// with ErrQueueReset if the queue has not reached cursor (Q3).
-func (q Queue) CheckCursor(cursor uint64) (missedCount uint64, err error) {
-	result := q.checkForReset(cursor)
-	return q.trimmedSequence - min(cursor, q.trimmedSequence), result.Err()
-}
-
-func (q Queue) checkForReset(cursor uint64) Result {
-	if q.lastSequence < cursor && cursor < maxSequence {
-		return newFailure(FailureQueueReset, "the cursor is %d, and the last sequence number is %d", cursor, q.lastSequence)
-	}
-	return Result{}
-}
-
-// remove returns what remains of a removed queue: its last sequence number.
-func (q Queue) remove() Queue { return Queue{}.renumberAfter(q.lastSequence) }
+// remove returns what remains of a removed queue: its id and its last sequence number.
+func (q Queue) remove() Queue { return Queue{id: q.id}.renumberAfter(q.lastSequence) }
 
 func (q Queue) isRemoved() bool { return !q.exists && q.lastSequence != 0 }
 
@@ -132,7 +146,7 @@ func (q Queue) keepNewest(maxCount, maxBytes int64) Queue {
 
 func (q Queue) isValid() bool {
 	count, isValid := countStrings(q.entries)
-	return isValid && q.lastSequence != 0 && q.trimmedSequence <= q.lastSequence && uint64(count) == q.lastSequence-q.trimmedSequence
+	return isValid && (q.id == "" || len(q.id) == versionBytes) && q.lastSequence != 0 && q.trimmedSequence <= q.lastSequence && uint64(count) == q.lastSequence-q.trimmedSequence
 }
 
 // AlignQueues returns where the first queue entry that two states of a record
@@ -146,7 +160,7 @@ func AlignQueues(base, next string) (baseOffset, nextOffset int) {
 	if kept.entries == "" {
 		return 0, 0
 	}
-	return len(base) - len(kept.entries) - len(before.contents), len(next) - after.measureContents()
+	return len(base) - len(kept.entries) - len(kept.id) - len(before.contents), len(next) - len(after.queue.id) - after.measureContents()
 }
 
 // keepsQueueNumbering reports whether a removed queue's numbering outlasts the step (Q2).
@@ -187,17 +201,17 @@ func (e *editor) enqueue(operation *Operation) Result {
 	if e.queue.lastSequence >= maxSequence {
 		return Result{Failure: FailureOverflow}
 	}
+	e.queue.id = e.context.selectQueueID(e.queue)
 	e.queue.lastSequence, e.queue.exists = e.queue.lastSequence+1, true
 	result := Result{Found: e.exists(), Number: int64(e.queue.lastSequence)}
 	e.contentType, e.revision, e.changed = TypeHash, e.context.Version, true
 	var length [binary.MaxVarintLen64]byte
-	e.record = e.encodeWithLongerQueue(addedBytes,
-		viewString(binary.AppendUvarint(length[:0], uint64(len(operation.Value)))), operation.Value, e.contents)
+	e.record = e.encodeWithNewEntry(viewString(binary.AppendUvarint(length[:0], uint64(len(operation.Value)))), operation.Value, e.contents)
 	return result
 }
 
 func (e *editor) trimQueue(operation *Operation) Result {
-	if result := e.queue.checkForReset(uint64(operation.Number)); result.Failure != NoFailure && e.context.FormatVersion >= queueFormatVersion {
+	if result := e.queue.checkForReset(operation.GetCursor()); result.Failure != NoFailure && e.context.FormatVersion >= queueFormatVersion {
 		return result
 	}
 	kept := e.queue.SkipThrough(uint64(operation.Number))
@@ -212,5 +226,9 @@ func (e *editor) trimQueue(operation *Operation) Result {
 func (e *editor) readQueue(operation *Operation) Result {
 	unread := e.queue.SkipThrough(uint64(operation.Number))
 	rest := unread.SkipThrough(unread.trimmedSequence + min(uint64(operation.SecondNumber), uint64(unread.Len())))
-	return Result{Found: e.exists(), Number: int64(unread.trimmedSequence), Value: unread.entries[:len(unread.entries)-len(rest.entries)]}
+	result := Result{Found: e.exists(), Number: int64(unread.trimmedSequence), Value: unread.entries[:len(unread.entries)-len(rest.entries)]}
+	if operation.hasFlag(returnsQueueID) {
+		result.Value = string(appendString(nil, e.queue.id)) + result.Value
+	}
+	return result
 }

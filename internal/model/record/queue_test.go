@@ -37,7 +37,7 @@ func TestQueueMatchesModel(t *testing.T) {
 					expected[next] = value
 				}
 			}
-			require.Equal(t, expected, maps.Collect(o.run(ReadQueue(sequence, uint64(maxCount))).Queue().All()))
+			require.Equal(t, expected, maps.Collect(o.readQueue(ReadQueue(sequence, uint64(maxCount))).All()))
 		case choice < 80:
 			fields[name] = value
 			o.runStep(SetFields(name, "first", name, "second"), SetField(name, value))
@@ -64,8 +64,8 @@ func TestQueueSharesTypeAndSizeLimitWithFields(t *testing.T) {
 	for _, operation := range []Operation{Enqueue(large), SetField("a", large), SetFields("a", large, "b", "")} {
 		require.ErrorIs(t, o.run(operation).Err(), ErrTooLarge)
 	}
-	require.Equal(t, 1, o.run(ReadQueue(0, math.MaxUint64)).Queue().Len())
-	require.Zero(t, o.run(ReadQueue(math.MaxUint64, math.MaxUint64)).Queue().Len())
+	require.Equal(t, 1, o.readQueue(ReadQueue(0, math.MaxUint64)).Len())
+	require.Zero(t, o.readQueue(ReadQueue(math.MaxUint64, math.MaxUint64)).Len())
 	for end := 1; end < len(o.record); end++ {
 		require.ErrorIs(t, o.record[:end].Validate(), ErrMalformed)
 	}
@@ -163,7 +163,7 @@ func TestQueueChangesAreSmallPatches(t *testing.T) {
 	newEnqueue := func() Operation {
 		return Enqueue(fmt.Sprintf(`{"topic":"devices/42/commands","id":%d}`, random.Uint64()))
 	}
-	o.runStep(SetField("state", strings.Repeat("s", 1000)), SetIdleTimeout(1000))
+	o.runStep(SetField("state", fmt.Sprint(random.Perm(280))), SetIdleTimeout(1000))
 	for range 1000 {
 		o.run(newEnqueue())
 	}

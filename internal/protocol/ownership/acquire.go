@@ -114,12 +114,8 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 		token.Retried = request.Condition
 	}
 
-	l.prepareIdleTimeout(p, request.Condition.Token != 0)
-	s := step{operations: request.Operations, results: request.Results, isAcquire: true}
-	s.firstSeenAt = l.getFirstSeenTime(request)
-	result, isChanged := l.applyOnce(p, request.RequestID, s)
+	result, isChanged := l.applyChangesOfAcquire(p, request)
 	if result != statusApplied || hasFailure(request.Results) {
-		l.revertIdleTimeout(p)
 		return l.convertStatus(result, request)
 	}
 	t.inDoubt = true

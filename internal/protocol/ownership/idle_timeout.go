@@ -31,21 +31,29 @@ func (p *pipeline) discardSuspendedIdleTimeout(s *step) {
 	}
 }
 
-// prepareIdleTimeout precedes the changes of an acquire. A session that continues gets its
+// applyChangesOfAcquire is applyOnce for an acquire. A session that continues gets its
 // timeout back, and a new one inherits none from a record without contents.
-func (l *Layer) prepareIdleTimeout(p *pipeline, continuesSession bool) {
-	next := p.latest.record
-	if !continuesSession {
-		next = next.TrimIdleTimeout()
-	} else if timeout := p.latest.getToken().SuspendedIdleTimeout; timeout != 0 {
-		next = next.WithIdleTimeout(timeout)
+func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result status, isWritten bool) {
+	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
+	prepared := previous
+	if request.Condition.Token == 0 {
+		prepared = previous.TrimIdleTimeout()
+	} else if suspendedTimeout != 0 {
+		prepared = previous.WithIdleTimeout(suspendedTimeout)
 	}
-	if len(next) != len(p.latest.record) {
-		l.setRecord(p, next)
+	hasChanged := len(prepared) != len(previous)
+	if hasChanged {
+		l.setRecord(p, prepared)
 	}
+	s := step{operations: request.Operations, results: request.Results, isAcquire: true, firstSeenAt: l.getFirstSeenTime(request)}
+	if result, isWritten = l.applyOnce(p, request.RequestID, s); hasChanged && (result != statusApplied || hasFailure(s.results)) {
+		l.setRecord(p, previous)
+		p.latest.getToken().SuspendedIdleTimeout = suspendedTimeout
+	}
+	return result, isWritten
 }
 
-// revertIdleTimeout undoes prepareIdleTimeout after the acquire has failed or was withdrawn.
+// revertIdleTimeout follows a withdrawal, and undoes what applyChangesOfAcquire did to the timeout.
 func (l *Layer) revertIdleTimeout(p *pipeline) {
 	switch token, current := p.latest.getToken(), p.latest.record; {
 	case token.SuspendedIdleTimeout == 0:
@@ -54,5 +62,6 @@ func (l *Layer) revertIdleTimeout(p *pipeline) {
 	default:
 		l.setRecord(p, current.WithIdleTimeout(token.SuspendedIdleTimeout))
 		token.SuspendedIdleTimeout = 0
+		l.applyExpiry(p)
 	}
 }

@@ -163,6 +163,9 @@ func (l *Layer) detachToken(p *pipeline, d detachment) {
 		tokens = slices.Replace(tokens, index-1, index+1, tokens[index-1].undoReplacement(tokens[index]))
 	}
 	l.setTokens(p, tokens)
+	if d.IsUnreturned {
+		l.revertIdleTimeout(p)
+	}
 }
 
 // releaseReplacedToken follows the refusal of a release. A withdrawal must then neither
@@ -192,6 +195,5 @@ func (l *Layer) setTokens(p *pipeline, tokens []replacedToken) {
 	if l.setToken(p, last.State); last.HasMissedExpiry {
 		l.reportExpiry(p)
 	}
-	l.revertIdleTimeout(p)
 	l.applyExpiry(p)
 }

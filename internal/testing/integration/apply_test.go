@@ -13,6 +13,7 @@ import (
 
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
+	"github.com/roamkv/roamkv/roamkvtest"
 )
 
 func TestApplyReturnsEachResultOnce(t *testing.T) {
@@ -149,4 +150,34 @@ func TestQueueReplicatesAsPatches(t *testing.T) {
 	sentBytes := cluster.Internal(0).Monitor().ReadStats().Transport.BytesSent
 	require.Greater(t, sentBytes, uint64(writeCount*entryBytes))
 	require.Less(t, sentBytes, uint64(writeCount*entryCount*entryBytes/2))
+}
+
+func TestQueueCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
+	cluster, ctx := roamkvtest.Start(t, roamkvtest.Options{}), t.Context()
+	reader, writer := cluster.Node(0), cluster.Node(1)
+	recreateQueue := func(values ...string) (last roamkv.QueueCursor) {
+		_, err := writer.Delete(ctx, "key")
+		require.NoError(t, err)
+		for _, value := range values {
+			_, err = writer.Enqueue(ctx, "key", value)
+			require.NoError(t, err)
+		}
+		entries, _, err := getRecord(t, reader, "key").ReadQueue(roamkv.QueueCursor{})
+		require.NoError(t, err)
+		for cursor := range entries {
+			require.NoError(t, last.UnmarshalText([]byte(cursor.String())))
+		}
+		require.EqualValues(t, len(values), last.Sequence())
+		return last
+	}
+	oldCursor, newCursor := recreateQueue("old"), recreateQueue("first", "second")
+
+	entries, _, err := getRecord(t, reader, "key").ReadQueue(oldCursor)
+	require.ErrorIs(t, err, roamkv.ErrQueueReset)
+	require.Empty(t, maps.Collect(entries))
+	_, err = reader.TrimQueueThrough(ctx, "key", oldCursor)
+	require.ErrorIs(t, err, roamkv.ErrQueueReset)
+	removedCount, err := reader.TrimQueueThrough(ctx, "key", newCursor)
+	require.NoError(t, err)
+	require.Equal(t, 2, removedCount)
 }

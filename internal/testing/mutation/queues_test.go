@@ -12,7 +12,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a new session inherits the idle timeout of a deleted record", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
-		skipStatement("protocol/ownership/idle_timeout.go", "next = next.TrimIdleTimeout()"),
+		skipStatement("protocol/ownership/idle_timeout.go", "prepared = previous.TrimIdleTimeout()"),
 	},
 	{
 		"Q1 a deletion before a resume removes the session's idle timeout", "ownership.TestIdleTimeoutOutlastsContentsOnlyForItsSession",
@@ -32,7 +32,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q2 a restore reuses sequence numbers", "record.TestQueueNumberingContinuesWhileTokenIsLive",
-		forceFalse("model/record/apply.go", "e.context.keepsQueueNumbering()"),
+		replaceText("model/record/apply.go", "if !e.context.keepsQueueNumbering() {", "{"),
 	},
 	{
 		"Q2 format 3 stores a removed queue", "record.TestFormat3HasNoRemovedQueueAndNoNewFailure",
@@ -40,7 +40,15 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q3 a cursor may exceed the queue", "record.TestRemovedQueueIsNoContentsAndEndsWithToken",
-		forceFalse("model/record/queue.go", "q.lastSequence < cursor"),
+		forceFalse("model/record/cursor.go", "q.lastSequence < cursor.Sequence"),
+	},
+	{
+		"Q3 a later queue accepts a cursor", "record.TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued",
+		forceFalse("model/record/cursor.go", "cursor.HasQueueID()"),
+	},
+	{
+		"Q3 format 3 stores a queue id", "record.TestQueueIDOutlastsDraftAndIsNotPortable",
+		forceFalse("model/record/cursor.go", "c.FormatVersion < queueFormatVersion"),
 	},
 	{
 		"Q4 a queue may fill its record", "record.TestFullQueueLeavesSpaceForFields",
