@@ -254,11 +254,7 @@ func (c *connection) abortCalls() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosing = true
-	for pending := c.pipeline.head; pending != nil; pending = pending.next {
-		if pending.isSubmitted {
-			c.server.node.Cancel(&pending.request)
-		}
-	}
+	c.cancelCalls(func(*node.Request) bool { return true })
 }
 
 // closeStream closes the connection after the client has received every reply.

@@ -86,3 +86,17 @@ func TestAutoReleaseEndsEveryHandle(t *testing.T) {
 		}
 	}
 }
+
+func TestAcquireOfDisconnectedClientDoesNotFenceItsRetry(t *testing.T) {
+	cluster, servers := startThreeNodes(t)
+	abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
+	cluster.Isolate(0)
+	abandoned.sendCommands("ROAM.ACQUIRE key GENERATION 7 ONLOSS will")
+	require.NoError(t, abandoned.Conn.(interface{ CloseWrite() error }).CloseWrite())
+	token := retry.callForString("ROAM.ACQUIRE key GENERATION 7")
+
+	cluster.Heal(0)
+
+	require.IsType(t, errorReply(""), abandoned.receiveReply())
+	retry.requireReply("ROAM.FENCED "+token+" SET key value", okReply)
+}

@@ -20,6 +20,7 @@ const (
 type call struct {
 	request     node.Request
 	isSubmitted bool
+	isCancelled bool
 	isDone      atomic.Bool
 	inbox       *inbox
 	usage       *usage
@@ -60,10 +61,10 @@ func (pending *call) markDone() {
 }
 
 // returnToPool pools the call with its small buffers. The node may still refer to
-// the operations of a request that failed, so such a call is dropped.
+// a request that failed or was cancelled, so such a call is dropped.
 func (pending *call) returnToPool() {
 	request := &pending.request
-	if request.Err != nil || len(pending.invocations) > 1 || measureArguments(pending.arguments.arguments) > maxPooledBytes {
+	if request.Err != nil || pending.isCancelled || len(pending.invocations) > 1 || measureArguments(pending.arguments.arguments) > maxPooledBytes {
 		return
 	}
 	clear(request.Operations)
@@ -163,6 +164,16 @@ func (c *connection) submitCall(pending *call) {
 	pending.size += c.estimateResultBytes(pending)
 	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
+}
+
+// cancelCalls fails the calls in progress whose requests match isSelected.
+func (c *connection) cancelCalls(isSelected func(*node.Request) bool) {
+	for pending := c.pipeline.head; pending != nil; pending = pending.next {
+		if pending.isSubmitted && isSelected(&pending.request) {
+			pending.isCancelled, c.needsNodeFlush = true, true
+			c.server.node.Cancel(&pending.request)
+		}
+	}
 }
 
 // runInBackground queues the reply of a slow function, which returns how to

@@ -27,8 +27,9 @@ func (n *Node) ReadFenced(key string, token uint64) (record.Record, bool) {
 // The caller must bound its requests in progress.
 func (n *Node) Submit(request *ownership.Request) { n.postCommand(command{request: request}) }
 
-// Cancel completes a request now if the core has begun it and not completed it.
-func (n *Node) Cancel(request *ownership.Request) { n.core.Cancel(request) }
+// Cancel fails a submitted request, unless it completes first. The cancellation waits behind
+// earlier submissions, so the caller must not reuse request. Like Submit, it needs a Flush.
+func (n *Node) Cancel(request *ownership.Request) { n.postCommand(command{request, new(completion)}) }
 
 // Detach ends a handle at once, and leaves its token valid for the grace period.
 // Like Submit, it needs a Flush.

@@ -63,6 +63,10 @@ var tokenMutations = []mutation{
 		forceFalse("protocol/ownership/acquire.go", "l.mustAwaitWithdrawals(p, request)"),
 	},
 	{
+		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",
+		forceFalse("frontend/resp/input.go", "request.Action == clientapi.Acquire"),
+	},
+	{
 		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",
 		skipStatement("protocol/ownership/token_report.go", "token = tokenState{}"),
 	},
