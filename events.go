@@ -28,8 +28,7 @@ type EventKind uint8
 // The kinds of events.
 const (
 	// HolderLost means that a token has ended without a release or a successor: by
-	// its grace period or idle timeout, by [Handle.Abandon], or by a failed change of
-	// a later [Node.AcquireAndApply]. The token will never work again.
+	// its grace period or idle timeout, or by [Handle.Abandon]. The token will never work again.
 	HolderLost = EventKind(clientapi.HolderLost)
 	// RecordExpired means that an expiry or an idle timeout has deleted the record.
 	RecordExpired = EventKind(clientapi.RecordExpired)

@@ -38,6 +38,11 @@ An acquire whose change failed used to end the holder's token and publish its wi
 - One replaced token is not enough. Two acquires can fail in a row, and be withdrawn in either order.
 - The simulator found, once each in 20,000 schedules: a refusal that named the token but was treated as final because its generation was also too low; and an expiry between an acquire and its withdrawal, whose event was lost.
 
-## What remains
+- Eight are not enough either, if the oldest is dropped: that is the real holder's. A ninth acquire now waits.
+- A Redis client's own timeout did not end its command. The end of its input now does. TCP cannot tell that from a half-close, so such a client gets a retryable error for an acquire.
 
-If the acquirer's process dies before it withdraws, its token counts as a success. Its caller had an unknown outcome.
+## What cannot be undone
+
+If the acquirer's process dies before it withdraws, nobody can tell whether its caller got the token. A confirming write only moves that window, so the token counts as a success.
+
+Committed changes could be reverted with the token, but a scan or a local read may have seen them. Keeping them and restoring the old handle would break the atomicity of `AcquireAndApply`.
