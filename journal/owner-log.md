@@ -54,9 +54,15 @@ The same build with logs off must run next, to tell the log from the other chang
 Two lost acknowledged writes, and each now has a test. A paused process that rejoined after its replacement had held a log reported its own empty copy as the tail.
 With `memory` durability, a sealed log was removed before any voter had synced the write-back.
 
-These are open. The first three come from reading the code, and have not been reproduced:
+A second reading of L1 to L14 against the code confirmed three suspected faults, and found no other that loses a write.
 
-- With `memory` durability, `assessMerge` accepts two restarted copies from one zone, whose power loss could then lose writes.
-- `listAwaitedHolders` takes a rejoined process for the holder that its replacement was, so the status can be wrong.
-- A barrier without logs ignores the next voters of partition 0.
-- No test is known to catch the mutation "L10 a home ignores the log of an unreported member".
+| Fault | Effect | Fix |
+|---|---|---|
+| With `memory` durability, a merge accepted two restarted copies from one zone | A zone's power loss lost writes if the third holder was paused | A merge needs two zones. With `disk` durability it does not, since that would only block more keys |
+| The status took a rejoined process for the holder that its replacement was | A blocked log was not reported | A log names each holder's process |
+| A barrier without logs ignored the next voters | A cut-off node could begin a scan without the logged writes | It needs a write quorum |
+
+The test of "L10 a home ignores the log of an unreported member" had crashed the new home too, so another rule covered it.
+
+One gap remains outside the assumptions. With `memory` durability, a repetition (L6) into a new log commits before its sync, and the closed log may be removed meanwhile.
+A crash of all holders within that sync then loses a write that is older than 50 ms.

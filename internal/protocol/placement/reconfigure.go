@@ -27,7 +27,7 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 			if !haveSameMembers(pair, partition.Next) {
 				partition.Next, partition.ConfigNumber = pair, number+1
 			}
-		} else if isValid := isNextValid(draft, &partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
+		} else if isValid := isNextValid(draft, &partition) && !l.hasFurtherSource(&partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
 			next, sources := chooseRequiredNext(draft, l, id, &partition)
 			if len(next)+len(partition.Next) > 0 && (!isValid || !haveSameMembers(next, partition.Next)) {
 				partition.Next, partition.RecoverySources, partition.BlockingSources, partition.ConfigNumber = next, sources, nil, number+1
@@ -57,6 +57,12 @@ func isNextValid(draft *clustermap.Map, partition *clustermap.Partition) bool {
 	default:
 		return true
 	}
+}
+
+// hasFurtherSource reports whether a voter's node has returned since a recovery that is now
+// blocked began without it. A process seems continuous even if another ran in its place (R8).
+func (l *layout) hasFurtherSource(partition *clustermap.Partition) bool {
+	return len(partition.BlockingSources) > 0 && len(l.listRecoverySources(partition)) > len(partition.RecoverySources)
 }
 
 // hasReplacedReplica reports whether live replicas include a demoted node whose slot

@@ -3,6 +3,10 @@ package mutation
 // recoveryMutations remove the checks that a recovery has enough disks.
 var recoveryMutations = []mutation{
 	{
+		"R8 a blocked recovery ignores a voter that returns", "simulator.TestRaceReplacedVoterSeemsContinuous",
+		forceFalse("protocol/placement/reconfigure.go", "len(partition.BlockingSources) > 0"),
+	},
+	{
 		"R8 an empty disk needs no declaration", "replication.TestRecoveryFromTooFewDisksNeedsEveryDeclaration simulator.TestReturningDisksRecoverEveryWrite",
 		forceFalse("protocol/replication/recovery.go", "!replica.DiskLost"),
 	},

@@ -46,7 +46,7 @@ func drawLogSettings(random *rand.Rand) settings {
 func (j *injector) runAfterWrite(target *node, action func(owner *node)) {
 	k, round := j.clients.drawKey(), j.round
 	owner := j.findOwner(k)
-	if owner == nil || k.pendingCount >= maxPendingPerKey {
+	if owner == nil || owner != owner.node.process || k.pendingCount >= maxPendingPerKey {
 		action(target)
 		return
 	}
@@ -55,7 +55,7 @@ func (j *injector) runAfterWrite(target *node, action func(owner *node)) {
 		write.action = actionDelete
 	}
 	j.clients.run(owner, k, write, func() {
-		if j.round == round && !owner.isDead {
+		if j.round == round && owner == owner.node.process {
 			j.clients.drawRetirement(k)
 			action(owner.node)
 		}
@@ -123,24 +123,26 @@ func (j *injector) loseRaftQuorum(target *node) {
 	}
 }
 
-// replacePausedProcess acts as an orchestrator that starts an unreachable node again on an
-// empty disk. The replacement then dies, and the first process continues on its own disk.
 func (j *injector) replacePausedProcess(n *node) {
-	first := n.process
-	if n.replacedProcess != nil || first.core.IsDraining() || !j.takeBadDisk() {
-		return
+	if lease := j.settings.leaseDuration; n.replacedProcess == nil && !n.process.core.IsDraining() && j.takeBadDisk() {
+		j.scheduleRepairAfter(j.drawDuration(lease, 8*lease), j.beginReplacement(n))
 	}
+}
+
+// beginReplacement acts as an orchestrator that starts an unreachable node again on an empty
+// disk. At the end the replacement dies, and the first process continues on its own disk.
+func (c *cluster) beginReplacement(n *node) (end func()) {
+	first := n.process
 	resume := first.beginStall(&first.paused)
-	n.replacedProcess, n.process = first, nil
-	j.replaceDisk(n, "empty", newEmptyDisk())
-	j.assignAddress(n)
-	j.startNode(n)
-	j.scheduleRepairAfter(j.drawDuration(j.settings.leaseDuration, 8*j.settings.leaseDuration), func() {
-		j.stopNode(n, true)
-		j.tracef("the first process of %s resumes", n.name)
-		j.moveNode(n, first.address)
+	n.replacedProcess, n.process, n.disk = first, nil, newEmptyDisk()
+	c.assignAddress(n)
+	c.startNode(n)
+	return func() {
+		c.stopNode(n, true)
+		c.tracef("the first process of %s resumes", n.name)
+		c.moveNode(n, first.address)
 		n.clock.resume()
 		n.replacedProcess, n.process, n.disk, n.zone, n.isRemoved = nil, first, first.disk, first.zone, false
 		resume()
-	})
+	}
 }

@@ -162,19 +162,24 @@ func TestRaceJoinIsLoggedBeforeDeclaration(t *testing.T) {
 	})
 }
 
+// findKeyWithTwoPlainVoters also returns the key's voters that are no coordinators.
+func (s *script) findKeyWithTwoPlainVoters() (key string, voters []*node) {
+	key = s.findKeyWhere(func(partition *clustermap.Partition) bool {
+		voters = s.shuffleNodes(func(n *node) bool {
+			return s.isCoordinator(n) || !clustermap.HasReplica(partition.Voters, n.process.core.Self())
+		})
+		return len(voters) >= 2
+	})
+	return key, voters
+}
+
 func TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("the second voter restarts: ", restarts), func(t *testing.T) {
 			chosen := newStaticSettings(7)
 			chosen.partitionCount = 16
 			runOnHealthyCluster(t, chosen, func(s *script) {
-				var voters []*node
-				key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
-					voters = s.shuffleNodes(func(n *node) bool {
-						return s.isCoordinator(n) || !clustermap.HasReplica(partition.Voters, n.process.core.Self())
-					})
-					return len(voters) >= 2
-				})
+				key, voters := s.findKeyWithTwoPlainVoters()
 				crashed, second := voters[0], voters[1]
 				s.acquireAndIncrement(crashed, key)
 				resume := second.process.beginStall(&second.process.paused)
@@ -191,4 +196,24 @@ func TestRecoveryWithoutCrashedVoterNeedsProcessesThatKeptRunning(t *testing.T) 
 			})
 		})
 	}
+}
+
+// R8: the first process has kept running, but its replacement was the voter.
+func TestRaceReplacedVoterSeemsContinuous(t *testing.T) {
+	chosen := newStaticSettings(7)
+	chosen.partitionCount = 16
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		key, voters := s.findKeyWithTwoPlainVoters()
+		replaced, crashed := voters[0], voters[1]
+		endReplacement := s.beginReplacement(replaced)
+		s.awaitHealth()
+		require.Subset(t, s.listVoters(key), voters)
+		s.acquireAndIncrement(crashed, key)
+		s.stopNode(crashed, true)
+		endReplacement()
+		s.runFor(10 * s.settings.leaseDuration)
+		s.startNode(crashed)
+		s.awaitHealth()
+		require.EqualValues(t, 1, s.readValue(replaced, key))
+	})
 }
