@@ -223,6 +223,23 @@ func TestRaceSecondExpulsionDuringResume(t *testing.T) {
 	}
 }
 
+func TestRaceSecondExpulsionDuringResumeWithFirstWrite(t *testing.T) {
+	for expectedSum, isStored := range map[int64]bool{10: false, 11: true} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		second := c.rejoin(nodeA)
+		write := c.submit(second, makeFencedRequest(handle, record.Increment(1)))
+		if attachment := c.loseWrite(second); isStored {
+			c.stored[testKey] = attachment
+		}
+
+		later := c.call(c.rejoin(second), makeFencedRequest(handle, record.Increment(10)))
+
+		require.ErrorIs(t, write.Err, clientapi.ErrOutcomeUnknown)
+		require.Equal(t, expectedSum, c.requireSuccess(later).Results[0].Number)
+	}
+}
+
 func TestRaceWriteIsOnOneVoterAtExpulsion(t *testing.T) {
 	for expected, isLoaded := range map[string]bool{"2": false, "12": true} {
 		c := newTestCluster(t)
@@ -304,19 +321,23 @@ func TestOvertakenReadIsNotRepeated(t *testing.T) {
 }
 
 func TestRaceLockIsTakenDuringExpulsion(t *testing.T) {
-	c := newTestCluster(t)
-	handle := c.acquire(nodeA)
-	c.expel(nodeA)
-	earlier := c.execute(nodeB, record.AcquireLock("lock", "other", 1000))
-	c.execute(nodeB, record.ReleaseLock("lock", "other", ""))
-	earlierRevision := record.Record(c.stored[testKey].Value).Revision()
+	for _, sharesCommitOfResume := range []bool{false, true} {
+		c := newTestCluster(t)
+		handle := c.acquire(nodeA)
+		c.expel(nodeA)
+		earlier := c.execute(nodeB, record.AcquireLock("lock", "other", 1000))
+		c.execute(nodeB, record.ReleaseLock("lock", "other", ""))
+		earlierRevision := record.Record(c.stored[testKey].Value).Revision()
 
-	returned := c.rejoin(nodeA)
-	c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get())))
-	later := c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
+		returned := c.rejoin(nodeA)
+		if !sharesCommitOfResume {
+			c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get())))
+		}
+		later := c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.AcquireLock("lock", "holder", 1000))))
 
-	require.Greater(t, later.Results[0].Lock().Token(), earlier.Lock().Token())
-	require.Positive(t, record.Record(c.stored[testKey].Value).Revision().Compare(earlierRevision))
+		require.Greater(t, later.Results[0].Lock().Token(), earlier.Lock().Token())
+		require.Positive(t, record.Record(c.stored[testKey].Value).Revision().Compare(earlierRevision))
+	}
 }
 
 func TestDrainEndsUnverifiedHandles(t *testing.T) {

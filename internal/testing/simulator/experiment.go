@@ -22,7 +22,7 @@ type experimentKind struct {
 	run                        func(e *experiment)
 }
 
-var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, logExperiments)
+var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, logExperiments, eventExperiments)
 
 type experiment struct {
 	*workload

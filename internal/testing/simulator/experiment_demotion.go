@@ -68,14 +68,17 @@ func (c *cluster) hasReplicas(n *node) bool {
 	})
 }
 
-// slowDownTwoNodes expects at most one demotion (D4). Together they can make a third seem slow.
+// slowDownTwoNodes slows one pair after another. A demotion outlasts its cause (D3), so only
+// the limit keeps them to a third of the members (D4). A pair can make another node seem slow.
 func (e *experiment) slowDownTwoNodes() {
-	for _, n := range e.shuffleFollowers()[:2] {
-		defer n.process.beginSlowLink(e.lease / 10)()
-	}
 	e.demotable = e.nodes
 	e.startTraffic()
-	e.runFor(3 * e.lease)
+	for pair := range slices.Chunk(e.shuffleFollowers()[:6], 2) {
+		endFirst, endSecond := pair[0].process.beginSlowLink(e.lease/10), pair[1].process.beginSlowLink(e.lease/10)
+		e.runFor(3 * e.lease)
+		endFirst()
+		endSecond()
+	}
 }
 
 // beginCongestion slows all links so much that the cluster counts as overloaded (D4).
