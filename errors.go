@@ -22,10 +22,9 @@ var (
 	// operation may still be applied afterwards. After an acquire, the node withdraws its token.
 	ErrOutcomeUnknown = clientapi.ErrOutcomeUnknown
 
-	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve. The node
-	// has failed calls with this [WithRequestID] for over 30 seconds, as when it is cut
-	// off, and the record has meanwhile forgotten whether one of them was applied.
-	// This call applied nothing. Read the record to decide whether to use a new id.
+	// ErrRequestIDExpired is an ErrOutcomeUnknown that no retry can resolve, because
+	// the store can no longer tell whether a call with this [WithRequestID] was applied.
+	// Stop retrying, and read the record to decide whether to use a new id.
 	ErrRequestIDExpired = clientapi.ErrRequestIDExpired
 
 	// ErrFenced means that the handle is no longer current. The operation was
@@ -49,6 +48,10 @@ var (
 	// ErrRequestIDReused reports a [WithRequestID] that another operation, or one
 	// with other arguments, has used on the same key. All Updates count as equal.
 	ErrRequestIDReused = clientapi.ErrRequestIDReused
+
+	// ErrInvalidRequestID reports a [WithRequestID] that starts with "once@", but
+	// lacks the rest of a timed id.
+	ErrInvalidRequestID = clientapi.ErrInvalidRequestID
 
 	// ErrWrongType reports a field or queue operation on a byte string, or the reverse.
 	ErrWrongType = record.ErrWrongType

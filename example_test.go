@@ -121,8 +121,9 @@ func ExampleWithRequestID() {
 	ctx, node, closeNode := openExampleNode()
 	defer closeNode()
 
+	once := roamkv.WithRequestID(node.NewRequestID())
 	for range 2 {
-		fmt.Println(node.Increment(ctx, "device:42", "messages", 1, roamkv.WithRequestID("message-981")))
+		fmt.Println(node.Increment(ctx, "device:42", "messages", 1, once))
 	}
 	// Output:
 	// 1 <nil>

@@ -16,9 +16,15 @@ type Option struct {
 	lock        *Lock
 }
 
-// WithRequestID applies a write at most once. For at least 30 seconds, a
-// repeat with the same id and key, on any node, returns the first result. An
-// outage of the record starts that time again; see also [ErrRequestIDExpired].
+// WithRequestID applies a write at most once. For at least 30 seconds, a repeat with
+// the same id and key, on any node, returns the first result. An outage of the record
+// starts that time again.
+//
+// Take the id from [Node.NewRequestID]. It is a timed id, which is safe to repeat at any
+// time: a later repeat returns the first result, or else [ErrRequestIDExpired]. Any other
+// text is a plain id. The store cannot tell its age, so a repeat that reaches a node
+// after those 30 seconds may count as a new write.
+//
 // The id has at most 128 bytes, and must be new for each intended write: another
 // operation under it fails with [ErrRequestIDReused]. Get ignores it. A record keeps
 // 4 MiB of ids and results, enough for 3,000 increments a second, and then refuses

@@ -2,7 +2,10 @@ package roamkv
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 )
 
 // ClusterTime returns the time by which records and locks expire. Compare
@@ -11,4 +14,15 @@ import (
 // step of that clock.
 func (n *Node) ClusterTime(ctx context.Context) (time.Time, error) {
 	return n.internal.WaitForClusterTime(ctx)
+}
+
+// NewRequestID returns a timed id for [WithRequestID]. Call it once for each write, just
+// before the first attempt. The id has the form "once@UNIX_MILLISECONDS:UNIQUE_TEXT",
+// so a device can also make its own, if its clock is within 10 seconds of cluster time.
+func (n *Node) NewRequestID() string {
+	now, isSynchronized := n.internal.GetClusterTime()
+	if !isSynchronized {
+		now = time.Now()
+	}
+	return clientapi.FormatTimedRequestID(now, rand.Text())
 }

@@ -72,7 +72,7 @@ func newSetCommand() *cobra.Command {
 	}
 	command.Flags().String("field", "", "write only the field with this `name`")
 	command.Flags().Duration("ttl", 0, "time after which the record expires")
-	command.Flags().String("request-id", "", "`id` under which a repeat of this write has no effect")
+	command.Flags().String("request-id", "", "`id` under which a repeat of this write has no effect: for 30 s, or for ever if it is once@UNIX_MILLISECONDS:TEXT")
 	command.MarkFlagsMutuallyExclusive("field", "ttl")
 	// The input is read first, so that the time to type it does not count as timeout.
 	var value string
@@ -98,7 +98,7 @@ func newSetCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "del KEY", Aliases: []string{"delete"}, Short: "Delete a record or one of its fields", Args: cobra.ExactArgs(1)}
 	command.Flags().String("field", "", "delete only the field with this `name`")
-	command.Flags().String("request-id", "", "`id` under which a repeat of this deletion has no effect")
+	command.Flags().String("request-id", "", "`id` under which a repeat of this deletion has no effect, as for set")
 	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		record, err := client.DeleteRecord(ctx, buildRecordQuery(command, arguments[0], "field", "request-id"))
 		if err != nil {

@@ -62,7 +62,7 @@ func classifyError(err error) Code {
 		return CodeUnavailable
 	case errors.Is(err, roamkv.ErrOutcomeUnknown), errors.Is(err, clientapi.ErrRemovalTimeout), errors.Is(err, context.DeadlineExceeded):
 		return CodeOutcomeUnknown
-	case errors.Is(err, roamkv.ErrTooLarge), errors.Is(err, roamkv.ErrInvalidExpiry):
+	case errors.Is(err, roamkv.ErrTooLarge), errors.Is(err, roamkv.ErrInvalidExpiry), errors.Is(err, roamkv.ErrInvalidRequestID):
 		return CodeInvalid
 	case errors.Is(err, roamkv.ErrWrongType), errors.Is(err, roamkv.ErrRequestIDReused), errors.Is(err, clientapi.ErrNodeRunning):
 		return CodeRefused

@@ -23,6 +23,8 @@ var (
 	// ErrRequestIDReused means that the request id belongs to other operations (O16).
 	// The request was not applied.
 	ErrRequestIDReused = errors.New("request id reused")
+	// ErrInvalidRequestID means that a timed request id (O22) is malformed. The request was not applied.
+	ErrInvalidRequestID = errors.New("invalid request id")
 )
 
 // The errors of a request to remove a node.

@@ -9,8 +9,8 @@ func (d *leader) raisePurgeCutoffs(delta *clustermap.Delta) {
 	if !d.getMap().HasPurgeCutoffs() {
 		return
 	}
-	// The default is a minute, which exceeds the lifetime of a request id.
-	delay := d.layer.config.Placement.RepairInterval / 10
+	// The default is 75 s, which exceeds the retention of a request id.
+	delay := d.layer.config.Placement.RepairInterval / 8
 	timeline := d.layer.GetTimeline()
 	now := timeline.GetConfirmedTime()
 	for index := range delta.Partitions {

@@ -65,7 +65,7 @@ type Config struct {
 	MaxSweepResumes int
 	MaxHints        int
 
-	// RetryWindow is how long a record remembers a client's request id, and
+	// RetryWindow is how long at least a record remembers a client's request id (O20), and
 	// BatchWindow how long it remembers a forwarded batch (O13).
 	RetryWindow time.Duration
 	BatchWindow time.Duration
@@ -73,6 +73,9 @@ type Config struct {
 	// remembers of each. Above them, new ids are refused retryably.
 	MaxRequestLogBytes     int
 	MaxCompletedBatchBytes int
+	// MaxUnresolvedRequests bounds the failed plain request ids that a process tracks (O21),
+	// at about 100 bytes each.
+	MaxUnresolvedRequests int
 	// GenerationRetention is how long after its last write a record that does
 	// not exist remembers its generation.
 	GenerationRetention time.Duration
@@ -147,6 +150,7 @@ func DefaultConfig() Config {
 		BatchWindow:            10 * time.Second,
 		MaxRequestLogBytes:     4 << 20,
 		MaxCompletedBatchBytes: 1 << 20,
+		MaxUnresolvedRequests:  1 << 19,
 		GenerationRetention:    10 * time.Minute,
 
 		MaxLocalWrites:    1024,
@@ -178,6 +182,16 @@ func (c *Config) GetTimeout(request *Request) time.Duration {
 // getMaxAbsence returns a monotonic duration that lasts at least GracePeriod.
 func (c *Config) getMaxAbsence() time.Duration {
 	return c.GracePeriod + time.Duration(float64(c.GracePeriod)*c.MaxClockDrift)
+}
+
+// getRepeatPeriod returns for how long clients may repeat a request id. The rest of
+// RetryWindow allows for the differences between clocks.
+func (c *Config) getRepeatPeriod() time.Duration { return c.RetryWindow * 3 / 4 }
+
+// getRequestTimeMargin splits that rest for a plain id (O21). One half is for clocks, and
+// a request that has waited for less than the other is never refused.
+func (c *Config) getRequestTimeMargin() time.Duration {
+	return (c.RetryWindow - c.getRepeatPeriod()) / 2
 }
 
 // GetMaxEventWait returns for how long an event may wait for its subscriber, and then its

@@ -133,6 +133,9 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 func (l *Layer) dropExpiredResults(e *entry) {
 	const minTrimmedMetadataBytes = 1 << 10
 	lastExpiry := e.requests.getCommittedExpiry()
+	if !l.staysAbove(forcedEvictionPercent) {
+		lastExpiry = l.getRetentionEnd(lastExpiry)
+	}
 	if len(e.metadata) >= minTrimmedMetadataBytes {
 		lastExpiry = max(lastExpiry, decodeMetadata(e.metadata).getLastExpiry())
 	}

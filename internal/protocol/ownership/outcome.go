@@ -20,6 +20,7 @@ const (
 	statusMemoryFull
 	statusTimeAhead
 	statusRequestIDExpired
+	statusRequestIDAhead
 )
 
 // outcome is the result of a call, in the form that is sent and remembered.
@@ -64,8 +65,11 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 	case statusRequestIDReused:
 		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", clientapi.ErrRequestIDReused)
 	case statusRequestIDExpired:
-		return fmt.Errorf("%w: the record cannot tell whether an earlier call with this id was applied; this call applied nothing, and neither will a retry",
+		return fmt.Errorf("%w: the record cannot tell whether an earlier call with this id was applied; this call applied nothing, so do not retry it",
 			clientapi.ErrRequestIDExpired)
+	case statusRequestIDAhead:
+		return fmt.Errorf("%w: the time of the request id is over %v ahead of cluster time; check the client's clock",
+			clientapi.ErrUnavailable, l.config.RetryWindow-l.config.getRepeatPeriod())
 	case statusRequestLogFull:
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
 			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)

@@ -68,9 +68,9 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
 		return s.copyResults(results)
 	}
-	switch {
-	case l.mayHaveForgotten(p, s.firstSeenAt), p.latest.containsFormat2RequestID(requestID, l.now.UnixMilli()):
-		return statusRequestIDExpired, false
+	switch result = l.checkRequestAge(p, requestID, s.firstSeenAt); {
+	case result != statusApplied:
+		return result, false
 	case s.token != 0 && e.requests.hasRefusal(current.id, s.token):
 		return statusFenced, false
 	case s.isFenced:

@@ -2,6 +2,8 @@ package ownership
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -80,7 +82,7 @@ func TestRaceRepeatOnOtherNodePrecedesFirstAttempt(t *testing.T) {
 	require.Empty(t, c.stored[testKey].Log.Data, "the refusal ends with its token")
 }
 
-func TestRequestIDOutlastsOutageByOneWindow(t *testing.T) {
+func TestRequestIDIsRetainedAgainAfterOutage(t *testing.T) {
 	c := newTestCluster(t)
 	window, request := DefaultConfig().RetryWindow, makeRequestWithID("id", record.Increment(1))
 	c.acquire(nodeA)
@@ -90,7 +92,7 @@ func TestRequestIDOutlastsOutageByOneWindow(t *testing.T) {
 	c.execute(nodeA, record.Increment(1))
 	c.isLeaderless = false
 
-	c.runFor(window * 3 / 4)
+	c.runFor(window * 3 / 2)
 	c.execute(nodeA, record.Increment(1))
 	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
 
@@ -155,26 +157,143 @@ func TestLateRequestIDRunsIfRecordHasForgottenNoneAsRecent(t *testing.T) {
 	require.Equal(t, int64(3), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
 }
 
-func TestProcessRemembersRequestIDWhileItIsRetried(t *testing.T) {
-	var process Process
-	var now clock.Instant
-	completeCall := func(id string, err error) clock.Instant {
-		now.Monotonic++
-		request := &Request{RequestID: id, Err: err, Done: func(*Request) {}}
-		process.TrackRequestID(request, now)
-		request.Done(request)
-		return request.FirstSeenAt
-	}
-	first := completeCall("retried", clientapi.ErrOutcomeUnknown)
-	for index := range 3 * maxUnresolvedRequests {
-		if completeCall(strconv.Itoa(index), clientapi.ErrUnavailable); index%(maxUnresolvedRequests/2) == 0 {
-			require.Equal(t, first, completeCall("retried", clientapi.ErrUnavailable))
+// The first attempt ran through another node, 30 s before the repeat arrived.
+func TestPlainRequestIDIsNotAppliedAgainAfterAnyWait(t *testing.T) {
+	for wait := time.Duration(0); wait < 2*time.Minute; wait += 7 * time.Second {
+		for _, isPurged := range []bool{false, true} {
+			c := newTestCluster(t)
+			c.runFor(2 * time.Minute)
+			request := makeRequestWithID("id", record.Increment(1))
+			c.requireSuccess(c.call(nodeA, request))
+			c.runFor(30 * time.Second)
+			request.FirstSeenAt = c.now
+			c.runFor(wait)
+			c.execute(nodeA, record.Delete())
+			if c.expel(nodeA); isPurged && c.stored[testKey].Deadline <= c.now.UnixMilli() {
+				c.purge()
+			}
+
+			if repeat := c.call(nodeB, request); wait <= 30*time.Second {
+				require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
+			} else if repeat.Err != nil {
+				require.ErrorIs(t, repeat.Err, clientapi.ErrRequestIDExpired)
+			}
+			require.False(t, c.execute(nodeB, record.Get()).Found, "wait is %v", wait)
 		}
 	}
-	require.LessOrEqual(t, len(process.unresolved.recent)+len(process.unresolved.older), 2*maxUnresolvedRequests)
+}
 
-	require.Equal(t, first, completeCall("retried", nil))
-	require.NotEqual(t, first, completeCall("retried", nil))
+func TestPlainRequestIDOfBusyRecordRunsAfterWaitOf30Seconds(t *testing.T) {
+	c := newTestCluster(t)
+	request := makeRequestWithID("id", record.Increment(1))
+	for second := range 130 {
+		if second == 100 {
+			request.FirstSeenAt = c.now
+		}
+		c.requireSuccess(c.call(nodeA, makeRequestWithID(strconv.Itoa(second), record.Increment(1))))
+		c.runFor(time.Second)
+	}
+	c.requireSuccess(c.call(nodeB, request))
+}
+
+func (c *testCluster) makeTimedRequest(offset time.Duration) Request {
+	return makeRequestWithID(clientapi.FormatTimedRequestID(time.UnixMilli(c.now.UnixMilli()).Add(offset), "id"), record.Increment(1))
+}
+
+func TestTimedRequestIDIsNotAppliedAgainAtAnyTime(t *testing.T) {
+	for _, clockError := range []time.Duration{-time.Hour, 0, 10 * time.Second} {
+		for _, isPurged := range []bool{false, true} {
+			c := newTestCluster(t)
+			request := c.makeTimedRequest(clockError)
+			c.requireSuccess(c.call(nodeA, request))
+			c.runFor(30 * time.Second)
+			require.Equal(t, int64(1), c.requireSuccess(c.call(nodeB, request)).Results[0].Number)
+			c.runFor(2 * time.Minute)
+			c.execute(nodeA, record.Delete())
+			if c.expel(nodeA); isPurged {
+				c.purge()
+			}
+
+			require.ErrorIs(t, c.call(nodeC, request).Err, clientapi.ErrRequestIDExpired)
+			require.False(t, c.execute(nodeB, record.Get()).Found)
+			c.requireSuccess(c.call(nodeC, c.makeTimedRequest(-29*time.Second)))
+		}
+	}
+}
+
+// Its entry would expire before the floor that refuses it.
+func TestTimedRequestIDWaitsUntilItsTimeIsNear(t *testing.T) {
+	c := newTestCluster(t)
+	request := c.makeTimedRequest(time.Minute)
+	require.ErrorIs(t, c.call(nodeA, request).Err, clientapi.ErrUnavailable)
+	c.runFor(50 * time.Second)
+	require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
+}
+
+// trackingProcess completes requests without a layer.
+type trackingProcess struct {
+	Process
+	t      *testing.T
+	config Config
+	now    clock.Instant
+}
+
+func newTrackingProcess(t *testing.T) *trackingProcess {
+	p := &trackingProcess{t: t, config: DefaultConfig()}
+	p.config.MaxUnresolvedRequests = 100
+	return p
+}
+
+func (p *trackingProcess) runFor(duration time.Duration) {
+	for range duration / time.Second {
+		p.now = p.now.Add(time.Second)
+		p.AgeRequestIDs(p.now, &p.config)
+	}
+}
+
+func (p *trackingProcess) completeCall(id string, err error) *Request {
+	p.now = p.now.Add(time.Nanosecond)
+	request := &Request{RequestID: id, Err: err, Done: func(*Request) {}}
+	require.NoError(p.t, p.TrackRequestID(request, p.now, &p.config))
+	request.Done(request)
+	return request
+}
+
+func TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers(t *testing.T) {
+	p := newTrackingProcess(t)
+	first := p.completeCall("retried", clientapi.ErrOutcomeUnknown).FirstSeenAt
+	for round := range 10 {
+		for index := range 3 * p.config.MaxUnresolvedRequests {
+			id := fmt.Sprint(round, "-", index)
+			if failed := p.completeCall(id, clientapi.ErrUnavailable); errors.Is(failed.Err, clientapi.ErrUnavailable) {
+				require.Equal(t, failed.FirstSeenAt, p.completeCall(id, clientapi.ErrUnavailable).FirstSeenAt, "a retryable id is tracked")
+			} else {
+				require.ErrorIs(t, failed.Err, clientapi.ErrRequestIDExpired)
+			}
+		}
+		require.Equal(t, p.config.MaxUnresolvedRequests, p.unresolved.countIDs())
+		p.runFor(30 * time.Second)
+		require.Equal(t, first, p.completeCall("retried", clientapi.ErrUnavailable).FirstSeenAt)
+	}
+	require.Equal(t, first, p.completeCall("retried", nil).FirstSeenAt)
+	require.NotEqual(t, first, p.completeCall("retried", nil).FirstSeenAt)
+
+	p.runFor(2 * p.config.RetryWindow)
+	require.ErrorIs(t, p.completeCall("new", clientapi.ErrUnavailable).Err, clientapi.ErrUnavailable, "abandoned ids make room")
+}
+
+func TestRequestIDThatFollowsPauseDatesFromItsStart(t *testing.T) {
+	for name, pause := range map[string]clock.Instant{"pause": {Monotonic: time.Hour, Wall: time.Hour}, "suspend": {Wall: time.Hour}} {
+		p := newTrackingProcess(t)
+		p.runFor(time.Minute)
+		pausedAt := p.now
+		p.now.Monotonic, p.now.Wall = p.now.Monotonic+pause.Monotonic, p.now.Wall+pause.Wall
+		require.Equal(t, pausedAt, p.completeCall("buffered", nil).FirstSeenAt, name)
+
+		p.runFor(10 * time.Second)
+		later := p.completeCall("later", nil)
+		require.Equal(t, p.now, later.FirstSeenAt, name)
+	}
 }
 
 func TestRequestLogFindsExactlyItsUnexpiredEntries(t *testing.T) {

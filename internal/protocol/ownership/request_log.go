@@ -170,17 +170,17 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 
 // dropOldest removes the first entry if it has expired by now, in Unix milliseconds, and
 // the log is longer than keptBytes.
-func (r *requestLog) dropOldest(now int64, keptBytes uint64) (oldest loggedRequest, isDropped bool) {
+func (r *requestLog) dropOldest(now int64, keptBytes uint64) (isDropped bool) {
 	if uint64(len(r.data)) <= keptBytes {
-		return oldest, false
+		return false
 	}
 	oldest, rest := cutLoggedRequest(r.data)
 	if oldest.expiresAt > now {
-		return oldest, false
+		return false
 	}
 	delete(r.offsets, oldest.id)
-	if r.data, r.droppedExpiry = rest, oldest.expiresAt; len(rest) == 0 {
+	if r.data = rest; len(rest) == 0 {
 		r.data, r.offsets = nil, nil
 	}
-	return oldest, true
+	return true
 }

@@ -68,7 +68,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		Log:      requests.getLatest(),
 	}
 	if isTombstone {
-		copied.Deadline = max(requests.getLastExpiry(), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
+		copied.Deadline = max(l.getRetentionEnd(requests.getLastExpiry()), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
 		copied.Deadline = max(copied.Deadline, l.getFloorDeadline(s.decoded, p.entry.partition))
 		if s.decoded.Generation != 0 {
 			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))

@@ -3,6 +3,8 @@ package ownership
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,37 +12,71 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 )
 
-// maxUnresolvedRequests is how many failed request ids a process remembers at least.
-// It covers one write of each device of a large server, in under 20 MB.
-const maxUnresolvedRequests = 1 << 16
-
-// unresolvedRequests remembers when the process first received each request id that has
+// unresolvedRequests knows when the process first received each plain request id that has
 // only failed retryably. A record can then tell that it may have forgotten the id (O21).
 type unresolvedRequests struct {
-	// recent has the latest failures. When it is full, it replaces older.
-	recent, older map[xxh3.Uint128]clock.Instant
+	// recent has the ids that have failed since rotatedAt, and older the others.
+	recent, older map[uint64]clock.Instant
+	rotatedAt     time.Duration
+	// lastRunAt is the latest reading of the clock. Until the monotonic time backdatedUntil,
+	// a new id may have waited in a socket since the pause that began at pausedAt.
+	lastRunAt, pausedAt clock.Instant
+	backdatedUntil      time.Duration
 }
 
-// TrackRequestID sets FirstSeenAt of a request that has an id, and observes its completion.
-func (p *Process) TrackRequestID(request *Request, now clock.Instant) {
+// TrackRequestID checks the id of request. For a plain id, it sets FirstSeenAt and observes
+// the completion.
+func (p *Process) TrackRequestID(request *Request, now clock.Instant, config *Config) error {
+	if createdAt, err := clientapi.ParseRequestIDTime(request.RequestID); createdAt != 0 || err != nil {
+		return err
+	}
+	p.AgeRequestIDs(now, config)
 	u := &p.unresolved
-	id, done := xxh3.HashString128Seed(request.RequestID, xxh3.HashString(request.Key)), request.Done
+	if now.Monotonic < u.backdatedUntil {
+		now = u.pausedAt
+	}
+	id, done := xxh3.HashStringSeed(request.RequestID, xxh3.HashString(request.Key)), request.Done
 	request.FirstSeenAt = cmp.Or(u.recent[id], u.older[id], now)
 	request.Done = func(*Request) {
-		if errors.Is(request.Err, clientapi.ErrUnavailable) || errors.Is(request.Err, clientapi.ErrOutcomeUnknown) {
-			u.addFailure(id, request.FirstSeenAt)
-		} else {
-			delete(u.recent, id)
-			delete(u.older, id)
+		delete(u.recent, id)
+		delete(u.older, id)
+		isRetryable := errors.Is(request.Err, clientapi.ErrUnavailable) || errors.Is(request.Err, clientapi.ErrOutcomeUnknown)
+		if isRetryable && !u.addFailure(id, request.FirstSeenAt, config.MaxUnresolvedRequests) {
+			// The cause is not wrapped, because its class invites a retry.
+			request.Err = fmt.Errorf("%w: the node tracks %d failed plain request ids, which is the limit, so a retry could apply twice: %s",
+				clientapi.ErrRequestIDExpired, config.MaxUnresolvedRequests, request.Err.Error())
 		}
 		request.Done = done
 		done(request)
 	}
+	return nil
 }
 
-func (u *unresolvedRequests) addFailure(id xxh3.Uint128, firstSeenAt clock.Instant) {
-	if u.recent == nil || len(u.recent) >= maxUnresolvedRequests {
-		u.recent, u.older = map[xxh3.Uint128]clock.Instant{}, u.recent
+// AgeRequestIDs runs at each tick. It detects pauses, and makes room by forgetting the ids
+// that nobody has repeated for Config.RetryWindow.
+func (p *Process) AgeRequestIDs(now clock.Instant, config *Config) {
+	u, margin := &p.unresolved, config.getRequestTimeMargin()
+	if u.lastRunAt != (clock.Instant{}) && !now.Before(u.lastRunAt.Add(margin)) {
+		if u.lastRunAt.Monotonic >= u.backdatedUntil {
+			u.pausedAt = u.lastRunAt
+		}
+		u.backdatedUntil, u.rotatedAt = now.Monotonic+margin, now.Monotonic
+	}
+	u.lastRunAt = now
+	if u.countIDs() >= config.MaxUnresolvedRequests/2 && now.Monotonic >= u.rotatedAt+config.RetryWindow {
+		u.recent, u.older, u.rotatedAt = nil, u.recent, now.Monotonic
+	}
+}
+
+func (u *unresolvedRequests) countIDs() int { return len(u.recent) + len(u.older) }
+
+func (u *unresolvedRequests) addFailure(id uint64, firstSeenAt clock.Instant, maxCount int) (hasRoom bool) {
+	if u.countIDs() >= maxCount {
+		return false
+	}
+	if u.recent == nil {
+		u.recent = map[uint64]clock.Instant{}
 	}
 	u.recent[id] = firstSeenAt
+	return true
 }

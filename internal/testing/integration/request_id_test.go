@@ -17,6 +17,7 @@ func TestRequestIDs(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, run := range map[string]func(t *testing.T, first, second *roamkv.Node, key string){
 		"refusal is not replayed":                 testRefusalIsNotReplayed,
+		"timed id":                                testTimedID,
 		"reused id is rejected":                   testReusedIDIsRejected,
 		"repeat with a relative TTL matches":      testRepeatWithRelativeTTLMatches,
 		"repeated update ignores closure error":   testRepeatedUpdateIgnoresClosureError,
@@ -44,6 +45,21 @@ func testRefusalIsNotReplayed(t *testing.T, first, second *roamkv.Node, key stri
 	for _, handle := range []*roamkv.Handle{current, previous, current} {
 		requireResult(t, int64(1))(handle.Increment(ctx, "count", 1, sharedRequestID, roamkv.WithLock(lock)))
 	}
+}
+
+func testTimedID(t *testing.T, first, second *roamkv.Node, key string) {
+	ctx := t.Context()
+	for expected := range int64(2) {
+		once := roamkv.WithRequestID(first.NewRequestID())
+		requireResult(t, expected+1)(first.Increment(ctx, key, "count", 1, once))
+		requireResult(t, expected+1)(second.Increment(ctx, key, "count", 1, once))
+	}
+	microseconds := strconv.FormatInt(time.Now().UnixMicro(), 10)
+	for _, id := range []string{"once@", "once@1", "once@1:", "once@0:a", "once@-1:a", "once@1.5:a", "once@" + microseconds + ":a"} {
+		require.ErrorIs(t, first.Set(ctx, key, "", roamkv.WithRequestID(id)), roamkv.ErrInvalidRequestID, id)
+	}
+	ahead := "once@" + strconv.FormatInt(time.Now().Add(time.Hour).UnixMilli(), 10) + ":a"
+	require.ErrorContains(t, second.Set(ctx, key, "", roamkv.WithRequestID(ahead)), "ahead of cluster time")
 }
 
 func testReusedIDIsRejected(t *testing.T, first, second *roamkv.Node, key string) {

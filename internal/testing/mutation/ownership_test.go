@@ -258,7 +258,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O15 a refusal expires before its token", "ownership.TestRaceRepeatOnOtherNodePrecedesFirstAttempt",
-		skipStatement("protocol/ownership/request_retention.go", "l.logRefusal(p, dropped)"),
+		skipStatement("protocol/ownership/request_retention.go", "l.logRefusal(p, oldest)"),
 	},
 	{
 		"O19 a reconfiguration makes a new batch doubtful", "ownership.TestRaceReconfigurationCommitsDuringFirstWrite",
@@ -285,8 +285,8 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/ownership/request_retention.go", "requests.end - p.getBase().Log.End", "uint64(0)"),
 	},
 	{
-		"O20 a request id expires in an outage", "ownership.TestRequestIDOutlastsOutageByOneWindow simulator.TestRequestIDOutlastsOutage",
-		forceFalse("protocol/ownership/request_retention.go", "l.followsOutage(p.entry)"),
+		"O20 a request id expires in an outage", "ownership.TestRequestIDIsRetainedAgainAfterOutage simulator.TestRequestIDOutlastsOutage",
+		replaceText("protocol/ownership/request_retention.go", "l.getOutageExpiry(p.entry)", "int64(0)"),
 	},
 	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
@@ -298,7 +298,31 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O21 a process forgets its failed request ids", "simulator.TestRequestIDOfIsolatedNodeIsNotAppliedAgain",
-		skipStatement("protocol/ownership/unresolved.go", "u.addFailure(id, request.FirstSeenAt)"),
+		skipStatement("protocol/ownership/unresolved.go", "u.recent[id] = firstSeenAt"),
+	},
+	{
+		"O21 other failures displace a request id", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
+		forceTrue("protocol/ownership/unresolved.go", "now.Monotonic >= u.rotatedAt+config.RetryWindow"),
+	},
+	{
+		"O21 an untracked request id stays retryable", "ownership.TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers",
+		replaceText("protocol/ownership/unresolved.go", "return false", "return true"),
+	},
+	{
+		"O21 a request id dates from the end of a pause", "ownership.TestRequestIDThatFollowsPauseDatesFromItsStart",
+		skipStatement("protocol/ownership/unresolved.go", "now = u.pausedAt"),
+	},
+	{
+		"O21 a plain id has no earlier attempt elsewhere", "ownership.TestPlainRequestIDIsNotAppliedAgainAfterAnyWait",
+		replaceText("protocol/ownership/request_retention.go", "l.config.getRequestTimeMargin()", "l.config.getRepeatPeriod()"),
+	},
+	{
+		"O22 the time of a request id is ignored", "ownership.TestTimedRequestIDIsNotAppliedAgainAtAnyTime",
+		forceFalse("protocol/ownership/request_retention.go", "createdAt != 0"),
+	},
+	{
+		"O22 a request id of the future runs", "ownership.TestTimedRequestIDWaitsUntilItsTimeIsNear",
+		forceFalse("protocol/ownership/request_retention.go", "earliestExpiry > l.addMilliseconds(l.config.RetryWindow)"),
 	},
 	{
 		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",

@@ -89,6 +89,8 @@ type operation struct {
 	// holderWidth pads the holder of a lock, which makes a record large enough for patches.
 	holderWidth int
 	hasID       bool
+	// idTime, if not zero, makes the id a timed one.
+	idTime      time.Time
 	confirmRead bool
 	turn        clientapi.Turn
 	isUnordered bool
@@ -182,9 +184,16 @@ func (o *operation) buildRequest() ownership.Request {
 		request.Operations = append([]record.Operation{record.Read()}, o.buildWrite()...)
 	}
 	if o.hasID {
-		request.RequestID = formatInteger(o.id)
+		request.RequestID = o.getRequestID()
 	}
 	return request
+}
+
+func (o *operation) getRequestID() string {
+	if o.idTime.IsZero() {
+		return formatInteger(o.id)
+	}
+	return clientapi.FormatTimedRequestID(o.idTime, formatInteger(o.id))
 }
 
 func (o *operation) buildWrite() []record.Operation {

@@ -22,12 +22,25 @@ func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
 // be in use (O16), unless a guard refused o (O15).
 func (w *workload) reuseRequestID(p *process, o *operation) {
 	isUsed := o.action != actionUpdate || o.result.isApplied
-	request := ownership.Request{Key: o.key, RequestID: formatInteger(o.id), Operations: []record.Operation{record.Read(), record.GetType()}}
+	request := ownership.Request{Key: o.key, RequestID: o.getRequestID(), Operations: []record.Operation{record.Read(), record.GetType()}}
 	p.submitUnchecked(request, func(err error) {
 		if isUsed && err == nil || !isUsed && errors.Is(err, clientapi.ErrRequestIDReused) {
 			w.fail("O16: another request with the id of %v returned %v", o, err)
 		}
 	})
+}
+
+// repeatLate repeats o, which has succeeded, when its record may have forgotten it (O22).
+func (w *workload) repeatLate(o *operation) {
+	if p := w.drawProcess(); p != nil {
+		o.turn = clientapi.NoTurn
+		var repeat *attempt
+		repeat = w.history.submit(p, o, w.settings.leaseDuration, func() {
+			if errors.Is(repeat.err, clientapi.ErrRequestIDExpired) {
+				w.counters["expired request ids"]++
+			}
+		})
+	}
 }
 
 // repeatWithoutHandle sends o, whose handle is on another process, to p as well. It races

@@ -36,6 +36,8 @@ type settings struct {
 	maxSkew  time.Duration
 	// hasWrongClocks lets faults exceed maxSkew by hours.
 	hasWrongClocks bool
+	// hasTimedIDs lets records forget request ids within a run, and clients repeat them after that (O22).
+	hasTimedIDs bool
 	// immediateNoticeRate is the share of exits that a watcher reports at once. With 0, none is reported.
 	immediateNoticeRate float64
 
@@ -98,6 +100,13 @@ func drawSettings(random *rand.Rand) settings {
 	return s
 }
 
+// drawTimedIDs needs the estimates of cluster time to agree within a quarter of the window.
+func (s *settings) drawTimedIDs(random *rand.Rand) {
+	if s.hasTimedIDs = !s.hasWrongClocks && s.maxSkew < s.leaseDuration/4 && random.IntN(4) > 0; s.hasTimedIDs {
+		s.config.Ownership.RetryWindow = 2 * s.leaseDuration
+	}
+}
+
 // shrinkTimeouts scales the production timeouts down to a short lease, because
 // the cost of a run is proportional to its simulated time.
 func shrinkTimeouts(config *core.Config, lease time.Duration) {
@@ -128,7 +137,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	ownership.EventRetryInterval, ownership.EventRetention = 2*lease, 3*maxWallError
 	ownership.GracePeriod, ownership.IdleDelay = 30*lease, replication.ExpiryInterval
 	ownership.MaxHintDelay = 10 * replication.ExpiryInterval
-	// The history treats request ids and generations as valid for the whole run.
+	// The history treats plain request ids and generations as valid for the whole run.
 	ownership.RetryWindow, ownership.GenerationRetention = 3*maxWallError, 3*maxWallError
 }
 

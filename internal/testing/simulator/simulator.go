@@ -21,8 +21,8 @@
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
-// whole calls into a core. It keeps request ids for the whole run, so only the
-// tests of ownership cover their expiry.
+// whole calls into a core. It keeps plain request ids for the whole run, so only
+// scripts and the tests of ownership cover their expiry.
 package simulator
 
 import (
@@ -79,6 +79,7 @@ func runFaultRounds(c *cluster) {
 	} else if chosen := drawSettings(c.random); c.drawChance(upgradeRate) {
 		outdated = c.configureForUpgrade(chosen)
 	} else {
+		chosen.drawTimedIDs(c.random)
 		c.configure(chosen)
 	}
 	c.startNodes()

@@ -227,6 +227,9 @@ func (w *workload) startUpdate(p *process, k *key, write *operation) {
 // run calls o, retries it if it has a request id, and then runs then.
 func (w *workload) run(p *process, k *key, o *operation, then func()) {
 	o.hasID = o.action > actionRead && o.action < actionAcquire && w.drawChance(k.requestIDRate)
+	if w.settings.hasTimedIDs {
+		o.idTime = time.Unix(0, int64(wallOrigin+w.now+w.drawDuration(-w.settings.leaseDuration, w.settings.leaseDuration)))
+	}
 	o.isUnordered = w.drawChance(0.3)
 	w.history.recordCall(o)
 	k.pendingCount++
@@ -249,6 +252,9 @@ func (w *workload) run(p *process, k *key, o *operation, then func()) {
 		}
 		if o.hasID && o.outcome == outcomeSucceeded && w.drawChance(0.05) {
 			w.reuseRequestID(p, o)
+		}
+		if o.hasID && o.outcome == outcomeSucceeded && w.settings.hasTimedIDs && w.drawChance(0.3) {
+			w.schedule(w.drawDuration(0, 4*w.settings.config.Ownership.RetryWindow), func() { w.repeatLate(o) })
 		}
 		then()
 	})
