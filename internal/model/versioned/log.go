@@ -1,6 +1,10 @@
 package versioned
 
-import "github.com/roamkv/roamkv/internal/model/wire"
+import (
+	"strings"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
 
 // Log is the retained suffix of an append-only byte stream. A later copy of a key
 // may drop bytes from its start and append to its end, and changes nothing else.
@@ -19,13 +23,19 @@ func (l *Log) Code(c *wire.Codec) {
 	}
 }
 
-// CountKeptBytes returns how many bytes at the start of l end base, an earlier log of its stream.
+// CountKeptBytes returns how many bytes at the start of l end base, an earlier log of its key.
 func (l *Log) CountKeptBytes(base *Log) int {
 	appendedBytes := l.End - base.End
 	if base.Data == "" || appendedBytes >= uint64(len(l.Data)) {
 		return 0
 	}
-	return len(l.Data) - int(appendedBytes)
+	// If the log was empty in between, its offsets have started again. The comparison
+	// is free in the usual case, in which both logs share their memory.
+	kept := l.Data[:len(l.Data)-int(appendedBytes)]
+	if !strings.HasSuffix(base.Data, kept) {
+		return 0
+	}
+	return len(kept)
 }
 
 // LogEdit keeps the last KeptBytes of a log's data, and appends to them.

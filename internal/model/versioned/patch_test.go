@@ -131,3 +131,14 @@ func BenchmarkMakePatch(b *testing.B) {
 		}
 	}
 }
+
+// The flush of an owner log skips versions, such as the one whose log was empty.
+func TestPatchKeepsNothingOfLogThatHasStartedAgain(t *testing.T) {
+	base := Copy{Header: Header{Version: Version{1, 1}}, Log: Log{Data: "old", End: 3}}
+	copied := Copy{Header: Header{Version: Version{1, 4}}, Log: Log{Data: "newnew", End: 6}}
+	patch := MakePatch(&base, &copied, nil, 100)
+	require.False(t, patch.IsZero())
+	restored, err := patch.RestoreCopy(&base, patch.TrimCopy(copied))
+	require.NoError(t, err)
+	require.Equal(t, copied, restored)
+}
