@@ -55,6 +55,8 @@ const (
 	messagesPerTick = 8
 	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
 	snapshotRatio = 4
+	// A write takes a whole block of the file, however small its data.
+	minWriteBytes = 4096
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries

@@ -55,7 +55,7 @@ type fileState struct {
 	isAwaited bool
 	// hasFailed is set from a failed write until a snapshot succeeds.
 	hasFailed bool
-	// byteCount is the size of this process's writes from its last snapshot on.
+	// byteCount is the space of this process's writes from its last snapshot on.
 	byteCount int
 
 	hasQueuedSeal, hasWritingSeal         bool
@@ -128,7 +128,7 @@ func (h *Holder) TakeWrite() FileWrite {
 		f.byteCount = 0
 		h.queueSnapshot()
 	}
-	f.byteCount += len(f.queued)
+	f.byteCount += max(len(f.queued), minWriteBytes)
 	f.writing, f.queued, f.isAwaited = f.queued, f.writing[:0], false
 	f.hasWritingSeal, f.hasQueuedSeal = f.hasUnsyncedSeal(), false
 	if count := len(h.storedIncarnations); count > 0 {
