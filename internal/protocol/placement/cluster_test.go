@@ -17,8 +17,10 @@ type testCluster struct {
 	t       require.TestingT
 	config  Config
 	planner *Planner
-	current *clustermap.Map
-	now     time.Duration
+	// logPlanner is nil in a cluster without owner logs.
+	logPlanner *LogPlanner
+	current    *clustermap.Map
+	now        time.Duration
 	// synced holds the reports sent so far.
 	synced map[syncKey]bool
 	// hasData holds the (node, partition) pairs that were ever copied.
@@ -111,6 +113,10 @@ func (c *testCluster) apply(input Input) {
 	c.now += tickInterval
 	input.Now = c.now
 	delta := c.planner.Plan(c.current, input)
+	if c.logPlanner != nil {
+		c.reportLogs()
+		delta = c.logPlanner.Plan(c.current, delta, input)
+	}
 	if delta == nil {
 		return
 	}

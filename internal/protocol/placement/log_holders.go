@@ -52,7 +52,7 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 			}
 		}
 	}
-	chosen.formGroups(slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return chosen.isGrouped(member, holderCount) }), holderCount)
+	chosen.addGroups(candidates, holderCount)
 
 	logCounts := map[*clustermap.Member]int{}
 	for _, holders := range chosen {
@@ -78,27 +78,61 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 	return chosen
 }
 
+// addGroups groups the candidates that are not yet. Those left over may be in too few zones, as
+// when a zone returns. It then dissolves other groups, as soon as that yields one more.
+func (c holderChoices) addGroups(candidates []*clustermap.Member, holderCount int) {
+	pool := slices.DeleteFunc(slices.Clone(candidates), func(member *clustermap.Member) bool { return c.isGrouped(member, holderCount) })
+	if len(pool) < holderCount {
+		return
+	}
+	groups, largestZone, dissolvedCount := formGroups(pool, holderCount), splitByZone(pool)[0][0].Zone, 0
+	for _, candidate := range candidates {
+		if len(groups) > dissolvedCount || dissolvedCount == holderCount-1 {
+			break
+		}
+		if group := c[candidate.Incarnation]; !slices.Contains(pool, candidate) && !hasZone(group, largestZone) {
+			pool, dissolvedCount = append(pool, group...), dissolvedCount+1
+			groups = formGroups(pool, holderCount)
+		}
+	}
+	if len(groups) <= dissolvedCount {
+		return
+	}
+	for _, group := range groups {
+		for _, member := range group {
+			c[member.Incarnation] = group
+		}
+	}
+}
+
 // formGroups takes members from the zones that have most, which leaves the fewest over.
-func (c holderChoices) formGroups(ungrouped []*clustermap.Member, holderCount int) {
-	var zones [][]*clustermap.Member
-	for _, member := range ungrouped {
+func formGroups(members []*clustermap.Member, holderCount int) (groups [][]*clustermap.Member) {
+	for zones := splitByZone(members); len(zones) >= holderCount; sortZones(zones) {
+		group := make([]*clustermap.Member, holderCount)
+		for index := range group {
+			group[index], zones[index] = zones[index][0], zones[index][1:]
+		}
+		groups = append(groups, sortMembers(group))
+		zones = slices.DeleteFunc(zones, func(zone []*clustermap.Member) bool { return len(zone) == 0 })
+	}
+	return groups
+}
+
+// splitByZone returns the members of each zone, the largest zone first.
+func splitByZone(members []*clustermap.Member) (zones [][]*clustermap.Member) {
+	for _, member := range members {
 		index := slices.IndexFunc(zones, func(zone []*clustermap.Member) bool { return zone[0].Zone == member.Zone })
 		if index < 0 {
 			index, zones = len(zones), append(zones, nil)
 		}
 		zones[index] = append(zones[index], member)
 	}
-	for len(zones) >= holderCount {
-		slices.SortStableFunc(zones, func(a, b []*clustermap.Member) int { return len(b) - len(a) })
-		group := make([]*clustermap.Member, holderCount)
-		for index := range group {
-			group[index], zones[index] = zones[index][0], zones[index][1:]
-		}
-		for _, member := range sortMembers(group) {
-			c[member.Incarnation] = group
-		}
-		zones = slices.DeleteFunc(zones, func(zone []*clustermap.Member) bool { return len(zone) == 0 })
-	}
+	sortZones(zones)
+	return zones
+}
+
+func sortZones(zones [][]*clustermap.Member) {
+	slices.SortStableFunc(zones, func(a, b []*clustermap.Member) int { return len(b) - len(a) })
 }
 
 // choosePartner returns a further holder. A second zone is required, and a third only

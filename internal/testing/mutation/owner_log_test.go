@@ -7,6 +7,10 @@ var ownerLogMutations = []mutation{
 		skipStatement("protocol/placement/logs.go", "minMemberCount -= minMemberCount / 3"),
 	},
 	{
+		"L1 the nodes of a returning zone stay without groups", "placement.TestGroupsReturnAfterRoll",
+		forceFalse("protocol/placement/log_holders.go", "!hasZone(group, largestZone)"),
+	},
+	{
 		"L1 an expulsion removes the owner's log", "simulator.TestSealedLogIsRemovedAfterWriteBack",
 		forceTrue("protocol/placement/logs.go", "!hasDisk"),
 	},
