@@ -129,6 +129,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The median round trip of {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: RoamkvOwnerLogBypassed
+        expr: avg_over_time(roamkv_owner_log_active[5m]) < 0.5 and roamkv_owner_logs > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} writes to the voters instead of its log, which costs more. Look for a holder with slow syncs or round trips."
       - alert: RoamkvNearLimit
         expr: roamkv_limit_usage / roamkv_limit_capacity > 0.9
         for: 5m

@@ -18,6 +18,30 @@ tests:
           - exp_labels: {job: roamkv, severity: critical}
             exp_annotations:
               summary: "7 partitions have no write quorum. 'roamkv status' names the nodes that they wait for."
+  - name: a blocked log alerts, and so does a bypassed one unless the cluster has no logs
+    interval: 1m
+    input_series:
+      - {series: 'roamkv_lease_valid{job="roamkv", instance="a"}', values: 1x20}
+      - {series: 'roamkv_owner_logs_blocked{job="roamkv", instance="a"}', values: 0x4 3x15}
+      - {series: 'roamkv_owner_logs{job="roamkv", instance="a"}', values: 24x20}
+      - {series: 'roamkv_owner_log_active{job="roamkv", instance="a"}', values: 1x4 0x15}
+      - {series: 'roamkv_owner_logs{job="small", instance="b"}', values: 0x20}
+      - {series: 'roamkv_owner_log_active{job="small", instance="b"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RoamkvOwnerLogsBlocked}
+      - eval_time: 7m
+        alertname: RoamkvOwnerLogsBlocked
+        exp_alerts:
+          - exp_labels: {job: roamkv, severity: critical}
+            exp_annotations:
+              summary: "The records of 3 failed nodes wait for their logs. 'roamkv status' names the nodes to start."
+      - {eval_time: 12m, alertname: RoamkvOwnerLogBypassed}
+      - eval_time: 19m
+        alertname: RoamkvOwnerLogBypassed
+        exp_alerts:
+          - exp_labels: {job: roamkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: "a writes to the voters instead of its log, which costs more. Look for a holder with slow syncs or round trips."
   - name: a restart is not an expulsion
     interval: 1m
     input_series:
