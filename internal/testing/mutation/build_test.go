@@ -1,11 +1,15 @@
 package mutation
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,18 +32,77 @@ func findPackage(t *testing.T, packageName string) string {
 	return paths[0]
 }
 
-// buildExecutable compiles a package with patches applied, and returns the path
+// compileSources compiles a package with sources in place of its files, and returns the path
 // of the result. subcommand is "build", or "test" and "-c".
-func buildExecutable(t *testing.T, patches []Patch, packagePath string, subcommand ...string) string {
-	t.Helper()
-	rootDirectory, outputDirectory := getRootDirectory(t), t.TempDir()
-	overlayPath, err := WriteOverlay(rootDirectory, outputDirectory, patches)
-	require.NoError(t, err)
+func compileSources(t *testing.T, sources map[string]string, packagePath string, subcommand ...string) (string, error) {
+	outputDirectory := t.TempDir()
+	overlayPath, err := WriteSources(outputDirectory, sources)
+	if err != nil {
+		return "", err
+	}
 	executablePath := filepath.Join(outputDirectory, "executable")
 	arguments := slices.Concat(subcommand, []string{"-buildvcs=false", "-overlay", overlayPath, "-o", executablePath, "./" + packagePath})
 	command := exec.CommandContext(t.Context(), "go", arguments...)
-	command.Dir = rootDirectory
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "the patched source does not compile:\n%s", output)
+	command.Dir = getRootDirectory(t)
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("the patched source does not compile: %w\n%s", err, output)
+	}
+	return executablePath, nil
+}
+
+// buildExecutable is compileSources for one set of patches.
+func buildExecutable(t *testing.T, patches []Patch, packagePath string, subcommand ...string) string {
+	t.Helper()
+	sources, err := Apply(getRootDirectory(t), patches)
+	require.NoError(t, err)
+	executablePath, err := compileSources(t, sources, packagePath, subcommand...)
+	require.NoError(t, err)
 	return executablePath
+}
+
+// mutant is a program in which one mutation is active.
+type mutant struct {
+	executablePath string
+	selector       int
+}
+
+// sharedBuilds compiles each package once for all mutations that the subtests of owner use.
+type sharedBuilds struct {
+	owner       *testing.T
+	subcommand  []string
+	combination Combination
+	// builds has a function from sync.OnceValues for each package path.
+	builds sync.Map
+}
+
+// addMutation makes t parallel, so every subtest has added its mutation before the first build.
+func (b *sharedBuilds) addMutation(t *testing.T, m mutation) (buildMutant func(packagePath string) mutant) {
+	selector, err := b.combination.Add(getRootDirectory(t), m.name, m.patches)
+	require.NoError(t, err)
+	t.Parallel()
+	return func(packagePath string) mutant {
+		if selector == 0 {
+			return mutant{executablePath: buildExecutable(t, m.patches, packagePath, b.subcommand...)}
+		}
+		build, _ := b.builds.LoadOrStore(packagePath, sync.OnceValues(func() (string, error) {
+			return compileSources(b.owner, b.combination.GetSources(), packagePath, b.subcommand...)
+		}))
+		executablePath, err := build.(func() (string, error))()
+		require.NoError(t, err)
+		return mutant{executablePath, selector}
+	}
+}
+
+// run returns the output of the program, and whether it exited with an error.
+func (m mutant) run(t *testing.T, workingDirectory string, arguments ...string) (output string, hasFailed bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, m.executablePath, arguments...)
+	command.Dir, command.Env = workingDirectory, append(os.Environ(), fmt.Sprint(SelectorVariable, "=", m.selector))
+	combined, err := command.CombinedOutput()
+	require.NoError(t, ctx.Err(), "%s did not finish in %v", arguments, runTimeout)
+	if _, hasFailed = errors.AsType[*exec.ExitError](err); !hasFailed {
+		require.NoError(t, err)
+	}
+	return string(combined), hasFailed
 }

@@ -1,11 +1,8 @@
 package mutation
 
 import (
-	"context"
-	"errors"
 	"flag"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -124,33 +121,19 @@ func TestEveryRuleHasMutation(t *testing.T) {
 	}
 }
 
-// runExecutable returns the output of a program, and whether it exited with an error.
-func runExecutable(t *testing.T, workingDirectory, path string, arguments ...string) (output string, hasFailed bool) {
-	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, path, arguments...)
-	command.Dir = workingDirectory
-	combined, err := command.CombinedOutput()
-	require.NoError(t, ctx.Err(), "%s did not finish in %v", arguments, runTimeout)
-	if _, hasFailed = errors.AsType[*exec.ExitError](err); !hasFailed {
-		require.NoError(t, err)
-	}
-	return string(combined), hasFailed
-}
-
 func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs -mutations")
 	}
+	builds := &sharedBuilds{owner: t, subcommand: []string{"test", "-c", "-vet=off"}}
 	for _, m := range allMutations {
 		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
+			buildMutant := builds.addMutation(t, m)
 			for test := range strings.FieldsSeq(m.tests) {
 				packageName, testName, _ := strings.Cut(test, ".")
 				packagePath := findPackage(t, packageName)
-				executablePath := buildExecutable(t, m.patches, packagePath, "test", "-c", "-vet=off")
 				packageDirectory := filepath.Join(getRootDirectory(t), packagePath)
-				output, hasFailed := runExecutable(t, packageDirectory, executablePath, "-test.run", "^"+testName+"$")
+				output, hasFailed := buildMutant(packagePath).run(t, packageDirectory, "-test.run", "^"+testName+"$")
 				if !hasFailed || !strings.Contains(output, "--- FAIL: "+testName) {
 					t.Errorf("%s did not fail:\n%s", test, output)
 				} else {

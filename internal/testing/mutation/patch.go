@@ -49,6 +49,11 @@ func WriteOverlay(rootDirectory, outputDirectory string, patches []Patch) (strin
 	if err != nil {
 		return "", err
 	}
+	return WriteSources(outputDirectory, sources)
+}
+
+// WriteSources is WriteOverlay for the contents of files, by absolute path.
+func WriteSources(outputDirectory string, sources map[string]string) (string, error) {
 	replacements := make(map[string]string, len(sources))
 	for path, source := range sources {
 		replacement := filepath.Join(outputDirectory, strconv.Itoa(len(replacements))+".go")

@@ -3,6 +3,7 @@ package mutation
 import (
 	"flag"
 	"fmt"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -21,20 +22,20 @@ const simulatePackage = "testing/simulator/cmd/simulate"
 
 // listSimulatedMutations returns the mutations of the packages that the simulator links.
 func listSimulatedMutations(t *testing.T) []mutation {
-	packages, hasFailed := runExecutable(t, getRootDirectory(t), "go", "list", "-buildvcs=false", "-deps", "./"+simulatePackage)
-	require.False(t, hasFailed, packages)
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-buildvcs=false", "-deps", "../../"+simulatePackage).Output()
+	require.NoError(t, err)
+	packages := string(output)
 	return slices.DeleteFunc(slices.Clone(allMutations), func(m mutation) bool {
 		return !slices.ContainsFunc(m.patches, func(patch Patch) bool { return strings.Contains(packages, "/internal/"+path.Dir(patch.Path)+"\n") })
 	})
 }
 
 // findFailingSeed returns the simulator's report of its first failure, or "" if there is none.
-func findFailingSeed(t *testing.T, patches []Patch) string {
+func findFailingSeed(t *testing.T, simulator mutant) string {
 	// seedsPerRun keeps each run far below runTimeout.
 	const seedsPerRun = 250
-	executablePath := buildExecutable(t, patches, simulatePackage, "build")
 	for offset := 0; offset < *seedCount; offset += seedsPerRun {
-		output, hasFailed := runExecutable(t, "", executablePath, "-workers=1", "-max-failures=1",
+		output, hasFailed := simulator.run(t, "", "-workers=1", "-max-failures=1",
 			fmt.Sprint("-seed=", *firstSeed+offset), fmt.Sprint("-count=", min(seedsPerRun, *seedCount-offset)))
 		if hasFailed {
 			firstLine, _, _ := strings.Cut(output, "\n")
@@ -53,15 +54,16 @@ func TestSimulatorOnMutations(t *testing.T) {
 	}
 	var runCount, caughtCount atomic.Int64
 	t.Cleanup(func() { t.Logf("%d seeds catch %d of %d mutations", *seedCount, caughtCount.Load(), runCount.Load()) })
+	builds := &sharedBuilds{owner: t, subcommand: []string{"build"}}
 	t.Run("no mutation", func(t *testing.T) {
-		t.Parallel()
-		require.Empty(t, findFailingSeed(t, nil))
+		buildMutant := builds.addMutation(t, mutation{})
+		require.Empty(t, findFailingSeed(t, buildMutant(simulatePackage)))
 	})
 	for _, m := range listSimulatedMutations(t) {
 		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
+			buildMutant := builds.addMutation(t, m)
 			runCount.Add(1)
-			if failure := findFailingSeed(t, m.patches); failure == "" {
+			if failure := findFailingSeed(t, buildMutant(simulatePackage)); failure == "" {
 				t.Logf("%s: not caught", m.name)
 			} else {
 				caughtCount.Add(1)
