@@ -140,6 +140,10 @@ func TestSecondBootstrapNodeCausesNoElection(t *testing.T) {
 	for _, other := range c.nodes[:defaultRaftVoterCount] {
 		node.layer.observeAddress(other.name, other.address, node.Now().Monotonic)
 	}
+	// Discovery would otherwise end its recovery before its first request.
+	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind != coordinatorKind }
+	c.run(time.Second)
+	c.heal()
 	c.waitUntilStable()
 	require.Equal(t, term, c.findLeader().layer.Status().Term)
 }

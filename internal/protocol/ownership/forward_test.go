@@ -18,7 +18,7 @@ func TestPlainOperationMovesRecordUnlessHeld(t *testing.T) {
 	require.Equal(t, nodeB, c.locate().Owner)
 
 	handle := c.acquire(nodeB)
-	require.Equal(t, int64(3), c.execute(nodeA, record.Increment(1)).Number)
+	c.requireNoMove(func() { require.Equal(t, int64(3), c.execute(nodeA, record.Increment(1)).Number) })
 	require.False(t, isLost(handle))
 }
 

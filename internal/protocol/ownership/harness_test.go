@@ -367,6 +367,22 @@ func (c *testCluster) execute(id clustermap.Incarnation, operation record.Operat
 	return c.requireSuccess(c.call(id, makeRequest(operation))).Results[0]
 }
 
+// requireNoMove requires that no node hands over a record during steps, or before the cluster is idle
+// again. A handle would not show that, since it resumes (H20).
+func (c *testCluster) requireNoMove(steps func()) {
+	c.t.Helper()
+	countMoves := func() (moveCount uint64) {
+		for _, node := range c.nodes {
+			moveCount += node.stats.MovesOut
+		}
+		return moveCount
+	}
+	previousCount := countMoves()
+	steps()
+	c.runUntilIdle()
+	require.Equal(c.t, previousCount, countMoves())
+}
+
 func (c *testCluster) locate() clientapi.Location {
 	c.t.Helper()
 	return c.requireSuccess(c.call(nodeC, Request{Action: clientapi.Locate})).Location

@@ -134,8 +134,7 @@ func TestRaceLookupIsDuplicatedAfterLaterAcquire(t *testing.T) {
 	c.deliver(duplicate)
 	handle := c.acquire(nodeB)
 
-	c.deliver(duplicate)
-	c.runUntilIdle()
+	c.requireNoMove(func() { c.deliver(duplicate) })
 
 	require.False(t, isLost(handle))
 }

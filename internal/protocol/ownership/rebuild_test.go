@@ -52,8 +52,7 @@ func TestRaceHomeChangesDuringTransfer(t *testing.T) {
 		c.nodes[nodeB].Cancel(&acquire.Request)
 		c.changeMap(c.makeHomeChange(nodeC))
 
-		c.deliver(oldTransfer)
-		c.runUntilIdle()
+		c.requireNoMove(func() { c.deliver(oldTransfer) })
 
 		require.False(t, isLost(handle))
 	})

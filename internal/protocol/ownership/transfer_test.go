@@ -157,8 +157,7 @@ func TestRaceMoveFollowsAcquire(t *testing.T) {
 	offer := c.intercept(kindAnswer)
 	handle := c.acquire(nodeA)
 
-	c.deliver(offer)
-	c.runUntilIdle()
+	c.requireNoMove(func() { c.deliver(offer) })
 
 	require.Equal(t, "value", c.requireSuccess(read).Results[0].Value)
 	require.False(t, isLost(handle))

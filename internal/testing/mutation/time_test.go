@@ -49,7 +49,7 @@ var timeMutations = []mutation{
 		skipStatement("protocol/membership/time_member.go", "l.member.time.hasJumped = true"),
 	},
 	{
-		"T3 an unsynchronized owner runs jobs", "simulator.TestRaceNodeHasMapButNoGrant",
+		"T3 an unsynchronized owner runs jobs", "ownership.TestJobWaitsForClusterTime",
 		replaceText("protocol/ownership/owner.go", "&& l.now.IsSynchronized()\n}", "\n}"),
 	},
 	{
