@@ -15,9 +15,7 @@ type FaultSignals map[clustermap.Incarnation]clustermap.Demotion
 // end of five ninths of all links. So the best observation must agree, which neither a
 // slow observer nor one bad link can raise.
 type observation struct {
-	observerCount int
-	lowestDelay   time.Duration
-	// delays has every observer's median.
+	// delays has every observer's delay, in ascending order.
 	delays []time.Duration
 	// hasFastLink is set if some observer measures little more than its link's baseline.
 	hasFastLink bool
@@ -26,8 +24,7 @@ type observation struct {
 // exceeds reports whether most observers measure more than limit, and none under half of it.
 // The medians of a throttled member vary, and the lowest of three is often just below limit.
 func (o observation) exceeds(limit time.Duration) bool {
-	slices.Sort(o.delays)
-	return o.delays[(len(o.delays)-1)/2] > limit && o.lowestDelay > limit/2
+	return len(o.delays) >= minObserverCount && o.delays[(len(o.delays)-1)/2] > limit && o.delays[0] > limit/2
 }
 
 // CompareReports finds the slow members and disks (D2), and updates the overload signal (D4).
@@ -35,7 +32,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	observations, lateCount := d.collectObservations(), 0
 	var roundTrips, syncDelays []time.Duration
 	for _, observed := range observations {
-		if roundTrips = append(roundTrips, observed.lowestDelay); observed.observerCount >= minObserverCount && !observed.hasFastLink {
+		if roundTrips = append(roundTrips, observed.delays[0]); len(observed.delays) >= minObserverCount && !observed.hasFastLink {
 			lateCount++
 		}
 	}
@@ -50,13 +47,14 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 	// In an idle cluster only a demoted member syncs, so the others' last delay must serve.
 	d.usualSyncDelay = cmp.Or(findUsualDelay(syncDelays), d.usualSyncDelay)
 
-	factor := time.Duration(slowDelayFactor)
-	if d.IsOverloaded(now) {
-		factor = overloadDelayFactor
-	}
-	signals, maxRoundTrip := FaultSignals{}, max(d.config.SlowRoundTrip, factor*findUsualDelay(roundTrips))
+	signals, usualRoundTrip := FaultSignals{}, findUsualDelay(roundTrips)
 	for _, state := range d.members {
-		if observed := observations[state.incarnation]; observed.observerCount >= minObserverCount && observed.exceeds(maxRoundTrip) {
+		// An overload must not restore a demoted member, which would be demoted again after it.
+		factor := time.Duration(slowDelayFactor)
+		if d.IsOverloaded(now) && !state.demotion.Has(clustermap.Slow|clustermap.SlowDisk) {
+			factor = overloadDelayFactor
+		}
+		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow
 		}
 		if d.usualSyncDelay > 0 && state.report.SyncDelay > max(d.config.SlowSync, factor*d.usualSyncDelay) {
@@ -79,12 +77,10 @@ func (d *Detector) collectObservations() map[clustermap.Incarnation]observation 
 		}
 		for _, roundTrip := range observer.report.RoundTrips {
 			if observed := observations[roundTrip.Peer]; d.byIncarnation[roundTrip.Peer] != nil {
-				observations[roundTrip.Peer] = observation{
-					observerCount: observed.observerCount + 1,
-					lowestDelay:   min(cmp.Or(observed.lowestDelay, roundTrip.Delay), roundTrip.Delay),
-					delays:        append(observed.delays, roundTrip.Delay),
-					hasFastLink:   observed.hasFastLink || roundTrip.Delay-roundTrip.Baseline <= max(d.config.SlowRoundTrip/2, roundTrip.Baseline/2),
-				}
+				observed.delays = append(observed.delays, roundTrip.Delay)
+				slices.Sort(observed.delays)
+				observed.hasFastLink = observed.hasFastLink || roundTrip.Delay-roundTrip.Baseline <= max(d.config.SlowRoundTrip/2, roundTrip.Baseline/2)
+				observations[roundTrip.Peer] = observed
 			}
 		}
 	}

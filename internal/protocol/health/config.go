@@ -94,6 +94,15 @@ const (
 	overloadMemoryLeases = 4
 )
 
+// Tests of bandwidth (D2).
+const (
+	// A ping of paddingBytes and its reply take over SlowRoundTrip below 6 Mbit/s.
+	paddingBytes = 8 << 10
+	// Tests are this many times their duration or their timeout apart, so that the six
+	// on one link take under a fifth of its time.
+	bandwidthTestSpacing = 32
+)
+
 // Deadlines (M3, M14).
 const (
 	// A silence of more than this fraction of the members probably has one cause, which may pass.

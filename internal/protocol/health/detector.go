@@ -32,9 +32,9 @@ type Detector struct {
 
 // memberState is what the leader knows about the health of one member.
 type memberState struct {
-	incarnation     clustermap.Incarnation
-	isDemotedAsSlow bool
-	report          Report
+	incarnation clustermap.Incarnation
+	demotion    clustermap.Demotion
+	report      Report
 
 	hasRenewed, hasWatcher, isSuspected bool
 	// confirmedAt is the last renewal which showed that the member also receives grants.
@@ -68,7 +68,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 				state.grantDueAt = now + d.config.PeerTimeout
 			}
 		}
-		state.isDemotedAsSlow = member.Demotion.Has(clustermap.Slow)
+		state.demotion = member.Demotion
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 	}
 }
@@ -125,7 +125,7 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 // RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
 // its silence, its connections have failed, which is no excuse (M14).
 func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
-	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.isDemotedAsSlow) {
+	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)) {
 		d.excuseSilence(state, now)
 	}
 }
@@ -146,17 +146,13 @@ type Failure struct {
 // ListFailures returns the members that have been silent for timeout, which is a lease and
 // its margin, and those whose resignations count. It skips those for which isLeaving is true.
 func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clustermap.Incarnation) bool) []Failure {
-	var silent, resigning []*memberState
+	var silent []*memberState
+	isSettled := true
 	for _, state := range d.members {
-		isSilent := now-state.confirmedAt >= timeout/2
-		if !isSilent && !state.report.IsInMinority || isLeaving(state.incarnation) {
-			continue
-		}
-		if isSilent {
-			silent = append(silent, state)
-		}
-		if state.report.IsInMinority {
-			resigning = append(resigning, state)
+		if isLeaving(state.incarnation) {
+			isSettled = false
+		} else if now-state.confirmedAt >= timeout/2 {
+			silent, isSettled = append(silent, state), false
 		}
 	}
 	isWidespread := len(silent) > max(1, len(d.members)/widespreadFractionDivisor)
@@ -170,14 +166,7 @@ func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clust
 			d.excuseSilence(state, min(now, state.confirmedAt+unverifiedDelayLeases*timeout))
 		}
 	}
-	// The peers that a member lacks may be about to be expelled. And if most members
-	// resign, no majority would remain for them to rejoin.
-	if isWidespread || 2*len(resigning) >= len(d.members) {
-		for _, state := range resigning {
-			state.resignedAt = now
-		}
-	}
-	return append(listSilentMembers(silent, now, timeout), d.listResignations(resigning, now, timeout)...)
+	return append(listSilentMembers(silent, now, timeout), d.listResignations(isSettled, now, timeout)...)
 }
 
 // listSilentMembers lets the members that failed together leave in one epoch.
@@ -196,13 +185,42 @@ func listSilentMembers(silent []*memberState, now, timeout time.Duration) (failu
 
 // listResignations accepts those that were repeated for timeout (M8). A starved member's must
 // last MaxSilence, because its control loop may run while the readers of its connections do not.
-func (d *Detector) listResignations(resigning []*memberState, now, timeout time.Duration) (failures []Failure) {
-	for _, state := range resigning {
+//
+// A member may be in a minority only because it lacks a peer that is worse off. So only those
+// with the most failing links leave, and every resignation starts again unless the membership
+// is settled, with no member silent or leaving.
+func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) (failures []Failure) {
+	var resigning []*memberState
+	maxFailingCount := 0
+	for _, state := range d.members {
+		if maxFailingCount = max(maxFailingCount, state.report.FailingLinkCount); state.report.IsInMinority {
+			resigning = append(resigning, state)
+		}
+	}
+	worst := slices.DeleteFunc(slices.Clone(resigning), func(state *memberState) bool { return state.report.FailingLinkCount < maxFailingCount })
+	if !isSettled || !d.leavesMajority(resigning, len(worst)) {
+		for _, state := range resigning {
+			state.resignedAt = now
+		}
+	}
+	for _, state := range worst {
 		if duration := state.renewedAt - state.resignedAt; duration >= d.config.MaxSilence || duration >= timeout && now >= state.starvedUntil {
 			failures = append(failures, Failure{Incarnation: state.incarnation, Reason: clustermap.ReasonUnreachable})
 		}
 	}
 	return failures
+}
+
+// leavesMajority reports whether most members stay, if worstCount leave and then all of resigning
+// that are still in a minority. Otherwise no majority would remain for them to rejoin.
+func (d *Detector) leavesMajority(resigning []*memberState, worstCount int) bool {
+	followerCount := 0
+	for _, state := range resigning {
+		if 2*(state.report.FailingLinkCount-worstCount) > len(d.members)-worstCount {
+			followerCount++
+		}
+	}
+	return 2*max(worstCount, followerCount) < len(d.members)
 }
 
 // Assess returns what a grant tells the member.

@@ -20,7 +20,8 @@ type directory struct {
 	// byAddress also has the nodes outside the map whose control paths are in use.
 	byAddress map[string]*Peer
 	// observed are the peers whose round trips the node measures (D2).
-	observed []*Peer
+	observed      []*Peer
+	hasSlowMember bool
 
 	sizeFactor    int32
 	markerSpacing int
@@ -72,6 +73,7 @@ func (m *Monitor) indexMembers(next, previous *directory) {
 			next.byAddress[address] = peer
 		}
 	}
+	next.hasSlowMember = slices.ContainsFunc(next.members, (*Peer).isDemotedAsSlow)
 	if next.self != 0 {
 		next.observed = selectObservedPeers(next.members, m.self)
 	}

@@ -12,29 +12,27 @@ import (
 // linkSurvey is the result of the latest check of all data paths. The data router's mutex guards it.
 type linkSurvey struct {
 	nextCheckAt time.Duration
-	// self is the incarnation at that check.
-	self         clustermap.Incarnation
-	unreachable  []clustermap.Incarnation
+	// directory is the one that the result describes.
+	directory   *directory
+	unreachable []clustermap.Incarnation
+	counts      linkCounts
+	// isInMinority lasts from a resignation until the node may join again.
 	isInMinority bool
 	// zoneTestedAt has when all links to each zone were last tested.
 	zoneTestedAt map[string]time.Duration
 }
 
-// checkLinks searches the paths that have been silent for PingInterval, and decides whether
-// the node is in a minority. It is rarer in a large cluster and in an overload, where most
-// silences end by themselves.
+// checkLinks searches the paths that have been silent for PingInterval, and times the relayed
+// ones. It is rarer in a large cluster and in an overload, where most silences end by themselves.
 func (m *Monitor) checkLinks(now time.Duration) {
 	current, survey := m.directory.Load(), &m.links
 	interval := m.config.PingInterval / 2 * time.Duration(current.sizeFactor)
 	if m.isOverloaded.Load() {
 		interval *= maxBackoffFactor
 	}
-	wasExpelled := survey.self != 0 && current.self == 0
-	survey.nextCheckAt, survey.self = now+interval, current.self
+	wasExpelled := survey.directory.self != 0 && current.self == 0
+	survey.nextCheckAt = now + interval
 	maps.DeleteFunc(survey.zoneTestedAt, func(_ string, testedAt time.Duration) bool { return now-testedAt > m.config.ConnectionTimeout })
-
-	var counts linkCounts
-	var unreachable []clustermap.Incarnation
 	for _, peer := range current.members {
 		if peer == m.self {
 			continue
@@ -44,8 +42,26 @@ func (m *Monitor) checkLinks(now time.Duration) {
 		} else if survey.isInMinority && (wasExpelled || now-peer.dataPath.repliedAt.load() > m.config.PeerTimeout) {
 			m.testLinkOutsideCluster(peer, wasExpelled, now)
 		}
-		isUnreachable := m.isUnreachable(peer, current.sizeFactor)
-		if counts.add(&peer.dataPath, isUnreachable); isUnreachable && len(unreachable) < maxUnreachablePeers {
+		if link := &peer.dataPath; link.relay.Load() != nil {
+			link.relayedDuration += interval
+		} else {
+			link.relayedDuration, link.hasWorked = 0, link.hasWorked || peer.wasHeard.Load()
+		}
+	}
+	m.surveyLinks(current)
+}
+
+// surveyLinks decides whether the node is in a minority of the members of current.
+func (m *Monitor) surveyLinks(current *directory) {
+	survey := &m.links
+	var counts linkCounts
+	var unreachable []clustermap.Incarnation
+	for _, peer := range current.members {
+		if peer == m.self {
+			continue
+		}
+		isUnreachable := m.isUnreachable(peer)
+		if counts.add(&peer.dataPath, isUnreachable, m.isLastinglyRelayed(peer)); isUnreachable && len(unreachable) < maxUnreachablePeers {
 			unreachable = append(unreachable, peer.getMember().Incarnation)
 		}
 	}
@@ -56,7 +72,7 @@ func (m *Monitor) checkLinks(now time.Duration) {
 	if isInMinority != survey.isInMinority {
 		m.logger.Warn("reach of the direct links changed", "is_in_minority", isInMinority, "broken_links", counts.broken, "links", counts.total)
 	}
-	survey.unreachable, survey.isInMinority = unreachable, isInMinority
+	survey.directory, survey.unreachable, survey.counts, survey.isInMinority = current, unreachable, counts, isInMinority
 }
 
 // checkSilence begins a search at the third check of a silence, or as soon as a marker is overdue.
@@ -93,28 +109,43 @@ func (m *Monitor) testZone(zone string, now time.Duration) {
 	}
 }
 
-func (m *Monitor) isUnreachable(peer *Peer, sizeFactor int32) bool {
-	s, timeout := &peer.dataPath.search, m.config.PeerTimeout
-	if !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load() {
+func (m *Monitor) isUnreachable(peer *Peer) bool {
+	s := &peer.dataPath.search
+	mayBeWaiting := !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
+	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting)
+}
+
+// isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts.
+func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
+	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.dataPath.hasWorked)
+}
+
+// getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.
+func (m *Monitor) getLinkTimeout(mayBeWaiting bool) time.Duration {
+	timeout := m.config.PeerTimeout
+	if mayBeWaiting {
 		timeout = m.config.ConnectionTimeout
 	}
-	return peer.dataPath.isSearching() && s.waited >= timeout*time.Duration(sizeFactor)
+	return timeout * time.Duration(m.directory.Load().sizeFactor)
 }
 
 // linkCounts classifies the direct links to the other members. Two members that each reach
 // a majority directly have a relay in common. Counting relayed paths would not ensure that (M8).
 type linkCounts struct {
-	// A link that is being searched is neither working nor broken.
-	total, working, broken int
-	hasUnreachablePeer     bool
+	// A link is neither working nor failing during its first test. A failing one is broken after its timeout.
+	total, working, failing, broken int
+	hasUnreachablePeer              bool
 }
 
-func (c *linkCounts) add(link *path, isUnreachable bool) {
+func (c *linkCounts) add(link *path, isUnreachable, isLastinglyRelayed bool) {
 	c.total++
-	if isUnreachable || link.relay.Load() != nil {
-		c.broken++
-	} else if !link.isSearching() {
+	switch isRelayed := link.relay.Load() != nil; {
+	case !isRelayed && !link.isSearching():
 		c.working++
+	case isRelayed || link.search.roundCount > 1:
+		if c.failing++; isUnreachable || isLastinglyRelayed {
+			c.broken++
+		}
 	}
 	c.hasUnreachablePeer = c.hasUnreachablePeer || isUnreachable
 }

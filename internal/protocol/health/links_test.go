@@ -15,7 +15,10 @@ func TestIdleNodeThatIsSuspectedResignsUntilMostLinksWork(t *testing.T) {
 	node := n.nodes[5]
 	n.breakLinks(5, 1, 2, 3, 4)
 	node.assessment.IsSuspected = true
-	n.run(2 * time.Second)
+	n.run(DefaultConfig().PeerTimeout)
+	require.False(t, node.GetReport().IsInMinority, "a relay may only bypass a handshake")
+	require.Equal(t, 4, node.GetReport().FailingLinkCount)
+	n.run(time.Second)
 	require.True(t, node.GetReport().IsInMinority)
 
 	n.changeMap(func(next *clustermap.Map) { next.Members = next.Members[:5] })
@@ -103,4 +106,15 @@ func TestEachMemberIsObservedFromBothOtherZones(t *testing.T) {
 			require.Len(t, observingZones, 2)
 		}
 	}
+}
+
+func TestRelaysAroundFirstHandshakesCauseNoResignation(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	n.breakLinks(5, 1, 2, 3, 4)
+	n.nodes[5].assessment.IsSuspected = true
+	n.run(DefaultConfig().ConnectionTimeout)
+	require.Len(t, n.nodes[5].GetStatus().RelayedPeers, 4)
+	require.False(t, n.nodes[5].GetReport().IsInMinority)
+	n.run(2 * time.Second)
+	require.True(t, n.nodes[5].GetReport().IsInMinority)
 }

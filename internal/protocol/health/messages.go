@@ -37,6 +37,8 @@ type Ping struct {
 	TestedAt time.Duration
 	// ProposesRelay asks the recipient of a relayed test to use that relay, unless its own path works.
 	ProposesRelay bool
+	// Padding makes the ping and its reply large enough to show a narrow link (D2).
+	Padding string
 }
 
 // Kind implements wire.Message.
@@ -50,6 +52,7 @@ func (p *Ping) Code(c *wire.Codec) {
 	if c.Version() >= FormatVersion {
 		wire.Int(c, &p.TestedAt)
 		wire.Bool(c, &p.ProposesRelay)
+		wire.String(c, &p.Padding)
 	}
 	if p.Lane >= wire.LaneCount {
 		c.Fail("ping has lane %d, expected less than %d", p.Lane, wire.LaneCount)
@@ -92,6 +95,8 @@ type Report struct {
 	SyncDelay time.Duration
 	// Unreachable lists peers that answer on no path. The renewal encodes it separately.
 	Unreachable []clustermap.Incarnation
+	// FailingLinkCount counts the direct links that are relayed, or have failed a test.
+	FailingLinkCount int
 	// IsInMinority says that the member lacks most direct links, and asks for its expulsion (M8).
 	IsInMinority bool
 	IsDiskFailed bool
@@ -111,9 +116,11 @@ func (r *Report) Code(c *wire.Codec) {
 	}
 	wire.Bool(c, &r.IsDiskFailed)
 	wire.Bool(c, &r.IsInMinority)
+	wire.Int(c, &r.FailingLinkCount)
 }
 
-// RoundTrip is the median time in which a peer answers on the data lane.
+// RoundTrip is the median time in which a peer answers on the data lane, or that of a
+// padded ping if those are late.
 type RoundTrip struct {
 	Peer  clustermap.Incarnation
 	Delay time.Duration

@@ -52,6 +52,7 @@ func NewMonitor(config Config, host Host, logger *slog.Logger, address string, i
 	m := &Monitor{config: config, host: host, logger: logger, links: linkSurvey{zoneTestedAt: map[string]time.Duration{}}}
 	m.self = &Peer{monitor: m, address: address}
 	m.directory.Store(&directory{byAddress: map[string]*Peer{address: m.self}, sizeFactor: 1})
+	m.links.directory = m.directory.Load()
 	m.report.Store(new(Report))
 	// Every node is connected to the coordinators, so a late leader causes no handshakes.
 	m.controlRouter = router{monitor: m, lane: wire.ControlLane, isPreferred: func(relay, _ *clustermap.Member) bool { return isCoordinator(relay.Name) }}
@@ -78,7 +79,7 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 	m.dataRouter.mutex.Lock()
 	defer m.dataRouter.mutex.Unlock()
 	current, now := m.directory.Load(), m.readClock()
-	if now >= m.links.nextCheckAt || current.self != m.links.self {
+	if now >= m.links.nextCheckAt || current.self != m.links.directory.self {
 		// A node that has no requests of its own would not notice its broken links.
 		if m.isSuspected.Load() || len(m.links.unreachable) > 0 && current.canRelay() {
 			for _, peer := range current.members {
@@ -87,10 +88,15 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 		}
 		m.checkLinks(now)
 		m.connectToPeers()
+	} else if len(current.members) != len(m.links.directory.members) {
+		m.surveyLinks(current) // The member that has left may be the reason for a resignation.
 	}
 	m.dataRouter.tick(now)
 	if now >= m.sampler.nextSampleAt {
-		m.report.Store(&Report{RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay, Unreachable: m.links.unreachable, IsInMinority: m.links.isInMinority})
+		m.report.Store(&Report{
+			RoundTrips: m.sampleRoundTrips(now), SyncDelay: syncDelay,
+			Unreachable: m.links.unreachable, FailingLinkCount: m.links.counts.failing, IsInMinority: m.links.isInMinority,
+		})
 	}
 }
 
@@ -132,7 +138,7 @@ func (m *Monitor) ReceivePing(fromAddress, relayAddress string, header wire.Head
 	current, relay := m.directory.Load(), m.FindPeer(relayAddress)
 	sender, replyHeader := current.byAddress[fromAddress], current.newHeader()
 	replyHeader.Version, replyHeader.To = header.Version, header.From
-	reply := &Ping{Lane: ping.Lane, IsReply: true, SentAt: ping.SentAt, TestedAt: ping.TestedAt}
+	reply := &Ping{Lane: ping.Lane, IsReply: true, SentAt: ping.SentAt, TestedAt: ping.TestedAt, Padding: ping.Padding}
 	if ping.IsTest() {
 		if relay == nil && relayAddress != "" {
 			relay = m.ensurePeer(relayAddress)
@@ -149,7 +155,11 @@ func (m *Monitor) ReceivePing(fromAddress, relayAddress string, header wire.Head
 	if sender != nil && sender.getMember().Incarnation == clustermap.Incarnation(header.From) {
 		sender.recordPing(ping)
 	}
-	if !ping.IsReply {
+	switch {
+	case ping.IsReply:
+	case ping.Lane == wire.ControlLane: // It asks whether the direct link works on that lane.
+		m.host.Send(fromAddress, ping.Lane, wire.AppendFrame(nil, replyHeader, reply))
+	default:
 		m.Send(fromAddress, ping.Lane, wire.AppendFrame(nil, replyHeader, reply))
 	}
 }

@@ -26,12 +26,13 @@ type roundTrips struct {
 	// minimums are the lowest round trips of the current and the previous baselinePeriod.
 	minimums     [2]time.Duration
 	periodEndsAt time.Duration
+	bandwidth    bandwidthTest
 }
 
 func (r *roundTrips) discardSamples() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.samples = nil
+	r.samples, r.bandwidth = nil, bandwidthTest{}
 }
 
 // recordPing never replaces an outstanding sample, or no delay could exceed the span of
@@ -55,6 +56,7 @@ func (r *roundTrips) recordPing(since, now time.Duration) {
 func (r *roundTrips) recordReply(sentAt, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.bandwidth.recordReply(sentAt, now)
 	for index := range r.samples {
 		if sample := &r.samples[index]; sample.answeredAt == 0 && sample.sentAt <= sentAt {
 			sample.answeredAt = now
@@ -93,6 +95,13 @@ func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Durati
 	return delays[roundTripWindow/2], true
 }
 
+// beginBandwidthTest returns the padding of the next ping, and the delay that earlier tests have shown.
+func (r *roundTrips) beginBandwidthTest(timeout, now time.Duration) (padding string, delay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.bandwidth.begin(timeout, now), r.bandwidth.delay
+}
+
 // roundTripHistogram has the round trips to all peers, for operators.
 type roundTripHistogram struct {
 	mutex  sync.Mutex
@@ -123,16 +132,25 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	sampler := &m.sampler
 	sampler.phase = math.Mod(sampler.phase+math.Phi, 1)
 	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(m.config.PingInterval/5))
-	hasTraffic, since := m.hasTraffic.Swap(false), now-sampleLifetimeIntervals*m.config.PingInterval
-	for _, peer := range m.directory.Load().observed {
-		if median, isKnown := peer.roundTrips.computeMedian(since, now); isKnown {
-			measured = append(measured, RoundTrip{peer.getMember().Incarnation, median, peer.roundTrips.getBaseline()})
+	current, since := m.directory.Load(), now-sampleLifetimeIntervals*m.config.PingInterval
+	// An idle cluster must still show whether a slow member has recovered.
+	isActive := m.hasTraffic.Swap(false) || current.hasSlowMember
+	for _, peer := range current.observed {
+		ping, baseline := &Ping{Lane: wire.DataLane, SentAt: now}, peer.roundTrips.getBaseline()
+		if delay, isKnown := peer.roundTrips.computeMedian(since, now); isKnown {
+			// Padding would only add to a queue.
+			if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); delay <= limit && isActive && current.canRelay() {
+				var paddedDelay time.Duration
+				ping.Padding, paddedDelay = peer.roundTrips.beginBandwidthTest(limit, now)
+				delay = max(delay, paddedDelay)
+			}
+			measured = append(measured, RoundTrip{peer.getMember().Incarnation, delay, baseline})
 		}
 		// A baseline from the first burst would hide that overload.
-		if hasTraffic || peer.roundTrips.getBaseline() == 0 {
+		if isActive || baseline == 0 {
 			peer.roundTrips.recordPing(since, now)
 			peer.ExpectFrame()
-			peer.sendPing(peer.dataPath.relay.Load(), &Ping{Lane: wire.DataLane, SentAt: now})
+			peer.sendPing(peer.dataPath.relay.Load(), ping)
 		}
 	}
 	return measured

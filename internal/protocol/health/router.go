@@ -38,6 +38,9 @@ type path struct {
 
 	// The router's mutex guards the other fields.
 	search search
+	// relayedDuration omits this node's own pauses. hasWorked is set once the direct link has delivered a frame.
+	relayedDuration time.Duration
+	hasWorked       bool
 	// usedAt is when membership last expected an answer.
 	usedAt time.Duration
 	// queueingUntil follows a late reply on the direct link.

@@ -15,10 +15,11 @@ const (
 	// have their own limit, which lets one zone of three be slow.
 	demotionDivisor     = 8
 	slowDemotionDivisor = 3
-	// The limits of a back-off, in multiples of DemotionBackoff. That of a slow
-	// member is higher, because it may seem healthy only for lack of roles.
+	// maxFlappingBackoffFactor limits the back-off of a flapping member, in multiples of DemotionBackoff.
 	maxFlappingBackoffFactor = 4
-	maxSlowBackoffFactor     = 16
+	// The back-off of a slow member grows by relapseFactor, without a limit. It may be slow only
+	// under its roles, as with a CPU quota, and then each attempt to restore them delays others.
+	relapseFactor = 8
 	// demotionMemoryFactor is how long the leader remembers a back-off after its
 	// end, in the same unit.
 	demotionMemoryFactor = 16
@@ -103,12 +104,7 @@ func (d *leader) reviewDemotions() {
 // demotion that none has confirmed for the length of its back-off (D3).
 func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion, interval time.Duration) {
 	delay := d.layer.config.DemotionDelay
-	backoff := record.backoff
-	if d.isOverloaded() && record.reasons.Has(slowReasons) {
-		// The member would be slow again at once, and each move of a home adds to the load.
-		backoff = maxSlowBackoffFactor * d.layer.config.DemotionBackoff
-	}
-	if d.getTableTime() >= record.confirmedAt+backoff {
+	if d.getTableTime() >= record.confirmedAt+record.backoff {
 		record.reasons, record.slowTime = 0, 0
 	}
 	// A partition may be waiting for any disk that works, so this reason has no back-off.
@@ -142,20 +138,20 @@ func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration) {
 	}
 }
 
-// demote begins or confirms a demotion. Each new one doubles the back-off.
+// demote begins or confirms a demotion. Each new one lengthens the back-off.
 func (d *leader) demote(record *demotionRecord, reason clustermap.Demotion) {
-	base, maxFactor := d.layer.config.DemotionBackoff, time.Duration(maxFlappingBackoffFactor)
-	if reason.Has(slowReasons) {
-		maxFactor = maxSlowBackoffFactor
-	}
-	if record.reasons == 0 || reason == clustermap.Flapping {
-		record.backoff = max(base, record.backoff, min(2*record.backoff, maxFactor*base))
+	switch base := d.layer.config.DemotionBackoff; {
+	case record.reasons == 0 && reason.Has(slowReasons):
+		record.backoff = max(base, relapseFactor*record.backoff)
+	case record.reasons == 0 || reason == clustermap.Flapping:
+		record.backoff = max(base, record.backoff, min(2*record.backoff, maxFlappingBackoffFactor*base))
 	}
 	record.reasons, record.confirmedAt = record.reasons|reason, d.getTableTime()
 }
 
 // reserveDemotion reports whether the limit allows one more member to be demoted
-// for reason (D4). To that end it cuts short a back-off that has outlasted the first.
+// for reason (D4). To that end it cuts short a back-off that has outlasted the candidate's own,
+// so two members that relapse do not displace each other for ever.
 func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.Demotion, memberCount int) bool {
 	members := d.getMap().Members
 	counted, limit := sharedLimitReasons, max(1, memberCount/demotionDivisor)
@@ -171,7 +167,7 @@ func (d *leader) reserveDemotion(candidate *demotionRecord, reason clustermap.De
 	for index := range members {
 		if record := d.demotions.records[members[index].Name]; record != nil && record != candidate && record.reasons.Has(counted) {
 			limit--
-			if d.getTableTime() > record.confirmedAt+d.layer.config.DemotionBackoff {
+			if d.getTableTime() > record.confirmedAt+max(d.layer.config.DemotionBackoff, candidate.backoff) {
 				recovered = record
 			}
 		}

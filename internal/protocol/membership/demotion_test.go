@@ -56,14 +56,54 @@ func TestDemotionNeedsTwoObserversAndLastingFaultSignal(t *testing.T) {
 	require.Equal(t, []*testNode{slow}, c.listDemoted())
 }
 
-func TestDemotionBackoffDoubles(t *testing.T) {
+func TestBackoffGrowsWithEachRelapse(t *testing.T) {
 	c := startCluster(t, 5)
-	for _, expected := range []time.Duration{4 * time.Second, 8 * time.Second, 16 * time.Second} {
+	for _, expected := range []time.Duration{4 * time.Second, 32 * time.Second, 256 * time.Second} {
 		c.reportRoundTrips(c.nodes, c.nodes[4])
 		c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
 		c.reportRoundTrips(c.nodes)
-		require.InDelta(t, expected, c.waitUntil("the demotion ends", func() bool { return len(c.listDemoted()) == 0 }), float64(time.Second))
+		c.run(expected - time.Second)
+		require.Len(t, c.listDemoted(), 1)
+		c.run(2 * time.Second)
+		require.Empty(t, c.listDemoted())
 	}
+}
+
+func TestOverloadRestoresNoSlowMember(t *testing.T) {
+	c := startCluster(t, 8)
+	c.reportRoundTrips(c.nodes, c.nodes[7])
+	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
+	report := health.Report{RoundTrips: []health.RoundTrip{{Peer: c.nodes[7].self, Delay: time.Second}}}
+	for _, node := range c.nodes[:7] {
+		report.RoundTrips = append(report.RoundTrips, health.RoundTrip{Peer: node.self, Delay: 100 * time.Millisecond})
+	}
+	for _, node := range c.nodes {
+		node.layer.SetHealth(report)
+	}
+	c.run(10 * time.Second)
+	require.True(t, c.nodes[0].isClusterOverloaded())
+	require.Equal(t, c.nodes[7:], c.listDemoted())
+}
+
+// Each is slow only while it has its roles, and the limit is one.
+func TestRelapsingMembersStopDisplacingEachOther(t *testing.T) {
+	c := startCluster(t, 5)
+	var demoted []*testNode
+	changeCount := 0
+	for range 1200 {
+		if current := c.listDemoted(); !slices.Equal(current, demoted) {
+			demoted, changeCount = current, changeCount+1
+		}
+		report := health.Report{}
+		for index, node := range c.nodes {
+			if report.SyncDelay = time.Millisecond; index >= 3 && !slices.Contains(demoted, node) {
+				report.SyncDelay = time.Second
+			}
+			node.layer.SetHealth(report)
+		}
+		c.run(100 * time.Millisecond)
+	}
+	require.LessOrEqual(t, changeCount, 8)
 }
 
 func TestDemotionsAreLimited(t *testing.T) {

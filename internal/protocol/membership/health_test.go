@@ -126,6 +126,28 @@ func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
 	}
 }
 
+// A split of two zones and a member with one link leave five of six members without a majority.
+func TestOnlyMemberWithMostFailingLinksResigns(t *testing.T) {
+	c := startCluster(t, 6)
+	worst := c.listPlainMembers()[0]
+	others := c.filterNodes(func(node *testNode) bool { return node != worst })[1:]
+	for _, node := range others {
+		node.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 3})
+	}
+	worst.layer.SetHealth(health.Report{FailingLinkCount: 4})
+	c.requireNoChange(3 * time.Second)
+
+	worst.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 4})
+	c.waitUntilExpelled(worst.self)
+	c.run(200 * time.Millisecond)
+	for _, node := range others {
+		node.layer.SetHealth(health.Report{FailingLinkCount: 2})
+	}
+	c.run(3 * time.Second)
+	require.Len(t, c.latestMap.Members, 5)
+	require.EqualValues(t, 1, others[0].layer.Stats().Expulsions)
+}
+
 func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.listPlainMembers()[0]

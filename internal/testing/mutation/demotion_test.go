@@ -51,8 +51,12 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/demotion.go", "duration < delay"),
 	},
 	{
-		"D3 the back-off does not grow", "membership.TestDemotionBackoffDoubles",
-		replaceText("protocol/membership/demotion.go", "2*record.backoff", "record.backoff"),
+		"D3 the back-off does not grow", "membership.TestBackoffGrowsWithEachRelapse",
+		replaceText("protocol/membership/demotion.go", "relapseFactor*record.backoff", "record.backoff"),
+	},
+	{
+		"D4 members that relapse displace each other", "membership.TestRelapsingMembersStopDisplacingEachOther",
+		replaceText("protocol/membership/demotion.go", ", candidate.backoff)", ")"),
 	},
 	{
 		"D4 replicas move in an overload", "membership.TestOverloadDemotesOnlyExtremeOutlier",

@@ -32,11 +32,11 @@ var healthMutations = []mutation{
 	},
 	{
 		"M14 a heartbeat always excuses", "membership.TestHeartbeatsExcuseNoSilenceWithoutOverload",
-		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.isDemotedAsSlow"),
+		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)"),
 	},
 	{
 		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
-		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isDemotedAsSlow"),
+		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)"),
 	},
 	{
 		"M8 a member in a minority stays", "simulator.TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair",
@@ -64,7 +64,31 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 most members resign", "membership.TestResignationsThatAreBriefOrWidespreadExpelNobody",
-		forceFalse("protocol/health/detector.go", "2*len(resigning) >= len(d.members)"),
+		forceTrue("protocol/health/detector.go", "d.leavesMajority(resigning, len(worst))"),
+	},
+	{
+		"M8 a member resigns before one that lacks more links", "membership.TestOnlyMemberWithMostFailingLinksResigns",
+		forceFalse("protocol/health/detector.go", "state.report.FailingLinkCount < maxFailingCount"),
+	},
+	{
+		"M8 a resignation outlasts the expulsion of another member", "membership.TestOnlyMemberWithMostFailingLinksResigns",
+		forceFalse("protocol/health/detector.go", "!isSettled"),
+	},
+	{
+		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
+		forceFalse("protocol/health/links.go", "!peer.dataPath.hasWorked"),
+	},
+	{
+		"D2 pings have no padding", "simulator.TestSlowMemberStaysDemotedInIdleClusterUntilItIsRepaired",
+		replaceText("protocol/health/bandwidth.go", "return pingPadding", "return pingPadding[:0]"),
+	},
+	{
+		"D3 an idle cluster restores a slow member", "simulator.TestSlowMemberStaysDemotedInIdleClusterUntilItIsRepaired",
+		forceFalse("protocol/health/round_trips.go", "current.hasSlowMember"),
+	},
+	{
+		"D3 an overload restores a slow member", "membership.TestOverloadRestoresNoSlowMember",
+		forceFalse("protocol/health/comparison.go", "state.demotion.Has(clustermap.Slow|clustermap.SlowDisk)"),
 	},
 	{
 		"M8 reports expel nobody in format 3", "membership.TestReportedMemberIsExpelledOnlyInFormat3",
@@ -111,8 +135,8 @@ var healthMutations = []mutation{
 		replaceText("protocol/health/config.go", "minObserverCount = 2", "minObserverCount = 1"),
 	},
 	{
-		"D2 a slow observer counts", "membership.TestSlowThirdOfMembersIsDemotedAndIsNoOverload",
-		replaceText("protocol/health/comparison.go", "min(cmp.Or(", "max(cmp.Or("),
+		"D2 a fast observer does not count", "membership.TestDemotionNeedsTwoObserversAndLastingFaultSignal",
+		replaceText("protocol/health/comparison.go", " && o.delays[0] > limit/2", ""),
 	},
 	{
 		"D4 an overload demotes like any other time", "membership.TestOverloadDemotesOnlyExtremeOutlier",

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,77 +13,109 @@ import (
 
 // This file checks the table of faults in docs/guarantees.md, with the production settings.
 // Two random faults begin within two seconds, and last. The nodes that cannot work must leave
-// within the documented time, and no other may. Then membership must stay as it is, and all
-// members must be able to take records from each other.
+// and the slow ones be demoted, each within the documented time, and no other node may. From
+// then on requests must succeed and nobody may be restored, even when the cluster falls idle.
 
 const (
 	// faultPairRate is the share of the schedules that do this. Each costs as much as ten others.
 	faultPairRate = 0.01
-	// observationTime exceeds the longest excuse and the first rejoin back-offs.
-	observationTime = 15 * time.Second
+	// trafficDuration exceeds the longest excuse and the first rejoin back-offs, and
+	// idleDuration the first back-off of a demotion.
+	trafficDuration, idleDuration = 15 * time.Second, 7 * time.Second
+	// maxRequestTime applies after the recovery, unless a fault is one of slowness.
+	maxRequestTime = 500 * time.Millisecond
 )
 
 // lastingFault is a row of that table.
 type lastingFault struct {
 	name string
-	// maxExpulsionTime is 0 if the target must stay a member. It counts from the later fault.
-	maxExpulsionTime time.Duration
-	inject           func(r *faultPairRun, target *node)
+	// The target must leave if isFatal is set, and otherwise be demoted for demotion, if any.
+	isFatal  bool
+	demotion clustermap.Demotion
+	// maxRecoveryTime counts from the later fault.
+	maxRecoveryTime time.Duration
+	inject          func(r *faultPairRun, target *node)
 }
 
+const overloadName = "overload"
+
 var lastingFaults = []lastingFault{
-	{"crash", 3 * time.Second, func(r *faultPairRun, n *node) { r.stopNode(n, true) }},
-	{"lost machine", 3 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginStall(&n.process.paused) }},
-	{"no outbound traffic", 3 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks([]*node{n}, r.nodes) }},
-	{"no inbound traffic", 12 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
-	{"only one link", 14 * time.Second, (*faultPairRun).cutAllLinksButOne},
-	{"broken link", 0, (*faultPairRun).cutOneLink},
-	{"broken link between zones", 0, (*faultPairRun).cutZoneLink},
-	{"slow link", 0, func(_ *faultPairRun, n *node) { n.process.beginSlowLink(150 * time.Millisecond) }},
-	{"slow disk", 0, func(_ *faultPairRun, n *node) { n.process.beginSlowSyncs(200 * time.Millisecond) }},
-	{"overload", 0, (*faultPairRun).slowDownAllLinks},
+	{"crash", true, 0, 3 * time.Second, func(r *faultPairRun, n *node) { r.stopNode(n, true) }},
+	{"lost machine", true, 0, 3 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginStall(&n.process.paused) }},
+	{"no outbound traffic", true, 0, 3 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks([]*node{n}, r.nodes) }},
+	{"no inbound traffic", true, 0, 12 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
+	{"only one link", true, 0, 14 * time.Second, (*faultPairRun).cutAllLinksButOne},
+	{"broken link", false, 0, 3 * time.Second, (*faultPairRun).cutOneLink},
+	{"broken link between zones", false, 0, 3 * time.Second, (*faultPairRun).cutZoneLink},
+	{"slow link", false, clustermap.Slow, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginSlowLink(150 * time.Millisecond) }},
+	{"narrow link", false, clustermap.Slow, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginNarrowLink(125_000) }},
+	{"slow disk", false, clustermap.SlowDisk, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginSlowSyncs(200 * time.Millisecond) }},
+	{overloadName, false, 0, 0, (*faultPairRun).slowDownAllLinks},
 }
 
 type faultPairRun struct {
 	*experiment
+	// faults has the fault of each target. The later began at injectedAt.
+	faults     map[*node]lastingFault
+	faultNames []string
+	injectedAt time.Duration
+
 	expulsionTimes map[string][]time.Duration
+	demotedAt      map[string]time.Duration
+	requests       []*timedRequest
+}
+
+// timedRequest has no endedAt unless it has succeeded.
+type timedRequest struct {
+	source             *node
+	key                string
+	startedAt, endedAt time.Duration
 }
 
 func runFaultPair(c *cluster) {
 	chosen := newProductionSettings(drawOne(c.random, 6, 7, 9))
 	chosen.zoneCount, chosen.partitionCount, chosen.immediateNoticeRate, chosen.skipsRules = fullCopyCount, 16, 1, true
 	chosen.maxLatency = drawOne(c.random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond, 15*time.Millisecond)
+	chosen.config.Membership.Placement.MinLogMemberCount = drawOne(c.random, fullCopyCount, math.MaxInt)
 	c.configure(chosen)
-	c.network.minLatency = chosen.maxLatency * 3 / 4
+	// A lookup that another overtakes counts as lost (O10), and its retries would exceed maxRequestTime.
+	c.network.minLatency, c.network.lastArrivalTimes = chosen.maxLatency*3/4, map[connection]time.Duration{}
 	c.startNodes()
 	c.awaitHealth()
-	r := &faultPairRun{&experiment{workload: newWorkload(c), lease: chosen.leaseDuration}, map[string][]time.Duration{}}
-	c.invariants.checkExperiment = r.recordExpulsions
-	r.sendLookups()
+	r := &faultPairRun{
+		experiment: &experiment{workload: newWorkload(c), lease: chosen.leaseDuration},
+		faults:     map[*node]lastingFault{}, expulsionTimes: map[string][]time.Duration{}, demotedAt: map[string]time.Duration{},
+	}
+	c.invariants.checkExperiment = r.recordMapChange
+	r.sendRequests()
 	c.runFor(2 * time.Second)
 
-	targets, pair := r.drawTargets(), [...]lastingFault{drawOne(c.random, lastingFaults...), drawOne(c.random, lastingFaults...)}
-	for index, fault := range pair {
+	for _, target := range r.drawTargets() {
 		c.runFor(c.drawSkewedDuration(2 * time.Second))
-		c.tracef("fault: %s, target %s", fault.name, targets[index].name)
+		fault := drawOne(c.random, lastingFaults...)
+		c.tracef("fault: %s, target %s", fault.name, target.name)
 		c.counters["lasting fault: "+fault.name]++
-		fault.inject(r, targets[index])
+		r.faults[target], r.faultNames, r.injectedAt = fault, append(r.faultNames, fault.name), c.now
+		fault.inject(r, target)
 	}
-	injectedAt, maxTimes := c.now, map[*node]time.Duration{targets[0]: pair[0].maxExpulsionTime, targets[1]: pair[1].maxExpulsionTime}
-	c.runFor(observationTime)
+	c.runFor(trafficDuration + idleDuration)
 	for _, n := range c.nodes {
-		r.checkExpulsions(n, injectedAt, maxTimes[n], pair[0].name+" and "+pair[1].name)
+		r.checkExpulsions(n)
+		r.checkDemotion(n)
 	}
+	r.checkRequests()
 	r.moveRecordToEveryMember()
 	r.history.check()
 }
 
-// moveRecordToEveryMember skips the partitions that have lost two voters at once (R8).
+// hasLostQuorum reports whether partition has lost two voters at once (R8).
+func (r *faultPairRun) hasLostQuorum(partition *clustermap.Partition) bool {
+	return len(slices.DeleteFunc(slices.Clone(partition.Voters), func(voter clustermap.Replica) bool { return r.invariants.newest.IsMember(voter.Incarnation) })) >= 2
+}
+
 func (r *faultPairRun) moveRecordToEveryMember() {
 	newest := r.invariants.newest
-	id := slices.IndexFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
-		return len(slices.DeleteFunc(slices.Clone(partition.Voters), func(voter clustermap.Replica) bool { return newest.IsMember(voter.Incarnation) })) < 2
-	})
+	id := slices.IndexFunc(newest.Partitions, func(partition *clustermap.Partition) bool { return !r.hasLostQuorum(partition) })
 	if id < 0 {
 		r.fail("R8: every partition has lost two voters")
 	}
@@ -98,34 +131,82 @@ func (r *faultPairRun) drawTargets() [2]*node {
 	return drawOne(r.random, [...]*node{first, second}, [...]*node{second, first})
 }
 
-// sendLookups keeps every node talking to all homes, and writing.
-func (r *faultPairRun) sendLookups() {
+// sendRequests keeps every node talking to all homes, and writing.
+func (r *faultPairRun) sendRequests() {
 	for _, p := range r.listProcesses() {
-		if p.paused.depth == 0 {
-			key := fmt.Sprint("traffic-", r.random.IntN(256))
-			p.submitUnchecked(ownership.Request{Key: key, Operations: []record.Operation{record.Increment(1)}}, func(error) {})
+		if p.paused.depth > 0 {
+			continue
 		}
+		timed := &timedRequest{source: p.node, key: fmt.Sprint("traffic-", r.random.IntN(256)), startedAt: r.now}
+		r.requests = append(r.requests, timed)
+		p.submitUnchecked(ownership.Request{Key: timed.key, Operations: []record.Operation{record.Increment(1)}}, func(err error) {
+			if err == nil {
+				timed.endedAt = r.now
+			}
+		})
 	}
-	r.schedule(5*tickInterval, r.sendLookups)
+	if len(r.faults) < 2 || r.now < r.injectedAt+trafficDuration {
+		r.schedule(5*tickInterval, r.sendRequests)
+	}
 }
 
-func (r *faultPairRun) recordExpulsions(previous, next *clustermap.Map) {
+func (r *faultPairRun) recordMapChange(previous, next *clustermap.Map) {
 	for _, member := range previous.Members {
-		if !next.IsMember(member.Incarnation) {
+		after := next.FindMember(member.Incarnation)
+		if after == nil {
 			r.expulsionTimes[member.Name] = append(r.expulsionTimes[member.Name], r.now)
+			continue
+		}
+		fault := r.faults[r.findNode(member.Incarnation)]
+		switch wasDemoted, isDemoted := member.Demotion.Has(fault.demotion), after.Demotion.Has(fault.demotion); {
+		case wasDemoted && !isDemoted:
+			r.fail("D3: %s was restored during %q", member.Name, r.faultNames)
+		case isDemoted && !wasDemoted:
+			r.demotedAt[member.Name] = r.now
 		}
 	}
 }
 
-func (r *faultPairRun) checkExpulsions(n *node, injectedAt, maxTime time.Duration, faultNames string) {
-	switch times := r.expulsionTimes[n.name]; {
+func (r *faultPairRun) checkExpulsions(n *node) {
+	switch times, fault := r.expulsionTimes[n.name], r.faults[n]; {
 	// A node that is expelled before it has tested its links may rejoin once, and then resigns.
 	case len(times) > 2:
-		r.fail("M8: %s was expelled %d times after %s", n.name, len(times), faultNames)
-	case maxTime == 0 && len(times) > 0 && r.hasMostLinks(n):
-		r.fail("M15: %s was expelled after %s, although it reaches most nodes", n.name, faultNames)
-	case maxTime > 0 && (len(times) == 0 || times[len(times)-1] > injectedAt+maxTime || r.invariants.newest.FindMemberByName(n.name) != nil):
-		r.fail("M3: %s has not left for good within %v after %s at %v; its expulsions were at %v", n.name, maxTime, faultNames, injectedAt, times)
+		r.fail("M8: %s was expelled %d times after %q", n.name, len(times), r.faultNames)
+	case !fault.isFatal && len(times) > 0 && r.hasMostLinks(n):
+		r.fail("M15: %s was expelled after %q, although it reaches most nodes", n.name, r.faultNames)
+	case fault.isFatal && (len(times) == 0 || times[len(times)-1] > r.injectedAt+fault.maxRecoveryTime || r.invariants.newest.FindMemberByName(n.name) != nil):
+		r.fail("M3: %s has not left for good within %v after %q at %v; its expulsions were at %v", n.name, fault.maxRecoveryTime, r.faultNames, r.injectedAt, times)
+	}
+}
+
+// checkDemotion requires none in an overload, or beyond the one slot for slow disks (D4).
+func (r *faultPairRun) checkDemotion(n *node) {
+	fault, demotedAt := r.faults[n], r.demotedAt[n.name]
+	isOptional := slices.Contains(r.faultNames, overloadName) || fault.demotion == clustermap.SlowDisk && r.faultNames[0] == r.faultNames[1]
+	if fault.demotion == 0 && r.getDemotion(n) != 0 {
+		r.fail("D2: %s is still demoted as %v after %q", n.name, r.getDemotion(n), r.faultNames)
+	}
+	if fault.demotion != 0 && !isOptional && (demotedAt == 0 || demotedAt > r.injectedAt+fault.maxRecoveryTime) {
+		r.fail("D2: %s was not demoted within %v after %q at %v, but at %v", n.name, fault.maxRecoveryTime, r.faultNames, r.injectedAt, demotedAt)
+	}
+}
+
+// checkRequests covers those that began after the recovery from both faults. In an overload they may time out.
+func (r *faultPairRun) checkRequests() {
+	if slices.Contains(r.faultNames, overloadName) {
+		return
+	}
+	newest, recoveredAt, timeout := r.invariants.newest, r.injectedAt, maxRequestTime
+	for _, fault := range r.faults {
+		if recoveredAt = max(recoveredAt, r.injectedAt+fault.maxRecoveryTime); fault.demotion != 0 {
+			timeout = r.settings.config.Ownership.RequestTimeout
+		}
+	}
+	for _, timed := range r.requests {
+		isServable := newest.FindMemberByName(timed.source.name) != nil && !r.hasLostQuorum(newest.Partitions[newest.HashKey(timed.key)])
+		if isServable && timed.startedAt > recoveredAt && (timed.endedAt == 0 || timed.endedAt > timed.startedAt+timeout) {
+			r.fail("M15: the write of %s on %s at %v did not succeed within %v, after %q at %v", timed.key, timed.source.name, timed.startedAt, timeout, r.faultNames, r.injectedAt)
+		}
 	}
 }
 

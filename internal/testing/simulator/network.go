@@ -73,6 +73,12 @@ type stream struct {
 	kind      wire.Kind
 }
 
+// connection is the control or the data packets from one address to another.
+type connection struct {
+	fromAddress, toAddress string
+	isControl              bool
+}
+
 // network delivers packets between processes.
 type network struct {
 	cluster   *cluster
@@ -91,6 +97,8 @@ type network struct {
 	intercept func(*packet) bool
 	// replayable has some of the earlier packets of each stream.
 	replayable map[stream][]*packet
+	// lastArrivalTimes, if not nil, keeps the packets of each connection in order, as TCP does.
+	lastArrivalTimes map[connection]time.Duration
 	// digest covers the content and time of every packet.
 	digest     uint64
 	sentByKind [256]uint64
@@ -104,7 +112,7 @@ func (n *network) send(sent *packet) {
 		return
 	}
 	if sent.toAddress == sent.fromAddress {
-		c.schedule(c.drawDuration(0, n.maxLatency/8), func() { n.deliver(sent) })
+		n.scheduleDelivery(sent, c.drawDuration(0, n.maxLatency/8))
 		return
 	}
 	quality := n.qualityByKind[sent.getKind()]
@@ -151,7 +159,17 @@ func (n *network) transmit(sent *packet, quality *linkQuality) {
 		latency += c.drawSkewedDuration(8 * c.settings.leaseDuration)
 	}
 	if sent.getKind() >= wire.FirstCoreKind {
-		latency += sent.source.getLinkDelay() + n.listeners[sent.toAddress].getLinkDelay()
+		latency += sent.source.queueFrame(len(sent.frame), true) + n.listeners[sent.toAddress].queueFrame(len(sent.frame), false)
+	}
+	n.scheduleDelivery(sent, latency)
+}
+
+func (n *network) scheduleDelivery(sent *packet, latency time.Duration) {
+	c := n.cluster
+	if n.lastArrivalTimes != nil {
+		id := connection{sent.fromAddress, sent.toAddress, sent.getKind() < wire.FirstCoreKind}
+		latency = max(latency, n.lastArrivalTimes[id]-c.now)
+		n.lastArrivalTimes[id] = c.now + latency
 	}
 	c.schedule(latency, func() { n.deliver(sent) })
 }

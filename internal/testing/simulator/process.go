@@ -45,6 +45,7 @@ type process struct {
 	syncedHolderStep int
 	// linkDelay is added to each data frame, and syncDelay to each fsync.
 	linkDelay, syncDelay time.Duration
+	narrowLink           narrowLink
 	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
 	isDiskBroken, isStoreFull bool
 	controlWriteCount         int

@@ -3,6 +3,8 @@ package simulator
 import (
 	"flag"
 	"fmt"
+	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -11,7 +13,10 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-var faultPairCount = flag.Uint64("fault-pairs", 16, "the number of seeds of TestRandomPairsOfLastingFaults")
+var (
+	faultPairCount   = flag.Uint64("fault-pairs", 16, "the number of seeds of TestRandomPairsOfLastingFaults")
+	tracesFaultPairs = flag.Bool("trace-fault-pairs", false, "print the events of TestRandomPairsOfLastingFaults")
+)
 
 func TestRandomPairsOfLastingFaults(t *testing.T) {
 	if testing.Short() {
@@ -20,7 +25,11 @@ func TestRandomPairsOfLastingFaults(t *testing.T) {
 	for seed := range *faultPairCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(seed, nil)
+			var trace io.Writer
+			if *tracesFaultPairs {
+				trace = os.Stdout
+			}
+			c := newCluster(seed, trace)
 			require.NoError(t, c.catchFailure(func() { runFaultPair(c) }))
 		})
 	}

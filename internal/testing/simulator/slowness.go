@@ -25,6 +25,36 @@ func (p *process) beginSlowLink(delay time.Duration) (end func()) {
 	return func() { p.linkDelay -= delay }
 }
 
+// narrowLink queues the data frames of one process, in each direction. Its zero value has no limit.
+type narrowLink struct {
+	bytesPerSecond            int
+	sendsUntil, receivesUntil time.Duration
+}
+
+// beginNarrowLink is a fault that small frames do not show while the link is idle.
+func (p *process) beginNarrowLink(bytesPerSecond int) (end func()) {
+	p.narrowLink.bytesPerSecond = bytesPerSecond
+	return func() { p.narrowLink = narrowLink{} }
+}
+
+// queueFrame returns how long a frame of byteCount takes through the link of n.
+func (n *node) queueFrame(byteCount int, isOutbound bool) time.Duration {
+	if n == nil || n.process == nil {
+		return 0
+	}
+	p := n.process
+	link, now := &p.narrowLink, p.cluster.now
+	if link.bytesPerSecond == 0 {
+		return p.linkDelay
+	}
+	busyUntil := &link.receivesUntil
+	if isOutbound {
+		busyUntil = &link.sendsUntil
+	}
+	*busyUntil = max(*busyUntil, now) + time.Duration(byteCount)*time.Second/time.Duration(link.bytesPerSecond)
+	return p.linkDelay + *busyUntil - now
+}
+
 func (p *process) beginSlowSyncs(delay time.Duration) (end func()) {
 	p.syncDelay += delay
 	return func() { p.syncDelay -= delay }
@@ -32,13 +62,6 @@ func (p *process) beginSlowSyncs(delay time.Duration) (end func()) {
 
 func (p *process) drawSyncTime() time.Duration {
 	return p.syncDelay + p.cluster.drawSkewedDuration(p.cluster.settings.maxSyncTime)
-}
-
-func (n *node) getLinkDelay() time.Duration {
-	if n == nil || n.process == nil {
-		return 0
-	}
-	return n.process.linkDelay
 }
 
 func (j *injector) slowDown(n *node) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +86,27 @@ func TestSlowMemberLosesRolesAndKeepsHandles(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestSlowMemberStaysDemotedInIdleClusterUntilItIsRepaired(t *testing.T) {
+	faults := maps.Clone(slowFaults)
+	faults["1 Mbit/s"] = func(p *process) func() { return p.beginNarrowLink(125_000) }
+	for name, begin := range faults {
+		t.Run(name, func(t *testing.T) {
+			runOnBalancedCluster(t, 6, func(s *script) {
+				slow := s.nodes[5]
+				end := begin(slow.process)
+				s.runTakeovers(s.nodes[:5], 3*time.Second)
+				for range 30 {
+					require.NotZero(t, s.getDemotion(slow))
+					s.runFor(time.Second)
+				}
+				end()
+				s.runFor(8 * time.Second)
+				require.Zero(t, s.getDemotion(slow))
+			})
+		})
 	}
 }
 

@@ -1,0 +1,45 @@
+package health
+
+import (
+	"strings"
+	"time"
+)
+
+var pingPadding = strings.Repeat("\x00", paddingBytes)
+
+// bandwidthTest pads some of the pings to one peer (D2). A narrow link answers small pings
+// promptly while it is idle. Its member would otherwise keep its roles until a crash loads
+// the link, and would regain them soon after each demotion.
+type bandwidthTest struct {
+	// sentAt is 0 unless a padded ping is outstanding. Its reply is late after timeout.
+	sentAt, timeout, nextAt time.Duration
+	// wasLate is set if the last reply was late. A pause explains one such reply, but not two
+	// in a row, so delay is 0 unless the last two were.
+	wasLate bool
+	delay   time.Duration
+}
+
+// begin returns the padding of the next ping, which is empty unless a test is due.
+func (t *bandwidthTest) begin(timeout, now time.Duration) (padding string) {
+	if t.sentAt != 0 || now < t.nextAt {
+		return ""
+	}
+	t.sentAt, t.timeout = now, timeout
+	return pingPadding
+}
+
+// recordReply takes the reply to any ping of sentAt. A later one shows that the test's is lost.
+func (t *bandwidthTest) recordReply(sentAt, now time.Duration) {
+	if t.sentAt == 0 || sentAt < t.sentAt {
+		return
+	}
+	delay := now - t.sentAt
+	isLate := delay > t.timeout
+	if t.sentAt, t.delay = 0, 0; isLate && t.wasLate {
+		t.delay = delay
+	}
+	if !isLate || t.wasLate {
+		t.nextAt = now + bandwidthTestSpacing*max(delay, t.timeout)
+	}
+	t.wasLate = isLate
+}
