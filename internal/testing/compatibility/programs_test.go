@@ -11,20 +11,24 @@ import (
 )
 
 // The programs are unchanged, in a module that imports this checkout, and must pass their own tests.
-func TestProgramsOfPreviousReleaseWork(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds other programs")
-	}
-	t.Parallel()
-	sourceDirectory := release.Extract(t)
-	moduleDirectory := filepath.Join(sourceDirectory, "examples/mqtt")
-	require.NoError(t, os.Mkdir(filepath.Join(moduleDirectory, "reference"), 0o700))
-	for source, destination := range map[string]string{
-		"examples/gateway": "gateway", "scripts/testdata/embedder": "embedder", "example_test.go": "reference/example_test.go",
-	} {
-		require.NoError(t, os.Rename(filepath.Join(sourceDirectory, source), filepath.Join(moduleDirectory, destination)))
-	}
-	release.RunCommand(t, moduleDirectory, "go", "mod", "edit", "-module", "example.com/programs",
-		"-replace", "github.com/roamkv/roamkv="+release.FindRootDirectory(t))
-	release.RunCommand(t, moduleDirectory, "go", "test", "-mod=mod", "./...")
+func TestProgramsOfEveryReleaseWork(t *testing.T) {
+	release.RunOnEach(t, func(t *testing.T, commit, sourceDirectory string) {
+		moduleDirectory := filepath.Join(sourceDirectory, "examples/mqtt")
+		require.NoError(t, os.MkdirAll(filepath.Join(moduleDirectory, "reference"), 0o700))
+		for source, destination := range map[string]string{
+			"examples/gateway": "gateway", "scripts/testdata/embedder": "embedder", "example_test.go": "reference/example_test.go",
+		} {
+			require.NoError(t, os.Rename(filepath.Join(sourceDirectory, source), filepath.Join(moduleDirectory, destination)))
+		}
+		modulePath := "example.com/programs"
+		if commit == release.FirstCommit {
+			// It has no broker, and the test of its gateway imports an internal package that has moved.
+			modulePath = "github.com/roamkv/roamkv/programs"
+			release.RunCommand(t, moduleDirectory, "sed", "-i.original", "s#internal/testcluster#internal/testing/testcluster#", "gateway/gateway_test.go")
+			release.RunCommand(t, moduleDirectory, "go", "mod", "init", modulePath)
+		}
+		release.RunCommand(t, moduleDirectory, "go", "mod", "edit", "-module", modulePath,
+			"-replace", "github.com/roamkv/roamkv="+release.FindRootDirectory(t))
+		release.RunCommand(t, moduleDirectory, "go", "test", "-mod=mod", "./...")
+	})
 }

@@ -1,4 +1,4 @@
-// Package release gives tests the source of the previous release, from the
+// Package release gives tests the source of earlier releases, from the
 // history of this repository.
 package release
 
@@ -19,22 +19,43 @@ const (
 	Commit = "d0155760b476df31bf9d392fbc07436bf8459393"
 	// FormatVersion is the newest format that it supports.
 	FormatVersion = 3
+	// FirstCommit is the first release.
+	FirstCommit = "57e5915c1bdfc31b70e631f7c9a91b1fa4e4a89c"
 )
+
+// RunOnEach runs test in parallel on the files of each earlier release.
+func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory string)) {
+	if testing.Short() {
+		t.Skip("builds other programs")
+	}
+	t.Parallel()
+	for _, commit := range []string{FirstCommit, Commit} {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			test(t, commit, extractCommit(t, commit))
+		})
+	}
+}
 
 // Extract returns a temporary directory with the files of Commit. It skips the
 // test only if the checkout does not have that commit. Any failure of git fails it.
 func Extract(t *testing.T) (sourceDirectory string) {
 	t.Helper()
+	return extractCommit(t, Commit)
+}
+
+func extractCommit(t *testing.T, commit string) (sourceDirectory string) {
+	t.Helper()
 	rootDirectory := FindRootDirectory(t)
 	if _, err := os.Stat(filepath.Join(rootDirectory, ".git")); errors.Is(err, fs.ErrNotExist) {
-		t.Skipf("the upgrade from commit %.7s is not tested, because %s is not a git clone", Commit, rootDirectory)
+		t.Skipf("the upgrade from commit %.7s is not tested, because %s is not a git clone", commit, rootDirectory)
 	}
-	lookup := exec.CommandContext(t.Context(), "git", "-C", rootDirectory, "rev-parse", "--quiet", "--verify", Commit+"^{commit}")
+	lookup := exec.CommandContext(t.Context(), "git", "-C", rootDirectory, "rev-parse", "--quiet", "--verify", commit+"^{commit}")
 	if failure, hasExited := errors.AsType[*exec.ExitError](lookup.Run()); hasExited && failure.ExitCode() == 1 {
-		t.Skipf("the upgrade from commit %.7s is not tested, because this clone lacks it; run 'git fetch --unshallow'", Commit)
+		t.Skipf("the upgrade from commit %.7s is not tested, because this clone lacks it; run 'git fetch --unshallow'", commit)
 	}
 	sourceDirectory, archivePath := t.TempDir(), filepath.Join(t.TempDir(), "release.tar")
-	RunCommand(t, rootDirectory, "git", "archive", "--output", archivePath, Commit)
+	RunCommand(t, rootDirectory, "git", "archive", "--output", archivePath, commit)
 	RunCommand(t, sourceDirectory, "tar", "-xf", archivePath)
 	return sourceDirectory
 }
