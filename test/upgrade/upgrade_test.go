@@ -150,7 +150,7 @@ func (c *cluster) writeRecords() {
 
 func (c *cluster) requireRecords() {
 	t, ctx := c.t, c.t.Context()
-	var expectedKeys, scannedKeys []string
+	var expectedKeys []string
 	contents := c.runPipelines(func(pipeline redis.Pipeliner, record testRecord) {
 		if kind := record.getKind(); kind == stringRecord || kind == expiringRecord {
 			pipeline.Get(ctx, record.getKey())
@@ -178,11 +178,8 @@ func (c *cluster) requireRecords() {
 	}
 
 	keys := c.client.Scan(ctx, 0, "", batchSize).Iterator()
-	for keys.Next(ctx) {
-		scannedKeys = append(scannedKeys, keys.Val())
-	}
+	scannedKeys := slices.Sorted(keys.Vals(ctx))
 	require.NoError(t, keys.Err())
 	slices.Sort(expectedKeys)
-	slices.Sort(scannedKeys)
 	require.Equal(t, expectedKeys, scannedKeys)
 }
