@@ -34,6 +34,29 @@ The machine had 32 shared cores, at load averages of 5 to 80. The first two rows
 | Lazy resumes | 0, 0, 0 | 6.1, 7.4, **never** | 21,023; 21,000; 20,998 |
 | The same, and cheap ticks | 0, 0, 0 | Before its end, in all three | 24,137; 24,137; 24,136 |
 
+## The races
+
+The tests are in `internal/protocol/ownership`, except where the table names another package.
+
+| Rule | Race | Test |
+|---|---|---|
+| H14 | The idle timeout is shorter than the absence | `TestIdleTimeoutCountsFromAbsenceWithOrWithoutReads` |
+| H15 | A node has not installed the rejoin when the limit passes | `presence.TestRaceRejoinIsNotInstalledWhenLimitPasses` |
+| H15 | A node skips the map between two absences | `presence.TestRaceMapBetweenTwoAbsencesIsSkipped` |
+| H15 | The voters restart during an absence | `simulator.TestRaceVotersRestartDuringAbsence` |
+| H16 | A write by key loads the record, and the sweep outlasts the grace period | `TestRaceRecordIsLoadedLongBeforeResume` |
+| H16 | The same, with an idle timeout that outlasts the absence | The same test |
+| H17 | The reporter crashes after its commit | `TestRaceReporterCrashesAfterItsCommit` |
+| H18 | A token loses its handle just before or during an absence | `TestRaceTokenLosesItsHandleAroundExpulsion` |
+| H18 | A failed acquire's detachment meets an older token | `TestRaceDetachmentOfFailedAcquireMeetsOlderToken` |
+| H19 | A takeover or a write happens during an absence | `TestRaceRecordChangesDuringAbsence` |
+| H19 | A takeover's write never commits | `TestRaceAcquirerCrashesAfterHandover` |
+| H19 | The report of an older token follows an expulsion | `TestRaceReportOfOlderTokenFollowsExpulsion` |
+| H20 | A failed acquire's lookup follows a newer acquire | `TestRaceLookupOfFailedAcquireFollowsItsRetry` |
+| H20 | A transfer finds a queued call | `TestRaceTransferFindsQueuedCall` |
+| O19 | A reconfiguration commits during a key's first write | `TestRaceReconfigurationCommitsDuringFirstWrite` |
+| O19 | A duplicate batch follows a purge, after a fast clock or a backward step | `TestRaceBatchOfFastClockFollowsPurge` |
+
 ## What failed
 
 - **The node kept its handles and served nothing.** In one run it stayed that way with all of its CPU back, and left 200,175 operations unfinished. Each tick polled every key whose calls

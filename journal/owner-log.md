@@ -62,7 +62,44 @@ A second reading of L1 to L14 against the code confirmed three suspected faults,
 | The status took a rejoined process for the holder that its replacement was | A blocked log was not reported | A log names each holder's process |
 | A barrier without logs ignored the next voters | A cut-off node could begin a scan without the logged writes | It needs a write quorum |
 
-The test of "L10 a home ignores the log of an unreported member" had crashed the new home too, so another rule covered it.
+The test of "L10 a home ignores the log of an unreported member" had crashed the new home too, so another rule covered it. `TestRaceFlushFollowsDirectDelete` waited
+exactly as long as the drain that caused its flush, and now causes it with a transfer.
 
-One gap remains outside the assumptions. With `memory` durability, a repetition (L6) into a new log commits before its sync, and the closed log may be removed meanwhile.
-A crash of all holders within that sync then loses a write that is older than 50 ms.
+One more gap needed `memory` durability. A repetition (L6) into a new log committed before its sync, and the closed log was then removed. A power loss of all holders within that sync
+lost a write that had long been on their disks, as `TestRaceRepetitionIsNotSyncedAtPowerLoss` showed.
+
+| Option | Verdict |
+|---|---|
+| A flag on the batch that has a repetition | Not built: it costs a byte in every batch and in the file, for a case that needs an unavailable partition |
+| **Holders sync first while the owner has a closed log** | Chosen. It is one condition, and a closed log usually lasts for one flush and one change of the map |
+
+## The races
+
+Each race of the design has a script in `internal/testing/simulator`, except where the table names another package.
+
+| Rule | Race | Test |
+|---|---|---|
+| L2 | A logged acquire follows the load of an uncommitted version | `TestRaceWriteBackOfUncommittedVersionIsLogged` |
+| L2 | A logged write follows a purged tombstone | `TestRaceLoggedWriteFollowsPurgedTombstone` |
+| L3 | An append or a confirmation follows a holder's report, or its restart | `TestRaceAppendFollowsTailReport`, `TestRaceAppendFollowsRestartOfHolder` |
+| L3 | All holders lose power just after a commit | `TestPowerLossOfAllNodesKeepsLoggedWrites` |
+| L4 | A write commits during a flush, or a flush reaches one voter | `TestRaceWriteCommitsDuringFlush` |
+| L4 | A flush follows a direct delete | `TestRaceFlushFollowsDirectDelete` |
+| L5 | A dirty record is handed over, released or drained | `TestRaceDirtyRecordIsAskedToLeave` |
+| L6 | The owner crashes during a repetition or a change of logs | `TestRaceOwnerCrashesWhileChangingLogs` |
+| L6 | The voters are unavailable for 80 flush intervals | `TestUnavailableVotersDoNotFillLog` |
+| L7 | An append to a closed log is acknowledged late | `TestRaceAppendToClosedLogIsAcknowledgedLate` |
+| L8 | A holder returns with an old disk | `TestOldDiskAloneIsNoTail` |
+| L8 | That disk has an entry of a purged key | `TestRaceOldDiskHasEntryOfPurgedKey` |
+| L8 | One holder pauses and the others die | `TestPausedHolderRecoversLogAlone` |
+| L8 | All holders return empty | `TestEmptyHoldersAwaitDeclarations` |
+| L9 | The first loader gives up | `TestRaceFirstLoaderOfTailCrashes` |
+| L10 | A transfer or an audit precedes the tail | `TestGrantWaitsForTail` |
+| L10 | The home crashes too, or changes during a load | `TestGrantWaitsForTail`, `TestRaceOwnerIsExpelledBeforeItsReport`, `TestRaceHomeChangesDuringLoadOfTail` |
+| L10 | All holders die, and other records are served | `TestLogWithoutTailBlocksOnlyItsOwnersRecords` |
+| L11 | An entry is older than a direct write | `TestRaceDirectWriteFollowsEntry` |
+| L11 | A grant follows the log's removal and a purge | `ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge` |
+| L11 | An expelled owner's direct write follows its successor's load | `TestRaceDirectWriteFollowsSuccessorsLoad` |
+| L13 | A scan follows a logged write, which is repeated or recovered | `TestScanWaitsForLoggedWrite` |
+| L13 | A logged write removes a deadline that passes during a scan | `TestScanReturnsRecordWhoseExpiryIsRemovedInLog` |
+| L14 | A purge is due before a former owner has truncated its log | `TestRacePurgeIsDueBeforeTruncation` |

@@ -130,7 +130,8 @@ func (h *Holder) handleAppend(message *Append) {
 	}
 	h.storeRecord(&fileRecord{Kind: batchRecord, Append: *message})
 	held.queued.SyncedStart = held.start
-	if h.clusterMap.Settings.MemoryDurability {
+	// L7: the batch may repeat synced entries of a closed log, which its commit allows to be removed.
+	if h.clusterMap.Settings.MemoryDurability && len(h.clusterMap.ListLogs(held.id.Owner)) == 1 {
 		h.reply = AppendReply{Log: held.id, Positions: append(h.reply.Positions[:0], message.Batch.Position), SyncedStart: held.syncedStart}
 		h.host.Send(held.id.Owner, wire.DataLane, &h.reply)
 		return
@@ -140,7 +141,7 @@ func (h *Holder) handleAppend(message *Append) {
 }
 
 // acknowledgeWrite answers the appends that the finished write has made durable. With
-// memory durability there are none, and the next reply carries the start position.
+// memory durability there are usually none, and the next reply carries the start position.
 func (h *Holder) acknowledgeWrite(held *logCopy) {
 	held.syncedStart = max(held.syncedStart, held.writing.SyncedStart)
 	if len(held.writing.Positions) > 0 && held.state == Open {

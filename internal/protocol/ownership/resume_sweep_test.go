@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
@@ -34,25 +33,6 @@ func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
 
 			require.Equal(t, test.expectedUnverifiedCount, node.process.CountUnverified())
 		})
-	}
-}
-
-func TestRaceWriteByKeyPrecedesSlowSweep(t *testing.T) {
-	for _, isOnOwnProcess := range []bool{false, true} {
-		c := newTestCluster(t, func(config *Config) { config.MaxSweepResumes = 0 })
-		handle := c.startSession(10 * time.Second)
-		if c.expel(nodeA); !isOnOwnProcess {
-			c.execute(nodeB, record.Increment(1))
-		}
-		returned := c.rejoin(nodeA)
-		if isOnOwnProcess {
-			c.execute(returned, record.Increment(1))
-		}
-
-		c.runFor(2 * gracePeriod)
-		c.hint(nodeC)
-
-		require.Equal(t, "2", c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Get()))).Results[0].Value)
 	}
 }
 

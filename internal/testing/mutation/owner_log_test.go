@@ -71,6 +71,10 @@ var ownerLogMutations = []mutation{
 		forceTrue("protocol/ownerlog/writer.go", "log.findFirstLive() == nil"),
 	},
 	{
+		"L7 an unsynced repetition replaces a closed log", "simulator.TestRaceRepetitionIsNotSyncedAtPowerLoss",
+		forceTrue("protocol/ownerlog/holder.go", "len(h.clusterMap.ListLogs(held.id.Owner)) == 1"),
+	},
+	{
 		"L7 a drain does not wait for logs", "simulator.TestDrainedNodeLeavesNoLog",
 		forceFalse("protocol/placement/departure.go", "holdsLog(m, member.Name)"),
 	},

@@ -31,6 +31,8 @@ type sentAppend struct {
 	step int
 	// awaited has the holders whose acknowledgements the owner has not received.
 	awaited []clustermap.LogHolder
+	// repeatedLogs has the other logs whose entries the batch repeats (L6).
+	repeatedLogs []clustermap.LogID
 }
 
 type sentEntry struct {
@@ -54,9 +56,14 @@ func (x *appendIndex) recordAppends(p *process) {
 		if x.byPosition[at] != nil || log == nil {
 			continue
 		}
-		x.byPosition[at] = &sentAppend{at, p.step.index, slices.Clone(log.Holders)}
+		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, awaited: slices.Clone(log.Holders)}
 		for _, decodedEntry := range ownerlog.DecodeEntries(message.Batch.Payload) {
 			entry := sentEntry{decodedEntry, x.byPosition[at]}
+			if earlier := x.byKey[entry.Key]; len(earlier) > 0 {
+				if last := earlier[len(earlier)-1]; last.Copy.Version == entry.Copy.Version && last.batch.log != at.log {
+					entry.batch.repeatedLogs = append(entry.batch.repeatedLogs, last.batch.log)
+				}
+			}
 			x.byKey[entry.Key], p.step.logged = append(x.byKey[entry.Key], entry), append(p.step.logged, entry)
 			p.cluster.invariants.recordEntry(&entry.Entry)
 			p.cluster.counters["logged writes"]++

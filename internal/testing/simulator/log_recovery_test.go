@@ -57,12 +57,37 @@ func TestMemoryDurabilityKeepsLoggedWrites(t *testing.T) {
 			n.process.isSyncing = true
 		}
 		s.runFor(3 * s.lease)
-		for _, n := range s.nodes {
-			n.disk = n.disk.clone(0)
+		s.restartAllWithoutUnsyncedData()
+		s.requireValue(2)
+	})
+}
+
+func (s *logScript) restartAllWithoutUnsyncedData() {
+	for _, n := range s.nodes {
+		n.disk = n.disk.clone(0)
+	}
+	s.cutPower(s.nodes...)
+	s.startNodes()
+	s.awaitHealth()
+}
+
+// L7: the write is long durable, so its closed log must outlast an unsynced repetition.
+func TestRaceRepetitionIsNotSyncedAtPowerLoss(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.memoryDurability = true
+	runLogScript(t, chosen, func(s *logScript) {
+		s.writeDirtyRecord()
+		resumeFlushes := s.dropMessagesTo(replication.KindWriteRequest, s.voters...)
+		s.cutPower(s.partners[0])
+		s.awaitExpulsion(s.partners[0])
+		s.runFor(s.lease)
+		for _, p := range s.listProcesses() {
+			p.isWritingHolderLog = true
 		}
-		s.cutPower(s.nodes...)
-		s.startNodes()
-		s.awaitHealth()
+		s.runFor(2 * chosen.config.OwnerLog.FlushInterval)
+		require.Positive(t, s.owner.process.core.Stats().OwnerLog.Repeats)
+		s.schedule(s.lease, resumeFlushes)
+		s.restartAllWithoutUnsyncedData()
 		s.requireValue(2)
 	})
 }
@@ -200,6 +225,7 @@ func TestGrantWaitsForTail(t *testing.T) {
 			s.cutPower(s.holders...)
 			s.runFor(10 * s.lease)
 		},
+		"owner and home that crash together": func(s *logScript) { s.cutPower(append(s.holders, s.getHome(s.key))...) },
 		"home term that begins after the expulsion": func(s *logScript) {
 			s.cutPower(s.holders...)
 			s.awaitExpulsion(s.owner)

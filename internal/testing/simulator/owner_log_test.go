@@ -149,6 +149,26 @@ func TestRaceAppendFollowsTailReport(t *testing.T) {
 	})
 }
 
+// L3: the restarted holder's copy is no longer complete, so its acknowledgement would prove nothing.
+func TestRaceAppendFollowsRestartOfHolder(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		restarted, self := s.partners[0], s.partners[0].process.core.Self()
+		s.dropMessagesTo(replication.KindWriteRequest, s.voters...)
+		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, restarted)
+		s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement})
+		s.await("the append", func() bool { return len(s.appends.byKey[s.key]) > 0 })
+		batch := s.appends.byKey[s.key][0].batch
+		s.cutPower(restarted)
+		s.startNode(restarted)
+		s.await("the rejoin", func() bool { return restarted.process.core.Self() > self })
+		deliverAppends()
+		s.runFor(s.lease)
+		require.NotNil(t, s.invariants.newest.FindLog(batch.log))
+		require.False(t, restarted.process.holdsBatch(batch.logPosition))
+		require.Len(t, batch.awaited, 1)
+	})
+}
+
 func TestStalledLogWritesDirectlyUntilItsHolderAnswers(t *testing.T) {
 	runLogScript(t, newLogSettings(), func(s *logScript) {
 		s.writeDirtyRecord()

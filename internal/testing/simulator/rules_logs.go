@@ -73,7 +73,7 @@ func (r *holderRules) checkStep(s *step) {
 	}
 	for _, reply := range listSent[*ownerlog.AppendReply](s) {
 		for _, position := range reply.Positions {
-			if r.batchSteps[logPosition{reply.Log, position}] > r.syncedHolderStep && !r.cluster.settings.memoryDurability {
+			if at := (logPosition{reply.Log, position}); r.batchSteps[at] > r.syncedHolderStep && r.needsSync(at) {
 				r.failRule("L3", "acknowledged batch %d of %+v before its sync", position, reply.Log)
 			}
 		}
@@ -81,6 +81,13 @@ func (r *holderRules) checkStep(s *step) {
 			r.failRule("L14", "reported the start position %d of %+v before its sync", reply.SyncedStart, reply.Log)
 		}
 	}
+}
+
+// needsSync is true with memory durability too if the batch lets a log be removed (L7).
+func (r *holderRules) needsSync(at logPosition) bool {
+	c, batch := r.cluster, r.cluster.appends.byPosition[at]
+	return !c.settings.memoryDurability ||
+		batch != nil && slices.ContainsFunc(batch.repeatedLogs, func(id clustermap.LogID) bool { return c.invariants.newest.FindLog(id) != nil })
 }
 
 // tailRules asserts that tails and grants have the entries that a load needs (L8 to L10).
