@@ -19,7 +19,14 @@ These were compared by reasoning, except where a trial is named.
 | A gap in departures | An entry in the reply, with a new cursor | An error would leave a client that only retries at its old cursor for ever |
 | Departures before a restart | The node asks the three oldest members | A history in the map makes every full map larger, for a rare question |
 
+## Large clusters
+
+The 3 s first grew with the cluster, like the queries that replace a leader: to 6 s at 240 members and 24 s at 1,000. A shorter grace period ended before the failover began.
+Asking every member each second would be a million queries at 1,000, so a node now also asks a sample of 16.
+
+The first version required answers from three quarters of the sample. After the loss of one of three zones only 11 of 16 answer, so an election of over 3 s would have made every client
+fail over at once. A majority is enough: a sample that wrongly shows one only delays the isolation until the full round ends, as before.
+
 ## Limits
 
-The 3 s grow with the cluster, like the queries that replace a leader: they are 6 s at 240 members and 24 s at 1,000. A shorter grace period ends before the failover begins.
 A roll of all nodes erases the older history, so a cursor from before it gets a gap.

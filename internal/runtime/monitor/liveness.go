@@ -36,6 +36,7 @@ type Liveness struct {
 	// lastRound is nil while the map can be trusted.
 	lastRound atomic.Pointer[livenessRound]
 	view      atomic.Pointer[ClusterView]
+	sampler   contactSampler
 }
 
 // livenessRound is immutable.
@@ -52,6 +53,10 @@ type livenessRound struct {
 type livenessReply struct {
 	Incarnation   clustermap.Incarnation
 	HasFailedDisk bool
+}
+
+func (r *livenessReply) isFrom(member clustermap.Member) bool {
+	return r != nil && r.Incarnation == member.Incarnation
 }
 
 // GetClusterView is cheap unless the view has changed since the last call.
@@ -87,6 +92,7 @@ func (l *Liveness) CheckLease(now time.Duration) {
 	} else if l.getTimeWithoutLease() > l.getLivenessInterval() {
 		l.signal.Raise()
 	}
+	l.checkContactSample()
 }
 
 func (l *Liveness) runLivenessLoop() {
@@ -150,7 +156,7 @@ func (l *Liveness) findSilentMembers(round *livenessRound, members []clustermap.
 	}
 	replies := query.Send[livenessReply](ctx, l.source.Queries, request)
 	for _, member := range members {
-		if reply := replies[member.Address]; reply == nil || reply.Incarnation != member.Incarnation {
+		if reply := replies[member.Address]; !reply.isFrom(member) {
 			silent = append(silent, member.Incarnation)
 		} else if reply.HasFailedDisk {
 			round.hasFailedDisk[member.Incarnation] = true
@@ -186,7 +192,7 @@ func (l *Liveness) WaitForLateRenewal(ctx context.Context) {
 }
 
 func (l *Liveness) isLeaseRecent() bool {
-	return l.getTimeWithoutLease() < l.GetContactTimeout()
+	return l.getTimeWithoutLease() < leaselessGraceRounds*l.getLivenessInterval() && l.source.CheckIsolation() == nil
 }
 
 // reachesMajority reports whether the node has a lease, has only just lost it, or
@@ -196,21 +202,4 @@ func (l *Liveness) reachesMajority(view *ClusterView) bool {
 		return l.source.Core.HasLease() || l.isLeaseRecent()
 	}
 	return l.source.Core.HasLease() || 2*len(view.SilentSince) < len(view.Map.Members)
-}
-
-// HasContact reports whether the leader, or else most members, confirm the node's membership.
-func (l *Liveness) HasContact() bool {
-	if l.source.Core.HasLease() {
-		return true
-	}
-	if l.lastRound.Load() == nil {
-		return false
-	}
-	view := l.GetClusterView()
-	return !view.LeaseLostAt.IsZero() && l.reachesMajority(view)
-}
-
-// GetContactTimeout is how long an election and a round of queries can interrupt HasContact.
-func (l *Liveness) GetContactTimeout() time.Duration {
-	return leaselessGraceRounds * l.getLivenessInterval()
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
 // ErrIsolated is the retryable error of an isolated node.
@@ -36,12 +38,12 @@ func (d *isolationDetector) recordContact(now time.Duration, hasContact bool, ti
 
 // checkContact runs on the control loop.
 func (n *Node) checkContact(now time.Duration) {
-	hasContact, timeout := n.monitor.HasContact(), n.monitor.GetContactTimeout()
-	switch hasChanged := n.isolation.recordContact(now, hasContact, timeout); {
+	hasContact := n.monitor.HasContact()
+	switch hasChanged := n.isolation.recordContact(now, hasContact, monitor.ContactTimeout); {
 	case hasChanged && hasContact:
 		n.logger.Info("the node is no longer isolated")
 	case hasChanged && !n.core.HasLeft():
-		n.logger.Warn("the node is isolated: it reaches neither a leader nor most members", "timeout", timeout)
+		n.logger.Warn("the node is isolated: it reaches neither a leader nor most members", "timeout", monitor.ContactTimeout)
 	}
 }
 

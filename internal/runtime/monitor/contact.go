@@ -1,0 +1,110 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/query"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
+)
+
+const (
+	// ContactTimeout is how long an election and a round of queries can interrupt HasContact, at any cluster size.
+	ContactTimeout = leaselessGraceRounds * baseLivenessInterval
+	// contactSampleSize bounds the queries that a node without a lease sends each second.
+	contactSampleSize = 16
+)
+
+// contactSampler tells a node of a large cluster whether it is cut off or only lacks
+// a leader, long before a round of Liveness has asked every member (N9).
+type contactSampler struct {
+	signal     wakeup.Signal
+	hasContact atomic.Bool
+}
+
+// selectContactSample spreads the sample evenly over the zones, and starts it at a
+// different member on each node. It omits the members that are known to be silent.
+func selectContactSample(view *ClusterView, self clustermap.Incarnation) (sample []clustermap.Member) {
+	candidates := slices.DeleteFunc(slices.Clone(view.Map.Members), func(member clustermap.Member) bool {
+		return member.Incarnation == self || !view.SilentSince[member.Incarnation].IsZero()
+	})
+	slices.SortStableFunc(candidates, func(a, b clustermap.Member) int { return cmp.Compare(a.Zone, b.Zone) })
+	count := min(contactSampleSize, len(candidates))
+	for index := range count {
+		sample = append(sample, candidates[(int(self)+index*len(candidates)/count)%len(candidates)])
+	}
+	return sample
+}
+
+// impliesMajority must hold after the loss of one of three zones, or every client would fail over
+// during that election. A round of Liveness corrects a sample that is wrong.
+func impliesMajority(answerCount, sampleSize int) bool { return 2*answerCount > sampleSize }
+
+// needsContactSample is false in a small cluster, whose full rounds are as fast.
+func (l *Liveness) needsContactSample() bool {
+	return l.getLivenessInterval() > baseLivenessInterval && l.source.Core.Self() != 0 && l.getTimeWithoutLease() > baseLivenessInterval
+}
+
+func (l *Liveness) runContactLoop() {
+	for {
+		select {
+		case <-l.sampler.signal:
+		case <-l.source.Closed:
+			return
+		}
+		if l.needsContactSample() {
+			l.runContactRound()
+		}
+	}
+}
+
+// runContactRound takes baseLivenessInterval, however soon the members answer.
+func (l *Liveness) runContactRound() {
+	ctx, cancel := context.WithTimeout(context.Background(), baseLivenessInterval)
+	defer cancel()
+	self := l.source.Core.Self()
+	sample := selectContactSample(l.GetClusterView(), self)
+	request := query.Request{Topic: livenessTopic, Argument: strconv.FormatUint(uint64(self), 10)}
+	for _, member := range sample {
+		request.Addresses = append(request.Addresses, member.Address)
+	}
+	replies, answerCount := query.Send[livenessReply](ctx, l.source.Queries, request), 0
+	for _, member := range sample {
+		if replies[member.Address].isFrom(member) {
+			answerCount++
+		}
+	}
+	l.sampler.hasContact.Store(impliesMajority(answerCount, len(sample)))
+	select {
+	case <-ctx.Done():
+	case <-l.source.Closed:
+	}
+}
+
+// checkContactSample runs on the control loop.
+func (l *Liveness) checkContactSample() {
+	if l.needsContactSample() {
+		l.sampler.signal.Raise()
+	} else {
+		l.sampler.hasContact.Store(false)
+	}
+}
+
+// HasContact reports whether the leader, or else most members, confirm the node's membership.
+func (l *Liveness) HasContact() bool {
+	if l.source.Core.HasLease() {
+		return true
+	}
+	if l.lastRound.Load() == nil {
+		return l.sampler.hasContact.Load()
+	}
+	view := l.GetClusterView()
+	if view.LeaseLostAt.IsZero() {
+		return l.sampler.hasContact.Load()
+	}
+	return l.reachesMajority(view) && (!l.needsContactSample() || l.sampler.hasContact.Load())
+}
