@@ -40,6 +40,9 @@ An acquire whose change failed used to end the holder's token and publish its wi
 
 - Eight are not enough either, if the oldest is dropped: that is the real holder's. A ninth acquire now waits.
 - A Redis client's own timeout did not end its command. The end of its input now does. TCP cannot tell that from a half-close, so such a client gets a retryable error for an acquire.
+- That end was seen only by reading up to it. A paused node woke to a pipeline of 1,200 abandoned acquires, and fenced the handles of their retries in two of two runs
+  (`TestAcquiresThatWaitedInPausedNodeFenceNoRetry`). It now polls for `POLLRDHUP`, which ignores unread input, at one system call for each acquire.
+- The simulator accepted any failed acquire as the cause of a takeover, so it could not have found a fenced newer handle. It now excludes those that ended before the handle's acquire began.
 
 ## What cannot be undone
 

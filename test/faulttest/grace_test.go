@@ -3,6 +3,7 @@ package faulttest
 import (
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -147,6 +148,36 @@ func TestFailedAcquiresLeaveSessionsAndWills(t *testing.T) {
 		w.runForEach(holder, slices.Concat(used, lost), buildDetach)
 		w.runForEach(rival, continued, buildDetach)
 		w.requireWills(holder)
+	})
+}
+
+// The paused node reads the pipeline only after its client has retried elsewhere. The acquires
+// are more than a connection runs at once, so they hide the end of the input.
+func TestAcquiresThatWaitedInPausedNodeFenceNoRetry(t *testing.T) {
+	const acquireCount = 1200
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		w, nodes := willLedger{}, c.listRedisNodes()
+		paused, successor := nodes[0], nodes[1]
+		abandoned := redis.NewClient(&redis.Options{Addr: paused.getRedisClient().Options().Addr, MaxRetries: -1, ReadTimeout: faultDuration})
+		defer abandoned.Close()
+		require.NoError(t, abandoned.Ping(t.Context()).Err())
+		pipeline, prefix := abandoned.Pipeline(), newKey("late")
+		var keys []string
+		var commands [][]any
+		for index := range acquireCount {
+			keys = append(keys, fmt.Sprint(prefix, ":", index))
+			commands = append(commands, buildAcquire(keys[index]))
+			pipeline.Do(t.Context(), "ROAM.ACQUIRE", keys[index])
+		}
+		paused.pause()
+		_, err := pipeline.Exec(t.Context())
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		w.runAcquires(successor, commands)
+
+		c.repairAll()
+		time.Sleep(faultDuration)
+
+		w.runForEach(successor, keys, func(key string, token any) []any { return []any{"ROAM.FENCED", token, "SET", key, "value"} })
 	})
 }
 

@@ -29,8 +29,7 @@ func (c *connection) applyBackpressure() {
 	c.updateUsage()
 	c.flushLargeOutput()
 	for c.pipeline.isFull() || c.pipeline.count > 0 && (c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count)) {
-		c.flushOutput()
-		c.pipelineShrank.Wait()
+		c.waitForCalls()
 	}
 }
 

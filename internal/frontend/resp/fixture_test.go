@@ -123,6 +123,12 @@ func (c *testClient) sendCommands(commands ...string) {
 	c.sendRaw(encoded.String())
 }
 
+// closeOutput half-closes the connection.
+func (c *testClient) closeOutput() {
+	c.t.Helper()
+	require.NoError(c.t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+}
+
 func (c *testClient) callCommand(line string) any {
 	c.t.Helper()
 	c.sendCommands(line)

@@ -52,6 +52,9 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.socket.isDisconnected() {
+		return nil, errDisconnected
+	}
 	tracked := options.tracked
 	if tracked.isPushed && !c.output.isRESP3 {
 		return nil, replyError("ERR the PUSH option requires RESP3: send HELLO 3, or use the QUEUE option")

@@ -88,15 +88,37 @@ func TestAutoReleaseEndsEveryHandle(t *testing.T) {
 }
 
 func TestAcquireOfDisconnectedClientDoesNotFenceItsRetry(t *testing.T) {
+	const acquire = "ROAM.ACQUIRE key GENERATION 7 ONLOSS will"
+	// ROAM.LOCATE waits for the earlier commands of its key, and no input is read meanwhile.
+	for name, commands := range map[string][]string{"reading": {acquire}, "waiting": {acquire, "ROAM.LOCATE key"}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, servers := startThreeNodes(t)
+			abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
+			cluster.Isolate(0)
+			abandoned.sendCommands(commands...)
+			retry.callForString("ROAM.ACQUIRE key GENERATION 7")
+			abandoned.closeOutput()
+			require.Regexp(t, "^TRYAGAIN .*(cancelled|closed)", abandoned.receiveReply())
+			token := retry.callForString("ROAM.ACQUIRE key GENERATION 7")
+
+			cluster.Heal(0)
+
+			connectClient(t, servers[0]).requireReply("SET key value", okReply)
+			retry.requireReply("ROAM.FENCED "+token+" SET key value", okReply)
+		})
+	}
+}
+
+func TestUnreadAcquireOfDisconnectedClientDoesNotStart(t *testing.T) {
 	cluster, servers := startThreeNodes(t)
-	abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
+	abandoned := connectClient(t, servers[0])
 	cluster.Isolate(0)
-	abandoned.sendCommands("ROAM.ACQUIRE key GENERATION 7 ONLOSS will")
-	require.NoError(t, abandoned.Conn.(interface{ CloseWrite() error }).CloseWrite())
-	token := retry.callForString("ROAM.ACQUIRE key GENERATION 7")
+	abandoned.sendCommands("SET other value", "ROAM.LOCATE other", "ROAM.ACQUIRE key")
+	abandoned.closeOutput()
 
 	cluster.Heal(0)
 
-	require.IsType(t, errorReply(""), abandoned.receiveReply())
-	retry.requireReply("ROAM.FENCED "+token+" SET key value", okReply)
+	abandoned.receiveReply()
+	abandoned.receiveReply()
+	require.Equal(t, errorReply(formatError(errDisconnected)), abandoned.receiveReply())
 }

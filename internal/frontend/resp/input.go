@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/access"
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // readCommands runs commands until the input ends or the connection must close.
@@ -23,10 +21,6 @@ func (c *connection) readCommands() {
 			c.handleSocketError(err)
 		}
 		consumed := c.runBatch(input)
-		if err != nil || c.isBroken {
-			// The client has given up. Its acquire would fence the handle of its retry, and cause an event (H23).
-			c.cancelCalls(func(request *node.Request) bool { return request.Action == clientapi.Acquire })
-		}
 		if err != nil || c.isClosing {
 			c.mutex.Unlock()
 			return

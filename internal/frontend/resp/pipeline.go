@@ -83,7 +83,8 @@ func (pending *call) returnToPool() {
 // pipeline is the queue of a connection's calls.
 type pipeline struct {
 	head, tail *call
-	count      int
+	// count includes acquireCount.
+	count, acquireCount int
 	// size is the bytes of the calls and of their following replies, except for
 	// the tail's, which still grow.
 	size int
@@ -101,6 +102,9 @@ func (p *pipeline) pushCall(pending *call) {
 	}
 	p.tail = pending
 	p.count++
+	if isAcquire(&pending.request) {
+		p.acquireCount++
+	}
 	p.size += pending.size
 	if pending.isSubmitted {
 		if p.keyCounts == nil {
@@ -120,6 +124,9 @@ func (p *pipeline) popDone() *call {
 		p.tail = nil
 	}
 	p.count--
+	if isAcquire(&first.request) {
+		p.acquireCount--
+	}
 	p.size -= first.size
 	if key := first.request.Key; first.isSubmitted {
 		if p.keyCounts[key]--; p.keyCounts[key] == 0 {
@@ -169,7 +176,7 @@ func (c *connection) submitCall(pending *call) {
 // cancelCalls fails the calls in progress whose requests match isSelected.
 func (c *connection) cancelCalls(isSelected func(*node.Request) bool) {
 	for pending := c.pipeline.head; pending != nil; pending = pending.next {
-		if pending.isSubmitted && isSelected(&pending.request) {
+		if pending.isSubmitted && !pending.isCancelled && isSelected(&pending.request) {
 			pending.isCancelled, c.needsNodeFlush = true, true
 			c.server.node.Cancel(&pending.request)
 		}
@@ -191,8 +198,7 @@ func (c *connection) runInBackground(run func() (func(*replyWriter), error)) {
 // waitUntilIdle waits until every earlier command has its reply.
 func (c *connection) waitUntilIdle() {
 	for c.pipeline.count > 0 {
-		c.flushOutput()
-		c.pipelineShrank.Wait()
+		c.waitForCalls()
 	}
 }
 

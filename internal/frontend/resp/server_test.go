@@ -114,7 +114,7 @@ func TestLargePipelineOverEveryTransport(t *testing.T) {
 	value := strings.Repeat("0123456789", 100_000)
 	for _, client := range []*testClient{secure, dialAddress(t, "unix", path)} {
 		client.sendRaw(encodeCommand("SET", "a", value) + strings.Repeat(encodeCommand("GET", "a")+encodeCommand("ECHO", value), 12))
-		require.NoError(t, client.Conn.(interface{ CloseWrite() error }).CloseWrite())
+		client.closeOutput()
 		require.Equal(t, okReply, client.receiveReply())
 		for range 24 {
 			require.True(t, client.receiveReply() == value)

@@ -64,7 +64,11 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H23 an acquire outlasts its client's connection", "resp.TestAcquireOfDisconnectedClientDoesNotFenceItsRetry",
-		forceFalse("frontend/resp/input.go", "request.Action == clientapi.Acquire"),
+		forceFalse("frontend/resp/disconnect.go", "c.pipeline.acquireCount > 0"),
+	},
+	{
+		"H23 an unread acquire outlasts its client's connection", "resp.TestUnreadAcquireOfDisconnectedClientDoesNotStart",
+		forceFalse("frontend/resp/handles.go", "c.socket.isDisconnected()"),
 	},
 	{
 		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",

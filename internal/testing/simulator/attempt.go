@@ -31,6 +31,8 @@ type attempt struct {
 	firstStep int
 	isDone    bool
 	err       error
+	// endIndex is history.lastIndex at the end of the attempt.
+	endIndex int64
 	// withdrawer is the incarnation that runs an acquire, or 0 if the format has no withdrawals (H21).
 	withdrawer clustermap.Incarnation
 	// then runs after the attempt, outside the core's mutex.
@@ -128,7 +130,7 @@ func (a *attempt) abandon() { a.finish(result{}, errProcessDied) }
 
 func (a *attempt) finish(returned result, err error) {
 	c, o := a.history.cluster, a.operation
-	a.isDone, a.err = true, err
+	a.isDone, a.err, a.endIndex = true, err, a.history.lastIndex
 	if o.outcome == outcomeSucceeded {
 		a.checkRepeat(returned, err)
 	} else {

@@ -133,9 +133,12 @@ func (h *history) getShortestPeriod(acquire *operation) time.Duration {
 }
 
 // mayHaveSuccessor reports whether an attempt for which hasEffect holds can have replaced the token of acquire.
+// One that ended before the call of acquire cannot, whatever its outcome (H20).
 func (h *history) mayHaveSuccessor(acquire *operation, token uint64, hasEffect func(*attempt) bool) bool {
 	return slices.ContainsFunc(h.operations[acquire.key], func(other *operation) bool {
-		return other.mayReplace(acquire, token) && slices.ContainsFunc(other.attempts, hasEffect)
+		return other.mayReplace(acquire, token) && slices.ContainsFunc(other.attempts, func(a *attempt) bool {
+			return (!a.isDone || a.endIndex >= acquire.callIndex) && hasEffect(a)
+		})
 	})
 }
 
