@@ -129,10 +129,12 @@ func TestSlowMembersLoseReplicasInTurn(t *testing.T) {
 func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
 	c := startCluster(t, 3)
 	slow := c.findLeader()
+	raftID := slow.layer.Status().RaftID
 	c.reportRoundTrips(c.nodes, slow)
 	c.run(5 * time.Second)
 	require.NotEqual(t, slow.name, c.findLeader().name)
 	require.True(t, c.isStable())
+	require.Equal(t, raftID, slow.layer.Status().RaftID)
 
 	// It is also promoted again, for lack of a better third.
 	c.shouldDrop = func(sent *packet) bool { return sent.from == slow && sent.kind == coordinatorKind }

@@ -84,13 +84,17 @@ func (b *sharedBuilds) addMutation(t *testing.T, m mutation) (buildMutant func(p
 		if selector == 0 {
 			return mutant{executablePath: buildExecutable(t, m.patches, packagePath, b.subcommand...)}
 		}
-		build, _ := b.builds.LoadOrStore(packagePath, sync.OnceValues(func() (string, error) {
-			return compileSources(b.owner, b.combination.GetSources(), packagePath, b.subcommand...)
-		}))
-		executablePath, err := build.(func() (string, error))()
-		require.NoError(t, err)
-		return mutant{executablePath, selector}
+		return mutant{b.getExecutable(t, packagePath), selector}
 	}
+}
+
+func (b *sharedBuilds) getExecutable(t *testing.T, packagePath string) string {
+	build, _ := b.builds.LoadOrStore(packagePath, sync.OnceValues(func() (string, error) {
+		return compileSources(b.owner, b.combination.GetSources(), packagePath, b.subcommand...)
+	}))
+	executablePath, err := build.(func() (string, error))()
+	require.NoError(t, err)
+	return executablePath
 }
 
 // run returns the output of the program, and whether it exited with an error.

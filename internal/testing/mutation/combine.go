@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"cmp"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -12,8 +13,13 @@ import (
 	"strings"
 )
 
-// SelectorVariable is the environment variable that activates one mutation of a Combination.
-const SelectorVariable = "ROAMKV_MUTATION"
+const (
+	// SelectorVariable is the environment variable that activates one mutation of a Combination.
+	SelectorVariable = "ROAMKV_MUTATION"
+	// ProbeSelector activates none. A program on one goroutine then prints "reached SELECTOR"
+	// to standard error for each mutation that could have changed its run.
+	ProbeSelector = -1
+)
 
 // Combination merges mutations into one build, because compiling a mutation takes much longer
 // than testing it. Each changed function gets a patched copy, which it calls if that mutation
@@ -26,9 +32,20 @@ type Combination struct {
 // combinedFile is an original file, and what its mutations add to it.
 type combinedFile struct {
 	*parsedFile
-	// calls has the statements to insert at each offset, and copies the functions to append.
-	calls  map[int]string
+	insertions []insertion
+	// copies has the functions to append.
 	copies string
+}
+
+// insertion precedes the code from start to end.
+type insertion struct {
+	start, end token.Pos
+	text       string
+}
+
+// compareInsertions puts an enclosing expression or statement first.
+func compareInsertions(a, b insertion) int {
+	return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end))
 }
 
 type parsedFile struct {
@@ -77,14 +94,14 @@ func (c *Combination) Add(rootDirectory, name string, patches []Patch) (selector
 
 func (c *Combination) cloneFile(path string) (*combinedFile, error) {
 	if file := c.files[path]; file != nil {
-		return &combinedFile{file.parsedFile, maps.Clone(file.calls), file.copies}, nil
+		return &combinedFile{file.parsedFile, slices.Clone(file.insertions), file.copies}, nil
 	}
 	source, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	original, err := parseSource(path, string(source))
-	return &combinedFile{parsedFile: original, calls: map[int]string{}}, err
+	return &combinedFile{parsedFile: original}, err
 }
 
 // addCopies reports whether patched differs from the original only in functions that formatCall supports.
@@ -106,11 +123,16 @@ func (f *combinedFile) addCopies(patched *parsedFile, name string, selector int)
 		if call == "" {
 			return false
 		}
-		f.calls[f.getOffset(before.Body.Lbrace)+1] += fmt.Sprintf("if activeMutation == %d { %s };", selector, call)
+		f.insertStatement(before.Body.Lbrace+1, fmt.Sprintf("if activeMutation == %d { %s }", selector, call))
+		f.addProbe(before.Body, patched.getText(after.Body.Pos(), after.Body.End()), selector)
 		// The directive makes compiler errors and stack traces name the mutation.
 		f.copies += fmt.Sprintf("\n//line %s:1\n%s%s%s\n", name, patched.getText(after.Pos(), after.Name.End()), suffix, patched.getText(after.Name.End(), after.End()))
 	}
 	return true
+}
+
+func (f *combinedFile) insertStatement(position token.Pos, statement string) {
+	f.insertions = append(f.insertions, insertion{position, f.FileEnd, statement + ";"})
 }
 
 // formatCall returns the statements that pass the arguments of function to its copy, whose name
@@ -164,15 +186,25 @@ import (
 )
 
 var activeMutation, _ = strconv.Atoi(os.Getenv(%q))
+
+var reachedMutations = map[int]bool{}
+
+func probeMutation(selector int, forced, condition bool) bool {
+	if activeMutation == %d && condition != forced && !reachedMutations[selector] {
+		reachedMutations[selector] = true
+		println("reached", selector)
+	}
+	return condition
+}
 `
 	sources := map[string]string{}
 	for path, file := range c.files {
-		source := file.source
-		for _, offset := range slices.Backward(slices.Sorted(maps.Keys(file.calls))) {
-			source = source[:offset] + file.calls[offset] + source[offset:]
+		source, position := "", file.FileStart
+		for _, inserted := range slices.SortedStableFunc(slices.Values(file.insertions), compareInsertions) {
+			source, position = source+file.getText(position, inserted.start)+inserted.text, inserted.start
 		}
-		sources[path] = source + file.copies
-		sources[filepath.Join(filepath.Dir(path), "active_mutation.go")] = fmt.Sprintf(selectorSource, file.Name.Name, SelectorVariable)
+		sources[path] = source + file.getText(position, file.FileEnd) + file.copies
+		sources[filepath.Join(filepath.Dir(path), "active_mutation.go")] = fmt.Sprintf(selectorSource, file.Name.Name, SelectorVariable, ProbeSelector)
 	}
 	return sources
 }

@@ -18,7 +18,11 @@ type counter struct{ total int }
 
 func (c *counter) add(values ...int) {
 	for _, value := range values {
-		c.total += value
+		if value > 0 && value <= limit {
+			c.total += value
+		} else {
+			panic(value)
+		}
 	}
 }
 
@@ -48,10 +52,13 @@ func TestCombinationActivatesOneMutation(t *testing.T) {
 	require.Zero(t, addMutation(subtraction, Patch{"main.go", "return 7", "return 8"}))
 	expectedOutputs := map[int]string{
 		0:                        "407",
+		ProbeSelector:            "reached 4\nreached 1\nreached 2\n407",
 		addMutation(subtraction): "-407",
 		addMutation(Patch{"main.go", "+=", "="}, Patch{"main.go", "return zero", "return any(5).(T)"}): "357",
 	}
-	require.Len(t, expectedOutputs, 3)
+	require.Equal(t, 3, addMutation(forceTrue("main.go", "value > 0")...))
+	require.Equal(t, 4, addMutation(forceFalse("main.go", "value > 0 && value <= limit")...))
+	require.Equal(t, 5, addMutation(skipStatement("main.go", "panic(value)")...))
 
 	overlayPath, err := WriteSources(t.TempDir(), combination.GetSources())
 	require.NoError(t, err)

@@ -33,14 +33,12 @@ var allMutations = slices.Concat(membershipMutations, coordinatorMutations, time
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 
-// forceFalse replaces a condition. It keeps the text, so that no variable becomes unused.
 func forceFalse(path, condition string) []Patch {
-	return replaceText(path, condition, "(false && ("+condition+"))")
+	return replaceText(path, condition, formatForced(condition, false))
 }
 
-// forceTrue is the opposite of forceFalse.
 func forceTrue(path, condition string) []Patch {
-	return replaceText(path, condition, "(true || ("+condition+"))")
+	return replaceText(path, condition, formatForced(condition, true))
 }
 
 func skipStatement(path, statement string) []Patch {

@@ -1,6 +1,7 @@
 // Command simulate runs seeded schedules of the protocol simulator.
 //
 //	simulate -seed 1 -count 100000 -workers 8    run a range of seeds
+//	simulate 17 4711                             run the listed seeds
 //	simulate -seed 4711 -trace                   print every step of one seed
 //	simulate -fleet 1000                         form a large cluster and crash nodes
 //
@@ -31,7 +32,7 @@ import (
 )
 
 func main() {
-	var seeds seedRange
+	var seeds seedSet
 	flag.Uint64Var(&seeds.first, "seed", 1, "first seed")
 	flag.Uint64Var(&seeds.count, "count", 1, "number of consecutive seeds")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "number of concurrent schedules")
@@ -42,10 +43,11 @@ func main() {
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	var err error
+	err := seeds.parseList(flag.Args())
 	switch {
-	case flag.NArg() > 0 || seeds.count == 0 || *workerCount < 1 || *maxFailures < 1:
-		err = fmt.Errorf("expected no arguments, and positive -count, -workers and -max-failures; got %q", os.Args[1:])
+	case err != nil:
+	case seeds.count == 0 || *workerCount < 1 || *maxFailures < 1:
+		err = fmt.Errorf("expected positive -count, -workers and -max-failures; got %q", os.Args[1:])
 	case *fleetSize != 0:
 		stop()
 		err = simulator.RunFleet(seeds.first, *fleetSize, *handshakeTime, os.Stdout)

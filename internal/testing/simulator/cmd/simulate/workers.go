@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,31 @@ import (
 // little memory alive that the default would collect constantly.
 const garbageBytesPerWorker = 64 << 20
 
-type seedRange struct{ first, count uint64 }
+// seedSet is a list of seeds or, without one, a range.
+type seedSet struct {
+	first, count uint64
+	listed       []uint64
+}
+
+// parseList replaces the range with arguments, unless that is empty.
+func (s *seedSet) parseList(arguments []string) error {
+	for _, argument := range arguments {
+		seed, err := strconv.ParseUint(argument, 10, 64)
+		if err != nil {
+			return fmt.Errorf("expected only seeds after the flags: %w", err)
+		}
+		s.listed = append(s.listed, seed)
+		s.first, s.count = s.listed[0], uint64(len(s.listed))
+	}
+	return nil
+}
+
+func (s *seedSet) getSeed(index uint64) uint64 {
+	if s.listed != nil {
+		return s.listed[index]
+	}
+	return s.first + index
+}
 
 // summary adds up the results of runs.
 type summary struct {
@@ -49,7 +74,7 @@ func (s *summary) addResult(seed uint64, result simulator.Result, elapsed time.D
 }
 
 // runSeeds runs seeds until they or ctx end, and prints a summary.
-func runSeeds(ctx context.Context, seeds seedRange, workerCount, maxFailures int) error {
+func runSeeds(ctx context.Context, seeds seedSet, workerCount, maxFailures int) error {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(workerCount+1) * garbageBytesPerWorker)
 	ctx, cancel := context.WithCancel(ctx)
@@ -60,7 +85,7 @@ func runSeeds(ctx context.Context, seeds seedRange, workerCount, maxFailures int
 	for range workerCount {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < seeds.count && ctx.Err() == nil; offset = startedCount.Add(1) - 1 {
-				seed, runStartedAt := seeds.first+offset, time.Now()
+				seed, runStartedAt := seeds.getSeed(offset), time.Now()
 				if result := simulator.Run(seed, nil); total.addResult(seed, result, time.Since(runStartedAt)) >= maxFailures {
 					cancel()
 				}
