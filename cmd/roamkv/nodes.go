@@ -88,9 +88,9 @@ func newRemoveCommand() *cobra.Command {
 		Long: `Remove a stopped node for good, through any other node. A running node is refused.
 
 --disk-lost also declares that the node's disk will never return, so that the partitions
-that wait for it recover from their other disks. That loses nothing as long as those disks
-are intact. It is also accepted for a node that runs on an empty or old disk and holds up
-a recovery; that node stays. Use it only when 'roamkv status' names this command.`,
+and owner logs that wait for it recover from their other disks. That loses nothing as long
+as those are intact. It is also accepted for a node that runs on an empty or old disk
+and holds up a recovery; that node stays. Use it only when 'roamkv status' names this command.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isDiskLost := command.Flags().Bool("disk-lost", false, "declare that the node's disk will never return")

@@ -15,11 +15,19 @@ func listAbsences(recorded []Absence, view *monitor.ClusterView, coordinators []
 	addNode := func(name, zone, address string) {
 		byName[name] = Absence{Departure: Departure{Name: name, Reason: clustermap.ReasonSilent.String()}, Zone: zone, Address: address}
 	}
+	addReplica := func(replica clustermap.Replica) {
+		if !replica.DiskLost && !view.Map.IsMember(replica.Incarnation) {
+			addNode(replica.Name, replica.Zone, "")
+		}
+	}
 	for _, partition := range view.Map.Partitions {
 		for _, voter := range partition.Voters {
-			if !voter.DiskLost && !view.Map.IsMember(voter.Incarnation) {
-				addNode(voter.Name, voter.Zone, "")
-			}
+			addReplica(voter)
+		}
+	}
+	for _, log := range view.Map.ListSealedLogs() {
+		for _, holder := range log.Holders {
+			addReplica(holder.Replica)
 		}
 	}
 	for _, coordinator := range coordinators {
