@@ -12,7 +12,7 @@ import (
 )
 
 // sentBatch is what the owner remembers of a batch. It keeps no payload: the writes
-// of a batch that is lost or late go to the voters instead.
+// of a batch that is lost or late go to the voters too.
 type sentBatch struct {
 	position uint64
 	// origin is the lowest position at which one of its writes was first logged (L6, L13).
@@ -26,7 +26,8 @@ type sentBatch struct {
 	// awaitedHolders has a bit for each holder that has not acknowledged.
 	awaitedHolders   uint
 	sentAt, deadline time.Duration
-	isLate           bool
+	// isBypassed is set once the voters have been given its writes.
+	isBypassed bool
 }
 
 type loggedWrite struct {
@@ -85,7 +86,11 @@ func newAppender(config *Config, host Host, stats *WriterStats) appender {
 	return appender{config: config, host: host, stats: stats, pacer: pacer{interval: config.BatchInterval}}
 }
 
-func (a *appender) isUsable() bool { return a.current != nil && a.current.stalledAt == 0 }
+func (a *appender) hasRoom() bool {
+	return a.current != nil && a.current.retainedBytes < a.config.MaxLogBytes
+}
+
+func (a *appender) isStalled() bool { return a.current != nil && a.current.stalledAt != 0 }
 
 func (a *appender) findLog(id clustermap.LogID) *ownedLog {
 	for _, log := range a.logs {
@@ -97,8 +102,8 @@ func (a *appender) findLog(id clustermap.LogID) *ownedLog {
 }
 
 // installLogs adopts the owner's logs in a new map. A log is usually closed because a
-// holder has failed, so its batches in flight count as late.
-func (a *appender) installLogs(listed []clustermap.Log, onLate func(*sentBatch)) {
+// holder has failed, so its batches in flight are bypassed.
+func (a *appender) installLogs(listed []clustermap.Log, bypass func(*sentBatch)) {
 	var logs []*ownedLog
 	var current *ownedLog
 	for index := range listed {
@@ -114,7 +119,10 @@ func (a *appender) installLogs(listed []clustermap.Log, onLate func(*sentBatch))
 		}
 	}
 	if a.current != nil && a.current != current {
-		a.abandonBatches(a.host.Now().Monotonic, onLate)
+		if a.open != nil {
+			a.sendBatch(a.host.Now().Monotonic)
+		}
+		a.bypassBatches(bypass)
 	}
 	a.logs, a.current = logs, current
 }
@@ -155,7 +163,7 @@ func (a *appender) newBatch() *sentBatch {
 // isAwaitingWrites reports whether callers wait for the last batch that has left.
 func (a *appender) isAwaitingWrites() bool {
 	inFlight := a.current.inFlight
-	return len(inFlight) > 0 && inFlight[len(inFlight)-1].byteCount > 0 && !inFlight[len(inFlight)-1].isLate
+	return len(inFlight) > 0 && inFlight[len(inFlight)-1].byteCount > 0 && !inFlight[len(inFlight)-1].isBypassed
 }
 
 func (a *appender) getSendTime() time.Duration { return a.pacer.getSendTime(a.isAwaitingWrites()) }
@@ -198,14 +206,14 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 			continue
 		}
 		batch := log.inFlight[index]
+		now := a.host.Now().Monotonic
 		switch batch.awaitedHolders &^= 1 << holderIndex; bits.OnesCount(batch.awaitedHolders) {
 		case 1:
 			// If all holders are slow, the cause is usually an overload of the owner, which direct writes would worsen.
-			now := a.host.Now().Monotonic
 			batch.deadline = min(batch.deadline, now+a.config.HedgeTimeout+2*(now-batch.sentAt))
 		case 0:
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
-			if !batch.isLate {
+			if now < batch.deadline {
 				log.stalledAt = 0
 			}
 			onCommit(batch)
@@ -215,19 +223,16 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 
 // tick stalls the log if a batch is late. It sends an empty batch to find the end of a
 // stall, or to tell the holders of an idle log its start position.
-func (a *appender) tick(now time.Duration, onLate func(*sentBatch)) {
+func (a *appender) tick(now time.Duration) {
 	log := a.current
 	if log == nil {
 		return
 	}
-	if slices.ContainsFunc(log.inFlight, func(batch *sentBatch) bool { return !batch.isLate && now >= batch.deadline }) {
-		if log.stalledAt == 0 {
-			log.stalledAt = now
-			a.stats.Stalls++
-		}
-		a.abandonBatches(now, onLate)
+	if log.stalledAt == 0 && slices.ContainsFunc(log.inFlight, func(batch *sentBatch) bool { return !batch.isBypassed && now >= batch.deadline }) {
+		log.stalledAt = now
+		a.stats.Stalls++
 	}
-	log.inFlight = slices.DeleteFunc(log.inFlight, func(batch *sentBatch) bool { return now >= batch.sentAt+2*a.config.MaxTimeout })
+	log.inFlight = slices.DeleteFunc(log.inFlight, func(batch *sentBatch) bool { return batch.isBypassed && now >= batch.sentAt+2*a.config.MaxTimeout })
 
 	interval := a.config.RetryInterval
 	if log.stalledAt != 0 {
@@ -241,15 +246,12 @@ func (a *appender) tick(now time.Duration, onLate func(*sentBatch)) {
 	}
 }
 
-// abandonBatches stops waiting for the batches of the current log.
-func (a *appender) abandonBatches(now time.Duration, onLate func(*sentBatch)) {
-	if a.open != nil {
-		a.sendBatch(now)
-	}
+// bypassBatches calls bypass once for each batch of the current log that is in flight.
+func (a *appender) bypassBatches(bypass func(*sentBatch)) {
 	for _, batch := range a.current.inFlight {
-		if !batch.isLate {
-			batch.isLate = true
-			onLate(batch)
+		if !batch.isBypassed {
+			batch.isBypassed = true
+			bypass(batch)
 		}
 	}
 }

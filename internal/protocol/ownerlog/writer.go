@@ -15,7 +15,7 @@ type WriterStats struct {
 	Entries, Batches uint64
 	// Flushes counts the direct writes of logged versions (L4), and Repeats the entries appended again (L6).
 	Flushes, Repeats uint64
-	// Stalls counts the times that a late holder made writes direct (L3), and
+	// Stalls counts the times that a holder was late (L3), and
 	// Overflows the writes that were direct because the log was full (L2).
 	Stalls, Overflows uint64
 	DirtyRecords      int
@@ -37,6 +37,8 @@ type Writer struct {
 	replication.Listener
 
 	appender appender
+	// nextBypassAt is the earliest time at which the writes of a stalled log go to the voters.
+	nextBypassAt time.Duration
 	// records has the dirty records.
 	records map[string]*dirtyRecord
 	flushes flushSchedule
@@ -78,10 +80,8 @@ func (w *Writer) Close() {
 	clear(w.records)
 }
 
-// IsLogging reports whether a write would now be logged, unless it is large.
-func (w *Writer) IsLogging() bool {
-	return w.appender.isUsable() && w.appender.current.retainedBytes < w.config.MaxLogBytes
-}
+// IsLogging reports whether a write would now commit without its voters, unless it is large.
+func (w *Writer) IsLogging() bool { return w.appender.hasRoom() && !w.appender.isStalled() }
 
 // Commit starts the write of copied, which follows base. It returns about the size of a message.
 func (w *Writer) Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int) {
@@ -90,14 +90,14 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
 		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
-	case w.IsLogging() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes:
+	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes:
 		if record == nil {
 			record = newDirtyRecord(key, base)
 			w.records[key] = record
 		}
 		// L2: the voters may never have a loaded version, and may purge a tombstone.
 		return w.appendWrite(record, &base, &copied, source == versioned.Committed && !base.Tombstone)
-	case w.appender.isUsable() && !w.IsLogging():
+	case w.appender.current != nil && !w.appender.hasRoom():
 		w.stats.Overflows++
 	}
 	if record == nil {
@@ -208,6 +208,15 @@ func (w *Writer) commitBatch(committed *sentBatch) {
 	}
 }
 
+// bypassStalledLog sends the writes in flight to the voters too, in rounds (L3). The later the
+// voters answer, the more writes share a round's packets or commit in the log before it.
+func (w *Writer) bypassStalledLog(now time.Duration) {
+	if w.appender.isStalled() && now >= w.nextBypassAt {
+		w.nextBypassAt = now + min(w.client.GetMeanLatency()/2, w.config.RetryInterval)
+		w.appender.bypassBatches(w.sendDirectly)
+	}
+}
+
 // sendDirectly gives the voters the requests of a batch that is late. It may still commit.
 func (w *Writer) sendDirectly(late *sentBatch) {
 	for _, write := range late.writes {
@@ -230,6 +239,7 @@ func (w *Writer) GetSendTime() time.Duration { return w.appender.getSendTime() }
 func (w *Writer) SendBatch() {
 	if now := w.host.Now().Monotonic; w.HasOpenBatch() && now >= w.GetSendTime() {
 		w.appender.sendBatch(now)
+		w.bypassStalledLog(now)
 	}
 }
 
@@ -239,7 +249,8 @@ func (w *Writer) Tick() {
 		return
 	}
 	now := w.host.Now().Monotonic
-	w.appender.tick(now, w.sendDirectly)
+	w.appender.tick(now)
+	w.bypassStalledLog(now)
 	w.flushDueGroups(now)
 	w.repeatOldEntries(now)
 }

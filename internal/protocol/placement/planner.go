@@ -53,10 +53,6 @@ type Config struct {
 	BatchInterval time.Duration
 	// MinLogMemberCount is the size from which a cluster commits in owner logs (L1). The
 	// links of a smaller one are busy enough to batch direct writes.
-	//
-	// The default is no size. At 240 nodes, 24 cut the median write by over a third, but that
-	// cluster did not recover from an overload. Set it once that is explained and real
-	// machines have passed a power loss with logs. See journal/owner-log.md.
 	MinLogMemberCount int
 	// LogHolderCount is the number of copies of an owner log. Two cost less, but after a power
 	// loss of all nodes every key would wait for the last of them (journal/owner-log.md).
@@ -75,7 +71,7 @@ func DefaultConfig() Config {
 		MaxHomeMoves:      128,
 		RepairInterval:    10 * time.Minute,
 		BatchInterval:     100 * time.Millisecond,
-		MinLogMemberCount: math.MaxInt,
+		MinLogMemberCount: 24,
 		LogHolderCount:    3,
 	}
 }

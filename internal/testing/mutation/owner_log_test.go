@@ -24,7 +24,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L2 a log has no size limit", "simulator.TestWritesBeyondLimitAreDirect",
-		forceTrue("protocol/ownerlog/writer.go", "w.appender.current.retainedBytes < w.config.MaxLogBytes"),
+		forceTrue("protocol/ownerlog/appender.go", "a.current.retainedBytes < a.config.MaxLogBytes"),
 	},
 	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
@@ -37,6 +37,10 @@ var ownerLogMutations = []mutation{
 	{
 		"L3 a holder acknowledges before its sync", "simulator.TestPowerLossOfAllNodesKeepsLoggedWrites",
 		forceTrue("protocol/ownerlog/holder.go", "h.clusterMap.Settings.MemoryDurability"),
+	},
+	{
+		"L3 a stalled log takes no entries", "simulator.TestStalledLogCommitsBeforeLateVoters",
+		replaceText("protocol/ownerlog/writer.go", "case w.appender.hasRoom() &&", "case w.IsLogging() &&"),
 	},
 	{
 		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",

@@ -180,10 +180,29 @@ func TestStalledLogWritesDirectlyUntilItsHolderAnswers(t *testing.T) {
 		require.Less(t, s.now-startedAt, s.settings.config.OwnerLog.MaxTimeout)
 		endCut()
 		s.runFor(s.lease)
+		require.True(t, s.owner.process.core.Stats().OwnerLog.IsLogging)
 		s.incrementValue(s.owner)
 		require.True(t, s.isDirty())
 		s.cutPower(s.owner, s.partners[1])
 		s.requireValue(13)
+	})
+}
+
+// L3: in an overload the voters are as late as the holder, so a stall must not leave writes to them alone.
+func TestStalledLogCommitsBeforeLateVoters(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		s.writeDirtyRecord()
+		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
+		s.incrementValue(s.owner)
+		require.False(t, s.owner.process.core.Stats().OwnerLog.IsLogging)
+		resumeFlushes := s.dropMessagesTo(replication.KindWriteRequest, s.voters...)
+		write := s.startOperation(s.owner, &operation{key: s.key, action: actionIncrement})
+		s.runFor(s.lease / 4)
+		deliverAppends()
+		require.NoError(t, s.awaitResult(write))
+		s.cutPower(s.owner)
+		resumeFlushes()
+		s.requireValue(4)
 	})
 }
 
@@ -205,17 +224,17 @@ func TestRaceWriteCommitsDuringFlush(t *testing.T) {
 
 // L4: a transfer makes a flush urgent while a direct delete is unanswered. It could arrive after the purge.
 func TestRaceFlushFollowsDirectDelete(t *testing.T) {
-	runLogScript(t, newPurgingLogSettings(), func(s *logScript) {
+	chosen := newPurgingLogSettings()
+	chosen.config.OwnerLog.MaxLogBytes = 1 // The first write fills the log.
+	runLogScript(t, chosen, func(s *logScript) {
 		s.incrementValue(s.owner)
-		resumeAppends := s.dropMessagesTo(ownerlog.KindAppend, s.partners[0])
-		s.acquireAndIncrement(s.owner, "stalls the log")
+		require.True(t, s.isDirty())
 		resumeReplies := s.dropMessagesTo(replication.KindWriteReply, s.owner)
 		deletion := s.startOperation(s.owner, &operation{key: s.key, action: actionDelete})
 		s.runFor(s.settings.config.OwnerLog.FlushInterval)
 		acquire := s.startOperation(s.successors[0], &operation{key: s.key, action: actionAcquire})
 		s.runFor(s.settings.config.Ownership.HandoverTimeout + s.lease)
 		resumeReplies()
-		resumeAppends()
 		require.NoError(t, s.awaitResult(deletion))
 		require.NoError(t, s.awaitResult(acquire))
 		s.execute(s.successors[0].process, &operation{key: s.key, action: actionRelease, token: acquire.operation.result.token})
