@@ -61,12 +61,8 @@ type generator struct {
 	needsSort bool
 }
 
-// Generate calls emit with every step of the schedule of load, in order of
-// time. At the start, device i has rank i and is connected to node i % nodes.
-func Generate(load *workload.Workload, emit func(node int, step Step)) *Summary {
-	return newGenerator(load, emit).finish()
-}
-
+// newGenerator returns a generator that calls emit with every step of the schedule of load, in
+// order of time. At the start, device i has rank i and is connected to node i % nodes.
 func newGenerator(load *workload.Workload, emit func(node int, step Step)) *generator {
 	g := &generator{
 		load: load, emit: emit, generation: FirstGeneration,

@@ -13,6 +13,10 @@ import (
 	"github.com/roamkv/roamkv/internal/bench/workload"
 )
 
+func generateSchedule(load *workload.Workload, emit func(node int, step Step)) *Summary {
+	return newGenerator(load, emit).finish()
+}
+
 func parseWorkload(t *testing.T, events string) *workload.Workload {
 	t.Helper()
 	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 2000, "duration_s": 20, "ops_per_s": 5000,
@@ -37,7 +41,7 @@ func replaySchedule(t *testing.T, load *workload.Workload, visit func(node int, 
 		locations[uint32(key)] = key % load.Nodes
 	}
 	var now time.Duration
-	summary := Generate(load, func(node int, step Step) {
+	summary := generateSchedule(load, func(node int, step Step) {
 		require.GreaterOrEqual(t, step.At, now)
 		now = step.At
 		switch step.Action {
@@ -127,7 +131,7 @@ func TestFileRepeatsTheGeneratedSteps(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 
-	require.Equal(t, written, Generate(load, func(node int, expected Step) {
+	require.Equal(t, written, generateSchedule(load, func(node int, expected Step) {
 		if node == 2 {
 			actual, err := reader.ReadStep()
 			require.NoError(t, err)
@@ -159,6 +163,6 @@ func BenchmarkGenerateFleet(b *testing.B) {
 	load, err := workload.ReadFile("../../../workloads/fleet.json")
 	require.NoError(b, err)
 	for b.Loop() {
-		Generate(load, func(int, Step) {})
+		generateSchedule(load, func(int, Step) {})
 	}
 }

@@ -55,7 +55,7 @@ func loadRecords(t *testing.T, target *roamkv.Node, recordCount, valueBytes int)
 		for index := range recordCount {
 			key := fmt.Sprint("device:", index)
 			values[key] = fmt.Sprintf("%0*d", valueBytes, index)
-			if batch.Add(bulk.Entry{Key: key, Record: record.NewString(values[key])}); batch.IsFull() {
+			if batch.Add(bulk.Entry{Key: key, Record: record.Record("").WithValue(values[key])}); batch.IsFull() {
 				if err := send(batch); err != nil {
 					return err
 				}
@@ -193,7 +193,7 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	_, err = file.Restore(ctx, backuptest.Connect(t, target.Node(2)), backuptest.IgnoreProgress)
 	require.ErrorContains(t, err, "has finished its restore")
 	// A batch that passed the HTTP interface's check before the end is refused too.
-	delayed := &bulk.Batch{Entries: []bulk.Entry{{Key: "purged", Record: record.NewString("value")}}}
+	delayed := &bulk.Batch{Entries: []bulk.Entry{{Key: "purged", Record: record.Record("").WithValue("value")}}}
 	require.Equal(t, []int{0}, bulk.WriteBatch(target.Internal(2), delayed, true).Failed)
 	requireValues(t, target.Node(1), expected)
 }

@@ -19,7 +19,7 @@ func encodeFile(t testing.TB) (contents []byte, offsets []int) {
 	require.NoError(t, err)
 	for _, key := range []string{"a", "b"} {
 		offsets = append(offsets, output.Len())
-		batch := bulk.Batch{Entries: []bulk.Entry{{Key: key, Record: record.NewString("value")}}}
+		batch := bulk.Batch{Entries: []bulk.Entry{{Key: key, Record: record.Record("").WithValue("value")}}}
 		require.NoError(t, writer.writeBlock(kindBatch, batch.Encode()))
 	}
 	offsets = append(offsets, output.Len())
@@ -41,7 +41,7 @@ func TestFileRoundTrip(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, Summary{ClusterID: "cluster", RecordCount: 2, TokenFloor: 1<<62 + 1}, summary)
-	require.Equal(t, []bulk.Entry{{Key: "a", Record: record.NewString("value")}, {Key: "b", Record: record.NewString("value")}}, entries)
+	require.Equal(t, []bulk.Entry{{Key: "a", Record: record.Record("").WithValue("value")}, {Key: "b", Record: record.Record("").WithValue("value")}}, entries)
 }
 
 func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {

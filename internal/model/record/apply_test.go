@@ -262,7 +262,7 @@ func TestRestoreKeepsWhatHasNotExpired(t *testing.T) {
 	require.True(t, o.run(Restore(source.record)).Applied)
 	require.Equal(t, map[string]string{"a": "1"}, maps.Collect(o.record.Fields()))
 	require.Equal(t, []int64{1400, 1500}, []int64{o.record.NextExpiry(), o.record.RetainUntil()})
-	require.False(t, o.run(Restore(NewString("x")).With(IfAbsent)).Applied)
+	require.False(t, o.run(Restore(Record("").WithValue("x")).With(IfAbsent)).Applied)
 	require.Equal(t, map[string]string{"a": "1"}, maps.Collect(source.record.WithoutLocks().Fields()))
 	require.Zero(t, source.record.WithoutLocks().RetainUntil())
 	require.ErrorIs(t, o.run(Restore("garbage")).Err(), ErrInvalidOperation)
@@ -281,7 +281,7 @@ func TestWritesAllocateOnceAndReadsNever(t *testing.T) {
 	for _, operation := range []Operation{Set("a", 10), IncrementField("count", 1), SetFields("a", "1", "count", "2"), DeleteFields("count")} {
 		require.Equal(t, 1.0, countAllocations(hash, operation), "kind %d", operation.Kind)
 	}
-	require.Equal(t, 1.0, countAllocations(NewString("12345"), Increment(1)))
+	require.Equal(t, 1.0, countAllocations(Record("").WithValue("12345"), Increment(1)))
 	for _, operation := range []Operation{Read(), GetField("resume"), CountFields(), GetExpiry()} {
 		require.Zero(t, countAllocations(hash, operation), "kind %d", operation.Kind)
 	}

@@ -49,11 +49,6 @@ func (t Type) String() string {
 	}
 }
 
-// NewString returns a record that holds value.
-func NewString(value string) Record {
-	return Record("").WithValue(value)
-}
-
 // Type returns the type of the contents.
 func (r Record) Type() Type {
 	if r == "" {

@@ -114,7 +114,7 @@ func (c *idleCluster) failChangeOfContinuation() {
 
 func TestSuspendedIdleTimeoutCanBeRemovedOrReplaced(t *testing.T) {
 	var draft record.Draft
-	drafted, _ := draft.Apply(record.NewString("new"), record.Persist(), record.DefaultMaxBytes)
+	drafted, _ := draft.Apply(record.Record("").WithValue("new"), record.Persist(), record.DefaultMaxBytes)
 	drafted, _ = draft.Apply(drafted, record.Delete(), record.DefaultMaxBytes)
 	drafted, _ = draft.Apply(drafted, record.SetField("a", "new"), record.DefaultMaxBytes)
 	for name, test := range map[string]struct {

@@ -181,3 +181,29 @@ func TestQueueCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, removedCount)
 }
+
+func TestQueueLimitRejectsOrDropsEntries(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	enqueue := func(value string, limit roamkv.QueueLimit) error {
+		_, err := cluster.Node(1).Apply(ctx, "key", []roamkv.Change{roamkv.Increment("sent", 1), roamkv.EnqueueWithLimit(value, limit)})
+		return err
+	}
+	require.NoError(t, enqueue("first", roamkv.QueueLimit{MaxEntries: 2}))
+	require.NoError(t, enqueue("second", roamkv.QueueLimit{MaxEntries: 2}))
+	require.ErrorIs(t, enqueue("rejected", roamkv.QueueLimit{MaxEntries: 2}), roamkv.ErrQueueFull)
+	require.ErrorIs(t, enqueue("rejected", roamkv.QueueLimit{MaxBytes: 16}), roamkv.ErrQueueFull)
+	require.ErrorIs(t, enqueue("rejected", roamkv.QueueLimit{MaxBytes: 4, DropOldest: true}), roamkv.ErrTooLarge)
+	require.ErrorContains(t, enqueue("rejected", roamkv.QueueLimit{MaxEntries: -1}), "must not be negative")
+	require.NoError(t, enqueue("third", roamkv.QueueLimit{MaxEntries: 2, DropOldest: true}))
+
+	record := getRecord(t, cluster.Node(0), "key")
+	sentCount, _ := record.Field("sent")
+	require.Equal(t, "3", sentCount, "a rejected entry must fail the other changes of its call")
+	entries, _, err := record.ReadQueue(roamkv.QueueCursor{})
+	require.NoError(t, err)
+	var values []string
+	for _, value := range entries {
+		values = append(values, value)
+	}
+	require.Equal(t, []string{"second", "third"}, values)
+}
