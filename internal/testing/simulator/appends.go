@@ -5,6 +5,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/core"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -19,6 +20,8 @@ type appendIndex struct {
 	flushed map[string]versioned.Version
 	// purged has the highest tombstone of each key that a voter has purged.
 	purged map[string]versioned.Version
+	// writeBacks has the first write after each grant with entries (L12).
+	writeBacks map[replication.KeyVersion]bool
 }
 
 type logPosition struct {
@@ -37,11 +40,16 @@ type sentAppend struct {
 
 type sentEntry struct {
 	ownerlog.Entry
-	batch *sentAppend
+	batch     *sentAppend
+	byteCount int
+	isRepeat  bool
 }
 
 func newAppendIndex() appendIndex {
-	return appendIndex{map[logPosition]*sentAppend{}, map[string][]sentEntry{}, map[string]versioned.Version{}, map[string]versioned.Version{}}
+	return appendIndex{
+		byPosition: map[logPosition]*sentAppend{}, byKey: map[string][]sentEntry{},
+		flushed: map[string]versioned.Version{}, purged: map[string]versioned.Version{}, writeBacks: map[replication.KeyVersion]bool{},
+	}
 }
 
 // recordAppends indexes the batches that the current step of p has sent.
@@ -58,9 +66,10 @@ func (x *appendIndex) recordAppends(p *process) {
 		}
 		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, awaited: slices.Clone(log.Holders)}
 		for _, decodedEntry := range ownerlog.DecodeEntries(message.Batch.Payload) {
-			entry := sentEntry{decodedEntry, x.byPosition[at]}
+			entry := sentEntry{Entry: decodedEntry, batch: x.byPosition[at], byteCount: len(wire.Append(nil, &decodedEntry))}
 			if earlier := x.byKey[entry.Key]; len(earlier) > 0 {
-				if last := earlier[len(earlier)-1]; last.Copy.Version == entry.Copy.Version && last.batch.log != at.log {
+				last := earlier[len(earlier)-1]
+				if entry.isRepeat = last.Copy.Version == entry.Copy.Version; entry.isRepeat && last.batch.log != at.log {
 					entry.batch.repeatedLogs = append(entry.batch.repeatedLogs, last.batch.log)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -44,10 +45,25 @@ func (w *workload) startScan(p *process) {
 			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5)}, w.settings.leaseDuration, handlePage)
 		})
 	}
+	w.awaitBarrier(p, w.settings.leaseDuration, func() { scanPage("") })
+}
+
+// awaitBarrier runs then if a barrier of p passes. The voters must then have each logged
+// write that committed before it began (L13).
+func (w *workload) awaitBarrier(p *process, timeout time.Duration, then func()) {
+	committed := maps.Clone(w.invariants.commits)
+	check := func() {
+		for _, key := range slices.Sorted(maps.Keys(committed)) {
+			if version := committed[key].Version; w.settings.checksRules() && w.appends.hasCommitted(key, version) && !w.appends.isFlushed(key, version) {
+				p.failRule("L13", "passed a barrier, although only a log has %+v of %q", version, key)
+			}
+		}
+		then()
+	}
 	p.runStep(func() {
-		p.core.BeginScan(w.settings.leaseDuration, func(err error) {
+		p.core.BeginScan(timeout, func(err error) {
 			if err == nil {
-				w.schedule(0, func() { scanPage("") })
+				w.schedule(0, check)
 			}
 		})
 	})

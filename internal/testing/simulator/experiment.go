@@ -22,7 +22,24 @@ type experimentKind struct {
 	run                        func(e *experiment)
 }
 
-var experimentKinds = slices.Concat(silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, logExperiments, eventExperiments)
+// experimentPlan is a kind of experiment with the changes that it needs to drawExperimentSettings.
+type experimentPlan struct {
+	experimentKind
+	adjustSettings func(s *settings, random *rand.Rand)
+}
+
+var experimentPlans = slices.Concat(
+	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, eventExperiments),
+	planExperiments(enableLogs, logExperiments),
+	planExperiments(separateHoldersFromVoters, holderExperiments),
+)
+
+func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]experimentKind) (plans []experimentPlan) {
+	for _, kind := range slices.Concat(groups...) {
+		plans = append(plans, experimentPlan{kind, adjustSettings})
+	}
+	return plans
+}
 
 type experiment struct {
 	*workload
@@ -31,7 +48,7 @@ type experiment struct {
 }
 
 // drawExperimentSettings keeps the network and the disks fast.
-func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
+func drawExperimentSettings(random *rand.Rand, kind experimentPlan) settings {
 	s := newQuietSettings(kind.minNodeCount + random.IntN(kind.maxNodeCount-kind.minNodeCount+1))
 	s.zoneCount = drawOne(random, maxSmallNodeCount, fullCopyCount)
 	s.partitionCount = drawOne[uint32](random, 4, 8, 16)
@@ -43,14 +60,14 @@ func drawExperimentSettings(random *rand.Rand, kind experimentKind) settings {
 	membership.Health.ConnectionTimeout = 8 * s.leaseDuration
 	membership.Placement.MinVoterNodeCount, membership.Placement.RetirementDelay = drawOne(random, 3, 6), 5*s.leaseDuration
 	s.config.Ownership.MaxLookups, s.config.Ownership.MaxLocalWrites = 4, 4
-	isAboutLogs := slices.ContainsFunc(logExperiments, func(other experimentKind) bool { return other.name == kind.name })
-	if isAboutLogs || random.IntN(2) == 0 {
-		membership.Placement.MinLogMemberCount = fullCopyCount
+	if random.IntN(2) == 0 {
+		enableLogs(&s, random)
 	}
+	kind.adjustSettings(&s, random)
 	return s
 }
 
-func runExperiment(c *cluster, kind experimentKind) {
+func runExperiment(c *cluster, kind experimentPlan) {
 	c.configure(drawExperimentSettings(c.random, kind))
 	c.startNodes()
 	c.awaitHealth()

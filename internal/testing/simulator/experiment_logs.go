@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -11,6 +12,10 @@ import (
 var logExperiments = []experimentKind{
 	{"power loss of all nodes, of which one stays down", 6, 9, (*experiment).restartAllButOne},
 	{"logged writes without a Raft quorum", 5, 7, (*experiment).writeWithoutRaftQuorum},
+}
+
+func enableLogs(s *settings, _ *rand.Rand) {
+	s.config.Membership.Placement.MinLogMemberCount = fullCopyCount
 }
 
 // writeEveryPartition makes random nodes of writers own one key of each partition.

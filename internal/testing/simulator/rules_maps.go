@@ -51,6 +51,10 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 			p.failRule("R7", "has a map in which partition %d fell to %+v", id, partition.Voters)
 		}
 	}
+	minLogMemberCount := v.cluster.settings.config.Membership.Placement.MinLogMemberCount
+	if previous.MayHaveLogs() && !next.MayHaveLogs() && next.Epoch == previous.Epoch+1 && 3*len(next.Members) >= 2*minLogMemberCount {
+		p.failRule("L1", "has a map in which logs end at %d members", len(next.Members))
+	}
 	before, after := &previous.Settings, &next.Settings
 	if after.GetParameters().MaxKeyBytes < before.GetParameters().MaxKeyBytes {
 		p.failRule("M11", "has a map in which the key limit fell to %d", after.GetParameters().MaxKeyBytes)

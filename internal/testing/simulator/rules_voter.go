@@ -82,7 +82,8 @@ func (r *voterRules) checkLoadReply(s *step, reply *replication.LoadReply) {
 func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.Acknowledgement) {
 	c, store := r.cluster, r.disk.replicas
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
-	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 || c.appends.isLogged(acknowledgement.KeyVersion)
+	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 ||
+		c.appends.isLogged(acknowledgement.KeyVersion) || c.appends.writeBacks[acknowledgement.KeyVersion]
 	if needsSync && r.positions[acknowledgement.KeyVersion] > store.Position()-uint64(store.CountUnsynced()) {
 		r.failRule("R1", "sent %+v before its sync", acknowledgement)
 	}

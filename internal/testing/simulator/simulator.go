@@ -61,7 +61,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		case choice < faultPairRate:
 			runFaultPair(c)
 		case choice < experimentRate:
-			runExperiment(c, drawOne(c.random, experimentKinds...))
+			runExperiment(c, drawOne(c.random, experimentPlans...))
 		default:
 			runFaultRounds(c)
 		}

@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 
 func TestEveryExperiment(t *testing.T) {
 	t.Parallel()
-	for _, kind := range experimentKinds {
+	for _, kind := range experimentPlans {
 		c := newCluster(1, nil)
 		require.NoError(t, c.catchFailure(func() { runExperiment(c, kind) }), kind.name)
 	}

@@ -21,10 +21,11 @@ import (
 type ruleChecker interface{ checkStep(s *step) }
 
 func newRuleCheckers(p *process) []ruleChecker {
+	logOwner := newLogOwnerRules(p)
 	return []ruleChecker{
 		frameRules{p}, newVoterRules(p), newCopyRules(p), newQuorumRules(p), newFlowRules(p), newTransferRules(p),
 		newRequestRules(p), newLeaseRules(p), &coordinatorRules{process: p}, newMemberTimeRules(p), &leaderTimeRules{process: p},
-		newSlewRules(p), newAcquireRules(p), newReportRules(p), newLogOwnerRules(p), newHolderRules(p), tailRules{p}, purgeRules{p},
+		newSlewRules(p), newAcquireRules(p), newReportRules(p), logOwner, newEntryRules(logOwner), newHolderRules(p), tailRules{p}, purgeRules{p},
 	}
 }
 

@@ -1,0 +1,63 @@
+package simulator
+
+import (
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// entryRules checks which writes an owner logs, and in which form (L2, L12).
+type entryRules struct {
+	*logOwnerRules
+	// hasEntries has the grants with entries, and isLoaded the loads that no write has followed.
+	hasEntries, isLoaded map[keySequence]bool
+}
+
+func newEntryRules(owner *logOwnerRules) *entryRules {
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}}
+}
+
+// checkStep follows that of logOwnerRules.
+func (r *entryRules) checkStep(s *step) {
+	if grant, isAnswer := s.getReceived().(*ownership.Answer); isAnswer && grant.Entries != "" {
+		r.hasEntries[keySequence{grant.Key, grant.Sequence}] = true
+	}
+	for _, load := range listSent[*replication.LoadRequest](s) {
+		storeIfAbsent(r.isLoaded, keySequence{load.Key, load.Sequence}, true)
+	}
+	for index := range s.logged {
+		entry := &s.logged[index]
+		if id := (keySequence{entry.Key, entry.Copy.Version.Sequence}); r.isLoaded[id] {
+			if r.isLoaded[id] = false; r.hasEntries[id] {
+				r.failRule("L12", "logged the write-back of the recovered record %q", entry.Key)
+			} else if !entry.Patch.IsZero() {
+				r.failRule("L2", "logged a patch of the loaded record %q", entry.Key)
+			}
+		}
+		if !entry.isRepeat {
+			r.checkLimits(entry)
+		}
+	}
+	for _, write := range listSent[*replication.WriteRequest](s) {
+		if id := (keySequence{write.Key, write.Copy.Version.Sequence}); r.isLoaded[id] {
+			r.isLoaded[id], r.cluster.appends.writeBacks[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = false, r.hasEntries[id]
+		}
+	}
+}
+
+// checkLimits asserts that the live entries of earlier batches left room for added.
+func (r *entryRules) checkLimits(added *sentEntry) {
+	logBytes, recordBytes := 0, 0
+	for index := range r.live {
+		if entry := &r.live[index]; entry.batch.position < added.batch.position && !r.cluster.appends.isObsolete(entry) {
+			if entry.batch.log == added.batch.log {
+				logBytes += entry.byteCount
+			}
+			if entry.Key == added.Key {
+				recordBytes += entry.byteCount
+			}
+		}
+	}
+	if config := &r.cluster.settings.config.OwnerLog; logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes {
+		r.failRule("L2", "logged %q, which has %d bytes of entries, in a log of %d bytes", added.Key, recordBytes, logBytes)
+	}
+}
