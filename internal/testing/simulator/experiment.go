@@ -29,7 +29,9 @@ type experimentPlan struct {
 }
 
 var experimentPlans = slices.Concat(
-	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments, eventExperiments),
+	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments,
+		eventExperiments, sessionExperiments),
+	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 )

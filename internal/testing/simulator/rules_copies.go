@@ -141,6 +141,9 @@ func (r *copyRules) checkRemoval(configuration *clustermap.Partition, removal *s
 	if !header.Tombstone || header.Holder != 0 || header.Deadline > latestTime.Milliseconds() {
 		r.failRule("R9", "purged %q, whose header is %+v", removal.key, header)
 	}
+	if r.step.after.installed.HasPurgeCutoffs() && header.Deadline > configuration.PurgeCutoff && configuration.PurgeCutoff != 0 {
+		r.failRule("O19", "purged %q, whose deadline %d exceeds the cutoff %d", removal.key, header.Deadline, configuration.PurgeCutoff)
+	}
 	listers := r.listers[numberedVersion{configuration.CopiedConfigNumber, replication.KeyVersion{Key: removal.key, Version: header.Version}}]
 	for _, voter := range configuration.Voters {
 		if voter.Incarnation != self && !slices.Contains(listers, voter.Incarnation) {

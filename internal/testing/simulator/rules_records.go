@@ -69,6 +69,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if next.Tombstone && next.Log.Data != "" && next.Deadline < (wallOrigin+p.cluster.settings.config.Ownership.RetryWindow/2).Milliseconds() {
 		p.failRule("O14", "committed a tombstone of %q that may be purged before its request log expires", key)
 	}
+	checkTombstoneDeadline(p, key, next)
 	for _, acquire := range h.operations[key] {
 		switch {
 		case acquire.condition.ClientID == "":
@@ -87,6 +88,22 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 		checkEventWrite(p, key, previous, next)
 		h.checkExpiry(p, key, previous, next)
 		h.checkDetach(p, key, previous, next)
+	}
+}
+
+// checkTombstoneDeadline asserts that the cutoff of a purge will cover the batches that ran on key (O19).
+func checkTombstoneDeadline(p *process, key string, committed *recordVersion) {
+	// In a cluster that is being upgraded, the write may precede the format.
+	if !committed.Tombstone || p.cluster.settings.beginsInFormerFormat {
+		return
+	}
+	metadata, window := committed.getMetadata(), p.cluster.settings.config.Ownership.BatchWindow.Milliseconds()
+	newest := metadata.Floor
+	for _, batch := range metadata.Batches {
+		newest = max(newest, batch.CreatedAt)
+	}
+	if deadline := max(committed.Deadline, p.step.after.getPartition(key).PurgeCutoff); newest != 0 && deadline < newest+window {
+		p.failRule("O19", "committed a tombstone of %q with the deadline %d and a batch of %d", key, deadline, newest)
 	}
 }
 

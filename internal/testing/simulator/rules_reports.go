@@ -1,9 +1,14 @@
 package simulator
 
 import (
+	"slices"
+	"time"
+
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // reportRules checks how a holder learns of a takeover (H19, H20).
@@ -13,10 +18,19 @@ type reportRules struct {
 	heldSequences map[keyToken]uint64
 	// unreported has, for each record that was handed over, the other member whose token it had.
 	unreported map[keySequence]clustermap.Incarnation
+	// loadedHolders has the process to which all replies to a load have the token attached, or 0.
+	loadedHolders map[keySequence]clustermap.Incarnation
+	// reportedAt has the monotonic time of each record's last report of an attached token.
+	reportedAt map[keySequence]time.Duration
+	// handedOverAt has the monotonic time since which each handle awaits a report.
+	handedOverAt map[keyToken]time.Duration
 }
 
 func newReportRules(p *process) *reportRules {
-	return &reportRules{p, map[keyToken]uint64{}, map[keySequence]clustermap.Incarnation{}}
+	return &reportRules{
+		process: p, heldSequences: map[keyToken]uint64{}, unreported: map[keySequence]clustermap.Incarnation{},
+		loadedHolders: map[keySequence]clustermap.Incarnation{}, reportedAt: map[keySequence]time.Duration{}, handedOverAt: map[keyToken]time.Duration{},
+	}
 }
 
 func (r *reportRules) checkStep(s *step) {
@@ -31,6 +45,10 @@ func (r *reportRules) checkStep(s *step) {
 			r.unreported[keySequence{handover.Key, handover.Sequence}] = member.Incarnation
 		}
 	}
+	r.recordLoad(s)
+	r.checkRepeats(s)
+	r.checkReceivedReport(s)
+	r.checkEarlyResumes(s)
 	for _, report := range listSent[*ownership.TokenReport](s) {
 		delete(r.unreported, keySequence{report.Key, report.Sequence})
 		if report.Token > r.getCommittedSequence(report.Key) {
@@ -47,6 +65,99 @@ func (r *reportRules) checkStep(s *step) {
 		held := keyToken{handle.Key(), handle.Token()}
 		if handle.LossReason() == clientapi.TakenOver && r.getCommittedSequence(held.key) <= r.heldSequences[held] {
 			r.failRule("H20", "ended %+v by a takeover that has not committed", held)
+		}
+	}
+}
+
+// recordLoad expects a report with the first commit of a record that was loaded with another member's token.
+func (r *reportRules) recordLoad(s *step) {
+	switch message := s.getReceived().(type) {
+	case *ownership.Answer:
+		if message.Entries != "" {
+			r.loadedHolders[keySequence{message.Key, message.Sequence}] = 0
+		}
+	case *replication.LoadReply:
+		id, holder := keySequence{message.Key, message.Sequence}, (&recordVersion{Copy: message.Copy}).getHolder()
+		if storeIfAbsent(r.loadedHolders, id, holder) != holder {
+			r.loadedHolders[id] = 0
+		}
+	}
+	for _, owned := range s.after.owned {
+		id := keySequence{owned.Key, owned.Sequence}
+		if owned.Committed.Version.Sequence != owned.Sequence || r.loadedHolders[id] == 0 {
+			continue
+		}
+		if member := s.after.installed.FindMemberByProcess(r.loadedHolders[id]); member != nil && member.Incarnation != s.after.self && !s.installsMap() {
+			r.unreported[id] = member.Incarnation
+		}
+		r.loadedHolders[id] = 0
+	}
+}
+
+// checkRepeats asserts that an owner repeats a report for as long as the token is attached to another member.
+func (r *reportRules) checkRepeats(s *step) {
+	findHolder := func(id keySequence) *clustermap.Member {
+		owned, _ := s.after.findOwned(id.key)
+		if holder, _ := versioned.DecodeHolder(owned.Committed.Holder); owned.Sequence == id.sequence && owned.Token == 0 && holder != 0 {
+			return s.after.installed.FindMemberByProcess(clustermap.Incarnation(holder))
+		}
+		return nil
+	}
+	for sent, report := range listSent[*ownership.TokenReport](s) {
+		if id := (keySequence{report.Key, report.Sequence}); findHolder(id) != nil && findHolder(id).Incarnation == sent.getRecipient() {
+			r.reportedAt[id] = s.now.Monotonic
+		}
+	}
+	overdueCount := 0
+	for id, reportedAt := range r.reportedAt {
+		if findHolder(id) == nil || s.installsMap() {
+			delete(r.reportedAt, id)
+		} else if s.isDataTick && s.now.Monotonic > reportedAt+r.cluster.settings.config.Ownership.MaxRetryInterval+tickInterval {
+			overdueCount++
+		}
+	}
+	if overdueCount > 0 {
+		r.failRule("H19", "has not repeated %d reports", overdueCount)
+	}
+}
+
+// checkReceivedReport asserts that the report of a higher or an ended token ends an unverified handle.
+func (r *reportRules) checkReceivedReport(s *step) {
+	report, isReport := s.getHandled().(*ownership.TokenReport)
+	if !isReport {
+		return
+	}
+	owned, _ := s.before.findOwned(report.Key)
+	for _, handle := range r.handles {
+		if handle.Key() != report.Key {
+			continue
+		}
+		delete(r.handedOverAt, keyToken{report.Key, handle.Token()})
+		isEnded := report.Token > handle.Token() || report.Token == handle.Token() && report.EndReason != clientapi.NotLost
+		if isEnded && owned.Token != handle.Token() && handle.LossReason() == clientapi.NotLost {
+			r.failRule("H19", "keeps its unverified handle %#x after %+v", handle.Token(), *report)
+		}
+	}
+}
+
+// checkEarlyResumes asserts that a handle whose record was handed over first awaits a report (H20).
+func (r *reportRules) checkEarlyResumes(s *step) {
+	if s.installsMap() {
+		clear(r.handedOverAt)
+		return
+	}
+	for _, handover := range listSent[*ownership.Handover](s) {
+		if owned, _ := s.before.findOwned(handover.Key); slices.ContainsFunc(r.handles, func(h *ownership.Handle) bool { return h.Key() == owned.Key && h.Token() == owned.Token }) {
+			r.handedOverAt[keyToken{owned.Key, owned.Token}] = s.now.Monotonic
+		}
+	}
+	for _, lookup := range listSent[*ownership.Lookup](s) {
+		handedOverAt, isAwaiting := r.handedOverAt[keyToken{lookup.Key, lookup.Condition.Token}]
+		isClients := slices.ContainsFunc(slices.Concat(r.attempts, s.completed), func(a *attempt) bool {
+			return a.operation.key == lookup.Key && a.operation.condition == lookup.Condition
+		})
+		if isAwaiting && !isClients && s.now.Monotonic < handedOverAt+r.cluster.settings.config.Ownership.RetryInterval {
+			r.failRule("H20", "resumes %#x of %q without awaiting a report", lookup.Condition.Token, lookup.Key)
 		}
 	}
 }

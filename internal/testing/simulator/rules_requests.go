@@ -34,7 +34,13 @@ func (r *requestRules) checkStep(s *step) {
 	} else {
 		r.checkSubmission(s, s.submitted.operation)
 	}
+	for _, lookup := range listSent[*ownership.Lookup](s) {
+		if len(lookup.Batch.Calls) > 0 && lookup.Batch.CreatedAt == 0 {
+			r.failRule("O19", "forwarded a batch of %q without a creation time", lookup.Key)
+		}
+	}
 	for _, completed := range s.completed {
+		r.checkIDTime(completed)
 		r.checkFailure(s, completed)
 	}
 	if _, isReply := s.getHandled().(*replication.WriteReply); isReply {
@@ -70,6 +76,15 @@ func (r *requestRules) checkSubmission(s *step, o *operation) {
 	})
 	if sendsWrite || logsWrite {
 		r.failRule("H8", "sent %v without a lease or a confirmation", o)
+	}
+}
+
+// checkIDTime asserts that no timed id runs while it is too far ahead (O22).
+func (r *requestRules) checkIDTime(completed *attempt) {
+	c, o := r.cluster, completed.operation
+	latest := wallOrigin + c.now + c.invariants.time.highestError + c.settings.config.Ownership.RetryWindow/4 + time.Millisecond
+	if o.hasID && !o.idTime.IsZero() && completed.err == nil && o.idTime.UnixNano() > int64(latest) {
+		r.failRule("O22", "ran %v, whose id is of %v", o, o.idTime)
 	}
 }
 

@@ -21,8 +21,7 @@
 //	client    a burst of requests or scans, with windows of one slot and short deadlines
 //
 // The simulator does not run node, storage or transport, and it interleaves only
-// whole calls into a core. It keeps plain request ids for the whole run, so only
-// scripts and the tests of ownership cover their expiry.
+// whole calls into a core. Plain request ids expire only in the experiments about them.
 package simulator
 
 import (

@@ -15,6 +15,7 @@ const upgradeRate = 0.3
 func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 	membership := &chosen.config.Membership
 	membership.MaxFormatVersion, membership.FormatRaiseDelay = wire.MinVersion, c.drawDuration(0, chosen.faultPhase/2)
+	chosen.beginsInFormerFormat = true
 	c.configure(chosen)
 	for range drawOne(c.random, 0, 1, 1, 2) {
 		c.startNode(drawOne(c.random, c.nodes...))

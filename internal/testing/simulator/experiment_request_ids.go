@@ -1,0 +1,150 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the experiments in which a plain request id is repeated for longer than its record
+// remembers it (O20, O21). The history shows whether the request ran twice.
+
+var requestIDExperiments = []experimentKind{
+	{"retries of a cut-off caller", 3, 5, (*experiment).retryWhileCutOff},
+	{"retries among other failed ids", 3, 5, (*experiment).retryAmongFailures},
+	{"repeat that waits at another node", 4, 5, (*experiment).repeatElsewhere},
+	{"repeat after a restart of all nodes", 3, 5, (*experiment).repeatAfterOutage},
+}
+
+const (
+	repeatedKey = "repeated"
+	// maxUnresolvedCount is the number of failed ids that a process tracks in these experiments.
+	maxUnresolvedCount = 4
+)
+
+func shortenRetryWindow(s *settings, _ *rand.Rand) {
+	ownership := &s.config.Ownership
+	s.hasTimedIDs, ownership.RetryWindow, ownership.MaxUnresolvedRequests = true, 2*s.leaseDuration, maxUnresolvedCount
+	ownership.BatchWindow = s.leaseDuration / 2
+}
+
+// prepareRepeat gives the record an owner, and returns its increment with the other nodes.
+func (e *experiment) prepareRepeat() (increment *operation, owner *node, others []*node) {
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	e.takeOver(nodes[0].process, repeatedKey)
+	return &operation{key: repeatedKey, action: actionIncrement, hasID: true}, nodes[0], nodes[1:]
+}
+
+// retryUntilFinal submits o to p for as long as its errors invite that.
+func (e *experiment) retryUntilFinal(p *process, o *operation) (isFinal func() bool) {
+	var last *attempt
+	hasEnded := func() bool {
+		return last.isDone && (last.err == nil || errors.Is(last.err, clientapi.ErrRequestIDExpired))
+	}
+	var retry func()
+	retry = func() {
+		if last == nil || !hasEnded() {
+			last = e.history.submit(p, o, e.lease/4, retry)
+		}
+	}
+	retry()
+	return hasEnded
+}
+
+// expireRequestIDs makes the record drop the ids that it has, and perhaps move.
+func (e *experiment) expireRequestIDs(owner, successor *node) {
+	e.runFor(2 * e.settings.config.Ownership.RetryWindow)
+	e.execute(owner.process, &operation{key: repeatedKey, action: actionIncrement, hasID: true})
+	if e.drawChance(0.7) {
+		e.takeOver(successor.process, repeatedKey)
+	}
+}
+
+// holdLookups drops the lookups of n.
+func (e *experiment) holdLookups(n *node) (end func()) {
+	e.network.intercept = func(sent *packet) bool {
+		_, isLookup := sent.message.(*ownership.Lookup)
+		return isLookup && sent.source == n
+	}
+	return func() { e.network.intercept = nil }
+}
+
+func (e *experiment) retryWhileCutOff() { e.retryWithoutAnswers(func(*process) {}, func(*process) {}) }
+
+// retryAmongFailures fills the caller's table of failed ids, before or after the first attempt.
+func (e *experiment) retryAmongFailures() {
+	failOthers := func(p *process) {
+		for index := range maxUnresolvedCount {
+			p.submitUnchecked(ownership.Request{
+				Key: repeatedKey, RequestID: fmt.Sprint("other-", index), Operations: []record.Operation{record.GetType()}, Timeout: time.Millisecond,
+			}, func(error) {})
+		}
+		e.runFor(3 * tickInterval)
+	}
+	if e.drawChance(0.5) {
+		e.retryWithoutAnswers(failOthers, func(*process) {})
+	} else {
+		e.retryWithoutAnswers(func(*process) {}, failOthers)
+	}
+}
+
+// retryWithoutAnswers lets the first attempt run, and no other until its id has expired.
+func (e *experiment) retryWithoutAnswers(precedeAttempts, followFirstFailure func(caller *process)) {
+	increment, owner, others := e.prepareRepeat()
+	caller := others[0]
+	e.stop()
+	endCut := e.network.addCut(&cut{sources: e.nodes, targets: []*node{caller}, kind: new(ownership.Answer).Kind()})
+	precedeAttempts(caller.process)
+	e.history.recordCall(increment)
+	isFinal := e.retryUntilFinal(caller.process, increment)
+	e.runFor(e.lease / 2)
+	resumeLookups := e.holdLookups(caller)
+	followFirstFailure(caller.process)
+	e.expireRequestIDs(owner, others[1])
+	resumeLookups()
+	endCut()
+	e.expectWithin(5*e.lease, "O21: a final answer", isFinal)
+}
+
+// repeatElsewhere repeats a request in time, at a node that is paused or cannot reach the record.
+func (e *experiment) repeatElsewhere() {
+	increment, owner, others := e.prepareRepeat()
+	caller := others[0]
+	e.stop()
+	e.execute(others[1].process, increment)
+	e.runFor(e.drawDuration(0, e.settings.config.Ownership.RetryWindow/2))
+	var resume func()
+	if e.drawChance(0.5) {
+		e.expellable, e.demotable = others[:1], others[:1]
+		resume = caller.process.beginStall(&caller.process.paused)
+	} else {
+		resume = e.holdLookups(caller)
+	}
+	isFinal := e.retryUntilFinal(caller.process, increment)
+	e.expireRequestIDs(owner, others[1])
+	resume()
+	e.expectWithin(10*e.lease, "O21: a final answer", isFinal)
+}
+
+// repeatAfterOutage expects the first result, since an outage does not count (O20).
+func (e *experiment) repeatAfterOutage() {
+	write := &operation{key: repeatedKey, action: drawOne(e.random, actionIncrement, actionDelete), hasID: true}
+	e.stop()
+	e.execute(e.drawProcess(), &operation{key: repeatedKey, action: actionSet})
+	e.execute(e.drawProcess(), write)
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range e.nodes {
+		e.stopNode(n, true)
+	}
+	e.runFor(3 * e.settings.config.Ownership.RetryWindow)
+	e.startNodes()
+	e.takeOver(e.drawProcess(), e.listKeysOf(e.invariants.newest.HashKey(repeatedKey), 1)[0])
+	e.runFor(e.lease)
+	repeat := e.history.submit(e.drawProcess(), write, e.lease, func() {})
+	e.expectWithin(2*e.lease, "O20: the first result after an outage", func() bool { return repeat.isDone && repeat.err == nil })
+}
