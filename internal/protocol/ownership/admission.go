@@ -109,19 +109,28 @@ func (l *Layer) canStartAtOnce(t *task) bool {
 // waits. A record that has just arrived needs no second slot.
 func (l *Layer) admitLocalTasks(o *origin) bool {
 	class := admission.Writes
-	if h := l.findEntry(o.key).handle; h != nil && h.awaitsFirstWrite && h.token == o.queue[0].request.Token {
+	if l.delaysTakeover(o) {
 		class = admission.FirstWrites
 	}
 	if held, isAdmitted := o.slot.GetClass(); isAdmitted && held != class {
 		return true
 	}
-	if !l.scheduler.IsQueued(o, class) {
+	// First writes are as few as the acquires before them, which do not wait for voters either.
+	if class == admission.Writes && !l.scheduler.IsQueued(o, class) {
 		if voters, isBlocked := l.findBlockingVoters(o.key); isBlocked {
 			l.scheduler.Block(o, class, voters)
 			return false
 		}
 	}
 	return l.scheduler.Admit(o, class, getVoterGroup(l.findPartition(o.key)), l.now.Monotonic)
+}
+
+// delaysTakeover reports whether a device has no service until the local requests of o have
+// run: its handle has yet to write, or its acquire is queued behind them.
+func (l *Layer) delaysTakeover(o *origin) bool {
+	h, newest := l.findEntry(o.key).handle, o.queue[len(o.queue)-1]
+	return l.scheduler.IsQueued(o, admission.FirstWrites) ||
+		!newest.isDone() && (newest.request.Action == clientapi.Acquire || h != nil && h.awaitsFirstWrite && h.token == newest.request.Token)
 }
 
 // getVoterGroup returns one voter that stands for all of those of partition.

@@ -84,16 +84,36 @@ func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	require.Equal(t, 1, acquire.AttemptCount)
 }
 
-func TestOnlyFirstWriteAfterAcquirePassesBacklog(t *testing.T) {
-	const backlogLength = 20
-	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+// submitBacklog makes writes wait at nodeB, whose MaxLocalWrites must be 1, and returns the last.
+func (c *testCluster) submitBacklog() (last *testRequest) {
+	const backlogLength = 40
 	c.acquireKeys(backlogLength)
-	write := makeFencedRequest(c.acquire(nodeB), record.Increment(1))
-	var last *testRequest
 	for index := range backlogLength {
 		last = c.submitIncrement(strconv.Itoa(index), 0)
 	}
+	return last
+}
 
+func TestAcquirePassesBacklogWithEarlierWriteOfItsKey(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.acquire(nodeB)
+	last := c.submitBacklog()
+	earlier := c.submitIncrement(testKey, 0)
+
+	acquire := c.submit(nodeB, Request{Action: clientapi.Acquire})
+	c.runUntilDone(acquire)
+
+	c.requireSuccess(earlier)
+	c.requireSuccess(acquire)
+	require.False(t, last.isDone)
+}
+
+func TestOnlyFirstWriteAfterAcquirePassesBacklog(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	handle := c.acquire(nodeB)
+	write, last := makeFencedRequest(handle, record.Increment(1)), c.submitBacklog()
+
+	c.runUntilDone(c.submit(nodeB, makeFencedRequest(handle, record.Read())))
 	c.runUntilDone(c.submit(nodeB, write))
 	require.False(t, last.isDone)
 
@@ -317,11 +337,27 @@ func TestWritesWithoutLeaseNeedNoConfirmationWhileOthersCommit(t *testing.T) {
 	require.EqualValues(t, 1, c.nodes[nodeB].Stats().Confirmations)
 }
 
+func (c *testCluster) setVoters(first, second clustermap.Incarnation) {
+	partition := *c.clusterMap.Partitions[0]
+	partition.Voters = []clustermap.Replica{{Incarnation: first}, {Incarnation: second}}
+	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
+}
+
+func TestFirstWriteRunsWhileItsQuorumIsCongested(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
+	c.setVoters(nodeA, nodeC)
+	handle := c.acquire(nodeB)
+	c.congested = nodeC
+
+	write := c.submit(nodeB, makeFencedRequest(handle, record.Increment(1)))
+	c.runUntilIdle()
+
+	c.requireSuccess(write)
+}
+
 func TestWriteDoesNotRunWhileItsQuorumIsCongested(t *testing.T) {
 	c := newTestCluster(t)
-	partition := *c.clusterMap.Partitions[0]
-	partition.Voters = []clustermap.Replica{{Incarnation: nodeA}, {Incarnation: nodeC}}
-	c.changeMap(clustermap.Delta{Partitions: []clustermap.PartitionChange{{Partition: partition}}})
+	c.setVoters(nodeA, nodeC)
 	c.acquireKeys(1)
 	c.congested = nodeC
 

@@ -68,7 +68,7 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	}
 	p.entry.useCount.Add(1)
 	l.stats.LocalOperations++
-	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite {
+	if p.entry.hasHandle(request.Token) && p.entry.handle.awaitsFirstWrite && !isReadOnly(request.Operations) {
 		p.entry.handle.awaitsFirstWrite = false
 	}
 	s := step{operations: request.Operations, results: request.Results, usesHandle: request.Token != 0}

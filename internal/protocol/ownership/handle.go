@@ -20,7 +20,7 @@ type Handle struct {
 	// lost is nil until someone asks for the channel or the handle ends.
 	lost       atomic.Pointer[chan struct{}]
 	lossReason atomic.Uint32
-	// awaitsFirstWrite is set from an acquire without changes until a call has run (B2). The layer's lock guards it.
+	// awaitsFirstWrite is set from an acquire without changes until a write has run (B2). The layer's lock guards it.
 	awaitsFirstWrite bool
 	// acquiredAt is in Unix seconds, so that the handle fits 64 bytes.
 	acquiredAt uint32

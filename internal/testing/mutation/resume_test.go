@@ -11,6 +11,18 @@ var resumeMutations = []mutation{
 		forceFalse("protocol/ownership/admission.go", "h.awaitsFirstWrite"),
 	},
 	{
+		"B2 a read takes the position of a first write", "ownership.TestOnlyFirstWriteAfterAcquirePassesBacklog",
+		replaceText("protocol/ownership/execute.go", "awaitsFirstWrite && !isReadOnly(request.Operations)", "awaitsFirstWrite"),
+	},
+	{
+		"B2 an acquire waits with an earlier write of its key", "ownership.TestAcquirePassesBacklogWithEarlierWriteOfItsKey",
+		forceFalse("protocol/ownership/admission.go", "newest.request.Action == clientapi.Acquire"),
+	},
+	{
+		"B5 a first write waits for congested voters", "ownership.TestFirstWriteRunsWhileItsQuorumIsCongested",
+		forceTrue("protocol/ownership/admission.go", "class == admission.Writes"),
+	},
+	{
 		"H7 a call misses the failure of its resume", "ownership.TestCallNeedsNoTicksUntilItsResumeFails",
 		skipStatement("protocol/ownership/resume.go", "l.unverified.changed = append(l.unverified.changed, h)"),
 	},
