@@ -17,6 +17,7 @@ type (
 // The values of their fields.
 const (
 	PurposeAcquire   = purposeAcquire
+	PurposeMove      = purposeMove
 	TransferReleased = transferReleased
 	TransferRefused  = transferRefused
 	RefusedForToken  = refusedForToken

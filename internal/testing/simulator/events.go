@@ -43,11 +43,23 @@ func (s eventSink) getTurn() int {
 // isFailing adds a subscriber that ignores its events to the final phase (N12).
 func (s eventSink) isFailing() bool { return s.cluster.clients.verifiedSince != 0 && s.getTurn() == 1 }
 
-func (s eventSink) HasSubscriber() bool { return s.getTurn() == 0 || s.isFailing() }
+// isFull adds a subscriber without room, on a process that has never had any (N4).
+func (s eventSink) isFull() bool { return !s.hadFreeEventSlots && s.getTurn() == 2 }
 
-func (eventSink) CountFreeSlots() int { return math.MaxInt }
+func (s eventSink) HasSubscriber() bool { return s.getTurn() == 0 || s.isFailing() || s.isFull() }
+
+func (s eventSink) CountFreeSlots() int {
+	if s.isFull() {
+		return 0
+	}
+	s.hadFreeEventSlots = true
+	return math.MaxInt
+}
 
 func (s eventSink) AddEvents(events []clientapi.Event) {
+	if s.isFull() {
+		s.failRule("N4", "passed %d events to a subscriber without room", len(events))
+	}
 	if s.isFailing() {
 		s.cluster.counters["batches for the failing subscriber"]++
 		return
@@ -79,6 +91,7 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 		}
 	}
 	h.checkUnreturnedEvent(event)
+	w.checkEventIsCommitted(event)
 	w.schedule(0, func() {
 		if p := w.drawProcess(); p != nil && (w.verifiedSince != 0 || w.drawChance(0.7)) {
 			h.acknowledged[clientapi.Event{Key: event.Key, ID: event.ID}] = true
@@ -86,6 +99,31 @@ func (w *workload) receiveEvent(event clientapi.Event) {
 			p.runStep(func() { p.core.Submit(request) })
 		}
 	})
+}
+
+// eventRules notes the first version that a process has sent with each event.
+type eventRules struct{ *process }
+
+func (r eventRules) checkStep(s *step) {
+	for key, copied := range s.listWrites() {
+		if copied.Holder == 0 {
+			continue
+		}
+		for _, id := range (&recordVersion{Copy: *copied}).listEventIDs() {
+			storeIfAbsent(r.cluster.invariants.eventVersions, clientapi.Event{Key: key, ID: id}, copied.Version)
+		}
+	}
+}
+
+// checkEventIsCommitted asserts that no event is delivered before a write with it has committed (H11).
+func (w *workload) checkEventIsCommitted(event clientapi.Event) {
+	first, wasSent := w.invariants.eventVersions[clientapi.Event{Key: event.Key, ID: event.ID}]
+	isLogged := w.appends.hasEntry(event.Key, func(entry *sentEntry) bool {
+		return entry.Copy.Version.Compare(first) >= 0 && len(entry.batch.awaited) == 0
+	})
+	if w.settings.checksRules() && (!wasSent || !isLogged && !w.appends.isFlushed(event.Key, first)) {
+		w.fail("H11: the event %+v was delivered before its commit", event)
+	}
 }
 
 func (h *history) hasCause(acquire *operation, event clientapi.Event) bool {

@@ -30,8 +30,10 @@ type experimentPlan struct {
 
 var experimentPlans = slices.Concat(
 	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments,
-		eventExperiments, sessionExperiments),
+		eventExperiments, sessionExperiments, linkExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
+	planExperiments(disableLogs, withdrawalExperiments),
+	planExperiments(separateVotersFromCoordinators, graceExperiments),
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 )

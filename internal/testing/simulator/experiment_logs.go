@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -16,6 +17,10 @@ var logExperiments = []experimentKind{
 
 func enableLogs(s *settings, _ *rand.Rand) {
 	s.config.Membership.Placement.MinLogMemberCount = fullCopyCount
+}
+
+func disableLogs(s *settings, _ *rand.Rand) {
+	s.config.Membership.Placement.MinLogMemberCount = math.MaxInt
 }
 
 // writeEveryPartition makes random nodes of writers own one key of each partition.

@@ -17,6 +17,7 @@ import (
 var overloadExperiments = []experimentKind{
 	{"storm of acquires", 3, 4, (*experiment).overloadWithAcquires},
 	{"bursts of writes", 3, 4, (*experiment).overloadWithWrites},
+	{"takeovers and resumes beside a backlog", 4, 4, (*experiment).overtakeBacklogs},
 }
 
 // overloadSyncDelay makes a commit take between one and three times as long.
@@ -93,6 +94,12 @@ func (e *experiment) overloadWithWrites() {
 		})
 	}
 	submitWrites(verificationTimeout)()
+	lone := e.submitBurst(p, 1, func(int) ownership.Request {
+		return ownership.Request{Key: getBurstKey(0), Operations: []record.Operation{record.Increment(1)}, Timeout: time.Millisecond, FinishTimeout: e.lease}
+	})()[0]
+	if lone.err != nil {
+		e.fail("B3: a write that began at once returned %v", lone.err)
+	}
 	for range uncheckedBurstCount {
 		submitWrites(shortTimeout)()
 	}
@@ -111,6 +118,42 @@ func (e *experiment) overloadWithWrites() {
 	if last := submitWrites(verificationTimeout)()[(keyCount-1)*writesPerKey:]; last[0] != last[1] {
 		e.fail("B2: the waiting writes of one key ended with %+v", last)
 	}
+}
+
+// overtakeBacklogs expects that a first write does not wait behind other writes, nor a resume
+// behind acquires (B2), and that the superseded acquires of one key cause no commit (O3).
+func (e *experiment) overtakeBacklogs() {
+	const key, backlogLength, reconnectCount = "device", 60, 8
+	n := e.shuffleNodes(e.isCoordinator)[0]
+	e.prepareOverload()
+	submitBacklog := func(action clientapi.Action, firstIndex int) func() []completion {
+		return e.submitBurst(n.process, backlogLength, func(index int) ownership.Request {
+			return ownership.Request{Action: action, Key: getBurstKey(firstIndex + index), Operations: []record.Operation{record.Increment(1)}, Timeout: verificationTimeout}
+		})
+	}
+	expectToOvertake := func(description string, await func() []completion, o *operation) {
+		startedAt := e.now
+		e.execute(n.process, o)
+		latency := e.now - startedAt
+		if slower := slices.DeleteFunc(await(), func(other completion) bool { return other.latency < latency }); len(slower) == 0 {
+			e.fail("B2: %s waited for a whole backlog", description)
+		}
+	}
+
+	reconnects := e.submitBurst(n.process, reconnectCount, func(index int) ownership.Request {
+		return ownership.Request{Action: clientapi.Acquire, Key: "reconnecting", Generation: uint64(1 + index), Unordered: true, Timeout: verificationTimeout}
+	})()
+	if succeeded := slices.DeleteFunc(reconnects, func(acquire completion) bool { return acquire.err != nil }); len(succeeded) > 2 {
+		e.fail("O3: %d of %d acquires of one key committed, expected the first and the newest", len(succeeded), reconnectCount)
+	}
+
+	submitBacklog(clientapi.Acquire, 0)()
+	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
+	expectToOvertake("a first write", submitBacklog(clientapi.Execute, 0), &operation{key: key, action: actionIncrement, token: token})
+
+	e.expelByPause(n, 5*e.lease)
+	e.expectWithin(5*e.lease, "M3: a rejoin", func() bool { return e.invariants.newest.IsMember(n.process.core.Self()) && n.process.core.HasLease() })
+	expectToOvertake("a resume", submitBacklog(clientapi.Acquire, backlogLength), &operation{key: key, action: actionIncrement, token: token})
 }
 
 // beginOverload keeps the window of p's lookups full, with reads of absent keys.

@@ -19,6 +19,7 @@ var requestIDExperiments = []experimentKind{
 	{"retries among other failed ids", 3, 5, (*experiment).retryAmongFailures},
 	{"repeat that waits at another node", 4, 5, (*experiment).repeatElsewhere},
 	{"repeat after a restart of all nodes", 3, 5, (*experiment).repeatAfterOutage},
+	{"repeat at a node without the handle", 3, 4, (*experiment).repeatAfterRefusal},
 }
 
 const (
@@ -56,11 +57,11 @@ func (e *experiment) retryUntilFinal(p *process, o *operation) (isFinal func() b
 	return hasEnded
 }
 
-// expireRequestIDs makes the record drop the ids that it has, and perhaps move.
+// expireRequestIDs makes the record drop the ids that it has, and perhaps move to successor unless that is nil.
 func (e *experiment) expireRequestIDs(owner, successor *node) {
 	e.runFor(2 * e.settings.config.Ownership.RetryWindow)
 	e.execute(owner.process, &operation{key: repeatedKey, action: actionIncrement, hasID: true})
-	if e.drawChance(0.7) {
+	if successor != nil && e.drawChance(0.7) {
 		e.takeOver(successor.process, repeatedKey)
 	}
 }
@@ -129,6 +130,28 @@ func (e *experiment) repeatElsewhere() {
 	e.expireRequestIDs(owner, others[1])
 	resume()
 	e.expectWithin(10*e.lease, "O21: a final answer", isFinal)
+}
+
+// repeatAfterRefusal expects the refusal of an id to last as long as its token, and to apply to no other (O15).
+func (e *experiment) repeatAfterRefusal() {
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	holder, increment := nodes[0], &operation{key: repeatedKey, action: actionIncrement, hasID: true}
+	acquire := func() uint64 {
+		return e.execute(holder.process, &operation{key: repeatedKey, action: actionAcquire}).token
+	}
+	expectResult := func(n *node, expected error) {
+		pending := e.history.submit(n.process, increment, e.lease, func() {})
+		e.expectWithin(2*e.lease, fmt.Sprintf("O15: the result %v of %v", expected, increment), func() bool { return pending.isDone && errors.Is(pending.err, expected) })
+	}
+	increment.token = acquire()
+	e.history.recordCall(increment)
+	expectResult(nodes[1], clientapi.ErrFenced)
+	if e.drawChance(0.7) {
+		e.expireRequestIDs(holder, nil)
+	}
+	expectResult(holder, clientapi.ErrFenced)
+	increment.token = acquire()
+	expectResult(holder, nil)
 }
 
 // repeatAfterOutage expects the first result, since an outage does not count (O20).

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -44,6 +45,8 @@ type invariants struct {
 	versions map[replication.KeyVersion]*recordVersion
 	// expiries has the first of those copies in which each token had expired.
 	expiries map[keyToken]*recordVersion
+	// eventVersions has the first version that was sent with each event, which lacks its data.
+	eventVersions map[clientapi.Event]versioned.Version
 	// commits has the highest committed version of each key.
 	commits map[string]versioned.Header
 	// releasedSequences has the highest sequence under which each key has left a busy owner.
@@ -88,6 +91,7 @@ func newInvariants(c *cluster) *invariants {
 		absences:          map[clustermap.Incarnation]absence{},
 		settingsEpochs:    map[int]uint64{},
 		versions:          map[replication.KeyVersion]*recordVersion{},
+		eventVersions:     map[clientapi.Event]versioned.Version{},
 		expiries:          map[keyToken]*recordVersion{},
 	}
 }

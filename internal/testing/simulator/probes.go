@@ -15,6 +15,7 @@ import (
 // submitUnchecked runs then after request, unless p dies first.
 func (p *process) submitUnchecked(request ownership.Request, then func(error)) {
 	request.Done = func(*ownership.Request) { p.cluster.schedule(0, func() { then(request.Err) }) }
+	request.OnChange = func(handle *ownership.Handle) { p.step.notifiedKeys = append(p.step.notifiedKeys, handle.Key()) }
 	p.runStep(func() { p.core.Submit(&request) })
 }
 

@@ -54,6 +54,8 @@ type process struct {
 
 	// handles has the recent handles of the process's clients, stale ones too.
 	handles []*ownership.Handle
+	// hadFreeEventSlots is set once the process may have given a credit for events.
+	hadFreeEventSlots bool
 	// attempts has the requests in progress.
 	attempts []*attempt
 	// checkedMap is the last map that the invariants have seen.
@@ -92,6 +94,9 @@ func (p *process) Send(address string, lane wire.Lane, frame []byte) {
 		p.step.sent = append(p.step.sent, new(*sent))
 	} else if sent.getKind() != health.KindPing {
 		p.cluster.counters["relayed frames"]++
+		if envelope.Lane != wire.ControlLane {
+			p.cluster.counters["relayed data frames"]++
+		}
 	}
 	sent.toAddress, sent.envelope = address, slices.Clone(frame)
 	p.sendPacket(sent, lane)

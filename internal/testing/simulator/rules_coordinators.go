@@ -44,8 +44,9 @@ func (r *coordinatorRules) checkStep(s *step) {
 }
 
 // getLeaderTerm returns the term that p leads according to status, which may be nil, or else 0.
+// A deposed leader may know of a later one, which can be a replacement with its name.
 func (p *process) getLeaderTerm(status *membership.Status) uint64 {
-	if status == nil || !status.IsLeader || status.Leader != p.node.name {
+	if status == nil || !status.IsLeader || status.Leader != p.node.name || status.LeaderAddress != p.address {
 		return 0
 	}
 	return status.Term

@@ -70,6 +70,7 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 		p.failRule("O14", "committed a tombstone of %q that may be purged before its request log expires", key)
 	}
 	checkTombstoneDeadline(p, key, next)
+	checkLimit(p, key, next)
 	for _, acquire := range h.operations[key] {
 		switch {
 		case acquire.condition.ClientID == "":
@@ -104,6 +105,15 @@ func checkTombstoneDeadline(p *process, key string, committed *recordVersion) {
 	}
 	if deadline := max(committed.Deadline, p.step.after.getPartition(key).PurgeCutoff); newest != 0 && deadline < newest+window {
 		p.failRule("O19", "committed a tombstone of %q with the deadline %d and a batch of %d", key, deadline, newest)
+	}
+}
+
+// checkLimit asserts that the limit of a token with a handle covers the idle timeout (H14).
+func checkLimit(p *process, key string, committed *recordVersion) {
+	owned, _ := p.step.after.findOwned(key)
+	idleTimeout, limit := getRecord(&committed.Copy).IdleTimeout(), versioned.DecodeHolderLimit(committed.Holder)
+	if owned.Token != 0 && idleTimeout != 0 && limit > idleTimeout+p.cluster.settings.config.Ownership.IdleDelay.Milliseconds() {
+		p.failRule("H14", "committed %q with the idle timeout %d and the limit %d", key, idleTimeout, limit)
 	}
 }
 

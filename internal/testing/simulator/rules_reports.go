@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -129,12 +130,8 @@ func (r *reportRules) checkReceivedReport(s *step) {
 	}
 	owned, _ := s.before.findOwned(report.Key)
 	for _, handle := range r.handles {
-		if handle.Key() != report.Key {
-			continue
-		}
-		delete(r.handedOverAt, keyToken{report.Key, handle.Token()})
 		isEnded := report.Token > handle.Token() || report.Token == handle.Token() && report.EndReason != clientapi.NotLost
-		if isEnded && owned.Token != handle.Token() && handle.LossReason() == clientapi.NotLost {
+		if handle.Key() == report.Key && isEnded && owned.Token != handle.Token() && handle.LossReason() == clientapi.NotLost {
 			r.failRule("H19", "keeps its unverified handle %#x after %+v", handle.Token(), *report)
 		}
 	}
@@ -146,8 +143,11 @@ func (r *reportRules) checkEarlyResumes(s *step) {
 		clear(r.handedOverAt)
 		return
 	}
+	if report, isReport := s.getReceived().(*ownership.TokenReport); isReport {
+		maps.DeleteFunc(r.handedOverAt, func(held keyToken, _ time.Duration) bool { return held.key == report.Key })
+	}
 	for _, handover := range listSent[*ownership.Handover](s) {
-		if owned, _ := s.before.findOwned(handover.Key); slices.ContainsFunc(r.handles, func(h *ownership.Handle) bool { return h.Key() == owned.Key && h.Token() == owned.Token }) {
+		if owned, _ := s.before.findOwned(handover.Key); owned.Token != 0 {
 			r.handedOverAt[keyToken{owned.Key, owned.Token}] = s.now.Monotonic
 		}
 	}

@@ -35,8 +35,8 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkSubmission(s, s.submitted.operation)
 	}
 	for _, lookup := range listSent[*ownership.Lookup](s) {
-		if len(lookup.Batch.Calls) > 0 && lookup.Batch.CreatedAt == 0 {
-			r.failRule("O19", "forwarded a batch of %q without a creation time", lookup.Key)
+		if batch := &lookup.Batch; len(batch.Calls) > 0 && (batch.CreatedAt == 0 || batch.ConfigNumber != 0 && !r.cluster.settings.beginsInFormerFormat) {
+			r.failRule("O19", "forwarded a batch of %q with the creation time %d and the number %d", lookup.Key, batch.CreatedAt, batch.ConfigNumber)
 		}
 	}
 	for _, completed := range s.completed {

@@ -25,7 +25,7 @@ type keySequence struct {
 }
 
 type receivedTransfer struct {
-	condition  clientapi.Condition
+	*ownership.Transfer
 	receivedAt time.Duration
 	wasRefused bool
 }
@@ -37,7 +37,7 @@ func newTransferRules(p *process) *transferRules {
 func (r *transferRules) checkStep(s *step) {
 	switch message := s.getReceived().(type) {
 	case *ownership.Transfer:
-		storeIfAbsent(r.transfers, keySequence{message.Claim.Key, message.NewSequence}, &receivedTransfer{condition: message.Condition, receivedAt: s.now.Monotonic})
+		storeIfAbsent(r.transfers, keySequence{message.Claim.Key, message.NewSequence}, &receivedTransfer{Transfer: message, receivedAt: s.now.Monotonic})
 	case *ownership.Handover:
 		isAccepted := s.getHandled() != nil && !s.before.hasSequence(message.Key, message.Sequence) && s.after.hasSequence(message.Key, message.Sequence)
 		if isAccepted && message.RecentMoves >= r.cluster.settings.config.Ownership.Damping.FreeMoves {
@@ -75,6 +75,21 @@ func (r *transferRules) checkHandover(s *step, message *ownership.Handover) {
 	case message.Copy.Version.Compare(r.written[message.Key]) < 0:
 		r.failRule("O4", "handed over %+v of %q after it wrote %+v", message.Copy.Version, message.Key, r.written[message.Key])
 	}
+	if owned, _ := s.before.findOwned(message.Key); owned.Token != 0 && !r.core.IsDraining() {
+		r.checkHeldHandover(r.transfers[keySequence{message.Key, message.Sequence}].Transfer, ownership.DecodeMetadata(message.Copy.Metadata))
+	}
+}
+
+// checkHeldHandover asserts that only an acquire that can succeed takes a record from its handle (O2, O12, H3).
+func (r *transferRules) checkHeldHandover(transfer *ownership.Transfer, metadata *ownership.Metadata) {
+	switch condition := transfer.Condition; {
+	case transfer.Purpose == ownership.PurposeMove:
+		r.failRule("O12", "handed over the held record %q for an operation by key", transfer.Claim.Key)
+	case transfer.Generation != 0 && transfer.Generation < metadata.Generation:
+		r.failRule("O2", "handed over %q for the generation %d, although it has %d", transfer.Claim.Key, transfer.Generation, metadata.Generation)
+	case condition.Token != 0 && condition.Token != metadata.Token.Token && condition.ClientID == "":
+		r.failRule("H3", "handed over %q for %+v, although its token is %#x", transfer.Claim.Key, condition, metadata.Token.Token)
+	}
 }
 
 func (r *transferRules) checkTransferAnswer(s *step, answer *ownership.TransferAnswer) {
@@ -84,7 +99,7 @@ func (r *transferRules) checkTransferAnswer(s *step, answer *ownership.TransferA
 	case answer.Result == ownership.TransferReleased:
 		r.checkRelease(s, answer, s.now.Monotonic-transfer.receivedAt)
 	case answer.Refusal.Cause == ownership.RefusedForToken && !transfer.wasRefused:
-		r.checkRefusal(s, answer.Key, transfer.condition)
+		r.checkRefusal(s, answer.Key, transfer.Condition)
 	}
 	transfer.wasRefused = transfer.wasRefused || answer.Result == ownership.TransferRefused
 }
@@ -123,6 +138,9 @@ func (r *transferRules) checkOffer(s *step, answer *ownership.Answer) {
 	owned, _ := s.before.findOwned(answer.Key)
 	arrivedAt, isContended := r.contendedAt[keySequence{answer.Key, owned.Sequence}]
 	holdTime := s.now.Monotonic - arrivedAt
+	if after, _ := s.after.findOwned(answer.Key); answer.AnswerKind == ownership.AnswerOffered && owned.Token != 0 && after.Token == owned.Token {
+		r.failRule("O12", "offered the held record %q", answer.Key)
+	}
 	if answer.AnswerKind == ownership.AnswerOffered && isContended && !s.installsMap() && holdTime < r.cluster.settings.config.Ownership.Damping.MinHoldTime {
 		r.failRule("O12", "offered the contended record %q after %v", answer.Key, holdTime)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // A broken rule usually needs several more faults to break a promise. So the files
@@ -26,6 +27,7 @@ func newRuleCheckers(p *process) []ruleChecker {
 		frameRules{p}, newVoterRules(p), newCopyRules(p), newQuorumRules(p), newFlowRules(p), newTransferRules(p),
 		newRequestRules(p), newLeaseRules(p), &coordinatorRules{process: p}, newMemberTimeRules(p), &leaderTimeRules{process: p},
 		newSlewRules(p), newAcquireRules(p), newReportRules(p), logOwner, newEntryRules(logOwner), newHolderRules(p), tailRules{p}, purgeRules{p},
+		eventRules{p}, floorRules{p, map[keySequence]int64{}},
 	}
 }
 
@@ -105,6 +107,22 @@ func listSent[M wire.Message](s *step) iter.Seq2[*packet, M] {
 	return func(yield func(*packet, M) bool) {
 		for _, sent := range s.sent {
 			if message, matches := sent.message.(M); matches && !yield(sent, message) {
+				return
+			}
+		}
+	}
+}
+
+// listWrites iterates over the keys and the copies, perhaps without values, that s has sent to voters or logged.
+func (s *step) listWrites() iter.Seq2[string, *versioned.Copy] {
+	return func(yield func(string, *versioned.Copy) bool) {
+		for _, write := range listSent[*replication.WriteRequest](s) {
+			if !yield(write.Key, &write.Copy) {
+				return
+			}
+		}
+		for index := range s.logged {
+			if !yield(s.logged[index].Key, &s.logged[index].Copy) {
 				return
 			}
 		}

@@ -1,0 +1,157 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the experiments that show which time counts towards a grace period or an idle timeout.
+
+var graceExperiments = []experimentKind{
+	{"outage of a partition within a grace period", 7, 8, (*experiment).interruptPartition},
+	{"loss of the Raft quorum within a grace period", 7, 8, (*experiment).interruptGrants},
+	{"restart of one node within a grace period", 7, 8, (*experiment).restartNextOwner},
+	{"absence without clients", 7, 8, (*experiment).awaitHint},
+	{"idle timeout that is set during an absence", 7, 8, (*experiment).setIdleTimeoutInAbsence},
+}
+
+const (
+	graceKey = "session"
+	// graceLeases is the grace period in leases. It is too short for a hint to be overdue (N6).
+	graceLeases = 6
+)
+
+// separateVotersFromCoordinators gives three nodes all replicas, and three others the Raft group (R12).
+func separateVotersFromCoordinators(s *settings, _ *rand.Rand) {
+	s.zoneCount, s.nodesPerVoter, s.partitionCount = maxSmallNodeCount, 4, 2
+	s.config.Membership.Placement.MinVoterNodeCount = fullCopyCount
+}
+
+// startSession acquires graceKey on a node without roles, and leaves nothing in a log.
+func (e *experiment) startSession() (holder *node, token uint64) {
+	e.stop()
+	e.expellable, e.demotable = e.nodes, e.nodes
+	holder = e.shuffleNodes(func(n *node) bool { return e.isCoordinator(n) || e.hasReplicas(n) })[0]
+	options := clientapi.TokenOptions{GracePeriod: graceLeases * e.lease, ReportsLoss: true}
+	token = e.execute(holder.process, &operation{key: graceKey, action: actionAcquire, setsValue: true, options: options}).token
+	e.awaitTruncation()
+	return holder, token
+}
+
+func (e *experiment) detachSession(holder *node, token uint64) {
+	e.history.detached[keyToken{graceKey, token}] = true
+	holder.process.runStep(func() { holder.process.core.Detach(graceKey, token) })
+	e.runFor(3 * tickInterval)
+}
+
+func (e *experiment) crashHolder(holder *node) {
+	isExpelled := e.watchExpulsion(holder)
+	e.stopNode(holder, true)
+	e.expectWithin(5*e.lease, "M3: the expulsion of a crashed node", isExpelled)
+}
+
+// getSession returns the last committed version of graceKey.
+func (e *experiment) getSession() *recordVersion {
+	return e.invariants.findVersion(graceKey, e.invariants.commits[graceKey].Version)
+}
+
+func (e *experiment) shuffleVoters() []*node {
+	return e.shuffleNodes(func(n *node) bool { return n.process == nil || !e.hasReplicas(n) })
+}
+
+// interruptPartition expects that a token and its record are afterwards as they were before (N6).
+func (e *experiment) interruptPartition() {
+	holder, token := e.startSession()
+	voters, isDetached := e.shuffleVoters(), e.drawChance(0.5)
+	if isDetached {
+		e.execute(holder.process, &operation{key: graceKey, action: actionSetIdleTimeout, token: token, timeToLive: (graceLeases - 1) * e.lease})
+		e.detachSession(holder, token)
+		e.awaitTruncation()
+	}
+	e.crashHolder(holder)
+	e.stopNode(voters[0], true)
+	e.stopNode(voters[1], true)
+	e.runFor(graceLeases * e.lease)
+	e.startNode(voters[0])
+	e.startNode(voters[1])
+	reader := e.findLeader().process
+	if e.execute(reader, &operation{key: graceKey}).observed.value == 0 || !isDetached && e.getSession().getHolder() == 0 {
+		e.fail("N6: an outage has counted towards the periods of %+v", e.getSession().Header)
+	}
+	e.execute(reader, &operation{key: graceKey, action: actionAcquire, condition: clientapi.Condition{Token: token}})
+	e.startNode(holder)
+}
+
+// interruptGrants expects an owner without a lease neither to detach a token nor to end it (H15, N6).
+func (e *experiment) interruptGrants() {
+	holder, token := e.startSession()
+	owner, coordinators := e.shuffleVoters()[0], e.listCoordinators(holder.process)
+	if e.drawChance(0.5) {
+		e.detachSession(holder, token)
+	} else {
+		e.crashHolder(holder)
+	}
+	e.execute(owner.process, &operation{key: graceKey})
+	wasAttached := e.getSession().getHolder() != 0
+	e.runFor((graceLeases - 3) * e.lease)
+	for _, n := range coordinators[:2] {
+		e.stopNode(n, true)
+	}
+	e.runFor(4 * e.lease)
+	e.execute(owner.process, &operation{key: graceKey})
+	if last := e.getSession(); last.getLiveToken() != token || wasAttached && last.getHolder() == 0 {
+		e.fail("N6: without a leader, the token became %+v", last.getMetadata().Token)
+	}
+	e.startNodes()
+}
+
+// restartNextOwner expects a detached token to end on time at an owner that has just started (N5, N6),
+// and its event to arrive although the first queries for a subscriber are lost (N4).
+func (e *experiment) restartNextOwner() {
+	holder, token := e.startSession()
+	e.detachSession(holder, token)
+	dueAt := time.Duration(e.getSession().getMetadata().Token.GraceDeadline)*time.Millisecond - wallOrigin
+	e.settings.immediateNoticeRate = 1
+	e.runFor(2 * e.lease)
+	e.restartAfterExpulsion(holder)
+	e.execute(holder.process, &operation{key: graceKey})
+	e.network.intercept = func(sent *packet) bool { return getMessageName(sent.message) == "ownership.subscription" }
+	e.expectWithin(dueAt-e.now+4*tickInterval, "N5: the end of a token at its deadline", func() bool { return e.getSession().getLiveToken() == 0 })
+	e.runFor(e.lease / 2)
+	e.network.intercept = nil
+	e.expectWithin(2*e.settings.config.Ownership.EventRetryInterval, "N4: an event after a lost query", func() bool {
+		_, isReported := e.history.reportedAt[keyToken{graceKey, token}]
+		return isReported
+	})
+}
+
+// awaitHint expects no write before the limit (H16), and then a hint, although one voter cannot send any (H12).
+func (e *experiment) awaitHint() {
+	holder, _ := e.startSession()
+	e.crashHolder(holder)
+	stored, voters := e.getSession(), e.invariants.newest.Partitions[e.invariants.newest.HashKey(graceKey)].Voters
+	muted := e.findNode(drawOne(e.random, voters[0], voters[0], voters[1]).Incarnation)
+	e.network.intercept = func(sent *packet) bool {
+		_, isLookup := sent.message.(*ownership.Lookup)
+		return isLookup && sent.source == muted
+	}
+	e.expectThroughout((graceLeases-1)*e.lease, "H16: no write before the limit", func() bool { return e.getSession() == stored })
+	e.expectWithin(e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
+	e.network.intercept = nil
+	e.startNode(holder)
+}
+
+// setIdleTimeoutInAbsence relies on the history to show an early expiry (H16).
+func (e *experiment) setIdleTimeoutInAbsence() {
+	holder, _ := e.startSession()
+	e.crashHolder(holder)
+	e.runFor((graceLeases - 2) * e.lease)
+	p := e.findLeader().process
+	e.execute(p, &operation{key: graceKey, action: actionSetIdleTimeout, timeToLive: 2 * e.lease})
+	e.runFor(e.drawDuration(0, e.lease))
+	e.execute(p, &operation{key: graceKey})
+	e.startNode(holder)
+}

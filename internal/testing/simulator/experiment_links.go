@@ -1,0 +1,129 @@
+package simulator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+)
+
+// This file has the experiments about the choice of relays (M15).
+
+var linkExperiments = []experimentKind{
+	{"flapping link", 4, 5, (*experiment).flapLink},
+	{"drain of a relay", 5, 6, (*experiment).drainRelay},
+	{"pauses that seem like broken links", 4, 6, (*experiment).pauseWithoutRelays},
+	{"link with a queue", 4, 5, (*experiment).queueOneLink},
+	{"overload beside a slow node", 4, 6, (*experiment).overloadBesideSlowNode},
+}
+
+func isRelayed(source, target *node) bool {
+	return slices.Contains(source.process.core.GetLinkMonitor().GetStatus().RelayedPeers, target.name)
+}
+
+// cutLinkUntilRelayed returns the ends of a link that has been cut in one direction or both.
+func (e *experiment) cutLinkUntilRelayed() (ends []*node, broken *cut, repair func()) {
+	ends = e.shuffleFollowers()[:2]
+	broken = &cut{sources: ends[:1+e.random.IntN(2)], targets: ends}
+	repair = e.network.addCut(broken)
+	e.keepMoving(ends)
+	e.expectWithin(5*e.lease, "M15: a relay for a broken link", func() bool { return isRelayed(ends[0], ends[1]) })
+	return ends, broken, repair
+}
+
+// keepMoving makes nodes take a record from each other until the clients stop.
+func (e *experiment) keepMoving(nodes []*node) {
+	if e.isRunning {
+		for _, n := range nodes {
+			e.sendToEveryHome(n.process)
+			n.process.submitUnchecked(ownership.Request{Action: clientapi.Acquire, Key: "moving"}, func(error) {})
+		}
+		e.schedule(e.lease/4, func() { e.keepMoving(nodes) })
+	}
+}
+
+// flapLink expects a path to stay relayed while its link works for only a few tests at a time.
+func (e *experiment) flapLink() {
+	ends, broken, repair := e.cutLinkUntilRelayed()
+	for range 5 {
+		repair()
+		e.expectThroughout(e.lease, "M15: the relay of a flapping link", func() bool { return isRelayed(ends[0], ends[1]) })
+		repair = e.network.addCut(broken)
+		e.runFor(e.drawDuration(e.lease, 2*e.lease))
+	}
+	repair()
+}
+
+// drainRelay expects the paths to leave a relay while it still works.
+func (e *experiment) drainRelay() {
+	ends, _, repair := e.cutLinkUntilRelayed()
+	defer repair()
+	countForwarded := func(n *node) uint64 { return n.process.core.GetLinkMonitor().GetStatus().ForwardedFrames }
+	e.runFor(e.lease)
+	relay := slices.MaxFunc(e.nodes, func(a, b *node) int { return cmp.Compare(countForwarded(a), countForwarded(b)) })
+	if slices.Contains(ends, relay) {
+		return
+	}
+	// A handle keeps the node a member for the period of its drain.
+	const drainLeases = 12
+	e.takeOver(relay.process, "held")
+	relay.process.core.Drain(drainLeases * e.lease)
+	e.expellable = []*node{relay}
+	e.runFor(4 * e.lease)
+	isUsed := false
+	e.network.intercept = func(sent *packet) bool {
+		isUsed = isUsed || sent.envelope != nil && sent.source == relay && sent.getKind() >= wire.FirstReplicationKind
+		return false
+	}
+	e.expectThroughout(e.lease, "M15: no frames through a draining relay", func() bool { return !isUsed })
+	e.network.intercept = nil
+	e.expectWithin(convergenceTimeout, "M9: the end of a drain", relay.process.core.HasLeft)
+	e.stopNode(relay, false)
+	e.startNode(relay)
+}
+
+func (e *experiment) expectNoRelayedData(duration time.Duration, description string) {
+	e.expectThroughout(duration, description, func() bool { return e.counters["relayed data frames"] == 0 })
+}
+
+// pauseWithoutRelays expects that a node which answers late on all paths gets no relay.
+func (e *experiment) pauseWithoutRelays() {
+	e.startTraffic()
+	e.expellable = e.nodes
+	for range 4 {
+		e.pauseFor(e.shuffleFollowers()[0], e.drawDuration(e.lease/2, e.lease*3/4))
+		e.expectNoRelayedData(2*e.lease, "M15: no relay to a paused node")
+	}
+}
+
+// queueOneLink expects a link that answers late to be used again at once, since a relay would hide its queue (B5).
+func (e *experiment) queueOneLink() {
+	ends, _, repair := e.cutLinkUntilRelayed()
+	e.demotable = ends
+	e.network.intercept = func(sent *packet) bool {
+		if sent.envelope != nil || sent.source != ends[0] || sent.toAddress != ends[1].address {
+			return false
+		}
+		e.schedule(e.lease/3, func() { e.network.deliver(sent) })
+		return true
+	}
+	repair()
+	e.expectWithin(3*e.lease, "M15: the return to a link with a queue", func() bool { return !isRelayed(ends[0], ends[1]) })
+	e.network.intercept = nil
+}
+
+// overloadBesideSlowNode expects a slow node to stay demoted although the others become slow too (D3).
+func (e *experiment) overloadBesideSlowNode() {
+	n := e.shuffleFollowers()[0]
+	e.startTraffic()
+	e.runFor(e.lease)
+	n.process.beginSlowLink(e.lease / 3)
+	e.expectDemotion(clustermap.Slow, n)
+	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 6)
+	e.expectThroughout(4*e.lease, "D3: the demotion of a slow node in an overload", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
+	n.process.linkDelay = 0
+}

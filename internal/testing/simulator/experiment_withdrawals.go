@@ -1,0 +1,108 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// This file has the experiments in which acquires fail after the voters have stored their
+// tokens (H21, H22). They run without logs, since a dirty record would not leave its acquirer.
+
+var withdrawalExperiments = []experimentKind{
+	{"failed acquires", 4, 5, (*experiment).failAcquires},
+	{"failed acquire of a node that pauses", 5, 6, (*experiment).failAcquireAndPause},
+}
+
+const (
+	contestedKey      = "contested"
+	sessionGeneration = 5
+)
+
+// beginFailures keeps the acquirers from committing, and from withdrawing their tokens elsewhere.
+func (e *experiment) beginFailures(acquirers []*node) (end func()) {
+	e.network.intercept = func(sent *packet) bool {
+		switch message := sent.message.(type) {
+		case *replication.WriteReply:
+			return slices.Contains(acquirers, e.network.listeners[sent.toAddress])
+		case *ownership.Lookup:
+			return slices.Contains(acquirers, sent.source) && message.Purpose != ownership.PurposeAcquire
+		}
+		return false
+	}
+	return func() { e.network.intercept = nil }
+}
+
+// tryOperation returns the error of o on n, which may wait for two transfers to time out.
+func (e *experiment) tryOperation(n *node, o *operation) error {
+	e.history.recordCall(o)
+	pending := e.history.submit(n.process, o, 2*e.settings.config.Ownership.HandoverTimeout, func() {})
+	e.expectWithin(verificationTimeout, "the end of an operation", func() bool { return pending.isDone })
+	return pending.err
+}
+
+// failAcquire cancels an acquire of n once its token is on its way to the voters, or else after a timeout.
+func (e *experiment) failAcquire(n *node) {
+	p, acquire := n.process, &operation{key: contestedKey, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}
+	e.history.recordCall(acquire)
+	pending := e.history.submit(p, acquire, 2*e.settings.config.Ownership.HandoverTimeout, func() {})
+	e.expectWithin(verificationTimeout, "the arrival of a record", func() bool {
+		_, isOwned := p.step.before.findOwned(contestedKey)
+		return isOwned || pending.isDone
+	})
+	e.runFor(tickInterval)
+	p.runStep(func() { p.core.Cancel(&pending.request) })
+}
+
+func (e *experiment) startContestedSession(holder *node) (token uint64) {
+	e.stop()
+	return e.execute(holder.process, &operation{key: contestedKey, action: actionAcquire, generation: sessionGeneration}).token
+}
+
+// failAcquires expects a handle to outlast any number of failed acquires, and of attempts to continue it meanwhile.
+func (e *experiment) failAcquires() {
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	holder, observer, acquirers := nodes[0], nodes[1], nodes[2:]
+	token := e.startContestedSession(holder)
+	endFailures := e.beginFailures(acquirers)
+	for index := range drawOne(e.random, 1, 2, 3, 11) {
+		e.failAcquire(acquirers[index%len(acquirers)])
+	}
+	// Its generation is stale in any case, so it replaces no handle.
+	late := &operation{key: contestedKey, action: actionAcquire, condition: clientapi.Condition{Token: token}, generation: sessionGeneration - 1}
+	if e.drawChance(0.5) {
+		_ = e.tryOperation(observer, late)
+	}
+	if e.drawChance(0.5) {
+		_ = e.tryOperation(holder, &operation{key: contestedKey, token: token})
+	}
+	endFailures()
+	e.execute(holder.process, &operation{key: contestedKey, action: actionIncrement, token: token})
+}
+
+// failAcquireAndPause expects a refusal during the acquirer's absence to outlast its withdrawal.
+func (e *experiment) failAcquireAndPause() {
+	acquirer := e.shuffleNodes(e.isCoordinator)[0]
+	others := e.shuffleNodes(func(n *node) bool { return n == acquirer })
+	token := e.startContestedSession(others[0])
+	endFailures := e.beginFailures([]*node{acquirer})
+	e.failAcquire(acquirer)
+	e.expellable, e.demotable = []*node{acquirer}, []*node{acquirer}
+	resume, isExpelled := acquirer.process.beginStall(&acquirer.process.paused), e.watchExpulsion(acquirer)
+	e.expectWithin(5*e.lease, "M3: the expulsion of a silent member", isExpelled)
+	endFailures()
+	expectRefusal := func() {
+		err := e.tryOperation(others[1], &operation{key: contestedKey, action: actionAcquire, condition: clientapi.Condition{Token: token}})
+		if !errors.Is(err, clientapi.ErrFenced) {
+			e.fail("H22: the acquire of a replaced token returned %v", err)
+		}
+	}
+	expectRefusal()
+	resume()
+	e.awaitHealth()
+	e.runFor(e.lease)
+	expectRefusal()
+}
