@@ -69,9 +69,9 @@ type node struct {
 
 // process is one run of a node.
 type process struct {
-	command                  *exec.Cmd
-	peerAddress, httpAddress string
-	admin                    *admin.Client
+	command                                 *exec.Cmd
+	peerAddress, clientAddress, httpAddress string
+	admin                                   *admin.Client
 	// connection is nil until the client port accepts.
 	connection atomic.Pointer[connection]
 	isKilled   atomic.Bool
@@ -102,13 +102,12 @@ func (n *node) start() {
 	c, t := n.cluster, n.cluster.t
 	n.waitForExit()
 	c.logEvent("start %s", n)
-	p := &process{peerAddress: pickAddress(t), httpAddress: pickAddress(t), exited: make(chan struct{})}
+	p := &process{peerAddress: pickAddress(t), clientAddress: pickAddress(t), httpAddress: pickAddress(t), exited: make(chan struct{})}
 	if c.options.bypassesProxies {
 		p.peerAddress = n.address
 	}
-	clientAddress := pickAddress(t)
 	arguments := append(n.listIdentityFlags(),
-		"--listen-address", p.peerAddress, "--client-address", clientAddress, "--http-address", p.httpAddress,
+		"--listen-address", p.peerAddress, "--client-address", p.clientAddress, "--http-address", p.httpAddress,
 		"--join", strings.Join(c.listSeeds(), ","), "--timeout", c.options.timeout.String(),
 		"--drain-period", "300ms", "--idle-release", "2s", "--no-password")
 	directory := cmp.Or(n.binaryDirectory, c.options.binaryDirectory)
@@ -134,15 +133,15 @@ func (n *node) start() {
 			t.Errorf("%s exited unexpectedly with %s; see %s", n, p.command.ProcessState, logFile.Name())
 		}
 	})
-	c.goroutines.Go(func() { n.maintainConnection(p, clientAddress) })
+	c.goroutines.Go(func() { n.maintainConnection(p) })
 }
 
-func (n *node) maintainConnection(p *process, address string) {
+func (n *node) maintainConnection(p *process) {
 	for ; p.isRunning(); time.Sleep(pollInterval) {
 		if n.getStatus().Self.Name != n.name {
 			continue
 		}
-		if socket, err := net.Dial("tcp", address); err == nil {
+		if socket, err := net.Dial("tcp", p.clientAddress); err == nil {
 			established := newConnection(socket, n.isEmbedded, n.cluster.options.timeout+time.Second)
 			defer established.Close()
 			p.connection.Store(&established)

@@ -16,6 +16,7 @@ import (
 	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/command/daemon"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/test/faulttest/internal/promises"
 )
 
 func main() {
@@ -43,7 +44,8 @@ func runNode() error {
 	}
 	defer adminServer.Close()
 
-	if err := rpc.Register(&Service{node: node, handles: map[handleID]*roamkv.Handle{}}); err != nil {
+	service := &Service{node: node, handles: map[handleID]*roamkv.Handle{}}
+	if err := errors.Join(rpc.Register(service), promises.RegisterLibrary(node)); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", settings.Server.ClientAddress)

@@ -66,6 +66,12 @@ func (s *Service) SetSyncDelay(delay time.Duration, _ *struct{}) error { //nolin
 	return nil
 }
 
+// SetWallClockOffset is the remote procedure that steps the node's wall clock.
+func (s *Service) SetWallClockOffset(offset time.Duration, _ *struct{}) error { //nolint:unparam // net/rpc requires the result
+	internalnode.From(s.node).SetWallClockOffset(offset)
+	return nil
+}
+
 func classifyError(err error) call.Outcome {
 	switch {
 	case errors.Is(err, roamkv.ErrOutcomeUnknown):
