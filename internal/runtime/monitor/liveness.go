@@ -46,13 +46,15 @@ type livenessRound struct {
 	silentSince map[clustermap.Incarnation]time.Time
 	// hasFailedDisk has the members that a leader would demote for their disks.
 	hasFailedDisk map[clustermap.Incarnation]bool
+	// isDraining has the members that a leader would mark as draining.
+	isDraining map[clustermap.Incarnation]bool
 	// leaseLostAt is zero if the node had a lease, and so asked only the silent members.
 	leaseLostAt time.Time
 }
 
 type livenessReply struct {
-	Incarnation   clustermap.Incarnation
-	HasFailedDisk bool
+	Incarnation               clustermap.Incarnation
+	HasFailedDisk, IsDraining bool
 }
 
 func (r *livenessReply) isFrom(member clustermap.Member) bool {
@@ -124,6 +126,7 @@ func (l *Liveness) runLivenessRound(previous *livenessRound) *livenessRound {
 		return member.Incarnation == self || hadLease && previous.silentSince[member.Incarnation].IsZero()
 	})
 	round.hasFailedDisk = map[clustermap.Incarnation]bool{self: l.source.GetDiskError() != nil}
+	round.isDraining = map[clustermap.Incarnation]bool{}
 	silent := l.findSilentMembers(round, members, hadLease)
 	if !hadLease && !l.source.Core.HasLease() {
 		round.leaseLostAt = leaseLostAt
@@ -141,7 +144,7 @@ func (l *Liveness) runLivenessRound(previous *livenessRound) *livenessRound {
 }
 
 // findSilentMembers returns those of members that are still in the map, and do not
-// confirm both their incarnation and that of this node. It adds the others' failed disks to round.
+// confirm both their incarnation and that of this node. It adds the others' replies to round.
 func (l *Liveness) findSilentMembers(round *livenessRound, members []clustermap.Member, hadLease bool) (silent []clustermap.Incarnation) {
 	self := round.self
 	ctx, cancel := context.WithTimeout(context.Background(), l.getLivenessInterval())
@@ -158,8 +161,8 @@ func (l *Liveness) findSilentMembers(round *livenessRound, members []clustermap.
 	for _, member := range members {
 		if reply := replies[member.Address]; !reply.isFrom(member) {
 			silent = append(silent, member.Incarnation)
-		} else if reply.HasFailedDisk {
-			round.hasFailedDisk[member.Incarnation] = true
+		} else {
+			round.hasFailedDisk[member.Incarnation], round.isDraining[member.Incarnation] = reply.HasFailedDisk, reply.IsDraining
 		}
 	}
 	_ = l.source.WaitUntil(ctx, func() bool { // the timeout is the usual end of a round
@@ -175,7 +178,21 @@ func (l *Liveness) answerLiveness(sender string) any {
 	if current := l.source.Core.Map(); err != nil || current == nil || !current.IsMember(clustermap.Incarnation(incarnation)) {
 		return nil
 	}
-	return livenessReply{l.source.Core.Self(), l.source.GetDiskError() != nil}
+	return livenessReply{l.source.Core.Self(), l.source.GetDiskError() != nil, l.source.Core.IsDraining()}
+}
+
+// LacksSuccessors reports whether the node has no leader, and too few members that answer and are
+// not draining. Its map cannot show that, because only a leader changes it (M9).
+func (l *Liveness) LacksSuccessors() bool {
+	view := l.GetClusterView()
+	if view.LeaseLostAt.IsZero() || l.source.Core.HasLease() {
+		return false
+	}
+	remaining := *view.reachable
+	remaining.Members = slices.DeleteFunc(slices.Clone(remaining.Members), func(member clustermap.Member) bool {
+		return view.round.isDraining[member.Incarnation]
+	})
+	return !placement.CanHandOver(&remaining, l.source.Name)
 }
 
 // HasJustLostLease reports whether the node is a member without a lease, and does

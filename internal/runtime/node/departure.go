@@ -55,7 +55,7 @@ func (c Config) planDrain(ctx context.Context, handleCount int) (delay, period t
 // lacksSuccessors reports whether the node has roles that the remaining members cannot take.
 func (n *Node) lacksSuccessors() bool {
 	self, current := n.core.Self(), n.core.Map()
-	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasRoles(current, self)
+	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasRoles(current, self) || n.monitor.LacksSuccessors()
 }
 
 // Decommission makes a later Drain keep three copies, for a node that will not return.

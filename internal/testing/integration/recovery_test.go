@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -134,6 +135,23 @@ func TestDrainOfLastNodesEndsHandlesAndReportsTooFewNodes(t *testing.T) {
 	}
 	cluster.RestartAll()
 	resumeSessions(t, cluster.Node(0), handles)
+}
+
+// The coordinators stop first, so no map shows that the others are stopping too.
+func TestDrainOfAllNodesEndsWithoutLeader(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 5})
+	cluster.Stop(0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	results := make(chan error)
+	for index := 2; index < cluster.Len(); index++ {
+		go func() { results <- cluster.Node(index).Drain(ctx) }()
+	}
+
+	for range cluster.Len() - 2 {
+		require.ErrorIs(t, <-results, roamkv.ErrTooFewNodes)
+	}
 }
 
 func TestAddedNodeTakesSessionsOver(t *testing.T) {
