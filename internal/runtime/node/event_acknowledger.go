@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// acknowledgementsPerSecond paces all but one batch, so that they delay neither the
-	// rest of a crash's events nor clients. See journal/notices.md.
+	// acknowledgementsPerSecond paces a small backlog, so that it delays neither the
+	// rest of a crash's events nor clients. See journal/event-delivery.md.
 	acknowledgementsPerSecond = 5000
 	// maxRunningAcknowledgements keeps a backlog out of the core, where it would time out.
 	maxRunningAcknowledgements = 256
@@ -23,10 +23,11 @@ const (
 // eventAcknowledger queues the acknowledgements of a node's subscribers, which do not
 // wait for their commits.
 type eventAcknowledger struct {
-	isNotEmpty wakeup.Signal
+	hasWork wakeup.Signal
 
-	mutex   sync.Mutex
-	waiting []eventKey
+	mutex        sync.Mutex
+	waiting      []eventKey
+	runningCount int
 	// meanLatency is a moving average over about maxRunningAcknowledgements.
 	meanLatency time.Duration
 }
@@ -39,13 +40,20 @@ func (a *eventAcknowledger) add(event eventKey) bool {
 		return false
 	}
 	a.waiting = append(a.waiting, event)
-	a.isNotEmpty.Raise()
+	a.hasWork.Raise()
 	return true
 }
 
-func (a *eventAcknowledger) removeFirst() (event eventKey) {
+func (a *eventAcknowledger) countStartable() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return min(len(a.waiting), maxRunningAcknowledgements-a.runningCount)
+}
+
+func (a *eventAcknowledger) startFirst() (event eventKey) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.runningCount++
 	event, a.waiting[0], a.waiting = a.waiting[0], eventKey{}, a.waiting[1:]
 	return event
 }
@@ -56,10 +64,12 @@ func (a *eventAcknowledger) countWaiting() int {
 	return len(a.waiting)
 }
 
-func (a *eventAcknowledger) recordLatency(latency time.Duration) {
+func (a *eventAcknowledger) recordEnd(latency time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.runningCount--
 	a.meanLatency += (latency - a.meanLatency) / maxRunningAcknowledgements
+	a.hasWork.Raise()
 }
 
 // estimateDelay returns for how long a new acknowledgement would wait.
@@ -90,32 +100,34 @@ func (n *Node) StartAcknowledgement(key string, id clientapi.EventID) error {
 }
 
 func (n *Node) runAcknowledgementLoop() {
-	pace, slots := rate.NewLimiter(acknowledgementsPerSecond, MaxEventsPerReceive), make(chan struct{}, maxRunningAcknowledgements)
+	pace := rate.NewLimiter(acknowledgementsPerSecond, MaxEventsPerReceive)
 	for {
-		var freeSlot chan<- struct{}
-		if n.acknowledger.countWaiting() > 0 {
-			freeSlot = slots
-		}
 		select {
-		case freeSlot <- struct{}{}:
-			// Those of one tick go together, and so share packets and syncs.
-			time.Sleep(pace.Reserve().Delay().Truncate(tickInterval))
-			n.submitAcknowledgement(n.acknowledger.removeFirst(), func() { <-slots })
-		case <-n.acknowledger.isNotEmpty:
+		case <-n.acknowledger.hasWork:
 		case <-n.closed:
 			return
+		}
+		// One flush for all, so that they share packets and syncs.
+		isPaced := n.submitAcknowledgements(pace)
+		if n.flushSoon(); isPaced {
+			time.Sleep(tickInterval)
+			n.acknowledger.hasWork.Raise()
 		}
 	}
 }
 
-func (n *Node) submitAcknowledgement(event eventKey, done func()) {
-	startedAt := time.Now()
-	request := &ownership.Request{Key: event.key, Acknowledged: event.id, Unordered: true, Done: func(*ownership.Request) {
-		n.acknowledger.recordLatency(time.Since(startedAt))
-		n.events.forgetEvent(event)
-		done()
-	}}
-	if n.postCommand(command{request: request}) {
-		n.flushSoon()
+// submitAcknowledgements fills the free slots, unless pace stops it. A backlog that
+// would soon hold back the subscribers is not paced.
+func (n *Node) submitAcknowledgements(pace *rate.Limiter) (isPaced bool) {
+	for range n.acknowledger.countStartable() {
+		if n.acknowledger.estimateDelay() < n.events.maxWait*4/5 && !pace.Allow() {
+			return true
+		}
+		event, startedAt := n.acknowledger.startFirst(), time.Now()
+		n.Submit(&ownership.Request{Key: event.key, Acknowledged: event.id, Unordered: true, Done: func(*ownership.Request) {
+			n.events.forgetEvent(event)
+			n.acknowledger.recordEnd(time.Since(startedAt))
+		}})
 	}
+	return false
 }
