@@ -104,6 +104,41 @@ func (m *Map) CanMergeCopies(holders []LogHolder) bool {
 		(!m.Settings.MemoryDurability || slices.ContainsFunc(holders, func(holder LogHolder) bool { return holder.Zone != holders[0].Zone }))
 }
 
+// ListAwaitedHolders returns the holders for lack of which log has no tail, or would have
+// none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
+// so it may name some that a restarted holder does not need.
+func (m *Map) ListAwaitedHolders(log *Log, isStopping map[string]bool) (awaited []LogHolder) {
+	var mergeable []LogHolder
+	hasCurrentDisk := false
+	for _, holder := range log.Holders {
+		member := m.FindMemberByName(holder.Name)
+		isRunning := member != nil && !isStopping[holder.Name]
+		if isRunning && member.GetProcess() == holder.Process {
+			return nil
+		}
+		if isRunning || holder.DiskLost {
+			mergeable = append(mergeable, holder)
+		}
+		if isRunning && member.Incarnation != holder.EmptyIncarnation {
+			hasCurrentDisk = true
+		} else if !holder.DiskLost {
+			awaited = append(awaited, holder)
+		}
+	}
+	if hasCurrentDisk && m.CanMergeCopies(mergeable) {
+		return nil
+	}
+	return awaited
+}
+
+// CountBlockedLogs returns the number of sealed logs that wait for a holder.
+func (m *Map) CountBlockedLogs() (blockedCount int) {
+	for _, log := range m.ListSealedLogs() {
+		blockedCount += min(len(m.ListAwaitedHolders(log, nil)), 1)
+	}
+	return blockedCount
+}
+
 // FindLog returns the log with the given id, or nil.
 func (m *Map) FindLog(id LogID) *Log {
 	if index := m.searchLogs(id); index < len(m.Logs) && m.Logs[index].ID == id {

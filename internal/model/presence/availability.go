@@ -41,7 +41,9 @@ func (a *availability) installMap(next *clustermap.Map) {
 	for id := range a.interrupted {
 		interrupted[id] = false
 	}
-	acceptsAcquires := slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
+	// A log without a tail delays grants in nearly every partition (L10).
+	acceptsAcquires := next.CountBlockedLogs() == 0 &&
+		slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
 	for id, partition := range next.Partitions {
 		if !acceptsAcquires || !canCommit(next, partition) {
 			interrupted[clustermap.PartitionID(id)] = true

@@ -69,7 +69,7 @@ func (f *failureModel) assess(isFailed map[string]bool, followsFullOutage bool) 
 			}
 		}
 		for _, log := range f.logsByHolder[name] {
-			blocksLog = blocksLog || len(listAwaitedHolders(running, log, isFailed)) > 0
+			blocksLog = blocksLog || len(running.ListAwaitedHolders(log, isFailed)) > 0
 		}
 	}
 	return partitionCount, blocksLog

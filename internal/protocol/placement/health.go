@@ -52,7 +52,7 @@ func Diagnose(m *clustermap.Map) Health {
 		}
 	}
 	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
-	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), countBlockedLogs(m)
+	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
 	hasDrainingVoter := false
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0

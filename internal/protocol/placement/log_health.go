@@ -7,48 +7,13 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// listAwaitedHolders returns the holders for lack of which log has no tail, or would have
-// none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
-// so it may name some that a restarted holder does not need.
-func listAwaitedHolders(m *clustermap.Map, log *clustermap.Log, isStopping map[string]bool) (awaited []clustermap.LogHolder) {
-	var mergeable []clustermap.LogHolder
-	hasCurrentDisk := false
-	for _, holder := range log.Holders {
-		member := m.FindMemberByName(holder.Name)
-		isRunning := member != nil && !isStopping[holder.Name]
-		if isRunning && member.GetProcess() == holder.Process {
-			return nil
-		}
-		if isRunning || holder.DiskLost {
-			mergeable = append(mergeable, holder)
-		}
-		if isRunning && member.Incarnation != holder.EmptyIncarnation {
-			hasCurrentDisk = true
-		} else if !holder.DiskLost {
-			awaited = append(awaited, holder)
-		}
-	}
-	if hasCurrentDisk && m.CanMergeCopies(mergeable) {
-		return nil
-	}
-	return awaited
-}
-
-// visitAwaitedHolders calls visit for each holder that a sealed log waits for, and returns
-// the number of such logs.
-func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.LogHolder)) (blockedCount int) {
+// visitAwaitedHolders calls visit for each holder that a sealed log waits for.
+func visitAwaitedHolders(m *clustermap.Map, visit func(clustermap.LogHolder)) {
 	for _, log := range m.ListSealedLogs() {
-		awaited := listAwaitedHolders(m, log, nil)
-		for _, holder := range awaited {
+		for _, holder := range m.ListAwaitedHolders(log, nil) {
 			visit(holder)
 		}
-		blockedCount += min(len(awaited), 1)
 	}
-	return blockedCount
-}
-
-func countBlockedLogs(m *clustermap.Map) int {
-	return visitAwaitedHolders(m, func(clustermap.LogHolder) {})
 }
 
 // blocksLogRecovery reports whether a sealed log waits because the named member's disk is empty or old.
@@ -82,7 +47,7 @@ func checkLogsSurvive(m *clustermap.Map, isStopping map[string]bool) error {
 			continue
 		}
 		var needed []string
-		for _, holder := range listAwaitedHolders(m, log, isStopping) {
+		for _, holder := range m.ListAwaitedHolders(log, isStopping) {
 			if isStopping[holder.Name] {
 				needed = append(needed, holder.Name)
 			}

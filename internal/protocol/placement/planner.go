@@ -249,7 +249,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	if p.layout.update(draft, input) {
 		p.rebalanceAt = min(p.rebalanceAt, now+p.config.RebalanceDelay)
 	}
-	if now >= p.rebalanceAt && countBlockedLogs(draft) > 0 {
+	if now >= p.rebalanceAt && draft.CountBlockedLogs() > 0 {
 		// A new home grants nothing while any log has no tail (L10).
 		p.rebalanceAt = now + p.config.RebalanceDelay
 	}

@@ -104,7 +104,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 the status takes a process for its replacement", "simulator.TestRaceReplacedProcessRejoins",
-		replaceText("protocol/placement/log_health.go", "== holder.Process", "<= holder.Incarnation"),
+		replaceText("model/clustermap/log.go", "== holder.Process", "<= holder.Incarnation"),
 	},
 	{
 		"L8 a process that kept running needs a merge", "simulator.TestPausedHolderRecoversLogAlone",

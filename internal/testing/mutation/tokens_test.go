@@ -1,6 +1,6 @@
 package mutation
 
-// tokenMutations remove rules H14 to H16, H21, H22 and N6.
+// tokenMutations remove rules H14 to H16, H21 to H23 and N6, and that of M9 for a planned outage.
 var tokenMutations = []mutation{
 	{
 		"H14 a token is attached to an incarnation", "ownership.TestTokenOfRejoinedProcessStaysAttached",
@@ -121,6 +121,14 @@ var tokenMutations = []mutation{
 	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",
 		forceFalse("model/presence/availability.go", "!canCommit(next, partition)"),
+	},
+	{
+		"M9 a drain of all nodes waits for a leader", "integration.TestDrainOfAllNodesEndsWithoutLeader",
+		forceFalse("runtime/monitor/liveness.go", "view.round.isDraining[member.Incarnation]"),
+	},
+	{
+		"N6 a blocked owner log uses up the grace period", "simulator.TestGracePeriodsOutlastBlockedLog",
+		forceTrue("model/presence/availability.go", "next.CountBlockedLogs() == 0"),
 	},
 	{
 		"N6 the restart of one node is an outage", "simulator.TestGracePeriodsEndOnTimeDuringRoll",

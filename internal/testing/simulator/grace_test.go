@@ -85,6 +85,22 @@ func TestGracePeriodsOutlastOutages(t *testing.T) {
 	}
 }
 
+// All partitions have their voters, but no client can acquire the record (L10).
+func TestGracePeriodsOutlastBlockedLog(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		period := s.settings.config.Ownership.GracePeriod
+		lost := s.loseHolder(s.owner, s.key, false)
+		s.runFor(s.lease)
+		s.cutPower(s.holders...)
+		s.runFor(period * 3 / 4)
+		require.Positive(t, s.countBlockedLogs())
+		startedAt := s.now
+		s.startNodes()
+
+		require.Greater(t, s.awaitLoss(lost), startedAt+period)
+	})
+}
+
 // Neither an election nor the restart of a node is an outage.
 func TestGracePeriodsEndOnTimeDuringRoll(t *testing.T) {
 	for name, isCrashed := range map[string]bool{"detach": false, "crash": true} {
