@@ -44,7 +44,7 @@ type Header struct {
 //
 //	 62  61  60                  32 31                    0
 //	+---+---+----------------------+-----------------------+
-//	| 0 | 0 | limit, milliseconds  | process id            |
+//	| 0 | P | limit, milliseconds  | process id            |
 //	+---+---+----------------------+-----------------------+
 //	| 1 | 0 | deadline, Unix milliseconds                  |
 //	+---+---+----------------------------------------------+
@@ -52,6 +52,8 @@ type Header struct {
 //	+---+---+----------------------------------------------+
 const (
 	holderDeadlineBit = 1 << 62
+	// HolderPreloadBit, P above, asks for an owner shortly before the limit (N5).
+	HolderPreloadBit = 1 << 61
 	holderLimitShift  = 32
 	// maxHolderLimit is six days. A lower limit only detaches a token sooner.
 	maxHolderLimit = 1<<29 - 1
@@ -68,8 +70,11 @@ func DecodeHolderLimit(holder uint64) int64 {
 	if holder&holderDeadlineBit != 0 {
 		return 0
 	}
-	return int64(holder >> holderLimitShift)
+	return int64(holder >> holderLimitShift & maxHolderLimit)
 }
+
+// NeedsPreload reports whether holder has a process id and HolderPreloadBit.
+func NeedsPreload(holder uint64) bool { return holder&eventOwnerBits == HolderPreloadBit }
 
 // EncodeHolderDeadline returns the Holder of a record whose next write is due at
 // deadline, a Unix time in milliseconds.
@@ -86,8 +91,8 @@ func DecodeHolder(holder uint64) (process uint64, deadline int64) {
 	return 0, int64(holder &^ holderDeadlineBit)
 }
 
-// eventOwnerBits are set in no other Holder.
-const eventOwnerBits = holderDeadlineBit | holderDeadlineBit>>1
+// eventOwnerBits are set together in no other Holder.
+const eventOwnerBits = holderDeadlineBit | HolderPreloadBit
 
 // EncodeEventOwner returns the Holder of a record whose next write is due when
 // incarnation, which delivers its events, is no longer a member (N11).

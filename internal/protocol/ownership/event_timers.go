@@ -72,8 +72,8 @@ func (s *state) getNextEventTime() int64 {
 	return next
 }
 
-// resetEventTimer leaves a distant event to the voters, since the record will have
-// left memory by then. A record with events stays, so its timer advances in steps. That bounds the queue.
+// resetEventTimer leaves a distant event to the voters, so that the record can
+// leave memory. A record with events stays, so its timer advances in steps. That bounds the queue.
 func (l *Layer) resetEventTimer(p *pipeline) {
 	timers, key, dueAt := &l.eventTimers, p.entry.key, p.latest.getNextEventTime()
 	if detachAt := l.getDetachTime(p); detachAt < presence.Never && l.host.HasLease(l.now) {
@@ -92,6 +92,16 @@ func (l *Layer) resetEventTimer(p *pipeline) {
 		heap.Push(&timers.queue, eventTimer{key, dueAt})
 	}
 }
+
+// finishPreload tells the voters that this owner has a timer for the limit of the attached token (N5).
+func (l *Layer) finishPreload(p *pipeline) {
+	if versioned.NeedsPreload(p.latest.holder) && l.getDetachTime(p) < presence.Never && l.eventTimers.hasTimer(p.entry.key) {
+		p.latest.holder &^= versioned.HolderPreloadBit
+		p.markChanged()
+	}
+}
+
+func (t *eventTimers) hasTimer(key string) bool { return t.dueAt[key] != 0 }
 
 // fireEventTimers uses only the commit slots for which nothing else waits.
 func (l *Layer) fireEventTimers() {

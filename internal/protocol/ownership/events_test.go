@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 // eventRetryInterval includes the wait for a better subscriber (N12).
@@ -92,6 +93,23 @@ func TestReleaseAndTakeoverCauseNoEvent(t *testing.T) {
 	c.hint(nodeB)
 
 	require.Empty(t, c.takeDelivered())
+}
+
+func TestPreloadedRecordNeedsNoFurtherHint(t *testing.T) {
+	const lead = 3 * time.Second
+	c := newEventCluster(t)
+	c.nodes[nodeB].config.IdleTimeout = lead / 10
+	c.expel(nodeA)
+	c.runFor(gracePeriod - lead)
+	require.True(t, versioned.NeedsPreload(c.stored[testKey].Holder))
+
+	c.hint(nodeB)
+	require.False(t, versioned.NeedsPreload(c.stored[testKey].Holder))
+
+	c.runFor(lead - timerMargin)
+	require.Empty(t, c.takeDelivered())
+	c.runFor(2 * timerMargin)
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
 }
 
 func TestRaceEventMissesQuorumBeforeResume(t *testing.T) {

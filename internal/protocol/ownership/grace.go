@@ -25,7 +25,11 @@ func (l *Layer) encodeAttachment(s *state, process clustermap.Incarnation) uint6
 	if idleTimeout := s.record.IdleTimeout(); idleTimeout != 0 && idleTimeout < limit {
 		limit = min(limit, l.config.IdleDelay.Milliseconds()+idleTimeout)
 	}
-	return versioned.EncodeHolderProcess(uint64(process), max(limit, 1))
+	holder := versioned.EncodeHolderProcess(uint64(process), max(limit, 1))
+	if options := s.getToken().Options; options.ReportsLoss || options.ReportsExpiry {
+		holder |= versioned.HolderPreloadBit
+	}
+	return holder
 }
 
 // decodeAttachment returns the process to which a token is attached, or 0, and the token's limit.
@@ -89,6 +93,7 @@ func (l *Layer) expireToken(p *pipeline) {
 	}
 	if isAttached(p.latest.holder) {
 		l.resetEventTimer(p)
+		l.finishPreload(p)
 	}
 	if p.latest.getToken().GraceDeadline == 0 || p.latest.getEndTime() > l.now.UnixMilli() {
 		return

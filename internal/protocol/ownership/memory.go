@@ -122,10 +122,11 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 			return false
 		}
 	}
-	if e.hasEvents && minIdleTime > 0 {
-		return false // It would only be loaded again (N11).
+	if time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond < minIdleTime || !e.canRelease() {
+		return false
 	}
-	return time.Duration(l.getSweepTime()-e.sweptAt)*time.Millisecond >= minIdleTime && e.canRelease()
+	// A record with events or a timer would only be loaded again (N5, N11).
+	return minIdleTime == 0 || !e.hasEvents && !l.eventTimers.hasTimer(e.key)
 }
 
 // dropExpiredResults writes an idle record whose stored results have all expired (O13, O14).

@@ -21,6 +21,9 @@ const (
 	// crashFallbackRounds replaces it in a partition with tokens of an absent process. A crashed owner
 	// has not sent its last writes to their third voters (R3).
 	crashFallbackRounds = 1
+	// preloadRounds before the limit, a record that may cause an event gets an owner (N5).
+	// That leaves a round each for the first voter's hints, the others' hints, and their loads.
+	preloadRounds = 3
 )
 
 // expirySweep finds the records that may have expired while no node owns them.
@@ -51,14 +54,17 @@ func (v *Voter) getCheckTime(partition clustermap.PartitionID, header versioned.
 	return checkAt
 }
 
-// getDetachTime returns when an absence reaches the limit in holder (H16), or at least presence.Never.
+// getDetachTime returns when an absence needs a hint for the limit in holder (H16), or at least presence.Never.
 func (v *Voter) getDetachTime(partition clustermap.PartitionID, holder uint64) int64 {
 	process, _ := versioned.DecodeHolder(holder)
 	if process == 0 || v.expiry.timeline == nil {
 		return presence.Never
 	}
-	limit := max(versioned.DecodeHolderLimit(holder), v.convertRounds(departureDelayRounds))
-	return v.expiry.timeline.GetAbsentSince(clustermap.Incarnation(process), partition) + limit
+	limit := versioned.DecodeHolderLimit(holder)
+	if versioned.NeedsPreload(holder) {
+		limit -= v.convertRounds(preloadRounds)
+	}
+	return v.expiry.timeline.GetAbsentSince(clustermap.Incarnation(process), partition) + max(limit, v.convertRounds(departureDelayRounds))
 }
 
 // convertRounds returns the milliseconds of roundCount rounds.

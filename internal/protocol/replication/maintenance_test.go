@@ -131,19 +131,21 @@ func (c *testCluster) startAbsence(name string) {
 
 func TestVoterHintsWhenAbsenceReachesLimit(t *testing.T) {
 	const limit = 20 * time.Second
-	c := newCluster(t, DefaultConfig())
-	held, interval := makeTombstone(1, 1), c.config.ExpiryInterval
-	held.Holder = versioned.EncodeHolderProcess(uint64(c.getNode("p").member.Incarnation), limit.Milliseconds())
-	c.write("abc", "held", held)
-	c.startAbsence("p")
+	for preloadBit, leadRounds := range map[uint64]time.Duration{0: 0, versioned.HolderPreloadBit: preloadRounds} {
+		c := newCluster(t, DefaultConfig())
+		held, interval := makeTombstone(1, 1), c.config.ExpiryInterval
+		held.Holder = versioned.EncodeHolderProcess(uint64(c.getNode("p").member.Incarnation), limit.Milliseconds()) | preloadBit
+		c.write("abc", "held", held)
+		c.startAbsence("p")
 
-	c.runFor(limit-interval/2, allPackets)
-	require.Empty(t, c.getNode("a").hints)
-	c.runFor(interval, allPackets)
-	require.Equal(t, []string{"held"}, c.getNode("a").hints)
-	require.Empty(t, c.getNode("b").hints)
-	c.runFor(crashFallbackRounds*interval, allPackets)
-	require.Equal(t, []string{"held"}, c.getNode("b").hints)
+		c.runFor(limit-leadRounds*interval-interval/2, allPackets)
+		require.Empty(t, c.getNode("a").hints)
+		c.runFor(interval, allPackets)
+		require.Equal(t, []string{"held"}, c.getNode("a").hints)
+		require.Empty(t, c.getNode("b").hints)
+		c.runFor(crashFallbackRounds*interval, allPackets)
+		require.Equal(t, []string{"held"}, c.getNode("b").hints)
+	}
 }
 
 func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {

@@ -43,6 +43,18 @@ var noticeMutations = []mutation{
 		forceFalse("protocol/ownership/event_routing.go", "r.now.Monotonic >= r.queriedAt+r.config.EventRetryInterval"),
 	},
 	{
+		"N5 voters hint only at the limit", "replication.TestVoterHintsWhenAbsenceReachesLimit",
+		forceFalse("protocol/replication/expiry.go", "versioned.NeedsPreload(holder)"),
+	},
+	{
+		"N5 voters keep hinting at a preloaded record", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
+		skipStatement("protocol/ownership/grace.go", "l.finishPreload(p)"),
+	},
+	{
+		"N5 a record is released before its timer", "ownership.TestPreloadedRecordNeedsNoFurtherHint",
+		forceFalse("protocol/ownership/memory.go", "l.eventTimers.hasTimer(e.key)"),
+	},
+	{
 		"N5 the owner has no timer for the grace deadline", "ownership.TestGracePeriodCountsFromAbsence",
 		skipStatement("protocol/ownership/event_timers.go", "includeDeadline(token.GraceDeadline)"),
 	},
