@@ -75,6 +75,19 @@ func (r *tokenReporter) reportToken(p *pipeline) {
 	}
 }
 
+// reportCommit is reportToken after a commit. If that has restored the token of another
+// process (H21), it tells that one too.
+func (r *tokenReporter) reportCommit(p *pipeline, previousHolder uint64) {
+	process, _ := decodeAttachment(p.entry.holder)
+	previous, _ := decodeAttachment(previousHolder)
+	isRestored := p.entry.handle == nil && process != previous && process != p.unreportedProcess
+	r.reportToken(p)
+	if isRestored {
+		p.unreportedProcess = process
+		r.reportToken(p)
+	}
+}
+
 // sendReport returns false if process is absent.
 func (r *tokenReporter) sendReport(e *entry, process clustermap.Incarnation) bool {
 	if e.isAttachedTo(process) {

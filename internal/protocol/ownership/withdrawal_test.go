@@ -98,6 +98,20 @@ func TestFailedAcquireWhoseChangesCommittedFencesAndCanBeRetried(t *testing.T) {
 	require.Empty(t, c.takeDelivered())
 }
 
+func TestRestoredTokenIsReportedToItsProcess(t *testing.T) {
+	c := newEventCluster(t)
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	c.execute(nodeC, record.Increment(1))
+	require.Equal(t, 1, c.nodes[nodeA].process.CountUnverified())
+
+	c.rejoin(nodeB)
+	c.runFor(time.Second)
+
+	require.Zero(t, c.nodes[nodeA].process.CountUnverified(), "only its resume notifies the handle of the write")
+	require.False(t, isLost(c.handle))
+}
+
 func TestRaceConditionMeetsProvisionalTokenOfPresentProcess(t *testing.T) {
 	c := newEventCluster(t)
 	c.handle = c.startSession(time.Hour)

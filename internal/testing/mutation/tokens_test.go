@@ -71,6 +71,10 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp/handles.go", "c.socket.isDisconnected()"),
 	},
 	{
+		"H21 a restored token is not reported", "ownership.TestRestoredTokenIsReportedToItsProcess",
+		forceFalse("protocol/ownership/token_report.go", "process != previous"),
+	},
+	{
 		"H21 a provisional token is reported", "ownership.TestFailedAcquireLeavesHandleAndCausesNoEvent",
 		skipStatement("protocol/ownership/token_report.go", "token = tokenState{}"),
 	},
