@@ -30,8 +30,25 @@ Adding every scanned value to the simulator's history, as a read that never retu
 `go test -run none -bench 'NodeSize/records=25000$/Scan' -benchtime 3x` scans 75,000 records of 1 KiB just after writing them. With four processors of a busy machine, alternating,
 d015576 took 823, 693 and 786 ms, and a build with this and unrelated changes 812, 906 and 829 ms.
 
-## Remaining gap
+## Loads that the voters forget
 
-A voter remembers a load in memory, until the write-back arrives. That does not cover a load whose write-back stays on a minority while a reconfiguration copies an uncommitted version
-that the load missed to a new voter. It takes two owners in succession that each fail in mid-write, and a scan that precedes every other use of the key and misses the voter that answered the load.
-A voter also forgets the load of an absent key after 8,192 later ones. Closing both needs a durable promise for each load, which would add a sync to every takeover after a crash.
+The first version had two gaps, because a voter remembers a load only in memory.
+
+1. A load misses an uncommitted version, and a reconfiguration then copies that version to voters that never saw the load. A scan returns it, and the write-back undoes it.
+2. A voter forgot the load of an absent key after 8,192 later ones.
+
+| Option | Outcome |
+|---|---|
+| A durable promise for each load, as in Paxos | Rejected: it adds a sync to every takeover after a crash |
+| Voters refuse a write-back whose load has missed their copy | Rejected: a write-back in an owner log commits without its voters |
+| Loads count only under their configuration number, and the owner repeats one whose number has changed (R18) | Chosen for the first gap. It costs one round trip, only for a write-back that is in flight during a change |
+| A scan needs the reply of every voter, or doubts the whole page | Chosen with it: the third voter may be the only one that holds the write-back |
+| Wait for that voter for half of the timeout | Rejected: one hung disk read stalled every page, which `TestHungReadBlocksNothingElse` noticed |
+| One sequence for each partition stands for all evicted loads | Chosen for the second gap |
+
+A barrier without logs used to ask a quorum of the voters of partition 0 whether logs had begun, and ignored that partition's next voters. The page's own replies now bring that news, so the special case is gone.
+
+## Format 3
+
+With 15 times as many scans, one simulator seed in 14,000 returned a version that was on two former voters and on one of the next. The cluster had format 3, whose replies cannot name unsettled copies.
+Limiting the promise to format 4 was rejected, because an operator is likely to take a backup during an upgrade. Until the format rises, a scan reads every key through its owner.

@@ -16,11 +16,16 @@ import (
 
 // pageScan reads one page from the voters, and then its doubtful keys from their owners (R16).
 type pageScan struct {
-	core    *Core
-	options replication.ScanOptions
+	core      *Core
+	partition clustermap.PartitionID
+	afterKey  string
+	options   replication.ScanOptions
 	// deadline is monotonic.
 	deadline time.Duration
 	done     func(replication.ScanPage, error)
+
+	// barrierMap is that of the last barrier before the voters were asked, or nil.
+	barrierMap *clustermap.Map
 
 	page replication.ScanPage
 	// pendingCount counts the owners' reads in progress, and err is their first failure.
@@ -37,12 +42,42 @@ func (c *Core) Scan(partition clustermap.PartitionID, afterKey string, options r
 		done(replication.ScanPage{}, c.owner.getWaitError())
 		return
 	}
-	timeout = min(timeout, clientapi.MaxDuration)
-	scan := &pageScan{core: c, options: options, deadline: c.host.Now().Monotonic + timeout, done: done}
-	c.owner.client.Scan(partition, afterKey, options, timeout, scan.handleVoterPage)
+	deadline := c.host.Now().Monotonic + min(timeout, clientapi.MaxDuration)
+	scan := &pageScan{core: c, partition: partition, afterKey: afterKey, options: options, deadline: deadline, done: done}
+	scan.readFromVoters()
+}
+
+// getTimeout never returns 0, which would select a default.
+func (s *pageScan) getTimeout() time.Duration {
+	return max(s.deadline-s.core.host.Now().Monotonic, time.Nanosecond)
+}
+
+func (s *pageScan) readFromVoters() {
+	s.barrierMap = s.core.owner.logs.scanBarrier.GetPassedMap()
+	s.core.owner.client.Scan(s.partition, s.afterKey, s.options, s.getTimeout(), s.handleVoterPage)
+}
+
+// needsBarrier reports whether logs may have writes that began before the scan, or
+// write-backs of loads that the voters have forgotten (L13).
+func (s *pageScan) needsBarrier() bool {
+	current, passed := s.core.owner.view.clusterMap, s.barrierMap
+	return current.MayHaveLogs() && (passed == nil || passed.Settings.LogEpoch != current.Settings.LogEpoch ||
+		passed.Partitions[s.partition].ConfigNumber != current.Partitions[s.partition].ConfigNumber)
+}
+
+func (s *pageScan) handleBarrier(err error) {
+	if err != nil {
+		s.done(replication.ScanPage{}, err)
+		return
+	}
+	s.readFromVoters()
 }
 
 func (s *pageScan) handleVoterPage(page replication.ScanPage, err error) {
+	if err == nil && s.needsBarrier() {
+		s.core.owner.logs.scanBarrier.Await(s.getTimeout(), s.handleBarrier)
+		return
+	}
 	now, doubtful := s.core.host.Now(), page.Doubtful
 	page.Doubtful = nil
 	page.Entries = slices.DeleteFunc(page.Entries, func(entry replication.Entry) bool {
@@ -58,8 +93,7 @@ func (s *pageScan) handleVoterPage(page replication.ScanPage, err error) {
 	}
 	s.page, s.pendingCount = page, len(doubtful)
 	for _, entry := range doubtful {
-		// A Timeout of 0 would select the default.
-		s.readFromOwner(entry.Key, entry.Copy.Version, max(s.deadline-now.Monotonic, time.Nanosecond))
+		s.readFromOwner(entry.Key, entry.Copy.Version)
 	}
 }
 
@@ -70,12 +104,12 @@ func mayHaveExpired(deadline int64, now clock.Instant) bool {
 
 // readFromOwner adds the record of key to the page. If it has no owner, this node loads
 // it, commits it (R4) and releases it at the next tick.
-func (s *pageScan) readFromOwner(key string, scanned versioned.Version, timeout time.Duration) {
+func (s *pageScan) readFromOwner(key string, scanned versioned.Version) {
 	operation := record.GetType()
 	if s.options.WithValues {
 		operation = record.Read()
 	}
-	request := &ownership.Request{Key: key, Operations: []record.Operation{operation}, KeepsOwner: true, Unordered: true, Timeout: timeout}
+	request := &ownership.Request{Key: key, Operations: []record.Operation{operation}, KeepsOwner: true, Unordered: true, Timeout: s.getTimeout()}
 	request.Done = func(*ownership.Request) {
 		if owner := &s.core.owner; request.AttemptCount > 0 {
 			owner.scannedKeys = append(owner.scannedKeys, key)

@@ -34,6 +34,9 @@ type Barrier struct {
 	roundID              uint64
 	replies              map[clustermap.Incarnation]BarrierReply
 	polls                backoff
+	// roundMap is the map at the start of the round in progress, and passedMap that of
+	// the last round that was complete, or nil.
+	roundMap, passedMap *clustermap.Map
 }
 
 type barrierWaiter struct {
@@ -48,9 +51,16 @@ func NewBarrier(config Config, goal BarrierGoal, clusterMap *clustermap.Map, hos
 
 // Await calls done exactly once. done must not call the Barrier.
 func (b *Barrier) Await(timeout time.Duration, done func(error)) {
+	if !b.clusterMap.MayHaveLogs() {
+		done(nil)
+		return
+	}
 	b.nextWaiters = append(b.nextWaiters, barrierWaiter{b.host.Now().Monotonic + timeout, done})
 	b.advance()
 }
+
+// GetPassedMap returns the map under which the last complete round began, or nil.
+func (b *Barrier) GetPassedMap() *clustermap.Map { return b.passedMap }
 
 // InstallMap adopts a newer map, which may lack what the round waits for.
 func (b *Barrier) InstallMap(clusterMap *clustermap.Map) {
@@ -91,6 +101,7 @@ func (b *Barrier) failWaiters(matches func(barrierWaiter) bool) {
 
 func (b *Barrier) advance() {
 	if len(b.waiters) > 0 && b.isComplete() {
+		b.passedMap = b.roundMap
 		for _, waiter := range b.waiters {
 			waiter.done(nil)
 		}
@@ -98,7 +109,7 @@ func (b *Barrier) advance() {
 	}
 	if len(b.waiters) == 0 && len(b.nextWaiters) > 0 {
 		b.waiters, b.nextWaiters, b.roundID = b.nextWaiters, nil, b.roundID+1
-		b.replies, b.polls = map[clustermap.Incarnation]BarrierReply{}, backoff{}
+		b.replies, b.polls, b.roundMap = map[clustermap.Incarnation]BarrierReply{}, backoff{}, b.clusterMap
 		if b.goal == Truncated {
 			b.polls.interval = b.config.MaxTimeout
 		}
@@ -108,35 +119,16 @@ func (b *Barrier) advance() {
 	}
 	for index := range b.clusterMap.Members {
 		member := b.clusterMap.Members[index].Incarnation
-		if reply := b.replies[member]; !reply.IsReached && (b.clusterMap.MayHaveLogs() || b.isWitness(member)) {
+		if reply := b.replies[member]; !reply.IsReached {
 			b.host.Send(member, wire.DataLane, &BarrierRequest{ID: b.roundID, Goal: b.goal, End: reply.End})
 		}
 	}
 }
 
-// getWitnesses returns a configuration of which any write quorum would know if the cluster
-// had begun to use logs. Its replies would then bring a newer map (M1).
-func (b *Barrier) getWitnesses() *clustermap.Partition { return b.clusterMap.Partitions[0] }
-
-func (b *Barrier) isWitness(member clustermap.Incarnation) bool {
-	return clustermap.HasReplica(b.getWitnesses().Voters, member) || clustermap.HasReplica(b.getWitnesses().Next, member)
-}
-
-func (b *Barrier) hasMajority(replicas []clustermap.Replica) bool {
-	missingCount := clustermap.WriteQuorumSize(len(replicas))
-	for _, replica := range replicas {
-		if b.replies[replica.Incarnation].IsReached {
-			missingCount--
-		}
-	}
-	return missingCount <= 0
-}
-
 func (b *Barrier) isComplete() bool {
 	current := b.clusterMap
 	if !current.MayHaveLogs() {
-		witnesses := b.getWitnesses()
-		return b.hasMajority(witnesses.Voters) && (len(witnesses.Next) == 0 || b.hasMajority(witnesses.Next))
+		return true
 	}
 	for index := range current.Members {
 		if !b.replies[current.Members[index].Incarnation].IsReached {

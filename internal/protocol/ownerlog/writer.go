@@ -90,7 +90,7 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
 		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
-	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes:
+	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && w.client.ReleaseLoad(key):
 		if record == nil {
 			record = newDirtyRecord(key, base)
 			w.records[key] = record

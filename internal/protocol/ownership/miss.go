@@ -40,6 +40,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 	}
 	p.queued = nil
 	p.slot.Complete(l.now.Monotonic)
+	l.replicator.Cancel(p.entry.key) // It awaits a write-back (R18).
 	l.sendDisowns(l.releaseEntry(p.entry))
 	l.admitWaitingWork()
 	return true

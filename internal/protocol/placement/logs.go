@@ -74,14 +74,16 @@ func (p *LogPlanner) needsLogs(m *clustermap.Map) bool {
 }
 
 // isAnnounced reports whether every member and every voter knows that the cluster may have
-// logs. A barrier that finds none in its map can then trust a quorum of voters (L13).
+// logs. A scan whose map has none can then trust its voters' replies (L13).
 func (p *LogPlanner) isAnnounced(draft *clustermap.Map) bool {
 	isUninformed := func(incarnation clustermap.Incarnation) bool {
 		return p.reports[incarnation] == nil || p.reports[incarnation].LogEpoch != draft.Settings.LogEpoch
 	}
 	return len(draft.Logs) > 0 ||
 		!slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return isUninformed(member.Incarnation) }) &&
-			!slices.ContainsFunc(draft.Partitions[0].Voters, func(voter clustermap.Replica) bool { return isUninformed(voter.Incarnation) })
+			!slices.ContainsFunc(draft.Partitions, func(partition *clustermap.Partition) bool {
+				return slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool { return isUninformed(voter.Incarnation) })
+			})
 }
 
 func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lostDisks []string) {

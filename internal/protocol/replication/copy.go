@@ -259,10 +259,11 @@ func (v *Voter) handleFetchReply(reply *FetchReply) {
 		// Both the source and this node may have accepted writes since the comparison.
 		fetched.Version = entry.Copy.Version
 		if v.needsCopy(task, fetched) {
+			_, found := v.store.GetHeader(uint32(task.partition), entry.Key)
 			v.store.Put(uint32(task.partition), entry.Key, entry.Copy)
 			v.trackExpiry(task.partition, entry.Copy.Header)
 			v.trackStoredCopy(task.partition, entry.Key)
-			v.unsettled.recordWriteBack(entry.Key, entry.Copy.Version.Sequence)
+			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)
 		}
 		v.stats.FetchedCopies++
 		v.stats.FetchedBytes += uint64(entry.countBytes())

@@ -60,7 +60,11 @@ func (c *Client) planLoad(load *request, now time.Duration) {
 
 func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) {
 	load := c.writesAndLoads[reply.Key]
-	if load == nil || load.kind != loadKind || load.sequence != reply.Sequence {
+	if load == nil || load.kind == writeKind || load.sequence != reply.Sequence {
+		return
+	}
+	if load.kind == reloadKind {
+		c.handleReloadReply(from, load, reply)
 		return
 	}
 	if isFromEarlierAttempt := reply.OmitsValue && from != load.witness; isFromEarlierAttempt || !c.countReply(load, from, reply.ConfigNumber) {
@@ -79,6 +83,7 @@ func (c *Client) handleLoadReply(from clustermap.Incarnation, reply *LoadReply) 
 		heap.Fix(&c.queue, load.queueIndex)
 	default:
 		copied, found := load.copied, load.found
+		c.finishedLoads[load.key] = finishedLoad{sequence: load.sequence, number: load.number, highest: copied.Header}
 		c.completeRequest(load)
 		c.stats.Loads++
 		c.listener.OnLoaded(reply.Key, reply.Sequence, copied, found)
@@ -96,7 +101,7 @@ func (v *Voter) handleLoad(from clustermap.Incarnation, message *LoadRequest, re
 	}
 	held, found := v.store.GetHeader(uint32(partition), message.Key)
 	if held.Version.Sequence < message.Sequence {
-		v.trackLoad(message.Claim, found)
+		v.trackLoad(partition, message.Claim, found)
 	}
 	switch {
 	case !v.checkSequence(from, message.Claim, held):

@@ -46,7 +46,7 @@ type Listener interface {
 	// OnConfirmed reports that a write quorum accepted confirmation id (O7).
 	OnConfirmed(key string, id uint64)
 	// OnSuperseded reports that a voter holds key under a sequence higher than
-	// sequence. The Client has cancelled its requests under sequence.
+	// sequence, or in a version that its load has missed (R18). The Client has cancelled its requests under sequence.
 	OnSuperseded(key string, sequence uint64)
 	// GetCommitted returns the latest committed copy of key, or the zero Copy if
 	// this node does not own key (R11).

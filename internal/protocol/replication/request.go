@@ -12,6 +12,8 @@ type requestKind uint8
 const (
 	writeKind requestKind = iota
 	loadKind
+	// reloadKind is a write that waits for the repeat of its load (R18).
+	reloadKind
 	confirmKind
 	scanKind
 )
@@ -30,7 +32,9 @@ type request struct {
 	// patch, if not zero, is sent in place of copied.Value.
 	patch   versioned.Patch
 	options WriteOptions
-	scan    *scan
+	// reloaded is the highest header in the replies to a reload.
+	reloaded versioned.Header
+	scan     *scan
 
 	// number is the configuration number under which replies count (R2).
 	number  uint64

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"container/heap"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,13 +55,15 @@ func (p *ScanPage) AddCommitted(entry Entry) {
 
 // scan is the part of a request that only scans need.
 type scan struct {
-	options  ScanOptions
-	deadline time.Duration
-	done     func(ScanPage, error)
-	replies  []*ScanReply
+	options             ScanOptions
+	startedAt, deadline time.Duration
+	done                func(ScanPage, error)
+	replies             []*ScanReply
+	// hasUnsettledKeys is false if the replies may have a format without that field.
+	hasUnsettledKeys bool
 }
 
-// Scan reads one page of the keys above afterKey from a quorum, and moves
+// Scan reads one page of the keys above afterKey from the voters, and moves
 // no record. An empty afterKey starts the partition. done is called exactly
 // once, inside Scan only if the scan is refused. It may call the Client.
 func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options ScanOptions, timeout time.Duration, done func(ScanPage, error)) {
@@ -73,7 +76,8 @@ func (c *Client) Scan(partition clustermap.PartitionID, afterKey string, options
 		done(ScanPage{}, fmt.Errorf("%w: MaxScans is %d", ErrTooManyScans, c.config.MaxScans))
 	default:
 		c.lastScanID++
-		state := &scan{options: options, deadline: c.sender.Now().Monotonic + timeout, done: done}
+		now := c.sender.Now().Monotonic
+		state := &scan{options: options, startedAt: now, deadline: now + timeout, done: done}
 		c.scans[c.lastScanID] = c.startRequest(request{kind: scanKind, partition: partition, key: afterKey, id: c.lastScanID, scan: state})
 	}
 }
@@ -84,11 +88,41 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 		return
 	}
 	outstanding.scan.replies = append(outstanding.scan.replies, reply)
-	// A read quorum may be lagging former voters. A write quorum cannot, so it
-	// shows every write that committed before the scan, as for a read (O7).
-	if outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false) {
-		c.finishScan(outstanding, mergeScanReplies(outstanding.scan.replies, len(c.getConfiguration(outstanding).Voters)), nil)
+	if !c.hasScanQuorum(outstanding) {
+		return
 	}
+	if !slices.ContainsFunc(c.listSilentVoters(outstanding), c.isResponsive) {
+		c.finishScanWithPage(outstanding)
+		return
+	}
+	// The wait grows with the voters' load, since doubts would add to it. Owners need the rest of the timeout.
+	now, state := c.sender.Now().Monotonic, outstanding.scan
+	outstanding.retransmitAt = now + min(2*max(c.config.RetransmitTimeout, now-state.startedAt), (state.deadline-now)/2)
+	heap.Fix(&c.queue, outstanding.queueIndex)
+}
+
+// hasScanQuorum needs a write quorum, because a read quorum may be lagging former voters.
+// It shows every write that committed before the scan, as for a read (O7).
+func (c *Client) hasScanQuorum(outstanding *request) bool {
+	return outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false)
+}
+
+func (c *Client) listSilentVoters(outstanding *request) (silent []clustermap.Incarnation) {
+	for index, voter := range c.getConfiguration(outstanding).Voters {
+		if !outstanding.replied.voters.contains(index) {
+			silent = append(silent, voter.Incarnation)
+		}
+	}
+	return silent
+}
+
+func (c *Client) isResponsive(voter clustermap.Incarnation) bool {
+	return c.clusterMap.IsMember(voter) && !c.sender.IsCongested(voter)
+}
+
+func (c *Client) finishScanWithPage(finished *request) {
+	hasAllVoters, voterCount := len(c.listSilentVoters(finished)) == 0, len(c.getConfiguration(finished).Voters)
+	c.finishScan(finished, mergeScanReplies(finished.scan.replies, voterCount, hasAllVoters && finished.scan.hasUnsettledKeys), nil)
 }
 
 func (c *Client) finishScan(finished *request, page ScanPage, err error) {
@@ -98,8 +132,9 @@ func (c *Client) finishScan(finished *request, page ScanPage, err error) {
 }
 
 // mergeScanReplies ends the page where the first truncated reply ends, because
-// the quorum has not answered for the keys above that.
-func mergeScanReplies(replies []*ScanReply, voterCount int) ScanPage {
+// the quorum has not answered for the keys above that. Unless isComplete, every key is
+// doubtful, since a voter may not have reported a write-back that undoes it (R16).
+func mergeScanReplies(replies []*ScanReply, voterCount int, isComplete bool) ScanPage {
 	page, isUnsettled := ScanPage{Done: true}, map[string]bool{}
 	var entries []Entry
 	for _, reply := range replies {
@@ -124,7 +159,7 @@ func mergeScanReplies(replies []*ScanReply, voterCount int) ScanPage {
 				copyCount++
 			}
 		}
-		if copyCount < clustermap.WriteQuorumSize(voterCount) || isUnsettled[highest.Key] {
+		if !isComplete || copyCount < clustermap.WriteQuorumSize(voterCount) || isUnsettled[highest.Key] {
 			page.Doubtful = append(page.Doubtful, highest)
 		} else {
 			page.AddCommitted(highest)

@@ -7,8 +7,8 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
-// A scan waits only for a quorum, so nothing slows the requests to the slowest
-// voter. It serves them within a budget, or they would keep out its writes (B8).
+// A scan does not wait for a congested voter, so nothing slows the requests to it.
+// A voter serves them within a budget, or they would keep out its writes (B8).
 
 const (
 	// scannedKeyCost is the cost of sorting and sending one key of a page.

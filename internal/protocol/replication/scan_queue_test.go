@@ -29,7 +29,7 @@ func (h *slowScanHost) Send(to clustermap.Incarnation, lane wire.Lane, message w
 func TestSlowScansTakeHalfOfVoterTime(t *testing.T) {
 	const scanCount = 5
 	config := DefaultConfig()
-	config.WorkPerTick = partitionCost
+	config.WorkPerTick, config.RetransmitTimeout = partitionCost, time.Minute
 	c := newCluster(t, config)
 	host := &slowScanHost{testNode: c.getNode("a"), scanTime: 100 * time.Millisecond}
 	host.voter.host = host

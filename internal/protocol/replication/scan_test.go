@@ -6,12 +6,31 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
+
+// newScanCluster returns a cluster whose voters report their unsettled copies.
+func newScanCluster(t *testing.T, config Config) *testCluster {
+	c := newCluster(t, config)
+	c.applyDelta(clustermap.Delta{Settings: &clustermap.Settings{PartitionCount: 1, FormatVersion: unsettledKeysFormatVersion}})
+	c.installEverywhere()
+	return c
+}
+
+func TestScanDoubtsAllKeysInFormat3(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
+	c.write("abc", "key", written[0].Copy)
+
+	require.Equal(t, written, c.scan("abc").Doubtful)
+}
 
 func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxPageKeys, config.MaxPageBytes = 5, 12
-	c := newCluster(t, config)
+	c := newScanCluster(t, config)
 	expected := []Entry{{Key: "", Copy: makeCopy(1, 1, "value of the empty key")}}
 	c.write("abc", "", expected[0].Copy)
 	var expectedDoubtful []Entry
@@ -28,7 +47,9 @@ func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 		} else if !latest.Tombstone {
 			expected = append(expected, Entry{Key: key, Copy: latest})
 		}
-		c.write([]string{"ab", "bc", "ac"}[index%3], key, latest)
+		c.getNode("o").client.Write(key, latest)
+		c.runUntilIdle(matchNodes("o" + []string{"ab", "b", "c"}[index%3]))
+		c.takePackets()
 	}
 	for _, withValues := range []bool{true, false} {
 		var entries, doubtful []Entry
@@ -38,7 +59,7 @@ func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 				require.NoError(t, err)
 				page, entries, doubtful = result, append(entries, result.Entries...), append(doubtful, result.Doubtful...)
 			})
-			c.deliver(matchNodes("pab"))
+			c.deliver(matchNodes("pabc"))
 		}
 		require.Equal(t, expected, entries)
 		require.Equal(t, expectedDoubtful, doubtful)
@@ -51,7 +72,7 @@ func TestScanPagesThroughHighestVersionsAndDoubtsThoseOfOneVoter(t *testing.T) {
 }
 
 func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
+	c := newScanCluster(t, DefaultConfig())
 	retained := makeTombstone(1, 1)
 	retained.Deadline, retained.Value = 1, "locks"
 	c.write("abc", "deleted", makeTombstone(1, 1))
@@ -62,19 +83,146 @@ func TestScanReturnsTombstonesWithDeadlineSeparately(t *testing.T) {
 	require.Equal(t, []Entry{{Key: "locked", Copy: retained}}, page.Retained)
 }
 
-// scan returns the first page that owner p reads from the named replicas.
+// scan returns the first page that owner p reads. The named replicas answer first.
 func (c *testCluster) scan(replicas string) (page ScanPage) {
-	c.getNode("p").client.Scan(0, "", ScanOptions{WithValues: true}, time.Second, func(result ScanPage, err error) {
-		require.NoError(c.t, err)
-		page = result
-	})
+	c.startScan(&page)
 	c.deliver(matchNodes(replicas + "p"))
+	c.deliver(func(p packet) bool { return p.kind == KindScanRequest || p.kind == KindScanReply })
 	require.True(c.t, page.Done)
 	return page
 }
 
+func (c *testCluster) startScan(page *ScanPage) {
+	c.getNode("p").client.Scan(0, "", ScanOptions{WithValues: true}, time.Second, func(result ScanPage, err error) {
+		require.NoError(c.t, err)
+		*page = result
+	})
+}
+
+// writeUncommitted stores copied from owner on one replica, and loses the other messages.
+func (c *testCluster) writeUncommitted(owner, replica string, copied versioned.Copy) {
+	c.getNode(owner).client.Write("key", copied)
+	c.runUntilIdle(matchNodes(owner + replica))
+	c.takePackets()
+}
+
+// missAbandonedWrite returns a write that only voter a has, and that the load of owner p has missed.
+func (c *testCluster) missAbandonedWrite() (abandoned versioned.Copy) {
+	abandoned = makeCopy(1, 2, "abandoned")
+	c.write("abc", "key", makeCopy(1, 1, "committed"))
+	c.writeUncommitted("o", "a", abandoned)
+	c.getNode("o").client.Cancel("key")
+	require.Equal(c.t, "committed", c.load("bc", 2).copied.Value)
+	c.takePackets()
+	return abandoned
+}
+
+// The new voter d copies the abandoned write, and knows nothing of the load. Any later
+// load that reaches c undoes that write.
+func TestRaceCopySpreadsWriteThatLoadHasMissed(t *testing.T) {
+	c := newScanCluster(t, DefaultConfig())
+	abandoned := c.missAbandonedWrite()
+	c.writeUncommitted("p", "c", makeCopy(2, 1, "committed"))
+	c.getNode("p").client.Cancel("key")
+	c.setNext("adc")
+	c.installEverywhere()
+	c.runFor(3*tickInterval, matchNodes("abd"))
+	c.finishReconfiguration()
+	c.requireHeld("ad", "key", abandoned)
+
+	require.Empty(t, c.scan("ad").Entries)
+}
+
+// The voters lose their memory of the load, and their recovery spreads the abandoned write.
+func TestRaceWriteBackOutlastsConfigurationOfItsLoad(t *testing.T) {
+	for _, isSentEarlier := range []bool{false, true} {
+		c := newScanCluster(t, DefaultConfig())
+		abandoned, owner := c.missAbandonedWrite(), c.getNode("p")
+		if isSentEarlier {
+			c.writeUncommitted("p", "", makeCopy(2, 1, "committed"))
+		}
+		c.restart("abc")
+		c.beginRecovery("abc")
+		c.installEverywhere()
+		c.runFor(time.Second, matchNodes("abc"))
+		c.commit()
+		c.installEverywhere()
+		delayed := c.takePackets()
+		require.Equal(t, []Entry{{Key: "key", Copy: abandoned}}, c.scan("").Entries)
+
+		if c.packets = delayed; !isSentEarlier {
+			require.False(t, owner.client.ReleaseLoad("key"), "the write-back must not be logged")
+			owner.client.Write("key", makeCopy(2, 1, "committed"))
+		}
+		c.runFor(time.Second, allPackets)
+		c.requireHeld("abc", "key", abandoned)
+		require.EqualValues(t, 2, owner.superseded["key"])
+	}
+}
+
+func TestWriteBackContinuesUnderNewConfiguration(t *testing.T) {
+	for name, prepare := range map[string]func(c *testCluster){
+		"stored key": func(c *testCluster) { c.write("ab", "key", makeCopy(1, 1, "committed")) },
+		"new key":    func(*testCluster) {},
+		"purged key": func(c *testCluster) { c.write("abc", "key", makeTombstone(1, 1)) },
+	} {
+		for _, storingVoter := range []string{"", "a"} {
+			c := newCluster(t, DefaultConfig())
+			prepare(c)
+			owner, written := c.getNode("p"), makeCopy(2, 1, "written")
+			c.load("bc", 2)
+			c.writeUncommitted("p", storingVoter, written)
+			c.setNext("abc")
+			c.install("abc")
+			c.runFor(3*tickInterval, matchNodes("abc"))
+			c.commit()
+			c.install("abc")
+			c.runFor(3*tickInterval, matchNodes("abc"))
+
+			c.runFor(time.Second, allPackets)
+			require.Equal(t, written.Version, owner.committed["key"], name)
+		}
+	}
+}
+
+func TestRaceAbandonedCreationFollowsForgottenMiss(t *testing.T) {
+	config := DefaultConfig()
+	config.MaxTrackedMisses = 3
+	c := newScanCluster(t, config)
+	c.load("bc", 2)
+	for index := range config.MaxTrackedMisses {
+		c.getNode("p").client.Load(fmt.Sprint(index), uint64(3+index))
+	}
+	c.deliver(matchNodes("bcp"))
+	c.takePackets()
+	c.write("abc", "key", makeCopy(1, 1, "abandoned"))
+	c.write("abc", "later", makeCopy(9, 1, "committed"))
+
+	require.Equal(t, []Entry{{Key: "later", Copy: makeCopy(9, 1, "committed")}}, c.scan("ab").Entries)
+}
+
+func TestScanDoubtsAllKeysWithoutThirdVoter(t *testing.T) {
+	for name, test := range map[string]struct {
+		disable func(c *testCluster)
+		maxWait time.Duration
+	}{
+		"silent":    {func(*testCluster) {}, 300 * time.Millisecond},
+		"congested": {func(c *testCluster) { c.getNode("c").isCongested = true }, tickInterval},
+		"expelled":  {func(c *testCluster) { c.expel("c"); c.install("p") }, tickInterval},
+	} {
+		c := newScanCluster(t, DefaultConfig())
+		written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
+		c.write("abc", "key", written[0].Copy)
+		test.disable(c)
+		var page ScanPage
+		c.startScan(&page)
+		c.runFor(test.maxWait, matchNodes("abp"))
+		require.Equal(t, written, page.Doubtful, name)
+	}
+}
+
 func TestScanDoubtsUnsyncedCopyOfMajority(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
+	c := newScanCluster(t, DefaultConfig())
 	written := []Entry{{Key: "key", Copy: makeCopy(1, 1, "value")}}
 	c.getNode("o").client.Write("key", written[0].Copy)
 	c.deliver(allPackets)
@@ -86,7 +234,7 @@ func TestScanDoubtsUnsyncedCopyOfMajority(t *testing.T) {
 
 func TestRaceAbandonedWriteReachesMajorityAfterLoad(t *testing.T) {
 	for _, isNewKey := range []bool{false, true} {
-		c := newCluster(t, DefaultConfig())
+		c := newScanCluster(t, DefaultConfig())
 		if !isNewKey {
 			c.write("abc", "key", makeCopy(1, 1, "committed"))
 		}
@@ -96,12 +244,12 @@ func TestRaceAbandonedWriteReachesMajorityAfterLoad(t *testing.T) {
 
 		c.write("abc", "key", makeCopy(2, 1, "committed"))
 		require.Equal(t, []Entry{{Key: "key", Copy: makeCopy(2, 1, "committed")}}, c.scan("ab").Entries)
-		require.Empty(t, c.getNode("b").voter.unsettled.loadSequences)
+		require.Empty(t, c.getNode("b").voter.unsettled.loads[0].sequences)
 	}
 }
 
 func TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
+	c := newScanCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "committed"))
 	c.write("abc", "other", makeCopy(1, 1, "committed"))
 	c.setNext("def")
@@ -118,18 +266,18 @@ func TestRaceWriteReachesOnlyFormerVotersAfterTheirCopy(t *testing.T) {
 func TestVoterTracksBoundedNumberOfMisses(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxTrackedMisses = 3
-	c := newCluster(t, config)
+	c := newScanCluster(t, config)
 	for index := range 10 {
 		c.getNode("p").client.Load(fmt.Sprint(index), 1)
 	}
 	c.deliver(allPackets)
-	require.Len(t, c.getNode("a").voter.unsettled.loadSequences, config.MaxTrackedMisses)
+	require.Len(t, c.getNode("a").voter.unsettled.loads[0].sequences, config.MaxTrackedMisses)
 }
 
 func TestScanErrors(t *testing.T) {
 	config := DefaultConfig()
 	config.MaxScans = 1
-	c := newCluster(t, config)
+	c := newScanCluster(t, config)
 	client := c.getNode("p").client
 	var errs []error
 	done := func(_ ScanPage, err error) { errs = append(errs, err) }
@@ -150,7 +298,7 @@ func TestScanErrors(t *testing.T) {
 }
 
 func TestRaceLaggingFormerVotersAnswerScan(t *testing.T) {
-	c := newCluster(t, DefaultConfig())
+	c := newScanCluster(t, DefaultConfig())
 	c.write("abc", "key", makeCopy(1, 1, "old"))
 	c.setNext("def")
 	c.installEverywhere()
@@ -175,7 +323,7 @@ func TestVoterServesScansWithinItsBudget(t *testing.T) {
 	const keyCount, scanCount = 50, 10
 	config := DefaultConfig()
 	config.WorkPerTick = keyCount
-	c := newCluster(t, config)
+	c := newScanCluster(t, config)
 	for index := range keyCount {
 		c.write("abc", fmt.Sprint(index), makeCopy(1, 1, "value"))
 	}

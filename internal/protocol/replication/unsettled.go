@@ -14,31 +14,61 @@ type unsettledCopies struct {
 	// reconfigured has the keys written during each partition's reconfiguration. Its next
 	// voters may have copied the partition earlier.
 	reconfigured map[clustermap.PartitionID]map[string]bool
-	// loadSequences has the highest load of each key whose write-back has not arrived.
-	// That write-back would replace a copy that the load did not see.
-	loadSequences map[string]uint64
-	// missedKeys has the latest loads that found no copy. Most get no write-back (O17).
-	missedKeys []string
+	// loads covers the current number of each partition. Owners repeat earlier loads (R18).
+	loads map[clustermap.PartitionID]*pendingLoads
+	// misses has the latest loads that found no copy. Most get no write-back (O17).
+	misses []partitionKey
 }
 
-type unsyncedWrite struct {
-	position  uint64
+// pendingLoads has the loads of a partition whose write-back has not arrived. That
+// write-back would replace a copy that the load did not see.
+type pendingLoads struct {
+	// sequences has the highest load of each key.
+	sequences map[string]uint64
+	// evictedSequence is the highest miss that has left sequences. It stands for every absent key.
+	evictedSequence uint64
+}
+
+type partitionKey struct {
 	partition clustermap.PartitionID
 	key       string
 }
 
+type unsyncedWrite struct {
+	position uint64
+	partitionKey
+}
+
 func newUnsettledCopies() unsettledCopies {
-	return unsettledCopies{reconfigured: map[clustermap.PartitionID]map[string]bool{}, loadSequences: map[string]uint64{}}
+	return unsettledCopies{reconfigured: map[clustermap.PartitionID]map[string]bool{}, loads: map[clustermap.PartitionID]*pendingLoads{}}
 }
 
 func (u *unsettledCopies) recordSync(position uint64) {
 	u.unsynced = slices.DeleteFunc(u.unsynced, func(write unsyncedWrite) bool { return write.position <= position })
 }
 
-// recordWriteBack follows the first copy of key that the voter stores under sequence.
-func (u *unsettledCopies) recordWriteBack(key string, sequence uint64) {
-	if u.loadSequences[key] <= sequence {
-		delete(u.loadSequences, key)
+// recordConfiguration follows a change of the number of partition.
+func (u *unsettledCopies) recordConfiguration(partition clustermap.PartitionID, configuration *clustermap.Partition) {
+	if delete(u.loads, partition); len(configuration.Next) == 0 {
+		delete(u.reconfigured, partition)
+	}
+}
+
+// recordSequence follows the first copy of key that the voter stores under sequence.
+// isNewKey says that it had no copy before.
+func (u *unsettledCopies) recordSequence(partition clustermap.PartitionID, key string, sequence uint64, isNewKey bool) {
+	loads := u.loads[partition]
+	if loads == nil {
+		return
+	}
+	highestLoad := loads.sequences[key]
+	if isNewKey {
+		highestLoad = max(highestLoad, loads.evictedSequence)
+	}
+	if highestLoad > sequence {
+		loads.sequences[key] = highestLoad
+	} else {
+		delete(loads.sequences, key)
 	}
 }
 
@@ -52,29 +82,39 @@ func (v *Voter) trackStoredCopy(partition clustermap.PartitionID, key string) {
 		u.reconfigured[partition][key] = true
 	}
 	if v.needsSync(configuration) {
-		u.unsynced = append(u.unsynced, unsyncedWrite{v.store.Position(), partition, key})
+		u.unsynced = append(u.unsynced, unsyncedWrite{v.store.Position(), partitionKey{partition, key}})
 	}
 }
 
 // trackLoad precedes the reply to a load. found says whether the voter has a copy.
-func (v *Voter) trackLoad(claim Claim, found bool) {
+func (v *Voter) trackLoad(partition clustermap.PartitionID, claim Claim, found bool) {
 	u := &v.unsettled
-	u.loadSequences[claim.Key] = max(u.loadSequences[claim.Key], claim.Sequence)
+	loads := u.loads[partition]
+	if loads == nil {
+		loads = &pendingLoads{sequences: map[string]uint64{}}
+		u.loads[partition] = loads
+	}
+	loads.sequences[claim.Key] = max(loads.sequences[claim.Key], claim.Sequence)
 	if found {
 		return
 	}
-	if u.missedKeys = append(u.missedKeys, claim.Key); len(u.missedKeys) > v.config.MaxTrackedMisses {
-		oldest := u.missedKeys[0]
-		u.missedKeys[0], u.missedKeys = "", u.missedKeys[1:]
-		if _, isStored := v.store.GetHeader(uint32(v.clusterMap.HashKey(oldest)), oldest); !isStored {
-			delete(u.loadSequences, oldest)
-		}
+	if u.misses = append(u.misses, partitionKey{partition, claim.Key}); len(u.misses) > v.config.MaxTrackedMisses {
+		v.evictMiss(u.misses[0])
+		u.misses[0], u.misses = partitionKey{}, u.misses[1:]
+	}
+}
+
+func (v *Voter) evictMiss(miss partitionKey) {
+	loads := v.unsettled.loads[miss.partition]
+	if _, isStored := v.store.GetHeader(uint32(miss.partition), miss.key); loads != nil && !isStored {
+		loads.evictedSequence = max(loads.evictedSequence, loads.sequences[miss.key])
+		delete(loads.sequences, miss.key)
 	}
 }
 
 // listKeys returns the keys of the unsettled copies among entries of partition.
 func (u *unsettledCopies) listKeys(partition clustermap.PartitionID, entries []Entry) (keys []string) {
-	unsynced, reconfigured := map[string]bool{}, u.reconfigured[partition]
+	unsynced, reconfigured, loads := map[string]bool{}, u.reconfigured[partition], u.loads[partition]
 	for _, write := range u.unsynced {
 		if write.partition == partition {
 			unsynced[write.key] = true
@@ -82,7 +122,7 @@ func (u *unsettledCopies) listKeys(partition clustermap.PartitionID, entries []E
 	}
 	for index := range entries {
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
-		if unsynced[key] || reconfigured[key] || u.loadSequences[key] > sequence {
+		if unsynced[key] || reconfigured[key] || loads != nil && loads.sequences[key] > sequence {
 			keys = append(keys, key)
 		}
 	}

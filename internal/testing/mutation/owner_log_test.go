@@ -163,8 +163,16 @@ var ownerLogMutations = []mutation{
 		forceFalse("protocol/ownerlog/barrier.go", "!b.replies[log.ID.Owner].IsReached"),
 	},
 	{
-		"L13 a barrier without logs ignores the next voters", "ownerlog.TestRaceBarrierWithoutLogsReachesOnlyFormerVoters",
-		forceTrue("protocol/ownerlog/barrier.go", "len(witnesses.Next) == 0"),
+		"L13 a scan trusts its map at its start", "simulator.TestRaceScanBeginsOnNodeThatHasMissedStartOfLogs",
+		forceFalse("protocol/core/scan.go", "s.needsBarrier()"),
+	},
+	{
+		"L13 a barrier outlasts a reconfiguration", "simulator.TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack",
+		forceFalse("protocol/core/scan.go", "passed.Partitions[s.partition].ConfigNumber != current.Partitions[s.partition].ConfigNumber"),
+	},
+	{
+		"L13 logs begin while a voter is cut off", "placement.TestLogsWaitForVotersOfEveryPartition",
+		replaceText("protocol/placement/logs.go", "slices.ContainsFunc(draft.Partitions,", "slices.ContainsFunc(draft.Partitions[:1],"),
 	},
 	{
 		"L13 a repetition passes a barrier", "simulator.TestScanWaitsForLoggedWrite",

@@ -165,7 +165,31 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R16 a scan trusts copies that a load has missed", "replication.TestRaceAbandonedWriteReachesMajorityAfterLoad",
-		forceFalse("protocol/replication/unsettled.go", "u.loadSequences[key] > sequence"),
+		forceFalse("protocol/replication/unsettled.go", "loads.sequences[key] > sequence"),
+	},
+	{
+		"R16 a voter forgets an evicted miss", "replication.TestRaceAbandonedCreationFollowsForgottenMiss",
+		skipStatement("protocol/replication/unsettled.go", "highestLoad = max(highestLoad, loads.evictedSequence)"),
+	},
+	{
+		"R16 a scan trusts a quorum", "replication.TestScanDoubtsAllKeysWithoutThirdVoter",
+		forceTrue("protocol/replication/scan.go", "len(c.listSilentVoters(finished)) == 0"),
+	},
+	{
+		"R16 a scan trusts replies of format 3", "replication.TestScanDoubtsAllKeysInFormat3",
+		forceTrue("protocol/replication/scan.go", "finished.scan.hasUnsettledKeys"),
+	},
+	{
+		"R16 a scan ignores the third voter", "replication.TestRaceCopySpreadsWriteThatLoadHasMissed",
+		forceTrue("protocol/replication/scan.go", "outstanding.replied.voters.contains(index)"),
+	},
+	{
+		"R18 a write-back outlasts the number of its load", "replication.TestRaceWriteBackOutlastsConfigurationOfItsLoad",
+		forceFalse("protocol/replication/client.go", "c.needsReload(outstanding)"),
+	},
+	{
+		"R18 a reload accepts any copy", "replication.TestRaceWriteBackOutlastsConfigurationOfItsLoad",
+		forceFalse("protocol/replication/reload.go", "!isUnchanged"),
 	},
 	{
 		"R16 a scan trusts a deadline that has passed", "simulator.TestScanReturnsRecordWhoseScannedDeadlineHasPassed",

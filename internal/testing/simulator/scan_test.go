@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -45,8 +46,7 @@ func TestScanOmitsWriteThatNeverCommits(t *testing.T) {
 				s.network.intercept = func(sent *packet) bool {
 					kind := sent.getKind()
 					return kind == replication.KindWriteRequest && sent.source == owner && sent.getRecipient() != voters[0].process.core.Self() ||
-						kind == replication.KindLoadReply && sent.source == voters[0] ||
-						kind == replication.KindScanReply && sent.source == voters[2]
+						kind == replication.KindLoadReply && sent.source == voters[0]
 				}
 				s.startOperation(owner, &operation{key: key, action: write, token: token})
 				s.runFor(s.settings.leaseDuration / 4)
@@ -89,5 +89,68 @@ func TestScanReturnsRecordWhoseScannedDeadlineHasPassed(t *testing.T) {
 
 		scanned := s.scanValue(s.findLeader(), key)
 		require.Equal(t, persist.getValue(), scanned)
+	})
+}
+
+// A repair spreads a write that a load has missed, while its write-back is only in a log.
+func TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack(t *testing.T) {
+	runLogScript(t, newPurgingLogSettings(), func(s *logScript) {
+		former, scanner := s.successors[0], s.successors[1]
+		token := s.acquireAndIncrement(former, s.key)
+		s.awaitTruncation()
+		s.network.intercept = func(sent *packet) bool {
+			switch sent.getKind() {
+			case ownerlog.KindAppend:
+				return sent.source == former
+			case replication.KindWriteRequest:
+				return sent.source != former || sent.getRecipient() != s.voters[0].process.core.Self()
+			case replication.KindLoadReply, replication.KindCompareReply:
+				return sent.source == s.voters[0]
+			}
+			return false
+		}
+		s.startOperation(former, &operation{key: s.key, action: actionSet, token: token})
+		s.runFor(s.lease)
+		s.stopNode(former, false)
+		s.awaitExpulsion(former)
+		s.await("the barrier", s.startBarrier(scanner))
+		s.acquireAndIncrement(s.owner, s.key)
+		s.network.intercept = func(sent *packet) bool {
+			return sent.getKind() == replication.KindWriteRequest ||
+				sent.getKind() == replication.KindCompareReply && sent.source != s.voters[0] && sent.getRecipient() != s.voters[0].process.core.Self()
+		}
+		copiedNumber := s.getPartition(s.key).ConfigNumber
+		s.await("a repair", func() bool { return s.getPartition(s.key).CopiedConfigNumber > copiedNumber })
+		s.runFor(s.lease / 4)
+		s.schedule(s.lease, func() { s.network.intercept = nil })
+
+		require.EqualValues(t, 2, s.scanValue(scanner, s.key))
+	})
+}
+
+func TestRaceScanBeginsOnNodeThatHasMissedStartOfLogs(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.nodeCount, chosen.initialNodeCount, chosen.config.Membership.Placement.MinLogMemberCount = 4, 4, 5
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		const key = "key"
+		scanner := s.listOthers()[0]
+		owner := s.listOthers(scanner)[0]
+		s.addNode()
+		s.addNode()
+		heal := s.cutBothWays([]*node{scanner}, append(s.listOthers(scanner), s.findLeader()))
+		s.awaitExpulsion(scanner)
+		s.startNodes()
+		s.await("a log", func() bool { return len(s.listLogs(owner)) > 0 })
+		s.runFor(chosen.leaseDuration)
+		s.acquireAndIncrement(owner, key)
+		resumeFlushes := s.network.addCut(&cut{sources: s.nodes, targets: s.nodes, kind: replication.KindWriteRequest})
+		require.True(t, s.startBarrier(scanner)())
+		heal()
+		s.await("the rejoin", func() bool {
+			return s.invariants.newest.FindMemberByName(scanner.name) != nil && scanner.process.core.HasLease()
+		})
+		s.schedule(chosen.leaseDuration, resumeFlushes)
+
+		require.EqualValues(t, 1, s.scanValue(scanner, key))
 	})
 }

@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"container/heap"
+
+	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// Voters remember a load only under its configuration number. A reconfiguration may then
+// spread a copy that the load has missed, and a scan may return it. So a write-back is
+// sent under a new number only after a reload has shown that it undoes no such copy (R18).
+
+// finishedLoad is a load whose write-back has not committed.
+type finishedLoad struct {
+	sequence uint64
+	// number is the latest configuration number under which a read quorum has answered.
+	number  uint64
+	highest versioned.Header
+}
+
+// needsReload reports whether write is a write-back whose load has an earlier number.
+func (c *Client) needsReload(write *request) bool {
+	load, isWriteBack := c.finishedLoads[write.key]
+	return isWriteBack && load.sequence == write.sequence && load.number != write.number
+}
+
+// ReleaseLoad reports whether the next write of key may commit without the Client, in an
+// owner log. If not, it is a write-back that needs a reload, and must be passed to Overwrite.
+func (c *Client) ReleaseLoad(key string) (isReleased bool) {
+	if load, isWriteBack := c.finishedLoads[key]; isWriteBack {
+		if load.number != c.clusterMap.Partitions[c.clusterMap.HashKey(key)].ConfigNumber {
+			return false
+		}
+		delete(c.finishedLoads, key)
+	}
+	return true
+}
+
+// handleReloadReply sends the write-back once a read quorum agrees with its load.
+// Otherwise the owner gives up the record, and the next load decides.
+func (c *Client) handleReloadReply(from clustermap.Incarnation, write *request, reply *LoadReply) {
+	if !c.countReply(write, from, reply.ConfigNumber) {
+		return
+	}
+	if reply.Copy.Version.Compare(write.reloaded.Version) > 0 {
+		write.reloaded = reply.Copy.Header
+	}
+	if !write.replied.hasReadQuorum(c.getConfiguration(write)) {
+		return
+	}
+	load, now := c.finishedLoads[write.key], c.sender.Now()
+	isUnchanged := write.reloaded.Version == load.highest.Version || isPurgeable(write.reloaded, now) && isPurgeable(load.highest, now)
+	if !isUnchanged && write.reloaded.Version.Sequence != write.sequence {
+		c.handleSuperseded(&Superseded{Claim: write.makeClaim()})
+		return
+	}
+	load.number = write.number
+	c.finishedLoads[write.key] = load
+	c.beginAttempt(write, now.Monotonic)
+	heap.Fix(&c.queue, write.queueIndex)
+}
+
+// isPurgeable reports whether header is zero, or a tombstone that some voters may have purged (R9).
+func isPurgeable(header versioned.Header, now clock.Instant) bool {
+	return header == versioned.Header{} || header.Tombstone && header.Deadline <= now.UnixMilli()
+}
