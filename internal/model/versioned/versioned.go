@@ -54,7 +54,7 @@ const (
 	holderDeadlineBit = 1 << 62
 	// HolderPreloadBit, P above, asks for an owner shortly before the limit (N5).
 	HolderPreloadBit = 1 << 61
-	holderLimitShift  = 32
+	holderLimitShift = 32
 	// maxHolderLimit is six days. A lower limit only detaches a token sooner.
 	maxHolderLimit = 1<<29 - 1
 )
