@@ -1,0 +1,69 @@
+package ownerlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	pacerInterval = 5 * time.Millisecond
+	pacerStep     = 100 * time.Microsecond
+	pacerDuration = 10 * time.Second
+	commitLatency = time.Millisecond
+)
+
+// simulatePacer returns the mean time between batches. countArrivals gets the number of
+// writes that committed in that step.
+func simulatePacer(p *pacer, startAt time.Duration, countArrivals func(now time.Duration, committedCount int) int) time.Duration {
+	committedCounts := map[time.Duration]int{}
+	openCount, batchCount := 0, 0
+	for now := startAt; now < startAt+pacerDuration; now += pacerStep {
+		committedCount := committedCounts[now]
+		delete(committedCounts, now)
+		isAnotherInFlight := len(committedCounts) > 0
+		for range countArrivals(now, committedCount) {
+			p.recordEntry(now, openCount == 0, isAnotherInFlight)
+			openCount++
+		}
+		if openCount > 0 && now >= p.getSendTime(isAnotherInFlight) {
+			p.recordSend(now)
+			committedCounts[now+commitLatency], openCount = openCount, 0
+			batchCount++
+		}
+	}
+	return pacerDuration / time.Duration(batchCount)
+}
+
+func countIndependentArrivals(now time.Duration, _ int) int {
+	if now%(7*pacerStep) == 0 {
+		return 1
+	}
+	return 0
+}
+
+func TestPacerSpacesBatchesOfIndependentWriters(t *testing.T) {
+	spacing := simulatePacer(&pacer{interval: pacerInterval}, 0, countIndependentArrivals)
+	require.InEpsilon(t, pacerInterval, spacing, 0.15)
+}
+
+func TestPacerDoesNotDelayCallersThatAwaitTheirWrites(t *testing.T) {
+	for name, followsIndependentWriters := range map[string]bool{"idle": false, "paced": true} {
+		t.Run(name, func(t *testing.T) {
+			const callerCount = 4
+			p := &pacer{interval: pacerInterval}
+			if followsIndependentWriters {
+				simulatePacer(p, 0, countIndependentArrivals)
+				require.Positive(t, p.credit)
+			}
+			spacing := simulatePacer(p, pacerDuration, func(now time.Duration, committedCount int) int {
+				if now == pacerDuration {
+					return callerCount
+				}
+				return committedCount
+			})
+			require.InEpsilon(t, commitLatency, spacing, 0.01)
+		})
+	}
+}
