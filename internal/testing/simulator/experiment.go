@@ -34,6 +34,9 @@ var experimentPlans = slices.Concat(
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(disableLogs, withdrawalExperiments),
 	planExperiments(separateVotersFromCoordinators, graceExperiments),
+	planExperiments(addWatchers, watcherExperiments),
+	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
+	planExperiments(prolongReplacement, replacementExperiments),
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 )

@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // This file has the experiments in which nodes, disks or links are slow or partly broken.
@@ -15,6 +16,7 @@ import (
 var demotionExperiments = []experimentKind{
 	{"slow node", 3, 5, (*experiment).slowDownNode},
 	{"crash beside a slow voter", 4, 6, (*experiment).crashBesideSlowVoter},
+	{"node that is slow twice", 4, 5, (*experiment).slowDownNodeTwice},
 	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
 	{"slowness of all nodes", 4, 6, (*experiment).slowDownAllNodes},
 	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
@@ -22,6 +24,7 @@ var demotionExperiments = []experimentKind{
 	{"failed disk", 3, 5, (*experiment).failDisk},
 	{"broken link", 4, 6, (*experiment).breakLink},
 	{"unreachable node", 4, 6, (*experiment).cutOffNode},
+	{"node without inbound traffic", 4, 6, (*experiment).cutInboundTraffic},
 }
 
 func (e *experiment) expectDemotion(reason clustermap.Demotion, nodes ...*node) {
@@ -45,6 +48,21 @@ func (e *experiment) slowDownNode() {
 	e.expectThroughout(e.lease, "D1: three coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= fullCopyCount })
 }
 
+// slowDownNodeTwice expects a relapse to lengthen the back-off (D3).
+func (e *experiment) slowDownNodeTwice() {
+	n, backoff := e.shuffleFollowers()[0], e.settings.config.Membership.DemotionBackoff
+	isDemoted := func() bool { return e.getDemotion(n).Has(clustermap.Slow) }
+	slowDownUntilDemoted := func() {
+		defer n.process.beginSlowLink(e.lease / 5)()
+		e.expectDemotion(clustermap.Slow, n)
+	}
+	e.startTraffic()
+	slowDownUntilDemoted()
+	e.expectWithin(5*backoff, "D3: the end of a demotion", func() bool { return !isDemoted() })
+	slowDownUntilDemoted()
+	e.expectThroughout(5*backoff, "D3: the demotion after a relapse", isDemoted)
+}
+
 // crashBesideSlowVoter expects a slow voter to leave every partition promptly if that costs
 // no zone, so that no quorum needs it after a crash (R17).
 func (e *experiment) crashBesideSlowVoter() {
@@ -55,11 +73,17 @@ func (e *experiment) crashBesideSlowVoter() {
 	e.startTraffic()
 	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
 	e.expectDemotion(clustermap.Slow, slow)
+	if clustermap.HasReplica(e.invariants.newest.Partitions[0].Voters, slow.process.core.Self()) && placement.CheckSafeToStop(e.invariants.newest, []string{crashed.name}) == nil {
+		e.fail("R17: %s is safe to stop beside the slow voter %s", crashed.name, slow.name)
+	}
 	if e.settings.zoneCount <= fullCopyCount && !slices.ContainsFunc(e.nodes, func(n *node) bool { return n != slow && n.zone == slow.zone }) {
 		return
 	}
 	e.expectWithin(3*e.lease, "R17: the replacement of a slow voter", func() bool { return !e.hasReplicas(slow) })
-	e.restartAfterExpulsion(crashed)
+	e.crashUntilExpelled(crashed)
+	e.runFor(e.lease)
+	e.expectWithin(10*e.lease, "D1: three copies, if need be on the slow node", e.hasAllVoters)
+	e.startNode(crashed)
 }
 
 func (c *cluster) hasReplicas(n *node) bool {
@@ -73,12 +97,21 @@ func (c *cluster) hasReplicas(n *node) bool {
 func (e *experiment) slowDownTwoNodes() {
 	e.demotable = e.nodes
 	e.startTraffic()
+	e.invariants.checkExperiment = func(previous, next *clustermap.Map) {
+		if e.checkMapChange(previous, next); countPersistent(next) > countPersistent(previous)+1 {
+			e.fail("D1: two slow members lose their replicas at once")
+		}
+	}
 	for pair := range slices.Chunk(e.shuffleFollowers()[:6], 2) {
 		endFirst, endSecond := pair[0].process.beginSlowLink(e.lease/10), pair[1].process.beginSlowLink(e.lease/10)
 		e.runFor(3 * e.lease)
 		endFirst()
 		endSecond()
 	}
+}
+
+func countPersistent(m *clustermap.Map) int {
+	return len(slices.DeleteFunc(slices.Clone(m.Members), func(member clustermap.Member) bool { return !member.Demotion.Has(clustermap.Persistent) }))
 }
 
 // beginCongestion slows all links so much that the cluster counts as overloaded (D4).
@@ -196,4 +229,24 @@ func (e *experiment) cutOffNode() {
 	e.dropDataFrames(n, e.nodes, variant == 1)
 	e.sendToEveryHome(n.process)
 	e.expectWithin(40*e.lease, "M8: the expulsion of an unreachable member", e.watchExpulsion(n))
+	if !e.settings.beginsInFormerFormat {
+		e.expectAbsence(n, "M8: no join without most links")
+	}
+}
+
+func (e *experiment) expectAbsence(n *node, description string) {
+	e.expectThroughout(5*e.lease, description, func() bool { return e.invariants.newest.FindMemberByName(n.name) == nil })
+}
+
+// cutInboundTraffic expects a prompt expulsion although the renewals arrive (M16), and no admission afterwards (M8).
+func (e *experiment) cutInboundTraffic() {
+	n := e.shuffleNodes(e.isCoordinator)[0]
+	e.expellable, e.demotable = []*node{n}, []*node{n}
+	e.stop()
+	e.runFor(e.lease)
+	defer e.network.addCut(&cut{sources: e.nodes, targets: []*node{n}})()
+	e.expectWithin(3*e.lease, "M16: the expulsion of a member that receives nothing", e.watchExpulsion(n))
+	e.stopNode(n, false)
+	e.startNode(n)
+	e.expectAbsence(n, "M8: no admission of a node that does not hear the leader")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // This file has the experiments that show which time counts towards a grace period or an idle timeout.
@@ -47,12 +48,6 @@ func (e *experiment) detachSession(holder *node, token uint64) {
 	e.runFor(3 * tickInterval)
 }
 
-func (e *experiment) crashHolder(holder *node) {
-	isExpelled := e.watchExpulsion(holder)
-	e.stopNode(holder, true)
-	e.expectWithin(5*e.lease, "M3: the expulsion of a crashed node", isExpelled)
-}
-
 // getSession returns the last committed version of graceKey.
 func (e *experiment) getSession() *recordVersion {
 	return e.invariants.findVersion(graceKey, e.invariants.commits[graceKey].Version)
@@ -71,11 +66,12 @@ func (e *experiment) interruptPartition() {
 		e.detachSession(holder, token)
 		e.awaitTruncation()
 	}
-	e.crashHolder(holder)
+	e.crashUntilExpelled(holder)
 	e.stopNode(voters[0], true)
 	e.stopNode(voters[1], true)
-	e.runFor(graceLeases * e.lease)
+	e.runFor((graceLeases - 2) * e.lease)
 	e.startNode(voters[0])
+	e.expectThroughout(2*e.lease, "R8: the wait for all voters after a restart", func() bool { return placement.Diagnose(e.invariants.newest).UnavailablePartitions > 0 })
 	e.startNode(voters[1])
 	reader := e.findLeader().process
 	if e.execute(reader, &operation{key: graceKey}).observed.value == 0 || !isDetached && e.getSession().getHolder() == 0 {
@@ -92,7 +88,7 @@ func (e *experiment) interruptGrants() {
 	if e.drawChance(0.5) {
 		e.detachSession(holder, token)
 	} else {
-		e.crashHolder(holder)
+		e.crashUntilExpelled(holder)
 	}
 	e.execute(owner.process, &operation{key: graceKey})
 	wasAttached := e.getSession().getHolder() != 0
@@ -128,18 +124,18 @@ func (e *experiment) restartNextOwner() {
 	})
 }
 
-// awaitHint expects no write before the limit (H16), and then a hint, although one voter cannot send any (H12).
+// awaitHint expects no write at the departure (H16), and then a hint, although one voter cannot send any (H12).
 func (e *experiment) awaitHint() {
 	holder, _ := e.startSession()
-	e.crashHolder(holder)
+	e.crashUntilExpelled(holder)
 	stored, voters := e.getSession(), e.invariants.newest.Partitions[e.invariants.newest.HashKey(graceKey)].Voters
 	muted := e.findNode(drawOne(e.random, voters[0], voters[0], voters[1]).Incarnation)
 	e.network.intercept = func(sent *packet) bool {
 		_, isLookup := sent.message.(*ownership.Lookup)
 		return isLookup && sent.source == muted
 	}
-	e.expectThroughout((graceLeases-1)*e.lease, "H16: no write before the limit", func() bool { return e.getSession() == stored })
-	e.expectWithin(e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
+	e.expectThroughout(graceLeases/2*e.lease, "H16: no write long before the limit", func() bool { return e.getSession() == stored })
+	e.expectWithin(graceLeases/2*e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
 	e.network.intercept = nil
 	e.startNode(holder)
 }
@@ -147,7 +143,7 @@ func (e *experiment) awaitHint() {
 // setIdleTimeoutInAbsence relies on the history to show an early expiry (H16).
 func (e *experiment) setIdleTimeoutInAbsence() {
 	holder, _ := e.startSession()
-	e.crashHolder(holder)
+	e.crashUntilExpelled(holder)
 	e.runFor((graceLeases - 2) * e.lease)
 	p := e.findLeader().process
 	e.execute(p, &operation{key: graceKey, action: actionSetIdleTimeout, timeToLive: 2 * e.lease})

@@ -11,12 +11,16 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
-// This file has the experiments about the choice of relays (M15).
+// This file has the experiments about single links: their relays (M15), and what their speed says about a node (D2).
 
 var linkExperiments = []experimentKind{
 	{"flapping link", 4, 5, (*experiment).flapLink},
 	{"drain of a relay", 5, 6, (*experiment).drainRelay},
 	{"pauses that seem like broken links", 4, 6, (*experiment).pauseWithoutRelays},
+	{"broken link to the leader", 5, 6, (*experiment).cutLinkToLeader},
+	{"slow links to all but one peer", 4, 4, (*experiment).slowDownMostLinks},
+	{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink},
+	{"loss of all data links", 4, 6, (*experiment).cutAllDataLinks},
 	{"link with a queue", 4, 5, (*experiment).queueOneLink},
 	{"overload beside a slow node", 4, 6, (*experiment).overloadBesideSlowNode},
 }
@@ -100,20 +104,70 @@ func (e *experiment) pauseWithoutRelays() {
 	}
 }
 
+// cutLinkToLeader expects a member to renew its lease through a relay.
+func (e *experiment) cutLinkToLeader() {
+	ends := []*node{e.findLeader(), e.shuffleNodes(e.isCoordinator)[0]}
+	e.stop()
+	e.runFor(e.lease)
+	e.network.intercept = func(sent *packet) bool {
+		target := e.network.listeners[sent.toAddress]
+		return sent.source != target && slices.Contains(ends, sent.source) && slices.Contains(ends, target)
+	}
+	e.runFor(5 * e.lease)
+	e.network.intercept = nil
+}
+
+// delayFrames adds delay to the direct data frames for which matches is true.
+func (e *experiment) delayFrames(delay time.Duration, matches func(source, target *node) bool) (end func()) {
+	e.network.intercept = func(sent *packet) bool {
+		isDelayed := sent.envelope == nil && sent.getKind() >= wire.FirstCoreKind && matches(sent.source, e.network.listeners[sent.toAddress])
+		if isDelayed {
+			e.schedule(delay, func() { e.network.deliver(sent) })
+		}
+		return isDelayed
+	}
+	return func() { e.network.intercept = nil }
+}
+
+// slowDownMostLinks expects no demotion of a node that one observer finds fast (D2).
+func (e *experiment) slowDownMostLinks() {
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	e.startTraffic()
+	defer e.delayFrames(e.lease/6, func(source, target *node) bool { return source == nodes[0] && slices.Contains(nodes[2:], target) })()
+	e.runFor(6 * e.lease)
+}
+
+// narrowOneLink expects a demotion without a load on the link, which lasts while the cluster is idle (D2, D3).
+func (e *experiment) narrowOneLink() {
+	const bytesPerSecond = 400_000
+	n := e.shuffleFollowers()[0]
+	defer n.process.beginNarrowLink(bytesPerSecond)()
+	e.demotable = []*node{n}
+	e.keepMoving(e.nodes)
+	e.expectWithin(15*e.lease, "D2: the demotion of a node with a narrow link", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
+	e.stop()
+	e.expectThroughout(8*e.lease, "D3: a demotion in an idle cluster", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
+}
+
+// cutAllDataLinks expects no expulsion, since no majority would remain (M8).
+func (e *experiment) cutAllDataLinks() {
+	e.demotable = e.nodes
+	e.keepMoving(e.nodes)
+	e.runFor(e.lease)
+	e.network.intercept = func(sent *packet) bool {
+		return sent.toAddress != sent.fromAddress && sent.getKind() >= wire.FirstCoreKind
+	}
+	e.runFor(8 * e.lease)
+	e.network.intercept, e.expellable = nil, e.nodes
+}
+
 // queueOneLink expects a link that answers late to be used again at once, since a relay would hide its queue (B5).
 func (e *experiment) queueOneLink() {
 	ends, _, repair := e.cutLinkUntilRelayed()
 	e.demotable = ends
-	e.network.intercept = func(sent *packet) bool {
-		if sent.envelope != nil || sent.source != ends[0] || sent.toAddress != ends[1].address {
-			return false
-		}
-		e.schedule(e.lease/3, func() { e.network.deliver(sent) })
-		return true
-	}
+	defer e.delayFrames(e.lease/3, func(source, target *node) bool { return source == ends[0] && target == ends[1] })()
 	repair()
 	e.expectWithin(3*e.lease, "M15: the return to a link with a queue", func() bool { return !isRelayed(ends[0], ends[1]) })
-	e.network.intercept = nil
 }
 
 // overloadBesideSlowNode expects a slow node to stay demoted although the others become slow too (D3).

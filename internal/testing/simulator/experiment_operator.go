@@ -133,7 +133,7 @@ func (e *experiment) decommissionNode() {
 	n.process.core.Decommission()
 	n.process.core.Drain(e.drawSkewedDuration(e.lease))
 	e.expectWithin(convergenceTimeout, "M9: the end of a drain", func() bool {
-		if slices.ContainsFunc(e.invariants.newest.Partitions, func(partition *clustermap.Partition) bool { return len(partition.Voters) < fullCopyCount }) {
+		if !e.hasAllVoters() {
 			e.fail("M9: a partition has lost a copy to a decommission")
 		}
 		return n.process.core.HasLeft()

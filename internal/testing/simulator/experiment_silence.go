@@ -199,13 +199,17 @@ func (e *experiment) expectServiceWithout(crashed *node, description string) {
 }
 
 func (e *experiment) restartAfterExpulsion(n *node) {
+	e.crashUntilExpelled(n)
+	e.startNode(n)
+}
+
+func (e *experiment) crashUntilExpelled(n *node) {
 	isExpelled := e.watchExpulsion(n)
 	if !slices.Contains(e.expellable, n) {
 		e.expellable = append(e.expellable, n)
 	}
 	e.stopNode(n, true)
 	e.expectWithin(10*e.lease, "M3: the expulsion of a stopped member", isExpelled)
-	e.startNode(n)
 }
 
 // crashRepeatedly expects a demotion at the third restart (D5).

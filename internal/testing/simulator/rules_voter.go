@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -14,15 +16,28 @@ type voterRules struct {
 	wasRequested map[replication.Claim]bool
 	// acknowledged has the last acknowledgement of each key.
 	acknowledged map[string]replication.Acknowledgement
+	// writtenUnder has the configuration number of each write that changed a copy, and
+	// loadSequences the highest load of each key that it has answered with a copy under its map.
+	writtenUnder  map[replication.KeyVersion]uint64
+	loadSequences map[string]uint64
 }
 
 func newVoterRules(p *process) *voterRules {
-	return &voterRules{p, map[replication.KeyVersion]uint64{}, map[replication.Claim]bool{}, map[string]replication.Acknowledgement{}}
+	return &voterRules{
+		process: p, positions: map[replication.KeyVersion]uint64{}, wasRequested: map[replication.Claim]bool{},
+		acknowledged: map[string]replication.Acknowledgement{}, writtenUnder: map[replication.KeyVersion]uint64{}, loadSequences: map[string]uint64{},
+	}
 }
 
 func (r *voterRules) checkStep(s *step) {
 	if request, isLoad := s.getReceived().(*replication.LoadRequest); isLoad {
 		r.wasRequested[request.Claim] = true
+	}
+	if write, isWrite := s.getHandled().(*replication.WriteRequest); isWrite && len(s.mutations) > 0 {
+		r.writtenUnder[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = write.ConfigNumber
+	}
+	if s.installsMap() {
+		clear(r.loadSequences)
 	}
 	for _, mutation := range s.mutations {
 		if mutation.isRemoval {
@@ -43,6 +58,7 @@ func (r *voterRules) checkStep(s *step) {
 			r.checkLoadReply(s, reply)
 		case *replication.ScanReply:
 			r.checkNumber(s, reply.Partition, reply.ConfigNumber)
+			r.checkUnsettledKeys(s, reply)
 		case *replication.CompareReply:
 			r.checkNumber(s, reply.Partition, reply.ConfigNumber)
 		case *replication.FetchReply:
@@ -74,17 +90,40 @@ func (r *voterRules) checkLoadReply(s *step, reply *replication.LoadReply) {
 	if !r.wasRequested[reply.Claim] {
 		r.failRule("R2", "answered the load %+v, which it never received", reply.Claim)
 	}
+	if reply.Copy.Version != (versioned.Version{}) && !s.installsMap() {
+		r.loadSequences[reply.Key] = max(r.loadSequences[reply.Key], reply.Sequence)
+	}
 	if stored := r.getStoredVersion(s, reply.Key); stored != reply.Copy.Version && !s.installsMap() {
 		r.failRule("R1", "answered a load of %q with %+v, although it stores %+v", reply.Key, reply.Copy.Version, stored)
 	}
 }
 
+// checkUnsettledKeys asserts that a scan does not count a copy that may yet be lost or replaced (R16).
+func (r *voterRules) checkUnsettledKeys(s *step, reply *replication.ScanReply) {
+	for _, entry := range reply.Entries {
+		stored := replication.KeyVersion{Key: entry.Key, Version: entry.Copy.Version}
+		isReplaced := r.getStoredVersion(s, entry.Key) != stored.Version
+		if isReplaced || s.installsMap() || s.after.installed.GetFormatVersion() < 4 || slices.Contains(reply.UnsettledKeys, entry.Key) {
+			continue
+		}
+		configuration := s.after.getPartition(entry.Key)
+		isReconfigured := len(configuration.Next) > 0 && r.writtenUnder[stored] == configuration.ConfigNumber
+		if r.isUnsynced(stored) && !r.cluster.settings.memoryDurability || isReconfigured || r.loadSequences[entry.Key] > stored.Version.Sequence {
+			r.failRule("R16", "reported %+v as settled", stored)
+		}
+	}
+}
+
+func (r *voterRules) isUnsynced(stored replication.KeyVersion) bool {
+	return r.positions[stored] > r.disk.replicas.Position()-uint64(r.disk.replicas.CountUnsynced())
+}
+
 func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.Acknowledgement) {
-	c, store := r.cluster, r.disk.replicas
+	c := r.cluster
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
 	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 ||
 		c.appends.isLogged(acknowledgement.KeyVersion) || c.appends.writeBacks[acknowledgement.KeyVersion]
-	if needsSync && r.positions[acknowledgement.KeyVersion] > store.Position()-uint64(store.CountUnsynced()) {
+	if needsSync && r.isUnsynced(acknowledgement.KeyVersion) {
 		r.failRule("R1", "sent %+v before its sync", acknowledgement)
 	}
 	r.acknowledged[acknowledgement.Key] = acknowledgement

@@ -5,7 +5,7 @@
 // A schedule forms a cluster, injects faults under load, heals them, and then
 // requires every node to find and move every record. The global invariants
 // (invariants.go) and the protocol's rules (step.go) are checked after every step, and
-// the clients' history at the end (model.go). A third of the schedules have one kind of
+// the clients' history at the end (model.go). The odd seeds have one kind of
 // fault, and also check availability (experiment.go). In the others, faults overlap.
 // They target an owner, a home, a voter or the leader, often just after a given
 // message or a change of incarnation:
@@ -37,8 +37,6 @@ const (
 	convergenceTimeout = 20 * time.Second
 	// verificationTimeout limits the final phase.
 	verificationTimeout = 20 * time.Second
-	// experimentRate is the share of the schedules that have one kind of fault.
-	experimentRate = 0.35
 )
 
 // Result is the outcome of one schedule.
@@ -56,11 +54,12 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
 	err := c.catchFailure(func() {
-		switch choice := c.random.Float64(); {
-		case choice < faultPairRate:
+		switch {
+		case c.drawChance(faultPairRate):
 			runFaultPair(c)
-		case choice < experimentRate:
-			runExperiment(c, drawOne(c.random, experimentPlans...))
+		case seed%2 == 1:
+			// In rotation, so that a short range of seeds has every experiment.
+			runExperiment(c, experimentPlans[seed/2%uint64(len(experimentPlans))])
 		default:
 			runFaultRounds(c)
 		}

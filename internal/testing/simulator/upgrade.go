@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"math/rand/v2"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
@@ -9,6 +10,11 @@ import (
 // upgradeRate is the share of the schedules with overlapping faults whose cluster
 // begins in the oldest supported format, and raises it among the faults (M12).
 const upgradeRate = 0.3
+
+// useFormerFormat runs the former release on all nodes.
+func useFormerFormat(s *settings, _ *rand.Rand) {
+	s.config.Membership.MaxFormatVersion, s.beginsInFormerFormat = wire.MinVersion, true
+}
 
 // configureForUpgrade is configure for a cluster that the former release has created.
 // It starts up to two nodes with that release. All later processes run the current one.

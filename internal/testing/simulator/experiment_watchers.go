@@ -1,0 +1,46 @@
+package simulator
+
+import (
+	"math/rand/v2"
+
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+)
+
+// This file has the experiments in which a watcher's heartbeats tell a late member from a lost one (M14, M16).
+
+var watcherExperiments = []experimentKind{
+	{"lost machine in an overload", 4, 5, (*experiment).loseMachineInOverload},
+	{"late renewals in an overload", 4, 5, (*experiment).loseRenewalsInOverload},
+	{"lost renewals", 4, 5, (*experiment).loseRenewals},
+}
+
+func addWatchers(s *settings, _ *rand.Rand) { s.immediateNoticeRate = 1 }
+
+func (e *experiment) loseMachineInOverload() {
+	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
+	e.expelByPause(e.shuffleNodes(e.isCoordinator)[0], 2*e.lease)
+}
+
+// dropRenewals drops those of a node that is no coordinator, on every path.
+func (e *experiment) dropRenewals() (n *node, end func()) {
+	n = e.shuffleNodes(e.isCoordinator)[0]
+	e.network.intercept = func(sent *packet) bool {
+		_, isRenewal := sent.message.(*membership.LeaseRequest)
+		return isRenewal && sent.source == n
+	}
+	return n, func() { e.network.intercept = nil }
+}
+
+func (e *experiment) loseRenewalsInOverload() {
+	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
+	_, end := e.dropRenewals()
+	defer end()
+	e.runFor(e.drawDuration(2*e.lease, 3*e.lease))
+}
+
+func (e *experiment) loseRenewals() {
+	n, end := e.dropRenewals()
+	defer end()
+	e.expellable, e.demotable = []*node{n}, []*node{n}
+	e.expectWithin(2*e.lease, "M14: the expulsion of a member that sends only heartbeats", e.watchExpulsion(n))
+}
