@@ -17,3 +17,19 @@ func TestOnlySlowMembersReportsBypassDataLane(t *testing.T) {
 	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, sound, slow, new(report)))
 	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, sound, new(handover)))
 }
+
+func TestSlowMemberCompressesItsReport(t *testing.T) {
+	c := newTestCluster(t)
+	handle := c.acquire(nodeB)
+	delta, demoted := c.makeHomeChange(nodeC), *c.clusterMap.FindMember(nodeB)
+	demoted.Demotion = clustermap.Slow
+	delta.Members = []clustermap.Member{demoted}
+	c.changeMap(delta)
+	for _, sent := range c.packets {
+		var decoded report
+		require.NoError(t, wire.Decode(sent.encoded, &decoded))
+		require.Equal(t, sent.from == nodeB, decoded.IsCompressed)
+	}
+	c.acquire(nodeA)
+	require.True(t, isLost(handle), "the new home has learnt the owner")
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"bytes"
+	"compress/flate"
+	"io"
+)
+
+// Compressed visits the fields that visit does, encoded as a DEFLATE stream with its length.
+// It takes about a millisecond, so it suits only a message for a narrow link.
+func Compressed(c *Codec, visit func(*Codec)) {
+	inner := borrowCodec(nil, c.version, c.decoding)
+	defer inner.release()
+	var stream []byte
+	if !c.decoding {
+		visit(inner)
+		stream = deflate(inner.buffer)
+	}
+	if Bytes(c, &stream); !c.decoding {
+		return
+	}
+	inflated, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(stream)), MaxFrameBytes+1))
+	if err != nil || len(inflated) > MaxFrameBytes {
+		c.Fail("compressed fields inflate to %d bytes with error %v, expected at most %d and none", len(inflated), err, MaxFrameBytes)
+		return
+	}
+	inner.buffer = inflated
+	if visit(inner); inner.err != nil || len(inner.buffer) > 0 {
+		c.Fail("compressed fields have %d trailing bytes and error %v, expected none", len(inner.buffer), inner.err)
+	}
+}
+
+func deflate(input []byte) []byte {
+	// Only an invalid level or the output could fail.
+	var output bytes.Buffer
+	writer, _ := flate.NewWriter(&output, flate.DefaultCompression)
+	_, _ = writer.Write(input)
+	_ = writer.Close()
+	return output.Bytes()
+}
