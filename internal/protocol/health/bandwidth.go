@@ -12,7 +12,7 @@ var pingPadding = strings.Repeat("\x00", paddingBytes)
 // the link, and would regain them soon after each demotion.
 type bandwidthTest struct {
 	// sentAt is 0 unless a padded ping is outstanding. Its reply is late after timeout.
-	sentAt, timeout, nextAt time.Duration
+	sentAt, timeout, answeredAt time.Duration
 	// wasLate is set if the last reply was late. A pause explains one such reply, but not two
 	// in a row, so delay is 0 unless the last two were.
 	wasLate bool
@@ -20,8 +20,10 @@ type bandwidthTest struct {
 }
 
 // begin returns the padding of the next ping, which is empty unless a test is due.
-func (t *bandwidthTest) begin(timeout, now time.Duration) (padding string) {
-	if t.sentAt != 0 || now < t.nextAt {
+func (t *bandwidthTest) begin(config *Config, timeout, now time.Duration) (padding string) {
+	interval := min(bandwidthTestSpacing*max(t.delay, config.SlowRoundTrip), config.ConnectionTimeout)
+	needsRepetition := t.wasLate && t.delay == 0
+	if t.sentAt != 0 || now < t.answeredAt+interval && !needsRepetition {
 		return ""
 	}
 	t.sentAt, t.timeout = now, timeout
@@ -38,8 +40,5 @@ func (t *bandwidthTest) recordReply(sentAt, now time.Duration) {
 	if t.sentAt, t.delay = 0, 0; isLate && t.wasLate {
 		t.delay = delay
 	}
-	if !isLate || t.wasLate {
-		t.nextAt = now + bandwidthTestSpacing*max(delay, t.timeout)
-	}
-	t.wasLate = isLate
+	t.wasLate, t.answeredAt = isLate, now
 }

@@ -40,7 +40,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		d.overloadedUntil = now + overloadMemoryLeases*lease
 	}
 	for _, state := range d.members {
-		if state.report.SyncDelay > 0 {
+		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {
 			syncDelays = append(syncDelays, state.report.SyncDelay)
 		}
 	}
@@ -79,7 +79,7 @@ func (d *Detector) collectObservations() map[clustermap.Incarnation]observation 
 			if observed := observations[roundTrip.Peer]; d.byIncarnation[roundTrip.Peer] != nil {
 				observed.delays = append(observed.delays, roundTrip.Delay)
 				slices.Sort(observed.delays)
-				observed.hasFastLink = observed.hasFastLink || roundTrip.Delay-roundTrip.Baseline <= max(d.config.SlowRoundTrip/2, roundTrip.Baseline/2)
+				observed.hasFastLink = observed.hasFastLink || !d.config.showsQueue(roundTrip.Delay, roundTrip.Baseline)
 				observations[roundTrip.Peer] = observed
 			}
 		}

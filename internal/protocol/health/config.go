@@ -12,6 +12,7 @@ type Config struct {
 	PingInterval time.Duration
 	// PeerTimeout is how long a peer may ignore the tests of all paths before it is
 	// unreachable (M8). It applies once for every 125 members, as does ConnectionTimeout.
+	// A round trip is reported for as long after the last ping (D2).
 	PeerTimeout time.Duration
 	// ConnectionTimeout replaces PeerTimeout while a connection may only be waiting for a
 	// handshake or a reader: in an overload, or if the peer was never heard or answers on the control lane.
@@ -43,6 +44,11 @@ func (c *Config) Validate() error {
 			c.PingInterval, c.PeerTimeout, c.ConnectionTimeout)
 	}
 	return nil
+}
+
+// showsQueue reports whether a round trip is much longer than the baseline of its link (D4).
+func (c *Config) showsQueue(roundTrip, baseline time.Duration) bool {
+	return roundTrip-baseline > max(c.SlowRoundTrip, baseline)/2
 }
 
 const (
@@ -79,8 +85,6 @@ const (
 const (
 	// roundTripWindow samples span more than twice a pause that expels nobody.
 	roundTripWindow = 9
-	// A measurement is reported for this many PingIntervals.
-	sampleLifetimeIntervals = 8
 	// baselinePeriod outlasts a burst. A lasting change of the network is no overload after two.
 	baselinePeriod = time.Minute
 	// minObserverCount keeps a slow member, to which all peers seem slow, from
@@ -98,8 +102,8 @@ const (
 const (
 	// A ping of paddingBytes and its reply take over SlowRoundTrip below 6 Mbit/s.
 	paddingBytes = 8 << 10
-	// Tests are this many times their duration or their timeout apart, so that the six
-	// on one link take under a fifth of its time.
+	// Tests are this many times SlowRoundTrip or their last delay apart, so that the six
+	// on a narrow link take under a fifth of its time.
 	bandwidthTestSpacing = 32
 )
 

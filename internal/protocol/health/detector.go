@@ -37,6 +37,8 @@ type memberState struct {
 	report      Report
 
 	hasRenewed, hasWatcher, isSuspected bool
+	// isSlow omits a demotion that came during an excused silence, because it may be an effect of that.
+	isSlow bool
 	// confirmedAt is the last renewal which showed that the member also receives grants.
 	renewedAt, confirmedAt time.Duration
 	// grantDueAt is when its renewals should show the oldest unconfirmed grant, or 0.
@@ -69,6 +71,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			}
 		}
 		state.demotion = member.Demotion
+		state.isSlow = member.Demotion.Has(clustermap.Slow) && (state.isSlow || state.excusedUntil <= state.confirmedAt)
 		d.members, d.byIncarnation[member.Incarnation] = append(d.members, state), state
 	}
 }
@@ -98,7 +101,8 @@ func (d *Detector) RecordRenewal(incarnation clustermap.Incarnation, renewal Ren
 	if state.grantDueAt != 0 && now >= state.grantDueAt {
 		return
 	}
-	if state.confirmedAt = now; state.isInWidespreadSilence {
+	state.confirmedAt, state.isSlow = now, state.demotion.Has(clustermap.Slow)
+	if state.isInWidespreadSilence {
 		state.isInWidespreadSilence = false
 		for _, other := range d.members {
 			if other.isInWidespreadSilence {
@@ -125,7 +129,7 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 // RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
 // its silence, its connections have failed, which is no excuse (M14).
 func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
-	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)) {
+	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.isSlow) {
 		d.excuseSilence(state, now)
 	}
 }
@@ -183,8 +187,8 @@ func listSilentMembers(silent []*memberState, now, timeout time.Duration) (failu
 	return failures
 }
 
-// listResignations accepts those that were repeated for timeout (M8). A starved member's must
-// last MaxSilence, because its control loop may run while the readers of its connections do not.
+// listResignations accepts those that have outlasted the longest interval between two tests (M8).
+// A starved member's must last MaxSilence, because its control loop may run while the readers of its connections do not.
 //
 // A member may be in a minority only because it lacks a peer that is worse off. So only those
 // with the most failing links leave, and every resignation starts again unless the membership
@@ -204,7 +208,7 @@ func (d *Detector) listResignations(isSettled bool, now, timeout time.Duration) 
 		}
 	}
 	for _, state := range worst {
-		if duration := state.renewedAt - state.resignedAt; duration >= d.config.MaxSilence || duration >= timeout && now >= state.starvedUntil {
+		if duration := state.renewedAt - state.resignedAt; duration >= d.config.MaxSilence || duration >= timeout*maxBackoffFactor/testsPerLease && now >= state.starvedUntil {
 			failures = append(failures, Failure{Incarnation: state.incarnation, Reason: clustermap.ReasonUnreachable})
 		}
 	}
@@ -221,6 +225,12 @@ func (d *Detector) leavesMajority(resigning []*memberState, worstCount int) bool
 		}
 	}
 	return 2*max(worstCount, followerCount) < len(d.members)
+}
+
+// LacksMostLinks reports whether a member has said that most of its direct links are failing.
+func (d *Detector) LacksMostLinks(incarnation clustermap.Incarnation) bool {
+	state := d.byIncarnation[incarnation]
+	return state != nil && 2*state.report.FailingLinkCount > len(d.members)
 }
 
 // Assess returns what a grant tells the member.

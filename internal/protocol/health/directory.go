@@ -60,7 +60,12 @@ func (m *Monitor) indexMembers(next, previous *directory) {
 		if peer == nil {
 			peer = &Peer{monitor: m, address: member.Address}
 		}
-		if former := peer.member.Swap(member); former == nil || former.Incarnation != member.Incarnation || previous.self != next.self {
+		former := peer.member.Swap(member)
+		isNew := former == nil || former.Incarnation != member.Incarnation
+		if isNew {
+			peer.hasDirectLinkWorked.Store(false)
+		}
+		if isNew || previous.self != next.self {
 			peer.forgetPings()
 		}
 		next.members[index], next.byAddress[member.Address] = peer, peer

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,15 +10,13 @@ import (
 
 // linkSurvey is the result of the latest check of all data paths. The data router's mutex guards it.
 type linkSurvey struct {
-	nextCheckAt time.Duration
+	nextCheckAt, nextFullTestAt time.Duration
 	// directory is the one that the result describes.
 	directory   *directory
 	unreachable []clustermap.Incarnation
 	counts      linkCounts
 	// isInMinority lasts from a resignation until the node may join again.
 	isInMinority bool
-	// zoneTestedAt has when all links to each zone were last tested.
-	zoneTestedAt map[string]time.Duration
 }
 
 // checkLinks searches the paths that have been silent for PingInterval, and times the relayed
@@ -32,7 +29,6 @@ func (m *Monitor) checkLinks(now time.Duration) {
 	}
 	wasExpelled := survey.directory.self != 0 && current.self == 0
 	survey.nextCheckAt = now + interval
-	maps.DeleteFunc(survey.zoneTestedAt, func(_ string, testedAt time.Duration) bool { return now-testedAt > m.config.ConnectionTimeout })
 	for _, peer := range current.members {
 		if peer == m.self {
 			continue
@@ -44,8 +40,8 @@ func (m *Monitor) checkLinks(now time.Duration) {
 		}
 		if link := &peer.dataPath; link.relay.Load() != nil {
 			link.relayedDuration += interval
-		} else {
-			link.relayedDuration, link.hasWorked = 0, link.hasWorked || peer.wasHeard.Load()
+		} else if link.relayedDuration = 0; peer.wasHeard.Load() {
+			setFlag(&peer.hasDirectLinkWorked)
 		}
 	}
 	m.surveyLinks(current)
@@ -95,15 +91,15 @@ func (m *Monitor) testLinkOutsideCluster(peer *Peer, wasExpelled bool, now time.
 	}
 }
 
-// testZone tests the links to all members of zone, because links usually fail together.
-// Each pair would otherwise find its own through a stalled request.
-func (m *Monitor) testZone(zone string, now time.Duration) {
-	if _, wasTested := m.links.zoneTestedAt[zone]; wasTested {
+// testAllLinks runs at most once for each ConnectionTimeout. Links usually fail together,
+// and each pair would otherwise find its own through a stalled request.
+func (m *Monitor) testAllLinks(now time.Duration) {
+	if now < m.links.nextFullTestAt {
 		return
 	}
-	m.links.zoneTestedAt[zone] = now
+	m.links.nextFullTestAt = now + m.config.ConnectionTimeout
 	for _, peer := range m.directory.Load().members {
-		if peer != m.self && peer.getMember().Zone == zone && peer.dataPath.relay.Load() == nil {
+		if peer != m.self && peer.dataPath.relay.Load() == nil {
 			m.dataRouter.beginSearch(peer, causeOtherLinks, now)
 		}
 	}
@@ -111,13 +107,13 @@ func (m *Monitor) testZone(zone string, now time.Duration) {
 
 func (m *Monitor) isUnreachable(peer *Peer) bool {
 	s := &peer.dataPath.search
-	mayBeWaiting := !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
+	mayBeWaiting := !peer.hasDirectLinkWorked.Load() && !peer.wasHeard.Load() || peer.controlPath.repliedAt.load() > s.startedAt || m.isOverloaded.Load()
 	return peer.dataPath.isSearching() && s.waited >= m.getLinkTimeout(mayBeWaiting)
 }
 
 // isLastinglyRelayed excludes a relay that only bypasses a handshake, as when a large cluster starts.
 func (m *Monitor) isLastinglyRelayed(peer *Peer) bool {
-	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.dataPath.hasWorked)
+	return peer.dataPath.relayedDuration >= m.getLinkTimeout(!peer.hasDirectLinkWorked.Load())
 }
 
 // getLinkTimeout is longer if a connection may only be waiting for a handshake or a reader.

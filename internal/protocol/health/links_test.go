@@ -118,3 +118,15 @@ func TestRelaysAroundFirstHandshakesCauseNoResignation(t *testing.T) {
 	n.run(2 * time.Second)
 	require.True(t, n.nodes[5].GetReport().IsInMinority)
 }
+
+func TestNodeThatRejoinsFindsItsBrokenLinksAtOnce(t *testing.T) {
+	n := startTestNetwork(t, 6)
+	node, member := n.nodes[5], n.current.Members[5]
+	n.changeMap(func(next *clustermap.Map) { next.Members = next.Members[:5] })
+	n.breakLinks(5, 0, 1, 2, 3, 4)
+	n.run(tickInterval)
+	member.Process, member.Incarnation = member.Incarnation, member.Incarnation+1
+	n.changeMap(func(next *clustermap.Map) { next.Members = append(next.Members, member) })
+	n.run(2 * DefaultConfig().PeerTimeout)
+	require.True(t, node.GetReport().IsInMinority)
+}

@@ -49,16 +49,18 @@ type Monitor struct {
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.
 func NewMonitor(config Config, host Host, logger *slog.Logger, address string, isCoordinator func(name string) bool) *Monitor {
-	m := &Monitor{config: config, host: host, logger: logger, links: linkSurvey{zoneTestedAt: map[string]time.Duration{}}}
+	m := &Monitor{config: config, host: host, logger: logger}
 	m.self = &Peer{monitor: m, address: address}
 	m.directory.Store(&directory{byAddress: map[string]*Peer{address: m.self}, sizeFactor: 1})
 	m.links.directory = m.directory.Load()
 	m.report.Store(new(Report))
-	// Every node is connected to the coordinators, so a late leader causes no handshakes.
-	m.controlRouter = router{monitor: m, lane: wire.ControlLane, isPreferred: func(relay, _ *clustermap.Member) bool { return isCoordinator(relay.Name) }}
-	m.dataRouter = router{monitor: m, lane: wire.DataLane, isPreferred: func(relay, target *clustermap.Member) bool {
+	isInThirdZone := func(relay, target *clustermap.Member) bool {
 		return relay.Zone != target.Zone && relay.Zone != m.self.getMember().Zone
-	}}
+	}
+	// Every node is connected to the coordinators, so that choice needs no handshake.
+	isConnected := func(relay, _ *clustermap.Member) bool { return isCoordinator(relay.Name) }
+	m.controlRouter = router{monitor: m, lane: wire.ControlLane, preferences: []relayPreference{isConnected, isInThirdZone}}
+	m.dataRouter = router{monitor: m, lane: wire.DataLane, preferences: []relayPreference{isInThirdZone}}
 	return m
 }
 
@@ -79,12 +81,15 @@ func (m *Monitor) TickData(syncDelay time.Duration) {
 	m.dataRouter.mutex.Lock()
 	defer m.dataRouter.mutex.Unlock()
 	current, now := m.directory.Load(), m.readClock()
-	if now >= m.links.nextCheckAt || current.self != m.links.directory.self {
-		// A node that has no requests of its own would not notice its broken links.
-		if m.isSuspected.Load() || len(m.links.unreachable) > 0 && current.canRelay() {
-			for _, peer := range current.members {
-				m.testZone(peer.getMember().Zone, now)
-			}
+	if isNewSelf := current.self != m.links.directory.self; isNewSelf || now >= m.links.nextCheckAt {
+		// A node would not notice its broken links if it has no requests of its own, or only cannot
+		// send. That may be why it was expelled, and its peers allow a new member time for handshakes.
+		hasRejoined := isNewSelf && m.self.getMember().Process != 0
+		if hasRejoined {
+			m.links.nextFullTestAt = now
+		}
+		if hasRejoined || m.isSuspected.Load() || len(m.links.unreachable) > 0 && current.canRelay() {
+			m.testAllLinks(now)
 		}
 		m.checkLinks(now)
 		m.connectToPeers()

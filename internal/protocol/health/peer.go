@@ -32,6 +32,8 @@ type Peer struct {
 	roundTrips roundTrips
 	// wasHeard and wasContacted refer to the present incarnations of both nodes.
 	wasHeard, wasContacted atomic.Bool
+	// hasDirectLinkWorked refers only to the peer's, so a node that rejoins awaits no first handshakes.
+	hasDirectLinkWorked atomic.Bool
 }
 
 // atomicTime is a reading of the monotonic clock.

@@ -79,12 +79,12 @@ func (r *roundTrips) getBaseline() time.Duration {
 	return min(r.minimums[0], r.minimums[1])
 }
 
-// computeMedian needs a whole window without an answer before since. An outstanding ping
+// computeMedian needs a whole window, and a ping after since. An outstanding ping
 // counts with its age.
 func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Duration, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.samples) < roundTripWindow || cmp.Or(r.samples[0].answeredAt, r.lastPingAt) < since {
+	if len(r.samples) < roundTripWindow || r.lastPingAt < since {
 		return 0, false
 	}
 	var delays [roundTripWindow]time.Duration
@@ -95,11 +95,30 @@ func (r *roundTrips) computeMedian(since, now time.Duration) (median time.Durati
 	return delays[roundTripWindow/2], true
 }
 
-// beginBandwidthTest returns the padding of the next ping, and the delay that earlier tests have shown.
-func (r *roundTrips) beginBandwidthTest(timeout, now time.Duration) (padding string, delay time.Duration) {
+// needsSample reports whether a ping is due. While no sample shows a queue, one for each PingInterval
+// suffices, and none unless isActive. A busy node would otherwise spend a twentieth of its packets on them.
+func (r *roundTrips) needsSample(config *Config, isActive bool, now time.Duration) bool {
+	baseline := r.getBaseline()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.bandwidth.begin(timeout, now), r.bandwidth.delay
+	// A baseline from the first burst would hide that overload.
+	return baseline == 0 || isActive && (len(r.samples) < roundTripWindow || now-r.lastPingAt >= config.PingInterval) ||
+		slices.ContainsFunc(r.samples, func(sample roundTripSample) bool {
+			return config.showsQueue(cmp.Or(sample.answeredAt, now)-sample.sentAt, baseline)
+		})
+}
+
+// beginBandwidthTest returns the padding of the next ping.
+func (r *roundTrips) beginBandwidthTest(config *Config, timeout, now time.Duration) (padding string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.bandwidth.begin(config, timeout, now)
+}
+
+func (r *roundTrips) getPaddedDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.bandwidth.delay
 }
 
 // roundTripHistogram has the round trips to all peers, for operators.
@@ -132,22 +151,20 @@ func (m *Monitor) sampleRoundTrips(now time.Duration) (measured []RoundTrip) {
 	sampler := &m.sampler
 	sampler.phase = math.Mod(sampler.phase+math.Phi, 1)
 	sampler.nextSampleAt = now + time.Duration((1+sampler.phase)*float64(m.config.PingInterval/5))
-	current, since := m.directory.Load(), now-sampleLifetimeIntervals*m.config.PingInterval
+	current, since := m.directory.Load(), now-m.config.PeerTimeout
 	// An idle cluster must still show whether a slow member has recovered.
 	isActive := m.hasTraffic.Swap(false) || current.hasSlowMember
 	for _, peer := range current.observed {
 		ping, baseline := &Ping{Lane: wire.DataLane, SentAt: now}, peer.roundTrips.getBaseline()
+		isDue := peer.roundTrips.needsSample(&m.config, isActive, now)
 		if delay, isKnown := peer.roundTrips.computeMedian(since, now); isKnown {
 			// Padding would only add to a queue.
-			if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); delay <= limit && isActive && current.canRelay() {
-				var paddedDelay time.Duration
-				ping.Padding, paddedDelay = peer.roundTrips.beginBandwidthTest(limit, now)
-				delay = max(delay, paddedDelay)
+			if limit := max(m.config.SlowRoundTrip, slowDelayFactor*baseline); delay <= limit && isDue && current.canRelay() {
+				ping.Padding = peer.roundTrips.beginBandwidthTest(&m.config, limit, now)
 			}
-			measured = append(measured, RoundTrip{peer.getMember().Incarnation, delay, baseline})
+			measured = append(measured, RoundTrip{peer.getMember().Incarnation, max(delay, peer.roundTrips.getPaddedDelay()), baseline})
 		}
-		// A baseline from the first burst would hide that overload.
-		if isActive || baseline == 0 {
+		if isDue {
 			peer.roundTrips.recordPing(since, now)
 			peer.ExpectFrame()
 			peer.sendPing(peer.dataPath.relay.Load(), ping)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 const testPingInterval, testSampleLifetime = 75 * time.Millisecond, 2 * time.Second
@@ -44,4 +46,23 @@ func TestPingsLostBeforeIdlePeriodAreForgotten(t *testing.T) {
 	for _, median := range medians {
 		require.Equal(t, testPingInterval, median)
 	}
+}
+
+func TestPingsAreRareUntilOneIsLate(t *testing.T) {
+	n, pingCount, delay := startTestNetwork(t, 2), 0, time.Duration(0)
+	n.getDelay = func(sent packet) time.Duration {
+		if sent.from != 0 || wire.Kind(sent.frame[0]) != KindPing {
+			return 0
+		}
+		pingCount++
+		return delay
+	}
+	traffic := flow{0, 1, wire.DataLane}
+	n.run(10*time.Second, traffic)
+	require.Less(t, pingCount, 100, "the pings of node 0, and its replies to those of node 1")
+	require.Len(t, n.nodes[0].GetReport().RoundTrips, 1)
+
+	delay = 100 * time.Millisecond
+	n.run(time.Second, traffic)
+	require.GreaterOrEqual(t, n.nodes[0].GetReport().RoundTrips[0].Delay, delay)
 }

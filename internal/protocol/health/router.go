@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -38,9 +37,8 @@ type path struct {
 
 	// The router's mutex guards the other fields.
 	search search
-	// relayedDuration omits this node's own pauses. hasWorked is set once the direct link has delivered a frame.
+	// relayedDuration omits this node's own pauses.
 	relayedDuration time.Duration
-	hasWorked       bool
 	// usedAt is when membership last expected an answer.
 	usedAt time.Duration
 	// queueingUntil follows a late reply on the direct link.
@@ -87,13 +85,15 @@ func (p *path) isSearching() bool {
 	return p.search.causes&^causeSilence != 0 || p.search.causes != 0 && p.silence.Load() >= searchedSilence
 }
 
+type relayPreference func(relay, target *clustermap.Member) bool
+
 // router chooses the paths of one lane. The control lane has its own, so that a lease
 // never waits for the mutex of a preempted data goroutine. All methods require the mutex.
 type router struct {
 	monitor *Monitor
 	lane    wire.Lane
-	// isPreferred reports whether relay is a first choice for the path to target.
-	isPreferred func(relay, target *clustermap.Member) bool
+	// preferences describe the best relays for the path to target, in descending order.
+	preferences []relayPreference
 
 	mutex sync.Mutex
 	// active lists the peers whose paths are searched or relayed.
@@ -179,7 +179,7 @@ func (r *router) beginRound(peer *Peer, now time.Duration) {
 	s.nextRoundAt = now + s.timeout
 }
 
-// runRound tests the current path and, from the second round on, up to two relays.
+// runRound tests the current path and, from the second round on, a few relays.
 func (r *router) runRound(peer *Peer, now time.Duration) {
 	m, current := r.monitor, peer.getPath(r.lane)
 	s, test := &current.search, &Ping{Lane: r.lane, TestedAt: now}
@@ -188,9 +188,9 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 	r.beginRound(peer, now)
 	peer.sendPing(current.relay.Load(), proposal)
 
-	// Further connections are tried late, and not in an overload, because they need handshakes.
-	mayConnect := s.waited >= m.config.PeerTimeout/3 && !m.isOverloaded.Load()
-	if r.lane != wire.ControlLane && mayConnect {
+	// Further connections of the control lane need handshakes, which would add to an overload.
+	isControl, mayConnect := r.lane == wire.ControlLane, !m.isOverloaded.Load()
+	if !isControl && mayConnect && s.waited >= m.config.PeerTimeout/3 {
 		peer.sendPing(nil, &Ping{Lane: wire.ControlLane})
 	}
 	switch {
@@ -199,12 +199,10 @@ func (r *router) runRound(peer *Peer, now time.Duration) {
 		peer.sendPing(s.candidate, proposal)
 	default:
 		s.candidate = nil
-		preferred, other := r.selectRelays(peer, uint64(now))
-		if preferred != nil {
-			peer.sendPing(preferred, test)
-		}
-		if other != nil && (r.lane != wire.ControlLane || mayConnect || preferred == nil || current.relay.Load() != nil) {
-			peer.sendPing(other, test)
+		for index, relay := range r.selectRelays(peer, uint64(now)) {
+			if index == 0 || !isControl || mayConnect || current.relay.Load() != nil {
+				peer.sendPing(relay, test)
+			}
 		}
 	}
 }
@@ -220,17 +218,26 @@ func (r *router) testAlternatives(peer, relay *Peer, now time.Duration) {
 	if relay.isReliable() {
 		return
 	}
-	if successor := cmp.Or(r.selectRelays(peer, uint64(now))); successor != nil {
-		peer.sendPing(successor, test)
+	if successors := r.selectRelays(peer, uint64(now)); len(successors) > 0 {
+		peer.sendPing(successors[0], test)
 	}
 }
 
-// selectRelays returns one of the preferred members and any other, or nil. A hash of
-// seed and both addresses spreads the paths over them.
-func (r *router) selectRelays(target *Peer, seed uint64) (preferred, other *Peer) {
-	targetMember := target.getMember()
-	preferred = r.selectRelay(target, seed, func(relay *Peer) bool { return relay.isReliable() && r.isPreferred(relay.getMember(), targetMember) })
-	return preferred, r.selectRelay(target, seed, func(relay *Peer) bool { return relay != preferred })
+// selectRelays returns a member for each preference that one meets, and then any other.
+// A hash of seed and both addresses spreads the paths over them.
+func (r *router) selectRelays(target *Peer, seed uint64) (relays []*Peer) {
+	addRelay := func(isEligible func(*Peer) bool) {
+		if relay := r.selectRelay(target, seed, func(relay *Peer) bool { return !slices.Contains(relays, relay) && isEligible(relay) }); relay != nil {
+			relays = append(relays, relay)
+		}
+	}
+	for _, isPreferred := range r.preferences {
+		addRelay(func(relay *Peer) bool {
+			return relay.isReliable() && relay.dataPath.relay.Load() == nil && isPreferred(relay.getMember(), target.getMember())
+		})
+	}
+	addRelay(func(*Peer) bool { return true })
+	return relays
 }
 
 func (r *router) selectRelay(target *Peer, seed uint64, isEligible func(*Peer) bool) (selected *Peer) {
@@ -296,7 +303,7 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 		m.logger.Warn("routing around a broken link", "peer", peer.getMember().Name, "lane", r.lane, "relay", relay.getMember().Name)
 		if current.replyCount = 0; r.lane != wire.ControlLane {
 			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
-			m.testZone(peer.getMember().Zone, now)
+			m.testAllLinks(now)
 		}
 	}
 }

@@ -144,6 +144,19 @@ func TestOneBrokenLinkRevealsSplitOfTwoZones(t *testing.T) {
 	require.False(t, n.nodes[4].GetStatus().IsInMinority)
 }
 
+// The coordinator of the third zone fails together with the link between the other two.
+func TestControlLaneFindsRelayInThirdZoneWithinLease(t *testing.T) {
+	n, renewals := startTestNetwork(t, 30), flow{4, 2, wire.ControlLane}
+	n.nodes[0].isPaused = true
+	for from := 1; from < 30; from += 3 {
+		for to := 2; to < 30; to += 3 {
+			n.breakLinks(from, to)
+		}
+	}
+	n.run(testLease*3/4, renewals)
+	require.NotEqual(t, -1, n.getRelay(renewals))
+}
+
 func TestFormat3HasNoRelays(t *testing.T) {
 	n := startTestNetwork(t, 6)
 	n.changeMap(func(next *clustermap.Map) { next.Settings.FormatVersion = FormatVersion - 1 })

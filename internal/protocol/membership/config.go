@@ -58,9 +58,6 @@ type Config struct {
 	// ElectionTimeout is how long a coordinator waits for a silent leader. It
 	// campaigns up to a third of this later.
 	ElectionTimeout time.Duration
-	// RejoinBackoff is how long a node that was expelled as unreachable stays
-	// out (M8). It doubles with each repetition, up to 16 times this value.
-	RejoinBackoff time.Duration
 	// DemotionDelay is how long a fault signal must last, and DemotionBackoff how long a
 	// first demotion outlasts it (D3).
 	DemotionDelay, DemotionBackoff time.Duration
@@ -101,7 +98,6 @@ func DefaultConfig() Config {
 		MaxClockDrift:          0.05,
 		RoundInterval:          25 * time.Millisecond,
 		ElectionTimeout:        300 * time.Millisecond,
-		RejoinBackoff:          time.Second,
 		DemotionDelay:          800 * time.Millisecond,
 		DemotionBackoff:        4 * time.Second,
 		RemovalTimeout:         10 * time.Second,
@@ -136,7 +132,6 @@ func (c *Config) validate() error {
 		validatePositive("LeaseDuration", c.LeaseDuration),
 		validatePositive("LeaseScalingSize", c.LeaseScalingSize),
 		validatePositive("RoundInterval", c.RoundInterval),
-		validatePositive("RejoinBackoff", c.RejoinBackoff),
 		validatePositive("DemotionBackoff", c.DemotionBackoff),
 		validatePositive("RemovalTimeout", c.RemovalTimeout),
 		validatePositive("FanOut", c.FanOut),

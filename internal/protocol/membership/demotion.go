@@ -15,7 +15,8 @@ const (
 	// have their own limit, which lets one zone of three be slow.
 	demotionDivisor     = 8
 	slowDemotionDivisor = 3
-	// maxFlappingBackoffFactor limits the back-off of a flapping member, in multiples of DemotionBackoff.
+	// maxFlappingBackoffFactor limits the back-off of a flapping member and the delay of its rejoin, in
+	// multiples of DemotionBackoff. The first such delay is shorter by the same factor.
 	maxFlappingBackoffFactor = 4
 	// The back-off of a slow member grows by relapseFactor, without a limit. It may be slow only
 	// under its roles, as with a CPU quota, and then each attempt to restore them delays others.
@@ -44,6 +45,8 @@ type demotionRecord struct {
 	// The demotion ends at confirmedAt plus backoff.
 	confirmedAt, backoff time.Duration
 	wasExpelled          bool
+	// A node that has resigned, or that never renewed, stays out until rejoinAt, in case its links keep failing (M8).
+	rejoinDelay, rejoinAt time.Duration
 	// missedAdmission is set if the last incarnation never renewed.
 	missedAdmission bool
 	// restartCount counts the processes that followed a crash. The last joined with restartToken.
@@ -205,7 +208,7 @@ func (d *leader) followDemotions(previous *clustermap.Map, change *mapChange) {
 func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
 	isCutOff := entry.removalReason == clustermap.ReasonUnreachable || entry.awaitsFirstRenewal
 	if isCutOff {
-		d.delayRejoin(member.Name)
+		d.delayRejoin(d.getDemotionRecord(member))
 	}
 	if entry.hasFailedWithOthers {
 		return // The expulsion says nothing about this member.
@@ -218,10 +221,24 @@ func (d *leader) recordExpulsion(member *clustermap.Member, entry *lease) {
 	record.wasExpelled, record.confirmedAt, record.missedAdmission = true, d.getTableTime(), entry.awaitsFirstRenewal
 }
 
+// delayRejoin keeps an expelled node out, for twice as long as the last time.
+func (d *leader) delayRejoin(record *demotionRecord) {
+	base := d.layer.config.DemotionBackoff
+	record.rejoinDelay = min(max(2*record.rejoinDelay, base/maxFlappingBackoffFactor), maxFlappingBackoffFactor*base)
+	record.confirmedAt, record.rejoinAt = d.getTableTime(), d.getTableTime()+record.rejoinDelay
+}
+
+func (d *leader) mayRejoin(name string) bool {
+	record := d.demotions.records[name]
+	return record == nil || d.getTableTime() >= record.rejoinAt
+}
+
 // recordRestart ends the history of a node's process, and demotes a crash loop (D5).
 func (d *leader) recordRestart(record *demotionRecord, joinToken uint64) {
 	previous := *record
-	*record = demotionRecord{faultDurations: map[clustermap.Demotion]time.Duration{}, restartCount: previous.restartCount + 1, restartToken: joinToken}
+	*record = demotionRecord{
+		faultDurations: map[clustermap.Demotion]time.Duration{}, rejoinDelay: previous.rejoinDelay, restartCount: previous.restartCount + 1, restartToken: joinToken,
+	}
 	if record.restartCount >= crashLoopRestartCount {
 		record.backoff = previous.backoff
 		d.demote(record, clustermap.Flapping)

@@ -66,6 +66,28 @@ func TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion(t *testing.T) {
 	require.Less(t, node.crashAndMeasureExpulsion(), DefaultConfig().LeaseDuration*6/5)
 }
 
+func TestCutOffMemberIsExpelledWhenOverloadEnds(t *testing.T) {
+	c, node := startOverloadedCluster(t)
+	c.isolate(node)
+	c.reportRoundTrips(c.nodes, node)
+	require.Less(t, node.runWithHeartbeats(time.Minute), 3*time.Second)
+}
+
+func TestIdleClusterKeepsOneOfTwoSlowDisksDemoted(t *testing.T) {
+	c := startCluster(t, 6)
+	for _, usualDelay := range []time.Duration{time.Millisecond, 0} {
+		for index, node := range c.nodes {
+			report := health.Report{SyncDelay: usualDelay}
+			if index >= 4 {
+				report.SyncDelay = time.Second
+			}
+			node.layer.SetHealth(report)
+		}
+		c.run(6 * time.Second)
+		require.Len(t, c.listDemoted(), 1)
+	}
+}
+
 func TestExcusesDoNotAddUp(t *testing.T) {
 	c, node := startOverloadedCluster(t)
 	startedAt := c.now
@@ -114,7 +136,7 @@ func TestMemberInMinorityResignsOnceAndRejoinsPromptly(t *testing.T) {
 }
 
 func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
-	for resigningCount, duration := range map[int]time.Duration{1: 300 * time.Millisecond, 3: 15 * time.Second} {
+	for resigningCount, duration := range map[int]time.Duration{1: 700 * time.Millisecond, 3: 15 * time.Second} {
 		c := startCluster(t, 6)
 		for _, isInMinority := range []bool{true, false} {
 			for _, node := range c.listPlainMembers()[:resigningCount] {
@@ -128,24 +150,44 @@ func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
 
 // A split of two zones and a member with one link leave five of six members without a majority.
 func TestOnlyMemberWithMostFailingLinksResigns(t *testing.T) {
-	c := startCluster(t, 6)
-	worst := c.listPlainMembers()[0]
-	others := c.filterNodes(func(node *testNode) bool { return node != worst })[1:]
-	for _, node := range others {
-		node.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 3})
-	}
-	worst.layer.SetHealth(health.Report{FailingLinkCount: 4})
-	c.requireNoChange(3 * time.Second)
+	for _, resigningCount := range []int{1, 4} {
+		c := startCluster(t, 6)
+		worst := c.listPlainMembers()[0]
+		others := c.filterNodes(func(node *testNode) bool { return node != worst })[5-resigningCount:]
+		for _, node := range others {
+			node.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 3})
+		}
+		worst.layer.SetHealth(health.Report{FailingLinkCount: 4})
+		c.requireNoChange(3 * time.Second)
 
-	worst.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 4})
-	c.waitUntilExpelled(worst.self)
-	c.run(200 * time.Millisecond)
-	for _, node := range others {
-		node.layer.SetHealth(health.Report{FailingLinkCount: 2})
+		worst.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 4})
+		c.waitUntilExpelled(worst.self)
+		c.run(200 * time.Millisecond)
+		for _, node := range others {
+			node.layer.SetHealth(health.Report{FailingLinkCount: 2})
+		}
+		c.run(3 * time.Second)
+		require.Len(t, c.latestMap.Members, 5)
+		require.EqualValues(t, 1, c.findLeader().layer.Stats().Expulsions)
 	}
-	c.run(3 * time.Second)
-	require.Len(t, c.latestMap.Members, 5)
-	require.EqualValues(t, 1, others[0].layer.Stats().Expulsions)
+}
+
+func TestLeaderThatLacksMostLinksHandsOverOnce(t *testing.T) {
+	c := startCluster(t, 6)
+	former := c.findLeader()
+	former.layer.SetHealth(health.Report{FailingLinkCount: 4})
+	c.run(time.Second)
+	successor := c.findLeader()
+	require.NotEqual(t, former.name, successor.name)
+
+	for _, node := range append(c.listFollowers(), successor) {
+		node.layer.SetHealth(health.Report{FailingLinkCount: 4})
+		c.run(200 * time.Millisecond)
+	}
+	for range 30 {
+		c.run(100 * time.Millisecond)
+		require.Equal(t, successor.name, c.findLeader().name)
+	}
 }
 
 func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {

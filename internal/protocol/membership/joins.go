@@ -100,7 +100,7 @@ func (d *leader) listJoiners() []placement.Joiner {
 		isEligible := !waiting.lacksZone && !waiting.request.IsWaiting && !isHeld[name] && !isAddressHeld[waiting.request.Address] && waiting.request.MaxFormatVersion >= current.GetFormatVersion()
 		if now-waiting.lastHeardAt > d.getLeaseDuration() {
 			delete(d.joiners, name)
-		} else if isEligible && now >= d.backoffs[name].endsAt && len(joiners) < capacity {
+		} else if isEligible && d.mayRejoin(name) && len(joiners) < capacity {
 			isAddressHeld[waiting.request.Address] = true
 			zones.known[waiting.request.Zone] = true
 			joiners = append(joiners, placement.Joiner{

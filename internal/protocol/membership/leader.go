@@ -22,7 +22,6 @@ type leader struct {
 	leases      *leaseTable
 	rounds      roundQueue
 	joiners     map[string]*joiner
-	backoffs    map[string]rejoinBackoff
 	reported    reportedMember
 	demotions   demotionTable
 	removals    []operatorRemoval
@@ -46,7 +45,6 @@ func newLeader(c *coordinator) *leader {
 		logPlanner:         placement.NewLogPlanner(l.config.Placement),
 		leases:             newLeaseTable(l.config.Health, c.log.Term, c.formerLeases, l.now.Monotonic, c.state.getMaxLeaseDuration()),
 		joiners:            map[string]*joiner{},
-		backoffs:           map[string]rejoinBackoff{},
 		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}

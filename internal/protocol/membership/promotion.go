@@ -63,15 +63,22 @@ func (c *coordinator) hasMatched(id, index uint64) bool {
 	return hasMatched
 }
 
-// transferLeadership hands over if this node is resigning, and reports
+// isUnfitToLead is also true of a coordinator that lacks most links. It may have no relay in
+// common with working members, and would expel them before it resigns (M8).
+func (d *leader) isUnfitToLead(entry clustermap.Coordinator) bool {
+	member := d.getMap().FindMemberByName(entry.Name)
+	return d.isResigning(entry) || member != nil && d.leases.detector.LacksMostLinks(member.Incarnation)
+}
+
+// transferLeadership hands over if this node is unfit to lead, and reports
 // whether it has just begun to.
 func (d *leader) transferLeadership() bool {
 	l, c := d.layer, d.coordinator
-	if !d.isResigning(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
+	if !d.isUnfitToLead(clustermap.Coordinator{ID: c.identity.ID, Name: l.config.Name}) || l.now.Monotonic < d.nextTransferAt {
 		return false
 	}
 	successor := findFunc(c.state.Coordinators.Current, func(entry clustermap.Coordinator) bool {
-		return entry.IsRaftVoter && !d.isResigning(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
+		return entry.IsRaftVoter && !d.isUnfitToLead(entry) && !d.isSuspect(entry) && c.hasMatched(entry.ID, c.applied)
 	})
 	if successor == nil {
 		return false

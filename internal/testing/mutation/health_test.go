@@ -32,11 +32,19 @@ var healthMutations = []mutation{
 	},
 	{
 		"M14 a heartbeat always excuses", "membership.TestHeartbeatsExcuseNoSilenceWithoutOverload",
-		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)"),
+		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
+	},
+	{
+		"M14 a demotion excuses the silence that caused it", "membership.TestCutOffMemberIsExpelledWhenOverloadEnds",
+		forceTrue("protocol/health/detector.go", "state.excusedUntil <= state.confirmedAt"),
+	},
+	{
+		"D2 a demoted disk sets the usual delay", "membership.TestIdleClusterKeepsOneOfTwoSlowDisksDemoted",
+		forceFalse("protocol/health/comparison.go", "state.demotion.Has(clustermap.SlowDisk)"),
 	},
 	{
 		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
-		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.demotion.Has(clustermap.Slow)"),
+		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
 	},
 	{
 		"M8 a member in a minority stays", "simulator.TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair",
@@ -76,7 +84,31 @@ var healthMutations = []mutation{
 	},
 	{
 		"M8 a relay around a handshake counts as a broken link", "health.TestRelaysAroundFirstHandshakesCauseNoResignation",
-		forceFalse("protocol/health/links.go", "!peer.dataPath.hasWorked"),
+		replaceText("protocol/health/links.go", "getLinkTimeout(!peer.hasDirectLinkWorked.Load())", "getLinkTimeout(false)"),
+	},
+	{
+		"M8 a rejoin forgets which links have worked", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",
+		replaceText("protocol/health/directory.go", "if isNew {", "if isNew || previous.self != next.self {"),
+	},
+	{
+		"M8 a node that rejoins tests no links", "health.TestNodeThatRejoinsFindsItsBrokenLinksAtOnce",
+		forceFalse("protocol/health/monitor.go", "m.self.getMember().Process != 0"),
+	},
+	{
+		"M15 the control lane tries only coordinators at first", "health.TestControlLaneFindsRelayInThirdZoneWithinLease",
+		forceFalse("protocol/health/router.go", "mayConnect || current.relay.Load() != nil"),
+	},
+	{
+		"M8 a leader that lacks most links stays", "membership.TestLeaderThatLacksMostLinksHandsOverOnce",
+		forceFalse("protocol/membership/promotion.go", "d.leases.detector.LacksMostLinks(member.Incarnation)"),
+	},
+	{
+		"D2 a late ping brings no more pings", "health.TestPingsAreRareUntilOneIsLate",
+		forceFalse("protocol/health/round_trips.go", "config.showsQueue(cmp.Or(sample.answeredAt, now)-sample.sentAt, baseline)"),
+	},
+	{
+		"R17 a slow member's report is not compressed", "ownership.TestSlowMemberCompressesItsReport",
+		forceFalse("protocol/ownership/report.go", "isSlowMember(l.clusterMap, l.self)"),
 	},
 	{
 		"D2 pings have no padding", "simulator.TestSlowMemberStaysDemotedInIdleClusterUntilItIsRepaired",
@@ -144,7 +176,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D4 a long round trip is an overload", "membership.TestHighBaselineIsNoOverload",
-		replaceText("protocol/health/comparison.go", "roundTrip.Delay-roundTrip.Baseline", "roundTrip.Delay"),
+		replaceText("protocol/health/comparison.go", "roundTrip.Delay, roundTrip.Baseline)", "roundTrip.Delay, 0)"),
 	},
 	{
 		"D4 no round trip is measured as extreme", "health.TestRoundTripLongerThanWindowIsMeasured",

@@ -117,7 +117,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 
 	membership := &config.Membership
 	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
-	membership.RejoinBackoff, membership.RemovalTimeout = lease/4, 5*lease
+	membership.RemovalTimeout = 5 * lease
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 
 	placement := &membership.Placement
