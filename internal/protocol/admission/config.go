@@ -14,7 +14,9 @@ const (
 	FirstWrites
 	// Writes are the other requests for records that the node owns.
 	Writes
-	// Resumes and Acquires last from the lookup to the first commit.
+	// Loads continue the acquires that were granted a record, up to its first commit.
+	Loads
+	// Resumes and Acquires last from the lookup to the first commit, or to the wait for Loads.
 	Resumes
 	Acquires
 	// Forwards are the other requests for records that are elsewhere.
@@ -42,11 +44,14 @@ type policy struct {
 	roundTripCount int
 	// prefersNewest is for work that loses its position when its caller retries (B3).
 	prefersNewest bool
+	// groupFactor, if not 0, enlarges the groups.
+	groupFactor int
 }
 
 var policies = [classCount]policy{
 	Commits: {roundTripCount: 1},
 	Writes:  {roundTripCount: 1},
+	Loads:   {roundTripCount: 4, prefersNewest: true, groupFactor: 4},
 	// The lookup takes two round trips, a load the third, and the commit the fourth.
 	Acquires: {roundTripCount: 4, prefersNewest: true},
 	Forwards: {roundTripCount: 4},
@@ -63,6 +68,8 @@ const (
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
 	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
 	competitorSlotRatio = 2
+	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
+	successorQueueFactor = 4
 
 	// Above targetLatency for each round trip, or its callers' timeout over
 	// timeoutMargin, a window narrows in proportion, by a factor of up to maxNarrowing.

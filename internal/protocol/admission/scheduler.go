@@ -44,7 +44,8 @@ func NewScheduler(config Config, start StartFunc) *Scheduler {
 	for class := range classCount {
 		s.classes[class].initialize(class, config.Limits[class])
 	}
-	s.classes[Acquires].competitor = &s.classes[Writes]
+	s.classes[Acquires].competitor, s.classes[Loads].competitor = &s.classes[Writes], &s.classes[Writes]
+	s.classes[Acquires].successor = &s.classes[Loads]
 	return s
 }
 
@@ -66,7 +67,7 @@ func (s *Scheduler) IsQueued(work Work, class Class) bool {
 
 // IsBacklogged reports whether callers' requests for records wait.
 func (s *Scheduler) IsBacklogged() bool {
-	return slices.ContainsFunc([]Class{FirstWrites, Writes, Resumes, Acquires, Forwards}, func(class Class) bool {
+	return slices.ContainsFunc([]Class{FirstWrites, Writes, Loads, Resumes, Acquires, Forwards}, func(class Class) bool {
 		return len(s.classes[class].groups)+len(s.classes[class].blocked.groups) > 0
 	})
 }
@@ -88,7 +89,7 @@ func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration
 		c.acquireSlot(slot, now)
 		return true
 	default:
-		c.add(work, peers, c.limit/groupsPerWindow)
+		c.add(work, peers, c.getMaxGroupSize())
 		return false
 	}
 }
@@ -102,7 +103,7 @@ func (s *Scheduler) Hold(slot *Slot, class Class, now time.Duration) {
 // windows alone do not bound what a node queues at one slow peer (B5).
 func (s *Scheduler) Block(work Work, class Class, peers Peers) {
 	if c := &s.classes[class]; !c.blocked.contains(work.GetSlot()) {
-		c.blocked.add(work, peers, c.limit/groupsPerWindow)
+		c.blocked.add(work, peers, c.getMaxGroupSize())
 	}
 }
 
@@ -141,6 +142,10 @@ func (s *Scheduler) StartWaiting(now time.Duration) {
 			})
 		}
 	}
+}
+
+func (c *classState) getMaxGroupSize() int {
+	return c.limit * max(policies[c.class].groupFactor, 1) / groupsPerWindow
 }
 
 // selectGroup returns the index of the next group. An abandoned one needs no free slot.

@@ -84,6 +84,16 @@ func TestWaitingWorkForOnePeerStartsTogether(t *testing.T) {
 	require.Empty(t, s.classes[Writes].openGroups)
 }
 
+func TestLoadsWaitInLargerGroups(t *testing.T) {
+	s := newTestScheduler(groupsPerWindow)
+	earlier := s.submitMany(Loads, groupsPerWindow)
+	s.submit(Loads, "a1", "b1", "a2", "a3", "a4", "a5", "b2")
+
+	s.completeHeld(earlier)
+
+	require.Equal(t, []string{"a1", "a2", "a3", "a4", "b1", "b2", "a5"}, s.started)
+}
+
 func TestEachClassStartsWhileAllOthersAreBacklogged(t *testing.T) {
 	for class := range classCount {
 		s := newTestScheduler(8)
@@ -93,7 +103,16 @@ func TestEachClassStartsWhileAllOthersAreBacklogged(t *testing.T) {
 			}
 		}
 
-		require.True(t, s.submit(class, "work")[0].slot.IsHeld(), "class %d", class)
+		work := s.submit(class, "work")[0]
+		if class == Acquires {
+			// Their own next stage is full, and its progress admits them.
+			require.False(t, work.slot.IsHeld())
+			for now := time.Second; s.CountWaiting(Loads) >= 8*successorQueueFactor; now += 2 * time.Second {
+				s.ExpireSlots(now)
+				s.StartWaiting(now)
+			}
+		}
+		require.True(t, work.slot.IsHeld(), "class %d", class)
 	}
 }
 

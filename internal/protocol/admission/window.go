@@ -16,6 +16,8 @@ type window struct {
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
+	// successor, if not nil, is the class in which this work may wait next. Its backlog closes this window.
+	successor *classState
 	// sentinel closes the ring of the held slots. Its newer neighbour is the oldest.
 	sentinel      Slot
 	medianLatency time.Duration
@@ -35,6 +37,9 @@ func (w *window) initialize(class Class, limit int) {
 func (w *window) hasFreeSlot() bool { return w.heldWeight < w.getLimit() }
 
 func (w *window) getLimit() int {
+	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit {
+		return 0
+	}
 	limit := w.narrowLimit(w.limit, targetLatency*time.Duration(policies[w.class].roundTripCount))
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))

@@ -23,6 +23,7 @@ func newScheduler(l *Layer) *admission.Scheduler {
 			admission.Commits:     config.MaxOtherCommits,
 			admission.FirstWrites: config.MaxLookups,
 			admission.Writes:      config.MaxLocalWrites,
+			admission.Loads:       config.MaxLookups,
 			admission.Resumes:     config.MaxLookups,
 			admission.Acquires:    config.MaxLookups,
 			admission.Forwards:    config.MaxLookups,
@@ -168,6 +169,18 @@ func (l *Layer) admitCommit(e *entry) bool {
 		l.holdSlot(p, p.uncommitted)
 	}
 	return p.slot.IsHeld() || l.scheduler.Admit(p, admission.Commits, getVoterGroup(l.clusterMap.Partitions[e.partition]), l.now.Monotonic)
+}
+
+// admitLoad reports whether e, which was granted to o, may send its load now. If not, e waits.
+// Acquires leave in groups by home, whose records have many different voters. So their loads
+// wait again, in groups by voters, or none of them would share a packet.
+func (l *Layer) admitLoad(o *origin, e *entry) bool {
+	if o.purpose != purposeAcquire || o.acquirer.isDone() || o.acquirer.request.getLookupClass() != admission.Acquires {
+		o.slot.MoveTo(&e.pipeline.slot)
+		return l.admitCommit(e)
+	}
+	o.slot.Complete(l.now.Monotonic)
+	return l.scheduler.Admit(e.pipeline, admission.Loads, getVoterGroup(l.clusterMap.Partitions[e.partition]), l.now.Monotonic)
 }
 
 // holdSlot gives a slot to the write or the confirmation of jobs, without a wait.

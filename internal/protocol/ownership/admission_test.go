@@ -233,7 +233,7 @@ func (c *testCluster) submitLateAcquires(count int) []*testRequest {
 }
 
 func TestLoadsOfLateGrantsArePaced(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 2 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	acquires := c.submitLateAcquires(10)
 	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
 
@@ -244,8 +244,19 @@ func TestLoadsOfLateGrantsArePaced(t *testing.T) {
 	}
 }
 
+func TestBacklogOfLoadsHoldsBackLookups(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
+	c.nodes[nodeA].isQuorumBlocked = true
+
+	c.submitAcquires(100, Request{})
+	c.runUntilIdle()
+
+	require.Len(t, c.nodes[nodeA].quorumCalls, 2)
+	require.InDelta(t, 2+8, c.nodes[nodeA].Stats().Lookups, 1, "one window of loads is in flight, and four wait")
+}
+
 func TestLoadIsDroppedIfNobodyWaitsForIt(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxOtherCommits = 1 })
+	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 1 })
 	acquires := c.submitLateAcquires(2)
 
 	c.nodes[nodeA].Cancel(&acquires[1].Request)

@@ -21,7 +21,7 @@ func (l *Layer) startHint(request *Request, done func(error)) {
 // While acquires wait, most hints would load a record just before its device takes it.
 func (l *Layer) CountFreeHintSlots() int {
 	freeCount := max(0, l.scheduler.CountFreeSlots(admission.Hints)-len(l.process.detachQueue))
-	if l.scheduler.CountWaiting(admission.Acquires) > 0 {
+	if l.scheduler.CountWaiting(admission.Acquires)+l.scheduler.CountWaiting(admission.Loads) > 0 {
 		return min(freeCount, 1)
 	}
 	return freeCount

@@ -61,7 +61,7 @@ type Stats struct {
 
 // queueNames has the classes whose work waits for a slot (B2).
 var queueNames = [...]string{
-	admission.Commits: "commits", admission.FirstWrites: "first_writes", admission.Writes: "writes", admission.Resumes: "resumes",
+	admission.Commits: "commits", admission.FirstWrites: "first_writes", admission.Writes: "writes", admission.Loads: "loads", admission.Resumes: "resumes",
 	admission.Acquires: "acquires", admission.Forwards: "forwards", admission.Locates: "locates",
 }
 
