@@ -114,8 +114,12 @@ func (w *worker) recordTakeover(op *operation, isFinished bool) {
 		Node: w.config.Node, ScheduledAt: op.scheduledAt - time.Duration(w.start.Load()), IsFinished: isFinished, RetryCount: op.countRetries(),
 		Times: StageTimes{Total: w.clock.Now() - op.scheduledAt, Generator: op.startedAt - op.scheduledAt},
 	}
-	if acquires := cmp.Or(op.session.borrowedTrace.Swap(nil), op.trace); acquires != nil {
-		trace.Times.Store, trace.Home, trace.Owner, trace.Voters = acquires.Durations, acquires.Home, acquires.Owner, acquires.Voters
+	// A later operation usually overtakes op because its own acquire has failed, so both count.
+	for _, acquires := range [...]*clientapi.Trace{op.trace, op.session.borrowedTrace.Swap(nil)} {
+		if acquires != nil {
+			trace.Times.add(&StageTimes{Store: acquires.Durations})
+			trace.Home, trace.Owner, trace.Voters = acquires.Home, acquires.Owner, acquires.Voters
+		}
 	}
 	w.takeovers.addTrace(w.load.FindWindow(trace.ScheduledAt), &trace)
 }
