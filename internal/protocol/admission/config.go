@@ -48,10 +48,12 @@ type policy struct {
 	groupFactor int
 }
 
+func (p policy) getTarget() time.Duration { return targetLatency * time.Duration(p.roundTripCount) }
+
 var policies = [classCount]policy{
 	Commits: {roundTripCount: 1},
 	Writes:  {roundTripCount: 1},
-	Loads:   {roundTripCount: 4, prefersNewest: true, groupFactor: 4},
+	Loads:   {roundTripCount: 4, groupFactor: 4},
 	// The lookup takes two round trips, a load the third, and the commit the fourth.
 	Acquires: {roundTripCount: 4, prefersNewest: true},
 	Forwards: {roundTripCount: 4},
@@ -68,6 +70,9 @@ const (
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
 	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
 	competitorSlotRatio = 2
+	// The window of Writes is LoggedWindowFactor times as wide while they go to the owner
+	// log, where thousands share a round trip (journal/owner-log.md).
+	LoggedWindowFactor = 4
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
 	successorQueueFactor = 4
 

@@ -169,7 +169,8 @@ func TestUnblockedWorkStartsFirst(t *testing.T) {
 }
 
 func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
-	w := window{class: Writes, limit: 512}
+	var w window
+	w.initialize(Writes, 512)
 	for _, phase := range []struct {
 		latency       time.Duration
 		expectedLimit int
@@ -184,7 +185,8 @@ func TestWindowNarrowsWhileWorkIsSlow(t *testing.T) {
 }
 
 func TestWindowNarrowsForShortTimeouts(t *testing.T) {
-	w := window{class: Acquires, limit: 512}
+	var w window
+	w.initialize(Acquires, 512)
 	for range 300 {
 		w.recordLatency(200 * time.Millisecond)
 	}

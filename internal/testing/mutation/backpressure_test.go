@@ -15,6 +15,18 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission/window.go", "len(c.groups) > 0"),
 	},
 	{
+		"B2 the load of an acquire leaves at its grant", "ownership.TestBacklogOfLoadsHoldsBackLookups",
+		forceTrue("protocol/ownership/admission.go", "o.purpose != purposeAcquire"),
+	},
+	{
+		"B2 any number of loads wait", "ownership.TestBacklogOfLoadsHoldsBackLookups",
+		forceFalse("protocol/admission/window.go", "next.memberCount >= successorQueueFactor*next.limit"),
+	},
+	{
+		"B2 logged writes have the window of direct ones", "ownership.TestWindowOfLoggedWritesIsWideAndIgnoresLatency",
+		forceFalse("protocol/ownership/layer.go", "l.replicator.HasLogRoom()"),
+	},
+	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
 		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
@@ -104,7 +116,7 @@ var backPressureMutations = []mutation{
 	},
 	{
 		"B12 hints ignore waiting acquires", "ownership.TestWaitingAcquiresSlowHints",
-		forceFalse("protocol/ownership/hints.go", "l.scheduler.CountWaiting(admission.Acquires) > 0"),
+		forceFalse("protocol/ownership/hints.go", "l.scheduler.CountWaiting(admission.Acquires)+l.scheduler.CountWaiting(admission.Loads) > 0"),
 	},
 	{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",

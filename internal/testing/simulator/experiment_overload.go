@@ -9,6 +9,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/admission"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -103,10 +104,14 @@ func (e *experiment) overloadWithWrites() {
 	for range uncheckedBurstCount {
 		submitWrites(shortTimeout)()
 	}
+	fullWindow := e.settings.config.Ownership.MaxLocalWrites
+	if len(e.invariants.newest.ListLogs(p.core.Self())) > 0 {
+		fullWindow *= admission.LoggedWindowFactor
+	}
 	for range checkedBurstCount {
 		before := p.core.Stats().Ownership.Commits
 		await := submitWrites(shortTimeout)
-		if commitCount := int(p.core.Stats().Ownership.Commits - before); commitCount >= e.settings.config.Ownership.MaxLocalWrites {
+		if commitCount := int(p.core.Stats().Ownership.Commits - before); commitCount >= fullWindow {
 			e.fail("B2: a window of slow writes admitted %d at once", commitCount)
 		}
 		for _, write := range await() {
