@@ -29,7 +29,7 @@ Only the acquirer's process knows whether its caller got the token. The hard par
 | Wait for the process | After its crash, each stale `IFTOKEN` would wait for a grace period |
 | Refuse, and never restore | The old handle's own resume would fence it after any outage of over 10 s |
 
-So it waits for a present process, and overrules an absent one (H22). An acquire whose changes committed is final too: the old handle must not write after them.
+So it waits for a present process, and a client's acquire overrules an absent one (H22). An acquire whose changes committed is final too: the old handle must not write after them.
 
 An acquire whose change failed used to end the holder's token and publish its will at once. That was needed while a transfer ended the handle. It now changes nothing.
 
@@ -42,6 +42,10 @@ An acquire whose change failed used to end the holder's token and publish its wi
 - A Redis client's own timeout did not end its command. The end of its input now does. TCP cannot tell that from a half-close, so such a client gets a retryable error for an acquire.
 - That end was seen only by reading up to it. A paused node woke to a pipeline of 1,200 abandoned acquires, and fenced the handles of their retries in two of two runs
   (`TestAcquiresThatWaitedInPausedNodeFenceNoRetry`). It now polls for `POLLRDHUP`, which ignores unread input, at one system call for each acquire.
+- A resume first overruled an absent process too. But an expulsion fails the acquires in flight (H8), so a pause of half a second fenced the previous holder if that used its handle meanwhile.
+  A resume now waits until the provisional token is detached. The cost: if a takeover succeeded, and its node crashed before both its report and its first write, the old handle ends up to a grace period later.
+  `TestRaceReporterCrashesAfterItsCommit` therefore writes once before the crash, and `TestRaceResumeMeetsProvisionalTokenOfAbsentProcess` covers the other case.
+- The process of a restored token got no report, so its idle handle missed notices until the sweep. The simulator found that as a report that was not repeated.
 - The simulator accepted any failed acquire as the cause of a takeover, so it could not have found a fenced newer handle. It now excludes those that ended before the handle's acquire began.
 
 ## What cannot be undone

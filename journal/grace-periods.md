@@ -17,15 +17,22 @@ A token is now attached to a process, and only an absence of its limit detaches 
 
 The idle timeout starts 1 s after the absence, because the second release promised 1 to 2 s.
 
-Records are now loaded at the deadline instead of at the departure, so the last event is later. `TestCrashCausesEveryDueEvent` has 25,000 events and a period of 5 s.
-Three alternating runs, with a load average of about 13 on 32 cores:
+## The last event after a crash
 
-| After the kill plus the period | d015576 | With absences |
-|---|---|---|
-| First event, ms | 21, 19, 7 | 163, 51, 58 |
-| Last event, ms | 379, 345, 331 | 810, 1,077, 1,091 |
+Records were then loaded at the deadline instead of at the departure, and the voters that had a write which the first one lacked hinted a round after that.
+`TestCrashCausesEveryDueEvent` has 25,000 events and a period of 5 s. Three alternating runs on 12 reserved cores:
 
-Hinting a round early would win that back, for a second commit of each record. It was not tried.
+| After the kill plus the period | d015576 | Hints at the limit | Preload (N5) |
+|---|---|---|---|
+| First event, ms | 18, 20, 14 | 72, 172, 66 | 44, 84, 46 |
+| Last event, ms | 438, 428, 441 | 819, 1,036, 849 | 360, 398, 353 |
+
+The preload costs a second commit, but only for tokens that ask for events. The alternatives were compared by reasoning:
+
+| Option | Why not |
+|---|---|
+| Detach the token early | A node that rejoins in the last seconds of its grace period would have to resume all handles at once |
+| Hint early, without a bit in the header | Voters cannot see that the record has an owner, so all three would hint in every round |
 
 ## Outages
 
@@ -40,6 +47,10 @@ etcd renews all leases at each election, so frequent elections keep them alive. 
 
 ## What failed
 
+- With owner logs, a log without a tail blocks acquires although every partition has its voters. Grace periods ran meanwhile. It is now an outage of all partitions,
+  since the map does not say which records the log's owner had.
+- `TestGracePeriodsOutlastOutageOfAllNodes/drain` failed now and then, but not in 72 further runs, nor as a simulator's experiment in 6,000. With the signals up to 300 ms apart and some nodes paused, 3 of the first 15 failed.
+  No period was wrong: a node did not exit. The leader had stopped before the map showed the others as draining, so they waited three minutes for successors (M9).
 - The plan deleted the old rule that a detach over 10 s late restarts the period. The simulator's "crash before an outage" then failed: it hangs all reads, which no map shows.
   The rule is back for any deadline that is 10 s overdue. Such an outage still counts if it ends before that.
 - That rule first restarted some periods for ever, in 5 of 20,000 schedules. Voters do not hint at the idle expiry of a tombstone, so it was always overdue when the grace deadline came.

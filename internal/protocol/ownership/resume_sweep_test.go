@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
@@ -39,6 +40,7 @@ func TestSweepIsPacedUnlessTokensMayBeDetached(t *testing.T) {
 func TestRaceReporterCrashesAfterItsCommit(t *testing.T) {
 	for _, isTakeover := range []bool{false, true} {
 		c, handle, noticeCount := changeRecordDuringAbsence(t, isTakeover)
+		c.execute(nodeB, record.Increment(1)) // Until a write, the new token could still be withdrawn (H22).
 		c.expel(nodeB)
 		c.rejoin(nodeA)
 

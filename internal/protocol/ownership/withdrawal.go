@@ -111,10 +111,10 @@ func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64)
 }
 
 // refuseAcquire returns the error of an acquire that the latest state refuses. If a withdrawal
-// could change that, it waits for a present process, and overrules an absent one (H22).
+// could change that, it waits for a present process. Only a client's acquire overrules an absent one (H22).
 func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) error {
 	if p.latest.mayAcceptLater(request.Condition, request.Generation) {
-		if l.isHolderPresent(p) {
+		if l.isHolderPresent(p) || request.resumed != nil && isAttached(p.latest.holder) {
 			return errProvisionalToken
 		}
 		p.latest.finalizeReplacements()

@@ -141,6 +141,26 @@ func TestRaceConditionMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
 	c.requireLossAfter(gracePeriod - time.Second)
 }
 
+func TestRaceResumeMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
+	for _, isRejoining := range []bool{false, true} {
+		c := newEventCluster(t)
+		c.failAcquire(nodeB, makeAcquire(0))
+		c.expel(nodeB)
+		read := c.submit(nodeA, makeFencedRequest(c.handle, record.Get()))
+		c.runFor(gracePeriod / 2)
+		require.ErrorIs(t, read.Err, clientapi.ErrUnavailable)
+
+		if isRejoining {
+			c.rejoin(nodeB)
+		}
+		c.runFor(gracePeriod)
+
+		require.Equal(t, !isRejoining, isLost(c.handle))
+		require.Zero(t, c.nodes[nodeA].process.CountUnverified())
+		require.NotContains(t, c.takeDelivered(), c.handle.Token())
+	}
+}
+
 func TestRaceConditionMeetsReturnedTokenBeforeItsResume(t *testing.T) {
 	c := newTestCluster(t)
 	replaced, current := c.acquire(nodeA), c.acquire(nodeB)

@@ -91,6 +91,10 @@ var tokenMutations = []mutation{
 		skipStatement("protocol/ownership/withdrawal.go", "return errProvisionalToken"),
 	},
 	{
+		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
+		forceFalse("protocol/ownership/withdrawal.go", "request.resumed != nil"),
+	},
+	{
 		"H22 a low generation makes the refusal of a token final", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
 		skipStatement("protocol/ownership/withdrawal.go", "generation = 0"),
 	},
