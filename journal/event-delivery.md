@@ -27,7 +27,18 @@ One subscriber returns at once. The cluster has three cores, and the runs altern
 | Calls of the handler | 666,243, 522,403, 633,843 | 300,000 in each run |
 | Time in the script by which all events had arrived, in steps of 10 s | 40, 60, 40 s | 90, 90, 110 s |
 
-That delay is the cost. Beyond the first 25,000 events, one node now takes them no faster than the 5,000 a second at which it acknowledges.
+Beyond the first 25,000 events, the node took them no faster than the 5,000 a second to which it paced its acknowledgements. That pace keeps them from delaying the other events of one crash,
+and has no purpose in a longer burst. It now ends at a backlog of 20,000. On three reserved cores, with a grace period of 5 s:
+
+| | d015576 | Always paced | Small backlogs paced | The same, with one flush for each batch |
+|---|---|---|---|---|
+| Last event after the detach, s | 19, 18, 18 | 92,041 events after 30 s | 26, 26 | 23, 26, 26 |
+| Calls of the handler | Over 430,000 | | 300,000 | 300,000 |
+| Median of the intervals' write p99 meanwhile, ms | 63, 59, 61 | 42 | 25, 33 | 27, 38, 36 |
+
+A profile showed one system call for each acknowledgement, at 14% of the subscriber's node, but sharing them gained nothing measurable. The last event is thus still 8 s later than in d015576.
+Its acknowledgements were then far from committed, which caused its repeats. Here each event costs both of its commits within that time, at about 18,000 events a second.
+Batches of acknowledgements sent straight to the owners would save the lookups. They need a new message and a fallback for `ROAM.ACK` on another node, and were not built.
 
 Nobody subscribes. The cluster has one core. These are five intervals of 15 s from one run each:
 

@@ -49,7 +49,7 @@ etcd renews all leases at each election, so frequent elections keep them alive. 
 
 - With owner logs, a log without a tail blocks acquires although every partition has its voters. Grace periods ran meanwhile. It is now an outage of all partitions,
   since the map does not say which records the log's owner had.
-- `TestGracePeriodsOutlastOutageOfAllNodes/drain` failed now and then, but not in 72 further runs, nor as a simulator's experiment in 6,000. With the signals up to 300 ms apart and some nodes paused, 3 of the first 15 failed.
+- `TestGracePeriodsOutlastOutageOfAllNodes/drain` failed now and then, but not in 72 further runs, nor as a simulator's experiment in 6,000. With the signals up to 300 ms apart and some nodes paused, 9 of 50 failed.
   No period was wrong: a node did not exit. The leader had stopped before the map showed the others as draining, so they waited three minutes for successors (M9).
 - The plan deleted the old rule that a detach over 10 s late restarts the period. The simulator's "crash before an outage" then failed: it hangs all reads, which no map shows.
   The rule is back for any deadline that is 10 s overdue. Such an outage still counts if it ends before that.
