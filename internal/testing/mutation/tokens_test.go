@@ -36,7 +36,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H16 a voter hints at the departure", "replication.TestVoterHintsWhenAbsenceReachesLimit",
-		replaceText("protocol/replication/expiry.go", "versioned.DecodeHolderLimit(holder)", "0"),
+		replaceText("protocol/replication/expiry.go", "versioned.DecodeHolderLimit(holder)", "int64(0)"),
 	},
 	{
 		"H16 the grace period counts from the detach", "ownership.TestGracePeriodCountsFromAbsence simulator.TestGracePeriodsEndOnTimeDuringRoll",
