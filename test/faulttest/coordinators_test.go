@@ -115,10 +115,10 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 			return
 		}
 
-		hasLog := c.hasRunningHolders(before, owner)
+		hasLog, requesterHasLog := c.hasRunningHolders(before, owner), c.hasRunningHolders(before, requester)
 		var probes sync.WaitGroup
 		for opened, located := range locations {
-			probes.Go(func() { probeWithoutCoordinators(opened, located, requester, hasLog) })
+			probes.Go(func() { probeWithoutCoordinators(opened, located, requester, hasLog, requesterHasLog) })
 		}
 		probes.Wait()
 		require.NotEqual(t, admin.StateHealthy, owner.getStatus().State)
@@ -146,9 +146,9 @@ func (c *cluster) killCoordinators(before admin.Status, dead []*node) (isUnchang
 }
 
 // probeWithoutCoordinators requires reads and writes to work if and only if a write quorum
-// is alive, and a move if the home is too. If all holders of the owner's log are alive, a
-// write needs no voter, and a read may share its batch.
-func probeWithoutCoordinators(opened session, located location, requester *node, hasLog bool) {
+// is alive, and a move if the home is too. If all holders of the owner's log are alive,
+// reads and writes need no voter.
+func probeWithoutCoordinators(opened session, located location, requester *node, hasLog, requesterHasLog bool) {
 	hasQuorum := len(slices.DeleteFunc(slices.Clone(located.voters), func(n *node) bool { return !n.isRunning() })) >= 2
 	checkCall := func(n *node, request call.Request, isPossible bool) {
 		execute := n.execute
@@ -159,9 +159,13 @@ func probeWithoutCoordinators(opened session, located location, requester *node,
 			n.cluster.t.Errorf("%+v on %s returned %+v, with home %s and voters %v", request, n, reply, located.home, located.voters)
 		}
 	}
-	if hasQuorum || !hasLog {
-		checkCall(opened.node, opened.newRequest(call.Get), hasQuorum)
-	}
+	checkCall(opened.node, opened.newRequest(call.Get), hasQuorum || hasLog)
 	checkCall(opened.node, opened.newRequest(call.Increment), hasQuorum || hasLog)
-	checkCall(requester, call.Request{Action: call.Acquire, Key: opened.key}, hasQuorum && located.home.isRunning())
+	acquire := call.Request{Action: call.Acquire, Key: opened.key}
+	if !hasQuorum && !hasLog && requesterHasLog && located.home.isRunning() {
+		// If neither call began (B5), the owner can hand the record over, and the acquire commits in a log.
+		requester.execute(acquire)
+		return
+	}
+	checkCall(requester, acquire, hasQuorum && located.home.isRunning())
 }

@@ -168,6 +168,49 @@ func TestLogsOutlastCrashOfAllNodes(t *testing.T) {
 	}
 }
 
+// One holder of a log stays down and another has an old disk, so only the third has its last writes.
+func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
+	options := newLoggingOptions(12, roamkv.DiskDurability)
+	options.bypassesProxies = true
+	runScenario(t, options, func(c *cluster) {
+		c.waitUntilGrouped()
+		old, empty, missing := c.chooseBadDisks(c.waitUntilBalanced())
+		old.saveRunningDisk()
+		c.waitUntilGrouped()
+		written, stop := c.startCounters()
+		c.killTogether(c.nodes...)
+		stop()
+		old.restoreDisk()
+		empty.wipeDisk()
+		missing.isRetired = true
+		c.startStopped()
+		written.takeOver(c)
+	})
+}
+
+// chooseBadDisks keeps the assumption that no log, partition or Raft group has two bad disks.
+// missing has no role but its logs, which it shares with old. empty is a voter.
+func (c *cluster) chooseBadDisks(status admin.Status) (old, empty, missing *node) {
+	for _, member := range status.Nodes {
+		if member.IsCoordinator || member.Replicas > 0 {
+			continue
+		}
+		missing = c.findNode(member.Name)
+		group := c.listHolders(status, missing)
+		old = pickOne(excludeNodes(group, missing))
+		for range 32 {
+			voters := c.locateKey(newKey("probe")).voters
+			for _, empty := range excludeNodes(voters, slices.Concat(group, c.listCoordinators(status))...) {
+				if !slices.Contains(voters, old) {
+					return old, empty, missing
+				}
+			}
+		}
+	}
+	c.t.Fatalf("no three nodes suit in %+v", status.Nodes)
+	return nil, nil, nil
+}
+
 // Any two copies of a log make its tail, so a missing node blocks only what it does without
 // logs: the partitions of which it is a voter (R8). Here those are half, or none.
 func TestCrashOfAllNodesDoesNotAwaitMissingHolder(t *testing.T) {
@@ -243,6 +286,13 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 			return health.BlockedLogs == logHolderCount && len(health.Waiting) == len(missing) && health.Waiting[0].Logs == logHolderCount
 		})
 		require.True(t, c.pickNode().execute(call.Request{Action: call.Get, Key: written.selectByOwner(missing[0])[0].key}).IsRetryable())
+		survivor := excludeNodes(c.listHolders(status, missing[0]), missing...)[0]
+		c.waitUntil("the metrics show the blocked logs", func() bool { return survivor.readGauge("roamkv_owner_logs_blocked") == logHolderCount })
+		blocked := survivor.getStatus()
+		require.Equal(t, admin.StateUnavailable, blocked.State)
+		require.Len(t, blocked.Absent, len(missing))
+		require.False(t, blocked.Self.IsReady, "a roll must not restart the node that has the only copy")
+		require.Error(t, runBinary("safe-to-stop", survivor.name, "--address", survivor.process.Load().httpAddress))
 
 		for _, n := range missing {
 			c.removeNode(n, "--disk-lost")

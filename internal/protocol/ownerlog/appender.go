@@ -69,7 +69,7 @@ type appender struct {
 	logs    []*ownedLog
 	current *ownedLog
 
-	// open is nil unless payload has entries for current.
+	// open is nil unless entries or confirmations await a batch of current.
 	open         *sentBatch
 	payload      []byte
 	lastPosition uint64
@@ -129,12 +129,7 @@ func (a *appender) installLogs(listed []clustermap.Log, bypass func(*sentBatch))
 
 // appendEntry logs record.logged, as patch unless that is zero, and returns the entry's size.
 func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRepeat bool, now time.Duration) int {
-	a.pacer.recordEntry(now, a.open == nil, a.isAwaitingWrites())
-	if a.open == nil {
-		a.open = a.newBatch()
-		a.current.retained = append(a.current.retained, a.open)
-	}
-	open := a.open
+	open := a.joinBatch(now)
 	a.entry = Entry{Key: record.key, Copy: patch.TrimCopy(record.logged), Patch: *patch}
 	if !patch.IsZero() {
 		a.entry.BaseCount = uint32(len(record.entries))
@@ -153,6 +148,16 @@ func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRe
 		a.sendBatch(now)
 	}
 	return entryBytes
+}
+
+// joinBatch returns the open batch, to which the caller adds a request.
+func (a *appender) joinBatch(now time.Duration) *sentBatch {
+	a.pacer.recordEntry(now, a.open == nil, a.isAwaitingWrites())
+	if a.open == nil {
+		a.open = a.newBatch()
+		a.current.retained = append(a.current.retained, a.open)
+	}
+	return a.open
 }
 
 func (a *appender) newBatch() *sentBatch {

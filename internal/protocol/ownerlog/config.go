@@ -8,6 +8,9 @@ type Config struct {
 	// BatchInterval is the time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.
 	BatchInterval time.Duration
+	// OverlapTimeout is how long writes are logged after two of them were in flight at once (L2).
+	// 0 logs lone writes too, which lets a test choose the path, and slows a sequential caller.
+	OverlapTimeout time.Duration
 	// HedgeTimeout is the least that a batch waits for its last holder before its writes
 	// go to the voters, and MaxTimeout the most. MaxTimeout also limits every back-off.
 	HedgeTimeout, MaxTimeout time.Duration
@@ -22,7 +25,8 @@ type Config struct {
 	PurgeInterval time.Duration
 
 	// MaxLogBytes and MaxRecordBytes limit the entries that are not obsolete, and so
-	// the size of a tail and of a grant (L2).
+	// the size of a tail and of a grant (L2). A larger record fills its own packets, so logging
+	// it would only double its traffic.
 	MaxLogBytes, MaxRecordBytes int
 	// MaxMessageBytes ends a batch, or a page of a recovery.
 	MaxMessageBytes int
@@ -35,6 +39,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		BatchInterval:   5 * time.Millisecond,
+		OverlapTimeout:  100 * time.Millisecond,
 		HedgeTimeout:    20 * time.Millisecond,
 		MaxTimeout:      time.Second,
 		RetryInterval:   100 * time.Millisecond,
@@ -42,7 +47,7 @@ func DefaultConfig() Config {
 		FlushGroupSize:  256,
 		PurgeInterval:   time.Minute,
 		MaxLogBytes:     16 << 20,
-		MaxRecordBytes:  256 << 10,
+		MaxRecordBytes:  32 << 10,
 		MaxMessageBytes: 128 << 10,
 	}
 }

@@ -27,3 +27,10 @@ type Host interface {
 	// may be lost, delayed, duplicated or reordered.
 	Send(to clustermap.Incarnation, lane wire.Lane, message wire.Message)
 }
+
+// WriterHost is the Host of a Writer.
+type WriterHost interface {
+	Host
+	// HasLease reports whether the owner's lease is valid at now.
+	HasLease(now clock.Instant) bool
+}

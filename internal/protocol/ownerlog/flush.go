@@ -104,6 +104,7 @@ func (w *Writer) sendToVoters(record *dirtyRecord, copied *versioned.Copy, state
 
 // OnCommitted implements replication.Listener.
 func (w *Writer) OnCommitted(key string, version versioned.Version) {
+	w.overlaps.recordCommit(key)
 	if record := w.records[key]; record != nil {
 		w.releaseEntries(record, version)
 	}

@@ -32,11 +32,12 @@ type Writer struct {
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
-	host       Host
+	host       WriterHost
 	client     *replication.Client
 	replication.Listener
 
 	appender appender
+	overlaps overlapDetector
 	// nextBypassAt is the earliest time at which the writes of a stalled log go to the voters.
 	nextBypassAt time.Duration
 	// records has the dirty records.
@@ -50,7 +51,7 @@ type Writer struct {
 }
 
 // NewWriter returns the Writer of one incarnation. Set its Listener next.
-func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, client *replication.Client) *Writer {
+func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host WriterHost, client *replication.Client) *Writer {
 	w := &Writer{
 		config: config, self: self, host: host, client: client,
 		records:       map[string]*dirtyRecord{},
@@ -80,7 +81,7 @@ func (w *Writer) Close() {
 	clear(w.records)
 }
 
-// IsLogging reports whether a write would now commit without its voters, unless it is large.
+// IsLogging reports whether a write would now commit without its voters, unless it is large or lone.
 func (w *Writer) IsLogging() bool { return w.appender.hasRoom() && !w.appender.isStalled() }
 
 // HasLogRoom reports whether a write would now be appended to the log, unless it is large.
@@ -93,7 +94,7 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case source == versioned.Recovered:
 		// L12: so the first commit after a recovery makes the granted entries obsolete.
 		return w.client.Overwrite(key, versioned.Copy{}, copied, replication.WriteOptions{NeedsSync: true})
-	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && w.client.ReleaseLoad(key):
+	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) && w.client.ReleaseLoad(key):
 		if record == nil {
 			record = newDirtyRecord(key, base)
 			w.records[key] = record
@@ -107,6 +108,12 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 		return w.client.Overwrite(key, base, copied, replication.WriteOptions{})
 	}
 	return w.sendToVoters(record, &copied, sendingUrgently)
+}
+
+// isLone is false without a lease, because no failed voter may then have been replaced.
+func (w *Writer) isLone(key string) bool {
+	startedAt, isLogBusy := w.host.Now(), w.HasOpenBatch() || w.appender.isAwaitingWrites()
+	return w.overlaps.recordWrite(key, isLogBusy, startedAt.Monotonic, w.config.OverlapTimeout) && w.host.HasLease(startedAt)
 }
 
 func (w *Writer) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, mayPatch bool) (entryBytes int) {
@@ -146,14 +153,15 @@ type confirmation struct {
 	sequence, id uint64
 }
 
-// Confirm shares the open batch, whose commit proves ownership (L3). Without one it
-// asks the voters, which need no sync.
+// Confirm shares the open batch, whose commit proves ownership (L3). Without one it asks
+// the voters, which need no sync. An owner without a lease starts a batch instead, as for a lone write.
 func (w *Writer) Confirm(key string, sequence, id uint64) {
-	open := w.appender.open
-	if open == nil {
+	now := w.host.Now()
+	if !w.HasOpenBatch() && (!w.IsLogging() || w.host.HasLease(now)) {
 		w.client.Confirm(key, sequence, id)
 		return
 	}
+	open := w.appender.joinBatch(now.Monotonic)
 	w.confirmations[key] = confirmation{key, sequence, id}
 	open.confirmations = append(open.confirmations, w.confirmations[key])
 }

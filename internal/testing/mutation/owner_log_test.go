@@ -27,6 +27,22 @@ var ownerLogMutations = []mutation{
 		forceTrue("protocol/ownerlog/appender.go", "a.current.retainedBytes < a.config.MaxLogBytes"),
 	},
 	{
+		"L2 a lone write is logged", "simulator.TestLoneWritesAreDirect",
+		forceTrue("protocol/ownerlog/overlap.go", "timeout == 0"),
+	},
+	{
+		"L2 a write beside a direct one counts as lone", "simulator.TestLoneWritesAreDirect",
+		skipStatement("protocol/ownerlog/overlap.go", "d.loneKey = key"),
+	},
+	{
+		"L2 a lone write needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
+		forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(startedAt)"),
+	},
+	{
+		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
+		forceTrue("protocol/ownerlog/writer.go", "!w.IsLogging() || w.host.HasLease(now)"),
+	},
+	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",
 		forceTrue("protocol/ownerlog/writer.go", "record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes"),
 	},

@@ -71,6 +71,7 @@ func (p *process) persistHolderWrites() {
 func shrinkLogTimeouts(config *core.Config, lease time.Duration) {
 	logs := &config.OwnerLog
 	logs.MaxTimeout, logs.RetryInterval, logs.FlushInterval, logs.PurgeInterval = lease/2, lease/8, lease/2, lease
+	logs.OverlapTimeout = 0
 }
 
 // drawLogLimits gives most clusters of three or more nodes owner logs.
@@ -82,4 +83,5 @@ func drawLogLimits(config *core.Config, random *rand.Rand) {
 	logs.MaxLogBytes = drawOne(random, logs.MaxLogBytes, 16<<10, 2<<10)
 	logs.MaxRecordBytes = drawOne(random, logs.MaxRecordBytes, logs.MaxRecordBytes, 1<<10)
 	logs.MaxMessageBytes = drawOne(random, logs.MaxMessageBytes, 64)
+	logs.OverlapTimeout = drawOne(random, 0, 0, logs.RetryInterval)
 }

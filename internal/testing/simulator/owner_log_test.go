@@ -133,6 +133,49 @@ func TestWritesBeyondLimitAreDirect(t *testing.T) {
 	}
 }
 
+// L2: a sequential caller's writes are direct, except for a while after two writes overlap.
+func TestLoneWritesAreDirect(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquireAndIncrement(s.owner, "other")
+		s.acquirePadded(s.owner)
+		s.incrementValue(s.owner)
+		require.Zero(t, s.owner.process.core.Stats().OwnerLog.Entries)
+
+		overlapping := s.startOperation(s.owner, &operation{key: "other", action: actionIncrement})
+		s.incrementValue(s.owner)
+		require.NoError(t, s.awaitResult(overlapping))
+		s.incrementValue(s.owner)
+		require.True(t, s.isDirty())
+
+		s.runFor(2 * s.lease)
+		s.incrementValue(s.owner)
+		require.False(t, s.isDirty())
+		s.cutPower(s.owner)
+		s.requireValue(5)
+	})
+}
+
+// L2, L3: most coordinators are down too, so nobody replaces the voters.
+func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout = chosen.leaseDuration
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquirePadded(s.owner)
+		s.cutPower(slices.Concat(s.voters, s.successors)...)
+		s.runFor(3 * s.lease)
+		require.False(t, s.owner.process.core.HasLease())
+		s.execute(s.owner.process, &operation{key: s.key})
+		s.runFor(s.lease)
+		s.incrementValue(s.owner)
+		for _, n := range slices.Concat(s.voters, s.successors) {
+			s.startNode(n)
+		}
+		s.requireValue(2)
+	})
+}
+
 // L3: only one holder knows of the expulsion, and its tail lacks the later batches.
 func TestRaceAppendFollowsTailReport(t *testing.T) {
 	runLogScript(t, newLogSettings(), func(s *logScript) {
