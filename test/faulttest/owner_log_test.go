@@ -266,12 +266,18 @@ func (c *cluster) crashAllNodesAndLose(member admin.Member) {
 
 // One copy of a log could be old, so it waits for a second or for a declaration (L8).
 func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
-	runScenario(t, newLoggingOptions(6, roamkv.DiskDurability), func(c *cluster) {
-		status := c.waitUntilGrouped()
+	options := newLoggingOptions(12, roamkv.DiskDurability)
+	options.bypassesProxies = true
+	runScenario(t, options, func(c *cluster) {
+		c.waitUntilGrouped()
+		status := c.waitUntilBalanced()
 		var missing []*node
-		for _, owner := range c.nodes {
-			if others := excludeNodes(c.listHolders(status, owner), c.listCoordinators(status)...); len(others) >= 2 {
-				missing = others[:2]
+		for _, member := range status.Nodes {
+			// The first is no voter, since a partition that loses two disks can lose writes.
+			first := c.findNode(member.Name)
+			partners := excludeNodes(c.listHolders(status, first), append(c.listCoordinators(status), first)...)
+			if !member.IsCoordinator && member.Replicas == 0 && len(partners) > 0 {
+				missing = []*node{first, partners[0]}
 			}
 		}
 		written, stop := c.startCounters()
