@@ -45,7 +45,7 @@ type Writer struct {
 	flushes flushSchedule
 	// loads has the granted entries of each load in progress that has any.
 	loads map[string]grantedEntries
-	// confirmations has the outstanding confirmation of each key, if it is in a batch.
+	// confirmations has the outstanding confirmation of each key.
 	confirmations map[string]confirmation
 	stats         WriterStats
 }
@@ -156,23 +156,23 @@ type confirmation struct {
 // Confirm shares the open batch, whose commit proves ownership (L3). Without one it asks
 // the voters, which need no sync. An owner without a lease starts a batch instead, as for a lone write.
 func (w *Writer) Confirm(key string, sequence, id uint64) {
+	w.confirmations[key] = confirmation{key, sequence, id}
 	now := w.host.Now()
-	if !w.HasOpenBatch() && (!w.IsLogging() || w.host.HasLease(now)) {
+	if !w.HasOpenBatch() && (!w.appender.hasRoom() || w.host.HasLease(now)) {
 		w.client.Confirm(key, sequence, id)
 		return
 	}
 	open := w.appender.joinBatch(now.Monotonic)
-	w.confirmations[key] = confirmation{key, sequence, id}
 	open.confirmations = append(open.confirmations, w.confirmations[key])
 }
 
-// takeConfirmation ends the wait of requested for a batch, and reports whether it was outstanding.
-func (w *Writer) takeConfirmation(requested confirmation) bool {
-	isOutstanding := w.confirmations[requested.key] == requested
-	if isOutstanding {
-		delete(w.confirmations, requested.key)
+// OnConfirmed implements replication.Listener. The voters also get the confirmations of
+// a late batch, so this passes on only the first answer.
+func (w *Writer) OnConfirmed(key string, id uint64) {
+	if w.confirmations[key].id == id {
+		delete(w.confirmations, key)
+		w.Listener.OnConfirmed(key, id)
 	}
-	return isOutstanding
 }
 
 // Cancel stops all requests for key, which must not be dirty (L5).
@@ -213,9 +213,7 @@ func (w *Writer) commitBatch(committed *sentBatch) {
 		w.Listener.OnCommitted(write.record.key, write.version)
 	}
 	for _, confirmed := range committed.confirmations {
-		if w.takeConfirmation(confirmed) {
-			w.OnConfirmed(confirmed.key, confirmed.id)
-		}
+		w.OnConfirmed(confirmed.key, confirmed.id)
 	}
 }
 
@@ -234,7 +232,7 @@ func (w *Writer) sendDirectly(late *sentBatch) {
 		w.flushRecord(write.record, sendingUrgently)
 	}
 	for _, requested := range late.confirmations {
-		if w.takeConfirmation(requested) {
+		if w.confirmations[requested.key] == requested {
 			w.client.Confirm(requested.key, requested.sequence, requested.id)
 		}
 	}

@@ -40,7 +40,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		forceTrue("protocol/ownerlog/writer.go", "!w.IsLogging() || w.host.HasLease(now)"),
+		forceTrue("protocol/ownerlog/writer.go", "!w.appender.hasRoom() || w.host.HasLease(now)"),
 	},
 	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",

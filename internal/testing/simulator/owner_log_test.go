@@ -166,7 +166,11 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
 		s.runFor(3 * s.lease)
 		require.False(t, s.owner.process.core.HasLease())
-		s.execute(s.owner.process, &operation{key: s.key})
+		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
+		read := s.startOperation(s.owner, &operation{key: s.key})
+		s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
+		deliverAppends()
+		require.NoError(t, s.awaitResult(read))
 		s.runFor(s.lease)
 		s.incrementValue(s.owner)
 		for _, n := range slices.Concat(s.voters, s.successors) {
