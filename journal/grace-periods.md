@@ -51,6 +51,8 @@ etcd renews all leases at each election, so frequent elections keep them alive. 
   since the map does not say which records the log's owner had.
 - `TestGracePeriodsOutlastOutageOfAllNodes/drain` failed now and then, but not in 72 further runs, nor as a simulator's experiment in 6,000. With the signals up to 300 ms apart and some nodes paused, 9 of 50 failed.
   No period was wrong: a node did not exit. The leader had stopped before the map showed the others as draining, so they waited three minutes for successors (M9).
+- After that fix, 3 of 50 such runs failed at a load average of 220 on 14 cores. The test's clients reconnected only once the cluster had all its copies, which took over 8 s, so their tokens had rightly ended.
+  They now reconnect at once, and the test instead checks that no will arrives within a period of the outage's end.
 - The plan deleted the old rule that a detach over 10 s late restarts the period. The simulator's "crash before an outage" then failed: it hangs all reads, which no map shows.
   The rule is back for any deadline that is 10 s overdue. Such an outage still counts if it ends before that.
 - That rule first restarted some periods for ever, in 5 of 20,000 schedules. Voters do not hint at the idle expiry of a tombstone, so it was always overdue when the grace deadline came.

@@ -254,6 +254,11 @@ func (c *cluster) startStopped() {
 
 // repairAll ends every fault, and waits until the cluster has all its copies.
 func (c *cluster) repairAll() {
+	c.endFaults()
+	c.waitUntilHealthy()
+}
+
+func (c *cluster) endFaults() {
 	c.logEvent("repair all faults")
 	c.network.healLinks()
 	for _, n := range c.nodes {
@@ -265,7 +270,6 @@ func (c *cluster) repairAll() {
 		}
 	}
 	c.startStopped()
-	c.waitUntilHealthy()
 }
 
 func (c *cluster) waitUntil(description string, condition func() bool) {

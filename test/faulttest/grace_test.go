@@ -92,7 +92,7 @@ func (w willLedger) runForEach(n *node, keys []string, build func(key string, to
 func buildDetach(key string, token any) []any { return []any{"ROAM.RELEASE", key, token, "DETACH"} }
 
 // requireWills subscribes only now, but events are stored until then. So it also gets those that came early.
-func (w willLedger) requireWills(subscriber *node) {
+func (w willLedger) requireWills(subscriber *node, periodStart time.Time) {
 	c, received := subscriber.cluster, new(eventLog)
 	stop := sync.OnceFunc(received.startSubscriber(subscriber, true))
 	defer stop()
@@ -102,6 +102,9 @@ func (w willLedger) requireWills(subscriber *node) {
 	time.Sleep(faultDuration)
 	stop()
 	require.NoError(c.t, w.checkWills(slices.Collect(maps.Keys(received.arrivedAt))))
+	for event, arrivedAt := range received.arrivedAt {
+		require.Greater(c.t, arrivedAt.Sub(periodStart), shortGracePeriod*19/20, "%v is early, although cluster time is at most 5%% fast", event)
+	}
 }
 
 // attemptTakeovers sends one acquire for each key, every second one without a will. It
@@ -145,9 +148,10 @@ func TestFailedAcquiresLeaveSessionsAndWills(t *testing.T) {
 		w.runForEach(holder, used, func(key string, token any) []any { return []any{"ROAM.FENCED", token, "SET", key, "value"} })
 		w.continueSessions(rival, continued)
 
+		detachedAt := time.Now()
 		w.runForEach(holder, slices.Concat(used, lost), buildDetach)
 		w.runForEach(rival, continued, buildDetach)
-		w.requireWills(holder)
+		w.requireWills(holder, detachedAt)
 	})
 }
 
@@ -192,7 +196,8 @@ func TestGracePeriodsOutlastOutageOfAllNodes(t *testing.T) {
 					outage.inject(n)
 				}
 				time.Sleep(shortGracePeriod + faultDuration)
-				c.repairAll()
+				outageEnd := time.Now()
+				c.endFaults()
 
 				var continued []string
 				for _, keys := range groups {
@@ -200,9 +205,10 @@ func TestGracePeriodsOutlastOutageOfAllNodes(t *testing.T) {
 				}
 				successor := c.listRedisNodes()[1]
 				w.continueSessions(successor, continued)
+				c.waitUntilHealthy()
 				c.killTogether(nodes[0])
 				w.runForEach(successor, continued, buildDetach)
-				w.requireWills(successor)
+				w.requireWills(successor, outageEnd)
 			})
 		})
 	}
