@@ -20,19 +20,24 @@ const (
 	Flapping
 	// Persistent accompanies Slow or SlowDisk once the leader has decided to move the member's replicas.
 	Persistent
+	// Saturated means that its peers' messages queue at it, so it sheds the roles that move without a copy (B10).
+	Saturated
 )
 
-var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping", "persistent"}
+var demotionNames = []string{"slow", "slow_disk", "failed_disk", "broken_link", "flapping", "persistent", "saturated"}
 
 // Has reports whether d has any of reasons.
 func (d Demotion) Has(reasons Demotion) bool { return d&reasons != 0 }
 
 // ExcludesHomes reports whether the member should not be a home. A home needs no disk.
-func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flapping) }
+func (d Demotion) ExcludesHomes() bool { return d.Has(Slow | BrokenLink | Flapping | Saturated) }
 
 // DelaysQuorums reports whether no quorum should wait for the member, and so it
 // should not be a coordinator. A quorum does without one link.
 func (d Demotion) DelaysQuorums() bool { return d.Has(Slow | SlowDisk | FailedDisk | Flapping) }
+
+// ExcludesLogs reports whether the member should hold no owner log.
+func (d Demotion) ExcludesLogs() bool { return d.DelaysQuorums() || d.Has(Saturated) }
 
 // ExcludesReplicas reports whether the member should not be a voter.
 func (d Demotion) ExcludesReplicas() bool { return d.Has(Persistent | FailedDisk | Flapping) }

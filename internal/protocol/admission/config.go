@@ -70,7 +70,7 @@ const (
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
 	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
 	competitorSlotRatio = 2
-	// The window of Writes is LoggedWindowFactor times as wide while they go to the owner
+	// LoggedWindowFactor widens the window of Writes while they go to the owner
 	// log, where thousands share a round trip (journal/owner-log.md).
 	LoggedWindowFactor = 4
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.

@@ -23,6 +23,10 @@ type Config struct {
 	// A member is slow only if its round trips exceed SlowRoundTrip, or its syncs
 	// SlowSync, however fast the others are (D2).
 	SlowRoundTrip, SlowSync time.Duration
+	// A member sheds work once its round trips have been late for SaturationDelay, and until
+	// they have not for SaturationHold (B10). It may be prompt only because it sheds, so
+	// the hold should outlast a usual burst.
+	SaturationDelay, SaturationHold time.Duration
 }
 
 // DefaultConfig returns the production settings.
@@ -34,6 +38,8 @@ func DefaultConfig() Config {
 		MaxSilence:        10 * time.Second,
 		SlowRoundTrip:     20 * time.Millisecond,
 		SlowSync:          150 * time.Millisecond,
+		SaturationDelay:   250 * time.Millisecond,
+		SaturationHold:    10 * time.Second,
 	}
 }
 
@@ -106,6 +112,9 @@ const (
 	// on a narrow link take under a fifth of its time.
 	bandwidthTestSpacing = 32
 )
+
+// At most one in saturationDivisor members sheds work, which adds a third to that of the others (B10).
+const saturationDivisor = 4
 
 // Deadlines (M3, M14).
 const (

@@ -50,6 +50,7 @@ type memberState struct {
 	// resignedAt is when its present resignation began to count, and starvedUntil
 	// follows a starvation notice.
 	resignedAt, starvedUntil time.Duration
+	saturation               saturation
 }
 
 // NewDetector returns a detector without members.
@@ -65,6 +66,9 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 		state := previous[member.Incarnation]
 		if state == nil {
 			state = &memberState{incarnation: member.Incarnation, confirmedAt: now + gracePeriod, report: Report{IsDiskFailed: member.Demotion.Has(clustermap.FailedDisk)}}
+			if member.Demotion.Has(clustermap.Saturated) {
+				state.saturation.endsAt = now + d.config.SaturationHold // An earlier leader's hold begins anew.
+			}
 			if gracePeriod > 0 {
 				// A node whose round trip exceeds a lease would otherwise be expelled after every join.
 				state.grantDueAt = now + d.config.PeerTimeout

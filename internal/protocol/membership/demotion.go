@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 
 // demotionRecord is the recent history of one node. It outlives incarnations.
 type demotionRecord struct {
-	// reasons is what the map should show.
+	// reasons is what the map should show, apart from clustermap.Saturated, which has no history.
 	reasons clustermap.Demotion
 	// faultDurations rise with the time for which a fault signal shows, and otherwise fall.
 	faultDurations map[clustermap.Demotion]time.Duration
@@ -73,8 +74,8 @@ func (d *leader) getDemotionRecord(member *clustermap.Member) *demotionRecord {
 	record := d.demotions.records[member.Name]
 	if record == nil {
 		// An earlier leader's demotion begins its back-off anew.
-		record = &demotionRecord{reasons: member.Demotion, faultDurations: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
-		if member.Demotion != 0 {
+		record = &demotionRecord{reasons: member.Demotion &^ clustermap.Saturated, faultDurations: map[clustermap.Demotion]time.Duration{}, confirmedAt: d.getTableTime()}
+		if record.reasons != 0 {
 			record.backoff = d.layer.config.DemotionBackoff
 		}
 		d.demotions.records[member.Name] = record
@@ -265,14 +266,22 @@ func (d *leader) getJoinerDemotion(request *joinRequest) clustermap.Demotion {
 }
 
 // listDemotionChanges returns the demotions that the map does not yet show.
-func (d *leader) listDemotionChanges() map[clustermap.Incarnation]clustermap.Demotion {
-	if len(d.demotions.records) == 0 {
-		return nil
-	}
-	changes := map[clustermap.Incarnation]clustermap.Demotion{}
-	for _, member := range d.getMap().Members {
-		if record := d.demotions.records[member.Name]; record != nil && record.reasons != member.Demotion {
-			changes[member.Incarnation] = record.reasons
+func (d *leader) listDemotionChanges() (changes map[clustermap.Incarnation]clustermap.Demotion) {
+	current, now := d.getMap(), d.getTableTime()
+	for index := range current.Members {
+		member := &current.Members[index]
+		reasons := member.Demotion &^ clustermap.Saturated
+		if record := d.demotions.records[member.Name]; record != nil {
+			reasons = record.reasons
+		}
+		if current.GetFormatVersion() >= health.FormatVersion && !reasons.Has(clustermap.Slow) && d.leases.detector.IsSaturated(member.Incarnation, now) {
+			reasons |= clustermap.Saturated
+		}
+		if reasons != member.Demotion {
+			if changes == nil {
+				changes = map[clustermap.Incarnation]clustermap.Demotion{}
+			}
+			changes[member.Incarnation] = reasons
 		}
 	}
 	return changes

@@ -26,10 +26,13 @@ func (c *cluster) reportRoundTrips(observers []*testNode, slow ...*testNode) {
 	}
 }
 
-func (c *cluster) listDemoted() []*testNode {
+// listDemoted omits the members that only shed work.
+func (c *cluster) listDemoted() []*testNode { return c.listDemotedAs(^clustermap.Saturated) }
+
+func (c *cluster) listDemotedAs(reasons clustermap.Demotion) []*testNode {
 	return c.filterNodes(func(node *testNode) bool {
 		member := c.latestMap.FindMemberByName(node.name)
-		return member != nil && member.Demotion != 0
+		return member != nil && member.Demotion.Has(reasons)
 	})
 }
 

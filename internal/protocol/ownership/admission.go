@@ -38,9 +38,6 @@ func newScheduler(l *Layer) *admission.Scheduler {
 // IsBacklogged reports whether requests wait for a slot.
 func (l *Layer) IsBacklogged() bool { return l.scheduler.IsBacklogged() }
 
-// IsOverloaded reports whether more than two windows of requests are pending.
-func (l *Layer) IsOverloaded() bool { return len(l.tasks) > 2*l.config.MaxLocalWrites }
-
 // scheduled is embedded in each implementation of admission.Work.
 type scheduled struct{ slot admission.Slot }
 

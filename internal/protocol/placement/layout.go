@@ -183,8 +183,9 @@ func (l *layout) updateNodes(draft *clustermap.Map, now time.Duration) (isChange
 			isChanged = true
 		}
 		known.process = member.GetProcess()
-		isChanged = isChanged || known.demotion != member.Demotion
-		if known.demotion = member.Demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
+		demotion := member.Demotion &^ clustermap.Saturated // That reason moves no replica.
+		isChanged = isChanged || known.demotion != demotion
+		if known.demotion = demotion; known.demotion.ExcludesReplicas() || member.Decommissioning {
 			known.reservedUntil = min(known.reservedUntil, now)
 		}
 	}

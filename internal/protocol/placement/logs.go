@@ -128,7 +128,7 @@ func (p *LogPlanner) listCandidates(draft *clustermap.Map) (candidates []*cluste
 	for index := range draft.Members {
 		member := &draft.Members[index]
 		report := p.reports[member.Incarnation]
-		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.DelaysQuorums() {
+		if (isHolder[member.Incarnation] || report != nil && report.CanHold) && !member.Draining && !member.Demotion.ExcludesLogs() {
 			candidates = append(candidates, member)
 		}
 	}

@@ -55,6 +55,7 @@ const (
 	lateVoter
 	// A drainingVoter is busy giving up its records, just when others load them.
 	drainingVoter
+	saturatedVoter
 	congestedVoter
 	demotedVoter
 )
@@ -65,6 +66,8 @@ func (c *Client) classifyVoter(voter clustermap.Incarnation) voterDelay {
 		return demotedVoter
 	case c.sender.IsCongested(voter):
 		return congestedVoter
+	case member.Demotion.Has(clustermap.Saturated):
+		return saturatedVoter
 	case member.Draining:
 		return drainingVoter
 	case c.isLate(voter):

@@ -78,14 +78,19 @@ func TestSpareGetsItsOwnWriteIfNoOtherVoterIsMember(t *testing.T) {
 	c.requireHeld("c", "second", written)
 }
 
-func TestOverloadedVoterBecomesSpare(t *testing.T) {
-	c := newHedgingCluster(t, DefaultConfig())
-	owner := c.getNode("o")
-	c.getNode("a").voter.SetOverloaded(true)
-	owner.client.Write("first", makeCopy(1, 1, "value"))
-	c.runUntilIdle(allPackets)
+func (c *testCluster) markSaturated(name string) {
+	saturated := *c.getMap().FindMemberByName(name)
+	saturated.Demotion = clustermap.Saturated
+	c.applyDelta(clustermap.Delta{Members: []clustermap.Member{saturated}})
+	c.installEverywhere()
+}
 
-	owner.client.Write("second", makeCopy(1, 1, "value"))
+func TestSaturatedVoterBecomesSpare(t *testing.T) {
+	c := newHedgingCluster(t, DefaultConfig())
+	c.markSaturated("a")
+
+	c.getNode("o").client.Write("key", makeCopy(1, 1, "value"))
 	c.runUntilIdle(matchNodes("obc"))
-	require.Contains(t, owner.committed, "second")
+
+	require.Contains(t, c.getNode("o").committed, "key")
 }

@@ -46,9 +46,14 @@ func (c *Client) planLoad(load *request, now time.Duration) {
 	if len(asked) != 2 {
 		return
 	}
-	// The value comes from this node if possible. Otherwise the sequence spreads the reads.
+	// The value comes from the more responsive voter, or else from this node if possible.
+	// Otherwise the sequence spreads the reads.
 	other := asked[load.sequence%2]
-	if index := slices.Index(asked, c.self); index >= 0 {
+	if first, second := c.classifyVoter(asked[0]), c.classifyVoter(asked[1]); first != second {
+		if other = asked[0]; second > first {
+			other = asked[1]
+		}
+	} else if index := slices.Index(asked, c.self); index >= 0 {
 		other = asked[1-index]
 	}
 	if clustermap.ReadQuorumSize(len(configuration.Voters)) == 1 {

@@ -57,6 +57,21 @@ func TestLoadAsksOneOfTwoVoters(t *testing.T) {
 	require.Equal(t, loadResult{stored, true}, owner.loaded["key"])
 }
 
+func TestLoadAvoidsSaturatedOneOfTwoVoters(t *testing.T) {
+	for saturated, other := range map[string]string{"a": "b", "b": "a"} {
+		c := newHedgingCluster(t, DefaultConfig())
+		c.reconfigure("ab")
+		stored, owner := makeCopy(1, 1, "value"), c.getNode("p")
+		c.storeCopy("ab", stored)
+		c.markSaturated(saturated)
+
+		owner.client.Load("key", witnessedSequence)
+		c.runUntilIdle(matchNodes("p" + other))
+
+		require.Equal(t, loadResult{stored, true}, owner.loaded["key"])
+	}
+}
+
 func TestLoadIsRepeatedIfWitnessHoldsHighestVersion(t *testing.T) {
 	for name, lagging := range map[string]versioned.Copy{"older copy": makeCopy(1, 1, "old"), "no copy": noCopy} {
 		t.Run(name, func(t *testing.T) {

@@ -99,8 +99,24 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/replication/scan_queue.go", "queue.budget.isExhausted()"),
 	},
 	{
-		"B10 an overloaded voter is not made the spare", "replication.TestOverloadedVoterBecomesSpare",
-		forceFalse("protocol/replication/client.go", "message.IsOverloaded"),
+		"B10 a saturated voter is not made the spare", "replication.TestSaturatedVoterBecomesSpare",
+		forceFalse("protocol/replication/hedge.go", "member.Demotion.Has(clustermap.Saturated)"),
+	},
+	{
+		"B10 a load reads the value from a saturated voter", "replication.TestLoadAvoidsSaturatedOneOfTwoVoters",
+		forceFalse("protocol/replication/load.go", "first != second"),
+	},
+	{
+		"B10 a saturated member keeps its homes", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",
+		replaceText("model/clustermap/demotion.go", "BrokenLink | Flapping | Saturated", "BrokenLink | Flapping"),
+	},
+	{
+		"B10 a saturated member holds logs", "simulator.TestSaturatedMemberShedsWorkWithinOneSecondInOverload",
+		forceFalse("model/clustermap/demotion.go", "d.Has(Saturated)"),
+	},
+	{
+		"B10 any number of members shed work", "membership.TestOnlySlowestQuarterShedsWork",
+		replaceText("protocol/health/saturation.go", "len(d.members) / saturationDivisor", "len(d.members)"),
 	},
 	{
 		"B11 reconnects are not throttled", "resp.TestConnectionsAreThrottledWhileClientsAbandonBacklog",

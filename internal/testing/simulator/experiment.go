@@ -104,7 +104,7 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 	for _, member := range next.Members {
 		// Until its expulsion, a dead member cannot be told from a slow one.
 		p := e.invariants.incarnations[member.Incarnation]
-		isDeadAndSlow := p != nil && p.isDead && member.Demotion&^clustermap.Persistent == clustermap.Slow
+		isDeadAndSlow := p != nil && p.isDead && member.Demotion&^(clustermap.Persistent|clustermap.Slow|clustermap.Saturated) == 0
 		if member.Demotion != 0 && !isDeadAndSlow && !hasNode(e.demotable, member.Name) {
 			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
 		}

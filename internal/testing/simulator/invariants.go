@@ -174,8 +174,15 @@ func (v *invariants) advanceMap(next *clustermap.Map) {
 		v.checkExperiment(previous, next)
 	}
 	for _, member := range next.Members {
-		if before := previous.FindMember(member.Incarnation); member.Demotion != 0 && (before == nil || before.Demotion == 0) {
+		before := previous.FindMember(member.Incarnation)
+		isNew := func(reasons clustermap.Demotion) bool {
+			return member.Demotion.Has(reasons) && (before == nil || !before.Demotion.Has(reasons))
+		}
+		if isNew(^clustermap.Saturated) {
 			v.cluster.counters["demotions"]++
+		}
+		if isNew(clustermap.Saturated) {
+			v.cluster.counters["saturations"]++
 		}
 	}
 	for _, member := range previous.Members {

@@ -119,6 +119,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
 	membership.RemovalTimeout = 5 * lease
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
+	membership.Health.SaturationDelay, membership.Health.SaturationHold = lease/4, 2*lease
 
 	placement := &membership.Placement
 	placement.ReplacementDelay, placement.RebalanceDelay, placement.BatchInterval = lease, lease/2, lease/10

@@ -1,0 +1,60 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// This file selects the members that shed work (B10). It reads the same round trips as the
+// search for slow members, but acts sooner and in an overload too: a saturated member
+// gives up only roles that move without a copy, so a wrong choice costs little.
+
+// saturation is the state of one member.
+type saturation struct {
+	// lateSince is 0 unless its round trips have been late in every comparison since then.
+	lateSince time.Duration
+	// It sheds work up to endsAt.
+	endsAt time.Duration
+}
+
+// updateSaturation marks the members whose round trips have exceeded maxRoundTrip for
+// SaturationDelay, the slowest first.
+func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]observation, maxRoundTrip, now, lease time.Duration) {
+	var candidates []*memberState
+	freeCount := len(d.members) / saturationDivisor
+	for _, state := range d.members {
+		current := &state.saturation
+		if observations[state.incarnation].exceeds(maxRoundTrip) {
+			current.lateSince = cmp.Or(current.lateSince, now)
+		} else {
+			current.lateSince = 0
+		}
+		isLate := current.lateSince != 0 && now >= current.lateSince+d.config.SaturationDelay
+		switch {
+		case state.demotion.Has(clustermap.Slow): // It has shed the same roles, and more.
+			current.endsAt = 0
+			freeCount--
+		case now < current.endsAt:
+			if freeCount--; isLate {
+				current.endsAt = now + d.config.SaturationHold
+			}
+		case isLate && now-state.confirmedAt < lease/2: // The expulsion of a silent member must not wait for another map.
+			candidates = append(candidates, state)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *memberState) int {
+		return cmp.Compare(observations[b.incarnation].delays[0], observations[a.incarnation].delays[0])
+	})
+	for _, state := range candidates[:min(len(candidates), max(freeCount, 0))] {
+		state.saturation.endsAt = now + d.config.SaturationHold
+	}
+}
+
+// IsSaturated reports whether the member should shed work (B10).
+func (d *Detector) IsSaturated(incarnation clustermap.Incarnation, now time.Duration) bool {
+	state := d.byIncarnation[incarnation]
+	return state != nil && now < state.saturation.endsAt
+}
