@@ -33,7 +33,17 @@ While the cluster can serve nobody, every node answers `keep`. A balancer that s
 ## Drain defaults
 
 A fixed minute suits 25,000 TLS connections, but slows every small cluster, and overruns programs that pass `Drain` a short deadline. The default is therefore a rate, 500 handles a second,
-within half of the deadline. It is a judgement, not a measurement. A configured period gets no default delay, so existing deployments and the benchmark keep their timing.
+within half of the deadline. A configured period gets no default delay, so existing deployments and the benchmark keep their timing.
+
+`BenchmarkDrainWithTLS` has 25,000 devices and four nodes in one process, on six cores. Three runs of each:
+
+| Period | Reconnects/s | Cores | Outage, p50; p99, ms | Result |
+|---|---|---|---|---|
+| The default, 50 s after a delay of 10 s | 500 | 2.28, 2.31, 2.35 | 8.9, 8.8, 8.9; 20, 26, 24 | No expulsion |
+| The former default, 5 s | 5,000 offered | 23 needed, by extrapolation | | `Drain` failed in all three, with `ErrTooFewNodes` |
+
+The second row overloads the process that all four nodes share, so the successors were presumably expelled when the period ended. It says more about that set-up than about a fleet, and is not in the benchmark.
+It does show that `Drain` gives up at the first moment after its period at which it lacks successors, even if they are about to return.
 
 ## The roll
 
