@@ -97,7 +97,10 @@ func isControlFrame(frame []byte) bool {
 }
 
 func (n *Node) receiveFromSelf(frame []byte) {
-	if !n.queueForVoter(n.address, frame) {
+	if query.IsFrame(frame) {
+		// The map may list an earlier incarnation at this address.
+		_ = n.queries.ReceiveFrame(n.address, frame) // the node has encoded the frame itself
+	} else if !n.queueForVoter(n.address, frame) {
 		n.receiveOrLog(n.address, frame)
 	}
 }

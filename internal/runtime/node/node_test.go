@@ -15,6 +15,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/runtime/query"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -43,6 +44,17 @@ func waitUntilDemoted(t *testing.T, cluster *testcluster.Cluster) {
 		require.NoError(c, err)
 		require.NotContains(c, location.Replicas, cluster.Config(0).Name)
 	}, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestNodeAnswersQueryToItsOwnAddress(t *testing.T) {
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0)
+	n.Queries().HandleTopic("echo", func(argument string) any { return argument })
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+
+	replies := n.Queries().CollectReplies(ctx, query.Request{Topic: "echo", Argument: "text", Addresses: []string{n.Address()}})
+
+	require.Equal(t, map[string]string{n.Address(): `"text"`}, replies)
 }
 
 func TestNodeWithFullDiskLosesOnlyItsReplicas(t *testing.T) {
