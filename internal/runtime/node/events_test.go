@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
 
 func makeEvents(count int) (events []clientapi.Event) {
@@ -32,6 +34,26 @@ func TestRepeatsVisitEachLocalSubscriber(t *testing.T) {
 		}
 		require.Equal(t, events, queue.takeEvents(&subscribers[next], MaxEventsPerReceive))
 	}
+}
+
+func TestSubscriberWaitsForBacklogOfAcknowledgements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, events := &Node{events: newEventQueue(time.Second), acknowledger: eventAcknowledger{hasWork: wakeup.NewSignal()}}, makeEvents(1)
+		for range acknowledgementsPerSecond {
+			n.acknowledger.add(eventKey{})
+		}
+		n.events.AddEvents(events)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		_, err := n.ReceiveEvents(ctx, new(EventSubscriber), 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		n.acknowledger.startFirst()
+
+		received, err := n.ReceiveEvents(t.Context(), new(EventSubscriber), 1)
+		require.NoError(t, err)
+		require.Equal(t, events, received)
+	})
 }
 
 func TestQueueSkipsAcknowledgedAndOldEvents(t *testing.T) {

@@ -103,6 +103,10 @@ var noticeMutations = []mutation{
 		forceFalse("runtime/node/events.go", "q.hasBetterSubscriber(s)"),
 	},
 	{
+		"N4 a subscriber runs ahead of its acknowledgements", "node.TestSubscriberWaitsForBacklogOfAcknowledgements",
+		forceTrue("runtime/node/events.go", "n.acknowledger.estimateDelay() < n.events.maxWait"),
+	},
+	{
 		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
 		replaceText("protocol/ownership/event_routing.go", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
 	},
