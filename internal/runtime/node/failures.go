@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,13 +20,10 @@ const (
 	overloadTime         = time.Second
 	// Beyond that they return in batches of failuresPerProcessor.
 	failuresPerProcessor = 100
-	// While they would displace useful work, the next batch follows after intervalFactor
-	// times the time that the last one ran, which is about a third of its whole cost.
-	intervalFactor   = 15
+	// While they would displace useful work, the next batch waits for as long as the last one
+	// ran, within these limits. A longer wait delays them by seconds, and none at all stops that work.
 	minBatchInterval = time.Millisecond
 	maxBatchInterval = 100 * time.Millisecond
-	// minIdleCheckCount checks in a row outlast the wait of a busy node for one round of commits.
-	minIdleCheckCount = 5
 	// finishTimeout is how long work that has begun continues while its failure would be paced.
 	finishTimeout = time.Second
 )
@@ -36,15 +32,15 @@ const (
 // retries take (B7). Tens of thousands of callers with short deadlines would
 // otherwise keep the node's own goroutines from running, and so fail for ever.
 //
-// It is work-conserving: a failure waits only for a processor, which it yields to calls
-// that succeed. See journal/deadlines.md.
+// Failures get half of the time while other calls succeed, and all of it otherwise.
+// See journal/deadlines.md.
 type failurePacer struct {
 	origin time.Time
 	// refilledAt is the time since origin at which a whole burst is allowed again.
 	refilledAt atomic.Int64
 	// overloadedUntil is a time since origin too.
 	overloadedUntil                atomic.Int64
-	isBacklogged, hasIdleProcessor func() bool
+	isBacklogged func() bool
 
 	mutex sync.Mutex
 	// batches is not empty while releaseBatches runs.
@@ -58,13 +54,7 @@ type failureBatch struct {
 }
 
 func newFailurePacer(isBacklogged func() bool) *failurePacer {
-	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged, hasIdleProcessor: isRunQueueEmpty}
-}
-
-func isRunQueueEmpty() bool {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() == 0
+	return &failurePacer{origin: time.Now(), isBacklogged: isBacklogged}
 }
 
 func (p *failurePacer) recordSuccess() {
@@ -135,9 +125,10 @@ func (p *failurePacer) joinBatch() *failureBatch {
 func (p *failurePacer) releaseBatches() {
 	var runTime time.Duration
 	for hasMore := true; hasMore; {
-		// A partial batch waits too, so that a few callers cannot spin on instant refusals.
-		if !p.hasFullBatch() || p.isOverloaded() {
-			p.waitForInterval(min(intervalFactor*runTime, maxBatchInterval))
+		if p.isOverloaded() {
+			time.Sleep(min(max(runTime, minBatchInterval), maxBatchInterval))
+		} else if !p.hasFullBatch() {
+			time.Sleep(minBatchInterval) // so that a few callers cannot spin on instant refusals
 		}
 		p.mutex.Lock()
 		first := p.batches[0]
@@ -160,17 +151,4 @@ func (p *failurePacer) hasFullBatch() bool {
 // isOverloaded is false in an outage, which has no useful work to displace.
 func (p *failurePacer) isOverloaded() bool {
 	return p.isBacklogged() && int64(time.Since(p.origin)) < p.overloadedUntil.Load()
-}
-
-// waitForInterval returns early once the processors have no useful work, as behind a slow disk.
-func (p *failurePacer) waitForInterval(interval time.Duration) {
-	for start, idleCount := time.Now(), 0; ; {
-		time.Sleep(minBatchInterval)
-		if idleCount++; !p.hasIdleProcessor() {
-			idleCount = 0
-		}
-		if time.Since(start) >= interval || !p.isOverloaded() || idleCount == minIdleCheckCount {
-			return
-		}
-	}
 }

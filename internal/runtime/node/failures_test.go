@@ -11,10 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newExhaustedPacer returns the pacer of a backlogged node with busy processors, after its burst.
+// newExhaustedPacer returns the pacer of a backlogged node, after its burst.
 func newExhaustedPacer(t *testing.T) *failurePacer {
 	pacer, start := newFailurePacer(func() bool { return true }), time.Now()
-	pacer.hasIdleProcessor = func() bool { return false }
 	for range unthrottledFailureBurst {
 		pacer.waitForPermit(t.Context())
 	}
@@ -60,31 +59,28 @@ func TestCancellationEndsWaitForPermit(t *testing.T) {
 	})
 }
 
-func TestIntervalBetweenFailuresEndsWithBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		pacer := newFailurePacer(func() bool { return time.Since(start) < 30*time.Millisecond })
-		pacer.hasIdleProcessor = func() bool { return false }
-		pacer.recordSuccess()
+func TestFailuresGetHalfOfTheTimeOnlyInBacklog(t *testing.T) {
+	const runTime = 5 * time.Millisecond
+	for isBacklogged, expectedInterval := range map[bool]time.Duration{true: runTime, false: minBatchInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer := newExhaustedPacer(t)
+			pacer.recordSuccess()
+			pacer.isBacklogged = func() bool { return isBacklogged }
+			running := pacer.joinBatch()
+			last := running
+			for last == running {
+				last = pacer.joinBatch()
+				last.callers.Done()
+			}
+			<-running.released
+			time.AfterFunc(runTime, running.callers.Done)
+			start := time.Now()
 
-		pacer.waitForInterval(20 * time.Millisecond)
-		require.Equal(t, 20*time.Millisecond, time.Since(start))
+			<-last.released
 
-		pacer.waitForInterval(20 * time.Millisecond)
-		require.Equal(t, 30*time.Millisecond, time.Since(start))
-	})
-}
-
-func TestIntervalBetweenFailuresEndsOnIdleProcessors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer, start := newExhaustedPacer(t), time.Now()
-		pacer.hasIdleProcessor = func() bool { return true }
-		pacer.recordSuccess()
-
-		pacer.waitForInterval(maxBatchInterval)
-
-		require.Equal(t, minIdleCheckCount*minBatchInterval, time.Since(start))
-	})
+			require.Equal(t, runTime+expectedInterval, time.Since(start))
+		})
+	}
 }
 
 func TestBurstOfFailuresIsSmallerInOverload(t *testing.T) {

@@ -87,6 +87,10 @@ var backPressureMutations = []mutation{
 		forceTrue("runtime/node/failures.go", "p.takeCredit()"),
 	},
 	{
+		"B7 failures take all of the time in an overload", "node.TestFailuresGetHalfOfTheTimeOnlyInBacklog",
+		forceFalse("runtime/node/failures.go", "p.isOverloaded()"),
+	},
+	{
 		"B8 a node scans its own voter on the data lane", "node.TestScanOfOwnVoterBypassesDataLane",
 		forceFalse("runtime/node/host.go", "lane == wire.BulkLane"),
 	},
