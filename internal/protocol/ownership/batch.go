@@ -58,7 +58,7 @@ func (m *recordMetadata) findBatch(origin clustermap.Incarnation) (completed *co
 
 // executeBatch runs or replays a forwarded batch, and reports whether it did.
 func (l *Layer) executeBatch(p *pipeline, j *job) bool {
-	forwarded, origin := &j.relay.Batch, j.relay.Attempt.Origin
+	forwarded, origin := &j.forwarded.Batch, j.forwarded.Attempt.Origin
 	if forwarded.isRepeatable() {
 		j.outcomes = l.executeCalls(p, forwarded.Calls)
 		return true
@@ -89,7 +89,7 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 		p.markChanged()
 		return true
 	}
-	l.sendAnswer(j.relay.Attempt, refusal)
+	l.sendAnswer(j.forwarded.Attempt, refusal)
 	return false
 }
 

@@ -73,18 +73,18 @@ func TestRaceFailedCompareAndSwapIsRetried(t *testing.T) {
 	require.Equal(t, "expected", c.execute(nodeA, record.Get()).Value)
 }
 
-// The relay comes from the former home, so its serial does not expose it, and the
+// The forwarded batch comes from the former home, so its serial does not expose it, and the
 // origin's next batch has replaced its stored result.
 func TestRaceBatchIsDelayedPastItsSuccessor(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	first := c.submit(nodeB, makeRequest(record.Increment(1)))
-	oldRelay := c.intercept(kindRelay)
+	oldBatch := c.intercept(kindForwardedBatch)
 	c.changeMap(c.makeHomeChange(nodeC))
 	c.execute(nodeB, record.Increment(1))
 	c.requireSuccess(first)
 
-	c.deliver(oldRelay)
+	c.deliver(oldBatch)
 
 	require.Equal(t, "2", c.execute(nodeA, record.Get()).Value)
 }

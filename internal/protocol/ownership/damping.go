@@ -16,11 +16,11 @@ type contention struct {
 	refusal         refusal
 	recentMoves     uint32
 
-	// These describe the present hold time. callCounts is nil until the first relay.
-	startedAt     time.Duration
-	startUseCount uint32
-	callCounts    map[clustermap.Incarnation]uint32
-	lastRelayAt   time.Duration
+	// These describe the present hold time. callCounts is nil until the first forwarded batch.
+	startedAt       time.Duration
+	startUseCount   uint32
+	callCounts      map[clustermap.Incarnation]uint32
+	lastForwardedAt time.Duration
 	// offeredTo is the one node that may move the record with a plain operation.
 	offeredTo      clustermap.Incarnation
 	offerExpiresAt time.Duration
@@ -29,7 +29,7 @@ type contention struct {
 // startContention returns the contention of e, which it creates if there is none.
 func (l *Layer) startContention(e *entry) *contention {
 	if e.contention == nil {
-		e.contention = &contention{lastRelayAt: l.now.Monotonic}
+		e.contention = &contention{lastForwardedAt: l.now.Monotonic}
 	}
 	return e.contention
 }
@@ -47,7 +47,7 @@ func (e *entry) isOfferedTo(node clustermap.Incarnation) bool {
 
 // shouldOffer counts a forwarded batch, and reports whether its origin should
 // take the record instead.
-func (l *Layer) shouldOffer(e *entry, message *relay) bool {
+func (l *Layer) shouldOffer(e *entry, message *forwardedBatch) bool {
 	origin, now, config := message.Attempt.Origin, l.now.Monotonic, &l.config.Damping
 	if origin == l.self || e.isHeld() {
 		return false
@@ -56,10 +56,10 @@ func (l *Layer) shouldOffer(e *entry, message *relay) bool {
 	if c.callCounts == nil {
 		c.startedAt, c.startUseCount, c.callCounts = now, e.useCount.Load(), map[clustermap.Incarnation]uint32{}
 	}
-	if now-c.lastRelayAt >= config.CoolDownTime {
+	if now-c.lastForwardedAt >= config.CoolDownTime {
 		c.recentMoves = 0
 	}
-	c.lastRelayAt = now
+	c.lastForwardedAt = now
 	isContended, isDominant := c.recentMoves >= config.FreeMoves, false
 	if isContended {
 		isDominant = c.countCalls(e, message, now, config)
@@ -73,7 +73,7 @@ func (l *Layer) shouldOffer(e *entry, message *relay) bool {
 
 // countCalls reports whether the batch ends a hold time that its origin has
 // dominated. If no node dominates, the next hold time begins.
-func (c *contention) countCalls(e *entry, message *relay, now time.Duration, config *DampingConfig) bool {
+func (c *contention) countCalls(e *entry, message *forwardedBatch, now time.Duration, config *DampingConfig) bool {
 	origin := message.Attempt.Origin
 	c.callCounts[origin] += uint32(len(message.Batch.Calls))
 	holdTime := config.getHoldTime(c.recentMoves)

@@ -15,7 +15,7 @@ func (l *Layer) executeJob(e *entry, j job) {
 	l.updateTurn(p, &j)
 	l.applyExpiry(p)
 	switch {
-	case j.relay != nil:
+	case j.forwarded != nil:
 		if !l.executeBatch(p, &j) {
 			return
 		}

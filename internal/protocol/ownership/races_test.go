@@ -102,7 +102,7 @@ func TestRaceForwardedIncrementIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.acquire(nodeA)
 	increment := c.submit(nodeB, makeRequest(record.Increment(1)))
-	for _, kind := range []wire.Kind{kindLookup, kindRelay} {
+	for _, kind := range []wire.Kind{kindLookup, kindForwardedBatch} {
 		duplicate := c.intercept(kind)
 		c.deliver(duplicate)
 		c.deliver(duplicate)
@@ -113,11 +113,11 @@ func TestRaceForwardedIncrementIsDuplicated(t *testing.T) {
 	require.Equal(t, "1", c.execute(nodeA, record.Get()).Value)
 }
 
-func TestRaceRefusedRelayIsDuplicated(t *testing.T) {
+func TestRaceRefusedBatchIsDuplicated(t *testing.T) {
 	c := newTestCluster(t)
 	c.execute(nodeA, record.Set("0", 0))
 	increment := c.submit(nodeB, makeRequest(record.Increment(1)))
-	duplicate := c.intercept(kindRelay)
+	duplicate := c.intercept(kindForwardedBatch)
 	// The owner answers the first with an offer, and would run the second.
 	c.deliver(duplicate)
 	c.deliver(duplicate)

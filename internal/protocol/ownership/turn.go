@@ -17,8 +17,8 @@ type turnState struct {
 // getTurn returns the phase of a turn that j is, and the node that asked for j.
 func (l *Layer) getTurn(j *job) (clientapi.Turn, clustermap.Incarnation) {
 	switch {
-	case j.relay != nil:
-		return j.relay.Batch.Turn, j.relay.Attempt.Origin
+	case j.forwarded != nil:
+		return j.forwarded.Batch.Turn, j.forwarded.Attempt.Origin
 	case j.task != nil && !j.task.isDone():
 		return j.task.request.Turn, l.self
 	}
@@ -32,7 +32,7 @@ func (l *Layer) passesTurn(p *pipeline, j *job) bool {
 	}
 	phase, node := l.getTurn(j)
 	// A forwarded BeginTurn from the holder is a retry whose answer was lost.
-	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.relay != nil)
+	return node == p.turn.holder && (phase == clientapi.EndTurn || phase == clientapi.BeginTurn && j.forwarded != nil)
 }
 
 // updateTurn begins or ends a turn, as a job that is about to run asks.

@@ -19,7 +19,7 @@ func (h host) Send(address string, lane wire.Lane, frame []byte) {
 	n := h.node
 	if lane != wire.ControlLane {
 		n.markActive()
-		n.countRelay(frame)
+		n.countForwardedBatch(frame)
 	}
 	switch {
 	case address != n.address:
@@ -59,7 +59,7 @@ func (h host) HandleFrame(fromAddress string, frame []byte) error {
 		return n.core.Receive(fromAddress, frame)
 	}
 	defer n.watchdog.dataPathCalls.endCall(n.watchdog.dataPathCalls.beginCall())
-	n.countRelay(frame)
+	n.countForwardedBatch(frame)
 	err := n.core.Receive(fromAddress, frame)
 	n.deliverDataLoopback()
 	return err

@@ -11,7 +11,7 @@ import (
 func TestPollPeriodFollowsDurabilityAndHotKeys(t *testing.T) {
 	onDisk, inMemory := clustermap.New(clustermap.Settings{}), clustermap.New(clustermap.Settings{MemoryDurability: true})
 	require.Zero(t, choosePollPeriod(nil, 0))
-	require.Equal(t, diskPollPeriod, choosePollPeriod(onDisk, maxPacedRelaysPerTick))
+	require.Equal(t, diskPollPeriod, choosePollPeriod(onDisk, maxPacedForwardsPerTick))
 	require.Equal(t, memoryPollPeriod, choosePollPeriod(inMemory, 0))
-	require.Zero(t, choosePollPeriod(onDisk, maxPacedRelaysPerTick+1))
+	require.Zero(t, choosePollPeriod(onDisk, maxPacedForwardsPerTick+1))
 }

@@ -183,13 +183,13 @@ var ownershipMutations = []mutation{
 		forceFalse("protocol/ownership/home.go", "message.ID <= h.lastLookupID[from]"),
 	},
 	{
-		"O10 the owner handles a relay twice", "ownership.TestRaceRefusedRelayIsDuplicated",
-		forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+		"O10 the owner handles a forwarded batch twice", "ownership.TestRaceRefusedBatchIsDuplicated",
+		forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastForwardSerial[from]"),
 	},
 	{
 		"O10 a duplicated forward runs twice", "ownership.TestRaceForwardedIncrementIsDuplicated",
 		slices.Concat(
-			forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastRelaySerial[from]"),
+			forceTrue("protocol/ownership/owner.go", "message.Serial > l.lastForwardSerial[from]"),
 			forceFalse("protocol/ownership/batch.go", "completed.ID == forwarded.ID"),
 		),
 	},
