@@ -39,8 +39,8 @@ type failurePacer struct {
 	// refilledAt is the time since origin at which a whole burst is allowed again.
 	refilledAt atomic.Int64
 	// overloadedUntil is a time since origin too.
-	overloadedUntil                atomic.Int64
-	isBacklogged func() bool
+	overloadedUntil atomic.Int64
+	isBacklogged    func() bool
 
 	mutex sync.Mutex
 	// batches is not empty while releaseBatches runs.
