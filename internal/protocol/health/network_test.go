@@ -172,7 +172,7 @@ func (n *testNetwork) getRelay(f flow) int {
 	return slices.IndexFunc(n.nodes, func(node *testNode) bool { return relay != nil && node.self.address == relay.address })
 }
 
-func (n *testNetwork) countForwardedBatchedPaths() (count int) {
+func (n *testNetwork) countRelayedPaths() (count int) {
 	for _, node := range n.nodes {
 		count += len(node.GetStatus().RelayedPeers)
 	}

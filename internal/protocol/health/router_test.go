@@ -30,7 +30,7 @@ func TestBrokenLinkIsRelayedUntilItIsRepaired(t *testing.T) {
 			clear(n.isBroken)
 			n.requireReplies(f)
 			n.requireReplies(f)
-			require.Zero(t, n.countForwardedBatchedPaths())
+			require.Zero(t, n.countRelayedPaths())
 		})
 	}
 }
@@ -67,7 +67,7 @@ func TestRacePausedPeerResumesDuringSearch(t *testing.T) {
 		}
 		for range 50 {
 			n.run(tickInterval, flows...)
-			require.Zero(t, n.countForwardedBatchedPaths(), "pause of %v", pause)
+			require.Zero(t, n.countRelayedPaths(), "pause of %v", pause)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestRaceDuplicatesArriveAfterReturnToDirectLink(t *testing.T) {
 		n.inFlight = append(n.inFlight, history...)
 		for range 50 {
 			n.run(tickInterval, f)
-			require.Zero(t, n.countForwardedBatchedPaths())
+			require.Zero(t, n.countRelayedPaths())
 		}
 	})
 }
@@ -96,7 +96,7 @@ func TestLinkThatFlapsEverySecondStaysRelayed(t *testing.T) {
 			clear(n.isBroken)
 			n.run(600*time.Millisecond, f)
 			n.breakLinks(4, 5)
-			require.Equal(t, 2, n.countForwardedBatchedPaths())
+			require.Equal(t, 2, n.countRelayedPaths())
 			n.run(400*time.Millisecond, f)
 		}
 	})
@@ -113,7 +113,7 @@ func TestQueueOnDirectLinkIsNotBypassed(t *testing.T) {
 		n.run(2*time.Second, f)
 		for range 500 {
 			n.run(tickInterval, f)
-			require.Zero(t, n.countForwardedBatchedPaths())
+			require.Zero(t, n.countRelayedPaths())
 		}
 	})
 }
@@ -140,7 +140,7 @@ func TestOneBrokenLinkRevealsSplitOfTwoZones(t *testing.T) {
 		n.breakLinks(from, 2, 5, 8)
 	}
 	n.run(2*time.Second, flow{4, 5, wire.DataLane})
-	require.Equal(t, 2*3*3, n.countForwardedBatchedPaths())
+	require.Equal(t, 2*3*3, n.countRelayedPaths())
 	require.False(t, n.nodes[4].GetStatus().IsInMinority)
 }
 
