@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,11 +27,14 @@ const longOutage = 45 * time.Second
 //go:embed testdata/volatile_files.go.txt
 var volatileFilesSource string
 
+// hangSuffix, after the name of a data directory, names the file that makes its syncs hang.
+const hangSuffix = ".hang"
+
 // dropUnsyncedWrites makes each kill of a node a power loss of its machine.
 var dropUnsyncedWrites = mutation.Patch{
 	Path: "runtime/node/node.go",
 	Old:  "startOnFileSystem(config, storage.OSFileSystem{}) }",
-	New:  "startOnFileSystem(config, volatileFileSystem{}) }\n" + volatileFilesSource,
+	New:  "startOnFileSystem(config, volatileFileSystem{hangPath: config.DataDir + `" + hangSuffix + "`}) }\n" + volatileFilesSource,
 }
 
 // TestPromises checks the history of package promises, with and without owner logs.
@@ -127,8 +131,8 @@ func (p *promiseRun) runRandomEpisodes(duration time.Duration) {
 	}
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 		episode := []func() time.Duration{pickOne(faults), pickOne(faults), pickOne(faults)}[rand.IntN(3):]
-		if rand.IntN(6) == 0 {
-			episode = append(episode, p.cutAllPower)
+		if rand.IntN(4) == 0 {
+			episode = append(episode, pickOne([]func() time.Duration{p.cutAllPower, p.cutAllPower, p.pauseAllNodes}))
 		}
 		p.runEpisode(episode...)
 	}
@@ -139,10 +143,19 @@ func drawDuration() time.Duration {
 	return pickOne([]time.Duration{rand.N(faultDuration), rand.N(5 * faultDuration)})
 }
 
-// stopNodes kills nodes, and may change the disk or the address of one.
+// stopNodes kills nodes, and may change the disk or the address of one. Their syncs hang
+// a little earlier, so that a write is lost if it is acknowledged before its sync.
 func (p *promiseRun) stopNodes(kind promises.FaultKind, nodes ...*node) {
 	p.run.BeginFault(kind, listProcessNames(nodes...)...)
+	for _, n := range nodes {
+		require.NoError(p.t, os.WriteFile(n.getDataDirectory()+hangSuffix, nil, 0o600))
+	}
+	time.Sleep(rand.N(toleratedPause))
 	p.killTogether(nodes...)
+	for _, n := range nodes {
+		n.waitForExit()
+		require.NoError(p.t, os.Remove(n.getDataDirectory()+hangSuffix))
+	}
 	if !p.hasBadDisk {
 		pickOne(restartChanges).inject(pickOne(nodes))
 		p.hasBadDisk = true
@@ -163,6 +176,17 @@ func (p *promiseRun) crashZone() time.Duration {
 // cutAllPower must be the last fault of its episode. The outage outlasts a short grace period.
 func (p *promiseRun) cutAllPower() time.Duration {
 	p.stopNodes(promises.Outage, p.nodes...)
+	return 3 * faultDuration
+}
+
+// pauseAllNodes must be the last fault of its episode too.
+func (p *promiseRun) pauseAllNodes() time.Duration {
+	for _, kind := range []promises.FaultKind{promises.Outage, promises.Stall} {
+		p.run.BeginFault(kind, listProcessNames(p.nodes...)...)
+	}
+	for _, n := range p.nodes {
+		n.pause()
+	}
 	return 3 * faultDuration
 }
 

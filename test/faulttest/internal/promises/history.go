@@ -150,7 +150,7 @@ type FaultKind string
 const (
 	Crash FaultKind = "crash"
 	Drain FaultKind = "drain"
-	// Outage is a crash of all nodes, and is repaired when the first one starts again.
+	// Outage is a crash or a pause of all nodes, and is repaired when the first one runs again.
 	Outage FaultKind = "outage"
 	// Stall denies the processes CPU time: a pause, an overload or a stall of the machine.
 	Stall FaultKind = "stall"

@@ -35,15 +35,19 @@ type client interface {
 // recorder sends requests to the running processes, and keeps the history.
 type recorder struct {
 	listProcesses func() []Process
-	origin        time.Time
-	lastID        atomic.Int64
+	// maxPendingCount keeps a paused process from blocking every client.
+	maxPendingCount int
+	origin          time.Time
+	lastID          atomic.Int64
 	// isFinishing is set after the last fault, and isClosed after the last call.
 	isFinishing, isClosed atomic.Bool
 	pollers               sync.WaitGroup
 
 	mutex   sync.Mutex
 	clients map[Process]client
-	history history
+	// pendingCounts has the number of batches that each process has not answered.
+	pendingCounts map[Process]int
+	history       history
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.origin) }
@@ -61,7 +65,13 @@ func (r *recorder) isRunning(process Process) bool {
 // pickProcess waits until some process runs. It returns the zero Process if the run has ended.
 func (r *recorder) pickProcess() Process {
 	for ; !r.isClosed.Load(); time.Sleep(retryInterval) {
-		if processes := r.listProcesses(); len(processes) > 0 {
+		processes := r.listProcesses()
+		r.mutex.Lock()
+		responsive := slices.DeleteFunc(slices.Clone(processes), func(p Process) bool { return r.pendingCounts[p] > r.maxPendingCount })
+		r.mutex.Unlock()
+		if len(responsive) > 0 {
+			return pickOne(responsive...)
+		} else if len(processes) > 0 {
 			return pickOne(processes...)
 		}
 	}
@@ -114,7 +124,9 @@ func (r *recorder) sendBatch(process Process, requests []Request) []*call {
 	connected, start, isFinal := r.getClient(process), r.getTime(), r.isFinishing.Load()
 	replies := repeatReply(Reply{Outcome: unavailable}, len(requests))
 	if connected != nil {
+		r.addPendingCount(process, 1)
 		replies = connected.execute(requests)
+		r.addPendingCount(process, -1)
 	}
 	calls, end := make([]*call, len(requests)), r.getTime()
 	for index, request := range requests {
@@ -124,6 +136,12 @@ func (r *recorder) sendBatch(process Process, requests []Request) []*call {
 		r.appendCalls(calls...)
 	}
 	return calls
+}
+
+func (r *recorder) addPendingCount(process Process, delta int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pendingCounts[process] += delta
 }
 
 func (r *recorder) appendCalls(calls ...*call) {

@@ -33,8 +33,10 @@ type Run struct {
 
 // Start starts the workloads.
 func Start(t *testing.T, config Config) *Run {
-	r := &Run{config: config}
-	r.listProcesses, r.origin, r.clients, r.history.timeout = config.ListProcesses, time.Now(), map[Process]client{}, config.Timeout
+	r := &Run{config: config, recorder: recorder{
+		listProcesses: config.ListProcesses, maxPendingCount: 8 * config.Scale, origin: time.Now(),
+		clients: map[Process]client{}, pendingCounts: map[Process]int{}, history: history{timeout: config.Timeout},
+	}}
 	backups := newBackupReader(t)
 	t.Cleanup(func() {
 		r.isStopped.Store(true)
@@ -121,11 +123,14 @@ func (r *Run) Finish() {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	for _, action := range []Action{acquire, read} {
-		var requests []Request
+		processes, requests := r.listProcesses(), map[Process][]Request{}
 		for _, key := range keys {
-			requests = append(requests, Request{Action: action, Key: key})
+			process := pickOne(processes...)
+			requests[process] = append(requests[process], Request{Action: action, Key: key})
 		}
-		r.sendAll(r.pickProcess, requests)
+		for _, process := range processes {
+			r.sendAll(process, requests[process])
+		}
 	}
 	r.closeClients()
 }
@@ -139,17 +144,17 @@ func (r *Run) sendToHolders(calls []*call, newRequest func(*call) Request) (answ
 				requests = append(requests, newRequest(c))
 			}
 		}
-		answered = append(answered, r.sendAll(func() Process { return process }, requests)...)
+		answered = append(answered, r.sendAll(process, requests)...)
 	}
 	return answered
 }
 
 // sendAll retries requests until each is answered, and returns those answers.
-func (r *Run) sendAll(pickProcess func() Process, requests []Request) (answered []*call) {
+func (r *Run) sendAll(process Process, requests []Request) (answered []*call) {
 	for deadline := r.getTime() + recoveryTimeout; len(requests) > 0 && r.getTime() < deadline; {
 		batch := requests[:min(len(requests), batchSize)]
 		requests = requests[len(batch):]
-		for _, c := range r.sendBatch(pickProcess(), batch) {
+		for _, c := range r.sendBatch(process, batch) {
 			if c.isRetryable() {
 				requests = append(requests, c.Request)
 			} else {

@@ -108,8 +108,7 @@ func (r *Run) takeOverIdleHandle() {
 	sleepUpTo(5 * maxThinkTime)
 	if idle, isFound := r.idleHandles.pickRequest(); isFound {
 		r.send(r.pickProcess(), Request{Action: acquire, Key: idle.Key, IfToken: pickOne(0, idle.Token), Duration: shortGracePeriod})
-		idle.Timeout = maxThinkTime
-		r.send(idle.process, idle.Request)
+		r.workers.Go(func() { r.send(idle.process, idle.Request) })
 	}
 }
 
@@ -279,6 +278,9 @@ func (r *Run) runLifetime() {
 	// wait stands for a time in which the handle is held.
 	const wait Action = "wait"
 	key, period := r.newKey(lifetimeKey), minPeriod+rand.N(minPeriod).Truncate(time.Millisecond)
+	if hasChance(20) {
+		period = shortGracePeriod
+	}
 	pollRecord := func(duration time.Duration) {
 		for deadline := r.getTime() + duration; r.getTime() < deadline && !r.isStopped.Load(); sleepUpTo(2 * pollInterval) {
 			r.send(r.pickProcess(), Request{Action: read, Key: key})
