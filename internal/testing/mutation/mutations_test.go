@@ -59,6 +59,20 @@ func TestPatchesApply(t *testing.T) {
 	}
 }
 
+func TestMutationsCompile(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles every patched package")
+	}
+	t.Parallel()
+	var combination Combination
+	for _, m := range allMutations {
+		_, err := combination.Add(getRootDirectory(t), m.name, m.patches)
+		require.NoError(t, err)
+	}
+	_, err := compileSources(t, combination.GetSources(), "../cmd/roamkv", "build")
+	require.NoError(t, err)
+}
+
 // listTests returns the tests of all packages two levels under the root
 // directory, as package.TestName.
 func listTests(t *testing.T) (tests []string) {

@@ -56,7 +56,8 @@ func (e *experiment) rejoinWithHandles() {
 		case *ownership.Lookup:
 			isLookedUp[message.Key] = true
 		case *health.Ping:
-			hasAnswered = hasAnswered || message.IsReply && sent.source == holder.node && sent.toAddress == successor.address
+			isFromHolder := sent.source == holder.node && e.invariants.newest.IsMember(sent.getSender())
+			hasAnswered = hasAnswered || message.IsReply && isFromHolder && sent.toAddress == successor.address
 		case *ownership.TokenReport:
 			if isReported = isReported || message.Key == takenKey; isReported && !hasAnswered {
 				e.fail("H19: a kept report preceded the first answer of its receiver")
@@ -79,9 +80,10 @@ func (e *experiment) rejoinWithHandles() {
 	e.expectWithin(e.lease, "H19: the report of a takeover during an absence", func() bool { return isReported })
 }
 
-// rejoinAfterLimit expects that the ended handles do not wait for the sweep (H17).
+// rejoinAfterLimit expects that the ended handles do not wait for the sweep, even without reports (H17).
 func (e *experiment) rejoinAfterLimit() {
 	holder, _, rejoin := e.acquireAndPause(clientapi.TokenOptions{GracePeriod: e.lease})
+	defer e.network.addCut(&cut{sources: e.nodes, targets: []*node{holder.node}, kind: ownership.KindTokenReport})()
 	e.runFor(e.drawDuration(e.lease, 2*e.lease))
 	rejoin()
 	e.expectWithin(e.lease, "H17: the verification of detached tokens", func() bool {

@@ -107,17 +107,17 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 		}
 	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
 		const admissionPercent = 90
-		retainedBytes := max(sumRetainedBytes(s.before.owned), sumRetainedBytes(s.after.owned))
+		retainedBytes := max(sumRetainedBytes(s.before.owned, o.key), sumRetainedBytes(s.after.owned, o.key))
 		if retainedBytes < r.cluster.settings.config.Ownership.MaxMemoryBytes/100*admissionPercent || before.Token != 0 && after.Token != 0 {
 			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
 		}
 	}
 }
 
-// sumRetainedBytes returns the memory of the records that cannot be evicted.
-func sumRetainedBytes(records []ownership.OwnedRecord) (total int64) {
+// sumRetainedBytes returns the memory of the records that could not be evicted after an acquire of key.
+func sumRetainedBytes(records []ownership.OwnedRecord, key string) (total int64) {
 	for _, owned := range records {
-		if !owned.IsIdle || owned.Token != 0 {
+		if !owned.IsIdle || owned.Token != 0 || owned.Key == key {
 			total += owned.MemoryBytes
 		}
 	}
