@@ -34,6 +34,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(disableLogs, withdrawalExperiments),
 	planExperiments(separateVotersFromCoordinators, graceExperiments),
+	planExperiments(prolongDemotions, []experimentKind{{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink}}),
 	planExperiments(addWatchers, watcherExperiments),
 	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
 	planExperiments(prolongReplacement, replacementExperiments),

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -16,6 +17,8 @@ var graceExperiments = []experimentKind{
 	{"loss of the Raft quorum within a grace period", 7, 8, (*experiment).interruptGrants},
 	{"restart of one node within a grace period", 7, 8, (*experiment).restartNextOwner},
 	{"absence without clients", 7, 8, (*experiment).awaitHint},
+	{"load before the limit of an absence", 7, 8, (*experiment).awaitPreload},
+	{"join during an absence", 7, 7, (*experiment).joinDuringAbsence},
 	{"idle timeout that is set during an absence", 7, 8, (*experiment).setIdleTimeoutInAbsence},
 }
 
@@ -124,19 +127,55 @@ func (e *experiment) restartNextOwner() {
 	})
 }
 
-// awaitHint expects no write at the departure (H16), and then a hint, although one voter cannot send any (H12).
+// awaitHint expects no write at the departure (H16), and then a hint, although those of the first voter are lost (H12).
 func (e *experiment) awaitHint() {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
-	stored, voters := e.getSession(), e.invariants.newest.Partitions[e.invariants.newest.HashKey(graceKey)].Voters
-	muted := e.findNode(drawOne(e.random, voters[0], voters[0], voters[1]).Incarnation)
+	stored := e.getSession()
+	var muted *node
 	e.network.intercept = func(sent *packet) bool {
-		_, isLookup := sent.message.(*ownership.Lookup)
-		return isLookup && sent.source == muted
+		lookup, isLookup := sent.message.(*ownership.Lookup)
+		if !isLookup || lookup.Key != graceKey {
+			return false
+		}
+		muted = cmp.Or(muted, sent.source)
+		return sent.source == muted
 	}
 	e.expectThroughout(graceLeases/2*e.lease, "H16: no write long before the limit", func() bool { return e.getSession() == stored })
 	e.expectWithin(graceLeases/2*e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
 	e.network.intercept = nil
+	e.startNode(holder)
+}
+
+// awaitPreload expects one hint to give the record an owner before its event is due (N5).
+func (e *experiment) awaitPreload() {
+	holder, _ := e.startSession()
+	e.crashUntilExpelled(holder)
+	stored, isHinted := e.getSession(), false
+	e.expectWithin(graceLeases*e.lease, "N5: a load before the limit", func() bool { return e.getSession() != stored })
+	e.network.intercept = func(sent *packet) bool {
+		lookup, isLookup := sent.message.(*ownership.Lookup)
+		isHinted = isHinted || isLookup && lookup.Key == graceKey
+		return false
+	}
+	// The voters see a logged write only after its flush.
+	if !e.invariants.newest.MayHaveLogs() {
+		e.expectThroughout(e.settings.config.Replication.ExpiryInterval*3/2, "N5: no hint at a loaded record", func() bool { return !isHinted })
+	}
+	e.network.intercept = nil
+	e.startNode(holder)
+}
+
+// joinDuringAbsence expects a node that has not seen the start of an absence to count it from its join (H15).
+func (e *experiment) joinDuringAbsence() {
+	holder, token := e.startSession()
+	e.runFor(graceLeases * e.lease)
+	e.crashUntilExpelled(holder)
+	joiner := e.addNode()
+	e.startNode(joiner)
+	e.execute(joiner.process, &operation{key: graceKey})
+	e.runFor(e.lease)
+	e.execute(joiner.process, &operation{key: graceKey, action: actionAcquire, condition: clientapi.Condition{Token: token}})
 	e.startNode(holder)
 }
 

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
@@ -20,6 +23,7 @@ var holderExperiments = []experimentKind{
 	{"loss of all holders, with their disks", 7, 9, func(e *experiment) { e.loseAllHolders(crashFate, crashFate) }},
 	{"flushes that fail", 4, 6, (*experiment).failFlushes},
 	{"purge before a truncation", 4, 6, (*experiment).purgeBeforeTruncation},
+	{"drain of a holder whose owner cannot flush", 6, 7, (*experiment).drainHolder},
 }
 
 // separateHoldersFromVoters leaves most nodes without replicas, and makes purges and audits frequent.
@@ -101,7 +105,7 @@ func (e *experiment) loseAllHolders(firstFate, secondFate holderFate) {
 	if firstFate == oldDiskFate {
 		oldDisk = e.cloneDiskBeforePurge(first, owner)
 	}
-	e.takeOver(owner.process, key)
+	token := e.execute(owner.process, &operation{key: key, action: actionAcquire, setsValue: true, options: clientapi.TokenOptions{GracePeriod: 4 * e.lease}}).token
 	holders := e.listExpendableHolders(owner, first)
 	if holders == nil {
 		return
@@ -120,7 +124,11 @@ func (e *experiment) loseAllHolders(firstFate, secondFate holderFate) {
 	e.runFor(3 * e.lease)
 	read, reader := &operation{key: key}, e.shuffleNodes(func(n *node) bool { return slices.Contains(holders, n) })[0]
 	e.history.recordCall(read)
-	e.restoreHolders(failed, e.history.submit(reader.process, read, verificationTimeout, func() {}))
+	e.restoreHolders(failed, e.history.submit(reader.process, read, verificationTimeout, func() {
+		if committed := e.invariants.findVersion(key, e.invariants.commits[key].Version); committed != nil && committed.getLiveToken() != token {
+			e.fail("N6: the wait for a tail has used up the grace period of %q", key)
+		}
+	}))
 }
 
 func (e *experiment) failHolder(n *node, fate holderFate, oldDisk *disk, losesData bool) failedHolder {
@@ -199,6 +207,30 @@ func (e *experiment) failFlushes() {
 	}
 }
 
+// drainHolder expects a drain to wait until no log of another member names its node (L7).
+func (e *experiment) drainHolder() {
+	drained := e.shuffleNodes(e.hasReplicas)[0]
+	holdsLog := func(log clustermap.Log) bool {
+		return log.FindHolder(drained.name) != nil && e.findNode(log.ID.Owner) != drained
+	}
+	index := slices.IndexFunc(e.invariants.newest.Logs, holdsLog)
+	if index < 0 {
+		return
+	}
+	owner := e.findNode(e.invariants.newest.Logs[index].ID.Owner)
+	e.takeOver(owner.process, "logged")
+	for _, kind := range []wire.Kind{replication.KindWriteRequest, ownerlog.KindAppend} {
+		e.schedule(5*e.lease, e.network.addCut(&cut{sources: []*node{owner}, targets: e.nodes, kind: kind}))
+	}
+	e.expellable = []*node{drained}
+	drained.process.core.Drain(0)
+	if e.expectWithin(convergenceTimeout, "M9: the end of a drain", drained.process.core.HasLeft); slices.ContainsFunc(e.invariants.newest.Logs, holdsLog) {
+		e.fail("L7: %s has left, although a log names it", drained.name)
+	}
+	e.stopNode(drained, false)
+	e.startNode(drained)
+}
+
 // purgeBeforeTruncation deletes a record whose former owner cannot tell its partners that
 // its entries are obsolete. purgeRules then checks that the tombstone stays (L14).
 func (e *experiment) purgeBeforeTruncation() {
@@ -207,6 +239,11 @@ func (e *experiment) purgeBeforeTruncation() {
 	e.execute(nodes[0].process, &operation{key: key, action: actionSet})
 	defer e.network.addCut(&cut{sources: nodes[:1], targets: nodes, kind: ownerlog.KindAppend})()
 	e.execute(nodes[1].process, &operation{key: key, action: actionDelete})
+	e.runFor(e.lease)
+	e.takeOver(nodes[0].process, "stalled")
+	if len(e.invariants.newest.ListLogs(nodes[0].process.core.Self())) > 0 && len(e.appends.byKey["stalled"]) == 0 {
+		e.fail("L3: a stalled log has taken no entry")
+	}
 	e.stop()
 	e.runFor(3 * e.settings.config.Membership.Placement.RepairInterval)
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,7 +20,6 @@ var linkExperiments = []experimentKind{
 	{"pauses that seem like broken links", 4, 6, (*experiment).pauseWithoutRelays},
 	{"broken link to the leader", 5, 6, (*experiment).cutLinkToLeader},
 	{"slow links to all but one peer", 4, 4, (*experiment).slowDownMostLinks},
-	{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink},
 	{"loss of all data links", 4, 6, (*experiment).cutAllDataLinks},
 	{"link with a queue", 4, 5, (*experiment).queueOneLink},
 	{"overload beside a slow node", 4, 6, (*experiment).overloadBesideSlowNode},
@@ -137,6 +137,11 @@ func (e *experiment) slowDownMostLinks() {
 	e.runFor(6 * e.lease)
 }
 
+// prolongDemotions makes the back-off outlast the time between two tests of bandwidth, as in production.
+func prolongDemotions(s *settings, _ *rand.Rand) {
+	s.config.Membership.DemotionBackoff = 6 * s.leaseDuration
+}
+
 // narrowOneLink expects a demotion without a load on the link, which lasts while the cluster is idle (D2, D3).
 func (e *experiment) narrowOneLink() {
 	const bytesPerSecond = 400_000
@@ -146,7 +151,7 @@ func (e *experiment) narrowOneLink() {
 	e.keepMoving(e.nodes)
 	e.expectWithin(15*e.lease, "D2: the demotion of a node with a narrow link", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
 	e.stop()
-	e.expectThroughout(8*e.lease, "D3: a demotion in an idle cluster", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
+	e.expectThroughout(12*e.lease, "D3: a demotion in an idle cluster", func() bool { return e.getDemotion(n).Has(clustermap.Slow) })
 }
 
 // cutAllDataLinks expects no expulsion, since no majority would remain (M8).

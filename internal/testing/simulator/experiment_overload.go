@@ -140,8 +140,8 @@ func (e *experiment) overtakeBacklogs() {
 		startedAt := e.now
 		e.execute(n.process, o)
 		latency := e.now - startedAt
-		if slower := slices.DeleteFunc(await(), func(other completion) bool { return other.latency < latency }); len(slower) == 0 {
-			e.fail("B2: %s waited for a whole backlog", description)
+		if slower := slices.DeleteFunc(await(), func(other completion) bool { return other.latency < latency }); len(slower) < backlogLength/4 {
+			e.fail("B2: %s waited for most of a backlog", description)
 		}
 	}
 
@@ -152,13 +152,17 @@ func (e *experiment) overtakeBacklogs() {
 		e.fail("O3: %d of %d acquires of one key committed, expected the first and the newest", len(succeeded), reconnectCount)
 	}
 
+	// The sweep reaches the oldest handle last.
+	resumed := &operation{key: "idle", action: actionIncrement, token: e.execute(n.process, &operation{key: "idle", action: actionAcquire}).token}
 	submitBacklog(clientapi.Acquire, 0)()
 	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
+	e.execute(n.process, &operation{key: key, token: token, confirmRead: true})
 	expectToOvertake("a first write", submitBacklog(clientapi.Execute, 0), &operation{key: key, action: actionIncrement, token: token})
 
+	e.awaitTruncation()
 	e.expelByPause(n, 5*e.lease)
-	e.expectWithin(5*e.lease, "M3: a rejoin", func() bool { return e.invariants.newest.IsMember(n.process.core.Self()) && n.process.core.HasLease() })
-	expectToOvertake("a resume", submitBacklog(clientapi.Acquire, backlogLength), &operation{key: key, action: actionIncrement, token: token})
+	e.awaitRejoin(n)
+	expectToOvertake("a resume", submitBacklog(clientapi.Acquire, backlogLength), resumed)
 }
 
 // beginOverload keeps the window of p's lookups full, with reads of absent keys.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -50,7 +49,7 @@ func (e *experiment) retryUntilFinal(p *process, o *operation) (isFinal func() b
 	var retry func()
 	retry = func() {
 		if last == nil || !hasEnded() {
-			last = e.history.submit(p, o, e.lease/4, retry)
+			last = e.history.submit(p, o, e.lease/4, func() { e.schedule(3*tickInterval, retry) })
 		}
 	}
 	retry()
@@ -79,11 +78,18 @@ func (e *experiment) retryWhileCutOff() { e.retryWithoutAnswers(func(*process) {
 
 // retryAmongFailures fills the caller's table of failed ids, before or after the first attempt.
 func (e *experiment) retryAmongFailures() {
+	var repeat func(p *process, index int)
+	repeat = func(p *process, index int) {
+		request := ownership.Request{Key: repeatedKey, RequestID: fmt.Sprint("other-", index), Operations: []record.Operation{record.GetType()}, Timeout: tickInterval}
+		p.submitUnchecked(request, func(err error) {
+			if err != nil && !errors.Is(err, clientapi.ErrRequestIDExpired) {
+				repeat(p, index)
+			}
+		})
+	}
 	failOthers := func(p *process) {
 		for index := range maxUnresolvedCount {
-			p.submitUnchecked(ownership.Request{
-				Key: repeatedKey, RequestID: fmt.Sprint("other-", index), Operations: []record.Operation{record.GetType()}, Timeout: time.Millisecond,
-			}, func(error) {})
+			repeat(p, index)
 		}
 		e.runFor(3 * tickInterval)
 	}
@@ -165,9 +171,13 @@ func (e *experiment) repeatAfterOutage() {
 		e.stopNode(n, true)
 	}
 	e.runFor(3 * e.settings.config.Ownership.RetryWindow)
+	partition, restartedAt := e.invariants.newest.HashKey(repeatedKey), wallOrigin+e.now
 	e.startNodes()
-	e.takeOver(e.drawProcess(), e.listKeysOf(e.invariants.newest.HashKey(repeatedKey), 1)[0])
+	e.takeOver(e.drawProcess(), e.listKeysOf(partition, 1)[0])
 	e.runFor(e.lease)
+	if cutoff := e.invariants.newest.Partitions[partition].PurgeCutoff; cutoff >= restartedAt.Milliseconds() {
+		e.fail("O20: the purge cutoff has risen to %d just after an outage", cutoff)
+	}
 	repeat := e.history.submit(e.drawProcess(), write, e.lease, func() {})
 	e.expectWithin(2*e.lease, "O20: the first result after an outage", func() bool { return repeat.isDone && repeat.err == nil })
 }

@@ -33,12 +33,10 @@ func (e *experiment) acquireAndPause(options clientapi.TokenOptions) (holder *pr
 		handles = append(handles, keyToken{key, e.execute(n.process, &operation{key: key, action: actionAcquire, options: options}).token})
 	}
 	e.awaitTruncation() // The recovery of a log would report each of its records.
-	e.expellable, e.demotable = []*node{n}, []*node{n}
-	resume, isExpelled := n.process.beginStall(&n.process.paused), e.watchExpulsion(n)
-	e.expectWithin(5*e.lease, "M3: the expulsion of a silent member", isExpelled)
+	resume := e.pauseUntilAbsent(n, 5*e.lease)
 	return n.process, handles, func() {
 		resume()
-		e.expectWithin(5*e.lease, "M3: a rejoin", func() bool { return e.invariants.newest.IsMember(n.process.core.Self()) && n.process.core.HasLease() })
+		e.awaitRejoin(n)
 	}
 }
 
@@ -103,7 +101,7 @@ type session struct {
 
 // varyIdleTimeout runs random steps of a session and a back end, one at a time.
 func (e *experiment) varyIdleTimeout() {
-	const stepCount = 60
+	const stepCount = 90
 	s := &session{experiment: e, key: "session"}
 	e.stop()
 	s.acquire(clientapi.Condition{})
@@ -112,7 +110,7 @@ func (e *experiment) varyIdleTimeout() {
 		if s.holder != nil {
 			steps = append(steps, s.setTimeout, s.setTimeout, s.setTimeout, s.detach, s.detach, s.detach)
 		} else {
-			steps = append(steps, s.removeTimeout, s.cancelAcquire, func() { s.acquire(clientapi.Condition{Token: s.token}) })
+			steps = append(steps, s.removeTimeout, s.cancelAcquire, s.cancelAcquire, func() { s.acquire(clientapi.Condition{Token: s.token}) })
 		}
 		drawOne(e.random, steps...)()
 		committed := e.invariants.findVersion(s.key, e.invariants.commits[s.key].Version)

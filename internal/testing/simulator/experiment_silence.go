@@ -35,11 +35,19 @@ func (e *experiment) pauseFor(n *node, duration time.Duration) {
 }
 
 // expelByPause pauses n until it is expelled, which must take no longer than timeout.
-func (e *experiment) expelByPause(n *node, timeout time.Duration) {
+func (e *experiment) expelByPause(n *node, timeout time.Duration) { e.pauseUntilAbsent(n, timeout)() }
+
+// pauseUntilAbsent is expelByPause, except that the caller ends the pause.
+func (e *experiment) pauseUntilAbsent(n *node, timeout time.Duration) (resume func()) {
 	e.tracef("%s pauses", n.name)
 	e.expellable, e.demotable = []*node{n}, []*node{n}
-	defer n.process.beginStall(&n.process.paused)()
+	resume = n.process.beginStall(&n.process.paused)
 	e.expectWithin(timeout, "M3: the expulsion of a silent member", e.watchExpulsion(n))
+	return resume
+}
+
+func (e *experiment) awaitRejoin(n *node) {
+	e.expectWithin(5*e.lease, "M3: a rejoin", func() bool { return e.invariants.newest.IsMember(n.process.core.Self()) && n.process.core.HasLease() })
 }
 
 func (e *experiment) pauseBriefly() {

@@ -14,7 +14,8 @@ import (
 
 var withdrawalExperiments = []experimentKind{
 	{"failed acquires", 4, 5, (*experiment).failAcquires},
-	{"failed acquire of a node that pauses", 5, 6, (*experiment).failAcquireAndPause},
+	{"failed acquire of a node that pauses", 5, 6, (*experiment).refuseDuringPause},
+	{"release after a failed acquire", 5, 6, (*experiment).releaseDuringPause},
 }
 
 const (
@@ -58,8 +59,9 @@ func (e *experiment) failAcquire(n *node) {
 }
 
 func (e *experiment) startContestedSession(holder *node) (token uint64) {
+	options := clientapi.TokenOptions{ReportsLoss: true, LossData: "session", GracePeriod: 2 * e.lease}
 	e.stop()
-	return e.execute(holder.process, &operation{key: contestedKey, action: actionAcquire, generation: sessionGeneration}).token
+	return e.execute(holder.process, &operation{key: contestedKey, action: actionAcquire, generation: sessionGeneration, options: options}).token
 }
 
 // failAcquires expects a handle to outlast any number of failed acquires, and of attempts to continue it meanwhile.
@@ -83,26 +85,42 @@ func (e *experiment) failAcquires() {
 	e.execute(holder.process, &operation{key: contestedKey, action: actionIncrement, token: token})
 }
 
-// failAcquireAndPause expects a refusal during the acquirer's absence to outlast its withdrawal.
-func (e *experiment) failAcquireAndPause() {
+// failAcquireAndPause leaves a provisional token whose process is absent. resume returns after its withdrawal.
+func (e *experiment) failAcquireAndPause() (holder, observer *node, token uint64, resume func()) {
 	acquirer := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == acquirer })
-	token := e.startContestedSession(others[0])
-	endFailures := e.beginFailures([]*node{acquirer})
+	token = e.startContestedSession(others[0])
+	defer e.beginFailures([]*node{acquirer})()
 	e.failAcquire(acquirer)
-	e.expellable, e.demotable = []*node{acquirer}, []*node{acquirer}
-	resume, isExpelled := acquirer.process.beginStall(&acquirer.process.paused), e.watchExpulsion(acquirer)
-	e.expectWithin(5*e.lease, "M3: the expulsion of a silent member", isExpelled)
-	endFailures()
+	endPause := e.pauseUntilAbsent(acquirer, 5*e.lease)
+	return others[0], others[1], token, func() {
+		endPause()
+		e.awaitHealth()
+		e.runFor(e.lease)
+	}
+}
+
+// refuseDuringPause expects a refusal during the acquirer's absence to outlast its withdrawal.
+func (e *experiment) refuseDuringPause() {
+	_, observer, token, resume := e.failAcquireAndPause()
 	expectRefusal := func() {
-		err := e.tryOperation(others[1], &operation{key: contestedKey, action: actionAcquire, condition: clientapi.Condition{Token: token}})
+		err := e.tryOperation(observer, &operation{key: contestedKey, action: actionAcquire, condition: clientapi.Condition{Token: token}})
 		if !errors.Is(err, clientapi.ErrFenced) {
 			e.fail("H22: the acquire of a replaced token returned %v", err)
 		}
 	}
 	expectRefusal()
 	resume()
-	e.awaitHealth()
-	e.runFor(e.lease)
 	expectRefusal()
+}
+
+// releaseDuringPause expects no event for a session that its holder has tried to end.
+func (e *experiment) releaseDuringPause() {
+	holder, _, token, resume := e.failAcquireAndPause()
+	_ = e.tryOperation(holder, &operation{key: contestedKey, action: actionRelease, token: token})
+	resume()
+	e.expectThroughout(4*e.lease, "H22: no event after a release", func() bool {
+		_, isReported := e.history.reportedAt[keyToken{contestedKey, token}]
+		return !isReported
+	})
 }

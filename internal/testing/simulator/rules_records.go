@@ -66,6 +66,9 @@ func (h *history) checkCommit(p *process, key string, previous, next *recordVers
 	if len(next.listEventIDs()) > 0 && next.Holder == 0 {
 		p.failRule("H11", "committed an event of %q that its header does not show", key)
 	}
+	if len(next.listEventIDs()) > 0 && next.getHolder() == 0 && versioned.DecodeEventOwner(next.Holder) == 0 && !p.cluster.settings.beginsInFormerFormat {
+		p.failRule("N11", "committed the events of %q without naming their owner", key)
+	}
 	if next.Tombstone && next.Log.Data != "" && next.Deadline < (wallOrigin+p.cluster.settings.config.Ownership.RetryWindow/2).Milliseconds() {
 		p.failRule("O14", "committed a tombstone of %q that may be purged before its request log expires", key)
 	}
@@ -108,11 +111,13 @@ func checkTombstoneDeadline(p *process, key string, committed *recordVersion) {
 	}
 }
 
-// checkLimit asserts that the limit of a token with a handle covers the idle timeout (H14).
+// checkLimit asserts that the limit of a token with a handle covers the idle timeout, and
+// that format 3 has no limits (H14).
 func checkLimit(p *process, key string, committed *recordVersion) {
 	owned, _ := p.step.after.findOwned(key)
 	idleTimeout, limit := getRecord(&committed.Copy).IdleTimeout(), versioned.DecodeHolderLimit(committed.Holder)
-	if owned.Token != 0 && idleTimeout != 0 && limit > idleTimeout+p.cluster.settings.config.Ownership.IdleDelay.Milliseconds() {
+	if limit != 0 && p.cluster.invariants.newest.GetFormatVersion() < 4 ||
+		owned.Token != 0 && idleTimeout != 0 && limit > idleTimeout+p.cluster.settings.config.Ownership.IdleDelay.Milliseconds() {
 		p.failRule("H14", "committed %q with the idle timeout %d and the limit %d", key, idleTimeout, limit)
 	}
 }
