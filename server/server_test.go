@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,32 @@ func TestPortsRequireGeneratedPasswordByDefault(t *testing.T) {
 	require.Len(t, passwords, 1, "a restart must keep the password")
 	require.Error(t, server.Config{HTTPAddress: ":0", NoPassword: true, Password: "secret"}.Validate())
 	require.ErrorIs(t, server.Config{HTTPAddress: "0.0.0.0:0", NoPassword: true}.Validate(), access.ErrInsecure)
+}
+
+func TestServerFollowsBothPasswordFiles(t *testing.T) {
+	node, ctx, directory := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context(), t.TempDir()
+	require.NoError(t, node.Set(ctx, "key", "value"))
+	paths := []string{filepath.Join(directory, "read-write"), filepath.Join(directory, "read-only")}
+	writePasswords := func(prefix string) {
+		for _, path := range paths {
+			require.NoError(t, os.WriteFile(path, []byte(prefix+filepath.Base(path)), 0o600))
+		}
+	}
+	writePasswords("old-")
+	listeners, err := server.Listen(node, server.Config{ClientAddress: "127.0.0.1:0", PasswordFile: paths[0], ReadOnlyPasswordFile: paths[1]})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listeners.Close()) }()
+
+	writePasswords("new-")
+
+	for _, path := range paths {
+		require.Eventually(t, func() bool {
+			_, err := readOverRedis(ctx, listeners.ClientAddress(), "new-"+filepath.Base(path))
+			return err == nil
+		}, testcluster.Timeout, 100*time.Millisecond, path)
+		_, err := readOverRedis(ctx, listeners.ClientAddress(), "old-"+filepath.Base(path))
+		require.ErrorContains(t, err, "WRONGPASS", path)
+	}
 }
 
 func TestFailedListenLeavesNoListener(t *testing.T) {
