@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
+	"github.com/roamkv/roamkv/internal/support/nonblocking"
 )
 
 // systemClock implements clock.Clock with the operating system's clocks.
@@ -25,7 +26,7 @@ func newSystemClock() systemClock {
 
 func readRawClock() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+	if err := nonblocking.ReadClock(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
 		panic("node: read CLOCK_MONOTONIC_RAW: " + err.Error())
 	}
 	return time.Duration(now.Nano())
