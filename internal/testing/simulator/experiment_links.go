@@ -162,7 +162,7 @@ func (e *experiment) cutAllDataLinks() {
 	e.network.intercept = func(sent *packet) bool {
 		return sent.toAddress != sent.fromAddress && sent.getKind() >= wire.FirstCoreKind
 	}
-	e.runFor(8 * e.lease)
+	e.runFor(16 * e.lease)
 	e.network.intercept, e.expellable = nil, e.nodes
 }
 
@@ -170,9 +170,11 @@ func (e *experiment) cutAllDataLinks() {
 func (e *experiment) queueOneLink() {
 	ends, _, repair := e.cutLinkUntilRelayed()
 	e.demotable = ends
+	e.runFor(e.lease)
 	defer e.delayFrames(e.lease/3, func(source, target *node) bool { return source == ends[0] && target == ends[1] })()
 	repair()
-	e.expectWithin(3*e.lease, "M15: the return to a link with a queue", func() bool { return !isRelayed(ends[0], ends[1]) })
+	// That is the longest time between two tests, and one late reply.
+	e.expectWithin(2*e.lease+e.lease/2, "M15: the return to a link with a queue", func() bool { return !isRelayed(ends[0], ends[1]) })
 }
 
 // overloadBesideSlowNode expects a slow node to stay demoted although the others become slow too (D3).

@@ -5,15 +5,17 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
-// entryRules checks which writes an owner logs, and in which form (L2, L12).
+// entryRules checks which writes an owner logs, and in which form (L2, L12), and its other write-backs (R18).
 type entryRules struct {
 	*logOwnerRules
 	// hasEntries has the grants with entries, and isLoaded the loads that no write has followed.
 	hasEntries, isLoaded map[keySequence]bool
+	// loadNumbers has the latest configuration number of each load whose write-back is direct.
+	loadNumbers map[keySequence]uint64
 }
 
 func newEntryRules(owner *logOwnerRules) *entryRules {
-	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}}
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}}
 }
 
 // checkStep follows that of logOwnerRules.
@@ -23,6 +25,7 @@ func (r *entryRules) checkStep(s *step) {
 	}
 	for _, load := range listSent[*replication.LoadRequest](s) {
 		storeIfAbsent(r.isLoaded, keySequence{load.Key, load.Sequence}, true)
+		r.loadNumbers[keySequence{load.Key, load.Sequence}] = load.ConfigNumber
 	}
 	for index := range s.logged {
 		entry := &s.logged[index]
@@ -33,14 +36,26 @@ func (r *entryRules) checkStep(s *step) {
 				r.failRule("L2", "logged a patch of the loaded record %q", entry.Key)
 			}
 		}
+		delete(r.loadNumbers, keySequence{entry.Key, entry.Copy.Version.Sequence})
 		if !entry.isRepeat {
 			r.checkLimits(entry)
 		}
 	}
 	for _, write := range listSent[*replication.WriteRequest](s) {
+		r.checkLoadNumber(s, write)
 		if id := (keySequence{write.Key, write.Copy.Version.Sequence}); r.isLoaded[id] {
 			r.isLoaded[id], r.cluster.appends.writeBacks[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = false, r.hasEntries[id]
 		}
+	}
+}
+
+// checkLoadNumber asserts that a write-back is sent only under a number under which the record was read (R18).
+func (r *entryRules) checkLoadNumber(s *step, write *replication.WriteRequest) {
+	owned, _ := s.after.findOwned(write.Key)
+	number, isDirect := r.loadNumbers[keySequence{write.Key, owned.Sequence}]
+	isWriteBack := write.Copy.Version.Sequence == owned.Sequence && owned.Committed.Version.Sequence != owned.Sequence
+	if isDirect && isWriteBack && write.ConfigNumber > number {
+		r.failRule("R18", "wrote %q back under number %d, but read it under %d", write.Key, write.ConfigNumber, number)
 	}
 }
 

@@ -75,8 +75,25 @@ func (r *quorumRules) checkStep(s *step) {
 			r.failRule("O7", "answered %v without a lease that it may trust, or a later quorum", o)
 		}
 	}
+	if reply, isReply := s.getHandled().(*replication.ScanReply); isReply && s.scanPageCount > 0 {
+		r.checkTrustedPage(s, reply)
+	}
 	if r.unusedScanCount -= s.scanPageCount; r.unusedScanCount < 0 {
 		r.failRule("R2", "returned a page of a scan without a write quorum")
+	}
+}
+
+// checkTrustedPage asserts that a page needs no owner only if every voter has listed its unsettled copies (R16).
+func (r *quorumRules) checkTrustedPage(s *step, last *replication.ScanReply) {
+	isOwnedHere := func(owned ownership.OwnedRecord) bool { return s.after.installed.HashKey(owned.Key) == last.Partition }
+	if len(last.Entries) == 0 || slices.ContainsFunc(s.before.owned, isOwnedHere) {
+		return
+	}
+	request := r.requests[quorumRequestID{owner: s.after.self, id: last.ID}]
+	for _, voter := range s.after.installed.Partitions[last.Partition].Voters {
+		if !slices.Contains(request.replies, quorumReply{voter.Incarnation, last.ConfigNumber}) || s.after.installed.GetFormatVersion() < 4 {
+			r.failRule("R16", "trusted a page without the unsettled copies of %s", voter.Name)
+		}
 	}
 }
 
@@ -129,10 +146,12 @@ func (r *quorumRules) recordReplies(received *packet) {
 
 func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	request := r.requests[id]
-	if request == nil || request.hasQuorum {
+	if request == nil {
 		return
 	}
-	request.replies = append(request.replies, reply)
+	if request.replies = append(request.replies, reply); request.hasQuorum {
+		return
+	}
 	number, isWrite := reply.configNumber, id.id == 0
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
