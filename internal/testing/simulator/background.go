@@ -49,9 +49,13 @@ func (w *workload) startScan(p *process) {
 }
 
 // awaitBarrier runs then if a barrier of p passes. The voters must then have each logged
-// write that committed before it began (L13).
+// write that committed before it began (L13). A caller that has missed the announcement of
+// logs skips the barrier, and checkScan covers its pages.
 func (w *workload) awaitBarrier(p *process, timeout time.Duration, then func()) {
 	committed := maps.Clone(w.invariants.commits)
+	if installed := p.core.Map(); installed == nil || !installed.MayHaveLogs() {
+		clear(committed)
+	}
 	check := func() {
 		for _, key := range slices.Sorted(maps.Keys(committed)) {
 			if version := committed[key].Version; w.settings.checksRules() && w.appends.hasCommitted(key, version) && !w.appends.isFlushed(key, version) {
