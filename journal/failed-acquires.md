@@ -43,7 +43,8 @@ An acquire whose change failed used to end the holder's token and publish its wi
 - That end was seen only by reading up to it. A paused node woke to a pipeline of 1,200 abandoned acquires, and fenced the handles of their retries in two of two runs
   (`TestAcquiresThatWaitedInPausedNodeFenceNoRetry`). It now polls for `POLLRDHUP`, which ignores unread input, at one system call for each acquire.
 - A resume first overruled an absent process too. But an expulsion fails the acquires in flight (H8), so a pause of half a second fenced the previous holder if that used its handle meanwhile.
-  A resume now waits until the provisional token is detached. The cost: if a takeover succeeded, and its node crashed before both its report and its first write, the old handle ends up to a grace period later.
+  A resume now waits for the first 5 s of the absence. The cost: if a takeover succeeded, and its node crashed before both its report and its first write, the old handle ends up to 10 s later.
+  Waiting for the whole grace period was tried first. In 2 of 4,000 schedules, a handle was then still unverified long after all faults had ended.
   `TestRaceReporterCrashesAfterItsCommit` therefore writes once before the crash, and `TestRaceResumeMeetsProvisionalTokenOfAbsentProcess` covers the other case.
 - The process of a restored token got no report, so its idle handle missed notices until the sweep. The simulator found that as a report that was not repeated.
 - The simulator accepted any failed acquire as the cause of a takeover, so it could not have found a fenced newer handle. It now excludes those that ended before the handle's acquire began.

@@ -111,10 +111,10 @@ func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64)
 }
 
 // refuseAcquire returns the error of an acquire that the latest state refuses. If a withdrawal
-// could change that, it waits for a present process. Only a client's acquire overrules an absent one (H22).
+// could change that, it waits for a present process, and overrules an absent one (H22).
 func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) error {
 	if p.latest.mayAcceptLater(request.Condition, request.Generation) {
-		if l.isHolderPresent(p) || request.resumed != nil && isAttached(p.latest.holder) {
+		if l.isHolderPresent(p) || request.resumed != nil && l.mayHolderBePaused(p) {
 			return errProvisionalToken
 		}
 		p.latest.finalizeReplacements()
@@ -126,6 +126,12 @@ func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) er
 func (l *Layer) isHolderPresent(p *pipeline) bool {
 	process, _ := decodeAttachment(p.latest.holder)
 	return l.clusterMap.FindMemberByProcess(process) != nil
+}
+
+// mayHolderBePaused reports whether the absence of the attached token's process is still short.
+func (l *Layer) mayHolderBePaused(p *pipeline) bool {
+	absence := l.host.GetTimeline().GetConfirmedTime() - l.getGraceStart(p)
+	return isAttached(p.latest.holder) && absence < l.config.DeferredTransferTimeout.Milliseconds()
 }
 
 // mustAwaitWithdrawals reports whether an acquire would drop the oldest replaced token, which

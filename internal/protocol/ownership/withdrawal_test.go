@@ -147,17 +147,18 @@ func TestRaceResumeMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
 		c.failAcquire(nodeB, makeAcquire(0))
 		c.expel(nodeB)
 		read := c.submit(nodeA, makeFencedRequest(c.handle, record.Get()))
-		c.runFor(gracePeriod / 2)
-		require.ErrorIs(t, read.Err, clientapi.ErrUnavailable)
+		maxPause := DefaultConfig().DeferredTransferTimeout
+		c.runFor(maxPause / 2)
+		require.False(t, read.isDone)
 
 		if isRejoining {
 			c.rejoin(nodeB)
 		}
-		c.runFor(gracePeriod)
+		c.runFor(2 * maxPause)
 
+		require.Equal(t, isRejoining, read.Err == nil)
 		require.Equal(t, !isRejoining, isLost(c.handle))
 		require.Zero(t, c.nodes[nodeA].process.CountUnverified())
-		require.NotContains(t, c.takeDelivered(), c.handle.Token())
 	}
 }
 
