@@ -188,8 +188,8 @@ func (h *history) checkEndedTokens(operations []*operation) {
 
 // awaitResumes asserts that every handle either resumes or is told of its end (H6).
 func (w *workload) awaitResumes() {
-	// A resume waits for the limit of a crashed process's provisional token (H22).
-	w.waitUntil(5*time.Second+w.settings.config.Ownership.GracePeriod, func() error {
+	const resumeTimeout = 5 * time.Second
+	w.waitUntil(resumeTimeout, func() error {
 		for _, p := range w.listProcesses() {
 			if count := p.core.Stats().Ownership.UnverifiedHandles; count > 0 {
 				return fmt.Errorf("a handle has not resumed: %d are unverified on %s", count, p.node.name)
