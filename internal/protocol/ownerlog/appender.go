@@ -193,8 +193,9 @@ func (a *appender) transmit(batch *sentBatch, payload string, now time.Duration)
 	a.stats.Batches++
 }
 
-// handleReply calls onCommit for each batch that reply completes.
-func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, onCommit func(*sentBatch)) {
+// handleReply calls onCommit for each batch that reply completes. The higher voterLatency
+// is, the less a bypass gains, and so the longer a batch waits for its last holder.
+func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, voterLatency time.Duration, onCommit func(*sentBatch)) {
 	log := a.findLog(reply.Log)
 	if log == nil || !slices.Contains(log.holders, from) {
 		return
@@ -215,7 +216,7 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 		switch batch.awaitedHolders &^= 1 << holderIndex; bits.OnesCount(batch.awaitedHolders) {
 		case 1:
 			// If all holders are slow, the cause is usually an overload of the owner, which direct writes would worsen.
-			batch.deadline = min(batch.deadline, now+a.config.HedgeTimeout+2*(now-batch.sentAt))
+			batch.deadline = min(batch.deadline, now+max(a.config.HedgeTimeout, voterLatencyMargin*voterLatency)+2*(now-batch.sentAt))
 		case 0:
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
 			if now < batch.deadline {

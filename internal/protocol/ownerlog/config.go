@@ -62,6 +62,8 @@ const (
 	snapshotRatio = 4
 	// A write takes a whole block of the file, however small its data.
 	minWriteBytes = 4096
+	// A batch also waits for its last holder for voterLatencyMargin times the voters' mean latency.
+	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries

@@ -198,7 +198,7 @@ func (w *Writer) OnSuperseded(key string, sequence uint64) {
 func (w *Writer) Receive(from clustermap.Incarnation, message wire.Message) {
 	switch message := message.(type) {
 	case *AppendReply:
-		w.appender.handleReply(from, message, w.commitBatch)
+		w.appender.handleReply(from, message, w.client.GetMeanLatency(), w.commitBatch)
 	case *BarrierRequest:
 		w.answerBarrier(from, *message)
 	}
