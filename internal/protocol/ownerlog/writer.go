@@ -167,10 +167,11 @@ func (w *Writer) Confirm(key string, sequence, id uint64) {
 }
 
 // OnConfirmed implements replication.Listener. The voters also get the confirmations of
-// a late batch, so this passes on only the first answer.
+// a late batch, so this passes on only the first answer. The other request must not outlast the record.
 func (w *Writer) OnConfirmed(key string, id uint64) {
 	if w.confirmations[key].id == id {
 		delete(w.confirmations, key)
+		w.client.CancelConfirmation(key)
 		w.Listener.OnConfirmed(key, id)
 	}
 }
@@ -188,7 +189,7 @@ func (w *Writer) Cancel(key string) {
 // OnSuperseded implements replication.Listener. A voter that has a successor's write
 // ignores an expelled owner, so a dirty record gets here only after a loss of disks.
 func (w *Writer) OnSuperseded(key string, sequence uint64) {
-	if record := w.records[key]; record != nil {
+	if record := w.records[key]; record != nil && record.logged.Version.Sequence == sequence {
 		w.releaseEntries(record, record.logged.Version)
 	}
 	w.Listener.OnSuperseded(key, sequence)

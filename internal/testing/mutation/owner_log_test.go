@@ -59,6 +59,10 @@ var ownerLogMutations = []mutation{
 		replaceText("protocol/ownerlog/writer.go", "case w.appender.hasRoom() &&", "case w.IsLogging() &&"),
 	},
 	{
+		"L3 a confirmation outlasts the answer of its batch", "simulator.TestRaceLateBatchAnswersConfirmation",
+		skipStatement("protocol/ownerlog/writer.go", "w.client.CancelConfirmation(key)"),
+	},
+	{
 		"L3 a stall never ends", "simulator.TestStalledLogWritesDirectlyUntilItsHolderAnswers",
 		skipStatement("protocol/ownerlog/appender.go", "log.stalledAt = 0"),
 	},

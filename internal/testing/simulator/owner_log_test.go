@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -177,6 +178,30 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 			s.startNode(n)
 		}
 		s.requireValue(2)
+	})
+}
+
+// L3: the voters would refuse the stale confirmation after the record has left and returned.
+func TestRaceLateBatchAnswersConfirmation(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.OverlapTimeout = time.Hour
+	runLogScript(t, chosen, func(s *logScript) {
+		s.acquirePadded(s.owner)
+		resumeRaft := s.dropMessagesTo(new(membership.CoordinatorMessage).Kind(), s.nodes...)
+		s.runFor(2 * s.lease)
+		resumeConfirmations := s.dropMessagesTo(replication.KindConfirmRequest, s.voters...)
+		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
+		read := s.startOperation(s.owner, &operation{key: s.key})
+		s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
+		deliverAppends()
+		require.NoError(t, s.awaitResult(read))
+		s.acquireAndIncrement(s.successors[0], s.key)
+		s.acquireAndIncrement(s.owner, s.key)
+		resumeConfirmations()
+		s.runFor(5 * s.lease)
+		s.cutPower(s.owner)
+		resumeRaft()
+		s.requireValue(3)
 	})
 }
 
