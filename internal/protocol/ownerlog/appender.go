@@ -221,6 +221,7 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
 			if now < batch.deadline {
 				log.stalledAt = 0
+				a.pacer.recordCommit(now - batch.sentAt)
 			}
 			onCommit(batch)
 		}

@@ -5,7 +5,7 @@ import "time"
 // Config holds the timeouts and limits of this package. Start from DefaultConfig.
 // journal/owner-log.md has the measurements behind them.
 type Config struct {
-	// BatchInterval is the time between the batches of a member with many independent
+	// BatchInterval is the least time between the batches of a member with many independent
 	// writers. Each batch costs a sync on every holder, whatever its size.
 	BatchInterval time.Duration
 	// OverlapTimeout is how long writes are logged after two of them were in flight at once (L2).
@@ -70,6 +70,9 @@ const (
 	// again after pacingRetryBatches, so fewer than 1% of the batches wait in vain.
 	maxPacingCredit    = 8
 	pacingRetryBatches = 256
+	// A commit has an eighth of the weight in the mean latency, and counts as at most 20 intervals.
+	latencySmoothing    = 8
+	maxLatencyIntervals = 20
 	// A wait has paid if an entry came a fifth of the interval after the first.
 	lateEntryDivisor = 5
 )

@@ -8,6 +8,8 @@ import "time"
 type pacer struct {
 	interval   time.Duration
 	lastSentAt time.Duration
+	// meanLatency runs from the departure of a batch to its commit.
+	meanLatency time.Duration
 	// credit is positive while batches wait for the interval.
 	credit int
 	// unpacedCount counts the batches that overlapped another since credit ran out.
@@ -33,7 +35,13 @@ func (p *pacer) getSendTime(isAnotherInFlight bool) time.Duration {
 	if p.credit == 0 && !isAnotherInFlight {
 		return p.lastSentAt
 	}
-	return p.lastSentAt + p.interval
+	// While commits are slow the processors are usually saturated, and fewer batches relieve them.
+	return p.lastSentAt + max(p.interval, p.meanLatency*3/4)
+}
+
+// recordCommit limits latency, so that a pause does not delay the batches after it.
+func (p *pacer) recordCommit(latency time.Duration) {
+	p.meanLatency += (min(latency, maxLatencyIntervals*p.interval) - p.meanLatency) / latencySmoothing
 }
 
 func (p *pacer) recordSend(now time.Duration) {

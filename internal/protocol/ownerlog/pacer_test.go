@@ -48,6 +48,20 @@ func TestPacerSpacesBatchesOfIndependentWriters(t *testing.T) {
 	require.InEpsilon(t, pacerInterval, spacing, 0.15)
 }
 
+func TestPacerSpacesBatchesFurtherWhileCommitsAreSlow(t *testing.T) {
+	p := &pacer{interval: pacerInterval}
+	for latency, expectedSpacing := range map[time.Duration]time.Duration{
+		commitLatency:         pacerInterval,
+		40 * time.Millisecond: 30 * time.Millisecond,
+		time.Minute:           75 * time.Millisecond,
+	} {
+		for range 100 {
+			p.recordCommit(latency)
+		}
+		require.InEpsilon(t, expectedSpacing, p.getSendTime(true), 0.01, "latency %v", latency)
+	}
+}
+
 func TestPacerDoesNotDelayCallersThatAwaitTheirWrites(t *testing.T) {
 	for name, followsIndependentWriters := range map[string]bool{"idle": false, "paced": true} {
 		t.Run(name, func(t *testing.T) {
