@@ -49,10 +49,10 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 
 	signals, usualRoundTrip := FaultSignals{}, findUsualDelay(roundTrips)
 	for _, state := range d.members {
-		// An overload must not restore a demoted member, which would be demoted again after it.
 		factor := time.Duration(slowDelayFactor)
-		if d.IsOverloaded(now) && !state.demotion.Has(clustermap.Slow|clustermap.SlowDisk) {
-			factor = overloadDelayFactor
+		if d.IsOverloaded(now) {
+			// An overload must not restore a demoted member, which would be demoted again after it.
+			factor, signals[state.incarnation] = overloadDelayFactor, state.demotion&(clustermap.Slow|clustermap.SlowDisk)
 		}
 		if observed := observations[state.incarnation]; observed.exceeds(max(d.config.SlowRoundTrip, factor*usualRoundTrip)) {
 			signals[state.incarnation] |= clustermap.Slow

@@ -131,9 +131,9 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 }
 
 // RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
-// its silence, its connections have failed, which is no excuse (M14).
+// its silence, its connections have failed, which is no excuse (M14). A resignation says that they have.
 func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
-	if state := d.byIncarnation[incarnation]; state != nil && (d.IsOverloaded(now) || state.isSlow) {
+	if state := d.byIncarnation[incarnation]; state != nil && !state.report.IsInMinority && (d.IsOverloaded(now) || state.isSlow) {
 		d.excuseSilence(state, now)
 	}
 }

@@ -76,7 +76,7 @@ func TestOverloadRestoresNoSlowMember(t *testing.T) {
 	c := startCluster(t, 8)
 	c.reportRoundTrips(c.nodes, c.nodes[7])
 	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
-	report := health.Report{RoundTrips: []health.RoundTrip{{Peer: c.nodes[7].self, Delay: time.Second}}}
+	report := health.Report{RoundTrips: []health.RoundTrip{{Peer: c.nodes[7].self, Delay: 300 * time.Millisecond}}}
 	for _, node := range c.nodes[:7] {
 		report.RoundTrips = append(report.RoundTrips, health.RoundTrip{Peer: node.self, Delay: 100 * time.Millisecond})
 	}

@@ -73,6 +73,13 @@ func TestCutOffMemberIsExpelledWhenOverloadEnds(t *testing.T) {
 	require.Less(t, node.runWithHeartbeats(time.Minute), 3*time.Second)
 }
 
+func TestHeartbeatsDoNotExcuseMemberThatReceivesNothingAndResigns(t *testing.T) {
+	c, node := startOverloadedCluster(t)
+	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
+	node.layer.SetHealth(health.Report{IsInMinority: true, FailingLinkCount: 7})
+	require.Less(t, node.runWithHeartbeats(time.Minute), 3*DefaultConfig().LeaseDuration)
+}
+
 func TestIdleClusterKeepsOneOfTwoSlowDisksDemoted(t *testing.T) {
 	c := startCluster(t, 6)
 	for _, usualDelay := range []time.Duration{time.Millisecond, 0} {

@@ -43,6 +43,10 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health/comparison.go", "state.demotion.Has(clustermap.SlowDisk)"),
 	},
 	{
+		"M14 a heartbeat excuses a member that resigns", "membership.TestHeartbeatsDoNotExcuseMemberThatReceivesNothingAndResigns",
+		replaceText("protocol/health/detector.go", "state != nil && !state.report.IsInMinority", "state != nil"),
+	},
+	{
 		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
 		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
 	},
@@ -120,7 +124,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"D3 an overload restores a slow member", "membership.TestOverloadRestoresNoSlowMember",
-		forceFalse("protocol/health/comparison.go", "state.demotion.Has(clustermap.Slow|clustermap.SlowDisk)"),
+		replaceText("protocol/health/comparison.go", "state.demotion&(clustermap.Slow|clustermap.SlowDisk)", "0"),
 	},
 	{
 		"M8 reports expel nobody in format 3", "membership.TestReportedMemberIsExpelledOnlyInFormat3",

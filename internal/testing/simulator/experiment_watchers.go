@@ -3,6 +3,7 @@ package simulator
 import (
 	"math/rand/v2"
 
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -17,6 +18,7 @@ var watcherExperiments = []experimentKind{
 func addWatchers(s *settings, _ *rand.Rand) { s.immediateNoticeRate = 1 }
 
 func (e *experiment) loseMachineInOverload() {
+	e.runFor(health.HeartbeatInterval) // Until its first heartbeat, a member counts as having no watcher.
 	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 4)
 	e.expelByPause(e.shuffleNodes(e.isCoordinator)[0], 2*e.lease)
 }

@@ -32,25 +32,25 @@ type lastingFault struct {
 	// The target must leave if isFatal is set, and otherwise be demoted for demotion, if any.
 	isFatal  bool
 	demotion clustermap.Demotion
-	// maxRecoveryTime counts from the later fault.
-	maxRecoveryTime time.Duration
-	inject          func(r *faultPairRun, target *node)
+	// maxRecoveryTime counts from the later fault. maxTimeInOverload is 0 if no time applies then.
+	maxRecoveryTime, maxTimeInOverload time.Duration
+	inject                             func(r *faultPairRun, target *node)
 }
 
-const overloadName = "overload"
+const overloadName = "The cluster is overloaded"
 
 var lastingFaults = []lastingFault{
-	{"crash", true, 0, 3 * time.Second, func(r *faultPairRun, n *node) { r.stopNode(n, true) }},
-	{"lost machine", true, 0, 3 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginStall(&n.process.paused) }},
-	{"no outbound traffic", true, 0, 3 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks([]*node{n}, r.nodes) }},
-	{"no inbound traffic", true, 0, 12 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
-	{"only one link", true, 0, 14 * time.Second, (*faultPairRun).cutAllLinksButOne},
-	{"broken link", false, 0, 3 * time.Second, (*faultPairRun).cutOneLink},
-	{"broken link between zones", false, 0, 3 * time.Second, (*faultPairRun).cutZoneLink},
-	{"slow link", false, clustermap.Slow, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginSlowLink(150 * time.Millisecond) }},
-	{"narrow link", false, clustermap.Slow, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginNarrowLink(125_000) }},
-	{"slow disk", false, clustermap.SlowDisk, 5 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginSlowSyncs(200 * time.Millisecond) }},
-	{overloadName, false, 0, 0, (*faultPairRun).slowDownAllLinks},
+	{"A process crashes", true, 0, 3 * time.Second, 3 * time.Second, func(r *faultPairRun, n *node) { r.stopNode(n, true) }},
+	{"A machine is lost or frozen", true, 0, 3 * time.Second, 3 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginStall(&n.process.paused) }},
+	{"A node cannot send", true, 0, 3 * time.Second, 3 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks([]*node{n}, r.nodes) }},
+	{"A node cannot receive", true, 0, 4 * time.Second, 12 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
+	{"A node loses most links", true, 0, 14 * time.Second, 14 * time.Second, (*faultPairRun).cutAllLinksButOne},
+	{"A link between two nodes breaks", false, 0, 3 * time.Second, 0, (*faultPairRun).cutOneLink},
+	{"A link between two zones breaks", false, 0, 3 * time.Second, 0, (*faultPairRun).cutZoneLink},
+	{"A node's link has a long delay", false, clustermap.Slow, 5 * time.Second, 0, func(_ *faultPairRun, n *node) { n.process.beginSlowLink(150 * time.Millisecond) }},
+	{"A node's link has little bandwidth", false, clustermap.Slow, 5 * time.Second, 0, func(_ *faultPairRun, n *node) { n.process.beginNarrowLink(125_000) }},
+	{"A disk is slow", false, clustermap.SlowDisk, 5 * time.Second, 0, func(_ *faultPairRun, n *node) { n.process.beginSlowSyncs(200 * time.Millisecond) }},
+	{overloadName, false, 0, 0, 0, (*faultPairRun).slowDownAllLinks},
 }
 
 type faultPairRun struct {
@@ -168,7 +168,11 @@ func (r *faultPairRun) recordMapChange(previous, next *clustermap.Map) {
 }
 
 func (r *faultPairRun) checkExpulsions(n *node) {
-	switch times, fault := r.expulsionTimes[n.name], r.faults[n]; {
+	times, fault := r.expulsionTimes[n.name], r.faults[n]
+	if slices.Contains(r.faultNames, overloadName) {
+		fault.maxRecoveryTime = fault.maxTimeInOverload
+	}
+	switch {
 	// A node that is expelled before it has tested its links may rejoin once, and then resigns.
 	case len(times) > 2:
 		r.fail("M8: %s was expelled %d times after %q", n.name, len(times), r.faultNames)

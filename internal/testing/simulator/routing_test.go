@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,28 @@ func TestRandomPairsOfLastingFaults(t *testing.T) {
 			require.NoError(t, c.catchFailure(func() { runFaultPair(c) }))
 		})
 	}
+}
+
+func TestManualStatesTheTimesThatFaultPairsCheck(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/guarantees.md")
+	require.NoError(t, err)
+	_, table, _ := strings.Cut(string(manual), "| Worst | Worst in an overload |\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	var stated, checked [][]string
+	for _, row := range strings.Split(table, "\n")[1:] {
+		cells := strings.Split(row, "|")
+		stated = append(stated, []string{strings.TrimSpace(cells[1]), strings.TrimSpace(cells[4]), strings.TrimSpace(cells[5])})
+	}
+	formatTime := func(duration time.Duration) string {
+		if duration == 0 {
+			return ""
+		}
+		return fmt.Sprint(duration.Seconds(), " s")
+	}
+	for _, fault := range lastingFaults {
+		checked = append(checked, []string{fault.name, formatTime(fault.maxRecoveryTime), formatTime(fault.maxTimeInOverload)})
+	}
+	require.Equal(t, checked, stated)
 }
 
 func TestPartialPartitionExpelsNobody(t *testing.T) {
