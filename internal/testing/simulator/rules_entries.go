@@ -54,7 +54,9 @@ func (r *entryRules) checkLoadNumber(s *step, write *replication.WriteRequest) {
 	owned, _ := s.after.findOwned(write.Key)
 	number, isDirect := r.loadNumbers[keySequence{write.Key, owned.Sequence}]
 	isWriteBack := write.Copy.Version.Sequence == owned.Sequence && owned.Committed.Version.Sequence != owned.Sequence
-	if isDirect && isWriteBack && write.ConfigNumber > number {
+	// The flush of a logged write-back can precede its batch.
+	isFlush := write.Options.NeedsSync && !r.hasEntries[keySequence{write.Key, owned.Sequence}]
+	if isDirect && isWriteBack && !isFlush && write.ConfigNumber > number {
 		r.failRule("R18", "wrote %q back under number %d, but read it under %d", write.Key, write.ConfigNumber, number)
 	}
 }
