@@ -88,6 +88,7 @@ func (p *pool) close() {
 	for _, next := range p.idle {
 		close(next)
 	}
+	p.idle = nil // A paced accept loop may still submit.
 	p.mutex.Unlock()
 	p.goroutines.Wait()
 }
