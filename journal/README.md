@@ -66,6 +66,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Where the time to resume goes](resume-trace.md): B12
 - [Fixed windows and early refusal, since replaced](admission-control.md)
 - [Each class of work has a share](admission-shares.md): B2
+- [A saturated member sheds work](saturation.md): B10
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)
 - [What 240 and 1,000 nodes needed](scaling.md)

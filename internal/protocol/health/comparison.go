@@ -64,7 +64,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 			signals[state.incarnation] |= clustermap.FailedDisk
 		}
 	}
-	d.updateSaturation(observations, max(d.config.SlowRoundTrip, slowDelayFactor*usualRoundTrip), now, lease)
+	d.updateSaturation(observations, usualRoundTrip, now, lease)
 	return signals
 }
 

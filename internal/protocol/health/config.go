@@ -113,9 +113,6 @@ const (
 	bandwidthTestSpacing = 32
 )
 
-// At most one in saturationDivisor members sheds work, which adds a third to that of the others (B10).
-const saturationDivisor = 4
-
 // Deadlines (M3, M14).
 const (
 	// A silence of more than this fraction of the members probably has one cause, which may pass.

@@ -12,6 +12,14 @@ import (
 // search for slow members, but acts sooner and in an overload too: a saturated member
 // gives up only roles that move without a copy, so a wrong choice costs little.
 
+const (
+	// A member is saturated above saturationFactor times the usual round trip, and minSaturationFactor
+	// times SlowRoundTrip. Lower limits mark members of an evenly overloaded cluster (journal/saturation.md).
+	saturationFactor, minSaturationFactor = 8, 5
+	// At most one in saturationDivisor members sheds work, which adds a third to that of the others.
+	saturationDivisor = 4
+)
+
 // saturation is the state of one member.
 type saturation struct {
 	// lateSince is 0 unless its round trips have been late in every comparison since then.
@@ -20,9 +28,10 @@ type saturation struct {
 	endsAt time.Duration
 }
 
-// updateSaturation marks the members whose round trips have exceeded maxRoundTrip for
-// SaturationDelay, the slowest first.
-func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]observation, maxRoundTrip, now, lease time.Duration) {
+// updateSaturation marks the members whose round trips have been far above usualRoundTrip
+// for SaturationDelay, the slowest first.
+func (d *Detector) updateSaturation(observations map[clustermap.Incarnation]observation, usualRoundTrip, now, lease time.Duration) {
+	maxRoundTrip := max(minSaturationFactor*d.config.SlowRoundTrip, saturationFactor*usualRoundTrip)
 	var candidates []*memberState
 	freeCount := len(d.members) / saturationDivisor
 	for _, state := range d.members {

@@ -24,7 +24,11 @@ func (c *cluster) reportOverload(outliers map[*testNode]time.Duration) {
 func TestSaturatedMemberShedsWorkInOverloadAndKeepsItsOtherRoles(t *testing.T) {
 	c := startCluster(t, 8)
 	leader, config := c.findLeader(), health.DefaultConfig()
-	c.reportOverload(map[*testNode]time.Duration{leader: 200 * time.Millisecond})
+	c.reportOverload(map[*testNode]time.Duration{leader: 300 * time.Millisecond})
+	c.run(time.Second)
+	require.Empty(t, c.listDemotedAs(clustermap.Saturated), "an even overload has such differences")
+
+	c.reportOverload(map[*testNode]time.Duration{leader: 400 * time.Millisecond})
 
 	c.run(config.SaturationDelay / 2)
 	require.Empty(t, c.listDemotedAs(clustermap.Saturated))
@@ -44,7 +48,7 @@ func TestSaturatedMemberShedsWorkInOverloadAndKeepsItsOtherRoles(t *testing.T) {
 
 func TestOnlySlowestQuarterShedsWork(t *testing.T) {
 	c := startCluster(t, 9)
-	c.reportOverload(map[*testNode]time.Duration{c.nodes[6]: 200 * time.Millisecond, c.nodes[7]: 300 * time.Millisecond, c.nodes[8]: 400 * time.Millisecond})
+	c.reportOverload(map[*testNode]time.Duration{c.nodes[6]: 400 * time.Millisecond, c.nodes[7]: 500 * time.Millisecond, c.nodes[8]: 600 * time.Millisecond})
 	c.run(3 * time.Second)
 	require.Equal(t, c.nodes[7:], c.listDemotedAs(clustermap.Saturated))
 }

@@ -26,14 +26,14 @@ func TestSaturatedMemberShedsWorkWithinOneSecondInOverload(t *testing.T) {
 		require.True(t, s.findLeader().process.core.Stats().Links.IsClusterOverloaded)
 		require.True(t, s.hasHomes(saturated) && holdsOpenLog() && s.hasReplicas(saturated))
 
-		saturated.process.beginSlowLink(80 * time.Millisecond)
+		saturated.process.beginSlowLink(100 * time.Millisecond)
 		s.runTakeovers(others, time.Second)
 
 		require.Equal(t, clustermap.Saturated, s.getDemotion(saturated))
 		require.False(t, s.hasHomes(saturated))
 		require.False(t, holdsOpenLog())
 		s.runTakeovers(others, 2*time.Second)
-		require.Less(t, s.runTakeovers(others, 3*time.Second), 160*time.Millisecond, "one round trip to it, in simulated time")
+		require.Less(t, s.runTakeovers(others, 3*time.Second), 200*time.Millisecond, "one round trip to it, in simulated time")
 		require.True(t, s.hasReplicas(saturated))
 	})
 }
