@@ -194,7 +194,7 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		sendReply: func(entries []Entry) {
 			v.host.Send(from, wire.BulkLane, &ScanReply{
 				Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys),
-				UnsettledKeys: v.unsettled.listKeys(message.Partition, entries),
+				UnsettledKeys: v.listUnsettledKeys(message.Partition, entries, message.WithValues),
 			})
 		},
 	})

@@ -112,8 +112,10 @@ func (v *Voter) evictMiss(miss partitionKey) {
 	}
 }
 
-// listKeys returns the keys of the unsettled copies among entries of partition.
-func (u *unsettledCopies) listKeys(partition clustermap.PartitionID, entries []Entry) (keys []string) {
+// listUnsettledKeys returns the keys of the unsettled copies among entries of partition. A page
+// with values waits for reads, during which a write-back may have replaced an entry.
+func (v *Voter) listUnsettledKeys(partition clustermap.PartitionID, entries []Entry, withValues bool) (keys []string) {
+	u := &v.unsettled
 	unsynced, reconfigured, loads := map[string]bool{}, u.reconfigured[partition], u.loads[partition]
 	for _, write := range u.unsynced {
 		if write.partition == partition {
@@ -122,9 +124,14 @@ func (u *unsettledCopies) listKeys(partition clustermap.PartitionID, entries []E
 	}
 	for index := range entries {
 		key, sequence := entries[index].Key, entries[index].Copy.Version.Sequence
-		if unsynced[key] || reconfigured[key] || loads != nil && loads.sequences[key] > sequence {
+		if unsynced[key] || reconfigured[key] || loads != nil && loads.sequences[key] > sequence || withValues && v.storesLaterSequence(partition, key, sequence) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
+}
+
+func (v *Voter) storesLaterSequence(partition clustermap.PartitionID, key string, sequence uint64) bool {
+	held, _ := v.store.GetHeader(uint32(partition), key)
+	return held.Version.Sequence > sequence
 }

@@ -156,6 +156,10 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/replication/scan.go", "copyCount < clustermap.WriteQuorumSize(voterCount)"),
 	},
 	{
+		"R16 a scan trusts a copy that was replaced during its read", "simulator.TestRaceWriteBackArrivesWhilePageIsRead",
+		forceFalse("protocol/replication/unsettled.go", "held.Version.Sequence > sequence"),
+	},
+	{
 		"R16 a scan trusts unsynced copies", "replication.TestScanDoubtsUnsyncedCopyOfMajority",
 		forceFalse("protocol/replication/unsettled.go", "unsynced[key]"),
 	},

@@ -154,3 +154,28 @@ func TestRaceScanBeginsOnNodeThatHasMissedStartOfLogs(t *testing.T) {
 		require.EqualValues(t, 1, s.scanValue(scanner, key))
 	})
 }
+
+// R16: the load may have missed the copy in the page, and its write-back has ended the voters' record of it.
+func TestRaceWriteBackArrivesWhilePageIsRead(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(3), func(s *script) {
+		const key = "key"
+		owner, scanner := s.addNode(), s.nodes[0].process
+		s.startNode(owner)
+		s.acquireAndIncrement(owner, key)
+		s.cutPower(owner)
+		s.awaitExpulsion(owner)
+		s.runFor(s.settings.leaseDuration)
+
+		replies, readTime := s.holdMessages("replication.ScanReply"), s.settings.maxReadTime
+		s.settings.maxReadTime = 5 * time.Second
+		scanner.runStep(func() {
+			scanner.core.Scan(s.invariants.newest.HashKey(key), "", replication.ScanOptions{WithValues: true}, time.Minute, func(replication.ScanPage, error) {})
+		})
+		s.runFor(tickInterval)
+		s.settings.maxReadTime = readTime
+		s.acquireAndIncrement(s.nodes[1], key)
+		require.Empty(t, *replies)
+		s.await("a page", func() bool { return len(*replies) > 0 })
+		require.Equal(t, []string{key}, (*replies)[0].message.(*replication.ScanReply).UnsettledKeys)
+	})
+}
