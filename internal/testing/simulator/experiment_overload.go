@@ -94,6 +94,10 @@ func (e *experiment) overloadWithWrites() {
 			return ownership.Request{Key: getBurstKey(index / writesPerKey), Operations: increment, Timeout: timeout, FinishTimeout: e.lease}
 		})
 	}
+	maxCommitTime := 3 * overloadSyncDelay
+	if e.invariants.newest.MayHaveLogs() {
+		maxCommitTime += overloadSyncDelay // A batch also waits for its turn (L3).
+	}
 	submitWrites(verificationTimeout)()
 	lone := e.submitBurst(p, 1, func(int) ownership.Request {
 		return ownership.Request{Key: getBurstKey(0), Operations: []record.Operation{record.Increment(1)}, Timeout: time.Millisecond, FinishTimeout: e.lease}
@@ -115,7 +119,7 @@ func (e *experiment) overloadWithWrites() {
 			e.fail("B2: a window of slow writes admitted %d at once", commitCount)
 		}
 		for _, write := range await() {
-			if errors.Is(write.err, clientapi.ErrOutcomeUnknown) || write.err == nil && write.latency > shortTimeout/2+3*overloadSyncDelay {
+			if errors.Is(write.err, clientapi.ErrOutcomeUnknown) || write.err == nil && write.latency > shortTimeout/2+maxCommitTime {
 				e.fail("B3: a write with a timeout of %v returned %v after %v", shortTimeout, write.err, write.latency)
 			}
 		}
