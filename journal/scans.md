@@ -46,6 +46,8 @@ The first version had two gaps, because a voter remembers a load only in memory.
 | Wait for that voter for half of the timeout | Rejected: one hung disk read stalled every page, which `TestHungReadBlocksNothingElse` noticed |
 | One sequence for each partition stands for all evicted loads | Chosen for the second gap |
 
+On six reserved cores, the benchmark above took 762, 775 and 639 ms before these changes, and 830, 837 and 836 ms after them.
+
 A barrier without logs used to ask a quorum of the voters of partition 0 whether logs had begun, and ignored that partition's next voters. The page's own replies now bring that news, so the special case is gone.
 
 ## Format 3
