@@ -27,6 +27,10 @@ Asking every member each second would be a million queries at 1,000, so a node n
 The first version required answers from three quarters of the sample. After the loss of one of three zones only 11 of 16 answer, so an election of over 3 s would have made every client
 fail over at once. A majority is enough: a sample that wrongly shows one only delays the isolation until the full round ends, as before.
 
+With 130 nodes in one process and a lease of 1.2 s, a node that was cut off said so after 4.0 s. Cutting off all five coordinators then made 17 to 36 other nodes isolated for a few seconds, in three runs.
+They were among the last to join, and presumably lacked open connections to their samples. The sample now has only homes, to which every member has reported, and in one run no node was isolated by it.
+Later in that run, 13 were isolated for up to 1.6 s by a full round, with over 60 members silent. The machine had a load average of 150, and the round opens thousands of connections on it.
+
 ## Limits
 
 A roll of all nodes erases the older history, so a cursor from before it gets a gap.

@@ -27,10 +27,15 @@ type contactSampler struct {
 }
 
 // selectContactSample spreads the sample evenly over the zones, and starts it at a
-// different member on each node. It omits the members that are known to be silent.
+// different member on each node. It omits the members that are known to be silent, and
+// takes only homes, since the connections to them are open.
 func selectContactSample(view *ClusterView, self clustermap.Incarnation) (sample []clustermap.Member) {
+	isHome := map[clustermap.Incarnation]bool{}
+	for _, partition := range view.Map.Partitions {
+		isHome[partition.Home] = true
+	}
 	candidates := slices.DeleteFunc(slices.Clone(view.Map.Members), func(member clustermap.Member) bool {
-		return member.Incarnation == self || !view.SilentSince[member.Incarnation].IsZero()
+		return member.Incarnation == self || !isHome[member.Incarnation] || !view.SilentSince[member.Incarnation].IsZero()
 	})
 	slices.SortStableFunc(candidates, func(a, b clustermap.Member) int { return cmp.Compare(a.Zone, b.Zone) })
 	count := min(contactSampleSize, len(candidates))
