@@ -238,7 +238,7 @@ func (p *promiseRun) breakLinks() time.Duration {
 
 func (p *promiseRun) overloadCluster() time.Duration {
 	p.run.BeginFault(promises.Stall, listProcessNames(p.nodes...)...)
-	p.goroutines.Go(func() { p.run.Overload(faultDuration) })
+	p.run.StartOverload(faultDuration)
 	return faultDuration + p.options.timeout
 }
 

@@ -211,9 +211,11 @@ func (r *Run) repeatOldWrite() {
 	}
 }
 
-// Overload offers thousands of acquires and writes at once for duration.
-func (r *Run) Overload(duration time.Duration) {
+// StartOverload offers thousands of acquires and writes at once for duration. It records a stall
+// until the last batch has ended, which after an outage may be on a later process.
+func (r *Run) StartOverload(duration time.Duration) {
 	var senders sync.WaitGroup
+	startedAt := time.Now()
 	deadline := r.getTime() + duration
 	for range 8 * r.config.Scale {
 		senders.Go(func() {
@@ -233,7 +235,10 @@ func (r *Run) Overload(duration time.Duration) {
 			}
 		})
 	}
-	senders.Wait()
+	r.workers.Go(func() {
+		senders.Wait()
+		r.RecordStall(startedAt, time.Now())
+	})
 }
 
 // runQueue is the only client of its key. It stops at the first call whose effect it cannot learn.
