@@ -176,6 +176,28 @@ func TestLookupWaitsForCongestedHome(t *testing.T) {
 	require.Equal(t, 1, c.requireSuccess(waiting).AttemptCount)
 }
 
+func TestLostLookupIsRepeatedSoonAfterOverloadEnds(t *testing.T) {
+	c := newTestCluster(t)
+	acquireRepeatedly := func(latency time.Duration) {
+		for range 200 {
+			c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "other"})
+			c.tick(latency)
+			c.runUntilIdle()
+		}
+	}
+	// In steps, because the slots of far slower work expire.
+	for _, latency := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
+		acquireRepeatedly(latency)
+	}
+	lost := c.submit(nodeA, Request{Action: clientapi.Acquire})
+	c.packets = nil
+
+	acquireRepeatedly(time.Millisecond)
+	c.runFor(DefaultConfig().MaxRetryInterval)
+
+	require.Equal(t, 2, c.requireSuccess(lost).AttemptCount)
+}
+
 func TestForwardsAreBounded(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLookups = 2 })
 	var writes []*testRequest

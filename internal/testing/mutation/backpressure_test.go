@@ -27,6 +27,10 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/ownership/layer.go", "l.replicator.HasLogRoom()"),
 	},
 	{
+		"B4 a lost lookup keeps the timer of an overload that has ended", "ownership.TestLostLookupIsRepeatedSoonAfterOverloadEnds",
+		skipStatement("protocol/ownership/origin.go", "o.timer.dueAt = min(o.timer.dueAt, l.getRetryTime(o))"),
+	},
+	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
 		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
