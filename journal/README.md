@@ -54,6 +54,7 @@ The [manual](../README.md#documentation) describes the present. The ids after an
 - [Half of the nodes store the copies](voter-subset.md): R12
 - [Triples of voters, and the proxied writes that owner logs replaced](proxied-writes.md): R13, R15
 - [Writes commit in the log of their owner](owner-log.md): L1 to L14
+- [What that log costs, and what it replaces](owner-log-costs.md): L2
 
 ## Overload
 

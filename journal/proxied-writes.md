@@ -1,6 +1,6 @@
 # Proxied writes and triples
 
-Status: replaced by [the owner log](owner-log.md). `5624ce3` is the last commit whose owners send proxied writes, with the hedge (R14) and the batching for slow proxies (B9).
+Status: replaced by [the owner log](owner-log.md). `8bfcde5` is the last commit whose owners send proxied writes, with the hedge (R14) and the batching for slow proxies (B9).
 Voters still pass them on, because owners of `d015576` use them as proxies during a roll. Triples remain.
 
 ## Problem

@@ -64,7 +64,7 @@ The empty cells, and an eighth in this table, were not measured.
 
 **2.** It gains 6% to 19% in CPU at both sizes, and the time to resume is about the same and the peaks within 2%. It costs a voter twice the disk, and up to 1.6 s more with two copies after a loss.
 4 gains more CPU, but resumes up to 0.55 s later even if the crashed node is no voter, probably because the takeovers queue at six nodes. It also loses a fifth of both peaks, and doubles p99 at 240 nodes.
-Time to resume and takeovers rank above CPU.
+Time to resume and takeovers rank above CPU. Beside owner logs, it [still saves 9%](owner-log-costs.md#older-mechanisms).
 
 ## The open choices at 240 nodes
 
