@@ -105,7 +105,7 @@ func runScenario(t *testing.T, options clusterOptions, script func(*cluster)) {
 }
 
 func (c *cluster) runRound(script func(*cluster)) {
-	if c.options.binaryDirectory == loggingBinaryDirectory {
+	if c.options.binaryDirectory == loggingBinaryDirectory || c.options.binaryDirectory == binaryDirectory && *prefersLogs {
 		c.waitUntilLogging()
 	}
 	c.startLoad()

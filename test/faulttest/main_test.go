@@ -20,11 +20,11 @@ import (
 var (
 	raceNodes     = flag.Bool("race-nodes", false, "build the nodes with the race detector")
 	prefersMemory = flag.Bool("memory", false, "use memory durability in the scenarios that name no durability")
-	prefersLogs   = flag.Bool("logs", false, "commit in owner logs in every scenario")
+	prefersLogs   = flag.Bool("logs", false, "give every scenario owner logs")
 )
 
 // binaryDirectory holds the executables roamkv and embeddednode. Those in
-// loggingBinaryDirectory have owner logs from logHolderCount members.
+// loggingBinaryDirectory have owner logs from logHolderCount members, and log lone writes too.
 var binaryDirectory, loggingBinaryDirectory string
 
 func TestMain(m *testing.M) {
@@ -59,11 +59,9 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(loggingBinaryDirectory)
 	var builds errgroup.Group
-	builds.Go(func() error { return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount)) })
-	if binaryDirectory = loggingBinaryDirectory; !*prefersLogs {
-		binaryDirectory = filepath.Join(loggingBinaryDirectory, "unpatched")
-		builds.Go(func() error { return buildBinaries(binaryDirectory) })
-	}
+	builds.Go(func() error { return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount), logLoneWrites) })
+	binaryDirectory = filepath.Join(loggingBinaryDirectory, "default")
+	builds.Go(func() error { return buildBinaries(binaryDirectory, listDefaultPatches()...) })
 	if err := builds.Wait(); err != nil {
 		return 0, err
 	}
@@ -71,6 +69,13 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 		return 0, err
 	}
 	return m.Run(), nil
+}
+
+func listDefaultPatches() []mutation.Patch {
+	if *prefersLogs {
+		return []mutation.Patch{setMinLogMemberCount(logHolderCount)}
+	}
+	return nil
 }
 
 func buildBinaries(outputDirectory string, patches ...mutation.Patch) error {

@@ -26,6 +26,9 @@ func setMinLogMemberCount(count int) mutation.Patch {
 	return mutation.Patch{Path: "protocol/placement/logs.go", Old: "p.config.MinLogMemberCount", New: fmt.Sprint(count)}
 }
 
+// logLoneWrites keeps a light load in the logs (L2).
+var logLoneWrites = mutation.Patch{Path: "protocol/ownerlog/writer.go", Old: "w.config.OverlapTimeout", New: "0"}
+
 // newLoggingOptions describes a cluster of three zones.
 func newLoggingOptions(nodeCount int, durability roamkv.Durability) clusterOptions {
 	return clusterOptions{
@@ -101,6 +104,9 @@ func (c *cluster) startCounters() (started counters, stop func()) {
 	stop = repeatUntilStopped(steps...)
 	c.t.Cleanup(stop)
 	started.waitForWrites(c)
+	for _, owner := range c.listRunning() {
+		c.waitUntil(owner.name+" has dirty records", func() bool { return !owner.isLogging() || owner.readGauge("roamkv_owner_log_dirty_records") > 0 })
+	}
 	return started, stop
 }
 
@@ -464,7 +470,7 @@ func TestRollByZoneKeepsLogs(t *testing.T) {
 
 // L1. Logs begin at six members here, and so end below four. The last departure is a crash.
 func TestLogsBeginAndEndWithClusterSize(t *testing.T) {
-	directory := buildPatchedBinaries(t, setMinLogMemberCount(6))
+	directory := buildPatchedBinaries(t, setMinLogMemberCount(6), logLoneWrites)
 	runScenario(t, clusterOptions{nodeCount: 5, unstartedCount: 1, zoneCount: 3, binaryDirectory: directory}, func(c *cluster) {
 		written, stop := c.startCounters()
 		defer stop()

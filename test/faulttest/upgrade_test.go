@@ -26,11 +26,7 @@ func addField(path, followingStatement string) mutation.Patch {
 
 // M12. The timeout is long, as in TestRollingRestartWithDrain.
 func TestRollingUpgradeToNextFormat(t *testing.T) {
-	patches := slices.Clone(nextReleasePatches)
-	if *prefersLogs {
-		patches = append(patches, setMinLogMemberCount(logHolderCount))
-	}
-	nextReleaseDirectory := buildPatchedBinaries(t, patches...)
+	nextReleaseDirectory := buildPatchedBinaries(t, slices.Concat(nextReleasePatches, listDefaultPatches())...)
 	runScenario(t, clusterOptions{nodeCount: 4, timeout: retryWindow / 2}, func(c *cluster) {
 		rollNodes := func(directory string, nodes ...*node) {
 			c.options.binaryDirectory = directory
