@@ -59,7 +59,9 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(loggingBinaryDirectory)
 	var builds errgroup.Group
-	builds.Go(func() error { return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount), logLoneWrites) })
+	builds.Go(func() error {
+		return buildBinaries(loggingBinaryDirectory, setMinLogMemberCount(logHolderCount), logLoneWrites)
+	})
 	binaryDirectory = filepath.Join(loggingBinaryDirectory, "default")
 	builds.Go(func() error { return buildBinaries(binaryDirectory, listDefaultPatches()...) })
 	if err := builds.Wait(); err != nil {
