@@ -42,8 +42,6 @@ type Config struct {
 type policy struct {
 	// roundTripCount scales targetLatency. A window with 0 narrows only for its callers' timeouts.
 	roundTripCount int
-	// prefersNewest is for work that loses its position when its caller retries (B3).
-	prefersNewest bool
 	// groupFactor, if not 0, enlarges the groups.
 	groupFactor int
 }
@@ -55,7 +53,7 @@ var policies = [classCount]policy{
 	Writes:  {roundTripCount: 1},
 	Loads:   {roundTripCount: 4, groupFactor: 4},
 	// The lookup takes two round trips, a load the third, and the commit the fourth.
-	Acquires: {roundTripCount: 4, prefersNewest: true},
+	Acquires: {roundTripCount: 4},
 	Forwards: {roundTripCount: 4},
 	Locates:  {roundTripCount: 1},
 	Hints:    {roundTripCount: 1},
@@ -89,8 +87,4 @@ const (
 	// medianStepDivisor makes each sample move a median by a sixteenth.
 	medianStepDivisor = 16
 	minMedian         = 100 * time.Microsecond
-
-	// Each abandonment lets creditsPerAbandonment of the newest go first. After
-	// maxCredits of them in a row, the oldest goes, so that long timeouts do not starve.
-	creditsPerAbandonment, maxCredits = 4, 32
 )

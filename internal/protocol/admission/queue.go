@@ -49,14 +49,10 @@ func (q *queue) add(work Work, peers Peers, maxGroupSize int) {
 	q.memberCount++
 }
 
-// takeGroup removes the group at index, and passes its members to visit.
-func (q *queue) takeGroup(index int, visit func(Work)) {
-	g := q.groups[index]
-	if index == 0 {
-		q.groups[0], q.groups = nil, q.groups[1:]
-	} else {
-		q.groups = slices.Delete(q.groups, index, index+1)
-	}
+// takeOldestGroup removes the first group, and passes its members to visit.
+func (q *queue) takeOldestGroup(visit func(Work)) {
+	g := q.groups[0]
+	q.groups[0], q.groups = nil, q.groups[1:]
 	q.forgetGroup(g)
 	for _, work := range g.members {
 		if slot := work.GetSlot(); slot.group == g {

@@ -17,9 +17,8 @@ type Work interface {
 	IsAwaited() bool
 }
 
-// StartFunc continues work that has waited, and now holds a slot of class. It returns
-// false if the work was abandoned. It may call the scheduler.
-type StartFunc func(work Work, class Class) (isStarted bool)
+// StartFunc continues work that has waited, and now holds a slot of class. It may call the scheduler.
+type StartFunc func(work Work, class Class)
 
 // Scheduler admits the work of one node. It is not safe for concurrent use. All of its
 // times are monotonic.
@@ -34,8 +33,6 @@ type classState struct {
 	queue
 	// blocked has the work that waits for congested peers (B5).
 	blocked queue
-	// newestFirstCredits keeps a node from serving only callers that are about to give up (B3).
-	newestFirstCredits int
 }
 
 // NewScheduler returns a scheduler without work.
@@ -137,17 +134,13 @@ func (s *Scheduler) CheckDeadline(class Class, remaining, timeout time.Duration)
 	return canFinish
 }
 
-// StartWaiting fills the slots that have become free.
+// StartWaiting fills the slots that have become free. An abandoned group needs none.
 func (s *Scheduler) StartWaiting(now time.Duration) {
 	for class := range classCount {
-		for c := &s.classes[class]; len(c.groups) > 0; {
-			index, canStart := c.selectGroup()
-			if !canStart {
-				break
-			}
-			c.takeGroup(index, func(work Work) {
+		for c := &s.classes[class]; len(c.groups) > 0 && (c.hasFreeSlot() || !c.groups[0].isAwaited()); {
+			c.takeOldestGroup(func(work Work) {
 				c.acquireSlot(work.GetSlot(), now)
-				c.updateCredits(s.start(work, class))
+				s.start(work, class)
 			})
 		}
 	}
@@ -155,25 +148,6 @@ func (s *Scheduler) StartWaiting(now time.Duration) {
 
 func (c *classState) getMaxGroupSize() int {
 	return c.limit * max(policies[c.class].groupFactor, 1) / groupsPerWindow
-}
-
-// selectGroup returns the index of the next group. An abandoned one needs no free slot.
-func (c *classState) selectGroup() (index int, canStart bool) {
-	switch {
-	case !c.groups[0].isAwaited():
-		return 0, true
-	case c.newestFirstCredits > 0:
-		index = len(c.groups) - 1
-	}
-	return index, c.hasFreeSlot()
-}
-
-func (c *classState) updateCredits(isStarted bool) {
-	if isStarted || len(c.groups) == 0 {
-		c.newestFirstCredits = max(min(c.newestFirstCredits-1, c.memberCount), 0)
-	} else if policies[c.class].prefersNewest {
-		c.newestFirstCredits = min(c.newestFirstCredits+creditsPerAbandonment, maxCredits)
-	}
 }
 
 // ExpireSlots frees the slots of work that is far slower than the rest. Call it on every tick.

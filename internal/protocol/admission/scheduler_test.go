@@ -35,13 +35,12 @@ func newTestScheduler(limit int) *testScheduler {
 	return s
 }
 
-func (s *testScheduler) startWork(work Work, _ Class) bool {
+func (s *testScheduler) startWork(work Work, _ Class) {
 	if !work.IsAwaited() {
 		work.GetSlot().Release()
-		return false
+		return
 	}
 	s.started = append(s.started, work.(*testWork).name)
-	return true
 }
 
 // submit admits one piece of work for each name, whose first byte is its peer.

@@ -33,19 +33,6 @@ func TestAcquireBacklogHasNoOriginsAndKeepsItsOrder(t *testing.T) {
 	}
 }
 
-func TestNewestAcquireGoesFirstAfterOldestIsAbandoned(t *testing.T) {
-	c, acquires := startAcquireBacklog(t, Request{Unordered: true})
-	oldest := &acquires[1].Request
-	c.nodes[nodeA].Cancel(oldest)
-	require.ErrorIs(t, oldest.Err, errOverloaded)
-
-	c.runUntilDone(acquires[backlogLength-1])
-
-	require.False(t, acquires[backlogLength/2].isDone)
-	c.runUntilDone(acquires[backlogLength/2])
-	require.False(t, acquires[backlogLength-5].isDone, "one abandonment reversed the whole backlog")
-}
-
 func TestOrderedAcquireIsNotOvertaken(t *testing.T) {
 	c, _ := startAcquireBacklog(t, Request{Unordered: true})
 	c.submit(nodeA, Request{Action: clientapi.Acquire, Operations: []record.Operation{record.Increment(1)}})

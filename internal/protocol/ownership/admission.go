@@ -206,16 +206,15 @@ func (l *Layer) admitWaitingWork() {
 }
 
 // startWork is the admission.StartFunc of the layer.
-func (l *Layer) startWork(work admission.Work, class admission.Class) (isStarted bool) {
+func (l *Layer) startWork(work admission.Work, class admission.Class) {
 	switch work := work.(type) {
 	case *origin:
-		isStarted = l.startOrigin(work, class)
+		l.startOrigin(work, class)
 	case *pipeline:
-		isStarted = l.startCommit(work)
+		l.startCommit(work)
 	case *singleTask:
-		isStarted = l.startSingleTask(work, class)
+		l.startSingleTask(work, class)
 	}
-	return isStarted
 }
 
 // skipLateTask reports whether t has completed, or is too near its deadline to begin (B3).
@@ -226,32 +225,27 @@ func (l *Layer) skipLateTask(t *task, class admission.Class) bool {
 	return t.isSkipped
 }
 
-func (l *Layer) startOrigin(o *origin, class admission.Class) bool {
+func (l *Layer) startOrigin(o *origin, class admission.Class) {
 	o.queue = slices.DeleteFunc(o.queue, func(t *task) bool { return l.skipLateTask(t, class) })
-	isStarted := len(o.queue) > 0
 	l.advanceOrigin(o)
-	return isStarted
 }
 
-func (l *Layer) startCommit(p *pipeline) bool {
+func (l *Layer) startCommit(p *pipeline) {
 	switch e := p.entry; {
 	case !p.IsAwaited():
 		p.slot.Release()
 		l.giveUpRecord(e)
-		return false
 	case p.isLoading:
 		l.replicator.Load(e.key, e.sequence, p.grantedEntries)
 	default:
 		l.advancePipeline(e)
 	}
-	return true
 }
 
-func (l *Layer) startSingleTask(s *singleTask, class admission.Class) bool {
+func (l *Layer) startSingleTask(s *singleTask, class admission.Class) {
 	switch {
 	case l.skipLateTask(s.task, class):
 		s.slot.Release()
-		return false
 	case class == admission.Locates:
 		l.sendLocate(s.task)
 	default:
@@ -262,5 +256,4 @@ func (l *Layer) startSingleTask(s *singleTask, class admission.Class) bool {
 		s.slot.Release()
 		l.dispatch(s.task)
 	}
-	return true
 }

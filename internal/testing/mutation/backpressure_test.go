@@ -67,10 +67,6 @@ var backPressureMutations = []mutation{
 		replaceText("protocol/ownership/task.go", " + t.request.FinishTimeout", ""),
 	},
 	{
-		"B3 the oldest acquire always goes first", "ownership.TestNewestAcquireGoesFirstAfterOldestIsAbandoned",
-		forceFalse("protocol/admission/scheduler.go", "c.newestFirstCredits > 0"),
-	},
-	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt",
 		forceTrue("protocol/replication/retransmission.go", "c.sender.HasConsumed(replica, state.sentAt)"),
 	},

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,7 +56,7 @@ func (e *experiment) prepareOverload() *process {
 }
 
 // overloadWithAcquires expects that a backlog keeps the order of one key's requests (B2), and
-// serves the newest acquires first once the oldest have timed out (B3).
+// that acquires which time out do not keep later ones from succeeding (B3).
 func (e *experiment) overloadWithAcquires() {
 	const abandonedCount, awaitedCount = 55, 24
 	p, abandonedTimeout := e.prepareOverload(), drawOne(e.random, time.Millisecond, verificationTimeout)
@@ -74,10 +73,10 @@ func (e *experiment) overloadWithAcquires() {
 	if e.execute(p, &operation{key: acquire.key}).observed.value != acquire.getValue() {
 		e.fail("B2: a read overtook %v", acquire)
 	}
-	awaited := await()[abandonedCount:]
-	first := slices.MinFunc(awaited, func(a, b completion) int { return cmp.Compare(a.latency, b.latency) })
-	if abandonedTimeout < tickInterval && slices.Index(awaited, first) < awaitedCount/2 {
-		e.fail("B3: an old acquire went first, although those before it had timed out")
+	for _, awaited := range await()[abandonedCount:] {
+		if awaited.err != nil {
+			e.fail("B3: an acquire behind abandoned ones returned %v", awaited.err)
+		}
 	}
 }
 
