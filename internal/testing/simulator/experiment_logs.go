@@ -6,6 +6,10 @@ import (
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // This file has the experiments that show that owner logs cost no availability.
@@ -13,6 +17,7 @@ import (
 var logExperiments = []experimentKind{
 	{"power loss of all nodes, of which one stays down", 6, 9, (*experiment).restartAllButOne},
 	{"logged writes without a Raft quorum", 5, 7, (*experiment).writeWithoutRaftQuorum},
+	{"requests without a lease and without voters", 4, 5, (*experiment).serveFromLogAlone},
 }
 
 func enableLogs(s *settings, _ *rand.Rand) {
@@ -63,6 +68,32 @@ func (e *experiment) restartAllButOne() {
 		e.execute(drawOne(e.random, others...).process, &operation{key: key})
 	}
 	e.startNode(missing)
+}
+
+// serveFromLogAlone expects an owner's log to replace both its lease and its voters, also
+// if a holder is late (L2, L3). No request to the voters may then outlast the record.
+func (e *experiment) serveFromLogAlone() {
+	const key = "logged"
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	owner := nodes[0].process
+	e.stop()
+	e.takeOver(owner, key)
+	e.awaitTruncation()
+	e.awaitLogging()
+	e.expellable, e.demotable = e.nodes, e.nodes
+	cutKind := func(kind wire.Kind, isDelay bool) (end func()) {
+		return e.network.addCut(&cut{sources: e.nodes, targets: e.nodes, kind: kind, isDelay: isDelay})
+	}
+	defer cutKind(new(membership.CoordinatorMessage).Kind(), false)()
+	e.runFor(2 * e.lease)
+	resumeWrites := cutKind(replication.KindWriteRequest, false)
+	defer cutKind(replication.KindConfirmRequest, false)()
+	e.execute(owner, &operation{key: key, action: actionIncrement})
+	e.schedule(e.lease*3/4, cutKind(ownerlog.KindAppend, true))
+	e.execute(owner, &operation{key: key})
+	resumeWrites()
+	e.takeOver(nodes[1].process, key)
+	e.runFor(2 * e.lease)
 }
 
 // writeWithoutRaftQuorum expects an owner to keep writing where two voters are alive, whether

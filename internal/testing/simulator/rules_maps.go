@@ -14,6 +14,9 @@ type configurationID struct {
 	number    uint64
 }
 
+// unsoundReasons are the demotions that end a member's part in logs.
+const unsoundReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated
+
 // checkMapRules runs once for each epoch, of which p has seen the first map.
 func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	hasPreferredHome := false
@@ -24,6 +27,13 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 		}
 		if member.MaxFormatVersion < current.GetFormatVersion() {
 			p.failRule("M12", "has a map of format %d with the member %+v", current.GetFormatVersion(), member)
+		}
+	}
+	for _, log := range current.Logs {
+		for _, holder := range log.Holders {
+			if member := current.FindMember(holder.Incarnation); !log.IsClosed && !current.IsSealed(&log) && (member == nil || member.Demotion.Has(unsoundReasons)) {
+				p.failRule("L1", "has a map in which %s holds the open log %+v", holder.Name, log.ID)
+			}
 		}
 	}
 	for id, partition := range current.Partitions {
