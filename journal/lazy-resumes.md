@@ -57,6 +57,9 @@ The tests are in `internal/protocol/ownership`, except where the table names ano
 | O19 | A reconfiguration commits during a key's first write | `TestRaceReconfigurationCommitsDuringFirstWrite` |
 | O19 | A duplicate batch follows a purge, after a fast clock or a backward step | `TestRaceBatchOfFastClockFollowsPurge` |
 
+Three runs of a38ca3f on 12 reserved cores of another machine lost no handle either. They served 21,934, 21,848 and 21,813 operations a second during the fault, and drained 3.3 to 4.5 s after it.
+The build of the third row served 21,635 there in one run, so the difference from that row is the machine's: its starved node cannot keep up.
+
 ## What failed
 
 - **The node kept its handles and served nothing.** In one run it stayed that way with all of its CPU back, and left 200,175 operations unfinished. Each tick polled every key whose calls
