@@ -25,58 +25,104 @@ A clean crash took 0.2 s, and most other faults ten to a hundred times as long, 
 
 ## Results
 
-Real processes on loopback, on a shared machine with a load average of 7 to 32. `roamkv bench` with 9 nodes in 3 zones, 18,000 records, 4,500 operations/s, 360 moves/s,
-`reconnect_spread_s` 0.25, and one event of 8 s. Three runs each, with no violation, false expulsion or lost handle.
+Three runs each, with no violation, false expulsion or lost handle. Expulsions and demotions are timed from the event to the leader's line in `--log-dir`.
+
+**One machine,** at a73f21d, on reserved cores of a busy host: `taskset -c 0-11 roamkv bench workloads/health-12.json --log-dir logs --report report.json`.
 
 | Event | Result |
 |---|---|
-| `partition` with `peers` | No expulsion or error. The slowest operation took 1.02 s in the two runs that were read, and p99 was 5.2 and 5.5 ms against a steady 5.4 and 5.5 |
-| `partition` with `peer_zones` | The same, with a p99 of 6.8 ms against 5.1. The worst 100 ms after the first second had 21 and 23 ms |
-| A node receives nothing | Its devices wrote elsewhere after 0.83, 0.91 and 0.95 s |
-| A zone receives nothing | 1.31, 1.33 and 1.33 s |
-| A lost machine | 0.44, 0.47 and 0.49 s |
-| The same, after its link was slow | 0.39, 0.42 and 0.45 s |
-| A zone's links fall to 1 Mbit/s | All three nodes were demoted after 1.47, 1.49 and 1.57 s |
-| Each node pauses for 250 ms | No expulsion |
-| A machine is lost 3 s into the burst of `burst-12`, on six cores | Expelled after 0.38, 0.44 and 0.48 s. Its devices waited behind the backlog for 7.3 to 8.5 s |
+| A broken link | No failed operation. The slowest took 1.01 to 1.03 s. From 1 s on, the median p99 of the 100 ms intervals was 5.0 to 5.2 ms against a steady 5.1 to 5.4, and the worst 8, 9 and 12 ms |
+| A broken link between two zones | The same, with 1.03 to 1.12 s, 6.0 to 6.3 ms, and worst intervals of 8, 10 and **122 ms**. That one began at 1.1 s |
+| The leader and a voter pause for 250 ms | No expulsion |
+| A lost machine | Expelled after 0.36, 0.41 and 0.43 s |
+| The same, after its demotion | 0.36, 0.37 and 0.38 s |
+| A node receives nothing | Its devices wrote elsewhere after 0.87, 0.90 and 0.99 s |
+| A zone receives nothing | 1.69, 1.72 and 1.75 s. **On six cores 2.08, 2.12 and 2.96 s,** because its 20,000 takeovers overloaded them. The last expulsion came after 1.3 s, and once 1.7 s |
+| A node's link falls to 1 Mbit/s | Demoted after 1.44, 1.57 and 1.63 s |
+| A zone's links do | All four nodes after 1.55, 1.59 and 1.63 s |
+| A lost machine in a burst: `burst-crash-8.json` with `"watcher": "kill"` and `duration_s` 9, on six cores | Expelled after 0.39, 0.43 and 0.54 s. Its devices waited behind the backlog for 11 to 13 s |
 
-| Count | Before | After |
+**Real machines,** at 2782a21:
+
+| Workload | Result |
+|---|---|
+| `fleet-zone-link-48.json` on 24 machines | No expulsion or call error. The slowest operation took 1.10 to 1.14 s. From 1 s on, the median p99 was 36, 29 and 40 ms against a steady 31, 33 and 31. The worst of 140 intervals had 61, 80 and **105 ms** |
+| `slow-zone-12.json` on 12 machines, at a round trip of 20 ms | The node was demoted as `slow` after 1.62, 1.66 and 1.72 s, and the whole zone after 1.68, 1.72 and 1.72 s |
+
+One earlier run of `fleet-events.json` with 120 nodes had no false expulsion in its burst.
+
+**The simulator:** `go test ./internal/testing/simulator -run TestRandomPairs -fault-pairs 2400`, where half of the seeds have owner logs. At 07e8c04, seeds 1,500 to 2,399 pass.
+Seeds 0 to 699 passed at a73f21d. Of the 800 between, three showed faults that 07e8c04 repairs, and one exceeded a bound of 8 s that I had tried for a node with one link. It stays at 14 s.
+
+### Counts
+
+Constants are the named numbers and the defaults of configurations in `internal/protocol` and `internal/runtime`. A review counted 408 at d015576. A script finds 402 of those, and omits six sentinels and derived values.
+
+| Count | d015576 | Now |
 |---|---|---|
-| Rules with an id | 7 | 9 |
-| Excuses of a silence or a report | 10, which added up | 4 under one limit, and 4 conditions on a resignation |
+| Rules with an id, for health and demotion | 7 | 9 |
+| Excuses of a silence or a report | 10, which added up | 4 under one limit |
 | Definitions of overload in `core` and `membership` | 5 | 1 |
-| Tuning constants for health and demotion | 40 in 11 files | 37, of which 23 are in `health/config.go` |
+| Constants for health and demotion | 40 in 10 files | 39 in 4 files, of which 28 are in `health/config.go` |
+| All constants | 402 | 448 |
+| All rules with an id | 93 | 133 |
 
+**So the rules moved to one place, but did not become fewer.** Relays, resignations, padded pings and B10 took the place of what was deleted. The owner log and handles account for most of the other growth.
+The last pass removed the separate rejoin back-off, the lifetime of samples, the tests by zone, the delay before other relays, and a prototype's second size of padding.
 The hedging of writes, the transport's probes and the windows of admission still have their own measures.
 
 ## Goodput in a burst
 
-The prototype seemed to lose 7% of the goodput of `burst-12`. Thousands of operations/s on six cores of the shared machine:
+**The goodput of `burst-12` is about 10% below that of d015576, so that target is missed.** Single runs vary by 20% on a shared machine, which hid the loss at first.
+So these builds ran at the same time, each on six cores of its own, and with a shorter `duration_s`. Figures are thousands of operations/s, or the ratio to d015576.
 
-| Build | One at a time | Four at once |
+| Build | Five at once, burst at 2 s: median of 8 | In pairs with d015576: ratios |
 |---|---|---|
-| The parent commit | 145, 174, 186, 221 | 118, 123, 151, 176 |
-| This design | 128, 130, 137, 158 | 101, 130, 146, 165 |
-| Without heartbeats | | 110, 123, 139, 180 |
-| Without tests of paths | | 113, 135, 138, 165 |
+| d015576 | 176 | |
+| 0dd671a | | 1.05, 1.08, 1.11 |
+| da3a360 | | 0.86, 0.93, 0.99 |
+| d84a993 | | 0.89, 0.89, 0.90 |
+| 7c550d7, which added this package | 144 | |
+| b10ac3f, dad2955 | 140, 142 | |
+| a73f21d | 135 | |
+| 5b088c2 | | 0.77, 0.87, 0.90, 0.92, 0.97, 1.00 |
+| 5b088c2, without moves | | 0.75, 0.77, 0.84, 0.86, 0.90, 0.97 |
 
-It lost all four pairs of the first series, and the second shows no difference. No run had a demotion or a relay, where the logs were read. Call errors range from 343 to 410,000 for the parent alone:
-they begin when the backlog exceeds the 5 s timeout, and so magnify any difference. In one pair of CPU profiles, the send path and the health code took 4.4% before and 4.9% after.
-**These runs neither explain a loss nor exclude one.**
+No run had a false expulsion.
+
+- **7c550d7 is not the cause.** The loss is older, and that commit had 139 and 133 against its parent's 137 and 132, in consecutive runs.
+- **1e0c5df cost 15% of the steady throughput for each CPU-second:** 0.80, 0.85 and 0.88 of 0dd671a's, against 1.02 to 1.08 for its parent. It read the raw clock with a system call that woke Go's monitor thread, which no profile shows.
+  5d90a17 repairs that, and the steady cost is again that of d015576. Its effect on the burst is unclear: 0.90, 1.00 and 1.18.
+- **I then blamed the takeovers,** of which the burst now completes 5,200 a second instead of 3,800. But the loss remains without them.
+- **The rest is only partly explained.** In profiles without moves, growing the stacks of waiting callers took 7.6% of the CPU instead of 5.2%, mostly below `Execute`, and the peak memory was 10 to 30% higher.
+  Most runs also demoted a few members as `saturated` (B10). Neither was removed and measured alone.
 
 ## What failed
 
-The simulator found all but the fifth, mostly with random pairs of lasting faults.
+The simulator found most of these, with random pairs of lasting faults.
 
 - **A node that could send to the leader but not hear it** was admitted and expelled five times in 13 s. A joiner now waits for a reply before it asks for admission.
 - **Each end searched for its relay alone.** A follower needed 0.65 s, so a leader that was cut from both followers lost its term. The first end now proposes the relay that it has found.
 - **"No grant since my previous renewal"** was true of every renewal that arrived, when every second one was lost. The leader now compares the newest grant that successive renewals name.
-- **Two members resigned instead of the one that had a single link,** because they lacked that member and another zone. This is open: membership settles, but seeds 75 and 77 of `-fault-pairs 100` fail. The leader should first accept the member with most broken links.
+- **Two members resigned instead of the one that had a single link,** because they lacked that member and another zone. The leader now accepts only the members with the most failing links.
 - **"More than half of the links are broken"** leaves two halves without a common relay. "At least half" expels a node needlessly when four nodes in three zones lose one zone link. Exactly half now resigns only if some peer is unreachable.
 - **An idle cluster had no baseline,** so its first burst was no overload. Each observed peer is now measured once without traffic.
+- **An idle node on a narrow link was restored and demoted in turn,** because small pings passed promptly. Some pings are now padded. A node that is slow only under its roles has no such test:
+  on real machines, two were demoted four times each in 90 s while the back-off doubled. It now grows eightfold.
+- **Padded pings that were 32 timeouts apart** took 6.5 s to demote at a round trip of 23 ms. Their interval no longer depends on the round trip.
+- **A leader with one link** expelled members with which it had no relay in common, and once reduced the coordinators to two that could not reach each other. It now hands over.
+- **The control lane tried only coordinators as relays for 0.5 s.** When the third zone's coordinator failed with a link between the other two, working members lost their leases.
+- **A node that rejoined and could not send** stayed for 12 s: it heard everybody, and its peers allowed it 10 s for handshakes. It now tests its links at once.
+- **Testing only the zone of a broken link** left a split that crossed zones to be found pair by pair, in 1.7 s. The first broken link now starts a test of all.
+- **A silence demoted its member, and the demotion then excused the silence** for 10 s. My first repair counted only demotions from before the silence. That expelled a slow voter just after its fellow voter's crash, so now only a demotion during an excuse is ignored.
+- **Two slow disks in an idle cluster** were the only ones that synced, so their delay became the usual one. A demoted disk no longer counts.
+- **Fewer pings delayed a demotion from 1.4 to 4.7 s,** because nine samples then spanned more than a sample's lifetime. With that repaired it takes 1.6 s. The 0.2 s buy about 55 of a node's 1,400 packets a second at 120 nodes (computed).
+- **The check of requests failed without a fault of the product,** because the simulator reordered lookups, which then count as lost (O10). Pairs of faults now keep each connection in order.
 
 ## Limits
 
 - A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
-- In an overload, or after its demotion, a node that receives nothing can stay for 10 s, because its watcher's heartbeats still arrive.
-- A node that restarts forgets its broken links, and may join once more before it resigns.
+- In an overload, a node that receives nothing can stay for 10 s, because its watcher's heartbeats still arrive.
+  The fault suite's partitions spare the watcher, so `TestPythonFrontEndLeavesIsolatedNode` can fail on an overloaded machine. An isolated node (N9) could stop its frequent heartbeats.
+- A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
+- The back-off of a slow member has no limit, so a node that was repaired after several relapses stays demoted until it restarts, or for up to 34 minutes after its fourth demotion.

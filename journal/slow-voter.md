@@ -30,6 +30,20 @@ Two more changes concern the crash at 1.05 s:
 With all four, a drain at 3 s took 0.55 to 0.60 s, against 1.3 to 1.4 s before and 0.10 to 0.14 s without the slow node.
 A crash at 3 s took 0.11 to 0.17 s beside 400 ms syncs, and 0.15 to 0.21 s beside 5% of a CPU.
 
+### The slow member's report
+
+What remained was its report (O8) of 25 KB, on half of its link. For 1,000 such keys, a model of the message had 12.4 KB with shared prefixes and split sequences, and 7.8 KB with DEFLATE. With random ids as keys, it had 44 and 28 of 57 KB.
+So a slow member now compresses it. Holding back its own writes would gain nothing, because they are already queued on its other connections.
+
+`taskset -c 0-5 scripts/bench-variant ./roamkv workloads/slow-voter-6.json`, with `duration_s` 8, the fault until then, and the second event as below. Three runs each; the last two columns alternated, at a73f21d:
+
+| `resume_s` | Uncompressed | Compressed | Without the slow node |
+|---|---|---|---|
+| A crash at 3 s | 0.58, 0.59, 0.63 | 0.29, 0.37, 0.75 | 0.20, 0.21, 0.22 |
+| A drain at 3 s | | 0.33, 0.38, 0.42 | 0.20, 0.25, 0.25 |
+
+An earlier series had 0.31, 0.35 and 0.40 s for the crash. In the run of 0.75 s the slow node installed the map 0.55 s late, and its report took 0.15 s.
+
 [Moving every slow member's replicas at once](demotion.md#what-failed) had cost saturated machines 7% of their goodput, with 154 changes a minute. Hence the limit of one every 6 s, and none in an overload. That run was not repeated.
 
 ## What failed
@@ -50,7 +64,7 @@ These aimed at the crash at 1.05 s. None is in the code.
 
 ## Limits
 
-- **A crash beside a 1 Mbit/s link still takes five times as long as without it.** The slow node's report is 25 KB, and shares the link with its own writes.
-- **A crash before the demotion** costs 11 to 20 s at that bandwidth, and over 28 s in some prototype runs.
-- **An idle node shows no symptom,** and regains its duties after 4 s. A crash just then waits for its second demotion: 1.8 to 2.1 s against 0.45 to 1.0 s, with six nodes on one core. At d015576 it took over 35 s.
+- **A crash in the 1.6 s before the demotion misses the target of three times.** It cost 11 to 20 s at 1 Mbit/s, and 6.9 s in a later run. Another took 22 s, under a [rule](health.md#what-failed) that expelled the slow voter and is gone.
+  The new voter must compare each of 4,096 partitions with the slow survivor, which lists 630 KB of keys (computed): 5 s of its link. Copying from the sound source first leaves about 200 KB, which is still 1.6 s.
+  Less would need voters that know which of their writes the others have.
 - A slow voter that no other node of its zone can replace stays. Only the refusal of `safe-to-stop` and `roamkv drain` helps there.
