@@ -212,7 +212,7 @@ The experiments about logs, sessions and request ids are described in [Mutations
 | Defect | Frequency | Fix | Test |
 |---|---|---|---|
 | **A lost write.** A late batch answered a confirmation that the voters had been asked for too, and their request kept running. The record left and returned, the voters refused the old sequence, and the owner dropped the entries of the new one | 2 in 500, minutes after 852675f | The first answer cancels the other request, and a refusal names its sequence | `TestRaceLateBatchAnswersConfirmation` |
-| A scan's page was read before a write-back and sent after it, so the replaced copy counted as settled (R16) | 14 in 800 had the state, and none a wrong answer | See [Scans](scans.md) | |
+| A scan's page was read before a write-back and sent after it, so the replaced copy counted as settled (R16) | 14 in 800 had the state, and none a wrong answer | A voter also lists a copy whose stored sequence has risen since the page was read. See [Scans](scans.md) | `TestRaceWriteBackArrivesWhilePageIsRead` |
 
 These were false positives:
 
@@ -222,6 +222,8 @@ These were false positives:
 | O11, a refusal at the memory limit | The record that is being acquired counts as retained, since its handle would keep it |
 | H20, the wait for a report | The check saw reports only for the six handles that a simulated client retains |
 | D3, a demotion in an idle cluster | The simulator shortens the back-off, but not the time between two tests of bandwidth |
+| R18, the number of a write-back | A flush can precede the batch that holds a logged write-back |
+| M3, the time to an expulsion | A node has no watcher before its first heartbeat |
 | H17, the pace of the sweep | The recovery of a log hints at its records, and each report then starts a resume |
 
 The profile is still flat: rule checks take 28%, membership 24% and allocation 13%, and fault pairs 14% although they are 1% of the seeds. Nothing was changed for speed.

@@ -52,10 +52,13 @@ func (j *injector) finishDrain(n *node) {
 }
 
 // isNeeded reports whether a node that has drained still has a role, as it does
-// if the drain timed out.
+// if the drain timed out, or began before the node had rejoined.
 func (j *injector) isNeeded(n *node) bool {
 	newest := j.invariants.newest
 	if newest == nil || newest.FindMemberByName(n.name) != nil || j.isCoordinator(n) {
+		return true
+	}
+	if slices.ContainsFunc(newest.Logs, func(log clustermap.Log) bool { return log.FindHolder(n.name) != nil }) {
 		return true
 	}
 	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
