@@ -91,6 +91,31 @@ Of the 46 survivors, by reading:
 
 A build for each mutation was too slow for trials. A throwaway generator put all of them into one binary behind a switch, and ran each only on the seeds that reached its line.
 
+## After owner logs
+
+The list grew by half, and the share of reached mutations that random seeds catch fell to 66%. The target was 85%, and it was missed.
+
+A build for each mutation had become too slow. Now one binary has a copy of each patched function, and `ROAMKV_MUTATION` selects one; four mutations still need their own build.
+Probes at the patches record which seeds reach a mutation, and only those run. The named tests catch all 641 mutations of cdfcfb4, in 3 minutes.
+
+The first such run found seven mutations that their tests no longer caught. Four tests took a surviving handle as proof that its record had not moved, but handles now resume.
+In the other three, a newer rule ended the scenario before it reached the patched line.
+
+About 50 experiments were then added, for log holders, sessions, request ids, withdrawals, broken links, watchers and backlogs, and the odd seeds rotate through all experiments. The command is
+`go test ./internal/testing/mutation -timeout 2h -v -run Simulator -seeds 900 -first-seed 73000000`, with the seeds of each row:
+
+| Commit | Seeds | Reached | Caught |
+|---|---|---|---|
+| 827baf7, before | 400 from 71000000 | 530 of 560 | 350 (66%) |
+| 1cbd7ba, with the fix of 696a6c2 | 900 from 73000000 | 572 of 598 | 461 (81%) |
+| The survivors again, shortly before 684a8e8 | 900 more, from 73000900 | 574 | 475 (83%), cumulative |
+
+The second run reported 471. Ten of those failed on a check that also had false positives, so they count as survivors; the third run caught five of them. It also reported a mutant that only
+dereferences nil, which is not counted. The first two rows differ in their number of seeds, but the first 400 of the second row already reported 460.
+
+As before, the experiments were written with the survivors in view, so the figure overstates the chance of finding an unknown defect. The largest groups of survivors are M8 (9), B2 (6), and H7, M6 and R17 (4 each).
+By reading, most of them cost only time, are covered by a second rule, or need a rare race.
+
 ## What went wrong
 
 - **Rules without a script.** 29 tests were added, 17 of them in `internal/protocol/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.
