@@ -115,6 +115,8 @@ The simulator found most of these, with random pairs of lasting faults.
 - **A node that rejoined and could not send** stayed for 12 s: it heard everybody, and its peers allowed it 10 s for handshakes. It now tests its links at once.
 - **Testing only the zone of a broken link** left a split that crossed zones to be found pair by pair, in 1.7 s. The first broken link now starts a test of all.
 - **A silence demoted its member, and the demotion then excused the silence** for 10 s. My first repair counted only demotions from before the silence. That expelled a slow voter just after its fellow voter's crash, so now only a demotion during an excuse is ignored.
+- **In an overload, a node that received nothing stayed for 10 s,** because its watcher's heartbeats still arrived. That exceeded the 9 s timeout of `TestPythonFrontEndLeavesIsolatedNode` on a busy machine.
+  A first draft stopped the heartbeats of an isolated node (N9). But a node behind a queue of 3 s is isolated too, so they stop only when no frame arrives at all.
 - **Two slow disks in an idle cluster** were the only ones that synced, so their delay became the usual one. A demoted disk no longer counts.
 - **Fewer pings delayed a demotion from 1.4 to 4.7 s,** because nine samples then spanned more than a sample's lifetime. With that repaired it takes 1.6 s. The 0.2 s buy about 55 of a node's 1,400 packets a second at 120 nodes (computed).
 - **The check of requests failed without a fault of the product,** because the simulator reordered lookups, which then count as lost (O10). Pairs of faults now keep each connection in order.
@@ -122,7 +124,5 @@ The simulator found most of these, with random pairs of lasting faults.
 ## Limits
 
 - A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
-- In an overload, a node that receives nothing can stay for 10 s, because its watcher's heartbeats still arrive.
-  The fault suite's partitions spare the watcher, so `TestPythonFrontEndLeavesIsolatedNode` can fail on an overloaded machine. An isolated node (N9) could stop its frequent heartbeats.
 - A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
 - The back-off of a slow member has no limit, so a node that was repaired after several relapses stays demoted until it restarts, or for up to 34 minutes after its fourth demotion.

@@ -8,6 +8,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clock"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
@@ -28,8 +29,8 @@ type controlPlane struct {
 	mapRequest  atomic.Pointer[mapRequest]
 	diskFailed  atomic.Pointer[bool]
 
-	// isGrantOverdue is the layer's latest answer.
-	isGrantOverdue atomic.Bool
+	// heartbeatRate is the health.HeartbeatRate of the latest tick.
+	heartbeatRate atomic.Uint32
 }
 
 type syncReport struct {
@@ -87,13 +88,15 @@ func (c *Core) TickMembership() {
 	control.layer.Tick()
 	c.publishTimeReference()
 	c.monitor.TickControl(control.layer.GetAssessment())
-	control.isGrantOverdue.Store(control.layer.IsGrantOverdue())
+	control.heartbeatRate.Store(uint32(c.monitor.SelectHeartbeatRate(control.layer.IsGrantOverdue())))
 	c.hasLeft.Store(control.layer.HasLeft())
 	c.lacksCoordinatorLog.Store(control.layer.LacksCoordinatorLog())
 }
 
-// IsGrantOverdue reports whether the exit watcher should tell the leader that this member runs (M14).
-func (c *Core) IsGrantOverdue() bool { return c.control.isGrantOverdue.Load() }
+// GetHeartbeatRate returns how often the exit watcher should tell the leader that this member runs (M14).
+func (c *Core) GetHeartbeatRate() health.HeartbeatRate {
+	return health.HeartbeatRate(c.control.heartbeatRate.Load())
+}
 
 // GetMembershipIdleTime returns for how long after the last TickMembership the
 // next one has nothing to do, unless the data layers are active.

@@ -90,6 +90,7 @@ func IsVoterInput(frame []byte) bool {
 // Receive handles one frame and does not retain it. It fails only if the frame
 // is malformed.
 func (c *Core) Receive(fromAddress string, frame []byte) error {
+	c.monitor.RecordSender(fromAddress)
 	installedEpoch := c.installed.Load().getEpoch()
 	header, message, err := decodeFrame(frame, c.config.Membership.MaxFormatVersion, installedEpoch)
 	switch {

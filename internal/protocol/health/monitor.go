@@ -45,6 +45,7 @@ type Monitor struct {
 	hasTraffic      atomic.Bool
 	forwardedFrames atomic.Uint64
 	histogram       roundTripHistogram
+	reception       reception
 }
 
 // NewMonitor returns the monitor of the node at address. Only TickControl calls isCoordinator.

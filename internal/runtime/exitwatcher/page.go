@@ -41,8 +41,8 @@ type page struct {
 	// in its low half.
 	planHeader atomic.Uint64
 	plan       [pageBytes - 128]byte
-	// isGrantOverdue is last, so that a node and a watcher of different releases can share a page.
-	isGrantOverdue atomic.Bool
+	// heartbeatRate is last, so that a node and a watcher of different releases can share a page.
+	heartbeatRate atomic.Uint32
 }
 
 // plan is all that a watcher needs to report an exit.

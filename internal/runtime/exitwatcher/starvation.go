@@ -23,8 +23,8 @@ const (
 )
 
 // RecordTick shows the watcher that membership has run and has sent its messages.
-func (l *Link) RecordTick(isGrantOverdue bool) {
-	l.page.isGrantOverdue.Store(isGrantOverdue)
+func (l *Link) RecordTick(rate health.HeartbeatRate) {
+	l.page.heartbeatRate.Store(uint32(rate))
 	l.page.tickCount.Add(1)
 	runtime.KeepAlive(l)
 }
@@ -57,7 +57,8 @@ func (d *starvationDetector) selectNotice(current *plan, shared *page) []byte {
 	if d.isStarved(current.Process, shared.tickCount.Load()) {
 		return current.StarvationNotice
 	}
-	isDue := shared.isGrantOverdue.Load() || time.Since(d.heartbeatAt) >= health.HeartbeatInterval
+	rate := health.HeartbeatRate(shared.heartbeatRate.Load())
+	isDue := rate == health.FrequentHeartbeats || rate == health.RareHeartbeats && time.Since(d.heartbeatAt) >= health.HeartbeatInterval
 	if !isDue || d.stalledPollCount > 0 || !current.Process.isVisible() {
 		return nil
 	}

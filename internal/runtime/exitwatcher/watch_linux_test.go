@@ -22,6 +22,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/health"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/transport"
@@ -301,20 +302,23 @@ func TestProcessOfAnotherNamespaceIsNotSampled(t *testing.T) {
 	}
 }
 
-func TestHeartbeatsNeedTicksAndAreFrequentOnlyWithoutGrant(t *testing.T) {
+func TestHeartbeatsNeedTicksAndFollowTheirRate(t *testing.T) {
 	var detector starvationDetector
 	link := &Link{page: new(page)}
 	current := &plan{ExitPlan: membership.ExitPlan{Heartbeat: []byte("heartbeat")}, Process: getOwnProcessID()}
 	require.LessOrEqual(t, int(unsafe.Sizeof(page{})), pageBytes)
 
-	link.RecordTick(false)
+	link.RecordTick(health.RareHeartbeats)
 	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
 	detector.heartbeatAt = time.Now().Add(time.Hour)
-	link.RecordTick(false)
+	link.RecordTick(health.RareHeartbeats)
 	require.Nil(t, detector.selectNotice(current, link.page))
-	link.RecordTick(true)
+	link.RecordTick(health.FrequentHeartbeats)
 	require.Equal(t, current.Heartbeat, detector.selectNotice(current, link.page))
 	require.Nil(t, detector.selectNotice(current, link.page), "the node has not ticked")
+	detector.heartbeatAt = time.Time{}
+	link.RecordTick(health.NoHeartbeats)
+	require.Nil(t, detector.selectNotice(current, link.page))
 }
 
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {

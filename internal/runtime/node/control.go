@@ -57,7 +57,7 @@ func (n *Node) tickControl() {
 	}
 	n.flushControl()
 	if n.exitWatcher != nil {
-		n.exitWatcher.RecordTick(n.core.IsGrantOverdue())
+		n.exitWatcher.RecordTick(n.core.GetHeartbeatRate())
 	}
 }
 

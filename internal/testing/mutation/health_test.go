@@ -47,6 +47,10 @@ var healthMutations = []mutation{
 		replaceText("protocol/health/detector.go", "state != nil && !state.report.IsInMinority", "state != nil"),
 	},
 	{
+		"M14 a node that receives nothing sends heartbeats", "simulator.TestOverloadDoesNotExcuseNodeThatReceivesNothing",
+		forceFalse("protocol/health/heartbeats.go", "now-m.reception.receivedAt >= m.getLinkTimeout(false)"),
+	},
+	{
 		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
 		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
 	},

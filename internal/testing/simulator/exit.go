@@ -76,7 +76,9 @@ func (p *process) reportStarvation() {
 // sendHeartbeat follows a tick of membership with the watcher's heartbeat, if one is due (M14).
 func (p *process) sendHeartbeat() {
 	c, interval := p.cluster, health.HeartbeatInterval
-	if p.core.IsGrantOverdue() {
+	if rate := p.core.GetHeartbeatRate(); rate == health.NoHeartbeats {
+		return
+	} else if rate == health.FrequentHeartbeats {
 		interval = c.settings.leaseDuration / 5
 	}
 	if c.settings.immediateNoticeRate > 0 && len(p.watcher.plan.Heartbeat) > 0 && c.now >= p.watcher.heartbeatAt+interval {

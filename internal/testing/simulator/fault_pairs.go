@@ -43,7 +43,7 @@ var lastingFaults = []lastingFault{
 	{"A process crashes", true, 0, 3 * time.Second, 3 * time.Second, func(r *faultPairRun, n *node) { r.stopNode(n, true) }},
 	{"A machine is lost or frozen", true, 0, 3 * time.Second, 3 * time.Second, func(_ *faultPairRun, n *node) { n.process.beginStall(&n.process.paused) }},
 	{"A node cannot send", true, 0, 3 * time.Second, 3 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks([]*node{n}, r.nodes) }},
-	{"A node cannot receive", true, 0, 4 * time.Second, 12 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
+	{"A node cannot receive", true, 0, 4 * time.Second, 4 * time.Second, func(r *faultPairRun, n *node) { r.cutLinks(r.nodes, []*node{n}) }},
 	{"A node loses most links", true, 0, 14 * time.Second, 14 * time.Second, (*faultPairRun).cutAllLinksButOne},
 	{"A link between two nodes breaks", false, 0, 3 * time.Second, 0, (*faultPairRun).cutOneLink},
 	{"A link between two zones breaks", false, 0, 3 * time.Second, 0, (*faultPairRun).cutZoneLink},

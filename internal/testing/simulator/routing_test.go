@@ -108,6 +108,27 @@ func TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair(t *testing.T) {
 	}
 }
 
+func TestOverloadDoesNotExcuseNodeThatReceivesNothing(t *testing.T) {
+	chosen := newProductionSettings(6)
+	chosen.zoneCount, chosen.partitionCount, chosen.immediateNoticeRate, chosen.skipsRules = 3, 16, 1, true
+	runScript(t, chosen, func(s *script) {
+		s.startNodes()
+		s.awaitHealth()
+		s.runTakeovers(s.nodes, 2*time.Second)
+		for _, p := range s.listProcesses() {
+			p.beginSlowLink(15 * time.Millisecond)
+		}
+		s.runTakeovers(s.nodes, 2*time.Second)
+		target := s.nodes[5]
+		require.True(t, target.process.core.Stats().Links.IsClusterOverloaded)
+
+		s.network.addCut(&cut{sources: s.nodes, targets: []*node{target}})
+		s.runTakeovers(s.listOthers(target), 3*time.Second)
+		require.Nil(t, s.invariants.newest.FindMemberByName(target.name))
+		require.EqualValues(t, 1, s.invariants.expulsionCount)
+	})
+}
+
 func TestNewNodeJoinsWithoutLinkToLeader(t *testing.T) {
 	runOnBalancedCluster(t, 5, func(s *script) {
 		added := s.addNode()
