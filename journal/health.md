@@ -125,4 +125,4 @@ The simulator found most of these, with random pairs of lasting faults.
 
 - A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
 - A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
-- The back-off of a slow member has no limit, so a node that was repaired after several relapses stays demoted until it restarts, or for up to 34 minutes after its fourth demotion.
+- A node that is slow only under its roles gets them back every 256 s, until its next demotion. Without that limit, a repaired node stayed demoted for 34 minutes after its fourth demotion.

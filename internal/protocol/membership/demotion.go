@@ -19,7 +19,7 @@ const (
 	// maxFlappingBackoffFactor limits the back-off of a flapping member and the delay of its rejoin, in
 	// multiples of DemotionBackoff. The first such delay is shorter by the same factor.
 	maxFlappingBackoffFactor = 4
-	// The back-off of a slow member grows by relapseFactor, without a limit. It may be slow only
+	// The back-off of a slow member grows by relapseFactor, at most twice. It may be slow only
 	// under its roles, as with a CPU quota, and then each attempt to restore them delays others.
 	relapseFactor = 8
 	// demotionMemoryFactor is how long the leader remembers a back-off after its
@@ -146,7 +146,7 @@ func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration) {
 func (d *leader) demote(record *demotionRecord, reason clustermap.Demotion) {
 	switch base := d.layer.config.DemotionBackoff; {
 	case record.reasons == 0 && reason.Has(slowReasons):
-		record.backoff = max(base, relapseFactor*record.backoff)
+		record.backoff = min(max(base, relapseFactor*record.backoff), relapseFactor*relapseFactor*base)
 	case record.reasons == 0 || reason == clustermap.Flapping:
 		record.backoff = max(base, record.backoff, min(2*record.backoff, maxFlappingBackoffFactor*base))
 	}

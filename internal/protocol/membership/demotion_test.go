@@ -61,7 +61,7 @@ func TestDemotionNeedsTwoObserversAndLastingFaultSignal(t *testing.T) {
 
 func TestBackoffGrowsWithEachRelapse(t *testing.T) {
 	c := startCluster(t, 5)
-	for _, expected := range []time.Duration{4 * time.Second, 32 * time.Second, 256 * time.Second} {
+	for _, expected := range []time.Duration{4 * time.Second, 32 * time.Second, 256 * time.Second, 256 * time.Second} {
 		c.reportRoundTrips(c.nodes, c.nodes[4])
 		c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })
 		c.reportRoundTrips(c.nodes)

@@ -55,6 +55,10 @@ var demotionMutations = []mutation{
 		replaceText("protocol/membership/demotion.go", "relapseFactor*record.backoff", "record.backoff"),
 	},
 	{
+		"D3 the back-off has no limit", "membership.TestBackoffGrowsWithEachRelapse",
+		replaceText("protocol/membership/demotion.go", "relapseFactor*relapseFactor*base", "time.Hour"),
+	},
+	{
 		"D4 members that relapse displace each other", "membership.TestRelapsingMembersStopDisplacingEachOther",
 		replaceText("protocol/membership/demotion.go", ", candidate.backoff)", ")"),
 	},
