@@ -9,7 +9,7 @@ const (
 	// ProbeAccept asks for new devices.
 	ProbeAccept = ProbeState(monitor.ProbeAccept)
 	// ProbeKeep keeps the present devices, and asks for no others. The node is starting or
-	// draining, is among a few that are demoted or saturated, or the whole cluster has a fault.
+	// draining, is among a few that are demoted or at capacity, or the whole cluster has a fault.
 	ProbeKeep = ProbeState(monitor.ProbeKeep)
 	// ProbeFailed asks that the present devices move to other servers. The node has stopped,
 	// or is isolated while others serve.

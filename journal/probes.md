@@ -21,12 +21,12 @@ and no server fails twice in a row. `TestFailureOfWholeNetworkFailsNoProbe` chec
 
 ## When a node that can serve may answer `keep`
 
-If every demoted or saturated node refused devices, a burst or a slow shared disk would close the whole fleet.
+If every node that is demoted or at capacity refused devices, a burst or a slow shared disk would close the whole fleet.
 
 - A demoted node reads from the map whether most members are healthy.
-- Saturation is not in the map, and would change it too often. A saturated node asks its next three members, and refuses only if two have capacity. By counting, two nodes in five then accept.
-  Only saturated nodes send anything.
-- A rotating third of the nodes could have been allowed to refuse, without any message. That was not built, because it protects a lone saturated node only a third of the time.
+- Being at capacity is not in the map, and would change it too often. Such a node asks its next three members, and refuses only if two have capacity. By counting, two nodes in five then accept.
+  Only those nodes send anything.
+- A rotating third of the nodes could have been allowed to refuse, without any message. That was not built, because it protects a lone node at capacity only a third of the time.
 
 While the cluster can serve nobody, every node answers `keep`. A balancer that should still let devices connect then needs a fallback to `/healthz`.
 

@@ -92,7 +92,7 @@ func TestDemotedNodeKeepsItsDevicesAndStaysReady(t *testing.T) {
 	c.waitForProbe("/probe", http.StatusOK, 1, 2)
 }
 
-func TestOnlyFewSaturatedNodesRefuseDevices(t *testing.T) {
+func TestOnlyFewNodesAtCapacityRefuseDevices(t *testing.T) {
 	t.Parallel()
 	c := startServedCluster(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.MaxMemoryBytes = 100_000 }})
 	fillMemory := func(index int) {

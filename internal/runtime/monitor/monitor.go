@@ -53,14 +53,14 @@ type Monitor struct {
 // Start adds the monitor's loops to goroutines. They end once source is closed.
 func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	liveness := &Liveness{source: source, signal: wakeup.NewSignal(), sampler: contactSampler{signal: wakeup.NewSignal()}}
-	readiness := &Readiness{source: source, liveness: liveness, saturation: saturationDetector{source: source}}
+	readiness := &Readiness{source: source, liveness: liveness, capacity: capacityDetector{source: source}}
 	reporter := &Reporter{source: source, readiness: readiness, startedAt: time.Now()}
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
 	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
 	source.Queries.HandleTopic(ReportTopic, func(string) any { return reporter.BuildReport() })
 	goroutines.Go(liveness.runLivenessLoop)
 	goroutines.Go(liveness.runContactLoop)
-	goroutines.Go(readiness.saturation.runLoop)
+	goroutines.Go(readiness.capacity.runLoop)
 	goroutines.Go(reporter.runLeaseFileLoop)
 	return &Monitor{liveness, readiness, reporter}
 }

@@ -21,7 +21,7 @@ func (r *Readiness) GetProbeState(acceptingCount int) ProbeState {
 	switch {
 	case !r.IsAlive(), acceptingCount > 0 && r.source.CheckIsolation() != nil && !r.source.Core.HasLeft():
 		return ProbeFailed
-	case !r.IsReadyForClients(), isAmongFewDemoted(r.source.Core.Self(), r.source.Core.Map().Members), r.saturation.isAmongFew.Load():
+	case !r.IsReadyForClients(), isAmongFewDemoted(r.source.Core.Self(), r.source.Core.Map().Members), r.capacity.isAmongFew.Load():
 		return ProbeKeep
 	default:
 		return ProbeAccept

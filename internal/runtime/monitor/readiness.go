@@ -9,7 +9,7 @@ import (
 type Readiness struct {
 	source     *Source
 	liveness   *Liveness
-	saturation saturationDetector
+	capacity   capacityDetector
 	isDraining atomic.Bool
 }
 
