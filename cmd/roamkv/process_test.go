@@ -239,7 +239,9 @@ log_level = "debug"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "password"), []byte("secret-password\n"), 0o600))
 	t.Setenv("ROAMKV_PASSWORD_FILE", filepath.Join(directory, "password"))
 	requireExitCode(t, exitSuccess, "credentials", "create", filepath.Join(directory, "credentials"))
-	require.NotContains(t, requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0)), "secret")
+	printedSettings := requireExitCode(t, exitSuccess, "serve", "--check", "--config", getConfigFile(0))
+	require.NotContains(t, printedSettings, "secret")
+	require.Regexp(t, `drain-delay +\(default: .*\)\ndrain-period +100ms\n`, printedSettings)
 	initArguments := []string{"init", "--config", getConfigFile(0), "--partitions", "16", "--coordinators", "edge-0,edge-1,edge-2"}
 	require.Contains(t, requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0)), "--coordinators is missing")
 	requireExitCode(t, exitUsage, "init", "--config", getConfigFile(0), "--coordinators", "edge-0,edge-0,edge-1")

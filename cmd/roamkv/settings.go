@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -42,10 +43,19 @@ func (f *nodeFlags) loadSettings() (daemon.Settings, error) {
 	return f.settings, withExitCode(exitUsage, err)
 }
 
+// formatSetting describes a default that the node computes, since its zero value would mislead.
+func formatSetting(flag *pflag.Flag) string {
+	value := flag.Value.String()
+	if index := strings.Index(flag.Usage, "(default: "); index >= 0 && value == flag.DefValue {
+		return flag.Usage[index:]
+	}
+	return cmp.Or(value, "-")
+}
+
 func (f *nodeFlags) printSettings(output io.Writer) error {
 	rows := newTable(output)
 	rows.addRow("SETTING", "VALUE")
-	f.flags.VisitAll(func(flag *pflag.Flag) { rows.addRow(flag.Name, cmp.Or(flag.Value.String(), "-")) })
+	f.flags.VisitAll(func(flag *pflag.Flag) { rows.addRow(flag.Name, formatSetting(flag)) })
 	defer fmt.Fprintln(output, "\nThe configuration is valid.")
 	return rows.flush()
 }
