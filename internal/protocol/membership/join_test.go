@@ -167,7 +167,8 @@ func TestMembersForwardMapChanges(t *testing.T) {
 	require.Equal(t, 5, directCount)
 }
 
-func TestSyncReportReachesNewLeader(t *testing.T) {
+// startWithoutSyncReports returns a cluster whose first reconfigurations await their sync reports.
+func startWithoutSyncReports(t *testing.T) *cluster {
 	c := newCluster(t, 1, 5, nil)
 	for _, node := range c.nodes {
 		node.holdsReports = true
@@ -176,6 +177,11 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 	c.waitUntilStable()
 	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
 	c.run(time.Second)
+	return c
+}
+
+func TestSyncReportReachesNewLeader(t *testing.T) {
+	c := startWithoutSyncReports(t)
 	next := c.latestMap.Partitions[0].Next
 	reporters := c.filterNodes(func(node *testNode) bool { return clustermap.HasReplica(next, node.self) })
 	for _, node := range reporters[1:] {
@@ -193,14 +199,7 @@ func TestSyncReportReachesNewLeader(t *testing.T) {
 }
 
 func TestUnansweredRenewalsDoNotRepeatSyncReports(t *testing.T) {
-	c := newCluster(t, 1, 5, nil)
-	for _, node := range c.nodes {
-		node.holdsReports = true
-	}
-	c.startAll()
-	c.waitUntilStable()
-	c.waitUntil("partition 0 is placed", func() bool { return len(c.latestMap.Partitions[0].Next) > 0 })
-	c.run(time.Second)
+	c := startWithoutSyncReports(t)
 	reporter, reportCount := c.listPlainMembers()[0], 0
 	reporter.layer.ReportSync(0, c.latestMap.Partitions[0].ConfigNumber, false)
 	for _, follower := range c.listFollowers() {
