@@ -16,7 +16,7 @@ The demotion comes about 1.4 s into the fault. Figures are `resume_s`, which is 
 |---|---|---|---|
 | d015576's rules | Never | | Never, 3 of 3 |
 | **Replace the voter at its demotion** | Never, 3 of 3 | 2.1, never | |
-| **Shrink to two sound nodes, not to the survivors** | 8.7 to 16.5 | 3.9, 5.8 | 1.9, 3.6 |
+| **Shrink to two healthy nodes, not to the survivors** | 8.7 to 16.5 | 3.9, 5.8 | 1.9, 3.6 |
 | **Drop the slow voter before its successor copies** | 7.9 to never | 1.2, 1.3 | 3.7 |
 | **Encode a delta in 2 bytes a partition, not 11** | | | 0.51, 0.51, 0.52 |
 
@@ -53,11 +53,11 @@ These aimed at the crash at 1.05 s. None is in the code.
 | Change | Result |
 |---|---|
 | A load asks the slow voter only for its header | 7.7 to 15.6 s. Its link is full of replies to earlier loads |
-| Among equal versions, a copy prefers the sound source to the first that answered | 5.5 s to never |
-| The new voter first copies from the sound source alone | 9.4 to 10.6 s |
+| Among equal versions, a copy prefers the healthy source to the first that answered | 5.5 s to never |
+| The new voter first copies from the healthy source alone | 9.4 to 10.6 s |
 | 128 partitions are copied at once, not 16 | Never, 4 of 4 |
 | Owners send the slow voter nothing until the copy ends | 6.4 s to never, median 9.4 s, against a median of 16 s; nine runs each |
-| That, with the first copy from the sound source | 6.1 to 11.8 s in nine runs. It adds a phase to R6, and stops the writes beside a voter that is only a little slow |
+| That, with the first copy from the healthy source | 6.1 to 11.8 s in nine runs. It adds a phase to R6, and stops the writes beside a voter that is only a little slow |
 
 - **I first blamed the copies.** They took 0.3 to 0.5 s. With the slow node out of every quorum, devices still waited 3 s: new homes need its report (O8), and it received 600 KB of repeated map updates.
   Fewer retries of the fetch changed nothing (3.2 s), and gained nothing beside the smaller deltas.
@@ -65,6 +65,6 @@ These aimed at the crash at 1.05 s. None is in the code.
 ## Limits
 
 - **A crash in the 1.6 s before the demotion misses the target of three times.** It cost 11 to 20 s at 1 Mbit/s, and 6.9 s in a later run. Another took 22 s, under a [rule](health.md#what-failed) that expelled the slow voter and is gone.
-  The new voter must compare each of 4,096 partitions with the slow survivor, which lists 630 KB of keys (computed): 5 s of its link. Copying from the sound source first leaves about 200 KB, which is still 1.6 s.
+  The new voter must compare each of 4,096 partitions with the slow survivor, which lists 630 KB of keys (computed): 5 s of its link. Copying from the healthy source first leaves about 200 KB, which is still 1.6 s.
   Less would need voters that know which of their writes the others have.
 - A slow voter that no other node of its zone can replace stays. Only the refusal of `safe-to-stop` and `roamkv drain` helps there.

@@ -64,7 +64,7 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
 	}
-	if err := node.CheckSoundQuorums(current, name); err != nil {
+	if err := node.CheckHealthyQuorums(current, name); err != nil {
 		return newError(CodeRefused, "%v; --force drains anyway", err)
 	}
 	return nil

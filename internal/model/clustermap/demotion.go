@@ -42,9 +42,9 @@ func (d Demotion) ExcludesLogs() bool { return d.DelaysQuorums() || d.Has(Satura
 // ExcludesReplicas reports whether the member should not be a voter.
 func (d Demotion) ExcludesReplicas() bool { return d.Has(Persistent | FailedDisk | Flapping) }
 
-// IsSoundVoter reports whether incarnation is a member on whose disk and link a
+// IsHealthyVoter reports whether incarnation is a member on whose disk and link a
 // request may depend.
-func (m *Map) IsSoundVoter(incarnation Incarnation) bool {
+func (m *Map) IsHealthyVoter(incarnation Incarnation) bool {
 	member := m.FindMember(incarnation)
 	return member != nil && !member.Demotion.DelaysQuorums()
 }

@@ -10,12 +10,12 @@ import (
 )
 
 func TestOnlySlowMembersReportsBypassDataLane(t *testing.T) {
-	const sound, slow = 1, 2
-	clusterMap := &clustermap.Map{Members: []clustermap.Member{{Incarnation: sound}, {Incarnation: slow, Demotion: clustermap.Slow}}}
-	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, slow, sound, new(report)))
-	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, sound, slow, new(reportAck)))
-	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, sound, slow, new(report)))
-	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, sound, new(handover)))
+	const healthy, slow = 1, 2
+	clusterMap := &clustermap.Map{Members: []clustermap.Member{{Incarnation: healthy}, {Incarnation: slow, Demotion: clustermap.Slow}}}
+	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, slow, healthy, new(report)))
+	require.Equal(t, wire.BulkLane, ChooseLane(clusterMap, healthy, slow, new(reportAck)))
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, healthy, slow, new(report)))
+	require.Equal(t, wire.DataLane, ChooseLane(clusterMap, slow, healthy, new(handover)))
 }
 
 func TestSlowMemberCompressesItsReport(t *testing.T) {

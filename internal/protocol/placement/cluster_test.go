@@ -146,7 +146,7 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		return !replica.DiskLost && (member == nil || !slices.Contains(after.RecoverySources, member.Incarnation))
 	}
 	avoidsSlowVoter := hasReplicaWhere(next, after.Voters, isSlow) && len(after.Next) == minVoterCount &&
-		next.IsSoundVoter(after.Next[0].Incarnation) && next.IsSoundVoter(after.Next[1].Incarnation) && !hasSharedZone(after.Next)
+		next.IsHealthyVoter(after.Next[0].Incarnation) && next.IsHealthyVoter(after.Next[1].Incarnation) && !hasSharedZone(after.Next)
 	switch {
 	case !next.IsMember(after.Home) && (after.Home != 0 || len(next.Members) > 0):
 		return "M4: the home is not a member"

@@ -133,7 +133,7 @@ func TestPartitionDoesNotShrinkOntoSlowVoter(t *testing.T) {
 	}
 }
 
-func TestSoundVotersOfOneZoneDoNotReplaceSlowOne(t *testing.T) {
+func TestHealthyVotersOfOneZoneDoNotReplaceSlowOne(t *testing.T) {
 	c := newSettledCluster(t, 5, 2, 1)
 	c.setDemotion("n4", persistentlySlow)
 	c.expel("n2", "n3")

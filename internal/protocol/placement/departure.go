@@ -31,7 +31,7 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	if len(stalled) > 0 {
 		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
 	}
-	return cmp.Or(checkLogsSurvive(m, isStopping), CheckSoundQuorums(m, names))
+	return cmp.Or(checkLogsSurvive(m, isStopping), CheckHealthyQuorums(m, names))
 }
 
 // losesQuorum reports whether replicas include a stopping node and have no live

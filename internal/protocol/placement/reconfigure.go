@@ -23,7 +23,7 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 		if blocking := reports.listBlockingSources(clustermap.PartitionID(id), &partition); len(blocking) > len(partition.BlockingSources) {
 			partition.BlockingSources, partition.ConfigNumber = blocking, number+1
 		}
-		if pair := l.chooseSoundPair(draft, id, &partition); pair != nil {
+		if pair := l.chooseHealthyPair(draft, id, &partition); pair != nil {
 			if !haveSameMembers(pair, partition.Next) {
 				partition.Next, partition.ConfigNumber = pair, number+1
 			}

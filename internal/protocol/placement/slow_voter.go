@@ -13,16 +13,16 @@ func isSlow(member *clustermap.Member) bool {
 	return member.Demotion.Has(clustermap.Slow|clustermap.SlowDisk) && !hasFailedDisk(member)
 }
 
-// chooseSoundPair returns two sound replicas that should be the next voters, because
+// chooseHealthyPair returns two healthy replicas that should be the next voters, because
 // the partition's quorums need a slow voter or that voter is being replaced. Otherwise,
 // or if there is no such pair, it returns nil. A reconfiguration waits for all of its next
 // voters, so the third is added afterwards.
-func (l *layout) chooseSoundPair(draft *clustermap.Map, id int, partition *clustermap.Partition) []clustermap.Replica {
+func (l *layout) chooseHealthyPair(draft *clustermap.Map, id int, partition *clustermap.Partition) []clustermap.Replica {
 	voters := partition.Voters
 	if !hasReplicaWhere(draft, voters, isSlow) || needsRecovery(draft, partition) || hasReplicaWhere(draft, voters, isDecommissioning) {
 		return nil
 	}
-	candidates := listSoundReplicas(draft, voters)
+	candidates := listHealthyReplicas(draft, voters)
 	if findPairAcrossZones(candidates) != nil && !l.hasReplacedReplica(id, voters) {
 		return nil
 	}
@@ -34,10 +34,10 @@ func (l *layout) chooseSoundPair(draft *clustermap.Map, id int, partition *clust
 	return findPairAcrossZones(candidates)
 }
 
-// listSoundReplicas returns those of replicas on which quorums can go on depending.
-func listSoundReplicas(m *clustermap.Map, replicas []clustermap.Replica) []clustermap.Replica {
+// listHealthyReplicas returns those of replicas on which quorums can go on depending.
+func listHealthyReplicas(m *clustermap.Map, replicas []clustermap.Replica) []clustermap.Replica {
 	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool {
-		return !m.IsSoundVoter(replica.Incarnation) || m.FindMember(replica.Incarnation).Draining
+		return !m.IsHealthyVoter(replica.Incarnation) || m.FindMember(replica.Incarnation).Draining
 	})
 }
 
@@ -51,9 +51,9 @@ func findPairAcrossZones(replicas []clustermap.Replica) []clustermap.Replica {
 	return nil
 }
 
-// CheckSoundQuorums returns an error if the writes of a partition would wait for a
+// CheckHealthyQuorums returns an error if the writes of a partition would wait for a
 // demoted voter without the named members.
-func CheckSoundQuorums(m *clustermap.Map, names []string) error {
+func CheckHealthyQuorums(m *clustermap.Map, names []string) error {
 	isStopping := func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) }
 	for id, partition := range m.Partitions {
 		for _, replicas := range [][]clustermap.Replica{partition.Voters, partition.Next} {

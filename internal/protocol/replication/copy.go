@@ -127,7 +127,7 @@ func (v *Voter) beginComparison(task *copyTask) {
 		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
-	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsSoundVoter(peer) })
+	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
 	if len(sources) < task.requiredReplies || task.timeout >= v.config.MaxCopyTimeout {
 		sources = task.peers
 	}

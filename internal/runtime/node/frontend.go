@@ -33,9 +33,9 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	return placement.CheckSafeToStop(m, names)
 }
 
-// CheckSoundQuorums returns an error if a partition of m would wait for a demoted voter without the named node.
-func CheckSoundQuorums(m *clustermap.Map, name string) error {
-	return placement.CheckSoundQuorums(m, []string{name})
+// CheckHealthyQuorums returns an error if a partition of m would wait for a demoted voter without the named node.
+func CheckHealthyQuorums(m *clustermap.Map, name string) error {
+	return placement.CheckHealthyQuorums(m, []string{name})
 }
 
 // CanHandOver reports whether enough members of m remain for the named node to finish a drain.

@@ -15,7 +15,7 @@ var demotionMutations = []mutation{
 		forceTrue("protocol/placement/slow_voter.go", "!l.hasReplacedReplica(id, voters)"),
 	},
 	{
-		"R17 two voters of one zone replace a slow one", "placement.TestSoundVotersOfOneZoneDoNotReplaceSlowOne",
+		"R17 two voters of one zone replace a slow one", "placement.TestHealthyVotersOfOneZoneDoNotReplaceSlowOne",
 		replaceText("protocol/placement/slow_voter.go", "second.Zone != replicas[0].Zone", "second != replicas[0]"),
 	},
 	{
@@ -28,7 +28,7 @@ var demotionMutations = []mutation{
 	},
 	{
 		"R17 a stop beside a slow voter is safe", "placement.TestStopBesideDemotedVoterIsNotSafe",
-		replaceText("protocol/placement/departure.go", "CheckSoundQuorums(m, names)", "nil"),
+		replaceText("protocol/placement/departure.go", "CheckHealthyQuorums(m, names)", "nil"),
 	},
 	{
 		"D1 the first slow member keeps its replicas", "membership.TestSlowMembersLoseReplicasInTurn simulator.TestEveryExperiment",

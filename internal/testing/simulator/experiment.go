@@ -12,7 +12,7 @@ import (
 
 // Under overlapping faults, any node may be expelled and anything may be late. So the
 // rules about availability have experiments instead: one kind of fault, with random
-// targets and times, in a cluster that is otherwise sound. Only the nodes that an
+// targets and times, in a cluster that is otherwise healthy. Only the nodes that an
 // experiment names may be expelled or demoted.
 
 // experimentKind is one kind of fault, and what must follow from it.

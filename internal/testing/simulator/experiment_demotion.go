@@ -222,7 +222,7 @@ func (e *experiment) cutOffNode() {
 	}
 	e.expellable = []*node{n}
 	if variant == 2 {
-		// The first report then names a sound peer too.
+		// The first report then names a healthy peer too.
 		e.dropDataFrames(n, e.nodes[len(e.nodes)-1:], false)
 		e.sendToEveryHome(n.process)
 		e.runFor(e.drawDuration(0, e.lease/2))

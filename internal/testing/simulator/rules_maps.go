@@ -14,8 +14,8 @@ type configurationID struct {
 	number    uint64
 }
 
-// unsoundReasons are the demotions that end a member's part in logs.
-const unsoundReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated
+// logExclusionReasons are the demotions that end a member's part in logs.
+const logExclusionReasons = clustermap.Slow | clustermap.SlowDisk | clustermap.FailedDisk | clustermap.Saturated
 
 // checkMapRules runs once for each epoch, of which p has seen the first map.
 func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
@@ -31,7 +31,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 	}
 	for _, log := range current.Logs {
 		for _, holder := range log.Holders {
-			if member := current.FindMember(holder.Incarnation); !log.IsClosed && !current.IsSealed(&log) && (member == nil || member.Demotion.Has(unsoundReasons)) {
+			if member := current.FindMember(holder.Incarnation); !log.IsClosed && !current.IsSealed(&log) && (member == nil || member.Demotion.Has(logExclusionReasons)) {
 				p.failRule("L1", "has a map in which %s holds the open log %+v", holder.Name, log.ID)
 			}
 		}
