@@ -20,13 +20,15 @@ These were compared by reasoning.
 
 `TestOperatorDiagnosesIncidents` follows the manual on three processes for a shared id, a full queue, a stuck handle, an absent subscriber and exhausted client leases.
 
-The trial's four incidents were repeated with six unchanged MQTT brokers, 3,000 Paho devices and 600 messages/s, once each, using only `roamkv status`, `locate` and `get`:
+The trial's four incidents were repeated at 6472045, with six unchanged MQTT brokers behind HAProxy, 3,000 Paho devices and 600 messages/s. Each ran once, and only `roamkv status`, `locate` and `get` were used:
 
 | Incident | What the status showed |
 |---|---|
-| One broker runs for 10 ms in every 100 | Within 2 s, a warning names it as demoted (`slow`, and not `slow_disk`). Its `PAUSE` is 83 ms, against 1 to 2 ms |
-| `strace` delays every sync by 15 ms | `SYNC` is 20 to 23 ms on every node, against 0.7 ms. `strace` also raises `RTT` to 7 ms |
+| One broker runs for 10 ms in every 100 | A warning names it as demoted (`slow`, and not `slow_disk`), and its probe says `keep`. Its `PAUSE` is 89 ms, against 4 to 13 ms |
+| `strace --seccomp-bpf` delays every sync by 15 ms | `SYNC` is 23 to 24 ms on every node, against 0.7 ms. `RTT` stays at 1 to 3 ms |
 | Two devices share an id | `session:twin` is the only flapping key, and is in the log |
-| An offline subscriber's queue is full | `session:offline` is the only failing key, with its size and limit, and is in the log |
+| An offline subscriber's queue is full | `session:offline` is the only failing key, with its length and limit, and is in the log |
+
+`strace -p` is a poor model of a slow disk, because it stops a process at every system call. It raised `RTT` to 14 to 21 ms, and the status then reported an overloaded cluster.
 
 `PAUSE` exists because `SYNC` and `RTT` missed the first incident: a starved node measures them only while it runs, and its `RTT` was 0.8 ms.

@@ -271,7 +271,7 @@ func TestProcessTracksRequestIDWhileItIsRetriedAmongAnyNumberOfOthers(t *testing
 				require.ErrorIs(t, failed.Err, clientapi.ErrRequestIDExpired)
 			}
 		}
-		require.Equal(t, p.config.MaxUnresolvedRequests, p.unresolved.countIDs())
+		require.Equal(t, clientapi.NewUsage(p.config.MaxUnresolvedRequests, p.config.MaxUnresolvedRequests), p.GetRequestIDUsage(&p.config))
 		p.runFor(30 * time.Second)
 		require.Equal(t, first, p.completeCall("retried", clientapi.ErrUnavailable).FirstSeenAt)
 	}

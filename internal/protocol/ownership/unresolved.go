@@ -68,6 +68,11 @@ func (p *Process) AgeRequestIDs(now clock.Instant, config *Config) {
 	}
 }
 
+// GetRequestIDUsage returns how many failed plain request ids the process tracks, and their limit.
+func (p *Process) GetRequestIDUsage(config *Config) clientapi.Usage {
+	return clientapi.NewUsage(p.unresolved.countIDs(), config.MaxUnresolvedRequests)
+}
+
 func (u *unresolvedRequests) countIDs() int { return len(u.recent) + len(u.older) }
 
 func (u *unresolvedRequests) addFailure(id uint64, firstSeenAt clock.Instant, maxCount int) (hasRoom bool) {
