@@ -58,8 +58,8 @@ func (e *experiment) slowDownNodeTwice() {
 	}
 	e.startTraffic()
 	slowDownUntilDemoted()
-	// A late test of bandwidth counts until the next, which is many round trips later.
-	e.expectWithin(convergenceTimeout, "D3: the end of a demotion", func() bool { return !isDemoted() })
+	// A late test of bandwidth counts until the next, which follows within ConnectionTimeout.
+	e.expectWithin(5*backoff+e.settings.config.Membership.Health.ConnectionTimeout, "D3: the end of a demotion", func() bool { return !isDemoted() })
 	slowDownUntilDemoted()
 	e.expectThroughout(5*backoff, "D3: the demotion after a relapse", isDemoted)
 }

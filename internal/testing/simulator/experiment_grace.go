@@ -127,7 +127,7 @@ func (e *experiment) restartNextOwner() {
 	})
 }
 
-// awaitHint expects no write at the departure (H16), and then a hint, although those of the first voter are lost (H12).
+// awaitHint expects no detach before the limit (H16), and then a hint, although those of the first voter are lost (H12).
 func (e *experiment) awaitHint() {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
@@ -141,8 +141,10 @@ func (e *experiment) awaitHint() {
 		muted = cmp.Or(muted, sent.source)
 		return sent.source == muted
 	}
-	e.expectThroughout(graceLeases/2*e.lease, "H16: no write long before the limit", func() bool { return e.getSession() == stored })
-	e.expectWithin(graceLeases/2*e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
+	preloadTime := 3 * e.settings.config.Replication.ExpiryInterval // N5
+	e.expectThroughout((graceLeases-1)*e.lease-preloadTime, "H16: no write before the preload", func() bool { return e.getSession() == stored })
+	e.expectThroughout(preloadTime, "H16: no detach before the limit", func() bool { return e.getSession().getHolder() == stored.getHolder() })
+	e.expectWithin(e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
 	e.network.intercept = nil
 	e.startNode(holder)
 }
