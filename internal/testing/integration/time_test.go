@@ -35,3 +35,28 @@ func TestWrongWallClockEndsNoSessionOrLock(t *testing.T) {
 		require.Equal(t, []string{`the wall clock of node "node-1" is 1h0m0s ahead of cluster time; run NTP, as with 'timedatectl set-ntp true'`}, right.Status().Warnings)
 	}, testcluster.Timeout, testcluster.PollInterval)
 }
+
+func TestRequestIDsOutlastStepOfClusterTime(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	requireFirstResult := func(node *roamkv.Node) {
+		count, err := node.Increment(ctx, "counter", "count", 1, roamkv.WithRequestID("first"))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, count)
+	}
+	for index := range cluster.Len() {
+		cluster.Internal(index).SetWallClockOffset(time.Hour)
+	}
+	var step time.Duration
+	waitUntil(t, func(t *assert.CollectT) {
+		step, _ = cluster.Internal(0).PlanTimeStep()
+		require.Positive(t, step)
+	})
+	requireFirstResult(cluster.Node(1))
+
+	require.NoError(t, cluster.Internal(0).StepClusterTime(ctx, step))
+
+	for index := range cluster.Len() {
+		requireFirstResult(cluster.Node(index))
+	}
+}
