@@ -15,14 +15,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 	"github.com/roamkv/roamkv/test/faulttest/internal/promises"
 )
 
-var promisesDuration = flag.Duration("promises", 0, "duration of the random faults that TestPromises adds to its fixed ones, with a long outage")
+var (
+	promisesDuration  = flag.Duration("promises", 0, "duration of the random faults that TestPromises adds to its fixed ones, with a long outage")
+	promisesNodeCount = flag.Int("promises-nodes", 6, "number of nodes in TestPromises")
+)
 
 // longOutage exceeds the default grace period, and the time for which a record keeps a request id.
 const longOutage = 45 * time.Second
+
+// faultFreePeriod lets records forget request ids, whose retention each outage starts again.
+const faultFreePeriod = 80 * time.Second
 
 //go:embed testdata/volatile_files.go.txt
 var volatileFilesSource string
@@ -40,14 +47,19 @@ var dropUnsyncedWrites = mutation.Patch{
 // TestPromises checks the history of package promises, with and without owner logs.
 // It runs beside no other scenario, which its overload would disturb.
 func TestPromises(t *testing.T) {
-	for name, patches := range map[string][]mutation.Patch{"without logs": nil, "with logs": {setMinLogMemberCount(logHolderCount)}} {
+	variants := map[string][]mutation.Patch{"without logs": nil, "with logs": {setMinLogMemberCount(logHolderCount)}}
+	if *promisesNodeCount >= placement.DefaultConfig().MinLogMemberCount {
+		variants = map[string][]mutation.Patch{"with logs": nil}
+	}
+	for name, patches := range variants {
 		t.Run(name, func(t *testing.T) {
-			p := startPromiseRun(t, patches != nil, patches...)
+			p := startPromiseRun(t, name == "with logs", patches...)
 			p.runEpisode(p.isolateNode, p.pauseNode)
 			p.runEpisode(p.overloadCluster, p.crashNode)
 			p.runEpisode(p.cutAllPower)
 			if *promisesDuration > 0 {
 				p.runRandomEpisodes(*promisesDuration / 2)
+				time.Sleep(faultFreePeriod)
 				p.runEpisode(func() time.Duration { return p.cutAllPower() + longOutage })
 				p.runRandomEpisodes(*promisesDuration / 2)
 			}
@@ -55,6 +67,7 @@ func TestPromises(t *testing.T) {
 			t.Logf("calls by outcome: %v", report.CallCounts)
 			for _, promise := range promises.Promises {
 				t.Logf("%9d checks: %s", report.CheckCounts[promise], promise)
+				assert.True(t, *promisesDuration == 0 || report.CheckCounts[promise] > 0, "the run never tested %q", promise)
 			}
 			p.reportViolations(report)
 		})
@@ -71,7 +84,7 @@ type promiseRun struct {
 
 func startPromiseRun(t *testing.T, hasLogs bool, patches ...mutation.Patch) *promiseRun {
 	directory := buildPatchedBinaries(t, append(patches, dropUnsyncedWrites)...)
-	c := createCluster(t, clusterOptions{nodeCount: 6, zoneCount: 3, durability: "disk", binaryDirectory: directory})
+	c := createCluster(t, clusterOptions{nodeCount: *promisesNodeCount, zoneCount: 3, durability: "disk", binaryDirectory: directory})
 	c.repairAll()
 	c.killAll()
 	for _, n := range c.nodes {
