@@ -42,6 +42,8 @@ An acquire whose change failed used to end the holder's token and publish its wi
 - A Redis client's own timeout did not end its command. The end of its input now does. TCP cannot tell that from a half-close, so such a client gets a retryable error for an acquire.
 - That end was seen only by reading up to it. A paused node woke to a pipeline of 1,200 abandoned acquires, and fenced the handles of their retries in two of two runs
   (`TestAcquiresThatWaitedInPausedNodeFenceNoRetry`). It now polls for `POLLRDHUP`, which ignores unread input, at one system call for each acquire.
+  That fails once the pipeline exceeds the receive buffer, because the close then waits at the client. Of 3,000 such acquires, 256 fenced their retries, against 1,533 on d015576 (one run each).
+  Refusing unconditional acquires just after a pause would narrow this, but not cover a delay in the network. It was not built.
 - A resume first overruled an absent process too. But an expulsion fails the acquires in flight (H8), so a pause of half a second fenced the previous holder if that used its handle meanwhile.
   A resume now waits for the first 5 s of the absence. The cost: if a takeover succeeded, and its node crashed before both its report and its first write, the old handle ends up to 10 s later.
   Waiting for the whole grace period was tried first. In 2 of 4,000 schedules, a handle was then still unverified long after all faults had ended.
