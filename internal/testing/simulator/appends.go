@@ -67,11 +67,10 @@ func (x *appendIndex) recordAppends(p *process) {
 		x.byPosition[at] = &sentAppend{logPosition: at, step: p.step.index, awaited: slices.Clone(log.Holders)}
 		for _, decodedEntry := range ownerlog.DecodeEntries(message.Batch.Payload) {
 			entry := sentEntry{Entry: decodedEntry, batch: x.byPosition[at], byteCount: len(wire.Append(nil, &decodedEntry))}
-			if earlier := x.byKey[entry.Key]; len(earlier) > 0 {
-				last := earlier[len(earlier)-1]
-				if entry.isRepeat = last.Copy.Version == entry.Copy.Version; entry.isRepeat && last.batch.log != at.log {
-					entry.batch.repeatedLogs = append(entry.batch.repeatedLogs, last.batch.log)
-				}
+			// An expelled owner can log the key between an entry and its repetition.
+			last := x.findLastEntry(entry.Key, func(earlier *sentEntry) bool { return earlier.batch.log.Owner == at.log.Owner })
+			if entry.isRepeat = last != nil && last.Copy.Version == entry.Copy.Version; entry.isRepeat && last.batch.log != at.log {
+				entry.batch.repeatedLogs = append(entry.batch.repeatedLogs, last.batch.log)
 			}
 			x.byKey[entry.Key], p.step.logged = append(x.byKey[entry.Key], entry), append(p.step.logged, entry)
 			p.cluster.invariants.recordEntry(&entry.Entry)
@@ -93,14 +92,19 @@ func (v *invariants) recordEntry(entry *ownerlog.Entry) {
 	}
 }
 
-func (x *appendIndex) hasEntry(key string, matches func(*sentEntry) bool) bool {
+// findLastEntry returns nil if no entry of key matches.
+func (x *appendIndex) findLastEntry(key string, matches func(*sentEntry) bool) *sentEntry {
 	entries := x.byKey[key]
 	for index := len(entries) - 1; index >= 0; index-- {
 		if matches(&entries[index]) {
-			return true
+			return &entries[index]
 		}
 	}
-	return false
+	return nil
+}
+
+func (x *appendIndex) hasEntry(key string, matches func(*sentEntry) bool) bool {
+	return x.findLastEntry(key, matches) != nil
 }
 
 func (x *appendIndex) isLogged(write replication.KeyVersion) bool {
