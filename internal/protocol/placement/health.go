@@ -44,14 +44,21 @@ type Waiting struct {
 
 // Diagnose summarizes m.
 func Diagnose(m *clustermap.Map) Health {
-	if !isPlaced(m) {
-		return Health{
-			UnavailablePartitions: len(m.Partitions),
-			Warnings: []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others",
-				len(m.Members), max(1, m.Settings.InitialNodeCount))},
-		}
+	health := CountPartitions(m)
+	if isPlaced(m) {
+		health.Waiting, health.Warnings = listWaiting(m), listWarnings(m)
+	} else {
+		health.Warnings = []string{fmt.Sprintf("%d of the initial %d nodes have joined; start the others", len(m.Members), max(1, m.Settings.InitialNodeCount))}
 	}
-	health := Health{IsPlaced: true, Waiting: listWaiting(m), Warnings: listWarnings(m)}
+	return health
+}
+
+// CountPartitions is Diagnose without Waiting and Warnings.
+func CountPartitions(m *clustermap.Map) Health {
+	if !isPlaced(m) {
+		return Health{UnavailablePartitions: len(m.Partitions)}
+	}
+	health := Health{IsPlaced: true}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
 	hasDrainingVoter := false
 	for _, partition := range m.Partitions {
@@ -77,19 +84,19 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	for _, member := range m.Members {
 		isPresent[member.Name] = true
 	}
-	byNode := map[string]Waiting{}
+	byNode, hasDecisiveAdvice := map[string]Waiting{}, map[string]bool{}
 	for id, partition := range m.Partitions {
-		addWaiting := func(name, advice string, isDecisive bool) {
+		addWaiting := func(name string, isDecisive bool, formatAdvice func(name string) string) {
 			waiting := byNode[name]
 			waiting.Node, waiting.Partitions = name, append(waiting.Partitions, clustermap.PartitionID(id))
-			if waiting.Advice == "" || isDecisive {
-				waiting.Advice = advice
+			if waiting.Advice == "" || isDecisive && !hasDecisiveAdvice[name] {
+				waiting.Advice, hasDecisiveAdvice[name] = formatAdvice(name), isDecisive
 			}
 			byNode[name] = waiting
 		}
 		for _, replica := range partition.Voters {
 			if !replica.DiskLost && isBlockingSource(m, partition, replica.Name) {
-				addWaiting(replica.Name, DescribeEmptyDisk(replica.Name), true)
+				addWaiting(replica.Name, true, DescribeEmptyDisk)
 			}
 		}
 		if len(partition.Next) > 0 || countLiveReplicas(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
@@ -101,7 +108,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 		hasSource := slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return isPresent[replica.Name] })
 		for _, replica := range partition.Voters {
 			if !isPresent[replica.Name] && (!awaitsDisk || !replica.DiskLost) {
-				addWaiting(replica.Name, chooseAdvice(replica.Name, awaitsDisk, hasSource), awaitsDisk)
+				addWaiting(replica.Name, awaitsDisk, func(name string) string { return chooseAdvice(name, awaitsDisk, hasSource) })
 			}
 		}
 	}

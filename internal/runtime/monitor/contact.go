@@ -100,16 +100,14 @@ func (l *Liveness) checkContactSample() {
 }
 
 // HasContact reports whether the leader, or else most members, confirm the node's membership.
+// The control loop calls it, so it must not build a ClusterView, which visits every partition.
 func (l *Liveness) HasContact() bool {
 	if l.source.Core.HasLease() {
 		return true
 	}
-	if l.lastRound.Load() == nil {
+	round, current := l.lastRound.Load(), l.source.Core.Map()
+	if round == nil || round.leaseLostAt.IsZero() || !current.IsMember(round.self) {
 		return l.sampler.hasContact.Load()
 	}
-	view := l.GetClusterView()
-	if view.LeaseLostAt.IsZero() {
-		return l.sampler.hasContact.Load()
-	}
-	return l.reachesMajority(view) && (!l.needsContactSample() || l.sampler.hasContact.Load())
+	return isMinority(len(round.silentSince), current) && (!l.needsContactSample() || l.sampler.hasContact.Load())
 }

@@ -218,5 +218,7 @@ func (l *Liveness) reachesMajority(view *ClusterView) bool {
 	if view.LeaseLostAt.IsZero() {
 		return l.source.Core.HasLease() || l.isLeaseRecent()
 	}
-	return l.source.Core.HasLease() || 2*len(view.SilentSince) < len(view.Map.Members)
+	return l.source.Core.HasLease() || isMinority(len(view.SilentSince), view.Map)
 }
+
+func isMinority(count int, current *clustermap.Map) bool { return 2*count < len(current.Members) }

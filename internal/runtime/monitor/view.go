@@ -38,7 +38,7 @@ func (v *ClusterView) WithFailures(silentSince map[clustermap.Incarnation]time.T
 			reachable.Members[index].Demotion |= clustermap.FailedDisk
 		}
 	}
-	view.Health, view.reachable = placement.Diagnose(&reachable), &reachable
+	view.Health, view.reachable = placement.CountPartitions(&reachable), &reachable
 	view.Health.Waiting, view.Health.Warnings = v.Health.Waiting, v.Health.Warnings
 	return &view
 }
@@ -114,6 +114,6 @@ func (v *ClusterView) CountFailingPartitions() int {
 	case len(v.Map.Partitions):
 		return silentHomeCount
 	default:
-		return silentHomeCount + placement.Diagnose(&withHome).UnavailablePartitions
+		return silentHomeCount + placement.CountPartitions(&withHome).UnavailablePartitions
 	}
 }
