@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -68,6 +69,10 @@ func TestIsolatedNodeSaysSoAndCatchesUp(t *testing.T) {
 	handle, err := cluster.Node(0).Acquire(ctx, "key", roamkv.WithHolderLossEvent("will"))
 	require.NoError(t, err)
 	require.NoError(t, handle.Abandon(ctx))
+	// In an overload, the expulsion follows the isolation (M16).
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Nil(t, cluster.Internal(0).Map().FindMemberByName(cluster.Config(3).Name))
+	})
 
 	cluster.Heal(3)
 	requireChange(false)
