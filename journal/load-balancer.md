@@ -31,13 +31,21 @@ Each time runs from the signal to the last displaced client's CONNACK, which fol
 | 2 | 0.050 s | 3.00 s | 4.44 s | 1.203 | 51,689 |
 | 3 | 0.071 s | 2.99 s | 4.89 s | 1.203 | 54,179 |
 
-At 042d792, on six reserved cores of an AMD EPYC guest, which are the manual's figures:
+At 042d792, on six reserved cores of an AMD EPYC guest:
 
 | Run | Kill | Freeze | Isolation | Peak share in the roll | Acknowledged messages, all delivered |
 |---|---|---|---|---|---|
 | 1 | 0.27 s | 3.11 s | 5.01 s | 1.203 | 45,798 |
 | 2 | 0.30 s | 2.84 s | 4.60 s | 1.203 | 44,605 |
 | 3 | 0.31 s | 3.04 s | 4.58 s | 1.203 | 45,231 |
+
+At 4298ef4, on such cores while the others were busy. These are the manual's figures:
+
+| Run | Kill | Freeze | Isolation | Peak share in the roll | Acknowledged messages, all delivered |
+|---|---|---|---|---|---|
+| 1 | 0.35 s | 2.91 s | 4.97 s | 1.203 | 34,907 |
+| 2 | 0.23 s | 3.13 s | 4.90 s | 1.203 | 33,541 |
+| 3 | 0.37 s | 2.94 s | 5.01 s | 1.203 | 33,065 |
 
 A freeze costs three checks that each wait 500 ms and time out after 500 ms. An isolation costs the node's own timeout, and then three checks.
 The peak share is that of a missing zone; with three zones it was 1.51. A broker had only 250 to 300 devices, so [25,000 TLS handshakes](probes.md#drain-defaults) were measured separately.
