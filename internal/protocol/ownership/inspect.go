@@ -9,6 +9,7 @@ type (
 	Handover       = handover
 	TransferAnswer = transferAnswer
 	Answer         = answer
+	Report         = report
 	ReportAck      = reportAck
 	TokenReport    = tokenReport
 	Metadata       = recordMetadata

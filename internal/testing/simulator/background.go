@@ -24,6 +24,7 @@ func (w *workload) startScan(p *process) {
 	expected, listed := maps.Clone(w.invariants.commits), map[string]versioned.Version{}
 	maps.DeleteFunc(expected, func(key string, _ versioned.Header) bool { return newest.HashKey(key) != partition })
 	callIndex := w.history.lastIndex + 1
+	startedAt := wallOrigin + w.now
 	var scanPage func(afterKey string)
 	handlePage := func(page replication.ScanPage, err error) {
 		if err != nil || p.isDead {
@@ -32,6 +33,9 @@ func (w *workload) startScan(p *process) {
 		p.step.scanPageCount++
 		for _, entry := range page.Entries {
 			listed[entry.Key] = entry.Copy.Version
+			if header := entry.Copy.Header; !header.Tombstone && header.Deadline != 0 && header.Deadline < (startedAt+w.invariants.time.lowestError).Milliseconds() {
+				p.failRule("R16", "scanned %q, which had expired: %+v", entry.Key, header)
+			}
 		}
 		if page.Done {
 			// The commits of this step are recorded when it ends.

@@ -30,11 +30,21 @@ type experimentPlan struct {
 
 var experimentPlans = slices.Concat(
 	planExperiments(func(*settings, *rand.Rand) {}, silenceExperiments, demotionExperiments, operatorExperiments, overloadExperiments, timeExperiments,
-		eventExperiments, sessionExperiments, linkExperiments),
+		eventExperiments, sessionExperiments, linkExperiments, resignationExperiments, queueExperiments),
+	planExperiments(narrowWindows, windowExperiments),
+	planExperiments(lowerMemoryLimit, []experimentKind{{"acquires at the memory limit", 3, 3, (*experiment).fillMemory}}),
+	planExperiments(makeDrainsAbrupt, drainExperiments),
+	planExperiments(separateVotersFromCoordinators, graceExperiments, slowVoterExperiments, recoveryExperiments),
+	planExperiments(useTwoZones, []experimentKind{{"slow voter that is alone in its zone", 3, 3, (*experiment).slowDownSmallerZone}}),
+	planExperiments(detectLoneWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(disableLogs, withdrawalExperiments),
-	planExperiments(separateVotersFromCoordinators, graceExperiments),
-	planExperiments(prolongDemotions, []experimentKind{{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink}}),
+	planExperiments(prolongResumeWaits, restoredTokenExperiments),
+	planExperiments(shortenIdleTimeout, []experimentKind{{"load before the limit of an absence", 7, 8, (*experiment).awaitPreload}}),
+	planExperiments(prolongDemotions, []experimentKind{
+		{"narrow link of an idle node", 4, 5, (*experiment).narrowOneLink},
+		{"long pause of a flapping coordinator", 3, 3, (*experiment).pauseFlappingCoordinator},
+	}),
 	planExperiments(addWatchers, watcherExperiments),
 	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
 	planExperiments(prolongReplacement, replacementExperiments),
@@ -101,7 +111,6 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 			e.fail("M3: %s was expelled without a cause", member.Name)
 		}
 	}
-	slowCount, slowDiskCount := 0, 0
 	for _, member := range next.Members {
 		// Until its expulsion, a dead member cannot be told from a slow one.
 		p := e.invariants.incarnations[member.Incarnation]
@@ -109,16 +118,17 @@ func (e *experiment) checkMapChange(previous, next *clustermap.Map) {
 		if member.Demotion != 0 && !isDeadAndSlow && !hasNode(e.demotable, member.Name) {
 			e.fail("D2: %s was demoted as %v without a cause", member.Name, member.Demotion)
 		}
-		if member.Demotion.Has(clustermap.Slow) {
-			slowCount++
-		}
-		if member.Demotion.Has(clustermap.SlowDisk) {
-			slowDiskCount++
-		}
 	}
-	if 3*slowCount > len(e.nodes) || slowDiskCount > 1 {
+	if slowCount, slowDiskCount := countDemoted(next, clustermap.Slow), countDemoted(next, clustermap.SlowDisk); 3*slowCount > len(e.nodes) || slowDiskCount > 1 {
 		e.fail("D4: of %d members, %d are demoted as slow and %d for slow disks", len(next.Members), slowCount, slowDiskCount)
 	}
+	if saturatedCount := countDemoted(next, clustermap.Saturated); 4*saturatedCount > len(e.nodes) {
+		e.fail("B10: of %d members, %d shed work", len(next.Members), saturatedCount)
+	}
+}
+
+func countDemoted(m *clustermap.Map, reason clustermap.Demotion) int {
+	return len(slices.DeleteFunc(slices.Clone(m.Members), func(member clustermap.Member) bool { return !member.Demotion.Has(reason) }))
 }
 
 // expectWithin runs until holds returns true, which must take no longer than timeout.

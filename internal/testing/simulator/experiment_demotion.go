@@ -8,7 +8,6 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/health"
-	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // This file has the experiments in which nodes, disks or links are slow or partly broken.
@@ -19,6 +18,8 @@ var demotionExperiments = []experimentKind{
 	{"node that is slow twice", 4, 5, (*experiment).slowDownNodeTwice},
 	{"two slow nodes", 8, 8, (*experiment).slowDownTwoNodes},
 	{"slowness of all nodes", 4, 6, (*experiment).slowDownAllNodes},
+	{"two saturated nodes", 6, 7, (*experiment).saturateTwoNodes},
+	{"extremely slow node in an overload", 4, 5, (*experiment).slowDownNodeInOverload},
 	{"hung disk of the leader", 3, 4, (*experiment).hangLeaderDisk},
 	{"election over slow links", 3, 3, (*experiment).electOverSlowLinks},
 	{"failed disk", 3, 5, (*experiment).failDisk},
@@ -45,6 +46,7 @@ func (e *experiment) slowDownNode() {
 		defer n.process.beginSlowSyncs(e.drawDuration(e.lease/3, e.lease/2))()
 		e.expectDemotion(clustermap.SlowDisk, n)
 	}
+	e.checkStopBeside(n)
 	e.expectThroughout(e.lease, "D1: three coordinators", func() bool { return len(e.listCoordinators(e.findLeader().process)) >= fullCopyCount })
 }
 
@@ -74,9 +76,7 @@ func (e *experiment) crashBesideSlowVoter() {
 	e.startTraffic()
 	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
 	e.expectDemotion(clustermap.Slow, slow)
-	if clustermap.HasReplica(e.invariants.newest.Partitions[0].Voters, slow.process.core.Self()) && placement.CheckSafeToStop(e.invariants.newest, []string{crashed.name}) == nil {
-		e.fail("R17: %s is safe to stop beside the slow voter %s", crashed.name, slow.name)
-	}
+	e.checkStopBeside(slow)
 	if e.settings.zoneCount <= fullCopyCount && !slices.ContainsFunc(e.nodes, func(n *node) bool { return n != slow && n.zone == slow.zone }) {
 		return
 	}
@@ -99,7 +99,7 @@ func (e *experiment) slowDownTwoNodes() {
 	e.demotable = e.nodes
 	e.startTraffic()
 	e.invariants.checkExperiment = func(previous, next *clustermap.Map) {
-		if e.checkMapChange(previous, next); countPersistent(next) > countPersistent(previous)+1 {
+		if e.checkMapChange(previous, next); countDemoted(next, clustermap.Persistent) > countDemoted(previous, clustermap.Persistent)+1 {
 			e.fail("D1: two slow members lose their replicas at once")
 		}
 	}
@@ -109,10 +109,6 @@ func (e *experiment) slowDownTwoNodes() {
 		endFirst()
 		endSecond()
 	}
-}
-
-func countPersistent(m *clustermap.Map) int {
-	return len(slices.DeleteFunc(slices.Clone(m.Members), func(member clustermap.Member) bool { return !member.Demotion.Has(clustermap.Persistent) }))
 }
 
 // beginCongestion slows all links so much that the cluster counts as overloaded (D4).
@@ -144,6 +140,27 @@ func (e *experiment) slowDownAllNodes() {
 		defer n.process.beginSlowSyncs(2 * e.lease)()
 		e.expectThroughout(13*config.DemotionBackoff, "D4: no replica moves in an overload", func() bool { return !e.getDemotion(n).Has(clustermap.Persistent) })
 	}
+}
+
+// saturateTwoNodes expects one of them to shed work in an overload, since two would exceed a quarter (B10).
+func (e *experiment) saturateTwoNodes() {
+	config := &e.settings.config.Membership.Health
+	e.beginCongestion(config.SlowRoundTrip / 6)
+	e.demotable = e.shuffleFollowers()[:2]
+	for _, n := range e.demotable {
+		e.schedule(4*e.lease, n.process.beginSlowLink(7*config.SlowRoundTrip))
+	}
+	e.expectWithin(4*e.lease, "B10: a demotion as saturated", func() bool { return countDemoted(e.invariants.newest, clustermap.Saturated) > 0 })
+	e.runFor(4 * e.lease)
+}
+
+// slowDownNodeInOverload expects extreme slowness to demote even then (D4).
+func (e *experiment) slowDownNodeInOverload() {
+	n := e.shuffleFollowers()[0]
+	e.beginCongestion(e.settings.config.Membership.Health.SlowRoundTrip / 6)
+	// An outstanding ping counts only with its age, so the round trip is twice the threshold.
+	defer n.process.beginSlowLink(e.drawDuration(e.lease*9/4, e.lease*5/2))()
+	e.expectDemotion(clustermap.Slow, n)
 }
 
 // hangLeaderDisk expects another leader before the disk counts as hung (M6).

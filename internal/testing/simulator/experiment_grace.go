@@ -17,7 +17,7 @@ var graceExperiments = []experimentKind{
 	{"loss of the Raft quorum within a grace period", 7, 8, (*experiment).interruptGrants},
 	{"restart of one node within a grace period", 7, 8, (*experiment).restartNextOwner},
 	{"absence without clients", 7, 8, (*experiment).awaitHint},
-	{"load before the limit of an absence", 7, 8, (*experiment).awaitPreload},
+	{"expiry without clients", 7, 7, (*experiment).awaitExpiryHint},
 	{"join during an absence", 7, 7, (*experiment).joinDuringAbsence},
 	{"idle timeout that is set during an absence", 7, 8, (*experiment).setIdleTimeoutInAbsence},
 }
@@ -32,6 +32,11 @@ const (
 func separateVotersFromCoordinators(s *settings, _ *rand.Rand) {
 	s.zoneCount, s.nodesPerVoter, s.partitionCount = maxSmallNodeCount, 4, 2
 	s.config.Membership.Placement.MinVoterNodeCount = fullCopyCount
+}
+
+func shortenIdleTimeout(s *settings, random *rand.Rand) {
+	separateVotersFromCoordinators(s, random)
+	s.config.Ownership.IdleTimeout = s.leaseDuration / 4
 }
 
 // startSession acquires graceKey on a node without roles, and leaves nothing in a log.
@@ -132,6 +137,17 @@ func (e *experiment) awaitHint() {
 	holder, _ := e.startSession()
 	e.crashUntilExpelled(holder)
 	stored := e.getSession()
+	e.dropHintsOfFirstVoter()
+	preloadTime := 3 * e.settings.config.Replication.ExpiryInterval // N5
+	e.expectThroughout((graceLeases-1)*e.lease-preloadTime, "H16: no write before the preload", func() bool { return e.getSession() == stored })
+	e.expectThroughout(preloadTime, "H16: no detach before the limit", func() bool { return e.getSession().getHolder() == stored.getHolder() })
+	e.expectWithin(e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
+	e.network.intercept = nil
+	e.startNode(holder)
+}
+
+// dropHintsOfFirstVoter drops the lookups of graceKey from the node that sends the first.
+func (e *experiment) dropHintsOfFirstVoter() {
 	var muted *node
 	e.network.intercept = func(sent *packet) bool {
 		lookup, isLookup := sent.message.(*ownership.Lookup)
@@ -141,12 +157,15 @@ func (e *experiment) awaitHint() {
 		muted = cmp.Or(muted, sent.source)
 		return sent.source == muted
 	}
-	preloadTime := 3 * e.settings.config.Replication.ExpiryInterval // N5
-	e.expectThroughout((graceLeases-1)*e.lease-preloadTime, "H16: no write before the preload", func() bool { return e.getSession() == stored })
-	e.expectThroughout(preloadTime, "H16: no detach before the limit", func() bool { return e.getSession().getHolder() == stored.getHolder() })
-	e.expectWithin(e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: the hint of another voter", func() bool { return e.getSession().getLiveToken() == 0 })
+}
+
+// awaitExpiryHint expects an unused record to expire, although the hints of the first voter are lost (H12).
+func (e *experiment) awaitExpiryHint() {
+	holder, _ := e.startSession()
+	e.execute(holder.process, &operation{key: graceKey, action: actionSetExpiring, timeToLive: 3 * e.lease})
+	e.dropHintsOfFirstVoter()
+	e.expectWithin(3*e.lease+e.settings.config.Ownership.MaxHintDelay, "H12: an expiry after the hint of another voter", func() bool { return e.getSession().Tombstone })
 	e.network.intercept = nil
-	e.startNode(holder)
 }
 
 // awaitPreload expects one hint to give the record an owner before its event is due (N5).
@@ -163,6 +182,9 @@ func (e *experiment) awaitPreload() {
 	// The voters see a logged write only after its flush.
 	if !e.invariants.newest.MayHaveLogs() {
 		e.expectThroughout(e.settings.config.Replication.ExpiryInterval*3/2, "N5: no hint at a loaded record", func() bool { return !isHinted })
+	}
+	if !e.invariants.isOwner(e.invariants.owners[graceKey], graceKey) && e.getSession().getLiveToken() != 0 {
+		e.fail("N5: the owner has released %q before its timer", graceKey)
 	}
 	e.network.intercept = nil
 	e.startNode(holder)

@@ -17,7 +17,16 @@ import (
 var logExperiments = []experimentKind{
 	{"power loss of all nodes, of which one stays down", 6, 9, (*experiment).restartAllButOne},
 	{"logged writes without a Raft quorum", 5, 7, (*experiment).writeWithoutRaftQuorum},
+}
+
+var loneWriteExperiments = []experimentKind{
 	{"requests without a lease and without voters", 4, 5, (*experiment).serveFromLogAlone},
+	{"lone and overlapping writes", 3, 5, (*experiment).overlapWrites},
+}
+
+func detectLoneWrites(s *settings, random *rand.Rand) {
+	enableLogs(s, random)
+	s.config.OwnerLog.OverlapTimeout = s.leaseDuration / 4
 }
 
 func enableLogs(s *settings, _ *rand.Rand) {
@@ -112,4 +121,24 @@ func (e *experiment) writeWithoutRaftQuorum() {
 		}
 	}
 	e.startNodes()
+}
+
+// overlapWrites expects a write to be logged only if another is in flight (L2).
+func (e *experiment) overlapWrites() {
+	p := e.drawIdleProcess()
+	e.takeOver(p, "lone")
+	e.takeOver(p, "overlapping")
+	e.awaitExpiries() // Each would be a write.
+	e.awaitTruncation()
+	e.awaitLogging()
+	e.runFor(e.lease)
+	before := p.core.Stats().OwnerLog.Entries
+	for expectedCount, key := range []string{"lone", "overlapping"} {
+		write := &operation{key: key, action: actionIncrement}
+		e.history.recordCall(write)
+		e.history.submit(p, write, verificationTimeout, func() {})
+		if entryCount := int(p.core.Stats().OwnerLog.Entries - before); entryCount != expectedCount {
+			e.fail("L2: the log has %d new entries after the %s write, expected %d", entryCount, key, expectedCount)
+		}
+	}
 }

@@ -203,27 +203,3 @@ func (e *experiment) checkPlacement() error {
 	}
 	return nil
 }
-
-// unmountTwoDisks restarts the cluster while two voters of a partition have empty disks. It
-// must recover nothing until the disks are back or declared lost (R8, M6).
-func (e *experiment) unmountTwoDisks() {
-	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
-	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
-	blocksElection := e.isCoordinator(emptied[0]) && e.isCoordinator(emptied[1])
-	e.expellable, e.demotable = e.nodes, e.nodes
-	for _, n := range e.nodes {
-		e.stopNode(n, false)
-	}
-	for _, n := range emptied {
-		n.backup, n.disk = n.disk, newEmptyDisk()
-	}
-	e.startNodes()
-	e.expectThroughout(6*e.lease, "R8: the wait for two empty disks", func() bool {
-		return !emptied[0].process.core.IsReady() && (!blocksElection || hasSameLeader())
-	})
-	for _, n := range emptied {
-		e.stopNode(n, false)
-		n.disk = n.backup
-		e.startNode(n)
-	}
-}

@@ -30,7 +30,9 @@ type completion struct {
 	isDone  bool
 }
 
-func getBurstKey(index int) string { return fmt.Sprint("burst-", index) }
+const burstKeyPrefix = "burst-"
+
+func getBurstKey(index int) string { return fmt.Sprint(burstKeyPrefix, index) }
 
 // submitBurst submits requestCount requests at once. The function that it returns waits for them.
 func (e *experiment) submitBurst(p *process, requestCount int, buildRequest func(index int) ownership.Request) (await func() []completion) {
@@ -104,17 +106,24 @@ func (e *experiment) overloadWithWrites() {
 	if lone.err != nil {
 		e.fail("B3: a write that began at once returned %v", lone.err)
 	}
-	for range uncheckedBurstCount {
-		submitWrites(shortTimeout)()
-	}
 	fullWindow := e.settings.config.Ownership.MaxLocalWrites
 	if len(e.invariants.newest.ListLogs(p.core.Self())) > 0 {
 		fullWindow *= admission.LoggedWindowFactor
 	}
-	for range checkedBurstCount {
+	countAdmitted := func() (commitCount int, await func() []completion) {
 		before := p.core.Stats().Ownership.Commits
-		await := submitWrites(shortTimeout)
-		if commitCount := int(p.core.Stats().Ownership.Commits - before); commitCount >= fullWindow {
+		await = submitWrites(shortTimeout)
+		return int(p.core.Stats().Ownership.Commits - before), await
+	}
+	commitCount, await := countAdmitted()
+	if await(); commitCount <= fullWindow/4 {
+		e.fail("B2: a window of %d writes admitted %d at once", fullWindow, commitCount)
+	}
+	for range uncheckedBurstCount {
+		submitWrites(shortTimeout)()
+	}
+	for range checkedBurstCount {
+		if commitCount, await = countAdmitted(); commitCount >= fullWindow {
 			e.fail("B2: a window of slow writes admitted %d at once", commitCount)
 		}
 		for _, write := range await() {
@@ -135,9 +144,7 @@ func (e *experiment) overtakeBacklogs() {
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.prepareOverload()
 	submitBacklog := func(action clientapi.Action, firstIndex int) func() []completion {
-		return e.submitBurst(n.process, backlogLength, func(index int) ownership.Request {
-			return ownership.Request{Action: action, Key: getBurstKey(firstIndex + index), Operations: []record.Operation{record.Increment(1)}, Timeout: verificationTimeout}
-		})
+		return e.submitBacklog(n.process, action, firstIndex, backlogLength)
 	}
 	expectToOvertake := func(description string, await func() []completion, o *operation) {
 		startedAt := e.now
@@ -161,6 +168,12 @@ func (e *experiment) overtakeBacklogs() {
 	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
 	e.execute(n.process, &operation{key: key, token: token, confirmRead: true})
 	expectToOvertake("a first write", submitBacklog(clientapi.Execute, 0), &operation{key: key, action: actionIncrement, token: token})
+	// The window of logged writes clears this backlog in the time of one takeover.
+	if !e.invariants.newest.MayHaveLogs() {
+		awaitBacklog := submitBacklog(clientapi.Execute, 0)
+		n.process.submitUnchecked(ownership.Request{Key: key, Operations: []record.Operation{record.Read()}, ConfirmRead: true, Timeout: verificationTimeout}, func(error) {})
+		expectToOvertake("an acquire behind a read of its key", awaitBacklog, &operation{key: key, action: actionAcquire})
+	}
 
 	e.awaitTruncation()
 	e.expelByPause(n, 5*e.lease)

@@ -17,6 +17,7 @@ import (
 var sessionExperiments = []experimentKind{
 	{"rejoin with many handles", 4, 5, (*experiment).rejoinWithHandles},
 	{"rejoin after the limit of many handles", 4, 5, (*experiment).rejoinAfterLimit},
+	{"slow resume", 4, 5, (*experiment).delayResume},
 	{"idle timeout of a session", 3, 4, (*experiment).varyIdleTimeout},
 }
 
@@ -87,6 +88,23 @@ func (e *experiment) rejoinAfterLimit() {
 	e.expectWithin(e.lease, "H17: the verification of detached tokens", func() bool {
 		return holder.core.Stats().Ownership.UnverifiedHandles <= sweptHandleCount/4
 	})
+}
+
+// delayResume expects a resume to keep its work for longer than the timeout of a request (H17).
+func (e *experiment) delayResume() {
+	const key = "session"
+	n, timeout := e.shuffleNodes(e.isCoordinator)[0], e.settings.config.Ownership.RequestTimeout
+	e.stop()
+	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
+	e.awaitTruncation()
+	deliverReplies := e.delayKindTo(n, replication.KindLoadReply)
+	resumeReads := n.process.beginStall(&n.process.readers.stall)
+	e.expelByPause(n, 5*e.lease)
+	e.awaitRejoin(n)
+	e.runFor(e.drawDuration(timeout, 2*timeout))
+	deliverReplies()
+	resumeReads()
+	e.expectWithin(e.lease, "H17: the end of a slow resume", func() bool { return n.process.findToken(key) == token })
 }
 
 // session is the specification of one record's idle timeout (Q1).

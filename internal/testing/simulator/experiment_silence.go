@@ -84,9 +84,9 @@ func (e *experiment) crashBeforeOutage() {
 
 // pauseTwoNodes expects another lease of waiting, also for the last node to return (M3).
 func (e *experiment) pauseTwoNodes() {
-	for _, n := range e.shuffleNodes(e.isCoordinator)[:2] {
-		e.pauseFor(n, e.drawDuration(e.lease*3/4, e.lease*8/5))
-	}
+	nodes, shorter := e.shuffleNodes(e.isCoordinator), e.lease*8/5-e.drawSkewedDuration(e.lease*17/20)
+	e.pauseFor(nodes[0], shorter)
+	e.pauseFor(nodes[1], e.drawDuration(shorter, max(e.lease*8/5, shorter+e.lease*3/4)))
 	e.runFor(3 * e.lease)
 }
 
@@ -184,6 +184,20 @@ func (e *experiment) crashBesideFlappingNode() {
 	e.stopNode(crashed, true)
 	e.expectServiceWithout(crashed, "D1: two of three nodes serve although one is flapping")
 	e.startNode(crashed)
+}
+
+// pauseFlappingCoordinator expects it to regain that role while it is still demoted, since no other node can have it (D1).
+func (e *experiment) pauseFlappingCoordinator() {
+	n := e.shuffleFollowers()[0]
+	isRaftVoter := func() bool { return slices.Contains(e.listCoordinators(e.findLeader().process), n) }
+	e.stop()
+	e.expelByPause(n, 5*e.lease)
+	e.awaitHealth()
+	resume := e.pauseUntilAbsent(n, 5*e.lease)
+	e.expectWithin(15*e.lease, "M6: the removal of a paused coordinator", func() bool { return !isRaftVoter() })
+	resume()
+	e.expectDemotion(clustermap.Flapping, n)
+	e.expectWithin(2*e.lease, "D1: a flapping node as the third coordinator", isRaftVoter)
 }
 
 // crashAndPauseVoters expects a recovery from the two processes that kept running (R8).

@@ -15,6 +15,7 @@ import (
 var timeExperiments = []experimentKind{
 	{"common error of the wall clocks", 2, 5, (*experiment).shiftAllClocks},
 	{"operator's step", 2, 5, (*experiment).stepToClocks},
+	{"power loss after a step back", 3, 3, (*experiment).restartAfterStepBack},
 	{"disagreement of the wall clocks", 2, 5, (*experiment).scatterClocks},
 	{"suspend of all nodes", 2, 4, (*experiment).suspendAllNodes},
 	{"full restart with wrong clocks", 3, 3, (*experiment).restartWithWrongClocks},
@@ -77,6 +78,26 @@ func (e *experiment) stepToClocks() {
 	}
 	e.runFor(e.lease / 2)
 	e.expectTimeError(2*e.lease, "T8: cluster time at the wall clocks", skew, skew)
+}
+
+// restartAfterStepBack expects that a full restart does not undo a step that a member has seen (T6, T8).
+func (e *experiment) restartAfterStepBack() {
+	skew, leader := -e.drawDuration(5*time.Second, 10*time.Second), e.findLeader().process
+	e.stop()
+	e.setSkews(skew, e.nodes...)
+	e.invariants.time.allowedLag = -skew
+	e.runFor(e.drawDuration(2*e.lease, 3*e.lease))
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, p := range e.listProcesses() {
+		p.beginSlowSyncs(e.lease / 8)
+	}
+	leader.runStep(func() { leader.core.RequestTimeStep(leader.core.GetTimeStatus().MedianOffset) })
+	e.expectWithin(3*e.lease, "T8: a step back", func() bool { return e.invariants.time.lowestError < skew/2 })
+	for _, n := range e.nodes {
+		e.stopNode(n, true)
+	}
+	e.startNodes()
+	e.expectTimeError(6*e.lease, "T6: the time of the step after a restart", skew, skew+e.lease)
 }
 
 // scatterClocks expects no slew while no majority agrees (T1).

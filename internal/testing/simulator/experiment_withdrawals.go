@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
@@ -16,6 +17,17 @@ var withdrawalExperiments = []experimentKind{
 	{"failed acquires", 4, 5, (*experiment).failAcquires},
 	{"failed acquire of a node that pauses", 5, 6, (*experiment).refuseDuringPause},
 	{"release after a failed acquire", 5, 6, (*experiment).releaseDuringPause},
+}
+
+var restoredTokenExperiments = []experimentKind{
+	{"idle handle after failed acquires", 4, 5, (*experiment).failAcquiresOfIdleHandle},
+	{"resume after a failed acquire", 5, 6, (*experiment).resumeDuringPause},
+}
+
+// prolongResumeWaits makes a resume await a report, or an absent process, for many leases, as in production.
+func prolongResumeWaits(s *settings, random *rand.Rand) {
+	disableLogs(s, random)
+	s.config.Ownership.DeferredTransferTimeout = 12 * s.leaseDuration
 }
 
 const (
@@ -85,6 +97,19 @@ func (e *experiment) failAcquires() {
 	e.execute(holder.process, &operation{key: contestedKey, action: actionIncrement, token: token})
 }
 
+// failAcquiresOfIdleHandle expects the report of the restored token to start a resume (H19).
+func (e *experiment) failAcquiresOfIdleHandle() {
+	nodes := e.shuffleNodes(func(*node) bool { return false })
+	holder, acquirers := nodes[0], nodes[1:2+e.random.IntN(2)]
+	token := e.startContestedSession(holder)
+	endFailures := e.beginFailures(acquirers)
+	for _, n := range acquirers {
+		e.failAcquire(n)
+	}
+	endFailures()
+	e.expectWithin(3*e.lease, "H19: the resume after a withdrawal", func() bool { return holder.process.findToken(contestedKey) == token })
+}
+
 // failAcquireAndPause leaves a provisional token whose process is absent. resume returns after its withdrawal.
 func (e *experiment) failAcquireAndPause() (holder, observer *node, token uint64, resume func()) {
 	acquirer := e.shuffleNodes(e.isCoordinator)[0]
@@ -123,4 +148,12 @@ func (e *experiment) releaseDuringPause() {
 		_, isReported := e.history.reportedAt[keyToken{contestedKey, token}]
 		return !isReported
 	})
+}
+
+// resumeDuringPause expects a handle that is in use to outlast a short absence of the acquirer.
+func (e *experiment) resumeDuringPause() {
+	holder, _, token, resume := e.failAcquireAndPause()
+	_ = e.tryOperation(holder, &operation{key: contestedKey, token: token})
+	resume()
+	e.execute(holder.process, &operation{key: contestedKey, action: actionIncrement, token: token})
 }

@@ -54,7 +54,7 @@ func (r *copyRules) checkStep(s *step) {
 }
 
 func (r *copyRules) recordFrame(received *packet) {
-	if write, isWrite := received.message.(*replication.WriteRequest); isWrite {
+	if write := findWrite(received.message); write != nil {
 		r.wasOffered[getNumberedVersion(write.ConfigNumber, &write.Entry)] = true
 	}
 	switch message := received.message.(type) {

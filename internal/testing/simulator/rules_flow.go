@@ -51,6 +51,8 @@ func (r *flowRules) checkStep(s *step) {
 	}
 	if refusal, isRefusal := s.getHandled().(*replication.BaseMissing); isRefusal {
 		r.checkRefusedPatch(s, refusal)
+	} else if !s.installsMap() {
+		r.checkDemotedVoters(s)
 	}
 	for _, sent := range s.sent {
 		r.checkFrame(s, sent)
@@ -73,6 +75,8 @@ func (r *flowRules) checkFrame(s *step, sent *packet) {
 		} else {
 			r.checkRetransmission(s, sent)
 		}
+	case *replication.ProxiedWrite:
+		r.checkCongestion(s, sent)
 	case *replication.ConfirmRequest, *ownership.Transfer:
 		r.checkRetransmission(s, sent)
 	}

@@ -81,3 +81,27 @@ func (v *invariants) checkExpulsionTimes(p *process, epoch uint64) {
 		}
 	}
 }
+
+// renewalRules asserts that a member without a lease repeats its sync reports only after a reply (R5).
+type renewalRules struct {
+	*process
+	// unanswered is the last renewal with reports, or nil if a reply has followed it.
+	unanswered *membership.LeaseRequest
+	// leaseEndsAt is monotonic.
+	leaseEndsAt time.Duration
+}
+
+func (r *renewalRules) checkStep(s *step) {
+	if reply, isReply := s.getReceived().(*membership.LeaseReply); isReply && reply.Origin == "" {
+		r.unanswered, r.leaseEndsAt = nil, max(r.leaseEndsAt, reply.SentAt.Monotonic+reply.Duration)
+	}
+	for _, renewal := range listSent[*membership.LeaseRequest](s) {
+		if renewal.Origin != "" || len(renewal.Reports) == 0 {
+			continue
+		}
+		if last := r.unanswered; last != nil && last.Incarnation == renewal.Incarnation && renewal.SentAt.Monotonic > max(last.SentAt.Monotonic, r.leaseEndsAt) {
+			r.failRule("R5", "repeated %d sync reports without a lease or a reply", len(renewal.Reports))
+		}
+		r.unanswered = renewal
+	}
+}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -51,7 +52,7 @@ func (v *invariants) checkMapRules(p *process, current *clustermap.Map) {
 }
 
 func isPreferredHome(member *clustermap.Member) bool {
-	return !member.Draining && !member.Demotion.ExcludesHomes()
+	return !member.Draining && !member.Demotion.Has(clustermap.Slow|clustermap.BrokenLink|clustermap.Flapping|clustermap.Saturated)
 }
 
 func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) {
@@ -84,5 +85,19 @@ func (p *process) checkReadiness() {
 		!slices.ContainsFunc(state.installed.Partitions, func(partition *clustermap.Partition) bool { return slices.ContainsFunc(partition.Voters, isFormer) })
 	if !p.hasReplacedReplicas && p.core.IsReady() {
 		p.failRule("R8", "is ready, although its earlier process is a voter in epoch %d", state.installed.Epoch)
+	}
+}
+
+// checkDepartures asserts that each process lists every departure since a random epoch, or else a gap (N10).
+func (c *cluster) checkDepartures() {
+	earlier := c.invariants.maps[drawOne(c.random, slices.Sorted(maps.Keys(c.invariants.maps))...)]
+	for _, p := range c.listProcesses() {
+		page := p.core.GetExpulsionPage(earlier.Epoch)
+		for _, member := range earlier.Members {
+			isListed := slices.ContainsFunc(page.Expulsions, func(listed clustermap.Expulsion) bool { return listed.Incarnation == member.Incarnation })
+			if !isListed && !page.HasGap && !p.core.Map().IsMember(member.Incarnation) {
+				p.failRule("N10", "lists neither a gap after epoch %d nor the departure of %+v", earlier.Epoch, member)
+			}
+		}
 	}
 }

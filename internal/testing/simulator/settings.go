@@ -10,8 +10,8 @@ import (
 // maxSmallNodeCount is the largest cluster under overlapping faults.
 const maxSmallNodeCount = 8
 
-// lowMemoryBytes lets a node own about five records.
-const lowMemoryBytes = 3000
+// lowMemoryBytes lets a node own about five records, each with a log of lowRequestLogBytes.
+const lowMemoryBytes, lowRequestLogBytes = 3000, 400
 
 // settings is the shape of one run.
 type settings struct {
@@ -197,7 +197,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	ownership.MaxQueuedBytes = drawOne(random, ownership.MaxQueuedBytes, ownership.MaxQueuedBytes, 1024)
 	ownership.MaxRetriesPerTick = drawOne(random, ownership.MaxRetriesPerTick, ownership.MaxRetriesPerTick, 1)
 	if random.IntN(5) == 0 {
-		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, 400
+		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, lowRequestLogBytes
 	}
 	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
 	ownership.ConfirmReads = random.IntN(10) == 0

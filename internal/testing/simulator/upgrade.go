@@ -3,8 +3,11 @@ package simulator
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
 // upgradeRate is the share of the schedules with overlapping faults whose cluster
@@ -50,4 +53,31 @@ func (j *injector) scheduleUpgrades(outdated []*process) {
 			}
 		})
 	}
+}
+
+// convertToProxyRequest returns the write of sent as the former release would send it, or
+// else sent itself (R13).
+func (c *cluster) convertToProxyRequest(sent *packet) *packet {
+	write := sent.message.(*replication.WriteRequest)
+	configuration := c.invariants.configurations[configurationID{c.invariants.newest.HashKey(write.Key), write.ConfigNumber}]
+	if write.IsSpare || sent.envelope != nil || configuration == nil || len(configuration.Voters) < fullCopyCount || len(configuration.Next) > 0 {
+		return sent
+	}
+	partners := slices.DeleteFunc(slices.Clone(configuration.Voters), func(voter clustermap.Replica) bool { return voter.Incarnation == sent.getRecipient() })
+	request := &replication.ProxyRequest{Partner: drawOne(c.random, partners...).Incarnation, WriteRequest: *write}
+	c.counters["proxied writes"]++
+	return c.newPacket(sent.source, sent.fromAddress, sent.toAddress, wire.AppendFrame(nil, sent.header, request))
+}
+
+// findWrite returns the write that message asks a voter to store, or nil.
+func findWrite(message wire.Message) *replication.WriteRequest {
+	switch message := message.(type) {
+	case *replication.WriteRequest:
+		return message
+	case *replication.ProxyRequest:
+		return &message.WriteRequest
+	case *replication.ProxiedWrite:
+		return &message.WriteRequest
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ func (w *workload) verify() {
 	w.invariants.checkAllReplicas()
 	w.awaitResumes()
 	w.checkMissedNotices()
+	w.checkDepartures()
 	w.awaitDetaches()
 	w.awaitAudits()
 	w.awaitTruncation()

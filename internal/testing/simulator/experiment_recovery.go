@@ -1,0 +1,45 @@
+package simulator
+
+// This file has the experiments in which a partition recovers from disks that are not all current (R8).
+
+var recoveryExperiments = []experimentKind{
+	{"two unmounted disks of nodes that are no coordinators", 6, 7, (*experiment).unmountTwoDisks},
+	{"return of a replaced voter", 7, 8, (*experiment).resumeReplacedVoter},
+}
+
+// unmountTwoDisks restarts the cluster while two voters of a partition have empty disks. It
+// must recover nothing until the disks are back or declared lost (R8, M6).
+func (e *experiment) unmountTwoDisks() {
+	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
+	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
+	blocksElection := e.isCoordinator(emptied[0]) && e.isCoordinator(emptied[1])
+	e.expellable, e.demotable = e.nodes, e.nodes
+	for _, n := range e.nodes {
+		e.stopNode(n, false)
+	}
+	for _, n := range emptied {
+		n.backup, n.disk = n.disk, newEmptyDisk()
+	}
+	e.startNodes()
+	e.expectThroughout(6*e.lease, "R8: the wait for two empty disks", func() bool {
+		return !emptied[0].process.core.IsReady() && (!blocksElection || hasSameLeader())
+	})
+	for _, n := range emptied {
+		e.stopNode(n, false)
+		n.disk = n.backup
+		e.startNode(n)
+	}
+}
+
+// resumeReplacedVoter expects a recovery to wait for a crashed voter if a process that seems
+// continuous has an outdated disk, and to finish once that voter is back.
+func (e *experiment) resumeReplacedVoter() {
+	voters := e.shuffleVoters()
+	e.expellable, e.demotable = voters, voters
+	endReplacement := e.beginReplacement(voters[0])
+	e.awaitHealth()
+	e.stopNode(voters[1], true)
+	endReplacement()
+	e.runFor(e.drawDuration(4*e.lease, 8*e.lease))
+	e.startNode(voters[1])
+}

@@ -1,0 +1,56 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
+	"github.com/roamkv/roamkv/internal/protocol/replication"
+)
+
+// This file checks that requests avoid demoted members (D1, B10, R17).
+
+// checkDemotedVoters asserts that a demoted voter is the spare of a write, and sends no value in a load.
+func (r *flowRules) checkDemotedVoters(s *step) {
+	isDemoted := func(voter clustermap.Replica) bool {
+		member := s.after.installed.FindMember(voter.Incarnation)
+		return member == nil || member.Demotion.Has(logExclusionReasons|clustermap.Flapping)
+	}
+	isPrompt := func(voter clustermap.Replica) bool {
+		state := r.getLink(voter.Incarnation)
+		return !isDemoted(voter) && state.lastAnsweredPingAt == state.lastPingAt
+	}
+	getVoter := func(sent *packet) clustermap.Replica { return clustermap.Replica{Incarnation: sent.getRecipient()} }
+	for sent, write := range listSent[*replication.WriteRequest](s) {
+		if write.IsSpare && isPrompt(getVoter(sent)) && slices.ContainsFunc(s.after.getPartition(write.Key).Voters, isDemoted) {
+			r.failRule("D1", "made the prompt %s the spare of %q, instead of a demoted voter", sent.toAddress, write.Key)
+		}
+	}
+	// In any other step, a load may be a retransmission to one voter.
+	grant, isAnswer := s.getHandled().(*ownership.Answer)
+	if !isAnswer {
+		return
+	}
+	var sources []clustermap.Replica
+	for sent, load := range listSent[*replication.LoadRequest](s) {
+		if load.Key == grant.Key && !load.OmitsValue {
+			sources = append(sources, getVoter(sent))
+		}
+	}
+	if len(sources) == 1 && isDemoted(sources[0]) && slices.ContainsFunc(s.after.getPartition(grant.Key).Voters, isPrompt) {
+		r.failRule("B10", "loads the value of %q from the demoted incarnation %d", grant.Key, sources[0].Incarnation)
+	}
+}
+
+// slowMemberRules asserts that a slow member keeps its reports to new homes small (R17).
+type slowMemberRules struct{ *process }
+
+func (r slowMemberRules) checkStep(s *step) {
+	for sent, report := range listSent[*ownership.Report](s) {
+		member := s.after.installed.FindMember(sent.getSender())
+		if !s.installsMap() && sent.header.Version > wire.MinVersion && member.Demotion.Has(clustermap.Slow|clustermap.Saturated) && !report.IsCompressed {
+			r.failRule("R17", "is demoted as %v, but sent an uncompressed report", member.Demotion)
+		}
+	}
+}
