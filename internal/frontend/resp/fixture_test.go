@@ -175,8 +175,12 @@ func (c *testClient) requireClosed() {
 	require.ErrorIs(c.t, err, io.EOF)
 }
 
+// receiveReply gives each reply of a pipeline its own timeout.
 func (c *testClient) receiveReply() any {
 	c.t.Helper()
+	if c.Conn != nil {
+		require.NoError(c.t, c.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	}
 	line, err := c.reader.ReadString('\n')
 	require.NoError(c.t, err)
 	text := strings.TrimSuffix(line[1:], lineEnd)
