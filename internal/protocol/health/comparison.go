@@ -37,7 +37,7 @@ func (d *Detector) CompareReports(now, lease time.Duration) FaultSignals {
 		}
 	}
 	if lateCount > 0 && 2*lateCount >= len(d.members) {
-		d.overloadedUntil = now + overloadMemoryLeases*lease
+		d.RecordOverload(now, lease)
 	}
 	for _, state := range d.members {
 		if state.report.SyncDelay > 0 && !state.demotion.Has(clustermap.SlowDisk) {

@@ -19,6 +19,7 @@ import (
 //	it has no watcher                           in an overload, for ten leases
 //	over a tenth of the members are silent      for a lease, and until another of them returns
 //
+// The handshakes after many joins excuse like an overload.
 // A lost machine has a watcher that sends nothing, so it gets no excuse however loaded the
 // cluster is. All times are on a clock that stops while the leader itself is stalled (M3).
 type Detector struct {
@@ -28,6 +29,8 @@ type Detector struct {
 	byIncarnation map[clustermap.Incarnation]*memberState
 
 	overloadedUntil, usualSyncDelay time.Duration
+	// connectedAt estimates when the members that have joined will have connected to each other.
+	connectedAt time.Duration
 }
 
 // memberState is what the leader knows about the health of one member.
@@ -72,6 +75,7 @@ func (d *Detector) SetMembers(members []clustermap.Member, now, gracePeriod time
 			if gracePeriod > 0 {
 				// A node whose round trip exceeds a lease would otherwise be expelled after every join.
 				state.grantDueAt = now + d.config.PeerTimeout
+				d.connectedAt = min(max(d.connectedAt, now)+d.config.PingInterval/2, now+d.config.ConnectionTimeout)
 			}
 		}
 		state.demotion = member.Demotion
@@ -133,7 +137,7 @@ func (d *Detector) RecordStarvation(incarnation clustermap.Incarnation, now time
 // RecordHeartbeat notes that a member's membership layer runs. Unless queues can explain
 // its silence, its connections have failed, which is no excuse (M14). A resignation says that they have.
 func (d *Detector) RecordHeartbeat(incarnation clustermap.Incarnation, now time.Duration) {
-	if state := d.byIncarnation[incarnation]; state != nil && !state.report.IsInMinority && (d.IsOverloaded(now) || state.isSlow) {
+	if state := d.byIncarnation[incarnation]; state != nil && !state.report.IsInMinority && (d.expectsDelays(now) || state.isSlow) {
 		d.excuseSilence(state, now)
 	}
 }
@@ -170,7 +174,7 @@ func (d *Detector) ListFailures(now, timeout time.Duration, isLeaving func(clust
 			d.excuseSilence(state, state.confirmedAt+timeout)
 		}
 		// A member that has not renewed with this leader may be its dead predecessor.
-		if d.IsOverloaded(now) && state.hasRenewed && !state.hasWatcher {
+		if d.expectsDelays(now) && state.hasRenewed && !state.hasWatcher {
 			d.excuseSilence(state, min(now, state.confirmedAt+unverifiedDelayLeases*timeout))
 		}
 	}
@@ -245,3 +249,15 @@ func (d *Detector) Assess(incarnation clustermap.Incarnation, now time.Duration)
 
 // IsOverloaded reports whether most members have recently answered late (D4).
 func (d *Detector) IsOverloaded(now time.Duration) bool { return now < d.overloadedUntil }
+
+// RecordOverload begins or prolongs an overload.
+func (d *Detector) RecordOverload(now, lease time.Duration) {
+	d.overloadedUntil = now + overloadMemoryLeases*lease
+}
+
+// expectsDelays is also true while many new members connect to each other, at the pace of
+// connectToPeers. Their first requests start all remaining handshakes at once, before
+// their watchers have connected and before their links have baselines (M16).
+func (d *Detector) expectsDelays(now time.Duration) bool {
+	return d.IsOverloaded(now) || now+d.config.PeerTimeout < d.connectedAt
+}

@@ -97,6 +97,7 @@ func TestRemovedCoordinatorReturnsWithoutElection(t *testing.T) {
 
 func TestFollowerRestartDoesNotDelayExpulsion(t *testing.T) {
 	c := startCluster(t, 20)
+	c.run(time.Second) // Until then, the handshakes of 20 new members excuse a silence (M16).
 	node := c.listFollowers()[0]
 	previous := node.self
 	node.crash()

@@ -118,6 +118,27 @@ func TestOverloadExcusesMemberWithoutWatcherForTenLeases(t *testing.T) {
 	require.Less(t, node.crashAndMeasureExpulsion(), 12*DefaultConfig().LeaseDuration)
 }
 
+func TestHandshakesAfterManyJoinsExcuseSilence(t *testing.T) {
+	c := startCluster(t, 48)
+	node := c.listPlainMembers()[0]
+	incarnation := node.self
+	node.pause(time.Second)
+	c.run(5 * time.Second)
+	require.True(t, c.latestMap.IsMember(incarnation))
+	require.Less(t, node.crashAndMeasureExpulsion(), DefaultConfig().LeaseDuration*3/2)
+}
+
+func TestNewLeaderInheritsOverload(t *testing.T) {
+	c, _ := startOverloadedCluster(t)
+	c.reportRoundTrips(c.nodes)
+	successor := c.listFollowers()[0]
+	c.findLeader().layer.coordinator.node.TransferLeader(successor.layer.coordinator.identity.ID)
+	c.run(300 * time.Millisecond)
+	require.True(t, successor.layer.coordinator.leader.isOverloaded())
+	c.run(2 * time.Second)
+	require.False(t, successor.layer.coordinator.leader.isOverloaded())
+}
+
 func TestMemberThatReceivesNothingIsExpelled(t *testing.T) {
 	c := startCluster(t, 5)
 	c.run(time.Second)

@@ -49,6 +49,9 @@ func newLeader(c *coordinator) *leader {
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
 	d.synchronizeLeases(0)
+	if l.member.assessment.IsOverloaded {
+		d.leases.detector.RecordOverload(d.getTableTime(), d.getLeaseDuration()) // It has no reports yet (D4).
+	}
 	d.startTimePoll()
 	l.logger.Info("node is the leader", "term", c.log.Term)
 	l.learnLeader(d.getInfo())

@@ -27,12 +27,20 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health/detector.go", "!state.hasWatcher"),
 	},
 	{
+		"M16 the handshakes after many joins excuse nobody", "membership.TestHandshakesAfterManyJoinsExcuseSilence",
+		forceFalse("protocol/health/detector.go", "now+d.config.PeerTimeout < d.connectedAt"),
+	},
+	{
+		"D4 an election ends an overload", "membership.TestNewLeaderInheritsOverload",
+		forceFalse("protocol/membership/leader.go", "l.member.assessment.IsOverloaded"),
+	},
+	{
 		"M14 a starved member is expelled", "membership.TestStarvedMemberStaysAcrossElection",
 		replaceText("protocol/health/detector.go", "MaxSilence\n\t\td.excuseSilence(state, now)", "MaxSilence"),
 	},
 	{
 		"M14 a heartbeat always excuses", "membership.TestHeartbeatsExcuseNoSilenceWithoutOverload",
-		forceTrue("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
+		forceTrue("protocol/health/detector.go", "d.expectsDelays(now) || state.isSlow"),
 	},
 	{
 		"M14 a demotion excuses the silence that caused it", "membership.TestCutOffMemberIsExpelledWhenOverloadEnds",
@@ -52,7 +60,7 @@ var healthMutations = []mutation{
 	},
 	{
 		"M14 a heartbeat never excuses", "membership.TestLostMachineIsExpelledAfterOneLeaseAfterItsDemotion",
-		forceFalse("protocol/health/detector.go", "d.IsOverloaded(now) || state.isSlow"),
+		forceFalse("protocol/health/detector.go", "d.expectsDelays(now) || state.isSlow"),
 	},
 	{
 		"M8 a member in a minority stays", "simulator.TestNodeWithOneLinkResignsOnceAndRejoinsAfterRepair",
