@@ -78,7 +78,7 @@ func (c *servedCluster) waitForState(index int, expected admin.State, absent ...
 func (c *servedCluster) waitForWarning(expected string) admin.Overview {
 	c.t.Helper()
 	return c.waitForOverview(0, func(t *assert.CollectT, overview admin.Overview) {
-		require.Regexp(t, expected, strings.Join(overview.Status.Health.Warnings, "\n"))
+		require.Regexp(t, expected, strings.Join(testcluster.OmitOverloadWarning(overview.Status.Health.Warnings), "\n"))
 	})
 }
 

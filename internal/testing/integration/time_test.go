@@ -32,7 +32,7 @@ func TestWrongWallClockEndsNoSessionOrLock(t *testing.T) {
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now(), now, testcluster.Timeout)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.Equal(t, []string{`the wall clock of node "node-1" is 1h0m0s ahead of cluster time; run NTP, as with 'timedatectl set-ntp true'`}, right.Status().Warnings)
+		require.Equal(t, []string{`the wall clock of node "node-1" is 1h0m0s ahead of cluster time; run NTP, as with 'timedatectl set-ntp true'`}, testcluster.OmitOverloadWarning(right.Status().Warnings))
 	}, testcluster.Timeout, testcluster.PollInterval)
 }
 

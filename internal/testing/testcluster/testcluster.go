@@ -2,6 +2,8 @@
 package testcluster
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,3 +41,8 @@ func (c *Cluster) Internal(index int) *node.Node { return node.From(c.Node(index
 
 // PickAddress is [roamkvtest.PickAddress].
 func PickAddress(t testing.TB) string { return roamkvtest.PickAddress(t) }
+
+// OmitOverloadWarning returns a copy of warnings without the one that a busy machine causes.
+func OmitOverloadWarning(warnings []string) []string {
+	return slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return strings.HasPrefix(warning, "the cluster is overloaded") })
+}
