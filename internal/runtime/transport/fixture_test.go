@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +27,8 @@ type testPeer struct {
 	*Transport
 	frames chan receivedFrame
 	// onFrame, if set, replaces the recording of frames.
-	onFrame func(fromAddress string, frame []byte) error
+	onFrame    func(fromAddress string, frame []byte) error
+	batchCount atomic.Int32
 
 	logMutex sync.Mutex
 	log      bytes.Buffer
@@ -65,7 +67,7 @@ func (p *testPeer) HandleFrame(fromAddress string, frame []byte) error {
 	return nil
 }
 
-func (p *testPeer) HandleBatchEnd(wire.Lane) {}
+func (p *testPeer) HandleBatchEnd(wire.Lane) { p.batchCount.Add(1) }
 
 func (p *testPeer) Write(line []byte) (int, error) {
 	p.logMutex.Lock()

@@ -139,7 +139,7 @@ func (p *poller) setWakeupsEnabled(isOpen bool) {
 }
 
 // pollUntilEmpty reads until no socket is known to have input, and returns the
-// number of frames. Each pass reads each socket once, so none starves.
+// number of frames. Each pass visits each socket, so none starves.
 func (p *poller) pollUntilEmpty() (total uint64) {
 	for isComplete := false; !isComplete; {
 		var frameCount uint64
@@ -165,13 +165,16 @@ func (p *poller) tryRead() {
 	}
 }
 
-// readReady reads each socket that has input once. It requires readMutex.
+// readReady makes one pass over the sockets that have input. It requires readMutex.
 func (p *poller) readReady() (frameCount uint64, isComplete bool) {
 	ready := p.collectEvents()
 	reading := p.unfinished
 	p.unfinished = p.unfinished[:0]
+	// A pass takes longer the more sockets are ready. With one read in each, a saturated node
+	// would never catch up with the few peers that send it their logs. See journal/fleet-overload.md.
+	maxReadCount := (len(reading) + 1) / 2
 	for _, c := range reading {
-		p.readConnection(c)
+		p.readConnection(c, maxReadCount)
 		frameCount += c.takeFrameCount()
 	}
 	clear(reading[len(p.unfinished):])
@@ -202,9 +205,11 @@ func (p *poller) collectEvents() int {
 	return int(count)
 }
 
-func (p *poller) readConnection(c *connection) {
-	state := &c.socket.polling
-	hasMore := c.readOnce(uintptr(state.descriptor), p.buffers)
+func (p *poller) readConnection(c *connection, maxReadCount int) {
+	state, hasMore := &c.socket.polling, true
+	for readCount := 0; hasMore && readCount < maxReadCount; readCount++ {
+		hasMore = c.readOnce(uintptr(state.descriptor), p.buffers)
+	}
 	switch {
 	case c.failure.Load() != nil:
 		p.remove(c)
