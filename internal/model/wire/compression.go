@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"io"
+	"sync"
 )
 
 // Compressed visits the fields that visit does, encoded as a DEFLATE stream with its length.
@@ -30,10 +31,18 @@ func Compressed(c *Codec, visit func(*Codec)) {
 	}
 }
 
+// compressors are reused because each has about 1 MB, and a node sends to all homes at once.
+var compressors = sync.Pool{New: func() any {
+	writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // Only an invalid level fails.
+	return writer
+}}
+
 func deflate(input []byte) []byte {
-	// Only an invalid level or the output could fail.
+	writer := compressors.Get().(*flate.Writer)
+	defer compressors.Put(writer)
+	// Only the output could fail.
 	var output bytes.Buffer
-	writer, _ := flate.NewWriter(&output, flate.DefaultCompression)
+	writer.Reset(&output)
 	_, _ = writer.Write(input)
 	_ = writer.Close()
 	return output.Bytes()
