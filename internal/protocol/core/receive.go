@@ -21,10 +21,9 @@ func DecodeFrame(frame []byte) (wire.Header, wire.Message, error) {
 	return decodeFrame(frame, math.MaxUint32, 0)
 }
 
-// decodeFrame does not copy the value of a write whose epoch is at most
-// installedEpoch. Such a write is delivered at once, and the voter passes the
-// value straight to its store and its peers. Writes would otherwise make most of
-// the garbage.
+// decodeFrame does not copy the payload of a write or an append whose epoch is at most
+// installedEpoch. Such a message is delivered at once, and its receiver copies the payload
+// to reused memory. These messages would otherwise make most of the garbage.
 func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.Header, wire.Message, error) {
 	header, body, err := wire.SplitFrame(frame)
 	if err != nil {
@@ -38,7 +37,7 @@ func decodeFrame(frame []byte, maxVersion uint32, installedEpoch uint64) (wire.H
 		return header, nil, fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, header.Kind)
 	}
 	decode := wire.Header.Decode
-	if replication.IsWriteKind(header.Kind) && 0 < header.Epoch && installedEpoch >= header.Epoch {
+	if isCopied := replication.IsWriteKind(header.Kind) || header.Kind == ownerlog.KindAppend; isCopied && 0 < header.Epoch && installedEpoch >= header.Epoch {
 		decode = wire.Header.DecodeAliased
 	}
 	if err := decode(header, body, message); err != nil {

@@ -12,7 +12,7 @@ type Config struct {
 	// 0 logs lone writes too, which lets a test choose the path, and slows a sequential caller.
 	OverlapTimeout time.Duration
 	// HedgeTimeout is the least that a batch waits for its last holder before its writes
-	// go to the voters, and MaxTimeout the most. MaxTimeout also limits every back-off.
+	// go to the voters, and MaxTimeout the most while those are prompt. MaxTimeout also limits every back-off.
 	HedgeTimeout, MaxTimeout time.Duration
 	// RetryInterval is the first delay before a message of a recovery or a barrier is repeated.
 	RetryInterval time.Duration
@@ -60,9 +60,11 @@ const (
 	messagesPerTick = 8
 	// A snapshot replaces a file of snapshotRatio times its size, so it adds a third to the writes.
 	snapshotRatio = 4
+	// The headers of a snapshot's records usually add less than a sixteenth to the payloads.
+	snapshotOverheadDivisor = 16
 	// A write takes a whole block of the file, however small its data.
 	minWriteBytes = 4096
-	// A batch also waits for its last holder for voterLatencyMargin times the voters' mean latency.
+	// Timeouts grow by voterLatencyMargin times the voters' mean latency.
 	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4

@@ -30,6 +30,7 @@ type logCopy struct {
 	batches   []Batch
 	start     uint64
 	byteCount int
+	payloads  payloadArena
 	// sources has the progress of a merge with each other holder's node.
 	sources map[clustermap.Incarnation]*mergeSource
 
@@ -43,13 +44,15 @@ func (c *logCopy) searchBatches(position uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(c.batches, position, func(batch Batch, position uint64) int { return cmp.Compare(batch.Position, position) })
 }
 
-// add raises the start position, and stores batch unless it is empty, obsolete or a duplicate.
+// add raises the start position, and copies batch unless it is empty, obsolete or a duplicate.
 func (c *logCopy) add(start uint64, batch Batch) {
 	for c.start = max(c.start, start); len(c.batches) > 0 && c.batches[0].Position < c.start; {
 		c.byteCount -= len(c.batches[0].Payload)
 		c.batches[0], c.batches = Batch{}, c.batches[1:]
 	}
+	c.payloads.releaseBefore(c.start)
 	if index, found := c.searchBatches(batch.Position); !found && batch.Position >= c.start && batch.Payload != "" {
+		batch.Payload = c.payloads.storePayload(batch, c.byteCount)
 		c.batches = slices.Insert(c.batches, index, batch)
 		c.byteCount += len(batch.Payload)
 	}

@@ -2,6 +2,7 @@ package ownerlog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -125,7 +126,7 @@ func (h *Holder) TakeWrite() FileWrite {
 	}
 	isSnapshot := f.byteCount == 0 || f.hasFailed || f.byteCount > max(h.config.MaxLogBytes/snapshotRatio, snapshotRatio*liveBytes)
 	if isSnapshot {
-		f.byteCount = 0
+		f.byteCount, f.queued = 0, slices.Grow(f.queued[:0], liveBytes+liveBytes/snapshotOverheadDivisor)
 		h.queueSnapshot()
 	}
 	f.byteCount += max(len(f.queued), minWriteBytes)
@@ -139,7 +140,6 @@ func (h *Holder) TakeWrite() FileWrite {
 
 func (h *Holder) queueSnapshot() {
 	f := &h.file
-	f.queued = f.queued[:0]
 	for _, incarnation := range h.storedIncarnations {
 		f.queueRecord(&fileRecord{Kind: incarnationRecord, Incarnation: incarnation})
 	}
