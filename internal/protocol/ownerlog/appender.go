@@ -76,6 +76,9 @@ type appender struct {
 	pacer        pacer
 	// polledAt is when the last batch without entries left.
 	polledAt time.Duration
+	// voterDelay is a multiple of the voters' mean latency. It extends every timeout,
+	// because the later they answer, the less a bypass or a repetition gains.
+	voterDelay time.Duration
 
 	// These are reused, because they escape to the encoder.
 	entry   Entry
@@ -181,7 +184,7 @@ func (a *appender) sendBatch(now time.Duration) {
 
 func (a *appender) transmit(batch *sentBatch, payload string, now time.Duration) {
 	log := a.current
-	batch.awaitedHolders, batch.sentAt, batch.deadline = 1<<len(log.holders)-1, now, now+a.config.MaxTimeout
+	batch.awaitedHolders, batch.sentAt, batch.deadline = 1<<len(log.holders)-1, now, now+a.config.MaxTimeout+a.voterDelay
 	log.inFlight = append(log.inFlight, batch)
 	a.message = Append{Log: log.id, Start: batch.position, Batch: Batch{batch.position, payload}}
 	if first := log.findFirstLive(); first != nil {
@@ -193,9 +196,8 @@ func (a *appender) transmit(batch *sentBatch, payload string, now time.Duration)
 	a.stats.Batches++
 }
 
-// handleReply calls onCommit for each batch that reply completes. The higher voterLatency
-// is, the less a bypass gains, and so the longer a batch waits for its last holder.
-func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, voterLatency time.Duration, onCommit func(*sentBatch)) {
+// handleReply calls onCommit for each batch that reply completes.
+func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, onCommit func(*sentBatch)) {
 	log := a.findLog(reply.Log)
 	if log == nil || !slices.Contains(log.holders, from) {
 		return
@@ -216,7 +218,7 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 		switch batch.awaitedHolders &^= 1 << holderIndex; bits.OnesCount(batch.awaitedHolders) {
 		case 1:
 			// If all holders are slow, the cause is usually an overload of the owner, which direct writes would worsen.
-			batch.deadline = min(batch.deadline, now+max(a.config.HedgeTimeout, voterLatencyMargin*voterLatency)+2*(now-batch.sentAt))
+			batch.deadline = min(batch.deadline, now+max(a.config.HedgeTimeout, a.voterDelay)+2*(now-batch.sentAt))
 		case 0:
 			log.inFlight = slices.Delete(log.inFlight, index, index+1)
 			if now < batch.deadline {
@@ -230,7 +232,8 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 
 // tick stalls the log if a batch is late. It sends an empty batch to find the end of a
 // stall, or to tell the holders of an idle log its start position.
-func (a *appender) tick(now time.Duration) {
+func (a *appender) tick(now, voterLatency time.Duration) {
+	a.voterDelay = voterLatencyMargin * voterLatency
 	log := a.current
 	if log == nil {
 		return
@@ -239,7 +242,9 @@ func (a *appender) tick(now time.Duration) {
 		log.stalledAt = now
 		a.stats.Stalls++
 	}
-	log.inFlight = slices.DeleteFunc(log.inFlight, func(batch *sentBatch) bool { return batch.isBypassed && now >= batch.sentAt+2*a.config.MaxTimeout })
+	log.inFlight = slices.DeleteFunc(log.inFlight, func(batch *sentBatch) bool {
+		return batch.isBypassed && now >= batch.sentAt+2*(a.config.MaxTimeout+a.voterDelay)
+	})
 
 	interval := a.config.RetryInterval
 	if log.stalledAt != 0 {

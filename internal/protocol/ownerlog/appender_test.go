@@ -18,18 +18,19 @@ func TestLastHolderMayBeAsLateAsVoters(t *testing.T) {
 	for voterLatency, expectedTimeout := range map[time.Duration]time.Duration{
 		time.Millisecond:      config.HedgeTimeout,
 		50 * time.Millisecond: 200 * time.Millisecond,
-		time.Second:           config.MaxTimeout,
+		time.Second:           4 * time.Second,
 	} {
 		a := newAppender(&config, &holderNode{}, &WriterStats{})
 		a.installLogs([]clustermap.Log{{Holders: holders}}, nil)
+		a.tick(0, voterLatency)
 		batch := a.newBatch()
 		a.transmit(batch, "", 0)
 		for _, holder := range a.current.holders[:2] {
-			a.handleReply(holder, &AppendReply{Positions: []uint64{batch.position}}, voterLatency, nil)
+			a.handleReply(holder, &AppendReply{Positions: []uint64{batch.position}}, nil)
 		}
-		a.tick(expectedTimeout - 1)
+		a.tick(expectedTimeout-1, voterLatency)
 		require.False(t, a.isStalled(), "voterLatency %v", voterLatency)
-		a.tick(expectedTimeout)
+		a.tick(expectedTimeout, voterLatency)
 		require.True(t, a.isStalled(), "voterLatency %v", voterLatency)
 	}
 }

@@ -129,7 +129,7 @@ func (w *Writer) releaseEntries(record *dirtyRecord, flushed versioned.Version) 
 func (w *Writer) repeatOldEntries(now time.Duration) {
 	a, budget := &w.appender, w.config.MaxMessageBytes
 	for _, log := range a.logs {
-		maxAge := w.config.FlushInterval
+		maxAge := w.config.FlushInterval + a.voterDelay
 		if log == a.current {
 			maxAge *= repeatFlushCount
 		}

@@ -199,7 +199,7 @@ func (w *Writer) OnSuperseded(key string, sequence uint64) {
 func (w *Writer) Receive(from clustermap.Incarnation, message wire.Message) {
 	switch message := message.(type) {
 	case *AppendReply:
-		w.appender.handleReply(from, message, w.client.GetMeanLatency(), w.commitBatch)
+		w.appender.handleReply(from, message, w.commitBatch)
 	case *BarrierRequest:
 		w.answerBarrier(from, *message)
 	}
@@ -259,7 +259,7 @@ func (w *Writer) Tick() {
 		return
 	}
 	now := w.host.Now().Monotonic
-	w.appender.tick(now)
+	w.appender.tick(now, w.client.GetMeanLatency())
 	w.bypassStalledLog(now)
 	w.flushDueGroups(now)
 	w.repeatOldEntries(now)
