@@ -50,6 +50,19 @@ func TestPeerIsCongestedUntilItAnswersARepeatedMarker(t *testing.T) {
 	require.False(t, flow.IsCongested(n.Self()))
 }
 
+func TestUnansweredMarkerBacksOff(t *testing.T) {
+	n, flow := newProbingNode(t)
+	startedAt := n.Now().Monotonic
+	var sentMilliseconds []int64
+	for range 400 {
+		if flow.HasConsumed(n.Self(), startedAt); len(n.frames.takeAll()) > 0 {
+			sentMilliseconds = append(sentMilliseconds, (n.Now().Monotonic - startedAt).Milliseconds())
+		}
+		n.now.Add(int64(5 * time.Millisecond))
+	}
+	require.Equal(t, []int64{0, 125, 250, 500, 875, 1375, 1875}, sentMilliseconds)
+}
+
 func TestProxiedWritesAreFollowedByMarkers(t *testing.T) {
 	n, _ := newProbingNode(t)
 	host := voterHost{n.host, flowControl{n.Core, &n.voter.endpoint}}

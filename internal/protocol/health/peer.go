@@ -8,6 +8,9 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
+// The interval between the repetitions of a marker grows by a factor of up to maxMarkerBackoff.
+const maxMarkerBackoff = 4
+
 // Peer is all that a node knows about the process at one address. The data layers use
 // it without a lock, and a race between them costs at most an extra marker.
 //
@@ -27,6 +30,7 @@ type Peer struct {
 	// firstMarkerAt is above consumedAt while a marker is outstanding, which was
 	// last repeated at lastMarkerAt.
 	firstMarkerAt, lastMarkerAt atomicTime
+	markerRepeatCount           atomic.Int32
 	unmarkedFrameCount          atomic.Int64
 
 	roundTrips roundTrips
@@ -109,13 +113,18 @@ func (p *Peer) IsCongested() bool {
 
 func (p *Peer) awaitsMarker() bool { return p.firstMarkerAt.load() > p.consumedAt.load() }
 
-// sendMarker sends a new marker, or repeats the outstanding one if that is due.
+// sendMarker sends a new marker, or repeats the outstanding one with a back-off.
+// To a saturated node all peers seem late, and it must not spend its time on pings.
 func (p *Peer) sendMarker(now time.Duration) {
+	repeatCount := p.markerRepeatCount.Load()
 	switch {
 	case !p.awaitsMarker():
 		p.firstMarkerAt.store(now)
-	case now-p.lastMarkerAt.load() < p.monitor.config.PingInterval/2:
+		p.markerRepeatCount.Store(0)
+	case now-p.lastMarkerAt.load() < p.monitor.config.PingInterval/2*time.Duration(max(repeatCount, 1)):
 		return
+	default:
+		p.markerRepeatCount.Store(min(repeatCount+1, maxMarkerBackoff))
 	}
 	p.lastMarkerAt.store(now)
 	p.unmarkedFrameCount.Store(0)

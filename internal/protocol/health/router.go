@@ -303,6 +303,7 @@ func (r *router) setRelay(peer, relay *Peer, now time.Duration) {
 		m.logger.Warn("routing around a broken link", "peer", peer.getMember().Name, "lane", r.lane, "relay", relay.getMember().Name)
 		if current.replyCount = 0; r.lane != wire.ControlLane {
 			peer.lastMarkerAt.store(0) // The outstanding marker is lost, so its repetition need not wait.
+			peer.markerRepeatCount.Store(0)
 			m.testAllLinks(now)
 		}
 	}
