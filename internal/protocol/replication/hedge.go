@@ -88,9 +88,10 @@ func (c *Client) markLate(voter clustermap.Incarnation, now time.Duration) {
 
 // sendSpareCopy skips a congested voter, which would otherwise never catch up:
 // no write waits for it, so nothing slows its input (B5). The next write of the
-// key, or else the next reconfiguration, repairs its copy.
+// key, or else the next reconfiguration, repairs its copy. Flushes are too far apart
+// for a marker to be outstanding, so they also skip a saturated voter (B10).
 func (c *Client) sendSpareCopy(spare clustermap.Incarnation, write *WriteRequest) {
-	if c.sender.IsCongested(spare) {
+	if write.Options.IsLazy && c.classifyVoter(spare) >= saturatedVoter || c.sender.IsCongested(spare) {
 		c.stats.SkippedCopies++
 		return
 	}

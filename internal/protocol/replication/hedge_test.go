@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
 func TestWriteReachesThreeVotersAndTwoAcknowledge(t *testing.T) {
@@ -93,4 +94,17 @@ func TestSaturatedVoterBecomesSpare(t *testing.T) {
 	c.runUntilIdle(matchNodes("obc"))
 
 	require.Contains(t, c.getNode("o").committed, "key")
+}
+
+func TestSaturatedVoterGetsOnlyUrgentThirdCopies(t *testing.T) {
+	for isLazy, expectedCount := range map[bool]uint64{false: 1, true: 0} {
+		c := newHedgingCluster(t, DefaultConfig())
+		c.markSaturated("a")
+
+		c.getNode("o").client.Overwrite("key", versioned.Copy{}, makeCopy(1, 1, "value"), WriteOptions{IsLazy: isLazy})
+		c.runUntilIdle(allPackets)
+
+		require.Contains(t, c.getNode("o").committed, "key")
+		require.Equal(t, expectedCount, c.getNode("a").voter.Stats().AcceptedWrites)
+	}
 }

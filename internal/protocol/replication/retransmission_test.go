@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,4 +61,19 @@ func TestSlowRepliesStopCausingRetransmissions(t *testing.T) {
 	}
 	require.Positive(t, countRetransmissions(1))
 	require.Zero(t, countRetransmissions(2))
+}
+
+func TestLazyWriteWaitsLongerForLateVoters(t *testing.T) {
+	for isLazy, expectedTimeout := range map[bool]time.Duration{false: 800 * time.Millisecond, true: 3200 * time.Millisecond} {
+		c := newCluster(t, DefaultConfig())
+		client := c.getNode("o").client
+		client.meanLatency = 200 * time.Millisecond
+		client.Overwrite("key", versioned.Copy{}, makeCopy(1, 1, "value"), WriteOptions{IsLazy: isLazy})
+		c.takePackets()
+
+		c.runFor(expectedTimeout-100*time.Millisecond, allPackets)
+		require.Zero(t, client.Stats().Retransmissions)
+		c.runFor(200*time.Millisecond, allPackets)
+		require.EqualValues(t, 1, client.Stats().Retransmissions)
+	}
 }
