@@ -92,9 +92,13 @@ func (d *leader) reviewDemotions() {
 	table.reviewedAt = now
 	d.selectReportedMember()
 	found := d.compareReports()
+	isSpread := d.isSlownessSpread(found)
 	for _, member := range d.getMap().Members {
 		if shown := found[member.Incarnation]; shown|member.Demotion != 0 || table.records[member.Name] != nil {
-			d.reviewMember(d.getDemotionRecord(&member), shown, interval)
+			record := d.getDemotionRecord(&member)
+			if d.reviewMember(record, shown, interval); (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
+				d.addSlowTime(record, interval, isSpread)
+			}
 		}
 	}
 	maps.DeleteFunc(table.records, func(name string, record *demotionRecord) bool {
@@ -125,17 +129,25 @@ func (d *leader) reviewMember(record *demotionRecord, shown clustermap.Demotion,
 			d.demote(record, reason)
 		}
 	}
-	if (record.reasons & shown).Has(slowReasons) && !d.isOverloaded() {
-		d.addSlowTime(record, interval)
-	}
 }
 
-// addSlowTime decides when the replicas of a slow member move. That is urgent (R17), but on
-// saturated machines, which are slow in turn, a copy for each would cost goodput (D1).
-func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration) {
+// isSlownessSpread reports whether members of several zones answer late, which suggests load rather than a fault.
+func (d *leader) isSlownessSpread(found health.FaultSignals) bool {
+	zones := map[string]bool{}
+	for _, member := range d.getMap().Members {
+		if found[member.Incarnation].Has(clustermap.Slow) || member.Demotion.Has(clustermap.Saturated) {
+			zones[member.Zone] = true
+		}
+	}
+	return len(zones) > 1
+}
+
+// addSlowTime decides when the replicas of a slow member move. That is urgent (R17), but
+// under load the copy would saturate its successor (D1).
+func (d *leader) addSlowTime(record *demotionRecord, interval time.Duration, isSpread bool) {
 	config, now := &d.layer.config, d.getTableTime()
 	record.slowTime += interval
-	isDue := now >= d.demotions.nextReplacementAt || record.slowTime >= persistenceFactor*config.DemotionBackoff
+	isDue := !isSpread && now >= d.demotions.nextReplacementAt || record.slowTime >= persistenceFactor*config.DemotionBackoff
 	if isDue && !record.reasons.Has(clustermap.Persistent) {
 		record.reasons |= clustermap.Persistent
 		d.demotions.nextReplacementAt = now + config.Placement.ReplacementDelay

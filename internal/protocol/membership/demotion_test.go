@@ -117,16 +117,33 @@ func TestDemotionsAreLimited(t *testing.T) {
 }
 
 func TestSlowMembersLoseReplicasInTurn(t *testing.T) {
-	c := startCluster(t, 16)
-	countPersistent := func() int {
-		return len(c.filterNodes(func(node *testNode) bool {
-			return c.latestMap.FindMemberByName(node.name).Demotion.Has(clustermap.Persistent)
-		}))
-	}
-	c.reportRoundTrips(c.nodes, c.listPlainMembers()[:2]...)
+	c := startWithTwoSlowMembers(t, "first")
+	require.Equal(t, 1, c.countPersistent())
+	require.InDelta(t, 6*time.Second, c.waitUntil("both lose their replicas", func() bool { return c.countPersistent() == 2 }), float64(time.Second))
+}
+
+func TestSlowMembersOfSeveralZonesKeepReplicasThroughBurst(t *testing.T) {
+	c := startWithTwoSlowMembers(t, "second")
+	c.run(30 * time.Second)
+	require.Zero(t, c.countPersistent())
+	c.run(5 * time.Second)
+	require.Equal(t, 2, c.countPersistent())
+}
+
+func startWithTwoSlowMembers(t *testing.T, secondZone string) *cluster {
+	c := newCluster(t, 1, 14, nil)
+	first, second := c.addNode("first"), c.addNode(secondZone)
+	c.startAll()
+	c.waitUntilStable()
+	c.reportRoundTrips(c.nodes, first, second)
 	c.waitUntil("both are demoted", func() bool { return len(c.listDemoted()) == 2 })
-	require.Equal(t, 1, countPersistent())
-	require.InDelta(t, 6*time.Second, c.waitUntil("both lose their replicas", func() bool { return countPersistent() == 2 }), float64(time.Second))
+	return c
+}
+
+func (c *cluster) countPersistent() int {
+	return len(c.filterNodes(func(node *testNode) bool {
+		return c.latestMap.FindMemberByName(node.name).Demotion.Has(clustermap.Persistent)
+	}))
 }
 
 func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
