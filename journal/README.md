@@ -109,6 +109,7 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 - [Refusals, locks and request ids need a cause in the history](benchmark-can-fail.md)
 - [The targets for one machine, and what was measured](measurements.md)
 - [The figures that the second release published](second-release-figures.md)
+- [The third release against the second, on one machine](third-release-figures.md)
 - [A fair set-up for Valkey and etcd](peer-setup.md)
 - [The commit that later ones are compared with](baseline.md)
 - [A check of the promises that shares no code with the tests](independent-check.md)
