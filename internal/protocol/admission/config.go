@@ -46,8 +46,6 @@ type policy struct {
 	groupFactor int
 }
 
-func (p policy) getTarget() time.Duration { return targetLatency * time.Duration(p.roundTripCount) }
-
 var policies = [classCount]policy{
 	Commits: {roundTripCount: 1},
 	Writes:  {roundTripCount: 1},
@@ -68,9 +66,6 @@ const (
 	// An acquire holds its slot about competitorSlotRatio times as long as a write, so with
 	// as many more slots it gets an equal share of the commits (journal/admission-shares.md).
 	competitorSlotRatio = 2
-	// LoggedWindowFactor widens the window of Writes while they go to the owner
-	// log, where thousands share a round trip (journal/owner-log.md).
-	LoggedWindowFactor = 4
 	// Up to successorQueueFactor windows of loads wait, which fills a group for each of 30 sets of voters.
 	successorQueueFactor = 4
 

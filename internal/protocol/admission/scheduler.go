@@ -46,15 +46,6 @@ func NewScheduler(config Config, start StartFunc) *Scheduler {
 	return s
 }
 
-// SetLogged says whether Writes go to the owner log. They then queue at no voter, so their
-// latency is mostly the node's own, which a narrower window would not lower.
-func (s *Scheduler) SetLogged(isLogged bool) {
-	c := &s.classes[Writes]
-	if c.limit, c.target = s.config.Limits[Writes], policies[Writes].getTarget(); isLogged {
-		c.limit, c.target = LoggedWindowFactor*c.limit, 0
-	}
-}
-
 // CountFreeSlots returns how much new work of class may start without waiting.
 func (s *Scheduler) CountFreeSlots(class Class) int {
 	if c := &s.classes[class]; len(c.groups) == 0 {

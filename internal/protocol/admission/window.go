@@ -32,7 +32,7 @@ type window struct {
 }
 
 func (w *window) initialize(class Class, limit int) {
-	w.class, w.limit, w.target = class, limit, policies[class].getTarget()
+	w.class, w.limit, w.target = class, limit, targetLatency*time.Duration(policies[class].roundTripCount)
 	w.sentinel.older, w.sentinel.newer = &w.sentinel, &w.sentinel
 }
 

@@ -84,9 +84,6 @@ func (w *Writer) Close() {
 // IsLogging reports whether a write would now commit without its voters, unless it is large or lone.
 func (w *Writer) IsLogging() bool { return w.appender.hasRoom() && !w.appender.isStalled() }
 
-// HasLogRoom reports whether a write would now be appended to the log, unless it is large.
-func (w *Writer) HasLogRoom() bool { return w.appender.hasRoom() }
-
 // Commit starts the write of copied, which follows base. It returns about the size of a message.
 func (w *Writer) Commit(key string, base, copied versioned.Copy, source versioned.Source) (sentBytes int) {
 	record := w.records[key]

@@ -73,27 +73,6 @@ func TestWriteNearItsDeadlineNeverRuns(t *testing.T) {
 	require.ErrorIs(t, short.Err, clientapi.ErrUnavailable)
 }
 
-func TestWindowOfLoggedWritesIsWideAndIgnoresLatency(t *testing.T) {
-	for hasLogRoom, expectedCount := range map[bool]int{true: 32, false: 1} {
-		c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 8 })
-		c.acquireKeys(40)
-		c.nodes[nodeB].hasLogRoom = !hasLogRoom
-		for range 200 {
-			c.submitIncrement("0", time.Hour)
-			c.tick(time.Second)
-			c.runUntilIdle()
-		}
-
-		c.nodes[nodeB].hasLogRoom = hasLogRoom
-		c.tick(time.Millisecond)
-		for index := range 40 {
-			c.submitIncrement(strconv.Itoa(index), time.Hour)
-		}
-
-		require.Len(t, c.nodes[nodeB].quorumCalls, expectedCount)
-	}
-}
-
 func TestFullWindowOfWritesDoesNotDelayAcquire(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxLocalWrites = 1 })
 	c.acquireKeys(2)

@@ -58,7 +58,6 @@ type testNode struct {
 	quorumCalls []func()
 	// isQuorumBlocked keeps them in flight.
 	isQuorumBlocked bool
-	hasLogRoom      bool
 	cancelledKeys   []string
 }
 
@@ -137,9 +136,8 @@ type noTails struct{}
 func (noTails) AwaitsTail(clustermap.Incarnation, clustermap.PartitionID) bool { return false }
 func (noTails) EncodeEntries(string) string                                    { return "" }
 
-func (testReplicator) IsLogging() bool    { return false }
-func (r testReplicator) HasLogRoom() bool { return r.node.hasLogRoom }
-func (testReplicator) Flush(string) bool  { return false }
+func (testReplicator) IsLogging() bool   { return false }
+func (testReplicator) Flush(string) bool { return false }
 
 func (r testReplicator) Commit(key string, _, copied versioned.Copy, _ versioned.Source) int {
 	r.enqueue(key, copied.Version.Sequence, func() {

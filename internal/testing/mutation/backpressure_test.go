@@ -23,10 +23,6 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission/window.go", "next.memberCount >= successorQueueFactor*next.limit"),
 	},
 	{
-		"B2 logged writes have the window of direct ones", "ownership.TestWindowOfLoggedWritesIsWideAndIgnoresLatency",
-		forceFalse("protocol/ownership/layer.go", "l.replicator.HasLogRoom()"),
-	},
-	{
 		"B4 a lost lookup keeps the timer of an overload that has ended", "ownership.TestLostLookupIsRepeatedSoonAfterOverloadEnds",
 		skipStatement("protocol/ownership/origin.go", "o.timer.dueAt = min(o.timer.dueAt, l.getRetryTime(o))"),
 	},

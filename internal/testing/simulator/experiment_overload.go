@@ -8,7 +8,6 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/admission"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
@@ -107,9 +106,6 @@ func (e *experiment) overloadWithWrites() {
 		e.fail("B3: a write that began at once returned %v", lone.err)
 	}
 	fullWindow := e.settings.config.Ownership.MaxLocalWrites
-	if len(e.invariants.newest.ListLogs(p.core.Self())) > 0 {
-		fullWindow *= admission.LoggedWindowFactor
-	}
 	countAdmitted := func() (commitCount int, await func() []completion) {
 		before := p.core.Stats().Ownership.Commits
 		await = submitWrites(shortTimeout)
