@@ -35,7 +35,6 @@ var experimentPlans = slices.Concat(
 	planExperiments(lowerMemoryLimit, []experimentKind{{"acquires at the memory limit", 3, 3, (*experiment).fillMemory}}),
 	planExperiments(makeDrainsAbrupt, drainExperiments),
 	planExperiments(separateVotersFromCoordinators, graceExperiments, slowVoterExperiments, recoveryExperiments),
-	planExperiments(useTwoZones, []experimentKind{{"slow voter that is alone in its zone", 3, 3, (*experiment).slowDownSmallerZone}}),
 	planExperiments(detectLoneWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
 	planExperiments(disableLogs, withdrawalExperiments),

@@ -14,7 +14,7 @@ var resignationExperiments = []experimentKind{
 	{"broken links to all coordinators", 8, 8, (*experiment).cutLinksToCoordinators},
 	{"unreachable node without requests", 4, 6, (*experiment).cutOffIdleNode},
 	{"rejoin without data links", 4, 6, (*experiment).rejoinWithoutLinks},
-	{"unreachable leader", 4, 6, (*experiment).cutOffLeader},
+	{"leader with one data link", 5, 6, (*experiment).cutOffLeader},
 }
 
 func (e *experiment) joinThroughRelay() {
@@ -81,9 +81,10 @@ func (e *experiment) rejoinWithoutLinks() {
 // cutOffLeader expects a leader to hand over before it resigns.
 func (e *experiment) cutOffLeader() {
 	leader, hasSameLeader := e.findLeader(), e.watchLeader()
-	defer e.dropAllDataFrames(leader)()
+	e.expellable, e.demotable = []*node{leader}, e.nodes
+	e.dropDataFrames(leader, e.shuffleFollowers()[1:], false)
 	e.sendToEveryHome(leader.process)
-	if e.expectWithin(40*e.lease, "M8: the expulsion of an unreachable leader", e.watchExpulsion(leader)); hasSameLeader() {
+	if e.expectWithin(40*e.lease, "M8: the expulsion of a leader without most links", e.watchExpulsion(leader)); hasSameLeader() {
 		e.fail("M8: %s has remained the leader without most links", leader.name)
 	}
 }

@@ -97,13 +97,11 @@ func (e *experiment) delayResume() {
 	e.stop()
 	token := e.execute(n.process, &operation{key: key, action: actionAcquire}).token
 	e.awaitTruncation()
-	deliverReplies := e.delayKindTo(n, replication.KindLoadReply)
-	resumeReads := n.process.beginStall(&n.process.readers.stall)
+	deliverGrants := e.delayKindTo(n, new(ownership.Answer).Kind())
 	e.expelByPause(n, 5*e.lease)
 	e.awaitRejoin(n)
 	e.runFor(e.drawDuration(timeout, 2*timeout))
-	deliverReplies()
-	resumeReads()
+	deliverGrants()
 	e.expectWithin(e.lease, "H17: the end of a slow resume", func() bool { return n.process.findToken(key) == token })
 }
 

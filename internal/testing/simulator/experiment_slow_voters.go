@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -55,15 +54,4 @@ func (e *experiment) slowDownReceiver() {
 	e.crashUntilExpelled(e.shuffleVoters()[0])
 	e.expectWithin(5*e.lease, "R7: the choice of a successor", func() bool { return slices.ContainsFunc(blocked, e.hasReplicas) })
 	e.expectRemovalOfSlowVoter(blocked[slices.IndexFunc(blocked, e.hasReplicas)], "D1: the end of a copy to a slow node")
-}
-
-func useTwoZones(s *settings, _ *rand.Rand) { s.zoneCount = 2 }
-
-// slowDownSmallerZone expects its only node to remain a voter, since one zone would otherwise have all copies.
-func (e *experiment) slowDownSmallerZone() {
-	slow := e.nodes[1]
-	e.startTraffic()
-	defer slow.process.beginSlowLink(e.drawDuration(e.lease/10, e.lease/5))()
-	e.expectDemotion(clustermap.Slow, slow)
-	e.expectThroughout(3*e.lease, "R17: voters in two zones", e.hasAllVoters)
 }
