@@ -141,7 +141,7 @@ func (n *Node) runDataLoop() {
 		select {
 		case <-ticker.C:
 			tickCount++
-			ticker.runTick(func() { n.tickData(tickCount) })
+			n.tickData(tickCount)
 		case <-n.dataSignal:
 			n.installMap()
 		case <-n.closed:

@@ -62,13 +62,3 @@ func (t *adjustableTicker) setInterval(interval time.Duration) {
 		t.Reset(interval)
 	}
 }
-
-// runTick calls tick, and leaves a whole interval after a slow one. Ticks that follow
-// each other would admit one frame each to the core's mutexes, so the backlog that makes
-// them slow would never drain (B1).
-func (t *adjustableTicker) runTick(tick func()) {
-	startedAt := time.Now()
-	if tick(); time.Since(startedAt) > t.interval/2 {
-		t.Reset(t.interval)
-	}
-}

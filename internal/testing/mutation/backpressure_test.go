@@ -7,10 +7,6 @@ var backPressureMutations = []mutation{
 		replaceText("runtime/node/submission_queue.go", "hasRun = q.isClosed ||", "hasRun = true ||"),
 	},
 	{
-		"B1 slow ticks follow each other", "node.TestIntervalFollowsSlowTick",
-		skipStatement("runtime/node/idle.go", "t.Reset(t.interval)"),
-	},
-	{
 		"B2 a backlog of writes takes the share of acquires", "admission.TestWindowOfAcquiresWidensOnlyDuringBacklogOfWrites",
 		forceFalse("protocol/admission/window.go", "len(c.groups) > 0"),
 	},
