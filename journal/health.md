@@ -42,6 +42,9 @@ Three runs each, with no violation, false expulsion or lost handle. Expulsions a
 | A zone's links do | All four nodes after 1.55, 1.59 and 1.63 s |
 | A lost machine in a burst: `burst-crash-8.json` with `"watcher": "kill"` and `duration_s` 9, on six cores | Expelled after 0.39, 0.43 and 0.54 s. Its devices waited behind the backlog for 11 to 13 s |
 
+At b224d8e, on a busier host, the same commands gave times within 0.12 s of these, with two exceptions. **A zone that received nothing took 1.88, 2.04 and 2.10 s,** of which 1.3 s preceded the last expulsion.
+The machine that was lost in a burst was expelled after 0.45, 0.50 and **0.85 s**. Beside the broken links, the worst interval had a p99 of 14 to 20 ms, against a steady 10 to 11.
+
 **Real machines,** at 2782a21:
 
 | Workload | Result |
@@ -61,7 +64,7 @@ Constants are the named numbers and the defaults of configurations in `internal/
 | Count | d015576 | Now |
 |---|---|---|
 | Rules with an id, for health and demotion | 7 | 9 |
-| Excuses of a silence or a report | 10, which added up | 4 under one limit |
+| Excuses of a silence or a report | 10, which added up | 4 under one limit. Two of them also apply after many joins |
 | Definitions of overload in `core` and `membership` | 5 | 1 |
 | Constants for health and demotion | 40 in 10 files | 39 in 4 files, of which 28 are in `health/config.go` |
 | All constants | 402 | 448 |
@@ -97,6 +100,18 @@ No run had a false expulsion.
 - **The rest is only partly explained.** In profiles without moves, growing the stacks of waiting callers took 7.6% of the CPU instead of 5.2%, mostly below `Execute`, and the peak memory was 10 to 30% higher.
   Most runs also demoted a few members as `saturated` (B10). Neither was removed and measured alone.
 
+## Expulsions in a new cluster
+
+One of nine runs with 12 to 240 processes on one machine had two false expulsions, and its logs were not kept. On 60 real machines, 2 of 22 runs expelled working nodes about 2 s after the cluster had formed.
+**Neither was reproduced:** seven runs with 240 processes, three with 108 and eight with 60 expelled nobody. But a build that logged each silence of over 70% of a lease showed two gaps in the excuses.
+
+| Gap | Evidence | Change |
+|---|---|---|
+| The first requests start all handshakes at once. The overload signal came 2 to 4 s after the first election, and watchers connect over 20 ms for each member | In each run with 60 processes, 1 to 19 such silences occurred without that signal. With 240, they reached 0.74 s | Many joins excuse like an overload |
+| A new leader had no reports, and so no overload | A run with 240 processes had 4 to 8 leaders, and the signal often returned over 1 s after an election | The leader inherits the signal of its last grant |
+
+Since no run failed before the changes, their effect on expulsions is not measured.
+
 ## What failed
 
 The simulator found most of these, with random pairs of lasting faults.
@@ -124,5 +139,6 @@ The simulator found most of these, with random pairs of lasting faults.
 ## Limits
 
 - A link that loses packets but still delivers through TCP answers late, and so counts as a queue. It gets no relay.
+- A round trip that exceeds the span of nine pings, 675 ms, or comes near it, is under-reported: a simulated 620 ms was measured as 88 to 567 ms. In an overload, that can delay a demotion as `slow`.
 - A node that is expelled before it has tested its links, or that restarts, may join once more before it resigns.
 - A node that is slow only under its roles gets them back every 256 s, until its next demotion. Without that limit, a repaired node stayed demoted for 34 minutes after its fourth demotion.

@@ -10,6 +10,7 @@ One run of CI failed because a data directory's lock outlived `Close` in a forke
 | Pausing the test binary for 50 to 250 ms about once a second, through `go test -exec` | Nothing, as the lease promises |
 | The same with pauses of up to 1.25 s, or of up to 0.5 s twice a second | Most of the product's faults below |
 | Blocking every fsync for 0.8 s in each 3.7 s, through `-overlay` | Nothing. The shared disk had been the first suspect |
+| Forcing the leader's overload signal on | The failure of `TestPythonFrontEndLeavesIsolatedNode`, which [heartbeats](health.md#what-failed) caused, and four tests that expected no other warning than their own |
 | Reading, and then widening the suspected window with a sleep | The listener and the trigger below |
 | 32 fault scenarios at once on a share of eight cores | Useless: no cluster became healthy. A scenario needs half a core |
 
@@ -27,6 +28,8 @@ The simulator's traces are identical across processes, so its fixed seeds cannot
 | Each new leader restarted the delay before a lost voter is replaced. With an election every 3 s, a cluster stayed at two copies | Every coordinator measures for how long a partition has lacked a replica. Measuring from the last expulsion would fail if each election expels a leader |
 | After a change of leader during `step-time`, T6 made a part of the step back. The request then no longer matched, and timed out | Each request subtracts what was applied. Keeping the discarded estimates instead could restore the old time after the new one was used |
 | A node's scan of its own voter shared the data lane's loopback. Under the race detector, stack dumps showed the data reader in it for 14 s, and the watchdog ended the node's lease | The bulk lane has its own loopback and goroutine |
+| A node without a lease formatted advice for each of 4,096 partitions every second, on the control loop and in its probes: 42% of an isolated broker's CPU time. Under the race detector, HAProxy's checks of all isolated brokers timed out together | Advice is formatted once for each node, and the control loop diagnoses no partitions |
+| At 15 runnable threads per core, working brokers failed three of HAProxy's checks of 500 ms in a row, and lost their connections. That run published a false will | `timeout check 2s`. With probes delayed by 700 ms, no working broker failed, and a frozen one's devices moved after 2.9 s |
 
 The first fix for the status waited before the overview's reports. They take a second, so the lease could lapse again; the wait now follows them.
 
@@ -56,8 +59,11 @@ Three nodes on four shared cores counted 48,600 records repeatedly, beside 600 w
 - A host exited before its watcher had connected, which left 0.5 s for the handshake.
 - The same tests gave the watcher an empty starvation notice. A slow host made it send that, and the coordinator closed the connection just before the exit notice.
   With 32 test processes on five cores, 12 of 16 failed within 15 repetitions before the fix, and none after it.
+- A test healed a node as soon as it was isolated, and then expected its expulsion. An overload excuses a node without a watcher for longer than that.
+- A pipeline of several hundred proxied commands had one timeout for all of its replies.
 - One test had 30 s to move tens of megabytes, and another rejected an unknown outcome that O13 allows.
 
 ## Left
 
 - etcd did not finish its benchmark within the grace period once, at a load of 25 runnable threads per core.
+- Four scenarios of demotion fail under a lasting overload signal, which suspends demotions and their ends (D3, D4). CI runs them alone.
