@@ -69,11 +69,6 @@ func (s *Scheduler) IsBacklogged() bool {
 	})
 }
 
-// GetMedianLatency returns the time for which work of class usually holds its slot.
-func (s *Scheduler) GetMedianLatency(class Class) time.Duration {
-	return s.classes[class].medianLatency
-}
-
 // Admit reports whether work holds a slot of class. If not, it waits in a group
 // with other work for peers.
 func (s *Scheduler) Admit(work Work, class Class, peers Peers, now time.Duration) bool {

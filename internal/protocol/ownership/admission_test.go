@@ -155,23 +155,43 @@ func TestLookupWaitsForCongestedHome(t *testing.T) {
 	require.Equal(t, 1, c.requireSuccess(waiting).AttemptCount)
 }
 
-func TestLostLookupIsRepeatedSoonAfterOverloadEnds(t *testing.T) {
-	c := newTestCluster(t)
-	acquireRepeatedly := func(latency time.Duration) {
-		for range 200 {
-			c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "other"})
-			c.tick(latency)
-			c.runUntilIdle()
-		}
+// acquireRepeatedly moves the median latency of nodeA's acquires to latency.
+func (c *testCluster) acquireRepeatedly(latency time.Duration) {
+	for range 200 {
+		c.submit(nodeA, Request{Action: clientapi.Acquire, Key: "other"})
+		c.tick(latency)
+		c.runUntilIdle()
 	}
+}
+
+// loseLookupInOverload returns an acquire whose first lookup was dropped.
+func (c *testCluster) loseLookupInOverload() *testRequest {
 	// In steps, because the slots of far slower work expire.
 	for _, latency := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
-		acquireRepeatedly(latency)
+		c.acquireRepeatedly(latency)
 	}
 	lost := c.submit(nodeA, Request{Action: clientapi.Acquire})
 	c.packets = nil
+	return lost
+}
 
-	acquireRepeatedly(time.Millisecond)
+func TestLookupInOverloadIsRepeatedWhenItsSlotExpires(t *testing.T) {
+	const margin = 100 * time.Millisecond
+	c := newTestCluster(t)
+	lost := c.loseLookupInOverload()
+
+	c.runFor(DefaultConfig().MaxSlotTimeout - margin)
+	require.Equal(t, 1, lost.AttemptCount)
+
+	c.runFor(2 * margin)
+	require.Equal(t, 2, c.requireSuccess(lost).AttemptCount)
+}
+
+func TestLostLookupIsRepeatedSoonAfterOverloadEnds(t *testing.T) {
+	c := newTestCluster(t)
+	lost := c.loseLookupInOverload()
+
+	c.acquireRepeatedly(time.Millisecond)
 	c.runFor(DefaultConfig().MaxRetryInterval)
 
 	require.Equal(t, 2, c.requireSuccess(lost).AttemptCount)

@@ -19,10 +19,6 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/admission/window.go", "next.memberCount >= successorQueueFactor*next.limit"),
 	},
 	{
-		"B4 a lost lookup keeps the timer of an overload that has ended", "ownership.TestLostLookupIsRepeatedSoonAfterOverloadEnds",
-		skipStatement("protocol/ownership/origin.go", "o.timer.dueAt = min(o.timer.dueAt, l.getRetryTime(o))"),
-	},
-	{
 		"B5 unblocked work joins the tail of its queue", "admission.TestUnblockedWorkStartsFirst",
 		replaceText("protocol/admission/queue.go", "target.groups, 0,", "target.groups, len(target.groups),"),
 	},
@@ -61,6 +57,10 @@ var backPressureMutations = []mutation{
 	{
 		"B4 a queued write is sent again", "replication.TestRequestIsRetransmittedOnlyToReplicasThatConsumedIt",
 		forceTrue("protocol/replication/retransmission.go", "c.sender.HasConsumed(replica, state.sentAt)"),
+	},
+	{
+		"B4 a lookup is repeated while it holds its slot", "ownership.TestLookupInOverloadIsRepeatedWhenItsSlotExpires",
+		forceFalse("protocol/ownership/origin.go", "o.slot.IsHeld()"),
 	},
 	{
 		"B4 a queued lookup is sent again", "ownership.TestLookupWaitsForCongestedHome",
