@@ -67,6 +67,7 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [Where the time to resume goes](resume-trace.md): B12
 - [Fixed windows and early refusal, since replaced](admission-control.md)
 - [Each class of work has a share](admission-shares.md): B2
+- [Owner logs in an overload of separate machines](fleet-overload.md): B4, B10, D1, L3
 - [A saturated member sheds work](saturation.md): B10
 - [Leases and compaction on a saturated processor](overload.md)
 - [One memory budget for all Redis clients](client-memory.md)

@@ -1,6 +1,6 @@
 # The owner log
 
-Status: built (L1 to L14), and off by default. `placement.Config.MinLogMemberCount` turns it on, as the simulator does.
+Rules L1 to L14 apply from 24 members. Other entries have [what the log costs and replaces](owner-log-costs.md), and [its behaviour in an overload](fleet-overload.md).
 
 ## Problem
 
@@ -8,12 +8,10 @@ At 240 nodes an owner writes to 120 voters over links that are too quiet to batc
 
 ## Choices
 
-These are reasoned, not measured.
-
 | Question | Choice | Rejected |
 |---|---|---|
 | Copies of a log | Three, all of which sync | Two: after a power loss of all nodes, one that stays down blocks every key |
-| A late holder | The batch's writes go to the voters | Retransmission, which needs the payloads and contiguous positions. An unavailable partition could then keep a holder behind a gap for ever |
+| A late holder | The batch's writes go to the voters too | Retransmission, which needs the payloads and contiguous positions. An unavailable partition could then keep a holder behind a gap for ever |
 | When a record is dirty | While it has any entry | Only after a commit, which needs a second copy of the record and a rule for abandoned entries |
 | Removing a sealed log | A recovered record is written back directly, so an ordinary hint suffices | A hint that waits for a flush |
 | Scans without logs | The map announces logs before it lists any | A barrier over all members, which would let one dead node block the scans of a small cluster |
@@ -38,16 +36,42 @@ The host took 0.6 cores from a typical machine, and about half of all time from 
 | Peak memory of a process, MB | 494 | 1,358 |
 | Violations, unreadable records, false expulsions | 0 | 0 |
 
-The backlog of the burst never drained, and **the cause is unknown**. The stuck devices were spread over many nodes, which suggests one saturated home or triple of voters.
-The one node whose counters were read logged throughout, with 51 short stalls and no overflow. Only the summary of the run survives.
+The backlog of the burst never drained. I suspected flushes that ignore B5, and the new health rules. Counters from every node showed another cause: one late holder made all of an owner's writes direct,
+which made more holders late. A stalled log now goes on appending, and bypasses in rounds (42dba96). With that, 120 nodes served 96% of the burst, and a crash in it took 12.9 s.
 
-Suspects, none tested:
+## Tuning
 
-- Flushes ignore B5. Logged writes do not wait for congested voters either, so nothing slows a saturated voter's input until a log has 16 MiB.
-- A lazy flush has no hedge, and after 500 ms asks all three voters.
-- The new health rules may not demote a saturated home in an overload, or moving a slow voter's replicas (R17) may add to its load.
+72 nodes on separate machines, with a crash in a burst. Each cell has two runs, and each row is one change alone.
 
-The same build with logs off must run next, to tell the log from the other changes. Two holders, direct I/O against `fdatasync`, and the interval have no figures yet.
+| Change | Last device, s | Verdict |
+|---|---|---|
+| None | 8.7, 1.9 | |
+| A holder may be four times as late as the voters | 2.1, 1.7 | Kept |
+| Flushes skip third copies | 6.7, 1.9 | Kept only for a saturated voter |
+| A wider window for logged writes | 0.6, 1.2 | [Later removed](fleet-overload.md#what-failed) |
+| Token reports (H19) in the background | 0.7, 2.4 | Rejected: the old connection would close later |
+| Every node a voter | 5.2, 1.8 | Rejected: 1.92 busy cores instead of 1.65 |
+
+| At the steady load | Busy cores of a machine | p99, ms | Verdict |
+|---|---|---|---|
+| Three holders, and batches 5 ms apart | 1.63 | 27 | Chosen |
+| Two holders | 1.50 | 21 | Rejected for its [availability](owner-log-costs.md#two-holders-or-three) |
+| 10 ms | 1.44 | 28 | Rejected: on one machine a write's p99 already exceeds 10 ms |
+
+On eight cores, 64 nodes in closed loop wrote 75,000 times a second with two holders against 62,000 with three, and 73,000 with a flush every 4 s against 55,000. The longer interval lengthens the tail
+and makes more handovers wait for a flush, and gained nothing on separate machines. Spacing batches by three quarters of their latency took the p99 of 60 nodes from 212 to 132 ms, and was kept.
+
+## Power loss
+
+`workloads/power-loss-24.json` cuts the power of 24 nodes on 12 virtual machines twice, at the fleet's load per node. One node returns with an old disk, and then one with an empty disk.
+No run lost a write or had an unreadable record.
+
+| Build | Last device, s from the first attempts, which are spread over 5 s |
+|---|---|
+| 42dba96 | 17.3, 17.2 |
+| 2782a21, whose loads wait in groups by voters | 12.3, 13.9 |
+| The same, with `paced_accepts` | 8.1, 8.6 |
+| 91d0bc2, on other machines ([reports](reports)) | 10.7, 7.6; 7.0, 9.3; 13.0, 15.4 |
 
 ## Faults in recovery
 
