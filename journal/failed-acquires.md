@@ -56,3 +56,10 @@ An acquire whose change failed used to end the holder's token and publish its wi
 If the acquirer's process dies before it withdraws, nobody can tell whether its caller got the token. A confirming write only moves that window, so the token counts as a success.
 
 Committed changes could be reverted with the token, but a scan or a local read may have seen them. Keeping them and restoring the old handle would break the atomicity of `AcquireAndApply`.
+
+## An idle timeout that passes just before a withdrawal
+
+One simulator seed in 192,400 (301905412 at 855f5bc) deleted a record under a valid token. A provisional token had been detached, so its idle timeout ran. The deadline passed, and before any owner applied it,
+the acquire's process got the record and withdrew. The expiry then removed the contents, but did not end the restored token, which was attached.
+
+Applying the expiry first would be consistent too, but would end a connected device's session. Nobody can have seen an expiry that no owner has committed, so a withdrawal now stops the timeout.

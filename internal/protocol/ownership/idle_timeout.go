@@ -53,6 +53,15 @@ func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result sta
 	return result, isWritten
 }
 
+// stopIdleTimeout runs when a token is restored. If that is attached, the idle timeout ran only
+// for the withdrawn one. It must not delete the contents under the handle, even if it has just passed.
+func (l *Layer) stopIdleTimeout(p *pipeline) {
+	current := p.latest.record
+	if _, limit := decodeAttachment(p.latest.holder); limit != 0 && current.IdleExpiresAt() != 0 {
+		l.setRecord(p, current.WithIdleTimeout(current.IdleTimeout()))
+	}
+}
+
 // revertIdleTimeout follows a withdrawal, and undoes what applyChangesOfAcquire did to the timeout.
 func (l *Layer) revertIdleTimeout(p *pipeline) {
 	switch token, current := p.latest.getToken(), p.latest.record; {

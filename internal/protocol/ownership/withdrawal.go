@@ -198,6 +198,7 @@ func (p *pipeline) findLiveToken(token uint64) (tokens []replacedToken, index in
 func (l *Layer) setTokens(p *pipeline, tokens []replacedToken) {
 	m, last := p.latest.getMetadata(), tokens[len(tokens)-1]
 	m.Replaced, m.Generation, p.latest.holder = tokens[:len(tokens)-1], last.Generation, last.Holder
+	l.stopIdleTimeout(p)
 	if l.setToken(p, last.State); last.HasMissedExpiry {
 		l.reportExpiry(p)
 	}

@@ -220,6 +220,24 @@ func TestRaceRecordExpiresBeforeWithdrawal(t *testing.T) {
 	}
 }
 
+func TestRaceIdleTimeoutPassesJustBeforeWithdrawal(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true}, record.Set("value", 0), record.SetIdleTimeout(500))
+	c.failAcquire(nodeB, makeAcquire(0))
+	c.expel(nodeB)
+	// This detaches the provisional token. No hint follows its deadline.
+	c.requireSuccess(c.call(nodeC, Request{Operations: []record.Operation{record.SetIdleTimeout(400)}}))
+	c.expel(nodeC)
+	c.runFor(time.Second)
+
+	c.rejoin(nodeB)
+	c.runFor(time.Second)
+
+	read := c.call(nodeA, makeFencedRequest(c.handle, record.Get()))
+	c.requireSuccess(read)
+	require.True(t, read.Results[0].Found)
+}
+
 func TestRaceReplacedTokenIsDetachedBeforeWithdrawal(t *testing.T) {
 	c := newEventCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))

@@ -55,6 +55,10 @@ var tokenMutations = []mutation{
 		forceFalse("protocol/ownership/owner.go", "l.mustWithdraw(p)"),
 	},
 	{
+		"H21 a withdrawn token's idle timeout deletes a held record", "ownership.TestRaceIdleTimeoutPassesJustBeforeWithdrawal",
+		skipStatement("protocol/ownership/withdrawal.go", "l.stopIdleTimeout(p)"),
+	},
+	{
 		"H21 a record stores only one replaced token", "ownership.TestRaceTwoFailedAcquiresAreWithdrawnInEitherOrder",
 		replaceText("protocol/ownership/withdrawal.go", "len(tokens)-maxReplacedTokens", "len(tokens)-1"),
 	},
