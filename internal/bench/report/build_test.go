@@ -168,17 +168,20 @@ func TestSamplesGiveCostRedundancyAndExpulsions(t *testing.T) {
 }
 
 func TestKillOfNodeWithoutCopiesIgnoresLaterDegradation(t *testing.T) {
-	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 4, "records": 4, "duration_s": 10, "ops_per_s": 1,
-		"events": [{"at_s": 1, "action": "kill", "nodes": [1]}, {"at_s": 4, "action": "kill", "nodes": [2]}]}`))
+	load, err := workload.Parse(strings.NewReader(`{"name": "test", "nodes": 6, "records": 6, "duration_s": 30, "ops_per_s": 1, "events": [
+		{"at_s": 1, "action": "kill", "nodes": [1]}, {"at_s": 4, "action": "kill", "nodes": [2]}, {"at_s": 10, "action": "kill", "nodes": [3]}]}`))
 	require.NoError(t, err)
 	totals := measure.NewTotals(load)
 	node := measure.NewProcessMeter(load, totals, 0, 0)
-	for at := time.Duration(0); at <= 10*time.Second; at += worker.SampleInterval {
-		node.AddSample(worker.Sample{At: at, Health: target.Health{Epoch: 1, IsDegraded: 4500*time.Millisecond < at && at < 7*time.Second}})
+	for at := time.Duration(0); at <= 30*time.Second; at += worker.SampleInterval {
+		// The second period is the replacement of a slow voter.
+		isDegraded := 4500*time.Millisecond < at && at < 7*time.Second || at > 25*time.Second
+		node.AddSample(worker.Sample{At: at, Health: target.Health{Epoch: 1, IsDegraded: isDegraded}})
 	}
-	events := Build(&target.Plan{Workload: load}, &schedule.Summary{EventKeys: make([][]uint32, 2)}, totals).Events
+	events := Build(&target.Plan{Workload: load}, &schedule.Summary{EventKeys: make([][]uint32, 3)}, totals).Events
 	require.Zero(t, events[0].RedundancyRestoredSeconds)
 	require.EqualValues(t, 3, events[1].RedundancyRestoredSeconds)
+	require.Zero(t, events[2].RedundancyRestoredSeconds)
 }
 
 func TestErrorsOtherThanFencingAreCounted(t *testing.T) {

@@ -79,7 +79,9 @@ func (b *builder) measureRestoration(event *workload.Event) Figure {
 	wasDegraded, searchEnd := false, event.GetWindowEnd()
 	if event.Action == workload.Kill {
 		// No node may be left to notice a kill within its window.
-		searchEnd = max(searchEnd, b.findNextFault(event))
+		const maxNoticeDelay = 10 * time.Second
+		_, restartEnd := event.GetRestartWindow()
+		searchEnd = max(searchEnd, min(b.findNextFault(event), max(searchEnd, restartEnd)+maxNoticeDelay))
 	}
 	var epoch uint64
 	for index := int(event.At.Duration() / worker.SampleInterval); index < len(b.totals.Timeline); index++ {
