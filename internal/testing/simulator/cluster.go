@@ -132,6 +132,10 @@ func (c *cluster) countNodes() (count int) {
 func (c *cluster) listSeeds() (seeds []string) {
 	for _, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
 		seeds = append(seeds, seed.address)
+		// That process returns without a restart, so its own seeds may all be outdated (M7).
+		if seed.replacedProcess != nil {
+			seeds = append(seeds, seed.replacedProcess.address)
+		}
 	}
 	return seeds
 }

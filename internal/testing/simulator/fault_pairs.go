@@ -90,8 +90,14 @@ func runFaultPair(c *cluster) {
 	r.sendRequests()
 	c.runFor(2 * time.Second)
 
+	hasFaultyCoordinator := false
 	for _, target := range r.drawTargets() {
 		c.runFor(c.drawSkewedDuration(2 * time.Second))
+		// The second target may have been added to Raft beside the first.
+		if hasFaultyCoordinator && c.isCoordinator(target) {
+			target = c.shuffleNodes(func(n *node) bool { return c.isCoordinator(n) || r.faults[n].name != "" })[0]
+		}
+		hasFaultyCoordinator = c.isCoordinator(target)
 		fault := drawOne(c.random, lastingFaults...)
 		c.tracef("fault: %s, target %s", fault.name, target.name)
 		c.counters["lasting fault: "+fault.name]++

@@ -19,6 +19,7 @@ type packet struct {
 	fromAddress string
 	toAddress   string
 	frame       []byte
+	sentAt      time.Duration
 	// envelope, if not nil, is what the network carries instead of frame (M15).
 	envelope []byte
 	// header and message are decoded only if the run checks rules.
@@ -27,7 +28,7 @@ type packet struct {
 }
 
 func (c *cluster) newPacket(source *node, fromAddress, toAddress string, frame []byte) *packet {
-	created := &packet{source: source, fromAddress: fromAddress, toAddress: toAddress, frame: slices.Clone(frame)}
+	created := &packet{source: source, fromAddress: fromAddress, toAddress: toAddress, frame: slices.Clone(frame), sentAt: c.now}
 	if c.settings.checksRules() {
 		created.header, created.message, _ = core.DecodeFrame(frame) // Its receiver reports an invalid one.
 	}

@@ -21,6 +21,9 @@ type coordinatorRules struct {
 
 func (r *coordinatorRules) checkStep(s *step) {
 	received, isFromCoordinator := s.getReceived().(*membership.CoordinatorMessage)
+	if t := &r.cluster.invariants.time; isFromCoordinator && !s.now.IsSynchronized() {
+		t.maxReadingAge = max(t.maxReadingAge, r.cluster.now-s.received.sentAt)
+	}
 	for _, message := range listSent[*membership.CoordinatorMessage](s) {
 		if isFromCoordinator && len(message.Payload) > 0 && !message.HasStarts(&received.Starts) {
 			r.failRule("M6", "acted on the start vector %+v under %+v", received.Starts, message.Starts)

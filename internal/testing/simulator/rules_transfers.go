@@ -27,7 +27,8 @@ type keySequence struct {
 type receivedTransfer struct {
 	*ownership.Transfer
 	receivedAt time.Duration
-	wasRefused bool
+	// wasHeld is set if the record had a handle at receivedAt.
+	wasHeld, wasRefused bool
 }
 
 func newTransferRules(p *process) *transferRules {
@@ -37,7 +38,8 @@ func newTransferRules(p *process) *transferRules {
 func (r *transferRules) checkStep(s *step) {
 	switch message := s.getReceived().(type) {
 	case *ownership.Transfer:
-		storeIfAbsent(r.transfers, keySequence{message.Claim.Key, message.NewSequence}, &receivedTransfer{Transfer: message, receivedAt: s.now.Monotonic})
+		owned, _ := s.before.findOwned(message.Claim.Key)
+		storeIfAbsent(r.transfers, keySequence{message.Claim.Key, message.NewSequence}, &receivedTransfer{Transfer: message, receivedAt: s.now.Monotonic, wasHeld: owned.Token != 0})
 	case *ownership.Handover:
 		isAccepted := s.getHandled() != nil && !s.before.hasSequence(message.Key, message.Sequence) && s.after.hasSequence(message.Key, message.Sequence)
 		if isAccepted && message.RecentMoves >= r.cluster.settings.config.Ownership.Damping.FreeMoves {
@@ -75,8 +77,11 @@ func (r *transferRules) checkHandover(s *step, message *ownership.Handover) {
 	case message.Copy.Version.Compare(r.written[message.Key]) < 0:
 		r.failRule("O4", "handed over %+v of %q after it wrote %+v", message.Copy.Version, message.Key, r.written[message.Key])
 	}
-	if owned, _ := s.before.findOwned(message.Key); owned.Token != 0 && !r.core.IsDraining() {
-		r.checkHeldHandover(r.transfers[keySequence{message.Key, message.Sequence}].Transfer, ownership.DecodeMetadata(message.Copy.Metadata))
+	// A transfer stops waiting for an acquire (O5), which can still commit before a dirty record leaves (L5).
+	transfer := r.transfers[keySequence{message.Key, message.Sequence}]
+	hasTimedOut := !transfer.wasHeld && s.now.Monotonic-transfer.receivedAt >= r.cluster.settings.config.Ownership.DeferredTransferTimeout
+	if owned, _ := s.before.findOwned(message.Key); owned.Token != 0 && !r.core.IsDraining() && !hasTimedOut {
+		r.checkHeldHandover(transfer.Transfer, ownership.DecodeMetadata(message.Copy.Metadata))
 	}
 }
 
