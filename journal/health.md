@@ -56,6 +56,7 @@ One earlier run of `fleet-events.json` with 120 nodes had no false expulsion in 
 
 **The simulator:** `go test ./internal/testing/simulator -run TestRandomPairs -fault-pairs 2400`, where half of the seeds have owner logs. At 07e8c04, seeds 1,500 to 2,399 pass.
 Seeds 0 to 699 passed at a73f21d. Of the 800 between, three showed faults that 07e8c04 repairs, and one exceeded a bound of 8 s that I had tried for a node with one link. It stays at 14 s.
+At c9479ee, one of seeds 0 to 899 fails. In seed 295, another node left, rejoined and left again, which each time gave the slow node other observers. It was `saturated` after 1 s, but `slow` only after 5.7 s.
 
 ### Counts
 
@@ -127,6 +128,7 @@ The simulator found most of these, with random pairs of lasting faults.
 - **Padded pings that were 32 timeouts apart** took 6.5 s to demote at a round trip of 23 ms. Their interval no longer depends on the round trip.
 - **A leader with one link** expelled members with which it had no relay in common, and once reduced the coordinators to two that could not reach each other. It now hands over.
 - **The control lane tried only coordinators as relays for 0.5 s.** When the third zone's coordinator failed with a link between the other two, working members lost their leases.
+- **Beside a broken link between two zones, the control lane tested a relay behind that link,** although the data lane had found it. A node that then lost its link to the leader found a relay 0.3 s later, and was expelled.
 - **A node that rejoined and could not send** stayed for 12 s: it heard everybody, and its peers allowed it 10 s for handshakes. It now tests its links at once.
 - **Testing only the zone of a broken link** left a split that crossed zones to be found pair by pair, in 1.7 s. The first broken link now starts a test of all.
 - **A silence demoted its member, and the demotion then excused the silence** for 10 s. My first repair counted only demotions from before the silence. That expelled a slow voter just after its fellow voter's crash, so now only a demotion during an excuse is ignored.

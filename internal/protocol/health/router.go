@@ -236,7 +236,8 @@ func (r *router) selectRelays(target *Peer, seed uint64) (relays []*Peer) {
 			return relay.isReliable() && relay.dataPath.relay.Load() == nil && isPreferred(relay.getMember(), target.getMember())
 		})
 	}
-	addRelay(func(*Peer) bool { return true })
+	// The control lane uses few links, so only the data lane knows which of the others are broken.
+	addRelay(func(relay *Peer) bool { return relay.dataPath.relay.Load() == nil })
 	return relays
 }
 

@@ -157,6 +157,18 @@ func TestControlLaneFindsRelayInThirdZoneWithinLease(t *testing.T) {
 	require.NotEqual(t, -1, n.getRelay(renewals))
 }
 
+func TestControlLaneTestsNoRelayThatDataLaneCannotReach(t *testing.T) {
+	n := startTestNetwork(t, 9)
+	n.breakLinks(2, 1, 4, 7)
+	n.run(time.Second, flow{2, 1, wire.DataLane})
+	node := n.nodes[2]
+	for seed := range uint64(20) {
+		relays := node.controlRouter.selectRelays(node.FindPeer("0"), seed)
+		require.Len(t, relays, 1)
+		require.NotEqual(t, "1", relays[0].getMember().Zone)
+	}
+}
+
 func TestFormat3HasNoRelays(t *testing.T) {
 	n := startTestNetwork(t, 6)
 	n.changeMap(func(next *clustermap.Map) { next.Settings.FormatVersion = FormatVersion - 1 })

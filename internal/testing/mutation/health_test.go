@@ -167,6 +167,10 @@ var healthMutations = []mutation{
 		forceFalse("protocol/health/router.go", "now-testedAt > timeout"),
 	},
 	{
+		"M15 the control lane tests relays behind broken links", "health.TestControlLaneTestsNoRelayThatDataLaneCannotReach",
+		replaceText("protocol/health/router.go", "{ return relay.dataPath.relay.Load() == nil }", "{ return true }"),
+	},
+	{
 		"M15 a draining relay stays", "health.TestUnreliableRelayIsReplacedWithoutLoss",
 		forceFalse("protocol/health/router.go", "!currentRelay.isReliable()"),
 	},
