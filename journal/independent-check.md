@@ -114,3 +114,120 @@ Holding back writes for resumes was not tried: it would also stop them when disk
 
 Four runs on 3c4cfe3, which has these changes, passed with 3.5 million calls during 97 fault episodes. One repeated the failed run's faults under the race detector. The upgrades and installations passed again.
 The changes have the same author as the check.
+
+## Owner logs, lazy resumes and withdrawals
+
+The earlier checkers were not kept. This one is `TestPromises`, with 26 promises. A model that wrote none of the product built it and made the reviews below, so they are model-checked.
+The machine was shared, at load averages of 50 to 400 on 32 cores. The benchmark's runs had reserved cores.
+
+### Runs
+
+Each is `go -C test test ./faulttest` with these flags. `TestPromises` uses both interfaces, and its six nodes run once with owner logs and once without.
+
+| Flags | Commit | Calls | Violations |
+|---|---|---|---|
+| `-run TestPromises -promises 5m` | d19e0e3 | 2,127,815 | 0 |
+| The same | 77f2820 | 5,160,485 | 0 |
+| `-run TestPromises -promises 3m -promises-nodes 24` | 91d0bc2 | 1,592,207 | 0 |
+| `-logs -skip TestPromises` | 4298ef4 | 961,762 | 0 |
+| `-memory -skip TestPromises` | 39c0755 | 1,018,324 | **1** |
+| `-race-nodes` | 39c0755 | 1,124,022 | 0 |
+| `-run TestSoak -soak 15m -logs` | cf213b2 | 973,826 | 0 |
+| `-run TestSoak -soak 15m` | e86fc78 | 901,654 | 0 |
+
+The first three had 223 episodes of overlapping faults, among them overloads and power losses.
+
+| Promise | Checks in those three |
+|---|---|
+| P1; P2; P3 and P4; P5 | 2,829,029; 382,566; 2,874,073; 995,363 |
+| An error says whether a write was applied; a call returns at its deadline | 459,107; 253,931 |
+| Tokens rise; conditions; generations | 1,589,386; 118,306; 131,546 |
+| A handle ends only for a cause; an end is final; a token lasts for its grace period | 420,635; 354,263; 110,320 |
+| A request id applies once; a reuse is rejected | 3,216,179; 13,074 |
+| An event has a cause; it arrives | 127,568; 31,835 |
+| Notices of changes; of ends; a cut-off node says so | 1,395; 11,757; 548 |
+| Queues; cursors | 3,003,953; 111,269 |
+| No early expiry; no late one; locks | 278,612; 127,380; 18,048 |
+| Scans; backups | 975,177; 69,520 |
+
+No run found the [idle timeout that passed just before a withdrawal](failed-acquires.md#an-idle-timeout-that-passes-just-before-a-withdrawal), which the simulator found in one seed of 192,400.
+
+### The violation
+
+With `-memory`, `TestLostDiskAfterFullOutage` lost an acknowledged increment. Its owner was killed 18 ms after the acknowledgement, and the test then declared another voter's disk lost.
+That disk's segment had the version, and the owner's ended one version earlier. The guarantees exclude this case for `memory` durability, so the test was wrong.
+It now stops all commits 250 ms before the kills, and still checks the whole history. A second model checked that change.
+
+### The check can fail
+
+Twenty broken builds ran the fixed faults, which take about 40 s. The checker rejected 17 of them.
+
+| Broken rules | Main violation |
+|---|---|
+| A write is acknowledged before its commit, a voter's sync or a holder's sync; a new home ignores sealed logs | P1 |
+| A local read needs no lease | P2 |
+| A sent write is reported as rejected | An error says whether a write was applied |
+| A request id runs twice, or a reused one counts as a repeat | Request ids |
+| An acquire stores no replaced token | A handle ends only for a listed cause |
+| A release causes an event; an outage uses up a grace period | Events |
+| A write by key causes no notice; an isolated node answers that nothing is new | Notices |
+| A deletion restarts the numbering; a later queue accepts a cursor | Queues and cursors |
+| Generations or the holders of locks are ignored | Those promises |
+
+Two more needed 4 minutes of random faults: a resume without a condition, and the release of a dirty record, which lost only one write. **So a short run, as in CI, is not enough for a release.**
+The last skips only the first of two checks of a generation, which moves a record without changing an answer.
+
+`TestPromises` leaves these to other tests: transactions, confirmed reads, restored queues, gaps in notices and departures, the repeats of events, and the 10 minutes of a generation.
+It does not time calls on a node that is paused or overloaded. Its outages kept restarting the retention of request ids, so the first two histories had 0 and 14 expired ids. A long run now has 80 s without faults.
+
+### The faults of d015576
+
+A script ran each reproduction once against `roamkv dev` of both builds, with default settings.
+
+| Fault | d015576 | 6472045 |
+|---|---|---|
+| A voter crashes while another pauses | Still blocked after 20 s | A write after 0.4 s |
+| One of three nodes crashes while another flaps | Still blocked after 25 s | A write after 0.1 s |
+| A plain request id is repeated after 47 s without its partition, or its node | Applied twice | Once |
+| A repeat on another node is fenced | The first attempt applies later | It never applies |
+| A key with an idle timeout is deleted and set | The new value expires | It stays |
+| A read during the holder's absence | The idle timeout ends early | The handle continues |
+| An acquire fails while two voters pause | The holder is fenced, and the wrong will is published | The holder continues, and only its will follows its detach |
+| A queue is restored under a handle | The cursor skips 5 of 6 new entries | None |
+| A cursor of departures on a restarted node | An empty answer | Both departures |
+| Five commands on a node without peers | All succeed | All say `TRYAGAIN` |
+| One of three subscribers never acknowledges | The others get 60 of 90 events | All 90, once each |
+| 10,000 events have no subscriber for 31 s | 20,000 commits | None |
+| All nodes drain and restart | None of 900 sessions continues | All do |
+
+Seven new scenarios of the fault suite fail with the executables of d015576, and so do the MQTT example's two new tests with its source. A fast subscriber got each of 300,000 events once.
+The slew of a time daemon and the scan of an uncommitted write were tested only in simulation. In the earlier reproduction of that scan, the deletion now commits, so it shows nothing.
+
+These cases remain:
+
+| Case | Evidence | Judgement |
+|---|---|---|
+| A failed acquire fences the previous handle, if its changes committed or its node dies | Reasoned | Its outcome is unknown, and equals a success whose reply was lost |
+| A plain id first reaches a node after its retention | Applied twice after 80 s. A timed id said `request id expired` | Inherent in bounded memory |
+| A Redis client's close is delayed | A paused node with 3,000 pipelined acquires fenced 256 of their retries; with 1,200, none | No reply is an unknown outcome. The guarantees had named only the network as a cause, and were corrected |
+| `step-time` forgets request ids | They outlasted steps of an hour in both directions | No such fault was found. The caveat is gone, and `TestRequestIDsOutlastStepOfClusterTime` added |
+| Calls return late | In an outage, at most 0.61, 0.68 and 0.74 s for 25,000 callers on two processors | No wrong answer, but [still seconds in an overload](deadlines.md#what-remains) |
+
+### Edits to checks
+
+The review read the whole difference from d015576 in the existing files of the fault suite, the simulator and the benchmark's generator, and each commit from c7c95df to 941fc17. The benchmark's history checker is unchanged.
+
+| Edit | Judgement |
+|---|---|
+| 1cbd7ba gave the end of a demotion 100 leases in place of 5 | **Too loose.** Now 13, which adds the longest time between two tests of bandwidth; 3,000 seeds pass |
+| 3e0d236 allowed any write from half of a token's limit | **Too loose.** Now no write before the preload, and no detach until a lease before the limit; 3,000 seeds pass |
+| `TestRaceFlushFollowsDirectDelete` was rewritten twice, and the tests of a stalled log once | Each still fails with its mutation |
+| 9914f8f exempts a node that has missed the start of logs from L13; 46cd6d4 exempts flushes from R18 | The results of scans and the history are still checked, and scripts catch all mutations of both rules |
+| ef862ad restarts a drained node that still holds a log | As for voters. It applied to 4 of 50 drains with logs |
+| d10e001 allows a write with logs the wait for its batch | It follows the design, and leaves the bound without logs alone |
+| Pairs of faults keep each connection's frames in order | As TCP does. The other schedules reorder frames |
+| 97297df extends an overload until its last batch | It excuses late calls and absences, but no stale read or lost write |
+| 8a03d3d logs lone writes in the scenarios of logs | Stricter for those. `-logs` and `TestPromises` keep the default |
+| The benchmark's steady figures omit restarts | They are reported separately, and their failures still count. Compare steady figures with older ones only in workloads without restarts |
+| 142fbbd attributes no loss of copies to a kill if it begins over 10 s after that kill's window | Accepted. It can lower the time to restore copies, and changes no check |
+| e944d94 narrows three checks | Each accepts a real but safe behaviour: a late transfer moves a held record, cluster time starts behind after a leader's pause, and a minority is expelled when all data links break |
