@@ -66,7 +66,8 @@ The others cover separate resources: the Go scheduler, clients' buffers and the 
 - [A crash's takeovers must not stall other records](recovery-time.md)
 - [Where the time to resume goes](resume-trace.md): B12
 - [Fixed windows and early refusal, since replaced](admission-control.md)
-- [Each class of work has a share](admission-shares.md): B2
+- [Each class of work has a share](admission-shares.md): B2, B13
+- [Each rule of back-pressure, measured alone](back-pressure-ablation.md)
 - [Owner logs in an overload of separate machines](fleet-overload.md): B4, B10, D1, L3
 - [A saturated member sheds work](saturation.md): B10
 - [Leases and compaction on a saturated processor](overload.md)

@@ -81,6 +81,9 @@ On real processes, three nodes of two processors were offered 450,000 writes/s f
 - A fixed limit on the delay was rejected: it is the last row whenever there are enough callers.
 - The check of the run queue is gone, because a pause is now shorter than its five samples.
 
+**Those 43,000 operations were most likely a backlog that outlasted the run.** The benchmark stops 15 s after its schedule. On 32965df and a busy machine, the same burst on one processor a node was served at 26,000 writes/s,
+and at no less than 8,800 in any second. It left 297,317 operations with a `duration_s` of 13, and none with 75: it drained in 44.2 and 44.9 s. The takeovers of 100,000 callers a node drained in 22.8 and 21.4 s.
+
 ## What remains
 
 No design was both on time and productive where the callers' retries need more than the whole CPU. The delay is now within twice that of the design that collapses.

@@ -64,6 +64,6 @@ The build of the third row served 21,635 there in one run, so the difference fro
 
 - **The node kept its handles and served nothing.** In one run it stayed that way with all of its CPU back, and left 200,175 operations unfinished. Each tick polled every key whose calls
   awaited a resume, which took 1.7 s of CPU in a profile of another run, against the 6.6 s that the fault allows. Once a tick outlasts its interval, ticks presumably leave the mutex to one frame each.
-  Such keys now wait for an event, and a whole interval follows a slow tick (B1). The two changes were not measured separately.
+  Such keys now wait for an event, and a whole interval followed a slow tick. The latter [gained nothing alone](back-pressure-ablation.md#removed), and is gone.
 - **Reports hid a mutation.** With the resume's condition removed, its tests passed, because the report ended the handle first. They now lose the report.
 - **The simulator's new rules first failed in 20 of 135 seeds.** It cannot see a commit whose record leaves in the same step.

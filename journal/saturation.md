@@ -15,6 +15,8 @@ where that demotion needs 32 times the usual round trip, and nobody else was dem
 
 ## The threshold
 
+98e0e65 added the reason, and e66235a raised its threshold.
+
 | Version | In an evenly overloaded cluster |
 |---|---|
 | Three times the usual round trip, at once, and a newcomer displaces the oldest | 24 nodes on 6 cores changed 45 and 47 demotions in a run. Lookups waited up to 2.5 s for rebuilds, and the last device took 3.1 s against 1.4 |
@@ -28,7 +30,14 @@ A rebuild waits for the slowest member's report, which is the saturated member i
 
 In the simulator, a member with ten times the round trip of an overloaded cluster has lost its homes and logs after one second, and other nodes' takeovers no longer wait for it.
 
-**On real processes no gain was shown.** The model has 12 nodes on six cores, all voters, and two of them share one core with three busy loops. The load is 60,000 operations/s for 7 s, and a third node crashes after 3 s.
+On real processes, six nodes had links of 6 Mbit/s, but one of 2.5, and were offered 1,500 takeovers/s, of which they could serve 1,000. These runs have the last threshold.
+
+| p99 of other nodes' records, s | The fault's third second | Its fourth | The backlog drains in, s |
+|---|---|---|---|
+| Without the rule | 3.4, 3.4, 3.3 | 2.3, 2.3, 2.3 | 1.0, 1.1, 0.7 |
+| **`saturated`** | 1.0, 1.3, 1.1 | 1.2, 1.1, 1.5 | 0.3, 0.3, 0.4 |
+
+**With slow processors no gain was shown.** That model has 12 nodes on six cores, all voters, and two of them share one core with three busy loops. The load is 60,000 operations/s for 7 s, and a third node crashes after 3 s.
 These runs have the second threshold, and data on a memory file system. The host withheld over a fifth of the CPU in the first of each row.
 
 | With owner logs | Last device, s | Others' p99 in the burst, s |
@@ -47,6 +56,6 @@ These runs have the second threshold, and data on a memory file system. The host
 | The former flag | 8.0, 5.9, 6.2, 6.6, 6.8, 6.2 | 7.7, 2.7, 3.8, 5.3, 4.2, 3.6 |
 | `saturated`, and no third copies | 8.3, 2.2, 4.3, 5.9, 2.3, 6.5 | 7.7, 1.8, 3.3, 4.3, 1.3, 3.4 |
 
-Demotion changed three to seven times even without the new reason, so `slow` probably covers most of this model. The remaining case, an outlier in an overload of separate machines, has no measurement.
+Demotion changed three to seven times even without the new reason, so `slow` probably covers most of this model. On [60 separate machines](fleet-overload.md#method), the last device took 3.5 s in one run, and 7.9 and 8.1 s without this reason and `slow` in an overload.
 
 A first model had weak nodes that were no voters and kept up with the burst. There `saturated` fired only in the crash's own peak: 0.94, 0.75, 1.60, 1.43, 3.07 and 0.99 s, against 0.64, 4.86, 0.90, 1.02, 1.29 and 1.28 without.
