@@ -116,6 +116,28 @@ dereferences nil, which is not counted. The first two rows differ in their numbe
 As before, the experiments were written with the survivors in view, so the figure overstates the chance of finding an unknown defect. The largest groups of survivors are M8 (9), B2 (6), and H7, M6 and R17 (4 each).
 By reading, most of them cost only time, are covered by a second rule, or need a rare race.
 
+## Rules about load and links
+
+Most survivors that seeds reached cost only time, and nothing measured that. So 28 experiments were added, for windows, saturation, slow voters, resignations, drains and queues.
+New checks of every step cover the choice of the spare, sync reports, expired records in scans and gaps in the departures. Writes in format 3 now also go through proxies (R13), which no schedule had done.
+
+| Commit | Seeds | Reached | Caught | Of the reached | Of all in the simulator's packages |
+|---|---|---|---|---|---|
+| 6472045, before | 600 from 1000 | 566 of 599 | 466 | 82.3% | 77.8% |
+| cf213b2 | 900 from 74000000 | 586 of 604 | 509 | 86.9% | 84.3% |
+
+The second row is one run, on seeds that did not guide the work. It includes 4 mutants that end in a runtime error and not in a check; without them, 86.2% of the reached are caught.
+The 900 seeds of the previous section caught 81%. Each experiment gets only about four of 900 seeds, so several mutations that one range catches survive another.
+The experiments were again written with the survivors in view. The named tests catch all 644 mutations of e944d94.
+
+Three new experiments passed without their rules, which only the mutations showed:
+
+| Experiment | Why | Correction |
+|---|---|---|
+| A leader without data links hands over (M8) | Presumably it was demoted as slow, which also moves the role | It keeps one link |
+| A resume has no timeout (H17) | Presumably its load continued, and the report started another resume | The grant is delayed instead |
+| Voters stay in two zones (R17) | With three nodes, the slow voter has no successor | Removed |
+
 ## What went wrong
 
 - **Rules without a script.** 29 tests were added, 17 of them in `internal/protocol/ownership`. They cover, among others, a lease granted by a round older than its request, a write or confirmation that confirms a later read, and a change of home during a load or a transfer.

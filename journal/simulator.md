@@ -227,3 +227,35 @@ These were false positives:
 | H17, the pace of the sweep | The recovery of a log hints at its records, and each report then starts a resume |
 
 The profile is still flat: rule checks take 28%, membership 24% and allocation 13%, and fault pairs 14% although they are 1% of the seeds. Nothing was changed for speed.
+
+## Failures in 360,000 schedules
+
+A schedule now costs 0.12 s of CPU, so a million take 33 core-hours. No check takes over a tenth of the profile, and nothing was changed for speed.
+
+| Commit | Schedules | Failed |
+|---|---|---|
+| 6472045 | 19,207 | 1 |
+| ab2d906 | 41,900 | 1 |
+| d3d600b | 67,458 | 1 |
+| 855f5bc | 192,400 | 6 |
+| e944d94 | 18,286 | 0 |
+
+Another 24,150 ran while the experiments of ab2d906 were written. Seed 301,905,412 of 855f5bc had a history that was not linearizable, and is not covered here.
+
+**One defect remains (M15).** In seed 301,309,107, a coordinator lost its links to both others. It had a relay after 0.30 s, but its next renewal left 65 ms later, and it was expelled for 0.1 s.
+A renewal at each switch of the control path should close that, and was not built.
+
+The others were errors of a check or of the schedule:
+
+| Seed | Check | Trace | Correction |
+|---|---|---|---|
+| 1,282 | L2, the limits | An expelled owner logged the key between an entry and its repetition, which then counted as a new write | It is compared with the same owner's last entry |
+| 202,022,604 | B2, the window of acquires | Logged writes waited, so that window was twice as wide, as B2 says | None: logged writes have since lost their wider window |
+| 203,046,869 | M8, no expulsion if all links fail | Two members had reported five failing links and the others four, so a majority remained | No expulsion once all have reported every link, and always a majority |
+| 301,400,834 | H3, the handover of a held record | The transfer had stopped waiting for a resume (O5), which committed while the dirty record awaited its flush | Such a transfer is exempt |
+| 301,506,462 | T1, a lag of 1.19 s | The first leader stalled for that long, and then read a wall clock from a queued message (T6) | The check allows the age of the reading, and the docs state this effect |
+| 301,508,295 | M3, two faults | The second target had become a fourth Raft voter 20 ms earlier, beside the first, so Raft had no quorum | The target is drawn again |
+| 301,808,508 | P5, a node never rejoined | Both other nodes moved while it was paused and replaced, so neither side had an address of the other (M7) | Seeds include the paused process |
+
+One experiment showed a weakness of D2. An outstanding ping counts with its age, so a round trip longer than the span of the nine samples is reported as a sawtooth: about 620 ms read as 88 to 567 ms.
+In an overload, 2 of 400 such nodes were only `saturated` after ten leases, and not `slow`. The product is unchanged, and the experiment uses twice the threshold.
