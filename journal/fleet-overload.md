@@ -90,6 +90,6 @@ Those were other machines than in the first table. [Scaling](../docs/scaling.md#
 | Steady p99 | 56, 50, 59 ms | A batch waits for the slowest of three machines, and the host withheld half a core from a typical one. 120 nodes on quieter machines had 27 ms. The prototype waited for two |
 | A voter crashes | 0.42, 0.48, 0.29 s | 99% of the devices took 0.31, 0.26 and 0.27 s |
 | Storm | 414, 426, 406 thousand takeovers/s of 470 | Each waits 150 to 240 ms for a slot, and holds it for 125 ms |
-| A rack is lost | 5.1, 5.2, 3.3 s | The expulsion takes 0.6 to 1.3 s, and 500,000 loads another second. Then 1% wait up to 1.1 s more for one slow voter, or for rebuilds. In two runs, a single lookup that was repeated twice added over a second |
+| A rack is lost | 5.1, 5.2, 3.3 s | The expulsion takes 0.6 to 1.3 s, and 500,000 loads another second. Then 1% wait up to 1.1 s more for one slow voter, or for rebuilds. In two runs, a single lookup that was repeated twice added over a second, so 32965df repeats lookups sooner |
 
 A rebuild (O8) needs a report from the slowest member, so one machine that cannot serve its own devices still delays the records of a crashed home.

@@ -100,6 +100,8 @@ No run had a false expulsion.
 - **I then blamed the takeovers,** of which the burst now completes 5,200 a second instead of 3,800. But the loss remains without them.
 - **The rest is only partly explained.** In profiles without moves, growing the stacks of waiting callers took 7.6% of the CPU instead of 5.2%, mostly below `Execute`, and the peak memory was 10 to 30% higher.
   Most runs also demoted a few members as `saturated` (B10). Neither was removed and measured alone.
+- **A later pair of profiles has no single cause either.** c9479ee served 122,000 operations/s against 141,000, and used 5% more CPU for the whole run. It completed half as many takeovers again, and twice as many calls timed out and were retried.
+  No function added more than 0.6% by itself. The largest were `Execute`, the check for first writes (B2) and the clock.
 
 ## Expulsions in a new cluster
 
