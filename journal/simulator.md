@@ -259,3 +259,9 @@ The others were errors of a check or of the schedule:
 
 One experiment showed a weakness of D2. An outstanding ping counts with its age, so a round trip longer than the span of the nine samples is reported as a sawtooth: about 620 ms read as 88 to 567 ms.
 In an overload, 2 of 400 such nodes were only `saturated` after ten leases, and not `slow`. The product is unchanged, and the experiment uses twice the threshold.
+
+## A suspend beside a short retry window
+
+Seed 400030628 at 8035a88 applied a timed id twice. A node was suspended for 0.83 s, which is below the 1 s that it notices (T3), and a new leader continued from its estimate.
+Cluster time thus went back by twice that schedule's retry window of 0.4 s, and a request floor in the future refuses nothing. The product's window is 40 s, so such schedules now pause a node instead of suspending it.
+A restart of all nodes with most coordinators' clocks over 10 s behind could have the same effect. That is reasoned, and was not run.

@@ -136,7 +136,8 @@ func (j *injector) crashAll(*node) {
 
 func (j *injector) pause(n *node) {
 	p := n.process
-	isSuspend := j.canSuspend && p.paused.depth == 0 && j.drawChance(0.5)
+	// A suspend below clock.MaxJump goes unnoticed, and exceeds the margin of the short RetryWindow of timed ids.
+	isSuspend := j.canSuspend && p.paused.depth == 0 && j.drawChance(0.5) && !j.settings.hasTimedIDs
 	if isSuspend {
 		n.clock.suspend()
 	}
