@@ -264,4 +264,8 @@ In an overload, 2 of 400 such nodes were only `saturated` after ten leases, and 
 
 Seed 400030628 at 8035a88 applied a timed id twice. A node was suspended for 0.83 s, which is below the 1 s that it notices (T3), and a new leader continued from its estimate.
 Cluster time thus went back by twice that schedule's retry window of 0.4 s, and a request floor in the future refuses nothing. The product's window is 40 s, so such schedules now pause a node instead of suspending it.
-A restart of all nodes with most coordinators' clocks over 10 s behind could have the same effect. That is reasoned, and was not run.
+
+That also removes long suspends from those schedules. Two cases could set cluster time back far enough at the product's settings. Both are reasoned, and neither has been run:
+
+- All nodes restart while most coordinators' clocks are behind.
+- One of three nodes is suspended for minutes while another is down. It resumes, the third drops the id and restarts, and the new leader has only the suspended node's estimate (T4).
