@@ -46,6 +46,9 @@ type policy struct {
 	groupFactor int
 }
 
+// getTarget returns the median latency above which the window narrows, or 0 if there is none.
+func (p policy) getTarget() time.Duration { return targetLatency * time.Duration(p.roundTripCount) }
+
 var policies = [classCount]policy{
 	Commits: {roundTripCount: 1},
 	Writes:  {roundTripCount: 1},

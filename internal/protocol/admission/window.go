@@ -13,8 +13,6 @@ import (
 type window struct {
 	class             Class
 	limit, heldWeight int
-	// target is the median latency above which the window narrows, or 0 if there is none.
-	target time.Duration
 	// competitor, if not nil, is a class whose backlog makes all work slow. This window then
 	// follows that class's, because each gets throughput in proportion to its slots.
 	competitor *classState
@@ -32,7 +30,7 @@ type window struct {
 }
 
 func (w *window) initialize(class Class, limit int) {
-	w.class, w.limit, w.target = class, limit, targetLatency*time.Duration(policies[class].roundTripCount)
+	w.class, w.limit = class, limit
 	w.sentinel.older, w.sentinel.newer = &w.sentinel, &w.sentinel
 }
 
@@ -42,7 +40,7 @@ func (w *window) getLimit() int {
 	if next := w.successor; next != nil && next.memberCount >= successorQueueFactor*next.limit {
 		return 0
 	}
-	limit := w.narrowLimit(w.limit, w.target)
+	limit := w.narrowLimit(w.limit, policies[w.class].getTarget())
 	if c := w.competitor; c != nil && len(c.groups) > 0 {
 		limit = max(limit, w.narrowLimit(min(competitorSlotRatio*c.getLimit(), c.limit), 0))
 	}
