@@ -158,6 +158,15 @@ func TestLoneWritesAreDirect(t *testing.T) {
 	})
 }
 
+// requireReadThroughStall delays one holder's appends until the owner's read has stalled the log.
+func (s *logScript) requireReadThroughStall(t *testing.T) {
+	deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
+	read := s.startOperation(s.owner, &operation{key: s.key})
+	s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
+	deliverAppends()
+	require.NoError(t, s.awaitResult(read))
+}
+
 // L2, L3: most coordinators are down too, so nobody replaces the voters.
 func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 	chosen := newLogSettings()
@@ -167,11 +176,7 @@ func TestLogServesOwnerWithoutLeaseAndVoters(t *testing.T) {
 		s.cutPower(slices.Concat(s.voters, s.successors)...)
 		s.runFor(3 * s.lease)
 		require.False(t, s.owner.process.core.HasLease())
-		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
-		read := s.startOperation(s.owner, &operation{key: s.key})
-		s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
-		deliverAppends()
-		require.NoError(t, s.awaitResult(read))
+		s.requireReadThroughStall(t)
 		s.runFor(s.lease)
 		s.incrementValue(s.owner)
 		for _, n := range slices.Concat(s.voters, s.successors) {
@@ -190,11 +195,7 @@ func TestRaceLateBatchAnswersConfirmation(t *testing.T) {
 		resumeRaft := s.dropMessagesTo(new(membership.CoordinatorMessage).Kind(), s.nodes...)
 		s.runFor(2 * s.lease)
 		resumeConfirmations := s.dropMessagesTo(replication.KindConfirmRequest, s.voters...)
-		deliverAppends := s.delayMessagesTo(ownerlog.KindAppend, s.partners[0])
-		read := s.startOperation(s.owner, &operation{key: s.key})
-		s.await("a stall", func() bool { return !s.owner.process.core.Stats().OwnerLog.IsLogging })
-		deliverAppends()
-		require.NoError(t, s.awaitResult(read))
+		s.requireReadThroughStall(t)
 		s.acquireAndIncrement(s.successors[0], s.key)
 		s.acquireAndIncrement(s.owner, s.key)
 		resumeConfirmations()
