@@ -9,7 +9,7 @@ import (
 // visits a field that version N added only if Codec.Version is at least N.
 const (
 	// Version is the newest format that this release reads and writes.
-	Version = 4
+	Version = 5
 	// MinVersion is the oldest format of a cluster that it can join.
 	MinVersion = 3
 	// UnprefixedVersion is the format of stored values that do not state theirs.
