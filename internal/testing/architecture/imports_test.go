@@ -25,7 +25,7 @@ const (
 // layers lists the packages from the top down. A package may import its own
 // subpackages and the packages of lower rows.
 var layers = [][]string{
-	{"cmd/roamkv", "cmd/etcdbench", "examples", "test/faulttest", "test/upgrade"},
+	{"cmd/roamkv", "cmd/etcdbench", "examples", "test/faulttest", "test/knownissues", "test/upgrade"},
 	{
 		"internal/testing/architecture", "internal/testing/benchmark", "internal/testing/compatibility",
 		"internal/testing/integration", "internal/testing/mutation", "internal/testing/simulator",
@@ -52,7 +52,7 @@ var layers = [][]string{
 	{"internal/model/clientapi", "internal/model/presence", "internal/model/record"},
 	{"internal/model/clustermap", "internal/model/versioned"},
 	{"internal/model/wire", "internal/model/clock"},
-	{"internal/support"},
+	{"internal/support", "internal/testing/knownissue"},
 }
 
 // protocolIndependentPackages must not import internal/protocol, although it is below them.
