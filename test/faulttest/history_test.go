@@ -63,7 +63,7 @@ func (o *operation) String() string {
 type history struct {
 	mutex      sync.Mutex
 	operations map[string][]*operation
-	// hasPreviousRelease is set if some nodes have run that release.
+	// hasPreviousRelease is set if some nodes have run the second release.
 	hasPreviousRelease bool
 }
 

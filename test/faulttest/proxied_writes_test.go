@@ -5,18 +5,19 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/testing/mutation"
+	"github.com/roamkv/roamkv/internal/testing/release"
 )
 
-// proxyingPatches make the previous release proxy its writes (R13) in a cluster of any size, under any load.
+// proxyingPatches make the second release proxy its writes (R13) in a cluster of any size, under any load.
 var proxyingPatches = []mutation.Patch{
 	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyMemberCount", New: "0"},
 	{Path: "protocol/replication/proxy.go", Old: "c.config.MinProxyRequestCount", New: "0"},
 }
 
-// Three nodes run the previous release. Each fault strikes while a partner's acknowledgement
+// Three nodes run the second release. Each fault strikes while a partner's acknowledgement
 // is on its way to a proxy of this release.
 func TestProxiedWrites(t *testing.T) {
-	previousDirectory := buildPreviousRelease(t, proxyingPatches...)
+	previousDirectory := buildPreviousRelease(t, release.SecondCommit, proxyingPatches...)
 	t.Parallel()
 	for _, durability := range durabilities {
 		t.Run(string(durability), func(t *testing.T) {

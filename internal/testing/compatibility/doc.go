@@ -2,6 +2,6 @@
 // and runs their programs.
 //
 // Each fixture was written by the last release with its format: format 2 by
-// commit 57e5915, and format 3 by d015576. When raising wire.Version, add the fixture
-// of the previous format with testdata/generate.sh, and keep the older ones.
+// commit 57e5915, format 3 by d015576, and format 4 by 54dce99. When raising wire.Version,
+// add the fixture of the previous format with testdata/generate.sh, and keep the older ones.
 package compatibility

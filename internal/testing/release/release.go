@@ -16,12 +16,15 @@ import (
 
 const (
 	// Commit is the previous release.
-	Commit = "d0155760b476df31bf9d392fbc07436bf8459393"
-	// FormatVersion is the newest format that it supports.
-	FormatVersion = 3
+	Commit = "54dce993737a6d67783ffa264bbbdc0c70db4db5"
+	// SecondCommit is the second release.
+	SecondCommit = "d0155760b476df31bf9d392fbc07436bf8459393"
 	// FirstCommit is the first release.
 	FirstCommit = "57e5915c1bdfc31b70e631f7c9a91b1fa4e4a89c"
 )
+
+// FormatVersions has the newest format of each release whose clusters can roll to this one.
+var FormatVersions = map[string]int{SecondCommit: 3, Commit: 4}
 
 // RunOnEach runs test in parallel on the files of each earlier release.
 func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory string)) {
@@ -29,22 +32,17 @@ func RunOnEach(t *testing.T, test func(t *testing.T, commit, sourceDirectory str
 		t.Skip("builds other programs")
 	}
 	t.Parallel()
-	for _, commit := range []string{FirstCommit, Commit} {
+	for _, commit := range []string{FirstCommit, SecondCommit, Commit} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
-			test(t, commit, extractCommit(t, commit))
+			test(t, commit, Extract(t, commit))
 		})
 	}
 }
 
-// Extract returns a temporary directory with the files of Commit. It skips the
+// Extract returns a temporary directory with the files of commit. It skips the
 // test only if the checkout does not have that commit. Any failure of git fails it.
-func Extract(t *testing.T) (sourceDirectory string) {
-	t.Helper()
-	return extractCommit(t, Commit)
-}
-
-func extractCommit(t *testing.T, commit string) (sourceDirectory string) {
+func Extract(t *testing.T, commit string) (sourceDirectory string) {
 	t.Helper()
 	rootDirectory := FindRootDirectory(t)
 	if _, err := os.Stat(filepath.Join(rootDirectory, ".git")); errors.Is(err, fs.ErrNotExist) {

@@ -11,7 +11,7 @@ import (
 )
 
 // upgradeRate is the share of the schedules with overlapping faults whose cluster
-// begins in the oldest supported format, and raises it among the faults (M12).
+// begins in an earlier format, and raises it among the faults (M12).
 const upgradeRate = 0.3
 
 // useFormerFormat runs the former release on all nodes.
@@ -23,8 +23,9 @@ func useFormerFormat(s *settings, _ *rand.Rand) {
 // It starts up to two nodes with that release. All later processes run the current one.
 func (c *cluster) configureForUpgrade(chosen settings) (outdated []*process) {
 	membership := &chosen.config.Membership
-	membership.MaxFormatVersion, membership.FormatRaiseDelay = wire.MinVersion, c.drawDuration(0, chosen.faultPhase/2)
-	chosen.beginsInFormerFormat = true
+	membership.MaxFormatVersion = wire.MinVersion + c.random.Uint32N(wire.Version-wire.MinVersion)
+	membership.FormatRaiseDelay = c.drawDuration(0, chosen.faultPhase/2)
+	chosen.beginsInFormerFormat = membership.MaxFormatVersion == wire.MinVersion
 	c.configure(chosen)
 	for range drawOne(c.random, 0, 1, 1, 2) {
 		c.startNode(drawOne(c.random, c.nodes...))

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: generate.sh COMMIT
-# Writes format-N.tar.gz with the code of COMMIT, whose data directories have format N.
+# Writes format-N.tar.gz with the code of COMMIT, whose newest wire format is N.
 set -eu
 commit=${1:?usage: generate.sh COMMIT}
 cd "$(dirname "$0")"
@@ -22,5 +22,8 @@ fi
 
 # Request ids, events and the generation of a tombstone must outlive the fixture, so all last 100 years.
 sed -E -i.original 's/((RetryWindow|EventRetention|GenerationRetention): +).*,/\1100 * 365 * 24 * time.Hour,/' "$(find . -path '*/ownership/config.go')"
-format=$(sed -nE 's/^(const |	)FormatVersion = ([0-9]+)$/\2/p' "$(find . -path '*/storage/identity.go')")
+format=2
+if [ -f model/wire/version.go ]; then
+	format=$(sed -nE 's/^	Version = ([0-9]+)$/\1/p' model/wire/version.go)
+fi
 go test "$package" -count 1 -run TestWriteFixture -write-fixture "$testdata/format-$format.tar.gz"
