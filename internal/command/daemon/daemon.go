@@ -42,6 +42,7 @@ type daemon struct {
 	drainRequested, drainEnded chan struct{}
 	requestDrain               func()
 	drainErr                   error
+	isDrained                  bool
 }
 
 // NewLogger returns the logger that the settings describe.
@@ -63,7 +64,6 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, started.Close()) }()
 	internal := node.From(started)
 	d := &daemon{
 		settings:       settings,
@@ -72,6 +72,7 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 		drainRequested: make(chan struct{}),
 		drainEnded:     make(chan struct{}),
 	}
+	defer func() { err = errors.Join(err, d.closeNode()) }()
 	d.requestDrain = sync.OnceFunc(func() { close(d.drainRequested) })
 
 	settings.Server.Version, settings.Server.Drain, settings.Server.Logger = version, d.drainForOperator, d.logger
@@ -91,6 +92,18 @@ func Run(settings Settings, version string, logger *slog.Logger, signals <-chan 
 		"no_password", settings.Server.NoPassword,
 		"client_address", listeners.ClientAddress(), "http_address", listeners.HTTPAddress())
 	return d.serveUntilStopped(signals)
+}
+
+// closeNode only logs an error after a complete drain: nothing depends on the node's
+// disk then, and a supervisor would restart a process that fails.
+func (d *daemon) closeNode() error {
+	err := d.node.Close()
+	if err == nil || !d.isDrained {
+		return err
+	}
+	d.logger.Warn("could not close the drained node", "error", err)
+	asynclog.FlushLogger(d.settings.Node.Logger)
+	return nil
 }
 
 // retryWhileInUse repeats open for up to inUseTimeout while another process holds
@@ -127,6 +140,7 @@ func (d *daemon) serveUntilStopped(signals <-chan os.Signal) error {
 			// No acknowledged write depends on a drain, so this is no failure.
 			d.logger.Warn("stopping before the drain has finished", "reason", d.drainErr)
 		}
+		d.isDrained = d.drainErr == nil
 		close(d.drainEnded)
 	}
 	d.logger.Info("stopping")
