@@ -5,7 +5,7 @@
 // # Create a cluster
 //
 // Nodes authenticate each other with mutual TLS. Create the credentials once,
-// and copy the directory to every server:
+// copy ca.crt, node.crt and node.key to every server, and keep ca.key elsewhere:
 //
 //	err := roamkv.CreateCredentials("/etc/roamkv")
 //
