@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -95,7 +96,7 @@ func (n *Node) scanCluster(ctx context.Context, options replication.ScanOptions)
 		var pages []*partitionPage
 		partitionCount, err := n.waitForPartitionCount(ctx)
 		if err == nil {
-			err = n.BeginScan(ctx)
+			err = n.retryScanStep(ctx, n.BeginScan)
 		}
 		for next := clustermap.PartitionID(0); err == nil; err = n.readNextPages(ctx, pages, options) {
 			for _, page := range pages {
@@ -120,12 +121,32 @@ func (n *Node) scanCluster(ctx context.Context, options replication.ScanOptions)
 func (n *Node) readNextPages(ctx context.Context, pages []*partitionPage, options replication.ScanOptions) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, page := range pages {
-		group.Go(func() (err error) {
-			page.ScanPage, err = n.Scan(ctx, page.partition, page.NextKey, options)
-			return err
+		afterKey := page.NextKey
+		group.Go(func() error {
+			return n.retryScanStep(ctx, func(ctx context.Context) (err error) {
+				page.ScanPage, err = n.Scan(ctx, page.partition, afterKey, options)
+				return err
+			})
 		})
 	}
 	return group.Wait()
+}
+
+// retryScanStep repeats step until it succeeds, or until the deadline of ctx or the
+// default timeout. A scan thus outlasts a recovery or an expulsion of this node.
+func (n *Node) retryScanStep(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := n.WithDefaultTimeout(ctx)
+	defer cancel()
+	var firstErr error
+	err := n.waitUntil(ctx, func() bool {
+		stepErr := step(ctx)
+		firstErr = cmp.Or(firstErr, stepErr)
+		return stepErr == nil
+	})
+	if err != nil && !errors.Is(firstErr, ctx.Err()) {
+		return fmt.Errorf("%w (first failure: %s)", err, firstErr.Error())
+	}
+	return err
 }
 
 // waitForPartitionCount waits until the node serves clients, and so has a map.

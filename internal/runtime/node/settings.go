@@ -15,6 +15,9 @@ func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Paramete
 	if changes == (clustermap.Parameters{}) {
 		return nil
 	}
+	if err := ctx.Err(); err != nil {
+		return WrapUnavailable(err)
+	}
 	ctx, cancel := n.WithDefaultTimeout(ctx)
 	defer cancel()
 	var firstEpoch uint64
@@ -39,7 +42,10 @@ func (n *Node) UpdateParameters(ctx context.Context, changes clustermap.Paramete
 	case validationErr != nil:
 		return NewOptionError(validationErr)
 	case err != nil && firstEpoch != 0:
-		return fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", clientapi.ErrOutcomeUnknown)
+		err = fmt.Errorf("%w: the leader did not confirm the new settings; a majority of the coordinators must be running", clientapi.ErrOutcomeUnknown)
+		if ctx.Err() != nil {
+			return &contextError{err, ctx.Err()}
+		}
 	}
 	return err
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/roamkvtest"
@@ -30,4 +32,24 @@ func TestScanPrefixYieldsOnlyMatchingKeys(t *testing.T) {
 		}
 		require.ElementsMatch(t, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) }), scanned)
 	}
+}
+
+func TestScanOutlastsExpulsionOfItsNode(t *testing.T) {
+	t.Parallel()
+	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 4, Partitions: 64})
+	var keys, scanned []string
+	for index := range 200 {
+		keys = append(keys, fmt.Sprint(index))
+		require.NoError(t, cluster.Node(0).Set(t.Context(), keys[index], "value"))
+	}
+	for entry, err := range cluster.Node(3).ScanPrefix(t.Context(), "") {
+		require.NoError(t, err)
+		if scanned = append(scanned, entry.Key); len(scanned) == 1 {
+			cluster.Isolate(3)
+			waitUntil(t, func(t *assert.CollectT) { require.Len(t, cluster.Node(0).Status().Members, 3) })
+			// The next pages are in progress when the node learns of its expulsion.
+			defer time.AfterFunc(shortTimeout, func() { cluster.Heal(3) }).Stop()
+		}
+	}
+	require.ElementsMatch(t, keys, scanned)
 }

@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -49,4 +50,24 @@ func TestUpdatedSettingsOverrideNodesAndSurviveRestart(t *testing.T) {
 	stored, err := reader.Get(ctx, "large")
 	require.NoError(t, err)
 	require.Equal(t, large, stored.Value())
+}
+
+func TestUpdateClusterSettingsHonoursContext(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	node, changes := cluster.Node(0), roamkv.ClusterSettings{MaxKeyBytes: 2048}
+	initialKeyBytes := node.Status().Settings.MaxKeyBytes
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+
+	err := node.UpdateClusterSettings(cancelled, changes)
+	require.ErrorIs(t, err, roamkv.ErrUnavailable)
+	require.ErrorIs(t, err, context.Canceled)
+	require.NoError(t, node.UpdateClusterSettings(t.Context(), roamkv.ClusterSettings{MaxRecordBytes: 5000}))
+	require.Equal(t, initialKeyBytes, node.Status().Settings.MaxKeyBytes)
+
+	cluster.Stop(1, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorIs(t, node.UpdateClusterSettings(ctx, changes), context.DeadlineExceeded)
 }
