@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
@@ -24,6 +23,8 @@ type coordinator struct {
 	state   *replicatedState
 	applied uint64
 	peers   map[uint64]peer
+	// nextReportAt is when each Raft ID may get another report under the current start vector.
+	nextReportAt map[uint64]time.Duration
 
 	// Exactly one of recovery and node is set.
 	recovery *recovery
@@ -77,7 +78,10 @@ type peer struct {
 }
 
 func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
-	return &coordinator{layer: layer, identity: stored, log: log, state: new(replicatedState), peers: map[uint64]peer{}, heartbeats: heartbeatLog{}}
+	return &coordinator{
+		layer: layer, identity: stored, log: log, state: new(replicatedState),
+		peers: map[uint64]peer{}, nextReportAt: map[uint64]time.Duration{}, heartbeats: heartbeatLog{},
+	}
 }
 
 func (c *coordinator) hasLeader() bool { return c.node != nil && c.role.Lead != raft.None }
@@ -140,7 +144,7 @@ func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	case message.PayloadKind == challengePayload:
 		c.send(message.From, noPayload, nil)
 	case message.PayloadKind == logRequestPayload:
-		c.send(message.From, logReportPayload, wire.EncodeVersioned(c.layer.maps.current.GetFormatVersion(), &c.log))
+		c.sendLogReport(message.From)
 	case message.PayloadKind == logReportPayload && c.recovery != nil:
 		c.handleLogReport(message.From, message.Payload)
 	case message.PayloadKind == raftPayload && c.node != nil:
@@ -157,6 +161,7 @@ func (c *coordinator) adoptStarts(starts startVector) {
 	id := c.identity.ID
 	wasExceeded := starts.getStart(id) != c.identity.Starts.getStart(id)
 	c.identity.Starts = starts
+	clear(c.nextReportAt)
 	if wasExceeded {
 		c.beginRecovery()
 		return

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
-	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // recovery is the state of a restarted coordinator, which cannot know whether
@@ -17,12 +16,30 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
+	// configurations caches listConfigurations for the selected log, which has configurationsKey.
+	configurations    []coordinatorList
+	configurationsKey logKey
 	// emptyRaftVoters await an operator's declaration, because too few others have a log.
 	emptyRaftVoters coordinatorList
 	// refusesToRunAlone is set while this sole Raft voter may not start (M7).
 	refusesToRunAlone bool
 	// creationError keeps a coordinator that knows of two creations from starting (M7).
 	creationError error
+}
+
+// logKey identifies the contents of a non-empty log without decoding them.
+type logKey struct {
+	snapshot                    *byte
+	commit, lastIndex, lastTerm uint64
+}
+
+// getConfigurations decodes selected only if it differs from the log of the last call.
+func (r *recovery) getConfigurations(selected *raftLog) []coordinatorList {
+	key := logKey{&selected.Snapshot[0], selected.Commit, selected.getLastIndex(), selected.getTerm(selected.getLastIndex())}
+	if key != r.configurationsKey {
+		r.configurations, r.configurationsKey = listConfigurations(selected), key
+	}
+	return r.configurations
 }
 
 func (r *recovery) discardReports() {
@@ -39,15 +56,11 @@ func (c *coordinator) beginRecovery() {
 	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
 	c.storeIdentity()
-}
-
-func (c *coordinator) handleLogReport(from uint64, payload []byte) {
-	report := new(raftLog)
-	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) || !l.checkDecoded(report.validate(&l.config)) {
-		return
+	if c.log.getLastIndex() > 0 {
+		if _, err := c.log.compactCommitted(); err != nil {
+			l.Stop(err)
+		}
 	}
-	c.recovery.reports[from] = report
-	c.tryFinishRecovery()
 }
 
 // tickRecovery requests the missing reports (M6, step 4).
@@ -92,8 +105,8 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 	if selected.getLastIndex() == 0 {
 		return nil
 	}
-	configurations := listConfigurations(&selected)
 	r := c.recovery
+	configurations := r.getConfigurations(&selected)
 	r.refusesToRunAlone, r.emptyRaftVoters = false, nil
 	for _, configuration := range configurations {
 		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
@@ -167,17 +180,15 @@ func (c *coordinator) hasEnoughReports(raftVoters coordinatorList) bool {
 // keeps the coordinator from voting a second time in the highest term.
 func (c *coordinator) finishRecovery(log raftLog) {
 	l := c.layer
-	c.log = log
+	state, err := log.compactCommitted()
+	if err != nil {
+		l.Stop(err)
+		return
+	}
+	c.log, c.state, c.applied = log, state, log.Commit
 	c.log.Vote = c.identity.ID
 	l.rewriteLog()
 	c.blockUntilSynced()
-	c.state, c.applied = mustDecodeState(log.Snapshot), log.Commit
-	for _, entry := range log.Entries[:log.Commit-log.SnapshotIndex] {
-		if _, err := c.state.applyEntry(mustDecodeEntry(entry)); err != nil {
-			l.Stop(err)
-			return
-		}
-	}
 	l.logger.Info("coordinator recovered its log", "raft_id", c.identity.ID, "term", log.Term, "commit", log.Commit)
 	l.installFullMap(c.state.Map)
 	c.startRaft()

@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// minReportBytesPerSecond is the slowest link for which a report is not repeated
+// while it is still in transit.
+const minReportBytesPerSecond = 256 << 10
+
+// sendLogReport answers a log request (M6, step 4). The report has a snapshot in
+// place of the applied entries, so its cost does not depend on the length of the log.
+func (c *coordinator) sendLogReport(recipientID uint64) {
+	l := c.layer
+	if l.now.Monotonic < c.nextReportAt[recipientID] {
+		return
+	}
+	report := c.log
+	if c.recovery == nil && c.applied > report.SnapshotIndex {
+		report.compact(c.applied, c.state.encodeSnapshot())
+	}
+	payload := wire.EncodeVersioned(l.maps.current.GetFormatVersion(), &report)
+	c.nextReportAt[recipientID] = l.now.Monotonic + time.Duration(len(payload))*time.Second/minReportBytesPerSecond
+	c.send(recipientID, logReportPayload, payload)
+}
+
+func (c *coordinator) handleLogReport(from uint64, payload []byte) {
+	report := new(raftLog)
+	if l := c.layer; !l.checkDecoded(wire.DecodeVersioned(payload, l.config.MaxFormatVersion, report)) {
+		return
+	}
+	// Earlier releases answer every request with their whole log.
+	if known := c.recovery.reports[from]; known != nil && known.getLastIndex() > 0 {
+		return
+	}
+	if c.layer.checkDecoded(report.validate(&c.layer.config)) {
+		c.recovery.reports[from] = report
+		c.tryFinishRecovery()
+	}
+}
+
+// compactCommitted replaces the committed entries of a valid, non-empty log with a
+// snapshot, and returns the state that they yield.
+func (r *raftLog) compactCommitted() (*replicatedState, error) {
+	state := mustDecodeState(r.Snapshot)
+	if r.Commit == r.SnapshotIndex {
+		return state, nil
+	}
+	for _, entry := range r.Entries[:r.Commit-r.SnapshotIndex] {
+		if _, err := state.applyEntry(mustDecodeEntry(entry)); err != nil {
+			return nil, err
+		}
+	}
+	r.compact(r.Commit, state.encodeSnapshot())
+	return state, nil
+}
