@@ -7,6 +7,9 @@ import (
 	"sync"
 )
 
+// maxInflatedBytes is the size limit of the fields that Compressed visits, in every format.
+const maxInflatedBytes = 16 << 20
+
 // Compressed visits the fields that visit does, encoded as a DEFLATE stream with its length.
 // It takes about a millisecond, so it suits only a message for a narrow link.
 func Compressed(c *Codec, visit func(*Codec)) {
@@ -20,9 +23,9 @@ func Compressed(c *Codec, visit func(*Codec)) {
 	if Bytes(c, &stream); !c.decoding {
 		return
 	}
-	inflated, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(stream)), MaxFrameBytes+1))
-	if err != nil || len(inflated) > MaxFrameBytes {
-		c.Fail("compressed fields inflate to %d bytes with error %v, expected at most %d and none", len(inflated), err, MaxFrameBytes)
+	inflated, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(stream)), maxInflatedBytes+1))
+	if err != nil || len(inflated) > maxInflatedBytes {
+		c.Fail("compressed fields inflate to %d bytes with error %v, expected at most %d and none", len(inflated), err, maxInflatedBytes)
 		return
 	}
 	inner.buffer = inflated

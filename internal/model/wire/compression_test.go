@@ -27,7 +27,7 @@ func TestMalformedCompressedFieldsAreRejected(t *testing.T) {
 		"unexpected EOF":            deflate(testEncoding)[:3],
 		"1 trailing bytes":          deflate(append(testEncoding[:len(testEncoding):len(testEncoding)], 0)),
 		"exceeds the remaining":     deflate(testEncoding[:5]),
-		"inflate to 16777217 bytes": deflate(make([]byte, 2*MaxFrameBytes)),
+		"inflate to 16777217 bytes": deflate(make([]byte, 2*maxInflatedBytes)),
 	} {
 		encoder := new(Codec)
 		Bytes(encoder, &stream)

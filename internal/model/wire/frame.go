@@ -9,8 +9,9 @@
 // All five header fields are varints, in every version.
 package wire
 
-// MaxFrameBytes is the size limit of one frame.
-const MaxFrameBytes = 16 << 20
+// MaxFrameBytes is the size limit of one frame. It only detects malformed input, and is
+// several times the largest message: a page with two copies of about 20 MiB each.
+const MaxFrameBytes = 256 << 20
 
 // Kind identifies a message type.
 type Kind uint8

@@ -74,6 +74,12 @@ func (s *Stats) ListProblems() []Problem {
 			Repair: "restart it with a higher --max-memory-bytes, or add nodes",
 		})
 	}
+	if dropped := s.Transport.OversizedFrame; dropped.MaxBytes != 0 {
+		problems = append(problems, Problem{
+			IsCritical: true, Cause: fmt.Sprintf("it drops a message of %d bytes, because %s accepts only %d", dropped.Bytes, dropped.Address, dropped.MaxBytes),
+			Repair: "upgrade that node",
+		})
+	}
 	if s.Ownership.Events.Overdue > 0 {
 		problems = append(problems, Problem{Cause: "events are not being acknowledged, and are dropped after an hour", Repair: subscriberRepair})
 	}

@@ -21,17 +21,21 @@ func (h host) Send(address string, lane wire.Lane, frame []byte) {
 		n.markActive()
 		n.countForwardedBatch(frame)
 	}
+	isQueued := true
 	switch {
 	case address != n.address:
 		n.transport.Send(address, lane, frame)
 	case lane == wire.ControlLane:
-		n.controlLoopback.push(frame)
+		isQueued = n.controlLoopback.push(frame)
 		n.controlSignal.Raise()
 	case lane == wire.BulkLane:
-		n.bulkLoopback.push(frame)
+		isQueued = n.bulkLoopback.push(frame)
 		n.bulkSignal.Raise()
 	default:
-		n.dataLoopback.push(frame)
+		isQueued = n.dataLoopback.push(frame)
+	}
+	if !isQueued {
+		n.transport.ReportFullQueue(address, lane)
 	}
 }
 

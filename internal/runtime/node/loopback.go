@@ -27,15 +27,16 @@ type loopback struct {
 	delivering     bool
 }
 
-// push copies frame to the queue, or drops it if the queue is full.
-func (l *loopback) push(frame []byte) {
+// push copies frame to the queue, or returns false if the queue is full. An empty queue takes any frame.
+func (l *loopback) push(frame []byte) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.frames)+len(frame) > maxLoopbackBytes {
-		return
+	if len(l.frames) > 0 && len(l.frames)+len(frame) > maxLoopbackBytes {
+		return false
 	}
 	l.frames = appendFrame(l.frames, frame)
 	l.hasFrames.Store(true)
+	return true
 }
 
 // deliver passes the queued frames to receive in order, and then those that

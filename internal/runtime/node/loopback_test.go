@@ -40,8 +40,8 @@ func TestLoopbackLimitsRounds(t *testing.T) {
 func TestLoopbackDropsOverflow(t *testing.T) {
 	var queue loopback
 	frame := make([]byte, maxLoopbackBytes/2+1)
-	queue.push(frame)
-	queue.push(frame)
+	require.True(t, queue.push(frame))
+	require.False(t, queue.push(frame))
 	frameCount := 0
 	queue.deliver(1, func([]byte) { frameCount++ })
 	require.Equal(t, 1, frameCount)

@@ -108,7 +108,7 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 	if err != nil {
 		return peer, err
 	}
-	c.peerAddress = peer.Address
+	c.peerAddress, c.peerMaxVersion = peer.Address, peer.MaxVersion
 	local := t.newHello()
 	if err := local.checkPeer(peer); err != nil {
 		// The dialler derives the same error from this hello, if it arrives.

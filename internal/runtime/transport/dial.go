@@ -104,7 +104,7 @@ func (l *link) exchangeAsDialer(c *connection) error {
 	if peer.IsDuplicate {
 		return errDuplicate
 	}
-	c.peerAddress = peer.Address
+	c.peerAddress, c.peerMaxVersion = peer.Address, peer.MaxVersion
 	return local.checkPeer(peer)
 }
 

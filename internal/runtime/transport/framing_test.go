@@ -31,8 +31,8 @@ func FuzzFrameParser(f *testing.F) {
 	for _, chunkSize := range []uint16{0, 2, 6, 1000} {
 		f.Add(valid, chunkSize)
 		f.Add(slices.Concat(valid, []byte{0, 0, 0, 0}), chunkSize)
-		f.Add(slices.Concat(valid, []byte{1, 0, 0, 1, 'x'}), chunkSize)
-		f.Add(slices.Concat(valid, []byte{1, 0, 0, 0, 'x'}), chunkSize)
+		f.Add(slices.Concat(valid, []byte{16, 0, 0, 1, 'x'}), chunkSize)
+		f.Add(slices.Concat(valid, []byte{16, 0, 0, 0, 'x'}), chunkSize)
 	}
 	f.Fuzz(func(t *testing.T, stream []byte, chunkSize uint16) {
 		var parser frameParser

@@ -36,13 +36,12 @@ type link struct {
 	nextDialAt  time.Time
 }
 
-// enqueueFrame requires the mutex.
-func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
+// enqueueFrame returns false if the queue is full. It requires the mutex.
+func (l *link) enqueueFrame(frame []byte, lane wire.Lane) bool {
 	counters := &l.transport.counters
 	if l.queue.getLength() >= maxLinkQueueBytes ||
 		l.lane != wire.ControlLane && counters.queuedBytes.Load() >= maxTotalQueueBytes {
-		counters.framesDropped.Add(1)
-		return
+		return false
 	}
 	if l.queue == nil {
 		l.queue, l.queuedAtTick = acquireBuffer(), l.transport.background.tick.Load()
@@ -53,11 +52,10 @@ func (l *link) enqueueFrame(frame []byte, lane wire.Lane) {
 	counters.queuedBytes.Add(int64(lengthBytes + len(frame)))
 	if lane == wire.BackgroundLane && len(l.queue.bytes) < maxBackgroundBytes {
 		l.transport.background.add(l)
-		return
-	}
-	if !l.isDirty {
+	} else if !l.isDirty {
 		l.transport.dirtyLinks[l.lane].push(l)
 	}
+	return true
 }
 
 // takeQueue empties the queue. It requires the mutex.

@@ -149,6 +149,8 @@ func (c *connection) sendOwnFrame(frame string) {
 		return
 	}
 	c.link.mutex.Lock()
-	c.link.enqueueFrame([]byte(frame), c.link.lane)
-	c.link.flushAndUnlock()
+	isQueued := c.link.enqueueFrame([]byte(frame), c.link.lane)
+	if c.link.flushAndUnlock(); !isQueued {
+		c.transport.ReportFullQueue(c.link.address, c.link.lane)
+	}
 }

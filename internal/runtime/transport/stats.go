@@ -13,7 +13,7 @@ type Stats struct {
 	CertificateExpiresAt time.Time
 
 	FramesSent, FramesReceived uint64
-	// FramesDropped counts frames that met a full queue or a failed dial.
+	// FramesDropped counts frames that met a full queue or a failed dial, or were too large.
 	FramesDropped   uint64
 	MalformedFrames uint64
 	// BytesSent and BytesReceived count ciphertext, without handshakes.
@@ -26,6 +26,8 @@ type Stats struct {
 	// MaxQueuedBytes is the limit of QueuedBytes.
 	MaxQueuedBytes int
 	LongestQueue   LinkQueue
+	// OversizedFrame is the latest of the last minute, or zero.
+	OversizedFrame OversizedFrame
 }
 
 // LinkQueue describes the frames that wait for one peer on one lane.
@@ -52,6 +54,7 @@ func (t *Transport) Stats() Stats {
 		QueuedBytes:          int(c.queuedBytes.Load()),
 		MaxQueuedBytes:       maxTotalQueueBytes,
 		LongestQueue:         longestQueue,
+		OversizedFrame:       t.getRecentOversizedFrame(),
 		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
 		FramesSent:           c.framesSent.Load(),
 		FramesReceived:       c.framesReceived.Load(),

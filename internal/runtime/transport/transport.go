@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/support/connlimit"
@@ -70,6 +72,9 @@ type Transport struct {
 	bandwidthLimit atomic.Pointer[bandwidthLimit]
 	// dirtyLinks holds, per lane, the links that await a Flush.
 	dirtyLinks [wire.LaneCount]linkStack
+	// oversizedFrame holds the latest frame that was too large, or nil.
+	oversizedFrame                  atomic.Pointer[OversizedFrame]
+	oversizedFrameLog, fullQueueLog rate.Sometimes
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -119,6 +124,7 @@ func Listen(config Config) (*Transport, error) {
 		connections: map[*connection]struct{}{},
 		pacer:       pacer{origin: time.Now()},
 	}
+	t.oversizedFrameLog.Interval, t.fullQueueLog.Interval = dropLogInterval, dropLogInterval
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for lane := range wire.LaneCount {
 		if t.pollers[lane], err = startPoller(t, lane); err != nil {
@@ -159,17 +165,20 @@ func (t *Transport) Address() string { return t.config.AdvertiseAddress }
 // queue is full. It never blocks. The frame leaves at the next Flush, or on
 // the background lane as TickBackground says.
 func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
-	if len(frame) == 0 || len(frame) > wire.MaxFrameBytes {
-		t.config.Logger.Error("dropped a frame of invalid size", "peer", address, "bytes", len(frame), "max_bytes", wire.MaxFrameBytes)
-		t.counters.framesDropped.Add(1)
-		return
-	}
 	if t.isFiltered(address, true) {
 		return
 	}
 	link := t.lockLink(linkKey{address, lane.GetConnectionLane()})
-	link.enqueueFrame(frame, lane)
+	if maxBytes := link.getMaxFrameBytes(); len(frame) == 0 || len(frame) > maxBytes {
+		link.mutex.Unlock()
+		t.reportOversizedFrame(address, len(frame), maxBytes)
+		return
+	}
+	isQueued := link.enqueueFrame(frame, lane)
 	link.mutex.Unlock()
+	if !isQueued {
+		t.ReportFullQueue(address, lane)
+	}
 }
 
 // Flush writes the queued frames, with one non-blocking write per connection.

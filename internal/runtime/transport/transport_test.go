@@ -40,7 +40,7 @@ func TestOneConnectionPerLaneCarriesBothDirections(t *testing.T) {
 
 func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
 	first, second := startPair(t)
-	sizes := []int{1, 100, 16<<10 - lengthBytes, 16 << 10, 64 << 10, maxWriteBytes + 1, 3, 1 << 20, wire.MaxFrameBytes}
+	sizes := []int{1, 100, 16<<10 - lengthBytes, 16 << 10, 64 << 10, maxWriteBytes + 1, 3, 1 << 20, 3 * maxFormat4FrameBytes}
 	for index, size := range sizes {
 		first.sendAndFlush(second.Address(), strings.Repeat(string(rune('a'+index)), size))
 	}
@@ -125,6 +125,7 @@ func TestStalledPeerNeitherBlocksFlushNorGrowsQueue(t *testing.T) {
 	}
 	stats := sender.Stats()
 	require.Positive(t, stats.FramesDropped)
+	sender.waitForLog(t, "dropped a frame because its queue is full")
 	require.LessOrEqual(t, stats.QueuedBytes, maxLinkQueueBytes+lengthBytes+len(frame))
 	require.Equal(t, stalled.Address(), stats.LongestQueue.Address)
 	require.Positive(t, stats.LongestQueue.Bytes)
@@ -289,7 +290,7 @@ func TestMalformedFrameClosesConnection(t *testing.T) {
 	require.NoError(t, writeHello(client, sender.newHello()))
 	_, err = client.Write([]byte{0xff, 0xff, 0xff, 0xff})
 	require.NoError(t, err)
-	receiver.waitForLog(t, "frame length 4294967295 is outside the range 1 to 16777216")
+	receiver.waitForLog(t, "frame length 4294967295 is outside the range 1 to 268435456")
 	require.EqualValues(t, 2, receiver.Stats().MalformedFrames)
 	require.Zero(t, receiver.Stats().Connections)
 }
