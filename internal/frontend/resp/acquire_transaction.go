@@ -22,7 +22,7 @@ func (c *connection) submitAcquireTransaction(t *transaction) error {
 		return replyError("ERR a transaction cannot have both ROAM.ACQUIRE and ROAM.FENCED")
 	}
 	for index := range t.invocations {
-		if err := t.invocations[index].err; err != nil {
+		if err := t.invocations[index].findLateError(c.server); err != nil {
 			return err
 		}
 	}
@@ -39,6 +39,23 @@ func (c *connection) submitAcquireTransaction(t *transaction) error {
 		t.options.requestID = ""
 	}
 	c.submitOperations(pending, t.key, t.options)
+	return nil
+}
+
+// findLateError returns the error that the reply of the command could have although its
+// operation succeeds. That would come too late to abort an acquire.
+func (i *invocation) findLateError(s *Server) error {
+	switch {
+	case i.err != nil:
+		return i.err
+	case i.command.name == "hscan":
+		return checkHashScan(i.arguments)
+	case i.command.answer != nil:
+		var w replyWriter
+		if i.command.answer(s, &w, i.arguments); w.buffer[0] == '-' {
+			return replyError(w.buffer[1 : len(w.buffer)-len(lineEnd)])
+		}
+	}
 	return nil
 }
 

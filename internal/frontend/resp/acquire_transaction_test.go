@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +51,37 @@ func TestRepeatedAcquireTransactionAppliesOnce(t *testing.T) {
 	client.callForString("ROAM.ACQUIRE key GENERATION 2")
 	requireErrorReply(t, client.runTransaction(commands...), "APPLIED")
 	requireErrorReply(t, client.runTransaction(commands[0], "ROAM.ONCE new HINCRBY key connects 1"), "FENCED")
+}
+
+func TestFailedReadAbortsAcquireTransaction(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	large := strings.Repeat("x", 1<<17)
+	client.requireReply("SET string "+large, okReply)
+	client.runTransaction("HSET hash f "+large, "ROAM.ENQUEUE hash entry")
+	for key, failures := range map[string]map[string]string{
+		"string": {
+			"HGETALL string": "WRONGTYPE", "HMGET string f": "WRONGTYPE", "HKEYS string": "WRONGTYPE", "HVALS string": "WRONGTYPE",
+			"HSCAN string 0": "WRONGTYPE", "MGET" + strings.Repeat(" string", 40): "ERR repeated keys", "SELECT 1": "ERR", "CONFIG unknown": "ERR",
+		},
+		"hash": {
+			"ROAM.READQUEUE hash 2": "QUEUERESET", "ROAM.READQUEUE hash 1@1.1": "QUEUERESET", "HSCAN hash 0 COUNT x": "ERR",
+			"HMGET hash f f f f": "ERR repeated field names",
+		},
+	} {
+		fenced := "ROAM.FENCED " + client.callForString("ROAM.ACQUIRE "+key)
+		for failing, prefix := range failures {
+			for _, once := range []string{"", "ROAM.ONCE " + failing[:4] + strconv.Itoa(len(failing)) + " "} {
+				requireErrorReply(t, client.runTransaction("ROAM.ACQUIRE "+key, failing, once+"DEL "+key), prefix)
+				client.requireReply(fenced+" EXISTS "+key, int64(1))
+			}
+		}
+	}
+}
+
+func TestPrefixMayPrecedeAnyQueuedCommand(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	for _, commands := range [][]string{{"ROAM.ONCE id ROAM.ACQUIRE key", "INCR key", "PING"}, {"ROAM.ACQUIRE key", "INCR key", "ROAM.ONCE id PING"}} {
+		require.Equal(t, int64(1), client.runTransaction(commands...).([]any)[1])
+	}
+	client.requireError("ROAM.ONCE id ROAM.ACQUIRE key", "ERR 'roam.acquire' cannot follow")
 }

@@ -114,9 +114,22 @@ func listCrossKeyCommands() (commands []*command) {
 	return commands
 }
 
+// labelRead returns operation with the parts of its command that shape the reply, if it is a read.
+func (c *command) labelRead(operation record.Operation, arguments []string) record.Operation {
+	switch {
+	case !operation.IsReadOnly() || operation.IsGuard():
+		return operation
+	case operation.Kind == record.KindReadQueue:
+		arguments = listReplyOptions(arguments)
+	case operation.Kind != record.KindRead && operation.Kind != record.KindGetType:
+		arguments = nil // The owner interprets them.
+	}
+	return operation.WithLabel(c.name, arguments)
+}
+
 // writeResult writes the reply of a record command.
 func (i *invocation) writeResult(w *replyWriter, result *record.Result) {
-	switch {
+	switch i.operation.ApplyView(result); {
 	case result.Failure == record.FailureInvalidExpiry:
 		w.writeError(newExpiryError(i.command.name))
 	case result.Failure != record.NoFailure:

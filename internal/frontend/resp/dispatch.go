@@ -9,6 +9,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // The prefixes, which modify the command that follows them and their argument.
@@ -84,10 +85,15 @@ func (c *connection) checkCommand(found *command, arguments []string, options re
 	case found == fencedPrefix && options.token != 0, found == oncePrefix && options.requestID != "",
 		found == confirmedPrefix && options.confirmRead:
 		return newError("ERR '%s' cannot be nested", found.name)
-	case options != requestOptions{} && (found.run != nil || found.answer != nil) && !found.hasFlag(acceptsOptions):
+	case options != requestOptions{} && (found.run != nil || found.answer != nil) && !c.allowsPrefixes(found):
 		return newError("ERR '%s' cannot follow ROAM.FENCED, ROAM.ONCE or ROAM.CONFIRMED", found.name)
 	}
 	return nil
+}
+
+// allowsPrefixes is for a command that is no operation on a record. One that MULTI queues passes them to its transaction.
+func (c *connection) allowsPrefixes(found *command) bool {
+	return found.hasFlag(acceptsOptions) || c.transaction.isOpen && !found.hasFlag(allowedInMulti)
 }
 
 func (c *connection) rejectUnknownCommand(arguments []string) error {
@@ -126,6 +132,7 @@ func parseRequestID(argument string) (string, error) {
 
 func (c *connection) runRecordCommand(found *command, arguments []string, options requestOptions) error {
 	key := arguments[0]
+	c.transaction.noteAccess(key)
 	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
 			c.waitForRoom(len(current))
@@ -147,6 +154,12 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
+	if options.requestID != "" && c.server.node.Map().GetFormatVersion() < ownership.LabelFormatVersion {
+		// An owner of format 4 would take a label for an argument, which a repeat through its own front end lacks.
+		for index, operation := range pending.request.Operations {
+			pending.request.Operations[index] = operation.WithoutLabel()
+		}
+	}
 	c.submitCall(pending)
 }
 
@@ -184,7 +197,7 @@ func parseInvocation(found *command, key string, arguments []string) invocation 
 	if errors.Is(err, errExpiryOutOfRange) {
 		err = newExpiryError(found.name)
 	}
-	return invocation{command: found, arguments: arguments, operation: operation, err: err}
+	return invocation{command: found, arguments: arguments, operation: found.labelRead(operation, arguments), err: err}
 }
 
 func respondToCommand(c *connection, done *call) {

@@ -73,6 +73,8 @@ func convertFailure(kind record.Kind, result *record.Result) error {
 	switch {
 	case result.Failure == record.FailureWrongType:
 		return errWrongType
+	case result.Failure == record.FailureReplyTooLarge:
+		return replyError("ERR " + result.Value)
 	case result.Failure == record.FailureNotInteger && kind == record.KindIncrementField:
 		return replyError("ERR hash value is not an integer")
 	case result.Failure == record.FailureNotInteger:

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"maps"
 	"math"
 	"strconv"
 
@@ -13,10 +12,10 @@ var hashCommands = []*command{
 	{name: "hexists", arity: 3, parse: parseGetField, reply: replyFound},
 	{name: "hstrlen", arity: 3, parse: parseGetField, reply: replyValueLength},
 	{name: "hlen", arity: 2, parse: parseConstant(record.CountFields()), reply: replyNumber},
-	{name: "hmget", arity: -3, parse: parseRead, reply: replyHashWith(writeSelectedFields)},
-	{name: "hgetall", arity: 2, parse: parseRead, reply: replyHashWith(writeAllFields)},
-	{name: "hkeys", arity: 2, parse: parseRead, reply: replyHashWith(writeFieldNames)},
-	{name: "hvals", arity: 2, parse: parseRead, reply: replyHashWith(writeFieldValues)},
+	{name: "hmget", arity: -3, parse: parseReadFields, reply: replyHashWith(writeSelectedFields)},
+	{name: "hgetall", arity: 2, parse: parseConstant(record.ReadHash()), reply: replyHashWith(writeAllFields)},
+	{name: "hkeys", arity: 2, parse: parseConstant(record.ReadFieldNames()), reply: replyHashWith(writeFieldNames)},
+	{name: "hvals", arity: 2, parse: parseConstant(record.ReadHash()), reply: replyHashWith(writeFieldValues)},
 	{name: "hscan", arity: -3, parse: parseHashScan, reply: replyHashWith(writeHashScan)},
 	{name: "hset", arity: -4, flags: isWrite, parse: parseSetFields("hset"), reply: replyNumber},
 	{name: "hmset", arity: -4, flags: isWrite, parse: parseSetFields("hmset"), reply: replyOK},
@@ -26,15 +25,7 @@ var hashCommands = []*command{
 	{name: "hincrbyfloat", arity: 4, flags: isWrite, parse: parseIncrementFieldFloat, reply: replyValue},
 }
 
-const (
-	// HMGET indexes the hash if it names more fields than this.
-	maxLinearLookups = 16
-	// maxRepeatedBytes is how much the values of an HMGET that repeats names may
-	// exceed twice the record.
-	maxRepeatedBytes = 64 << 10
-)
-
-func parseRead([]string) (record.Operation, error) { return record.Read(), nil }
+func parseReadFields(names []string) (record.Operation, error) { return record.ReadFields(names), nil }
 
 func parseGetField(arguments []string) (record.Operation, error) {
 	return record.GetField(arguments[0]), nil
@@ -47,33 +38,13 @@ func replyValueLength(w *replyWriter, _ *invocation, result *record.Result) {
 // replyHashWith returns the reply function of a command that reads a whole hash.
 func replyHashWith(write func(w *replyWriter, hash record.Record, arguments []string)) func(*replyWriter, *invocation, *record.Result) {
 	return func(w *replyWriter, invoked *invocation, result *record.Result) {
-		if result.Record().Type() == record.TypeString {
-			w.writeError(errWrongType)
-		} else {
-			write(w, result.Record(), invoked.arguments)
-		}
+		write(w, result.Record(), invoked.arguments)
 	}
 }
 
 func writeSelectedFields(w *replyWriter, hash record.Record, names []string) {
-	var index map[string]string
-	if len(names) > maxLinearLookups {
-		index = maps.Collect(hash.Fields())
-	}
-	start, valueBytes := len(w.buffer), 0
 	w.writeArrayHeader(len(names))
-	for _, name := range names {
-		value, found := index[name]
-		if index == nil {
-			value, found = hash.Field(name)
-		}
-		if valueBytes += len(value); valueBytes > 2*len(hash)+maxRepeatedBytes {
-			w.buffer = w.buffer[:start]
-			w.writeError(replyError("ERR repeated field names make the reply too large"))
-			return
-		}
-		w.writeOptionalBulk(value, found)
-	}
+	hash.VisitFields(names, w.writeOptionalBulk)
 }
 
 func writeAllFields(w *replyWriter, hash record.Record, _ []string) {
@@ -99,7 +70,13 @@ func writeFieldValues(w *replyWriter, hash record.Record, _ []string) {
 
 func parseHashScan(arguments []string) (record.Operation, error) {
 	_, err := parseCursor(arguments[0])
-	return record.Read(), err
+	return record.ReadHash(), err
+}
+
+// checkHashScan returns the error that writeHashScan has for a hash that exists.
+func checkHashScan(arguments []string) error {
+	_, err := parseScanOptions(arguments[1:], true)
+	return err
 }
 
 // writeHashScan returns every matching field at once, as Redis does for a small

@@ -69,6 +69,16 @@ func containsOption(arguments []string, option string) bool {
 	return slices.ContainsFunc(arguments, func(argument string) bool { return strings.EqualFold(argument, option) })
 }
 
+// listReplyOptions returns the options of ROAM.READQUEUE that change the form of its reply.
+func listReplyOptions(arguments []string) (options []string) {
+	for _, option := range [...]string{"WITHCURSORS", "WITHMISSED"} {
+		if containsOption(arguments, option) {
+			options = append(options, option)
+		}
+	}
+	return options
+}
+
 func parseQueueCursor(argument string) (record.Cursor, error) {
 	cursor, isValid := record.ParseCursor(argument)
 	if !isValid {
@@ -78,8 +88,7 @@ func parseQueueCursor(argument string) (record.Cursor, error) {
 }
 
 func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
-	queue, hasCursors := read.operation.DecodeQueue(result), containsOption(read.arguments, "WITHCURSORS")
-	missedCount, err := queue.CheckCursor(read.operation.GetCursor())
+	queue, missedCount, err := read.operation.DecodeQueue(result)
 	if err != nil {
 		w.writeError(err)
 		return
@@ -88,6 +97,7 @@ func replyQueue(w *replyWriter, read *invocation, result *record.Result) {
 		w.writeArrayHeader(2)
 		w.writeInteger(int64(missedCount))
 	}
+	hasCursors := containsOption(read.arguments, "WITHCURSORS")
 	w.writeArrayHeader(queue.Len())
 	for sequence, value := range queue.All() {
 		if w.writeArrayHeader(2); hasCursors {

@@ -9,7 +9,7 @@ import (
 
 var stringCommands = []*command{
 	{name: "get", arity: 2, parse: parseConstant(record.Get()), reply: replyOptionalValue},
-	{name: "mget", arity: -2, keyStep: 1, parse: parseConstant(record.Read()), reply: replyMultiGet},
+	{name: "mget", arity: -2, keyStep: 1, parse: parseMultiGet, reply: replyMultiGet},
 	{name: "strlen", arity: 2, parse: parseConstant(record.GetLength()), reply: replyNumber},
 	{name: "getrange", arity: 4, parse: parseGetRange, reply: replyValue},
 	{name: "set", arity: -3, flags: isWrite, parse: parseSet, reply: replySet},
@@ -31,15 +31,12 @@ var stringCommands = []*command{
 	{name: "incrbyfloat", arity: 3, flags: isWrite, parse: parseIncrementFloat, reply: replyValue},
 }
 
-// maxRepeatedValueBytes limits what the repeats of a key add to the reply of MGET.
-const maxRepeatedValueBytes = 4 << 20
+func parseMultiGet(repeatedKeys []string) (record.Operation, error) {
+	return record.ReadString(len(repeatedKeys)), nil
+}
 
 func replyMultiGet(w *replyWriter, invoked *invocation, result *record.Result) {
 	value, repeatCount := result.Record().Value(), len(invoked.arguments)
-	if repeatCount*len(value) > maxRepeatedValueBytes {
-		w.writeError(newError("ERR repeated keys add more than %d bytes to the reply", maxRepeatedValueBytes))
-		return
-	}
 	w.writeArrayHeader(1 + repeatCount)
 	for range 1 + repeatCount {
 		w.writeOptionalBulk(value, result.Record().Type() == record.TypeString)

@@ -37,6 +37,9 @@ type transaction struct {
 	// isWatchBroken is set if a WATCH failed. EXEC then reports a conflict, so
 	// that a pipelined transaction never runs without its guard.
 	isWatchBroken bool
+	// hasReadKey is set if a command on key has followed the WATCH, so that the client
+	// may have computed the queued arguments from the record (O16).
+	hasReadKey bool
 
 	isOpen bool
 	// isAborted is set if a command could not be queued.
@@ -56,6 +59,11 @@ func (t *transaction) handleError(refused *command) {
 	case refused == watchCommand:
 		t.isWatchBroken = true
 	}
+}
+
+// noteAccess precedes each command on key outside MULTI.
+func (t *transaction) noteAccess(key string) {
+	t.hasReadKey = t.hasReadKey || t.hasKey && t.key == key
 }
 
 func (t *transaction) setKey(key string) error {
@@ -205,6 +213,9 @@ func (c *connection) submitTransaction(t *transaction) {
 		guard = record.RejectAnyRevision()
 	} else if t.isWatching {
 		guard = record.RequireRevision(t.revision)
+	}
+	if guard.ChecksRevision() && !t.hasReadKey {
+		guard = guard.With(record.IndependentArguments)
 	}
 	pending.request.Operations = t.appendOperations(append(make([]record.Operation, 0, 1+len(t.invocations)), guard))
 	c.submitOperations(pending, t.key, t.options)

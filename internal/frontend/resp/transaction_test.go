@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,7 @@ func TestRepeatOfWatchedTransactionMayComputeOtherValues(t *testing.T) {
 	client := connectClient(t, startSingleNode(t, Config{}))
 	for _, value := range []string{"1", "2"} {
 		client.requireReply("WATCH key", okReply)
+		client.callCommand("GET key")
 		require.Equal(t, []any{okReply}, client.runTransaction("ROAM.ONCE id SET key "+value))
 	}
 	client.requireReply("WATCH key", okReply)
@@ -78,5 +80,13 @@ func TestAbortedTransactionAppliesNothing(t *testing.T) {
 			}
 			require.Equal(t, int64(1), client.callCommand("HLEN key"), name)
 		}
+	}
+}
+
+func TestSmallReadsOfLargeHashFitInTransaction(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.requireReply("HSET key small 1 large "+strings.Repeat("x", 1_000_000), int64(2))
+	for command, expected := range map[string][]any{"HMGET key small other": {"1", nil}, "HKEYS key": {"small", "large"}, "MGET key": {nil}} {
+		require.Equal(t, slices.Repeat([]any{expected}, 8), client.runTransaction(slices.Repeat([]string{command}, 8)...))
 	}
 }

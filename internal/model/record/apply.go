@@ -157,7 +157,9 @@ func getRequiredType(operation *Operation) Type {
 func (e *editor) runRead(operation *Operation) Result {
 	switch operation.Kind {
 	case KindRead:
-		return Result{Found: e.exists(), Value: string(e.record), Number: e.context.Now}
+		result := Result{Found: e.exists(), Value: string(e.record), Number: e.context.Now}
+		operation.ApplyView(&result)
+		return result
 	case KindGet:
 		return Result{Found: e.exists(), Value: e.contents}
 	case KindGetLength:

@@ -6,7 +6,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (o *owner) readQueue(read Operation) Queue { return read.DecodeQueue(o.run(read)) }
+// readQueue returns the zero Queue after a reset.
+func (o *owner) readQueue(read Operation) Queue {
+	result := o.run(read)
+	if result.Failure != NoFailure {
+		return Queue{}
+	}
+	queue, _, err := read.DecodeQueue(result)
+	require.NoError(o.t, err)
+	return queue
+}
+
+func TestDecodeQueueRejectsResultOfOtherRead(t *testing.T) {
+	o := newOwner(t)
+	o.runStep(Enqueue("short"), Enqueue("other"))
+	read := ReadQueueWithID(Cursor{}, 2)
+	_, _, err := read.DecodeQueue(o.run(ReadQueue(0, 2)))
+	require.ErrorIs(t, err, ErrInvalidOperation)
+}
 
 func TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued(t *testing.T) {
 	source := newOwner(t)
@@ -29,7 +46,7 @@ func TestCursorOfEarlierQueueIsRefusedUnlessNumberingContinued(t *testing.T) {
 				}
 				o.runStep(Enqueue("new"), Enqueue("new"))
 
-				_, readErr := o.readQueue(ReadQueueWithID(cursor, 1)).CheckCursor(cursor)
+				readErr := o.run(ReadQueueWithID(cursor, 1)).Err()
 				trimErr := o.run(TrimQueueThrough(cursor)).Err()
 
 				for _, err := range []error{readErr, trimErr} {

@@ -93,6 +93,9 @@ const (
 	DropOldest
 	// returnsQueueID marks a ReadQueueWithID.
 	returnsQueueID
+	// IndependentArguments marks a RequireRevision whose client has not read the record at that
+	// revision, so that a repeat of its step must have the same arguments (O16).
+	IndependentArguments
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are
@@ -101,7 +104,8 @@ type Operation struct {
 	Kind  Kind
 	Flags Flags
 	// Name is the name of a field or lock.
-	Name     string
+	Name string
+	// Value is the label of a read, and Fields may have that label's arguments.
 	Value    string
 	Expected string
 	// Number and SecondNumber are the integer parameters, in the order of the

@@ -3,13 +3,17 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"math"
+	"strconv"
 )
 
 const (
 	// queueFormatVersion is the first format with removed queues, ids, limits and their failures.
 	queueFormatVersion = 4
+	// pageFormatVersion is the first format in which the result of a read is a whole page.
+	pageFormatVersion = 5
 	// fieldReserveDivisor gives the fraction of the size limit that a backlog of entries
 	// leaves free, so that a session can still write its fields: 16 KiB by default.
 	fieldReserveDivisor = 64
@@ -47,6 +51,7 @@ func TrimQueueThrough(cursor Cursor) Operation {
 }
 
 // ReadQueue returns, for DecodeQueue, up to maxCount entries that follow afterSequence.
+// It fails with ErrQueueReset if the queue has not reached afterSequence.
 func ReadQueue(afterSequence, maxCount uint64) Operation {
 	return Operation{Kind: KindReadQueue, Number: int64(afterSequence), SecondNumber: int64(maxCount)}
 }
@@ -82,15 +87,30 @@ func (r Record) WithPortableQueue() Record {
 	return decoded.encode(decoded.contents)
 }
 
-// DecodeQueue returns the entries in the result of o, which reads the queue.
-func (o *Operation) DecodeQueue(result *Result) Queue {
-	queue := Queue{trimmedSequence: uint64(result.Number), entries: result.Value, exists: result.Found}
-	if o.hasFlag(returnsQueueID) {
+// DecodeQueue returns the entries in the result of o, which reads the queue, and how many
+// entries between the cursor and those are no longer in the queue.
+//
+// A page has the complement of the sequence number before its entries in Number, and in Value the
+// queue's id, the missed count in decimal and the entries. So it does not depend on o, which may be a repeat (O16).
+func (o *Operation) DecodeQueue(result *Result) (queue Queue, missedCount uint64, err error) {
+	queue = Queue{trimmedSequence: uint64(result.Number), entries: result.Value, exists: result.Found}
+	isPage, missedText := result.Number < 0, "0"
+	if isPage || o.hasFlag(returnsQueueID) {
 		queue.id, queue.entries, _ = cutString(result.Value)
 	}
-	count, _ := countStrings(queue.entries)
+	if isPage {
+		queue.trimmedSequence = ^queue.trimmedSequence
+		missedText, queue.entries, _ = cutString(queue.entries)
+	}
+	count, isValid := countStrings(queue.entries)
 	queue.lastSequence = queue.trimmedSequence + uint64(count)
-	return queue
+	if missedCount, err = strconv.ParseUint(missedText, 10, 64); err != nil || !isValid || queue.id != "" && len(queue.id) != versionBytes {
+		return Queue{}, 0, fmt.Errorf("%w: the result does not belong to this read of the queue", ErrInvalidOperation)
+	}
+	if !isPage {
+		missedCount, err = queue.CheckCursor(o.GetCursor())
+	}
+	return queue, missedCount, err
 }
 
 // Len returns the number of entries.
@@ -211,7 +231,7 @@ func (e *editor) enqueue(operation *Operation) Result {
 }
 
 func (e *editor) trimQueue(operation *Operation) Result {
-	if result := e.queue.checkForReset(operation.GetCursor()); result.Failure != NoFailure && e.context.FormatVersion >= queueFormatVersion {
+	if result := e.checkCursor(operation.GetCursor()); result.Failure != NoFailure {
 		return result
 	}
 	kept := e.queue.SkipThrough(uint64(operation.Number))
@@ -224,11 +244,27 @@ func (e *editor) trimQueue(operation *Operation) Result {
 }
 
 func (e *editor) readQueue(operation *Operation) Result {
-	unread := e.queue.SkipThrough(uint64(operation.Number))
+	cursor := operation.GetCursor()
+	if result := e.checkCursor(cursor); result.Failure != NoFailure {
+		return result
+	}
+	unread := e.queue.SkipThrough(cursor.Sequence)
 	rest := unread.SkipThrough(unread.trimmedSequence + min(uint64(operation.SecondNumber), uint64(unread.Len())))
 	result := Result{Found: e.exists(), Number: int64(unread.trimmedSequence), Value: unread.entries[:len(unread.entries)-len(rest.entries)]}
-	if operation.hasFlag(returnsQueueID) {
+	if e.context.FormatVersion >= pageFormatVersion {
+		missedCount, _ := e.queue.CheckCursor(cursor)
+		header := appendString(appendString(nil, e.queue.id), strconv.FormatUint(missedCount, 10))
+		result.Number, result.Value = ^result.Number, string(header)+result.Value
+	} else if operation.hasFlag(returnsQueueID) {
 		result.Value = string(appendString(nil, e.queue.id)) + result.Value
 	}
 	return result
+}
+
+// checkCursor accepts every cursor in format 3, which has no FailureQueueReset.
+func (e *editor) checkCursor(cursor Cursor) Result {
+	if e.context.FormatVersion < queueFormatVersion {
+		return Result{}
+	}
+	return e.queue.checkForReset(cursor)
 }

@@ -29,6 +29,8 @@ const (
 	FailureLocked
 	FailureQueueFull
 	FailureQueueReset
+	// FailureReplyTooLarge is an ErrTooLarge of one read, which does not abort its step.
+	FailureReplyTooLarge
 )
 
 // The errors that Result.Err wraps. A failed operation changes nothing.
@@ -62,6 +64,7 @@ var failureErrors = [...]error{
 	FailureLocked:           ErrLocked,
 	FailureQueueFull:        ErrQueueFull,
 	FailureQueueReset:       ErrQueueReset,
+	FailureReplyTooLarge:    ErrTooLarge,
 }
 
 // Result is the outcome of one Operation, whose constructor says which fields

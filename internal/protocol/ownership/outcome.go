@@ -63,7 +63,8 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 	case statusFenced:
 		return newFencedError(request)
 	case statusRequestIDReused:
-		return fmt.Errorf("%w: a different command has used this id on this key, and nothing was applied", clientapi.ErrRequestIDReused)
+		return fmt.Errorf("%w: an earlier request with this id has run on this key with other commands or arguments, and its changes remain; only this request was refused",
+			clientapi.ErrRequestIDReused)
 	case statusRequestIDExpired:
 		return fmt.Errorf("%w: the record cannot tell whether an earlier call with this id was applied; this call applied nothing, so do not retry it",
 			clientapi.ErrRequestIDExpired)

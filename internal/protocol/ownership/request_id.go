@@ -10,17 +10,21 @@ import (
 
 // This file decides what a request with an id returns (O14 to O16).
 
+// LabelFormatVersion is the first format whose fingerprints cover flags and the labels of reads in their shape.
+const LabelFormatVersion = 5
+
 // fingerprint tells a repeat from another request with the same id (O16).
 type fingerprint struct {
-	// shape covers the kinds of the operations, and the field or lock that each names.
+	// shape covers all that gives the results their meaning: the kinds of the operations,
+	// the field or lock that each names, their flags, and the labels of reads.
 	shape uint32
 	// arguments covers the rest, without what a repeat may have renewed: the revision
 	// and the lock token in its guards. Its lowest bit is derivedArgumentsBit.
 	arguments uint32
 }
 
-// derivedArgumentsBit marks a step that requires a revision. Its client computed the
-// arguments from that revision, and computes others for a repeat.
+// derivedArgumentsBit marks a step that requires a revision which its client has read. That
+// client computed the arguments from the revision, and computes others for a repeat.
 const derivedArgumentsBit = 1
 
 func (f fingerprint) matches(other fingerprint) bool {
@@ -28,22 +32,47 @@ func (f fingerprint) matches(other fingerprint) bool {
 	return f.shape == other.shape && (areEqual || f.arguments&other.arguments&derivedArgumentsBit != 0)
 }
 
-func (l *Layer) computeFingerprint(operations []record.Operation) (computed fingerprint) {
+// computeFingerprint returns the fingerprint that formatVersion stores. The shape of format 4
+// lacks flags and labels, so a step whose results depend on them matches only with equal arguments.
+func (l *Layer) computeFingerprint(operations []record.Operation, formatVersion uint32) (computed fingerprint) {
 	var operation record.Operation
+	isFormat4, isShapeComplete := formatVersion < LabelFormatVersion, true
 	l.scratch = l.scratch[:0]
 	for index := range operations {
-		operation = operations[index].Normalize()
+		if operation = operations[index].Normalize(); isFormat4 {
+			operation = operation.WithoutLabel()
+		}
 		start := len(l.scratch)
 		l.scratch = append(append(l.scratch, byte(operation.Kind), byte(len(operation.Name))), operation.Name...)
+		end := len(l.scratch)
+		if l.scratch = appendResultFormat(l.scratch, &operation); isFormat4 {
+			isShapeComplete = isShapeComplete && len(l.scratch) == end && operation.Kind != record.KindRead && operation.Kind != record.KindReadQueue
+			l.scratch = l.scratch[:end]
+		}
 		computed.shape = crc32.Update(computed.shape, crc32.IEEETable, l.scratch[start:])
-		if operation.ChecksRevision() {
+		if operation.ChecksRevision() && operation.Flags&record.IndependentArguments == 0 {
 			computed.arguments = derivedArgumentsBit
-		} else if !operation.IsGuard() || index == len(operations)-1 {
+		} else if !operation.ChecksRevision() && (!operation.IsGuard() || index == len(operations)-1) {
 			l.scratch = wire.Append(l.scratch, &operation)
 		}
 	}
+	if !isShapeComplete {
+		computed.arguments = 0
+	}
 	computed.arguments |= versioned.ComputeChecksum(aliasString(l.scratch)) &^ derivedArgumentsBit
 	return computed
+}
+
+// appendResultFormat appends the flags and the label of operation, if it has any.
+func appendResultFormat(buffer []byte, operation *record.Operation) []byte {
+	format := record.Operation{Flags: operation.Flags &^ record.MustSucceed}
+	if operation.IsReadOnly() {
+		format.Value, format.Fields = operation.Value, operation.Fields
+	}
+	if operation.IsGuard() || operation.Kind == record.KindReplace || format.Flags == 0 && format.Value == "" {
+		return buffer
+	}
+	return wire.Append(buffer, new(format))
 }
 
 // applyOnce is applyOperations, unless the record has run requestID. It then fills
@@ -56,10 +85,11 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	}
 	e := p.entry
 	l.dropExpiredRequests(p)
-	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations)}
+	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, l.clusterMap.GetFormatVersion())}
 	if first, following, found := e.requests.findRequest(current.id); found {
-		if !first.fingerprint.matches(current.fingerprint) {
-			return s.getReuseStatus(), false
+		// The first run may precede the upgrade to this format.
+		if !first.fingerprint.matches(current.fingerprint) && !first.fingerprint.matches(l.computeFingerprint(s.operations, LabelFormatVersion-1)) {
+			return statusRequestIDReused, false
 		}
 		results := mustDecodeOutcome(first.outcome).Results
 		if index := s.findRead(); index >= 0 && index < len(results) {
@@ -91,16 +121,8 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 // copyResults returns the results of a first run to its repeat.
 func (s step) copyResults(first []record.Result) (result status, isWritten bool) {
 	if len(first) != len(s.operations) {
-		return s.getReuseStatus(), false
+		return statusRequestIDReused, false
 	}
 	copy(s.results, first)
 	return statusApplied, true
-}
-
-// getReuseStatus prefers to tell a client that its handle has ended.
-func (s step) getReuseStatus() status {
-	if s.isFenced {
-		return statusFenced
-	}
-	return statusRequestIDReused
 }

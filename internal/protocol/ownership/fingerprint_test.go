@@ -1,0 +1,47 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// The expected value comes from the release that wrote format 4.
+func TestFingerprintOfFormat4IsUnchanged(t *testing.T) {
+	operations := []record.Operation{
+		record.AcceptAnyRevision(), record.Set("value", 1).With(record.IfAbsent), record.ReadFields([]string{"a"}).WithLabel("hmget", []string{"a"}),
+	}
+	require.Equal(t, fingerprint{shape: 0xb06b2dfb, arguments: 0x8a38fa00}, new(Layer).computeFingerprint(operations, 4))
+}
+
+func TestRepeatAfterUpgradeReturnsFirstResult(t *testing.T) {
+	c := newTestCluster(t)
+	c.setFormat(4)
+	set := record.Set("value", 0).With(record.IfAbsent)
+	c.requireSuccess(c.call(nodeA, makeRequestWithID("id", set, record.Get())))
+	c.setFormat(wire.Version)
+
+	require.True(t, c.requireSuccess(c.call(nodeB, makeRequestWithID("id", set, record.Get().WithLabel("get", nil)))).Results[0].Applied)
+}
+
+func TestDerivedArgumentsDoNotCoverResultFormat(t *testing.T) {
+	guard := record.RequireRevision(versioned.Version{})
+	for _, format := range []uint32{4, wire.Version} {
+		for _, pair := range [][2]record.Operation{
+			{record.ReadQueue(0, 1), record.ReadQueueWithID(record.Cursor{}, 1)},
+			{record.ReadQueueWithID(record.Cursor{}, 1), record.ReadQueue(0, 1)},
+			{record.Set("a", 0), record.Set("a", 0).With(record.ReturnPrevious)},
+			{record.Set("a", 0).With(record.ReturnPrevious), record.Set("a", 0)},
+		} {
+			c := newTestCluster(t)
+			c.setFormat(format)
+			c.requireSuccess(c.call(nodeA, makeRequestWithID("id", guard, pair[0])))
+			require.ErrorIs(t, c.call(nodeA, makeRequestWithID("id", guard, pair[1])).Err, clientapi.ErrRequestIDReused)
+		}
+	}
+}
