@@ -46,7 +46,8 @@ var (
 	ErrTooLarge = clientapi.ErrTooLarge
 
 	// ErrRequestIDReused reports a [WithRequestID] that another operation, or one
-	// with other arguments, has used on the same key. All Updates count as equal.
+	// with other arguments, has used on the same key. That earlier call has run, and
+	// its changes remain. All Updates count as equal.
 	ErrRequestIDReused = clientapi.ErrRequestIDReused
 
 	// ErrInvalidRequestID reports a [WithRequestID] that starts with "once@", but
