@@ -11,7 +11,7 @@ import (
 func (n *Node) selectKey(key string) recordRef { return recordRef{node: n, key: key} }
 
 // Get returns the record. If there is none, its Exists method returns false.
-// At the record's owner, Get reads local memory and allocates nothing.
+// With [Config.LeaseReads], Get at the record's owner reads local memory and allocates nothing.
 func (n *Node) Get(ctx context.Context, key string, options ...Option) (Record, error) {
 	return n.selectKey(key).Get(ctx, options...)
 }

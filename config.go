@@ -97,10 +97,15 @@ type Config struct {
 	// Deprecated: One node's mistake changes the whole cluster. Use [ClusterSettings].
 	MaxKeyBytes, MaxRecordBytes int
 
-	// ConfirmReads applies [WithConfirmedRead] to every read through this node. Set
-	// it on all nodes if a hypervisor may pause a machine and hide the pause from
-	// both of its clocks. It is off by default, because each read then takes a
-	// round trip to the replicas. See journal/confirmed-reads.md.
+	// LeaseReads lets the node answer reads of its own records from memory while it
+	// has a lease, without an allocation or the round trip to the replicas. It is off by
+	// default, because a pause that stops both of the host's clocks, as of a virtual
+	// machine, then causes stale reads. Set it only on hosts whose clocks never stop.
+	// See journal/confirmed-reads.md.
+	LeaseReads bool
+
+	// ConfirmReads states the default, that every read is confirmed as with
+	// [WithConfirmedRead]. It cannot be set together with LeaseReads.
 	ConfirmReads bool
 
 	// ExitWatcherFile is a file on a memory file system that the node shares with
@@ -125,6 +130,9 @@ func (c Config) Validate() error {
 		checkNotNegative("DrainPeriod", c.DrainPeriod),
 		checkNotNegative("GracePeriod", c.GracePeriod),
 		checkNotNegative("IdleRelease", c.IdleRelease),
+	}
+	if c.LeaseReads && c.ConfirmReads {
+		problems = append(problems, errors.New("config: LeaseReads and ConfirmReads are both set, but exclude each other"))
 	}
 	if c.ListenAddress != "" {
 		problems = append(problems, checkAddress("ListenAddress", c.ListenAddress))

@@ -1,6 +1,6 @@
 // Package roamkv is a clustered key-value store in which each record lives on
-// the server that is using it. A server that embeds a [Node] reads its own
-// records from local memory, and can take over any record in the cluster.
+// the server that is using it. A server that embeds a [Node] keeps its own
+// records in local memory, and can take over any record in the cluster.
 //
 // # Create a cluster
 //
@@ -43,8 +43,8 @@
 //	handle, err := node.Acquire(ctx, "device:42")
 //	defer handle.Release(ctx)
 //
-// Reads now come from local memory. A write returns once it is on the disks of
-// two nodes:
+// Reads now come from local memory, after a round trip that [Config.LeaseReads]
+// omits. A write returns once it is on the disks of two nodes:
 //
 //	session, err := handle.Get(ctx)
 //	resumeToken, found := session.Field("resume_token")

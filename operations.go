@@ -9,7 +9,8 @@ import (
 )
 
 // Get returns the record. If there is none, its Exists method returns false.
-// Get reads local memory and allocates nothing.
+// Get reads local memory, and confirms with the replicas that the node still owns the
+// record. With [Config.LeaseReads] it omits that round trip, and allocates nothing.
 func (r recordRef) Get(ctx context.Context, options ...Option) (Record, error) {
 	encoded, err := r.read(ctx, mergeOptions(options), clientapi.NoTurn)
 	return Record{encoded}, err

@@ -32,9 +32,8 @@ type Option struct {
 func WithRequestID(id string) Option { return Option{requestID: id} }
 
 // WithConfirmedRead makes a read confirm its ownership with the record's
-// replicas instead of trusting the node's lease. It costs a round trip, and
-// removes the only assumption about clocks: that they run at similar rates.
-// See journal/confirmed-reads.md.
+// replicas even with [Config.LeaseReads], as every read does by default. That costs
+// a round trip, and makes the answer independent of all clocks.
 func WithConfirmedRead() Option { return Option{confirmRead: true} }
 
 // WithLock makes an operation fail with [ErrLockNotHeld] unless lock, which

@@ -11,4 +11,5 @@ but writes and conditional acquires also consult the lease, and would have waite
 | Default | 0.06–0.09 ms | 11,400–14,200 |
 | `--confirm-reads` | 0.19–0.21 ms | 3,500–4,500 |
 
-It is off by default: between zones the round trip is far longer, and reads from local memory are the purpose of the store.
+It was off by default until 54dce99: between zones the round trip is far longer, and reads from local memory are the purpose of the store.
+That allowed a stale answer under default settings, so [confirming is now the default](bug-k4-stale-read-after-stopped-clocks.md), and `LeaseReads` the option.

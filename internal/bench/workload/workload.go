@@ -63,6 +63,8 @@ type Workload struct {
 	// ClosedLoopCallers are spread over the nodes, in addition to OpsPerSecond.
 	// Each starts an operation as soon as its previous one has ended.
 	ClosedLoopCallers int `json:"closed_loop_callers,omitempty"`
+	// LeaseReads is that setting of every roamkv node. Other stores ignore it.
+	LeaseReads bool `json:"lease_reads,omitempty"`
 	// HostMessagesPerSecond is the rate of each node's own network traffic, which does not use the store.
 	HostMessagesPerSecond float64 `json:"host_messages_per_s,omitempty"`
 }

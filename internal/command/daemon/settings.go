@@ -65,7 +65,8 @@ func (s *Settings) DefineFlags() *pflag.FlagSet {
 	definePath(&listeners.KeyFile, "tls-key-file", "PEM private key of that certificate")
 	flags.BoolVar(&listeners.EnablePprof, "pprof", false, "serve Go profiles under /debug/pprof/")
 
-	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, so that none depends on a clock")
+	flags.BoolVar(&node.LeaseReads, "lease-reads", false, "answer reads from memory under the lease; stale if a pause stops the host's clocks")
+	flags.BoolVar(&node.ConfirmReads, "confirm-reads", false, "confirm every read with the replicas, as by default; excludes --lease-reads")
 	flags.DurationVar(&node.Timeout, "timeout", 5*time.Second, "how long an operation may wait, as during a recovery")
 	flags.DurationVar(&node.DrainDelay, "drain-delay", 0, "time for the load balancer before a drain ends a handle (default: up to 10s, or 0s with --drain-period)")
 	flags.DurationVar(&node.DrainPeriod, "drain-period", 0, "time over which a drain ends the node's handles (default: 500 a second, from 5s to 1m)")

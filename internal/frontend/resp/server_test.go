@@ -183,7 +183,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 }
 
 func TestLocalReadsDoNotAllocate(t *testing.T) {
-	server := startSingleNode(t, Config{})
+	server := startServer(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Configure: testcluster.EnableLeaseReads}), 0, Config{})
 	client := connectClient(t, server)
 	token := client.callForString("ROAM.ACQUIRE h")
 	client.requireReply("HSET h a 1", int64(1))

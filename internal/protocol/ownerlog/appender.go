@@ -46,15 +46,18 @@ type ownedLog struct {
 	// inFlight those that await acknowledgements. Both are in order of position.
 	retained, inFlight []*sentBatch
 	retainedBytes      int
+	// obsoleteCount batches at the start of retained have no live entry.
+	obsoleteCount int
 	// stalledAt is not 0 from a late batch until one commits in time (L3).
 	stalledAt time.Duration
 }
 
 // findFirstLive returns the oldest batch with an entry that is not obsolete, or nil.
 func (l *ownedLog) findFirstLive() *sentBatch {
-	for _, batch := range l.retained {
-		if batch.liveCount > 0 {
-			return batch
+	for index := l.obsoleteCount; index < len(l.retained); index++ {
+		// The last batch is never counted, because it may be open and get another entry.
+		if l.obsoleteCount = index; l.retained[index].liveCount > 0 {
+			return l.retained[index]
 		}
 	}
 	return nil
@@ -133,6 +136,9 @@ func (a *appender) installLogs(listed []clustermap.Log, bypass func(*sentBatch))
 // appendEntry logs record.logged, as patch unless that is zero, and returns the entry's size.
 func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRepeat bool, now time.Duration) int {
 	open := a.joinBatch(now)
+	if open.byteCount == 0 {
+		a.current.retained = append(a.current.retained, open)
+	}
 	a.entry = Entry{Key: record.key, Copy: patch.TrimCopy(record.logged), Patch: *patch}
 	if !patch.IsZero() {
 		a.entry.BaseCount = uint32(len(record.entries))
@@ -158,7 +164,6 @@ func (a *appender) joinBatch(now time.Duration) *sentBatch {
 	a.pacer.recordEntry(now, a.open == nil, a.isAwaitingWrites())
 	if a.open == nil {
 		a.open = a.newBatch()
-		a.current.retained = append(a.current.retained, a.open)
 	}
 	return a.open
 }
@@ -207,6 +212,7 @@ func (a *appender) handleReply(from clustermap.Incarnation, reply *AppendReply, 
 	for start := slices.Min(log.syncedStarts); len(log.retained) > 0 && log.retained[0].position < start; {
 		log.retainedBytes -= log.retained[0].byteCount
 		log.retained[0], log.retained = nil, log.retained[1:]
+		log.obsoleteCount = max(log.obsoleteCount-1, 0)
 	}
 	for _, position := range reply.Positions {
 		index := slices.IndexFunc(log.inFlight, func(batch *sentBatch) bool { return batch.position == position })

@@ -133,7 +133,7 @@ func (w *Writer) repeatOldEntries(now time.Duration) {
 		if log == a.current {
 			maxAge *= repeatFlushCount
 		}
-		for _, batch := range log.retained {
+		for _, batch := range log.retained[log.obsoleteCount:] {
 			if batch == a.open || now < batch.sentAt+maxAge {
 				break
 			}

@@ -64,7 +64,10 @@ func (r *dirtyRecord) addEntry(batch *sentBatch, byteCount int) {
 func (r *dirtyRecord) releaseWhile(isObsolete func(*liveEntry) bool) {
 	count := 0
 	for ; count < len(r.entries) && isObsolete(&r.entries[count]); count++ {
-		r.entries[count].batch.liveCount--
+		batch := r.entries[count].batch
+		if batch.liveCount--; batch.liveCount == 0 {
+			batch.writes = nil // A dead holder retains the batch, which must not retain its records.
+		}
 		r.entryBytes -= r.entries[count].byteCount
 	}
 	r.entries = slices.Delete(r.entries, 0, count)

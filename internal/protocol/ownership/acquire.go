@@ -89,10 +89,27 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 	if refused.Cause != notRefused && e.handle == nil && committed.mayAcceptLater(message.Condition, message.Generation) {
 		return refusal{} // The next owner decides (H22).
 	}
-	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.host.HasLease(l.host.Now()) {
+	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
 		return refusal{Cause: refusedWithoutLease}
 	}
 	return refused
+}
+
+// disproveToken reports whether token, which is above that of e, cannot be a successor's (H4).
+// In place of trusting its lease, the node starts a confirmation, which decides the acquire's next attempt.
+func (l *Layer) disproveToken(e *entry, token uint64) bool {
+	if hasLease := l.host.HasLease(l.host.Now()); !hasLease || !l.config.ConfirmReads {
+		return hasLease
+	}
+	if contended := l.startContention(e); contended.disprovedToken == token {
+		contended.disprovedToken = 0
+		return true
+	}
+	p := e.pipeline
+	if p.unconfirmedToken = token; len(p.unconfirmed) == 0 {
+		p.unconfirmed = append(p.unconfirmed, job{})
+	}
+	return false
 }
 
 // executeAcquire puts the token, the generation and the operations of an acquire

@@ -13,7 +13,8 @@ import (
 type Config struct {
 	// Logger receives the ends of rebuilds (O8).
 	Logger *slog.Logger
-	// ConfirmReads disables reads without a request. The host sets Request.ConfirmRead (O7).
+	// ConfirmReads keeps the lease from proving ownership. The host also sets
+	// Request.ConfirmRead, for owners that trust theirs (O7).
 	ConfirmReads bool
 
 	// MaxMemoryBytes caps the records that the node owns. See memory.go.

@@ -28,7 +28,7 @@ func (l *Layer) answerMiss(p *pipeline) bool {
 	if len(p.queued) == 0 || slices.ContainsFunc(p.queued, needsWriteBack) {
 		return false
 	}
-	if !l.canExecute(p) || !l.host.HasLease(l.host.Now()) || p.transfer != nil || l.recentMisses.addKey(p.entry.key) {
+	if !l.canExecute(p) || !l.hasTrustedLease() || p.transfer != nil || l.recentMisses.addKey(p.entry.key) {
 		return false
 	}
 	for _, j := range p.queued {

@@ -42,7 +42,7 @@ type Config struct {
 	MaxMemoryBytes                   int64
 	IdleRelease                      time.Duration
 	MaxKeyBytes, MaxRecordBytes      int
-	ConfirmReads                     bool
+	LeaseReads, ConfirmReads         bool
 	ExitWatcherFile                  string
 }
 
@@ -69,7 +69,7 @@ func (c Config) buildCoreConfig(clusterID, address string) (config core.Config, 
 	ownership.IdleTimeout = min(cmp.Or(c.IdleRelease, ownership.IdleTimeout), maxDuration)
 	ownership.GracePeriod = min(cmp.Or(c.GracePeriod, ownership.GracePeriod), maxDuration)
 	ownership.MaxMemoryBytes = cmp.Or(c.MaxMemoryBytes, ownership.MaxMemoryBytes)
-	ownership.ConfirmReads = c.ConfirmReads
+	ownership.ConfirmReads = !c.LeaseReads
 	return config, nil
 }
 

@@ -86,7 +86,7 @@ func overwriteRecords(b *testing.B, handles []*roamkv.Handle, passCount int) {
 
 // BenchmarkLocalRead compares a read of an owned record with a read of a Go map.
 func BenchmarkLocalRead(b *testing.B) {
-	node, ctx := testcluster.Start(b, testcluster.Options{}).Node(0), b.Context()
+	node, ctx := testcluster.Start(b, testcluster.Options{Configure: testcluster.EnableLeaseReads}).Node(0), b.Context()
 	keys, handles := loadRecords(b, node, 0, benchmarkRecordCount)
 	baseline, start := newShardedMap(keys), time.Now()
 	run := func(name string, read func(index int) string) {

@@ -126,7 +126,7 @@ func TestCompetingAcquiresApplyOnlyAcknowledgedWrites(t *testing.T) {
 }
 
 func TestLocalReadAllocatesNothing(t *testing.T) {
-	node, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), t.Context()
+	node, ctx := testcluster.Start(t, testcluster.Options{Nodes: 1, Configure: testcluster.EnableLeaseReads}).Node(0), t.Context()
 	handle := acquireHandle(t, node, "key")
 	require.NoError(t, handle.SetField(ctx, "field", "value"))
 

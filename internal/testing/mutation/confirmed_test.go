@@ -7,7 +7,15 @@ var confirmedReadMutations = []mutation{
 		forceFalse("protocol/ownership/entry.go", "l.config.ConfirmReads"),
 	},
 	{
-		"O7 ConfirmReads lets a request trust the lease", "simulator.TestPauseWithStoppedClocksGivesNoStaleRead",
+		"O7 ConfirmReads lets another owner trust its lease", "integration.TestReadIsConfirmedUnlessBothNodesTrustLease",
 		forceFalse("protocol/core/requests.go", "c.config.Ownership.ConfirmReads"),
+	},
+	{
+		"O7 ConfirmReads lets another node's request trust the lease", "ownership.TestOwnerConfirmsReadOfNodeThatTrustsLeases",
+		forceTrue("protocol/ownership/owner.go", "!l.config.ConfirmReads"),
+	},
+	{
+		"H4 ConfirmReads lets the lease fence a newer token", "ownership.TestNewerTokenIsFencedOnlyAfterConfirmation",
+		forceTrue("protocol/ownership/acquire.go", "!l.config.ConfirmReads"),
 	},
 }

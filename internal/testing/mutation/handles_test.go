@@ -48,7 +48,7 @@ var handleMutations = []mutation{
 	},
 	{
 		"H4 an owner without a lease fences a newer token", "ownership.TestRaceOwnerWithoutLeaseSeesNewerToken",
-		forceFalse("protocol/ownership/acquire.go", "!l.host.HasLease(l.host.Now())"),
+		forceFalse("protocol/ownership/acquire.go", "!l.disproveToken(e, message.Condition.Token)"),
 	},
 	{
 		"H5 a retry is fenced by its first attempt", "ownership.TestRaceConditionalAcquireLosesItsReply",

@@ -105,7 +105,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O7 a result needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
-		forceFalse("protocol/ownership/owner.go", "!l.host.HasLease(l.host.Now())"),
+		forceFalse("protocol/ownership/owner.go", "!l.hasTrustedLease()"),
 	},
 	{
 		"O7 a local read needs no lease", "ownership.TestRaceExpelledOwnerAnswersFailedCompareAndSwap simulator.TestRaceExpelledOwnerAnswersFromMemory",
@@ -342,7 +342,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O17 a miss needs no lease", "ownership.TestMissWithoutLeaseNeedsWriteQuorum simulator.TestRaceMissArrivesAfterExpulsion",
-		forceFalse("protocol/ownership/miss.go", "!l.host.HasLease(l.host.Now())"),
+		forceFalse("protocol/ownership/miss.go", "!l.hasTrustedLease()"),
 	},
 	{
 		"O13 a retried batch runs twice", "ownership.TestForwardIsResolvedAfterOwnersCrash",

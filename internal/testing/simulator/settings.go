@@ -200,6 +200,6 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 		ownership.MaxMemoryBytes, ownership.MaxRequestLogBytes = lowMemoryBytes, lowRequestLogBytes
 	}
 	ownership.MaxCompletedBatchBytes = drawOne(random, ownership.MaxCompletedBatchBytes, ownership.MaxCompletedBatchBytes, 100)
-	ownership.ConfirmReads = random.IntN(10) == 0
+	ownership.ConfirmReads = random.IntN(2) == 0
 	ownership.Damping.FreeMoves = drawOne(random, ownership.Damping.FreeMoves, 1, 1000)
 }

@@ -24,6 +24,9 @@ var LongLease = roamkv.ClusterSettings{LeaseDuration: 5 * time.Second}
 // Options configure a cluster.
 type Options = roamkvtest.Options
 
+// EnableLeaseReads is a value for Options.Configure.
+func EnableLeaseReads(config *roamkv.Config) { config.LeaseReads = true }
+
 // Cluster is a [roamkvtest.Cluster] with its internals.
 type Cluster struct {
 	*roamkvtest.Cluster

@@ -98,6 +98,7 @@ func buildConfig(plan *target.Plan, node int) roamkv.Config {
 		Join:             seeds,
 		Logger:           slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		DrainPeriod:      max(load.ReconnectSpread.Duration(), time.Millisecond),
+		LeaseReads:       load.LeaseReads,
 		// The cap must admit every device, since all but one node may fail.
 		MaxMemoryBytes: 1<<30 + 2*int64(load.Records)*int64(load.ValueBytes.Max),
 	}
