@@ -14,6 +14,7 @@ import (
 //
 // The callbacks of one handle never overlap. They run on a goroutine that exists only
 // meanwhile, so they may block and use the node. They can start before Acquire returns.
+// Several of one kind run in the order of their options.
 func OnChange(callback func(*Handle)) AcquireOption {
 	return AcquireOption{kind: onChangeOption, callback: &callback}
 }
@@ -25,6 +26,20 @@ func OnLost(callback func(*Handle)) AcquireOption {
 }
 
 type callbacks struct{ onChange, onLost func(*Handle) }
+
+// chainCallbacks returns a callback that runs those of first and second that are not nil.
+func chainCallbacks(first, second func(*Handle)) func(*Handle) {
+	switch {
+	case first == nil:
+		return second
+	case second == nil:
+		return first
+	}
+	return func(handle *Handle) {
+		first(handle)
+		second(handle)
+	}
+}
 
 // callbackRunner runs the callbacks of one handle outside the node's lock.
 type callbackRunner struct {

@@ -13,7 +13,13 @@ import (
 type Option struct {
 	requestID   string
 	confirmRead bool
-	lock        *Lock
+	locks       *lockList
+}
+
+// lockList is an immutable list. A slice would make options incomparable.
+type lockList struct {
+	lock Lock
+	next *lockList
 }
 
 // WithRequestID applies a write at most once. For at least 30 seconds, a repeat with
@@ -37,19 +43,21 @@ func WithRequestID(id string) Option { return Option{requestID: id} }
 func WithConfirmedRead() Option { return Option{confirmRead: true} }
 
 // WithLock makes an operation fail with [ErrLockNotHeld] unless lock, which
-// belongs to the same record, is still held.
-func WithLock(lock Lock) Option { return Option{lock: &lock} }
+// belongs to the same record, is still held. With several, all must be.
+func WithLock(lock Lock) Option { return Option{locks: &lockList{lock: lock}} }
 
 func mergeOptions(options []Option) (merged Option) {
 	for _, option := range options {
 		merged.requestID = cmp.Or(option.requestID, merged.requestID)
-		merged.lock = cmp.Or(option.lock, merged.lock)
+		if option.locks != nil {
+			merged.locks = &lockList{option.locks.lock, merged.locks}
+		}
 		merged.confirmRead = merged.confirmRead || option.confirmRead
 	}
 	return merged
 }
 
-// AcquireOption modifies [Node.Acquire] and [Node.AcquireAndApply].
+// AcquireOption modifies [Node.Acquire] and [Node.AcquireAndApply]. The zero value does nothing.
 type AcquireOption struct {
 	kind acquireOptionKind
 	// The arguments of the option, as far as it has them.
@@ -62,7 +70,7 @@ type AcquireOption struct {
 type acquireOptionKind uint8
 
 const (
-	generationOption acquireOptionKind = iota
+	generationOption acquireOptionKind = iota + 1
 	tokenOption
 	attemptOption
 	requestIDOption
@@ -130,7 +138,7 @@ func applyAcquireOptions(request *ownership.Request, bound *callbacks, options [
 	for _, option := range options {
 		switch option.kind {
 		case generationOption:
-			request.Generation = option.number
+			request.Generation = cmp.Or(option.number, request.Generation)
 		case tokenOption:
 			if condition.Token = option.number; condition.Token == 0 {
 				return ownership.ErrZeroToken
@@ -150,9 +158,9 @@ func applyAcquireOptions(request *ownership.Request, bound *callbacks, options [
 		case expiryOption:
 			request.Options.ReportsExpiry = true
 		case onChangeOption:
-			bound.onChange = *option.callback
+			bound.onChange = chainCallbacks(bound.onChange, *option.callback)
 		case onLostOption:
-			bound.onLost = *option.callback
+			bound.onLost = chainCallbacks(bound.onLost, *option.callback)
 		}
 	}
 	if hasAttempt && (condition.Token == 0 || condition.ClientID == "") {

@@ -83,8 +83,8 @@ func (r recordRef) executeStep(ctx context.Context, option Option, turn clientap
 	if r.handle != nil {
 		request.Token = r.handle.Token()
 	}
-	if option.lock != nil {
-		request.Operations = append(request.Operations, record.RequireLock(option.lock.Name, option.lock.Token))
+	for required := option.locks; required != nil; required = required.next {
+		request.Operations = append(request.Operations, record.RequireLock(required.lock.Name, required.lock.Token))
 	}
 	request.Operations = append(request.Operations, operations...)
 	if err := r.node.internal.Execute(ctx, request); err != nil {
