@@ -28,9 +28,8 @@ type Context struct {
 	Held bool
 	// HasHandle is set while the token's handle is also known to exist.
 	HasHandle bool
-	// HasSuspendedIdleTimeout is set while the token keeps an idle timeout for its next
-	// handle (Q1). An operation that removes the timeout then counts as a change.
-	HasSuspendedIdleTimeout bool
+	// Suspension, which Apply updates, is nil unless the token is live and has no handle (Q1).
+	Suspension *IdleSuspension
 	// FormatVersion is the cluster's format (M12).
 	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
@@ -47,7 +46,7 @@ type Context struct {
 func Apply(current Record, operations []Operation, context Context, results []Result) (next Record, changed bool) {
 	context.MaxBytes = cmp.Or(context.MaxBytes, DefaultMaxBytes)
 	next = current
-	resultBytes, unchangedCount := 0, 0
+	resultBytes, unchangedCount, suspension := 0, 0, context.Suspension.getValue()
 	for index := range operations {
 		edit := editor{state: next.decode(), record: next, context: context}
 		result := &results[index]
@@ -61,6 +60,7 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 		}
 		if isFailedGuard(*result) || isExceededLimit(*result) || mustSucceed && result.Failure != NoFailure {
 			fillResults(results[unchangedCount:], *result)
+			context.Suspension.setValue(suspension)
 			return current, false
 		}
 		result.Applied = edit.changed
@@ -253,7 +253,7 @@ func (e *editor) commit(parts ...string) {
 // unless a handle holds the record (Q1).
 func (e *editor) trimIdleTimeout() {
 	if !e.exists() && !e.context.HasHandle {
-		e.clearIdleTimeout()
+		e.suspendIdleTimeout()
 	}
 }
 
@@ -335,6 +335,9 @@ func (e *editor) replace(operation *Operation) Result {
 		}
 		if operation.hasFlag(IfAbsent) && e.idleTimeout != 0 {
 			source.idleTimeout, source.idleExpiresAt = e.idleTimeout, e.idleExpiresAt
+		}
+		if !operation.hasFlag(IfAbsent) || source.idleTimeout != 0 {
+			e.context.Suspension.discard()
 		}
 		if !e.context.keepsQueueNumbering() {
 			e.queue = Queue{}

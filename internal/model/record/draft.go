@@ -1,10 +1,6 @@
 package record
 
-import (
-	"slices"
-
-	"github.com/roamkv/roamkv/internal/model/wire"
-)
+import "github.com/roamkv/roamkv/internal/model/wire"
 
 // maxDeferredOperations allows a Draft to release and take every lock.
 const maxDeferredOperations = 4 * MaxLocks
@@ -76,18 +72,6 @@ func (o Operation) encode() string { return string(wire.Append(nil, &o)) }
 
 func (o *Operation) isDeferred() bool {
 	return o.Kind == KindSetExpiry || o.Kind == KindPersist || o.Kind == KindSetIdleTimeout || o.Kind == KindLock || o.Kind == KindUnlock
-}
-
-// OverridesIdleTimeout reports whether the operation sets or removes the idle timeout
-// other than by removing the contents.
-func (o *Operation) OverridesIdleTimeout() bool {
-	if o.Kind != KindReplace {
-		return (o.Kind == KindSetIdleTimeout || o.Kind == KindPersist) && !o.hasFlag(asDeletion|keepIdleTimeout)
-	}
-	return slices.ContainsFunc(o.Fields, func(encoded string) bool {
-		var deferred Operation
-		return wire.Decode([]byte(encoded), &deferred) == nil && deferred.OverridesIdleTimeout()
-	})
 }
 
 // commitDraft runs a Replace and its deferred operations, all or none.

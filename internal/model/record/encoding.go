@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -64,6 +65,14 @@ type state struct {
 	queue           Queue
 	// contents is the byte string or the fields.
 	contents string
+}
+
+// ListStoredFields names the parts of a record, for the test that requires a retention for each (O23).
+func ListStoredFields() (names []string) {
+	for field := range reflect.TypeFor[state]().Fields() {
+		names = append(names, field.Name)
+	}
+	return names
 }
 
 func (r Record) hasSection(flags byte) bool { return r != "" && r[0]&flags != 0 }

@@ -85,9 +85,10 @@ func (e *editor) setExpiry(operation *Operation) Result {
 }
 
 func (e *editor) persist(operation *Operation) Result {
-	if e.expiresAt != 0 || e.idleTimeout != 0 || e.context.HasSuspendedIdleTimeout {
+	if e.expiresAt != 0 || e.idleTimeout != 0 || e.context.Suspension.hasTimeout() {
 		if e.expiresAt = 0; !operation.hasFlag(keepIdleTimeout) {
 			e.clearIdleTimeout()
+			e.context.Suspension.discard()
 		}
 		e.commit(e.contents)
 	}
@@ -98,10 +99,14 @@ func (e *editor) setIdleTimeout(operation *Operation) Result {
 	if operation.Number < 0 {
 		return newExpiryFailure(operation)
 	}
-	if operation.hasFlag(asDeletion) && (e.context.HasHandle || e.idleTimeout == 0) {
-		return Result{Found: e.exists()}
-	}
-	if e.exists() || e.context.HasHandle || operation.Number == 0 && e.context.HasSuspendedIdleTimeout {
+	switch {
+	case operation.hasFlag(asDeletion):
+		if !e.context.HasHandle && e.idleTimeout != 0 {
+			e.suspendIdleTimeout()
+			e.commit(e.contents)
+		}
+	case e.exists() || e.context.HasHandle || operation.Number == 0 && e.context.Suspension.hasTimeout():
+		e.context.Suspension.discard()
 		e.idleTimeout = operation.Number
 		e.resetIdleExpiry(&e.context)
 		e.commit(e.contents)

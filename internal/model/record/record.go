@@ -186,6 +186,13 @@ func (r Record) WithIdleStart(start int64) Record {
 	return decoded.encode(decoded.contents)
 }
 
+// WithRevision returns a copy of the record with that revision.
+func (r Record) WithRevision(revision versioned.Version) Record {
+	decoded := r.decode()
+	decoded.revision = revision
+	return decoded.encode(decoded.contents)
+}
+
 // WithoutLocks returns a copy of the record without its locks.
 func (r Record) WithoutLocks() Record {
 	decoded := r.decode()

@@ -29,13 +29,11 @@ func (l *Layer) executeJob(e *entry, j job) {
 }
 
 func (l *Layer) buildRecordContext(p *pipeline) record.Context {
-	context := record.Context{
+	return record.Context{
 		Now: l.addMilliseconds(0), Version: p.getNextVersion(), MaxBytes: l.clusterMap.Settings.GetParameters().MaxRecordBytes,
 		Held: isAttached(p.latest.holder), HasSession: p.latest.hasSession(), HasHandle: isAttached(p.latest.holder) && p.hasHolder(),
 		FormatVersion: l.clusterMap.GetFormatVersion(),
 	}
-	context.HasSuspendedIdleTimeout = context.HasSession && !p.hasHolder() && p.latest.getToken().SuspendedIdleTimeout != 0
-	return context
 }
 
 // setRecord is the only way to change the latest record.

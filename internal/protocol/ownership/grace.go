@@ -137,9 +137,11 @@ func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
 
 // isHintOverdue reports whether the hint for the detached token has met an outage that no map shows, such as hung reads.
 func (l *Layer) isHintOverdue(s *state) bool {
-	dueAt := s.getToken().GraceDeadline
-	if s.record.Exists() {
-		dueAt = s.getEndTime() // Voters do not see the idle expiry of a tombstone.
+	dueAt := s.getEndTime()
+	if !s.record.Exists() {
+		// Voters see only the Holder of a tombstone, which may lack the idle expiry.
+		_, deadline := versioned.DecodeHolder(s.holder)
+		dueAt = cmp.Or(deadline, s.getToken().GraceDeadline)
 	}
 	return l.now.UnixMilli()-dueAt > l.config.MaxHintDelay.Milliseconds()
 }

@@ -190,7 +190,7 @@ func TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.call(nodeA, makeAcquire(0, record.SetIdleTimeout(1000))).Handle
 	c.nodes[nodeA].Detach(testKey, handle.Token())
-	c.runFor(gracePeriod)
+	c.runFor(2 * time.Second)
 
 	c.hint(nodeB)
 

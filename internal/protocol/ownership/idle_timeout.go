@@ -1,42 +1,59 @@
 package ownership
 
-import "github.com/roamkv/roamkv/internal/model/record"
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+)
 
 // This file keeps a session's idle timeout while its record must not have it (Q1).
 //
 // An owner without the handle cannot know whether the session will continue. So when the
 // timeout ends with the contents, the token keeps it as suspended, until it has a handle again.
 
+// canSuspendIdleTimeout reports whether the latest token is live and has no handle here.
+func (l *Layer) canSuspendIdleTimeout(p *pipeline) bool {
+	return !p.hasHolder() && l.clusterMap.GetFormatVersion() >= processFormatVersion && p.latest.hasSession()
+}
+
 // suspendIdleTimeout runs before next replaces the latest record.
 func (l *Layer) suspendIdleTimeout(p *pipeline, next record.Record) {
-	if p.hasHolder() || l.clusterMap.GetFormatVersion() < processFormatVersion {
-		return
-	}
-	if timeout := p.latest.record.IdleTimeout(); timeout != 0 && next.IdleTimeout() == 0 && p.latest.hasSession() {
+	if timeout := p.latest.record.IdleTimeout(); timeout != 0 && next.IdleTimeout() == 0 && l.canSuspendIdleTimeout(p) {
 		p.latest.getToken().SuspendedIdleTimeout = timeout
 	}
 }
 
-// discardSuspendedIdleTimeout follows the step s, which may have set or removed the timeout on purpose.
-func (p *pipeline) discardSuspendedIdleTimeout(s *step) {
-	for index := range s.operations {
-		if p.hasHolder() || !s.results[index].Applied || !s.operations[index].OverridesIdleTimeout() {
-			continue
-		}
-		m := p.latest.getMetadata()
+// getIdleSuspension returns record.Context.Suspension for a step.
+func (l *Layer) getIdleSuspension(p *pipeline) *record.IdleSuspension {
+	if !l.canSuspendIdleTimeout(p) {
+		return nil
+	}
+	m := p.latest.getMetadata()
+	hasTimeout := func(r replacedToken) bool { return r.State.SuspendedIdleTimeout != 0 }
+	return &record.IdleSuspension{Timeout: m.Token.SuspendedIdleTimeout, HasEarlierTimeout: slices.ContainsFunc(m.Replaced, hasTimeout)}
+}
+
+// setIdleSuspension stores what the step that produced the record of s has made of a result of getIdleSuspension.
+func (s *state) setIdleSuspension(suspension *record.IdleSuspension) {
+	if suspension == nil {
+		return
+	}
+	m := s.getMetadata()
+	if m.Token.SuspendedIdleTimeout = suspension.Timeout; s.record.IdleTimeout() != 0 {
 		m.Token.SuspendedIdleTimeout = 0
-		for index := range m.Replaced {
-			m.Replaced[index].State.SuspendedIdleTimeout = 0
-		}
+	}
+	for index := 0; suspension.IsDiscarded && index < len(m.Replaced); index++ {
+		m.Replaced[index].State.SuspendedIdleTimeout = 0
 	}
 }
 
 // applyChangesOfAcquire is applyOnce for an acquire. A session that continues gets its
-// timeout back, and a new one inherits none from a record without contents.
+// timeout back, and a new one inherits none from a record without contents. A repeat
+// continues the session of its first run, whose changes it does not apply again.
 func (l *Layer) applyChangesOfAcquire(p *pipeline, request *Request) (result status, isWritten bool) {
 	previous, suspendedTimeout := p.latest.record, p.latest.getToken().SuspendedIdleTimeout
 	prepared := previous
-	if request.Condition.Token == 0 {
+	if request.Condition.Token == 0 && !l.hasLoggedRequest(p, request.RequestID) {
 		prepared = previous.TrimIdleTimeout()
 	} else if suspendedTimeout != 0 {
 		prepared = previous.WithIdleTimeout(suspendedTimeout)

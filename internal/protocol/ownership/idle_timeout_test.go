@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -152,5 +153,55 @@ func TestFailedAcquireLeavesHandleAndIdleTimeoutOfEmptyRecord(t *testing.T) {
 		c.resumeHandle()
 		require.Equal(t, clientapi.NotLost, c.handle.LossReason())
 		require.Equal(t, testIdleTimeout, c.getIdleTimeout())
+	}
+}
+
+// An operation that only a handle makes succeed, a new timeout on a record without contents, is left out.
+func TestStepHasSameEffectOnIdleTimeoutWithAndWithoutHandle(t *testing.T) {
+	restored := record.Record("").WithValue("restored")
+	choices := []record.Operation{
+		record.Delete(), record.SetField("a", "new"), record.Set("new", 0), record.Enqueue("entry"), record.DeleteFields("a"), record.Persist(),
+		record.SetIdleTimeout(0), record.SetIdleTimeout(2 * testIdleTimeout.Milliseconds()), record.Restore(restored), record.SetExpiry(-1),
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 500 {
+		held, detached := newIdleCluster(t), newIdleCluster(t)
+		if random.IntN(2) == 0 {
+			held.executeByKey(record.Delete())
+			detached.executeByKey(record.Delete())
+		}
+		detached.detachHandle()
+		var steps [2][]record.Operation
+		for index := range steps {
+			for range 1 + random.IntN(3) {
+				choice := choices[random.IntN(len(choices))]
+				if choice.Kind == record.KindSetIdleTimeout && choice.Number != 0 {
+					steps[index] = append(steps[index], record.SetField("b", "new"))
+				}
+				steps[index] = append(steps[index], choice)
+			}
+			held.executeByKey(steps[index]...)
+			detached.executeByKey(steps[index]...)
+		}
+		detached.acquireAgain(makeConditionalAcquire(detached.handle))
+
+		require.Equal(t, held.getIdleTimeout(), detached.getIdleTimeout(), "steps are %+v", steps)
+	}
+}
+
+func TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun(t *testing.T) {
+	for name, interrupt := range map[string]func(*idleCluster){
+		"no step":      func(*idleCluster) {},
+		"detach":       (*idleCluster).detachHandle,
+		"write by key": func(c *idleCluster) { c.detachHandle(); c.executeByKey(record.SetField("a", "new")) },
+	} {
+		c := newIdleCluster(t)
+		request := makeAcquire(0, record.Delete(), record.SetIdleTimeout(time.Minute.Milliseconds()))
+		request.RequestID = "id"
+		c.acquireAgain(request)
+		interrupt(c)
+		c.acquireAgain(request)
+
+		require.Equal(t, time.Minute, c.getIdleTimeout(), name)
 	}
 }

@@ -133,9 +133,10 @@ func (l *Layer) visitEntry(e *entry, minIdleTime time.Duration) bool {
 // A held record would otherwise keep them for as long as its device is silent.
 func (l *Layer) dropExpiredResults(e *entry) {
 	const minTrimmedMetadataBytes = 1 << 10
-	lastExpiry := e.requests.getCommittedExpiry()
-	if !l.staysAbove(forcedEvictionPercent) {
-		lastExpiry = l.getRetentionEnd(lastExpiry)
+	retention := l.getRequestRetention(e, e.requests.getCommittedExpiry())
+	lastExpiry := retention.preferredUntil
+	if l.getSpareLogBytes() == 0 {
+		lastExpiry = retention.requiredUntil
 	}
 	if len(e.metadata) >= minTrimmedMetadataBytes {
 		lastExpiry = max(lastExpiry, decodeMetadata(e.metadata).getLastExpiry())

@@ -53,5 +53,5 @@ func needsWriteBack(j job) bool {
 	}
 	request := j.task.request
 	isPlain := request.Action == clientapi.Execute && request.Token == 0 && request.RequestID == "" && request.Turn == clientapi.NoTurn
-	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !isReadOnly(request.Operations)
+	return !isPlain || request.ConfirmRead || len(request.Operations) == 0 || !isReadOnly(request.Operations) || readsRevision(request.Operations)
 }

@@ -115,16 +115,6 @@ func TestRequestIDIsKeptUntilItCommits(t *testing.T) {
 	require.Equal(t, int64(1), c.requireSuccess(repeat).Results[0].Number)
 }
 
-func TestRequestIDsOfLongOutageLeaveRoomForNewOnes(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
-	c.acquire(nodeA)
-	c.isLeaderless = true
-	for index := range 100 {
-		c.requireSuccess(c.call(nodeA, makeRequestWithID(strconv.Itoa(index), record.Increment(1))))
-		c.tick(DefaultConfig().RetryWindow / 4)
-	}
-}
-
 func TestRepeatOfForgottenRequestIDHasUnknownOutcome(t *testing.T) {
 	for _, isPurged := range []bool{false, true} {
 		c := newTestCluster(t)

@@ -15,26 +15,56 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 	if requests.isEmpty() {
 		return
 	}
-	now, minExpiry := l.now.UnixMilli(), l.getOutageExpiry(p.entry)
-	uncommittedBytes := requests.end - p.getBase().Log.End
-	spareBytes := l.getMaxRetainedLogBytes()
-	if l.staysAbove(forcedEvictionPercent) {
-		spareBytes = 0
-	}
+	now, uncommittedBytes := l.now.UnixMilli(), requests.end-p.getBase().Log.End
 	for !requests.isEmpty() {
 		oldest, _ := cutLoggedRequest(requests.data)
-		expiresAt, keptBytes := max(oldest.expiresAt, minExpiry), uncommittedBytes
-		if now < l.getRetentionEnd(expiresAt) {
-			keptBytes = max(keptBytes, spareBytes)
+		retention := l.getRequestRetention(p.entry, oldest.expiresAt)
+		keptBytes := uncommittedBytes
+		if now < retention.preferredUntil {
+			keptBytes = max(keptBytes, l.getSpareLogBytes())
 		}
-		if !requests.dropOldest(now, keptBytes) {
+		if now < retention.requiredUntil || !requests.dropOldest(now, keptBytes) {
 			return
 		}
-		requests.droppedExpiry = max(requests.droppedExpiry, min(expiresAt, now))
+		requests.droppedExpiry = max(requests.droppedExpiry, retention.requiredUntil)
 		if p.latest.mayAcceptToken(oldest.getRefusedToken()) {
 			l.logRefusal(p, oldest)
 		}
 	}
+}
+
+// hasLoggedRequest reports whether applyOnce would find requestID.
+func (l *Layer) hasLoggedRequest(p *pipeline, requestID string) (isLogged bool) {
+	if requestID != "" {
+		l.dropExpiredRequests(p)
+		_, _, isLogged = p.entry.requests.findRequest(computeIDDigest(requestID))
+	}
+	return isLogged
+}
+
+// requestRetention says for how long a record keeps a request id.
+type requestRetention struct {
+	// requiredUntil is the id's expiry, before which no lack of room drops it.
+	requiredUntil int64
+	// preferredUntil applies while the log is within getSpareLogBytes.
+	preferredUntil int64
+}
+
+// getRequestRetention is for an entry of the log of e with storedExpiry. It is zero if that is 0.
+func (l *Layer) getRequestRetention(e *entry, storedExpiry int64) requestRetention {
+	if storedExpiry == 0 {
+		return requestRetention{}
+	}
+	expiresAt := max(storedExpiry, l.getOutageExpiry(e))
+	return requestRetention{requiredUntil: expiresAt, preferredUntil: l.getRetentionEnd(expiresAt)}
+}
+
+// getSpareLogBytes returns the length up to which a log keeps expired entries.
+func (l *Layer) getSpareLogBytes() uint64 {
+	if l.staysAbove(forcedEvictionPercent) {
+		return 0
+	}
+	return l.getMaxRetainedLogBytes()
 }
 
 // getRetentionEnd returns until when a request that expires at expiresAt stays in a log
@@ -89,20 +119,32 @@ func (l *Layer) getFirstSeenTime(request *Request) int64 {
 
 // checkRequestAge returns statusApplied if requestID, which is not in the log, has certainly not run.
 func (l *Layer) checkRequestAge(p *pipeline, requestID string, firstSeenAt int64) status {
-	now := l.now.UnixMilli()
-	// If an earlier attempt has run, its entry expired no sooner than earliestExpiry.
-	var earliestExpiry int64
-	if createdAt, _ := clientapi.ParseRequestIDTime(requestID); createdAt != 0 {
-		earliestExpiry = createdAt + l.config.getRepeatPeriod().Milliseconds()
-		if earliestExpiry > l.addMilliseconds(l.config.RetryWindow) {
-			return statusRequestIDAhead
-		}
-	} else if firstSeenAt != 0 {
-		earliestExpiry = firstSeenAt + l.config.getRequestTimeMargin().Milliseconds()
-	}
-	// After an operator's step (T8), a floor in the future must not refuse new ids.
-	if earliestExpiry != 0 && earliestExpiry <= now && earliestExpiry <= p.getRequestFloor() || p.latest.containsFormat2RequestID(requestID, now) {
+	now, floor := l.now.UnixMilli(), p.getRequestFloor()
+	if p.latest.containsFormat2RequestID(requestID, now) {
 		return statusRequestIDExpired
+	}
+	if createdAt, _ := clientapi.ParseRequestIDTime(requestID); createdAt != 0 {
+		return l.checkTimedRequestAge(createdAt, floor)
+	}
+	// If an earlier attempt has run, its entry expired no sooner than earliestExpiry.
+	// After an operator's step (T8), a floor in the future must not refuse an id that has not waited.
+	if earliestExpiry := firstSeenAt + l.config.getRequestTimeMargin().Milliseconds(); firstSeenAt != 0 && earliestExpiry <= min(now, floor) {
+		return statusRequestIDExpired
+	}
+	return statusApplied
+}
+
+// checkTimedRequestAge trusts a floor even if that is in the future, because cluster time may have gone back (O22).
+func (l *Layer) checkTimedRequestAge(createdAt, floor int64) status {
+	if !l.clusterMap.HasPurgeCutoffs() {
+		// Format 3 stores no floor, so any entry that has expired may be lost.
+		floor = max(floor, l.now.UnixMilli())
+	}
+	switch earliestExpiry := createdAt + l.config.getRepeatPeriod().Milliseconds(); {
+	case earliestExpiry <= floor:
+		return statusRequestIDExpired
+	case earliestExpiry > l.addMilliseconds(l.config.RetryWindow):
+		return statusRequestIDAhead
 	}
 	return statusApplied
 }

@@ -15,10 +15,17 @@ type state struct {
 	// decoded is set on first use, and then supersedes metadata.
 	metadata string
 	decoded  *recordMetadata
+	// watchedUntil is for how long a client may still require the revision of a tombstone (O23).
+	// It is stored only as part of the Deadline.
+	watchedUntil int64
 }
 
 func newState(copied *versioned.Copy) state {
-	return state{version: copied.Version, record: record.Record(copied.Value), holder: copied.Holder, metadata: copied.Metadata}
+	s := state{version: copied.Version, record: record.Record(copied.Value), holder: copied.Holder, metadata: copied.Metadata}
+	if copied.Tombstone {
+		s.watchedUntil = copied.Deadline
+	}
+	return s
 }
 
 func (s *state) getMetadata() *recordMetadata {
@@ -54,6 +61,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		e.hasReplacedTokens = false
 		s.confirmToken()
 	}
+	s.updateHolderDeadline()
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 46
 	isTombstone := !s.record.Exists()
@@ -68,11 +76,9 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		Log:      requests.getLatest(),
 	}
 	if isTombstone {
-		copied.Deadline = max(l.getRetentionEnd(requests.getLastExpiry()), s.decoded.getLastExpiry(), s.record.RetainUntil(), s.record.IdleExpiresAt())
-		copied.Deadline = max(copied.Deadline, l.getFloorDeadline(s.decoded, p.entry.partition))
-		if s.decoded.Generation != 0 {
-			copied.Deadline = max(copied.Deadline, l.addMilliseconds(l.config.GenerationRetention))
-		}
+		copied.Deadline = l.getTombstoneDeadline(p)
+	} else {
+		s.watchedUntil = 0
 	}
 	return copied
 }

@@ -26,9 +26,12 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if l.hasPrematureExpiry(s.operations) {
 		return statusTimeAhead, false
 	}
+	l.retainWatchedRevision(p, s.operations)
 	context := l.buildRecordContext(p)
 	if s.isAcquire {
-		context.Held, context.HasSession, context.HasHandle, context.HasSuspendedIdleTimeout = true, true, true, false
+		context.Held, context.HasSession, context.HasHandle = true, true, true
+	} else if !isReadOnly(s.operations) {
+		context.Suspension = l.getIdleSuspension(p)
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
@@ -44,7 +47,7 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	}
 	previous := p.latest.record
 	l.setRecord(p, next)
-	p.discardSuspendedIdleTimeout(&s)
+	p.latest.setIdleSuspension(context.Suspension)
 	if !s.isAcquire {
 		l.followIdleTimeout(p, previous, s.operations)
 	}

@@ -242,7 +242,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O14 a tombstone is purged inside the retry window", "ownership.TestRaceIncrementIsRetriedAfterDelete",
-		replaceText("protocol/ownership/state.go", "requests.getLastExpiry()", "0"),
+		replaceText("protocol/ownership/tombstone_retention.go", "p.entry.requests.getLastExpiry()", "0"),
 	},
 	{
 		"O14 a failed conditional write is not logged", "ownership.TestRaceFailedCompareAndSwapIsRetried",
@@ -266,7 +266,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O19 a tombstone is purged before its floor", "ownership.TestRaceBatchOfFastClockFollowsPurge",
-		replaceText("protocol/ownership/state.go", "l.getFloorDeadline(s.decoded, p.entry.partition)", "0"),
+		replaceText("protocol/ownership/tombstone_retention.go", "l.getFloorDeadline(m, p.entry.partition)", "0"),
 	},
 	{
 		"O19 a batch of format 3 is judged by the cutoff", "ownership.TestRaceBatchOfFormat3FollowsPurge",
@@ -282,11 +282,11 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O20 an uncommitted request id expires", "ownership.TestRequestIDIsKeptUntilItCommits",
-		replaceText("protocol/ownership/request_retention.go", "requests.end - p.getBase().Log.End", "uint64(0)"),
+		replaceText("protocol/ownership/request_retention.go", "requests.end-p.getBase().Log.End", "uint64(0)"),
 	},
 	{
 		"O20 a request id expires in an outage", "ownership.TestRequestIDIsRetainedAgainAfterOutage simulator.TestRequestIDOutlastsOutage",
-		replaceText("protocol/ownership/request_retention.go", "l.getOutageExpiry(p.entry)", "int64(0)"),
+		replaceText("protocol/ownership/request_retention.go", "l.getOutageExpiry(e)", "int64(0)"),
 	},
 	{
 		"O20 a recovery purges request ids", "simulator.TestRequestIDOutlastsOutage",
@@ -323,6 +323,30 @@ var ownershipMutations = []mutation{
 	{
 		"O22 a request id of the future runs", "ownership.TestTimedRequestIDWaitsUntilItsTimeIsNear",
 		forceFalse("protocol/ownership/request_retention.go", "earliestExpiry > l.addMilliseconds(l.config.RetryWindow)"),
+	},
+	{
+		"O20 a lack of room ends the renewal after an outage", "ownership.TestOutageRenewsRequestIDsDespiteLackOfRoom",
+		forceFalse("protocol/ownership/request_retention.go", "now < retention.requiredUntil"),
+	},
+	{
+		"O22 a floor in the future refuses nothing", "ownership.TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack",
+		replaceText("protocol/ownership/request_retention.go", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, l.now.UnixMilli()):"),
+	},
+	{
+		"O23 a purge brings a watched revision back", "ownership.TestWatchedRevisionDoesNotReturnAfterPurge",
+		forceFalse("protocol/ownership/tombstone_retention.go", "s.record.Revision() == (versioned.Version{})"),
+	},
+	{
+		"O23 a watched tombstone is purged at once", "ownership.TestPurgeCausesNoConflictSoonAfterWatch",
+		replaceText("protocol/ownership/tombstone_retention.go", "l.getWatchDeadline(s),", "0,"),
+	},
+	{
+		"O23 a purge removes the request for an expiry event", "ownership.TestRequestForExpiryEventOutlastsDeletion",
+		forceFalse("protocol/ownership/tombstone_retention.go", "m.Token.Options.ReportsExpiry"),
+	},
+	{
+		"O16 a repeat may decode a result in another way", "ownership.TestDerivedArgumentsDoNotCoverResultFormat",
+		forceTrue("protocol/ownership/request_id.go", "operation.Kind == record.KindReplace"),
 	},
 	{
 		"O15 a failed guard is logged", "ownership.TestRefusalIsNotStoredUnderRequestID",

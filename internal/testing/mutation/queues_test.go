@@ -24,7 +24,11 @@ var queueMutations = []mutation{
 	},
 	{
 		"Q1 a removed idle timeout returns with the handle", "ownership.TestSuspendedIdleTimeoutCanBeRemovedOrReplaced",
-		skipStatement("protocol/ownership/step.go", "p.discardSuspendedIdleTimeout(&s)"),
+		skipStatement("protocol/ownership/step.go", "p.latest.setIdleSuspension(context.Suspension)"),
+	},
+	{
+		"Q1 a repeated acquire begins a new session", "ownership.TestRepeatedAcquireKeepsIdleTimeoutOfFirstRun",
+		forceTrue("protocol/ownership/idle_timeout.go", "!l.hasLoggedRequest(p, request.RequestID)"),
 	},
 	{
 		"Q2 a deletion restarts the numbering", "record.TestQueueNumberingContinuesWhileTokenIsLive",

@@ -1,0 +1,77 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/presence"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// This file decides for how long a record without contents outlasts purges (O23).
+// All times are cluster times in Unix milliseconds.
+
+// getTombstoneDeadline returns until when a purge would lose something that the latest state
+// of p has promised. A live token or an event needs none, because its Holder prevents the purge (H13).
+//
+// TestEveryStoredFieldHasRetention lists what each field needs.
+func (l *Layer) getTombstoneDeadline(p *pipeline) int64 {
+	s, m := &p.latest, p.latest.getMetadata()
+	if m.Token.Options.ReportsExpiry {
+		return presence.Never // The next contents may expire at any time (N3).
+	}
+	deadline := max(
+		l.getRequestRetention(p.entry, p.entry.requests.getLastExpiry()).preferredUntil,
+		m.getLastExpiry(),
+		l.getFloorDeadline(m, p.entry.partition),
+		s.record.RetainUntil(),
+		s.record.IdleExpiresAt(),
+		l.getWatchDeadline(s),
+	)
+	if m.Generation != 0 {
+		deadline = max(deadline, l.addMilliseconds(l.config.GenerationRetention))
+	}
+	return deadline
+}
+
+// getWatchPeriod returns for how many milliseconds after a read of its revision a tombstone at least stays.
+func (l *Layer) getWatchPeriod() int64 { return 2 * l.config.getRepeatPeriod().Milliseconds() }
+
+// getWatchDeadline limits watchedUntil, which may be an earlier deadline that had another cause.
+func (l *Layer) getWatchDeadline(s *state) int64 {
+	return min(s.watchedUntil, l.now.UnixMilli()+2*l.getWatchPeriod())
+}
+
+// retainWatchedRevision precedes operations. If they read the revision of a record without
+// contents, it makes sure that this is not the zero revision, to which a purge returns.
+// It also postpones that purge, which the reader would take for a conflict.
+func (l *Layer) retainWatchedRevision(p *pipeline, operations []record.Operation) {
+	s := &p.latest
+	if s.record.Exists() || !readsRevision(operations) {
+		return
+	}
+	if s.record.Revision() == (versioned.Version{}) {
+		l.setRecord(p, s.record.WithRevision(p.getNextVersion()))
+	}
+	if now := l.now.UnixMilli(); s.watchedUntil < now+l.getWatchPeriod() {
+		s.watchedUntil = now + 2*l.getWatchPeriod()
+		p.markChanged()
+	}
+}
+
+func readsRevision(operations []record.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation record.Operation) bool { return operation.Kind == record.KindGetRevision })
+}
+
+// updateHolderDeadline makes the voters hint at the end of a detached token (H12). They
+// ignore the Deadline of a tombstone, so its Holder must cover the idle expiry.
+func (s *state) updateHolderDeadline() {
+	if _, deadline := versioned.DecodeHolder(s.holder); deadline == 0 || len(s.getEvents().List) > 0 {
+		return
+	}
+	deadline := s.getToken().GraceDeadline
+	if !s.record.Exists() {
+		deadline = s.getEndTime()
+	}
+	s.holder = versioned.EncodeHolderDeadline(deadline)
+}

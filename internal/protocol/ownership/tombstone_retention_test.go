@@ -1,0 +1,193 @@
+package ownership
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// fieldRetention classifies one stored field. Either store gives a tombstone a value in that
+// field which no purge may lose for the next few seconds, or reason says why it needs no retention.
+type fieldRetention struct {
+	store  func(l *Layer, p *pipeline)
+	reason string
+}
+
+func storeMetadata(change func(m *recordMetadata, now int64)) fieldRetention {
+	return fieldRetention{store: func(l *Layer, p *pipeline) { change(p.latest.getMetadata(), l.now.UnixMilli()) }}
+}
+
+func storeOperation(operation record.Operation) fieldRetention {
+	return fieldRetention{store: func(l *Layer, p *pipeline) {
+		l.applyOperations(p, step{operations: []record.Operation{operation}, results: make([]record.Result, 1)})
+	}}
+}
+
+var (
+	withLiveToken = fieldRetention{reason: "it matters only while the token is live, and see Token.Token"}
+	derivedField  = fieldRetention{reason: "it is derived from other fields"}
+
+	fieldRetentions = map[string]fieldRetention{
+		"Copy.Header.Version.Sequence": {reason: "the home's sequences rise without it (O1)"},
+		"Copy.Header.Version.Counter":  {reason: "it starts again under each sequence"},
+		"Copy.Header.Deadline":         derivedField,
+		"Copy.Header.Holder":           derivedField,
+		"Copy.Header.Tombstone":        derivedField,
+		"Copy.Value":                   {reason: "see Record"},
+		"Copy.Metadata":                {reason: "see Metadata"},
+		"Copy.Log.End":                 derivedField,
+		"Copy.Log.Data": {store: func(l *Layer, p *pipeline) {
+			l.applyOnce(p, "id", step{operations: []record.Operation{record.Delete()}, results: make([]record.Result, 1)})
+		}},
+
+		"Record.contentType":     {reason: "a tombstone has no contents"},
+		"Record.contents":        {reason: "a tombstone has no contents"},
+		"Record.expiresAt":       {reason: "a tombstone has no contents"},
+		"Record.revision":        storeOperation(record.GetRevision()),
+		"Record.locks":           storeOperation(record.AcquireLock("lock", "holder", 60_000)),
+		"Record.firstLockExpiry": derivedField,
+		"Record.idleTimeout":     withLiveToken,
+		"Record.idleExpiresAt": {store: func(l *Layer, p *pipeline) {
+			p.latest.record = p.latest.record.WithIdleTimeout(60_000).WithIdleStart(l.now.UnixMilli())
+		}},
+		"Record.queue": withLiveToken,
+
+		"Metadata.Generation":   storeMetadata(func(m *recordMetadata, _ int64) { m.Generation = 1 }),
+		"Metadata.Floor":        storeMetadata(func(m *recordMetadata, now int64) { m.Floor = now }),
+		"Metadata.RequestFloor": storeMetadata(func(m *recordMetadata, now int64) { m.RequestFloor = uint64(now) }),
+		"Metadata.Requests":     storeMetadata(func(m *recordMetadata, now int64) { m.Requests = []format2Request{{ExpiresAt: now + 60_000}} }),
+		"Metadata.Batches":      storeMetadata(func(m *recordMetadata, now int64) { m.Batches = []completedBatch{{ExpiresAt: now + 60_000}} }),
+		"Metadata.Token.Token":  {store: func(l *Layer, p *pipeline) { l.attachToken(p, tokenState{Token: 1}) }},
+		"Metadata.Token.GraceDeadline": {store: func(l *Layer, p *pipeline) {
+			l.setToken(p, tokenState{Token: 1, GraceDeadline: l.now.UnixMilli() + 1})
+		}},
+		"Metadata.Token.EndReason":             {reason: "a token that the record does not know counts as expired (H3)"},
+		"Metadata.Token.Retried.Token":         withLiveToken,
+		"Metadata.Token.Retried.ClientID":      withLiveToken,
+		"Metadata.Token.Retried.Attempt":       withLiveToken,
+		"Metadata.Token.Options.GracePeriod":   withLiveToken,
+		"Metadata.Token.Options.ReportsLoss":   withLiveToken,
+		"Metadata.Token.Options.LossData":      withLiveToken,
+		"Metadata.Token.Options.ReportsExpiry": storeMetadata(func(m *recordMetadata, _ int64) { m.Token.Options.ReportsExpiry = true }),
+		"Metadata.Token.InheritedToken":        withLiveToken,
+		"Metadata.Token.SuspendedIdleTimeout":  withLiveToken,
+		"Metadata.Replaced":                    withLiveToken,
+		"Metadata.Events.DueAt":                {reason: "it matters only with Events.List"},
+		"Metadata.Events.List": {store: func(l *Layer, p *pipeline) {
+			l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: 1}, "")
+		}},
+	}
+)
+
+// listLeafFields returns the paths of the fields of structure, and of the structs in it.
+func listLeafFields(path string, structure reflect.Type) (paths []string) {
+	if structure.Kind() != reflect.Struct {
+		return []string{path}
+	}
+	for field := range structure.Fields() {
+		paths = append(paths, listLeafFields(path+"."+field.Name, field.Type)...)
+	}
+	return paths
+}
+
+func TestEveryStoredFieldHasRetention(t *testing.T) {
+	fields := slices.Concat(listLeafFields("Copy", reflect.TypeFor[versioned.Copy]()), listLeafFields("Metadata", reflect.TypeFor[recordMetadata]()))
+	for _, name := range record.ListStoredFields() {
+		fields = append(fields, "Record."+name)
+	}
+	require.ElementsMatch(t, fields, slices.Collect(maps.Keys(fieldRetentions)), "classify each field, and cover it in getTombstoneDeadline")
+
+	for name, retention := range fieldRetentions {
+		c := newTestCluster(t)
+		c.execute(nodeA, record.Delete())
+		c.runFor(time.Minute)
+		c.execute(nodeA, record.Delete())
+		layer := c.nodes[nodeA].Layer
+		p := layer.startPipeline(layer.findEntry(testKey))
+		*p.latest.getMetadata(), p.latest.watchedUntil = recordMetadata{}, 0
+		if retention.store != nil {
+			retention.store(layer, p)
+		}
+		copied := layer.encodeState(p)
+		require.True(t, copied.Tombstone, name)
+		require.Equal(t, retention.reason == "", copied.Holder != 0 || copied.Deadline > c.now.UnixMilli()+5000, name)
+	}
+}
+
+// purgeIfDue waits for delay after a crash of the owner, and then purges as the voters would.
+func (c *testCluster) purgeIfDue(delay time.Duration) (isPurged bool) {
+	c.expel(nodeA)
+	c.runFor(delay)
+	stored := c.stored[testKey]
+	if isPurged = stored.Tombstone && stored.Holder == 0 && stored.Deadline <= c.now.UnixMilli(); isPurged {
+		c.purge()
+	}
+	return isPurged
+}
+
+func TestWatchedRevisionDoesNotReturnAfterPurge(t *testing.T) {
+	for name, writes := range map[string][]record.Operation{
+		"deletion": {record.Set("value", 0), record.Delete()},
+		"expiry":   {record.Set("value", 1), record.GetType()},
+		"lock":     {record.AcquireLock("lock", "holder", 1000), record.ReleaseLock("lock", "holder", "")},
+	} {
+		c := newTestCluster(t)
+		watched := c.execute(nodeA, record.GetRevision())
+		for _, write := range writes {
+			c.execute(nodeA, write)
+			c.runFor(time.Second)
+		}
+		require.True(t, c.purgeIfDue(time.Hour), name)
+
+		require.Equal(t, record.FailureRevisionMismatch, c.execute(nodeB, record.RequireRevision(watched.Revision())).Failure, name)
+	}
+}
+
+func TestPurgeCausesNoConflictSoonAfterWatch(t *testing.T) {
+	for _, wasDeleted := range []bool{false, true} {
+		c := newTestCluster(t)
+		if wasDeleted {
+			c.requireSuccess(c.call(nodeA, makeRequest(record.Set("value", 0), record.Delete())))
+		}
+		watched := c.execute(nodeA, record.GetRevision())
+		c.requireSuccess(c.call(nodeA, Request{Action: clientapi.Acquire}))
+		c.requireSuccess(c.call(nodeA, makeRelease(c.acquire(nodeA))))
+		c.purgeIfDue(59 * time.Second)
+
+		require.Equal(t, record.NoFailure, c.execute(nodeB, record.RequireRevision(watched.Revision())).Failure)
+	}
+}
+
+func TestRequestForExpiryEventOutlastsDeletion(t *testing.T) {
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsExpiry: true}, record.Set("first", 0))
+	c.requireSuccess(c.call(nodeA, makeRelease(c.handle)))
+	c.execute(nodeA, record.Delete())
+	c.purgeIfDue(24 * time.Hour)
+
+	c.execute(nodeB, record.Set("second", 100))
+	c.runFor(time.Second)
+	c.hint(nodeC)
+	require.Equal(t, []uint64{c.handle.Token()}, c.takeDelivered())
+	require.Less(t, c.stored[testKey].Deadline, c.now.UnixMilli()+time.Hour.Milliseconds(), "the event ends the retention")
+}
+
+func TestHeaderOfEmptySessionShowsIdleExpiry(t *testing.T) {
+	const idleTimeout = 10 * time.Minute
+	c := newEventCluster(t)
+	c.acquireWithOptions(clientapi.TokenOptions{ReportsLoss: true, GracePeriod: time.Hour}, record.SetIdleTimeout(idleTimeout.Milliseconds()))
+	c.nodes[nodeA].Detach(testKey, c.handle.Token())
+	c.runUntilIdle()
+	require.Equal(t, versioned.EncodeHolderDeadline(c.now.Add(idleTimeout).UnixMilli()), c.stored[testKey].Holder)
+
+	c.execute(nodeB, record.Set("value", 0))
+	require.Equal(t, versioned.EncodeHolderDeadline(c.now.Add(time.Hour).UnixMilli()), c.stored[testKey].Holder, "new contents have no idle timeout")
+}
