@@ -21,7 +21,7 @@ const pollInterval = 250 * time.Millisecond
 // Cluster is the part of an [admin.Client] that a roll needs. Its node may restart too.
 type Cluster interface {
 	GetOverview(ctx context.Context) (admin.Overview, error)
-	CheckSafeToStop(ctx context.Context, names []string) (admin.Safety, error)
+	CheckSafeToRestart(ctx context.Context, names []string) (admin.Safety, error)
 }
 
 // Roll restarts batches of nodes. A batch starts only while the cluster is healthy and
@@ -148,7 +148,7 @@ func (b *batchRun) checkSafeToStop(ctx context.Context, status admin.Status) err
 		}
 	}
 	b.before = status
-	safety, err := b.Cluster.CheckSafeToStop(ctx, b.Nodes)
+	safety, err := b.Cluster.CheckSafeToRestart(ctx, b.Nodes)
 	if err == nil && !safety.IsSafe {
 		return errors.New(safety.Reason)
 	}

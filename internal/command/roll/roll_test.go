@@ -40,7 +40,7 @@ func (c *fakeCluster) GetOverview(context.Context) (admin.Overview, error) {
 	return admin.Overview{Status: status}, nil
 }
 
-func (c *fakeCluster) CheckSafeToStop(context.Context, []string) (admin.Safety, error) {
+func (c *fakeCluster) CheckSafeToRestart(context.Context, []string) (admin.Safety, error) {
 	return admin.Safety{IsSafe: c.unsafeReason == "", Reason: c.unsafeReason}, nil
 }
 

@@ -55,7 +55,7 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
 	case expectedName != "" && expectedName != name:
 		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
-	case current != nil && !node.CanHandOver(current, name):
+	case current != nil && !node.CanDecommission(current, name):
 		return newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
 	case isForced:
 		return nil
@@ -63,6 +63,8 @@ func (s *Server) checkDrain(expectedName string, isForced bool) error {
 		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas; retry, or pass --force", name)
 	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
+	case !node.CanHandOver(current, name):
+		return newError(CodeRefused, "without %q all copies are in one zone, whose loss would destroy them; add a node in another zone first, or pass --force", name)
 	}
 	if err := node.CheckHealthyQuorums(current, name); err != nil {
 		return newError(CodeRefused, "%v; --force drains anyway", err)

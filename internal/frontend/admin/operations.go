@@ -34,9 +34,17 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	if len(names) == 0 {
 		names = []string{s.node.Name()}
 	}
-	err := errors.New("this node has no lease, so its view of the cluster may be outdated")
+	isDraining, err := parseParameter(request.URL.Query(), "drain", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	checkCopies := node.CheckSafeToStop
+	if isDraining {
+		checkCopies = node.CheckSafeToRestart
+	}
+	err = errors.New("this node has no lease, so its view of the cluster may be outdated")
 	if view := s.monitor.GetClusterView(); view.Map != nil && s.node.HasLease() {
-		err = errors.Join(node.CheckSafeToStop(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
+		err = errors.Join(checkCopies(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -95,6 +103,7 @@ func (s *Server) isKnownNode(name string) bool {
 	}
 	hasName := func(replica clustermap.Replica) bool { return replica.Name == name }
 	return current.FindMemberByName(name) != nil ||
+		slices.ContainsFunc(current.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return absent.LastNode == name }) ||
 		slices.ContainsFunc(status.Coordinators, func(c clustermap.Coordinator) bool { return c.Name == name }) ||
 		slices.ContainsFunc(status.Expulsions, func(e clustermap.Expulsion) bool { return e.Name == name }) ||
 		slices.ContainsFunc(current.Partitions, func(partition *clustermap.Partition) bool {

@@ -111,7 +111,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /assets/{name}", access.RoleReadOnly, http.HandlerFunc(servePage))
 	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
 	handle("GET /v1/status", access.RoleReadOnly, s.afterLateRenewal(s.getStatus))
-	handle("GET /v1/safe-to-stop", access.RoleReadOnly, withParameters(s.afterLateRenewal(s.checkSafeToStop), "node..."))
+	handle("GET /v1/safe-to-stop", access.RoleReadOnly, withParameters(s.afterLateRenewal(s.checkSafeToStop), "node...", "drain"))
 	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.listHotKeys, "limit"))
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
 	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))

@@ -17,8 +17,8 @@ type State string
 
 // The states.
 const (
-	// StateHealthy means that no copy or coordinator is missing or moving, that no problem
-	// is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
+	// StateHealthy means that no copy or coordinator is missing or moving, that no zone's loss would stop
+	// a cluster of three zones (R19), that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -199,9 +199,21 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)
 	addProblem(health.ReconfiguringPartitions > 0, "", "%d partitions are being copied to other nodes", health.ReconfiguringPartitions)
-	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0, "", "a draining node still stores copies")
+	addProblem(!health.IsSettled && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs+health.ZoneDependentPartitions == 0, "", "a draining node still stores copies")
+	const zoneRepair = "stop no node until every zone has a healthy node, and the cluster has used it"
+	addProblem(health.ZoneDependentPartitions > 0, zoneRepair, "%d partitions depend on one zone", health.ZoneDependentPartitions)
+	addProblem(len(running) >= expectedCount && dependsOnOneZone(view.Map, running), zoneRepair, "most coordinators are in one zone")
 	addProblem(health.SealedLogs > health.BlockedLogs, "", "scans and backups wait for the recovery of %d owner logs of failed nodes", health.SealedLogs-health.BlockedLogs)
 	return problems
+}
+
+// dependsOnOneZone reports whether the loss of a zone would leave no majority of the named members.
+func dependsOnOneZone(current *clustermap.Map, names []string) bool {
+	var replicas []clustermap.Replica
+	for _, name := range names {
+		replicas = append(replicas, current.FindMemberByName(name).MakeReplica())
+	}
+	return !current.GetZoneRule().KeepsMajorityAfterZoneLoss(replicas)
 }
 
 func (s *Status) describeMap(current *clustermap.Map, coordinators []clustermap.Coordinator) {

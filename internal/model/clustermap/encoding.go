@@ -23,6 +23,9 @@ func (s *Settings) Code(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Uint(c, &s.LogEpoch)
 	}
+	if c.Version() >= 5 {
+		s.AbsentZones.Code(c)
+	}
 }
 
 // decodeFormat2Options begins with one integer, which has MemoryDurability in bit 0,

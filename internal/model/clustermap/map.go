@@ -49,6 +49,8 @@ type Settings struct {
 	FormerLeaseDuration time.Duration
 	// LogEpoch is the epoch since which the map may list owner logs, or 0 (L1).
 	LogEpoch uint64
+	// AbsentZones is read by Map.GetZoneRule (R19). It is zero before format 5.
+	AbsentZones AbsentZones
 }
 
 // Member is one incarnation of a node.

@@ -44,23 +44,18 @@ func (a *availability) installMap(next *clustermap.Map) {
 	// A log without a tail delays grants in nearly every partition (L10).
 	acceptsAcquires := next.CountBlockedLogs() == 0 &&
 		slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
+	zoneRule := next.GetZoneRule()
 	for id, partition := range next.Partitions {
-		if !acceptsAcquires || !canCommit(next, partition) {
+		if !acceptsAcquires || !canCommit(next, zoneRule, partition) {
 			interrupted[clustermap.PartitionID(id)] = true
 		}
 	}
 	a.interrupted = interrupted
 }
 
-// canCommit reports whether partition has a home, and a majority of voters that can store a write.
-func canCommit(clusterMap *clustermap.Map, partition *clustermap.Partition) bool {
-	workingCount := 0
-	for index := range partition.Voters {
-		if member := clusterMap.FindMember(partition.Voters[index].Incarnation); member != nil && !member.Demotion.Has(clustermap.FailedDisk) {
-			workingCount++
-		}
-	}
-	return partition.Home != 0 && workingCount >= clustermap.WriteQuorumSize(len(partition.Voters))
+// canCommit reports whether partition has a home, and a write quorum of replicas that can store a write.
+func canCommit(clusterMap *clustermap.Map, zoneRule clustermap.ZoneRule, partition *clustermap.Partition) bool {
+	return partition.Home != 0 && zoneRule.CanCommit(partition, clusterMap.IsWritable)
 }
 
 // confirm ends the outages that are over at the time of grant, and reports whether a start has changed.

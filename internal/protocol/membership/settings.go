@@ -73,6 +73,7 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 		}
 	}
 	d.raisePurgeCutoffs(delta)
+	next.AbsentZones = placement.PlanAbsentZones(current, delta, d.listRemovedNames())
 	if d.settings.isRestoreComplete {
 		next.AwaitedBackup = ""
 	}
@@ -84,6 +85,16 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 	}
 	delta.Settings = new(next)
 	return delta
+}
+
+// listRemovedNames returns the nodes that an operator is removing, and that are no members.
+func (d *leader) listRemovedNames() (names []string) {
+	for _, removal := range d.removals {
+		if d.getMap().FindMemberByName(removal.request.Name) == nil {
+			names = append(names, removal.request.Name)
+		}
+	}
+	return names
 }
 
 // inheritLimits raises the size limits to those that a joining node is configured

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -113,6 +114,11 @@ func (c *testCluster) apply(input Input) {
 	c.now += tickInterval
 	input.Now = c.now
 	delta := c.planner.Plan(c.current, input)
+	if delta != nil || len(input.LostDisks) > 0 {
+		delta = cmp.Or(delta, &clustermap.Delta{BaseEpoch: c.current.Epoch})
+		delta.Settings = new(c.current.Settings)
+		delta.Settings.AbsentZones = PlanAbsentZones(c.current, delta, input.LostDisks)
+	}
 	if c.logPlanner != nil {
 		c.reportLogs()
 		delta = c.logPlanner.Plan(c.current, delta, input)
@@ -147,6 +153,8 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 	}
 	avoidsSlowVoter := hasReplicaWhere(next, after.Voters, isSlow) && len(after.Next) == minVoterCount &&
 		next.IsHealthyVoter(after.Next[0].Incarnation) && next.IsHealthyVoter(after.Next[1].Incarnation) && !hasSharedZone(after.Next)
+	needsTwoZones, survivors := next.GetZoneRule() > 1, listWritableReplicas(next, after.Voters)
+	writableZones := collectZones(next, func(member *clustermap.Member) bool { return !hasFailedDisk(member) })
 	switch {
 	case !next.IsMember(after.Home) && (after.Home != 0 || len(next.Members) > 0):
 		return "M4: the home is not a member"
@@ -168,7 +176,12 @@ func (c *testCluster) findBrokenRule(next *clustermap.Map, id int) string {
 		return "R7: fewer than two voters"
 	case hasFailedReplica(next, after.Next):
 		return "D1: next has a failed disk"
-	case needsShrink(next, after) && !avoidsSlowVoter && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, listWritableReplicas(next, after.Voters)):
+	case needsTwoZones && (clustermap.CountZones(after.Next) == 1 || isCommitted && clustermap.CountZones(after.Voters) == 1):
+		return "R19: next is in one zone"
+	case needsTwoZones && len(after.Next) == 0 && clustermap.CountZones(survivors) == 1 && !needsRecovery(next, after) && len(writableZones) > 1:
+		return "R19: writes wait, although another zone can store a copy"
+	case needsShrink(next, after) && !avoidsSlowVoter && !hasFailedReplica(next, after.Voters) && !haveSameMembers(after.Next, survivors) &&
+		(!needsTwoZones && c.current.GetZoneRule() < 2 || clustermap.CountZones(survivors) > 1):
 		return "R7: the survivors are not next"
 	case (len(after.RecoverySources) > 0) != (len(after.Next) > 0 && needsRecovery(next, after)):
 		return "R8: sources do not match the need for recovery"

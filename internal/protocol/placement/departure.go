@@ -12,6 +12,24 @@ import (
 // without a drain, could stall or slow a partition, or prolong a stall. It does not
 // consider the coordinators' quorum, which the map does not show.
 func CheckSafeToStop(m *clustermap.Map, names []string) error {
+	if err := CheckSafeToRestart(m, names); err != nil {
+		return err
+	}
+	zoneRule := m.GetZoneRule()
+	isStopping := func(replica clustermap.Replica) bool { return slices.Contains(names, replica.Name) }
+	for id, partition := range m.Partitions {
+		isAffected := slices.ContainsFunc(partition.Voters, isStopping) || slices.ContainsFunc(partition.Next, isStopping)
+		if isAffected && len(partition.Voters) > 0 && !zoneRule.CanCommit(partition, func(replica clustermap.Replica) bool { return m.IsWritable(replica) && !isStopping(replica) }) {
+			return fmt.Errorf("without %q, partition %d has copies in only one zone, so its writes would wait for a new copy; "+
+				"keep nodes in at least 3 zones, or restart with 'roamkv roll' and a command that drains the node", names, id)
+		}
+	}
+	return nil
+}
+
+// CheckSafeToRestart is CheckSafeToStop for members that drain first. A partition
+// can then move its copy in the second zone to a member that stays (R19).
+func CheckSafeToRestart(m *clustermap.Map, names []string) error {
 	isStopping := map[string]bool{}
 	for _, name := range names {
 		if m.FindMemberByName(name) == nil {
@@ -31,6 +49,9 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	if len(stalled) > 0 {
 		return fmt.Errorf("stopping %q would leave %d partitions without a write quorum, among them partition %d", names, len(stalled), stalled[0])
 	}
+	if !m.GetZoneRule().SurvivesZoneLoss(listSuccessors(m, names...)) {
+		return fmt.Errorf("without %q only one zone can store copies, and a write needs two; add a node in another zone", names)
+	}
 	return cmp.Or(checkLogsSurvive(m, isStopping), CheckHealthyQuorums(m, names))
 }
 
@@ -42,7 +63,7 @@ func losesQuorum(m *clustermap.Map, replicas []clustermap.Replica, isStopping ma
 	for _, replica := range replicas {
 		if isStopping[replica.Name] {
 			isAffected = true
-		} else if isWritable(m, replica) {
+		} else if m.IsWritable(replica) {
 			remainingCount++
 		}
 	}
@@ -63,19 +84,34 @@ func HasRoles(m *clustermap.Map, incarnation clustermap.Incarnation) bool {
 }
 
 // CanHandOver reports whether enough members remain for the named node to finish
-// a drain. A partition never goes below two voters (R7).
+// a drain. A partition never goes below two voters (R7) or two zones (R19).
 func CanHandOver(m *clustermap.Map, name string) bool {
-	return CountSuccessors(m, name) >= minVoterCount
+	successors := listSuccessors(m, name)
+	return len(successors) >= minVoterCount && m.GetZoneRule().SurvivesZoneLoss(successors)
 }
 
 // CountSuccessors returns the number of other members that can store the named node's replicas.
-func CountSuccessors(m *clustermap.Map, name string) (remainingCount int) {
+func CountSuccessors(m *clustermap.Map, name string) int { return len(listSuccessors(m, name)) }
+
+// listSuccessors returns a replica for each member that can store those of the named nodes.
+func listSuccessors(m *clustermap.Map, names ...string) (successors []clustermap.Replica) {
 	for _, member := range m.Members {
-		if member.Name != name && !member.Draining && !hasFailedDisk(&member) {
-			remainingCount++
+		if !slices.Contains(names, member.Name) && !member.Draining && !hasFailedDisk(&member) {
+			successors = append(successors, member.MakeReplica())
 		}
 	}
-	return remainingCount
+	return successors
+}
+
+// CanDecommission is CanHandOver for a node that will not return, so that a zone
+// of which it is the last member stops counting (R19).
+func CanDecommission(m *clustermap.Map, name string) bool {
+	draft := *m
+	draft.Members = slices.Clone(m.Members)
+	if member := draft.FindMemberByName(name); member != nil {
+		member.Decommissioning = true
+	}
+	return CanHandOver(&draft, name)
 }
 
 // CountCopiesWithout returns the fewest copies that a partition has on the other members.

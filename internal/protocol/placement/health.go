@@ -13,14 +13,17 @@ import (
 type Health struct {
 	// IsPlaced is set once every partition has had voters.
 	IsPlaced bool `json:"placed"`
-	// IsSettled is set if no partition is degraded, unavailable, reconfiguring
-	// or on a draining member. Rebalancing may still follow.
+	// IsSettled is set if no partition is degraded, unavailable, reconfiguring, on a draining
+	// member, or in fewer zones than the members allow. Rebalancing may still follow.
 	IsSettled bool `json:"settled"`
 	// DegradedPartitions have a voter that was expelled or whose disk has failed,
 	// or fewer voters than both three and the number of members.
 	DegradedPartitions int `json:"degraded_partitions"`
 	// UnavailablePartitions have no live write quorum.
 	UnavailablePartitions int `json:"unavailable_partitions"`
+	// ZoneDependentPartitions have voters in too few zones, so that the loss of one would stop
+	// them in a cluster of three zones, or destroy them in a cluster of two (R19).
+	ZoneDependentPartitions int `json:"zone_dependent_partitions"`
 	// Logs counts the owner logs. SealedLogs belong to expelled owners, and BlockedLogs
 	// are those of them that wait for a node.
 	Logs        int `json:"logs"`
@@ -60,7 +63,8 @@ func CountPartitions(m *clustermap.Map) Health {
 	}
 	health := Health{IsPlaced: true}
 	health.Logs, health.SealedLogs, health.BlockedLogs = len(m.Logs), len(m.ListSealedLogs()), m.CountBlockedLogs()
-	hasDrainingVoter := false
+	hasDrainingVoter, canUseMoreZones, zoneRule := false, false, m.GetZoneRule()
+	usableZoneCount := len(collectZones(m, func(member *clustermap.Member) bool { return !isGivingUpReplicas(member) }))
 	for _, partition := range m.Partitions {
 		health.IsPlaced = health.IsPlaced && len(partition.Voters) > 0
 		hasDrainingVoter = hasDrainingVoter || hasReplicaWhere(m, partition.Voters, isDraining)
@@ -68,14 +72,18 @@ func CountPartitions(m *clustermap.Map) Health {
 		if liveCount < max(1, len(partition.Voters), min(replicaCount, len(m.Members))) {
 			health.DegradedPartitions++
 		}
-		if liveCount < clustermap.WriteQuorumSize(len(partition.Voters)) {
+		if !zoneRule.CanCommit(partition, m.IsWritable) {
 			health.UnavailablePartitions++
+		}
+		if !zoneRule.SurvivesZoneLoss(partition.Voters) || !zoneRule.KeepsMajorityAfterZoneLoss(partition.Voters) {
+			health.ZoneDependentPartitions++
+			canUseMoreZones = canUseMoreZones || clustermap.CountZones(partition.Voters) < usableZoneCount
 		}
 		if len(partition.Next) > 0 && !haveSameMembers(partition.Next, partition.Voters) {
 			health.ReconfiguringPartitions++
 		}
 	}
-	health.IsSettled = !hasDrainingVoter && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0
+	health.IsSettled = !hasDrainingVoter && !canUseMoreZones && health.DegradedPartitions+health.ReconfiguringPartitions+health.SealedLogs == 0
 	return health
 }
 
@@ -84,7 +92,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 	for _, member := range m.Members {
 		isPresent[member.Name] = true
 	}
-	byNode, hasDecisiveAdvice := map[string]Waiting{}, map[string]bool{}
+	byNode, hasDecisiveAdvice, zoneRule := map[string]Waiting{}, map[string]bool{}, m.GetZoneRule()
 	for id, partition := range m.Partitions {
 		addWaiting := func(name string, isDecisive bool, formatAdvice func(name string) string) {
 			waiting := byNode[name]
@@ -99,7 +107,7 @@ func listWaiting(m *clustermap.Map) []Waiting {
 				addWaiting(replica.Name, true, DescribeEmptyDisk)
 			}
 		}
-		if len(partition.Next) > 0 || countLiveReplicas(m, partition.Voters) >= clustermap.WriteQuorumSize(len(partition.Voters)) {
+		if len(partition.Next) > 0 || zoneRule.CanCommit(partition, func(replica clustermap.Replica) bool { return m.IsMember(replica.Incarnation) }) {
 			continue
 		}
 		// If a disk that is not declared lost is absent, only such disks hold up recovery.
@@ -151,14 +159,14 @@ func chooseAdvice(name string, awaitsDisk, hasSource bool) string {
 	case awaitsDisk:
 		return fmt.Sprintf("start %[1]s with its data directory; if that is gone for good, declare its disk lost with 'roamkv remove %[2]s --disk-lost'", name, escapeArgument(name))
 	case hasSource:
-		return fmt.Sprintf("start %s or add another node: a write needs two copies", name)
+		return fmt.Sprintf("start %s or add another node: a write needs two copies, in two zones if the cluster has several", name)
 	default:
 		return fmt.Sprintf("every disk of these partitions was declared lost; start %s with its data directory, or restore a backup into a new cluster", name)
 	}
 }
 
 func listWarnings(m *clustermap.Map) []string {
-	var singleCount, sharedZoneCount, recoveringCount int
+	var singleCount, sharedZoneCount, recoveringCount, lostCount int
 	for _, partition := range m.Partitions {
 		if len(partition.Voters) == 1 {
 			singleCount++
@@ -166,7 +174,9 @@ func listWarnings(m *clustermap.Map) []string {
 		if hasSharedZone(partition.Voters) {
 			sharedZoneCount++
 		}
-		if len(partition.RecoverySources) > 0 {
+		if hasOnlyLostDisks(m, partition) {
+			lostCount++
+		} else if len(partition.RecoverySources) > 0 {
 			recoveringCount++
 		}
 	}
@@ -181,6 +191,14 @@ func listWarnings(m *clustermap.Map) []string {
 		warnings = append(warnings, fmt.Sprintf(
 			"%d partitions have two voters in one zone, so the loss of that zone stops them; keep nodes in at least 3 zones", sharedZoneCount))
 	}
+	for _, absent := range m.Settings.AbsentZones.List() {
+		warnings = append(warnings, fmt.Sprintf("zone %s has no running node; start one, or if the zone is gone for good, run 'roamkv remove %s --disk-lost'",
+			absent.Zone, escapeArgument(absent.LastNode)))
+	}
+	if lostCount > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d partitions cannot recover, because all their disks are empty or old; restart their voters with the latest data directories, or restore a backup into a new cluster", lostCount))
+	}
 	if recoveringCount > 0 {
 		warnings = append(warnings, fmt.Sprintf(
 			"%d partitions are recovering from their voters' disks", recoveringCount))
@@ -188,11 +206,13 @@ func listWarnings(m *clustermap.Map) []string {
 	return warnings
 }
 
+// hasOnlyLostDisks reports whether every voter's disk is declared lost, and no source of the recovery has a current one.
+func hasOnlyLostDisks(m *clustermap.Map, partition *clustermap.Partition) bool {
+	return len(partition.RecoverySources) > 0 && !slices.ContainsFunc(partition.Voters, func(voter clustermap.Replica) bool {
+		return !voter.DiskLost || m.FindMemberByName(voter.Name) != nil && !isBlockingSource(m, partition, voter.Name)
+	})
+}
+
 func hasSharedZone(replicas []clustermap.Replica) bool {
-	for index, replica := range replicas {
-		if slices.ContainsFunc(replicas[:index], func(earlier clustermap.Replica) bool { return earlier.Zone == replica.Zone }) {
-			return true
-		}
-	}
-	return false
+	return clustermap.CountZones(replicas) < len(replicas)
 }

@@ -97,6 +97,9 @@ type layout struct {
 	// retireAt is when the surplus nodes lose their slots, and split triples are dissolved.
 	retireAt time.Duration
 
+	// zoneRule is that of the map of the last update.
+	zoneRule clustermap.ZoneRule
+
 	// update derives the remaining fields. receivers lists the nodes that are
 	// available and selected, and demotedNodes those that get a slot if no receiver can.
 	receivers, demotedNodes []*node
@@ -150,6 +153,7 @@ func (l *layout) registerNode(name, zone string) *node {
 // update follows the members of draft and fills empty slots. It reports whether
 // the layout may have become unbalanced.
 func (l *layout) update(draft *clustermap.Map, input Input) bool {
+	l.zoneRule = draft.GetZoneRule()
 	isChanged := l.updateNodes(draft, input.Now)
 	l.computeLoads()
 	isChanged = l.selectNodes(draft, input) || isChanged
@@ -232,7 +236,7 @@ func (l *layout) computeFairLoad() int {
 }
 
 // fillEmptySlots replaces the unavailable nodes of g. It honours a reservation
-// only if two other nodes can serve the partitions meanwhile (R7).
+// only if two other nodes can serve the partitions meanwhile (R7, R19).
 func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 	if g.isFrozen {
 		return false
@@ -241,14 +245,15 @@ func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 		var replacement *node
 		switch {
 		case holder.isAvailable():
-		case holder == nil || now >= holder.reservedUntil || g.countHolders((*node).isHealthy) < 2:
+		case holder == nil || now >= holder.reservedUntil || !l.hasHealthyQuorum(&g.assignment):
 			if replacement = l.chooseSuccessor(g, slot); replacement == nil && !holder.canHoldReplicas() {
 				replacement = l.chooseDemotedNode(g)
 			}
 		case holder == l.unknown:
 			replacement = l.chooseNewNode(g, slot)
 		}
-		if replacement == nil || holder.canHoldReplicas() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
+		if replacement == nil || l.losesSecondZone(&g.assignment, slot, replacement) ||
+			holder.canHoldReplicas() && g.countZoneConflicts(slot, replacement) > g.countZoneConflicts(slot, holder) {
 			continue
 		}
 		if holder != nil && holder != l.unknown {

@@ -189,7 +189,7 @@ func runRandomFaults(t *testing.T, seed uint64) *clustermap.Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	nodes := makeJoiners(0, 1+random.IntN(9), 1+random.IntN(3))
 	c := newEmptyCluster(t, 1+random.IntN(len(nodes)), 1+random.IntN(48))
-	c.current.Settings.NodesPerVoter = uint32(seed % 3 * 2)
+	c.current.Settings.NodesPerVoter, c.current.Settings.FormatVersion = uint32(seed%3*2), uint32(4+seed%2)
 	c.config.RepairInterval, c.config.MinVoterNodeCount, c.config.RetirementDelay = time.Minute, replicaCount, 5*time.Second
 	c.changeLeader()
 	for range 150 {

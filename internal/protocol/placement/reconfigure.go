@@ -15,7 +15,7 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 	for id := range draft.Partitions {
 		partition := *draft.Partitions[id]
 		number := partition.ConfigNumber
-		if reports.isComplete(clustermap.PartitionID(id), &partition) && areAllLive(draft, partition.Next) {
+		if reports.isComplete(clustermap.PartitionID(id), &partition) && areAllLive(draft, partition.Next) && l.zoneRule.SurvivesZoneLoss(partition.Next) {
 			partition.Voters, partition.CopiedConfigNumber = partition.Next, number
 			partition.Next, partition.RecoverySources, partition.BlockingSources = nil, nil, nil
 			partition.ConfigNumber = number + 1
@@ -27,7 +27,7 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 			if !haveSameMembers(pair, partition.Next) {
 				partition.Next, partition.ConfigNumber = pair, number+1
 			}
-		} else if isValid := isNextValid(draft, &partition) && !l.hasFurtherSource(&partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
+		} else if isValid := isNextValid(draft, l.zoneRule, &partition) && !l.hasFurtherSource(&partition); !isValid || l.hasReplacedReplica(id, partition.Next) {
 			next, sources := chooseRequiredNext(draft, l, id, &partition)
 			if len(next)+len(partition.Next) > 0 && (!isValid || !haveSameMembers(next, partition.Next)) {
 				partition.Next, partition.RecoverySources, partition.BlockingSources, partition.ConfigNumber = next, sources, nil, number+1
@@ -45,15 +45,17 @@ func reconfigurePartitions(draft *clustermap.Map, l *layout, reports syncReports
 }
 
 // isNextValid reports whether a reconfiguration is in progress and should continue.
-func isNextValid(draft *clustermap.Map, partition *clustermap.Partition) bool {
+func isNextValid(draft *clustermap.Map, zoneRule clustermap.ZoneRule, partition *clustermap.Partition) bool {
 	switch {
-	case len(partition.Next) == 0 || !areAllLive(draft, partition.Next) || hasFailedReplica(draft, partition.Next):
+	case len(partition.Next) == 0 || !areAllLive(draft, partition.Next) || hasFailedReplica(draft, partition.Next) || !zoneRule.SurvivesZoneLoss(partition.Next):
 		return false
 	case needsRecovery(draft, partition):
 		return len(partition.RecoverySources) > 0 &&
 			!slices.ContainsFunc(partition.RecoverySources, func(source clustermap.Incarnation) bool { return !draft.IsMember(source) })
 	case needsShrink(draft, partition):
-		return len(partition.Next) == minVoterCount && len(listReceivers(partition.Next, listWritableReplicas(draft, partition.Voters))) == 0
+		survivors := listWritableReplicas(draft, partition.Voters)
+		lacksSecondZone := len(survivors) == minVoterCount && !zoneRule.SurvivesZoneLoss(survivors)
+		return (len(partition.Next) == minVoterCount || lacksSecondZone) && len(listReceivers(partition.Next, survivors)) == 0
 	default:
 		return true
 	}
@@ -90,32 +92,39 @@ func chooseRequiredNext(draft *clustermap.Map, l *layout, id int, partition *clu
 		}
 		return next, sources
 	case !areAllLive(draft, partition.Voters):
-		// The survivors first become the voters (R7). If only one is left, writes wait,
-		// and copying to one other node ends that soonest.
+		// The survivors first become the voters (R7). If they are in one zone or only one
+		// is left, writes wait, and copying to one other node ends that soonest.
 		return extendToMinimum(draft, l, id, partition, listWritableReplicas(draft, partition.Voters)), nil
-	case len(partition.Voters) == replicaCount && !hasReplicaWhere(draft, partition.Voters, isGivingUpReplicas):
+	case len(partition.Voters) == replicaCount && !hasReplicaWhere(draft, partition.Voters, isGivingUpReplicas) && l.zoneRule.SurvivesZoneLoss(partition.Voters):
 		return nil, nil
 	}
-	// The partition is new, lacks a voter, or has a draining (M9) or demoted one (D1).
+	// The partition is new, lacks a voter or a second zone, or has a draining (M9) or demoted one (D1).
 	next = l.assignments[id].appendReplicas(nil, replicaCount)
 	for _, replica := range partition.Voters {
 		if l.nodes[replica.Name].canHoldReplicas() {
 			next = appendReplica(next, replica, replicaCount)
 		}
 	}
-	if len(next) < computeMinVoterCount(draft, partition) && hasFailedReplica(draft, partition.Voters) {
+	blocksWrites := hasFailedReplica(draft, partition.Voters) || len(partition.Voters) > 0 && !l.zoneRule.SurvivesZoneLoss(partition.Voters)
+	if len(next) < computeMinVoterCount(draft, partition) && blocksWrites {
 		return extendToMinimum(draft, l, id, partition, listWritableReplicas(draft, partition.Voters)), nil
 	}
-	if len(next) < computeMinVoterCount(draft, partition) || haveSameMembers(next, partition.Voters) {
+	if len(next) < computeMinVoterCount(draft, partition) {
+		return nil, nil
+	}
+	if next = l.addSecondZone(draft, id, partition, next); haveSameMembers(next, partition.Voters) {
 		return nil, nil
 	}
 	return next, nil
 }
 
-// extendToMinimum adds replicas until there are enough to be voters, or returns
-// nil. It takes a draining or flapping member only if the layout has no other.
+// extendToMinimum adds replicas until there are enough, in enough zones, to be voters, or
+// returns nil. It takes a draining or flapping member only if the layout has no other.
 func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *clustermap.Partition, replicas []clustermap.Replica) []clustermap.Replica {
 	minCount := computeMinVoterCount(draft, partition)
+	if len(replicas) > 0 && !l.zoneRule.SurvivesZoneLoss(replicas) {
+		return l.addSecondZone(draft, id, partition, replicas)
+	}
 	replicas = l.assignments[id].appendReplicas(replicas, minCount)
 	for _, member := range draft.Members {
 		if len(replicas) >= minCount {
@@ -128,7 +137,7 @@ func extendToMinimum(draft *clustermap.Map, l *layout, id int, partition *cluste
 	if len(replicas) < minCount {
 		return nil
 	}
-	return replicas
+	return l.addSecondZone(draft, id, partition, replicas)
 }
 
 // computeMinVoterCount returns minVoterCount, or 1 for a partition of a development
@@ -164,7 +173,7 @@ func startMoves(draft *clustermap.Map, l *layout, misplaced []int) {
 			return
 		}
 		next := l.assignments[id].appendReplicas(nil, replicaCount)
-		if !slices.ContainsFunc(listReceivers(draft.Partitions[id].Voters, next), isBusy) {
+		if l.zoneRule.SurvivesZoneLoss(next) && !slices.ContainsFunc(listReceivers(draft.Partitions[id].Voters, next), isBusy) {
 			setNext(draft, id, next)
 			countMove(draft.Partitions[id])
 		}

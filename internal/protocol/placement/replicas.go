@@ -36,14 +36,8 @@ func areAllLive(m *clustermap.Map, replicas []clustermap.Replica) bool {
 	return countLiveReplicas(m, replicas) == len(replicas)
 }
 
-// isWritable reports whether the node of replica is a member whose disk has not failed.
-func isWritable(m *clustermap.Map, replica clustermap.Replica) bool {
-	member := m.FindMember(replica.Incarnation)
-	return member != nil && !hasFailedDisk(member)
-}
-
 func listWritableReplicas(m *clustermap.Map, replicas []clustermap.Replica) []clustermap.Replica {
-	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool { return !isWritable(m, replica) })
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool { return !m.IsWritable(replica) })
 }
 
 func isDraining(member *clustermap.Member) bool        { return member.Draining }

@@ -68,7 +68,8 @@ func TestWriteNeedsMajorityOfNext(t *testing.T) {
 
 func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 	for zones, commitsWithoutC := range map[string]bool{"xxy": false, "xyy": true, "xxx": true} {
-		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "o")
+		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "")
+		c.join("o", "x", replicationtest.NewStore())
 		for index, name := range "abc" {
 			c.join(string(name), zones[index:index+1], replicationtest.NewStore())
 		}
@@ -83,7 +84,8 @@ func TestMemoryDurabilityNeedsTwoZonesAndNoSync(t *testing.T) {
 }
 
 func TestSoleRaftVoterSyncsDespiteMemoryDurability(t *testing.T) {
-	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "ao")
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true}, "a")
+	c.join("o", "a", replicationtest.NewStore())
 	c.reconfigure("a")
 	owner := c.getNode("o")
 	owner.client.Write("key", makeCopy(1, 1, "value"))

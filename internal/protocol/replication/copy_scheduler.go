@@ -61,14 +61,9 @@ func (v *Voter) sortCopies() {
 
 func (v *Voter) isCopyOver(task *copyTask) bool { return v.partitions[task.partition].copy != task }
 
+// hasLiveMajority reports whether writes commit during the copy.
 func (v *Voter) hasLiveMajority(configuration *clustermap.Partition) bool {
-	liveCount := 0
-	for _, replica := range configuration.Voters {
-		if v.clusterMap.IsMember(replica.Incarnation) {
-			liveCount++
-		}
-	}
-	return liveCount >= clustermap.WriteQuorumSize(len(configuration.Voters))
+	return v.zoneRule.CanCommit(configuration, v.clusterMap.IsWritable)
 }
 
 // refillCopyBudget slows the present copies for at most maxBurstTickCount ticks, and not

@@ -40,7 +40,8 @@ func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap
 		}
 	}
 	const allVoters = replicaSet(0b111)
-	if !(allVoters &^ (1 << spare)).isMajority(voters, true) {
+	var others [3]clustermap.Replica
+	if !clustermap.IsMajorityAcrossZones((allVoters&^(1<<spare)).appendReplicas(others[:0], voters), voters) {
 		return 0
 	}
 	return voters[spare].Incarnation

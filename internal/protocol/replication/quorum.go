@@ -23,23 +23,18 @@ func (s replicaSet) contains(index int) bool { return s&(1<<index) != 0 }
 
 func (s replicaSet) count() int { return bits.OnesCount64(uint64(s)) }
 
-// spansZones reports whether the replicas in s lie in more than one zone.
-func (s replicaSet) spansZones(replicas []clustermap.Replica) bool {
-	first := bits.TrailingZeros64(uint64(s))
-	for index := first + 1; index < len(replicas); index++ {
-		if s.contains(index) && replicas[index].Zone != replicas[first].Zone {
-			return true
+// appendReplicas appends those of replicas that are in s to subset.
+func (s replicaSet) appendReplicas(subset, replicas []clustermap.Replica) []clustermap.Replica {
+	for index := range replicas {
+		if s.contains(index) {
+			subset = append(subset, replicas[index])
 		}
 	}
-	return false
+	return subset
 }
 
-// isMajority reports whether s is a majority of replicas. With needsTwoZones it
-// must also span two zones, unless all of replicas lie in one.
-func (s replicaSet) isMajority(replicas []clustermap.Replica, needsTwoZones bool) bool {
-	const allReplicas = ^replicaSet(0)
-	return s.count() >= clustermap.WriteQuorumSize(len(replicas)) &&
-		(!needsTwoZones || s.spansZones(replicas) || !allReplicas.spansZones(replicas))
+func (s replicaSet) isMajority(replicas []clustermap.Replica) bool {
+	return s.count() >= clustermap.WriteQuorumSize(len(replicas))
 }
 
 // tally records the replicas that replied under one configuration number (R2).
@@ -56,9 +51,15 @@ func (t *tally) hasReadQuorum(configuration *clustermap.Partition) bool {
 	return t.voters.count() >= clustermap.ReadQuorumSize(len(configuration.Voters))
 }
 
-func (t *tally) hasWriteQuorum(configuration *clustermap.Partition, needsTwoZones bool) bool {
-	return t.voters.isMajority(configuration.Voters, needsTwoZones) &&
-		(len(configuration.Next) == 0 || t.next.isMajority(configuration.Next, needsTwoZones))
+// hasMajorities reports whether the replies intersect every write quorum and every
+// read quorum. That suffices for a request that stores nothing.
+func (t *tally) hasMajorities(configuration *clustermap.Partition) bool {
+	return t.voters.isMajority(configuration.Voters) && (len(configuration.Next) == 0 || t.next.isMajority(configuration.Next))
+}
+
+func (t *tally) hasWriteQuorum(configuration *clustermap.Partition, zoneRule clustermap.ZoneRule) bool {
+	var voters, next [3]clustermap.Replica
+	return zoneRule.IsWriteQuorum(configuration, t.voters.appendReplicas(voters[:0], configuration.Voters), t.next.appendReplicas(next[:0], configuration.Next))
 }
 
 // isServing reports whether quorums exist. They do not before the first

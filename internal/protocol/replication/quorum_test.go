@@ -16,11 +16,14 @@ func TestDiskDurabilityNeedsTwoZones(t *testing.T) {
 	}{
 		{"xxyz", "", "oab", false},
 		{"xyyz", "", "oab", true},
-		{"xxxz", "", "oab", true},
-		{"xxxz", "", "oa", false},
+		{"xxxx", "", "oab", true},
+		{"xxxx", "", "oa", false},
+		{"xxxz", "abd", "oabc", false},
+		{"xxxz", "abd", "oabd", true},
 		{"xyzx", "acd", "oabd", false},
 	} {
-		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1}, "o")
+		c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1}, "")
+		c.join("o", "x", replicationtest.NewStore())
 		for index, name := range "abcd" {
 			c.join(string(name), scenario.zones[index:index+1], replicationtest.NewStore())
 		}
@@ -34,4 +37,22 @@ func TestDiskDurabilityNeedsTwoZones(t *testing.T) {
 		c.runUntilIdle(allPackets)
 		require.Len(t, owner.committed, 1, "%+v", scenario)
 	}
+}
+
+// R19: a leader of an earlier release can choose voters in one zone.
+func TestWriteWaitsWhileVotersAreInOneOfSeveralZones(t *testing.T) {
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1}, "c")
+	for _, name := range "abo" {
+		c.join(string(name), "x", replicationtest.NewStore())
+	}
+	c.reconfigure("ab")
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.runUntilIdle(allPackets)
+	require.Empty(t, owner.committed)
+
+	c.applyDelta(clustermap.Delta{Removed: []clustermap.Incarnation{c.getMap().FindMemberByName("c").Incarnation}})
+	c.installEverywhere()
+	c.runUntilIdle(allPackets)
+	require.Len(t, owner.committed, 1, "the cluster has one zone now")
 }

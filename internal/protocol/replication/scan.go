@@ -104,7 +104,7 @@ func (c *Client) handleScanReply(from clustermap.Incarnation, reply *ScanReply) 
 // hasScanQuorum needs a write quorum, because a read quorum may be lagging former voters.
 // It shows every write that committed before the scan, as for a read (O7).
 func (c *Client) hasScanQuorum(outstanding *request) bool {
-	return outstanding.replied.hasWriteQuorum(c.getConfiguration(outstanding), false)
+	return outstanding.replied.hasMajorities(c.getConfiguration(outstanding))
 }
 
 func (c *Client) listSilentVoters(outstanding *request) (silent []clustermap.Incarnation) {

@@ -12,7 +12,7 @@ import (
 )
 
 // ErrTooFewNodes is returned by Drain if no other nodes can take over.
-var ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over its replicas")
+var ErrTooFewNodes = errors.New("fewer than two other nodes remain to take over its replicas, or they are all in one zone")
 
 // Drain hands over the node's roles and records, and waits until it has left
 // the cluster (M9).

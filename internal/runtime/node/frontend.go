@@ -33,6 +33,14 @@ func CheckSafeToStop(m *clustermap.Map, names []string) error {
 	return placement.CheckSafeToStop(m, names)
 }
 
+// CheckSafeToRestart is CheckSafeToStop for nodes that drain before they stop.
+func CheckSafeToRestart(m *clustermap.Map, names []string) error {
+	return placement.CheckSafeToRestart(m, names)
+}
+
+// CanDecommission is CanHandOver for a node that will not return.
+func CanDecommission(m *clustermap.Map, name string) bool { return placement.CanDecommission(m, name) }
+
 // CheckHealthyQuorums returns an error if a partition of m would wait for a demoted voter without the named node.
 func CheckHealthyQuorums(m *clustermap.Map, name string) error {
 	return placement.CheckHealthyQuorums(m, []string{name})

@@ -125,7 +125,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O7 a confirmation needs no majority of next", "replication.TestRaceLaggingFormerVotersConfirmExpelledOwnersRead",
-		replaceText("protocol/replication/client.go", "confirmation.replied.hasWriteQuorum(", "func(p *clustermap.Partition, _ bool) bool { return confirmation.replied.voters.isMajority(p.Voters, false) }("),
+		replaceText("protocol/replication/client.go", "confirmation.replied.hasMajorities(", "func(p *clustermap.Partition) bool { return confirmation.replied.voters.isMajority(p.Voters) }("),
 	},
 	{
 		"O7 ConfirmRead trusts the lease", "ownership.TestReadWithoutLeaseIsConfirmed",

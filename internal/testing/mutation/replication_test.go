@@ -93,15 +93,27 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R3 one voter is a write quorum", "replication.TestDiskDurabilityNeedsTwoZones",
-		replaceText("protocol/replication/quorum.go", ">= clustermap.WriteQuorumSize(len(replicas))", ">= 1"),
+		replaceText("model/clustermap/zones.go", "len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)", "len(subset) >= 1"),
 	},
 	{
 		"R3 a write needs no majority of next", "replication.TestWriteNeedsMajorityOfNext",
-		forceTrue("protocol/replication/quorum.go", "len(configuration.Next) == 0"),
+		forceTrue("model/clustermap/zones.go", "len(partition.Next) == 0"),
 	},
 	{
 		"R3 a write commits in one zone", "replication.TestMemoryDurabilityNeedsTwoZonesAndNoSync replication.TestDiskDurabilityNeedsTwoZones",
-		forceTrue("protocol/replication/quorum.go", "!needsTwoZones"),
+		replaceText("protocol/replication/client.go", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
+	},
+	{
+		"R19 voters in one zone commit a write", "replication.TestWriteWaitsWhileVotersAreInOneOfSeveralZones",
+		forceTrue("model/clustermap/zones.go", "r.SurvivesZoneLoss(voters)"),
+	},
+	{
+		"R19 a partition shrinks onto one zone", "placement.TestPartitionNeverShrinksOntoOneZone",
+		replaceText("protocol/placement/layout.go", "l.zoneRule = draft.GetZoneRule()", "l.zoneRule = 1"),
+	},
+	{
+		"R19 a zone that is down does not count", "placement.TestHealthCountsPartitionsThatDependOnOneZone",
+		forceFalse("model/clustermap/zones.go", "isNew(absent.Zone)"),
 	},
 	{
 		"R3 a write is acknowledged before it commits", "ownership.TestHandoverWaitsForWritesAndReadsSeeOnlyCommittedState",
@@ -149,7 +161,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R2 a scan needs only a read quorum", "replication.TestRaceLaggingFormerVotersAnswerScan",
-		replaceText("protocol/replication/scan.go", "hasWriteQuorum(c.getConfiguration(outstanding), false)", "hasReadQuorum(c.getConfiguration(outstanding))"),
+		replaceText("protocol/replication/scan.go", "hasMajorities(c.getConfiguration(outstanding))", "hasReadQuorum(c.getConfiguration(outstanding))"),
 	},
 	{
 		"R16 a scan trusts the copy of one voter", "simulator.TestScanOmitsWriteThatNeverCommits",

@@ -132,7 +132,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",
-		forceFalse("model/presence/availability.go", "!canCommit(next, partition)"),
+		forceFalse("model/presence/availability.go", "!canCommit(next, zoneRule, partition)"),
 	},
 	{
 		"M9 a drain of all nodes waits for a leader", "integration.TestDrainOfAllNodesEndsWithoutLeader",

@@ -47,6 +47,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(addWatchers, watcherExperiments),
 	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
 	planExperiments(prolongReplacement, replacementExperiments),
+	planExperiments(useThreeZones, zoneExperiments),
 	planExperiments(enableLogs, logExperiments),
 	planExperiments(separateHoldersFromVoters, holderExperiments),
 )

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -12,10 +14,12 @@ type entryRules struct {
 	hasEntries, isLoaded map[keySequence]bool
 	// loadNumbers has the latest configuration number of each load whose write-back is direct.
 	loadNumbers map[keySequence]uint64
+	// presumedFlushes has the write-backs without a reload that the next batch must show to be logged.
+	presumedFlushes []keySequence
 }
 
 func newEntryRules(owner *logOwnerRules) *entryRules {
-	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}}
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil}
 }
 
 // checkStep follows that of logOwnerRules.
@@ -37,6 +41,7 @@ func (r *entryRules) checkStep(s *step) {
 			}
 		}
 		delete(r.loadNumbers, keySequence{entry.Key, entry.Copy.Version.Sequence})
+		r.presumedFlushes = slices.DeleteFunc(r.presumedFlushes, func(id keySequence) bool { return id == keySequence{entry.Key, entry.Copy.Version.Sequence} })
 		if !entry.isRepeat {
 			r.checkLimits(entry)
 		}
@@ -47,6 +52,11 @@ func (r *entryRules) checkStep(s *step) {
 			r.isLoaded[id], r.cluster.appends.writeBacks[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = false, r.hasEntries[id]
 		}
 	}
+	if s.after.self != s.before.self {
+		r.presumedFlushes = nil
+	} else if len(r.presumedFlushes) > 0 && !r.isBatchTimerArmed {
+		r.failRule("R18", "wrote %+v back directly under a number under which it had not read it", r.presumedFlushes[0])
+	}
 }
 
 // checkLoadNumber asserts that a write-back is sent only under a number under which the record was read (R18).
@@ -54,10 +64,9 @@ func (r *entryRules) checkLoadNumber(s *step, write *replication.WriteRequest) {
 	owned, _ := s.after.findOwned(write.Key)
 	number, isDirect := r.loadNumbers[keySequence{write.Key, owned.Sequence}]
 	isWriteBack := write.Copy.Version.Sequence == owned.Sequence && owned.Committed.Version.Sequence != owned.Sequence
-	// The flush of a logged write-back can precede its batch.
-	isFlush := write.Options.NeedsSync && !r.hasEntries[keySequence{write.Key, owned.Sequence}]
-	if isDirect && isWriteBack && !isFlush && write.ConfigNumber > number {
-		r.failRule("R18", "wrote %q back under number %d, but read it under %d", write.Key, write.ConfigNumber, number)
+	if isDirect && isWriteBack && write.ConfigNumber > number {
+		// The flush of a logged write-back can precede its batch.
+		r.presumedFlushes = append(r.presumedFlushes, keySequence{write.Key, owned.Sequence})
 	}
 }
 

@@ -61,6 +61,11 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 		if len(partition.Voters) < min(2, len(previous.Partitions[id].Voters)) {
 			p.failRule("R7", "has a map in which partition %d fell to %+v", id, partition.Voters)
 		}
+		if next.Epoch == previous.Epoch+1 && countZones(partition.Voters) == 1 && slices.ContainsFunc(previous.Partitions[id].Voters, func(voter clustermap.Replica) bool {
+			return voter.Zone != partition.Voters[0].Zone && isExpectedInZone(previous, voter) && isExpectedInZone(next, voter)
+		}) {
+			p.failRule("R19", "has a map in which partition %d fell to the one zone of %+v", id, partition.Voters)
+		}
 	}
 	minLogMemberCount := v.cluster.settings.config.Membership.Placement.MinLogMemberCount
 	if previous.MayHaveLogs() && !next.MayHaveLogs() && next.Epoch == previous.Epoch+1 && 3*len(next.Members) >= 2*minLogMemberCount {
@@ -73,6 +78,14 @@ func (v *invariants) checkMapChange(p *process, previous, next *clustermap.Map) 
 	if epoch, isKnown := v.settingsEpochs[after.Configured.MaxRecordBytes]; isKnown && after.ConfiguredEpoch != before.ConfiguredEpoch && epoch < before.ConfiguredEpoch {
 		p.failRule("M11", "applied settings from epoch %d over those of epoch %d", epoch, before.ConfiguredEpoch)
 	}
+}
+
+// isExpectedInZone is false if an operator has removed the node of voter, or has given it another zone.
+func isExpectedInZone(m *clustermap.Map, voter clustermap.Replica) bool {
+	if member := m.FindMemberByName(voter.Name); member != nil {
+		return member.Zone == voter.Zone && !member.Decommissioning
+	}
+	return !voter.DiskLost
 }
 
 // checkReadiness asserts that a restarted node is not ready while its earlier process is a voter (R8).

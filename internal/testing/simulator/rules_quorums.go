@@ -155,7 +155,8 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	number, isWrite := reply.configNumber, id.id == 0
 	configuration := r.cluster.invariants.configurations[configurationID{request.partition, number}]
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
-		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite))
+		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
+		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
 	switch {
 	case !request.hasQuorum:
 	case id.key == "":
@@ -168,10 +169,25 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	}
 }
 
-func (q *quorumRequest) hasMajority(replicas []clustermap.Replica, number uint64, needsTwoZones bool) bool {
-	replied := slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool {
+func (q *quorumRequest) listReplied(replicas []clustermap.Replica, number uint64) []clustermap.Replica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica clustermap.Replica) bool {
 		return !slices.Contains(q.replies, quorumReply{replica.Incarnation, number})
 	})
+}
+
+// countMemberZones omits the members that will not return (R19).
+func countMemberZones(m *clustermap.Map) int {
+	zones := map[string]bool{}
+	for index := range m.Members {
+		if !m.Members[index].Decommissioning {
+			zones[m.Members[index].Zone] = true
+		}
+	}
+	return len(zones)
+}
+
+func (q *quorumRequest) hasMajority(replicas []clustermap.Replica, number uint64, needsTwoZones bool) bool {
+	replied := q.listReplied(replicas, number)
 	return 2*len(replied) > len(replicas) && (!needsTwoZones || countZones(replied) >= min(2, countZones(replicas)))
 }
 

@@ -1,0 +1,134 @@
+package clustermap
+
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// This file has the one definition of the copies that survive the loss of a zone (R19). The
+// planner, the quorums, the grace periods, the status and the operator's guards all use it.
+
+// MaxZoneCount is the number of zones beyond which a further one changes no rule.
+const MaxZoneCount = 3
+
+// AbsentZone is a zone that has no member, and still counts as part of the cluster.
+type AbsentZone struct {
+	// LastNode names the member that left the zone last. Its removal ends the absence.
+	Zone, LastNode string
+}
+
+// AbsentZones ends with zero values.
+type AbsentZones [MaxZoneCount]AbsentZone
+
+// List returns the entries that are in use.
+func (z AbsentZones) List() []AbsentZone {
+	return slices.DeleteFunc(z[:], func(absent AbsentZone) bool { return absent == AbsentZone{} })
+}
+
+// Code implements wire.Codable.
+func (z *AbsentZones) Code(c *wire.Codec) {
+	for index := range z {
+		wire.String(c, &z[index].Zone)
+		wire.String(c, &z[index].LastNode)
+	}
+}
+
+// ZoneRule is the number of zones of a cluster, up to MaxZoneCount.
+type ZoneRule int
+
+// GetZoneRule counts the zones of the members that are not decommissioning, the absent zones, and
+// those of absent voters whose disks are not declared lost. Failures therefore never lower it.
+// With fewer than MaxZoneCount zones it visits every partition, so call it once for a map.
+func (m *Map) GetZoneRule() ZoneRule {
+	zones := make([]string, 0, MaxZoneCount)
+	isNew := func(zone string) bool { return len(zones) < MaxZoneCount && !slices.Contains(zones, zone) }
+	for index := 0; index < len(m.Members) && len(zones) < MaxZoneCount; index++ {
+		if member := &m.Members[index]; !member.Decommissioning && isNew(member.Zone) {
+			zones = append(zones, member.Zone)
+		}
+	}
+	for _, absent := range m.Settings.AbsentZones.List() {
+		if isNew(absent.Zone) {
+			zones = append(zones, absent.Zone)
+		}
+	}
+	for id := 0; id < len(m.Partitions) && len(zones) < MaxZoneCount; id++ {
+		for _, voter := range m.Partitions[id].Voters {
+			if isNew(voter.Zone) && !voter.DiskLost && m.FindMemberByName(voter.Name) == nil {
+				zones = append(zones, voter.Zone)
+			}
+		}
+	}
+	return ZoneRule(len(zones))
+}
+
+// SurvivesZoneLoss reports whether one of replicas remains after the loss of any zone.
+// A cluster of one zone waives that.
+func (r ZoneRule) SurvivesZoneLoss(replicas []Replica) bool {
+	return r < 2 || CountZones(replicas) >= 2
+}
+
+// KeepsMajorityAfterZoneLoss reports whether a majority of replicas remains after the loss
+// of any zone. No placement achieves that in fewer than MaxZoneCount zones, which waive it.
+func (r ZoneRule) KeepsMajorityAfterZoneLoss(replicas []Replica) bool {
+	return r < MaxZoneCount || !slices.ContainsFunc(replicas, func(lost Replica) bool {
+		remainingCount := 0
+		for index := range replicas {
+			if replicas[index].Zone != lost.Zone {
+				remainingCount++
+			}
+		}
+		return remainingCount < WriteQuorumSize(len(replicas))
+	})
+}
+
+// IsWriteQuorum reports whether voters and next, which are subsets of the lists of partition,
+// suffice to commit a write (R3). Next voters provide the second zone only while all
+// voters are in one, as in a cluster that has just gained its second zone.
+func (r ZoneRule) IsWriteQuorum(partition *Partition, voters, next []Replica) bool {
+	return IsMajorityAcrossZones(voters, partition.Voters) &&
+		(len(partition.Next) == 0 || IsMajorityAcrossZones(next, partition.Next)) &&
+		(r.SurvivesZoneLoss(voters) || r.SurvivesZoneLoss(next))
+}
+
+// CanCommit reports whether the replicas of partition that match isAvailable are a write quorum.
+func (r ZoneRule) CanCommit(partition *Partition, isAvailable func(Replica) bool) bool {
+	appendAvailable := func(available, replicas []Replica) []Replica {
+		for _, replica := range replicas {
+			if isAvailable(replica) {
+				available = append(available, replica)
+			}
+		}
+		return available
+	}
+	var voters, next [MaxZoneCount]Replica
+	return r.IsWriteQuorum(partition, appendAvailable(voters[:0], partition.Voters), appendAvailable(next[:0], partition.Next))
+}
+
+// IsMajorityAcrossZones reports whether subset is a majority of replicas, and spans two zones if they do.
+func IsMajorityAcrossZones(subset, replicas []Replica) bool {
+	return len(subset) >= WriteQuorumSize(len(replicas)) && (CountZones(subset) >= 2 || CountZones(replicas) < 2)
+}
+
+// CountZones returns the number of different zones of replicas.
+func CountZones(replicas []Replica) (zoneCount int) {
+	for index := range replicas {
+		if !slices.ContainsFunc(replicas[:index], func(earlier Replica) bool { return earlier.Zone == replicas[index].Zone }) {
+			zoneCount++
+		}
+	}
+	return zoneCount
+}
+
+// IsWritable reports whether the disk of replica is known to be current and can store
+// a write: its incarnation is still a member, and is not demoted for a failed disk.
+func (m *Map) IsWritable(replica Replica) bool {
+	member := m.FindMember(replica.Incarnation)
+	return member != nil && !member.Demotion.Has(FailedDisk)
+}
+
+// MakeReplica returns the replica that m would hold.
+func (m *Member) MakeReplica() Replica {
+	return Replica{Incarnation: m.Incarnation, Name: m.Name, Zone: m.Zone}
+}
