@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/redis/rueidis"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -100,7 +101,7 @@ func (i *importer) readSource(ctx context.Context, send func(*bulk.Batch) error)
 }
 
 func (i *importer) runPass(ctx context.Context, send func(*bulk.Batch) error) (err error) {
-	if i.initialState, err = readSourceState(ctx, i.client); err != nil {
+	if i.initialState, err = readSourceState(ctx, i.client, i.pattern); err != nil {
 		return err
 	}
 	if i.maxReplyBytes, err = i.initialState.getMaxReplyBytes(); err != nil {
@@ -112,7 +113,7 @@ func (i *importer) runPass(ctx context.Context, send func(*bulk.Batch) error) (e
 	if scanErr != nil && !errors.Is(scanErr, errSourceChanged) {
 		return scanErr
 	}
-	finalState, err := readSourceState(ctx, i.client)
+	finalState, err := readSourceState(ctx, i.client, i.pattern)
 	if err != nil {
 		return err
 	}
@@ -125,12 +126,39 @@ func (i *importer) scanPrimaries(ctx context.Context, send func(*bulk.Batch) err
 	group.Go(func() error {
 		addresses := slices.Collect(maps.Keys(i.initialState.runIDs))
 		return i.client.source.visitServers(ctx, addresses, func(ctx context.Context, address string, server rueidis.Client) error {
-			return i.scanServer(ctx, address, server, func(keys []string) {
+			return i.scanCompletely(ctx, address, server, func(keys []string) {
 				group.Go(func() error { return i.importKeys(ctx, keys, send) })
 			})
 		})
 	})
 	return group.Wait()
+}
+
+// scanCompletely visits every key of a server. Without a run_id, nothing shows that a failover has
+// invalidated the cursor, so such a server is scanned until a scan finds no further key.
+func (i *importer) scanCompletely(ctx context.Context, address string, server rueidis.Client, visit func(keys []string)) error {
+	if i.initialState.runIDs[address] != "" {
+		return i.scanServer(ctx, address, server, visit)
+	}
+	visited := map[xxh3.Uint128]struct{}{}
+	for scanIndex := range maxPassCount + 1 {
+		countBefore := len(visited)
+		err := i.scanServer(ctx, address, server, func(keys []string) {
+			keys = slices.DeleteFunc(keys, func(key string) bool {
+				hash := xxh3.HashString128(key)
+				_, isVisited := visited[hash]
+				visited[hash] = struct{}{}
+				return isVisited
+			})
+			if len(keys) > 0 {
+				visit(keys)
+			}
+		})
+		if err != nil || scanIndex > 0 && len(visited) == countBefore {
+			return err
+		}
+	}
+	return fmt.Errorf("%s reports no run_id, and each of %d scans found further keys, so some may be missing; stop its writers", address, maxPassCount+1)
 }
 
 func (i *importer) scanServer(ctx context.Context, address string, server rueidis.Client, visit func(keys []string)) error {

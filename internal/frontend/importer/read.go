@@ -56,21 +56,18 @@ func (i *importer) runStages(ctx context.Context, items []*item, stages ...stage
 }
 
 // readChunk reads the records of items once the budget has room for their
-// replyBytes. A record that exceeds the budget is read alone.
+// replyBytes.
 func (i *importer) readChunk(ctx context.Context, items []*item, replyBytes int64) error {
-	replyBytes = min(replyBytes, i.budgetBytes)
-	if err := i.budget.Acquire(ctx, replyBytes); err != nil {
-		return err
-	}
-	defer i.budget.Release(replyBytes)
-	// A time to live counts from before the request, so that it never grows.
-	clock, err := i.target.ReadClock(ctx)
-	if err != nil {
-		return err
-	}
-	return i.runStages(ctx, items, func(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
-		return i.readContents(it, clock.Now().UnixMilli())
-	}, i.readFieldExpiry)
+	return i.runWithinBudget(ctx, replyBytes, func() error {
+		// A time to live counts from before the request, so that it never grows.
+		clock, err := i.target.ReadClock(ctx)
+		if err != nil {
+			return err
+		}
+		return i.runStages(ctx, items, func(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
+			return i.readContents(it, clock.Now().UnixMilli())
+		}, i.readFieldExpiry)
+	})
 }
 
 func (i *importer) runStage(ctx context.Context, items []*item, buildCommands stage) error {
@@ -187,7 +184,12 @@ func (i *importer) readFieldExpiry(_ context.Context, it *item) ([]rueidis.Compl
 			i.lacksFieldExpiry.Store(true)
 			return nil
 		}
-		if slices.ContainsFunc(timesToLive, func(timeToLive int64) bool { return timeToLive >= 0 }) {
+		// A field that is missing has expired since HGETALL.
+		switch {
+		case err != nil:
+		case !slices.ContainsFunc(timesToLive, func(timeToLive int64) bool { return timeToLive != noKey }):
+			it.isGone = true
+		case slices.ContainsFunc(timesToLive, func(timeToLive int64) bool { return timeToLive != noExpiry }):
 			it.skipReason = ReasonFieldExpiry
 		}
 		return err

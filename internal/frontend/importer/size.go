@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -16,7 +17,10 @@ const (
 	// framingBytes bounds what a reply adds to the memory of a string or of a
 	// field: two headers, and the digits of an integer that is stored in binary.
 	framingBytes = 48
-	// maxSampledFields bounds the work of one MEMORY USAGE or HSCAN. A hash with
+	// minFieldBytes is the least that a field takes in a record, and maxFieldOverheadBytes
+	// the most that it takes in the source besides its name and value.
+	minFieldBytes, maxFieldOverheadBytes = 2, 128
+	// maxSampledFields bounds the work of a first MEMORY USAGE, and of one HSCAN. A hash with
 	// more fields is measured with HSCAN, because HGETALL would block the source.
 	maxSampledFields = 1024
 	// unknownSizePageFields is the COUNT of HSCAN for fields of unknown size.
@@ -40,17 +44,80 @@ func (i *importer) readSize(ctx context.Context, it *item) ([]rueidis.Completed,
 		if err != nil {
 			return err
 		}
-		// If the source refuses MEMORY USAGE, the hash takes the whole budget.
-		size, pageFields := i.budgetBytes, int64(unknownSizePageFields)
-		if usedBytes, err := replies[1].ToInt64(); err == nil {
-			size, pageFields = usedBytes, i.getChunkBytes()*fieldCount/max(usedBytes, 1)
+		usedBytes, err := replies[1].ToInt64()
+		if err != nil {
+			return i.measureFields(ctx, it, fieldCount)
 		}
-		if fieldCount > maxSampledFields || size+framingBytes*fieldCount > min(maxRecordBytes, i.maxReplyBytes) {
-			size, err = i.measureHash(ctx, it.key, min(max(pageFields, 1), maxSampledFields))
+		if fieldCount <= maxSampledFields && usedBytes+framingBytes*fieldCount <= min(maxRecordBytes, i.maxReplyBytes) {
+			i.setSize(it, usedBytes, fieldCount)
+			return nil
 		}
-		i.setSize(it, size, fieldCount)
+		return i.measureLargeHash(ctx, it, fieldCount, usedBytes)
+	}
+}
+
+// measureLargeHash scans a hash whose sample has sampledBytes, unless one page could evict keys.
+// Even a page of one field can have nearly all of the hash's memory, which a sample may miss.
+func (i *importer) measureLargeHash(ctx context.Context, it *item, fieldCount, sampledBytes int64) (err error) {
+	if fieldCount > maxRecordBytes/minFieldBytes {
+		it.skipReason = ReasonTooLarge
+		return nil
+	}
+	pageFields, maxPageBytes := min(max(i.getChunkBytes()*fieldCount/max(sampledBytes, 1), 1), maxSampledFields), i.getChunkBytes()
+	if i.initialState.canEvict() {
+		usedBytes := sampledBytes
+		if fieldCount > maxSampledFields {
+			if usedBytes, err = i.client.Do(ctx, i.client.buildKeyCommand("MEMORY USAGE", it.key, "SAMPLES", "0")).ToInt64(); err != nil {
+				return err
+			}
+		}
+		if maxPageBytes = usedBytes + framingBytes*min(fieldCount, maxSampledFields); maxPageBytes > i.maxReplyBytes {
+			// An allocation is at most twice the size of its contents.
+			if it.skipReason = ReasonSourceMemory; usedBytes/2-maxFieldOverheadBytes*fieldCount > maxRecordBytes {
+				it.skipReason = ReasonTooLarge
+			}
+			return nil
+		}
+	}
+	return i.runWithinBudget(ctx, maxPageBytes, func() error { return i.scanHash(ctx, it, fieldCount, pageFields) })
+}
+
+// measureFields measures a hash on a source that refuses MEMORY USAGE. It reads no value if that could evict keys.
+func (i *importer) measureFields(ctx context.Context, it *item, fieldCount int64) error {
+	switch canEvict := i.initialState.canEvict(); {
+	case !canEvict && fieldCount <= maxSampledFields:
+		i.setSize(it, i.budgetBytes, fieldCount)
+		return nil
+	case !canEvict:
+		return i.scanHash(ctx, it, fieldCount, unknownSizePageFields)
+	case fieldCount > maxSampledFields:
+		it.skipReason = ReasonSourceMemory
+		return nil
+	}
+	return i.runWithinBudget(ctx, i.budgetBytes, func() error {
+		names, err := i.client.Do(ctx, i.client.buildKeyCommand("HKEYS", it.key)).AsStrSlice()
+		var byteCount int64
+		var commands []rueidis.Completed
+		for _, name := range names {
+			byteCount, commands = byteCount+int64(len(name)), append(commands, i.client.buildKeyCommand("HSTRLEN", it.key, name))
+		}
+		for _, reply := range i.client.DoMulti(ctx, commands...) {
+			length, lengthErr := reply.ToInt64()
+			byteCount, err = byteCount+length, cmp.Or(err, lengthErr)
+		}
+		i.setSize(it, byteCount, fieldCount)
+		return err
+	})
+}
+
+// runWithinBudget calls read once the budget has room for replyBytes. A larger reply is read alone.
+func (i *importer) runWithinBudget(ctx context.Context, replyBytes int64, read func() error) error {
+	replyBytes = min(replyBytes, i.budgetBytes)
+	if err := i.budget.Acquire(ctx, replyBytes); err != nil {
 		return err
 	}
+	defer i.budget.Release(replyBytes)
+	return read()
 }
 
 func (i *importer) setSize(it *item, contentBytes, elementCount int64) {
@@ -63,15 +130,17 @@ func (i *importer) setSize(it *item, contentBytes, elementCount int64) {
 	}
 }
 
-// measureHash returns the bytes of a hash, and stops counting above maxRecordBytes.
-func (i *importer) measureHash(ctx context.Context, key string, pageFields int64) (byteCount int64, err error) {
+// scanHash sets the size of a hash, and stops counting above maxRecordBytes.
+func (i *importer) scanHash(ctx context.Context, it *item, fieldCount, pageFields int64) error {
+	var byteCount int64
 	for cursor := uint64(0); ; {
-		page, err := i.client.Do(ctx, i.client.B().Hscan().Key(key).Cursor(cursor).Count(pageFields).Build()).AsScanEntry()
+		page, err := i.client.Do(ctx, i.client.B().Hscan().Key(it.key).Cursor(cursor).Count(pageFields).Build()).AsScanEntry()
 		for _, nameOrValue := range page.Elements {
 			byteCount += int64(len(nameOrValue))
 		}
 		if cursor = page.Cursor; err != nil || cursor == 0 || byteCount > maxRecordBytes {
-			return byteCount, err
+			i.setSize(it, byteCount, fieldCount)
+			return err
 		}
 	}
 }

@@ -34,7 +34,7 @@ type sourceState struct {
 	freeBytes int64
 }
 
-func readSourceState(ctx context.Context, client *sourceClient) (state sourceState, err error) {
+func readSourceState(ctx context.Context, client *sourceClient, pattern string) (state sourceState, err error) {
 	state = sourceState{runIDs: map[string]string{}, freeBytes: math.MaxInt64}
 	addresses := []string{client.source.address}
 	if client.isCluster {
@@ -48,6 +48,7 @@ func readSourceState(ctx context.Context, client *sourceClient) (state sourceSta
 		slices.Sort(addresses)
 	}
 	var mutex sync.Mutex
+	getProbeKeys := sync.OnceValue(func() []string { return client.buildProbeKeys(pattern) })
 	err = client.source.visitServers(ctx, slices.Compact(addresses), func(ctx context.Context, address string, server rueidis.Client) error {
 		info, infoErr := server.Do(ctx, buildCommand(server, "INFO")).ToString()
 		keyCount, countErr := server.Do(ctx, buildCommand(server, "DBSIZE")).ToInt64()
@@ -55,9 +56,8 @@ func readSourceState(ctx context.Context, client *sourceClient) (state sourceSta
 			return err
 		}
 		if client.isCluster {
-			// A user without CLUSTER NODES notices only the slots that finish moving.
-			if nodes, _ := server.Do(ctx, buildCommand(server, "CLUSTER", "NODES")).ToString(); strings.Contains(nodes, "->-") {
-				return fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", address)
+			if err := checkSlotsAreClosed(ctx, server, address, state.slotOwners, getProbeKeys); err != nil {
+				return err
 			}
 		}
 		mutex.Lock()
@@ -82,6 +82,8 @@ func (s *sourceState) addServer(address string, info serverInfo, keyCount int64)
 	}
 	return nil
 }
+
+func (s *sourceState) canEvict() bool { return s.freeBytes != math.MaxInt64 }
 
 // getMaxReplyBytes returns how many bytes of replies the source can buffer without
 // evicting a key. Half of its free memory is a margin for the estimates of their size.

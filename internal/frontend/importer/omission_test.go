@@ -1,0 +1,152 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+)
+
+// observedConn passes each request to onRequest before it is sent.
+type observedConn struct {
+	net.Conn
+	onRequest func(request []byte)
+}
+
+func (c observedConn) Write(request []byte) (int, error) {
+	c.onRequest(request)
+	return c.Conn.Write(request)
+}
+
+// newObservedSource connects to the server that getServer returns.
+func newObservedSource(t *testing.T, getServer func() *testClient, onRequest func(request []byte)) *Source {
+	source, err := NewSource(newConfig(getServer()))
+	require.NoError(t, err)
+	source.options.DialCtxFn = func(ctx context.Context, _ string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, "tcp", getServer().address)
+		return observedConn{conn, onRequest}, err
+	}
+	return source
+}
+
+func TestImportReadsNoFieldThatExceedsFreeMemoryOfSource(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct {
+		smallFieldCount int
+		arguments       []string
+	}{
+		"alone":                     {0, nil},
+		"outside the sample":        {50_000, nil},
+		"without MEMORY":            {0, []string{"--rename-command", "MEMORY", ""}},
+		"among many without MEMORY": {50_000, []string{"--rename-command", "MEMORY", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const keyCount = 5000
+			server := startValkey(t, variant.arguments...)
+			writeStrings(t, server, keyCount)
+			runCommands(t, server, append(buildHash("hash", variant.smallFieldCount, 1), "large", string(make([]byte, 30<<20))))
+			// The connection's buffers would otherwise be freed later, and hide an eviction.
+			server.Close()
+			server = connectClient(t, server.address, false)
+			runCommands(t, server, []any{"CLIENT", "KILL", "TYPE", "normal"})
+			limitMemory(t, server, 16<<20)
+			sentBefore := getInfoNumber(t, server, "Stats", "total_net_output_bytes")
+
+			report, err := runImport(t, newConfig(server), "*", startTarget(t))
+
+			require.NoError(t, err)
+			require.Zero(t, getInfoNumber(t, server, "Stats", "evicted_keys"))
+			require.Less(t, getInfoNumber(t, server, "Stats", "total_net_output_bytes")-sentBefore, int64(8<<20))
+			require.EqualValues(t, keyCount, report.WrittenCount)
+			require.EqualValues(t, 1, report.Skipped[ReasonTooLarge].Count+report.Skipped[ReasonSourceMemory].Count)
+		})
+	}
+}
+
+func TestImportStoresNoFieldThatExpiresWhileItIsRead(t *testing.T) {
+	t.Parallel()
+	server, target := startValkey(t), startTarget(t)
+	runCommands(t, server, buildHash("partly", 2, 1), buildHash("wholly", 1, 1))
+	if err := server.sendCommands(t.Context(), []any{"HEXPIRE", "partly", 3600, "FIELDS", 1, "0"}); err != nil {
+		t.Skipf("this valkey-server has no field expiry: %v", err)
+	}
+	source := newObservedSource(t, func() *testClient { return server }, func(request []byte) {
+		if bytes.Contains(request, []byte("HPTTL")) {
+			assert.NoError(t, server.sendCommands(t.Context(), []any{"HPEXPIRE", "partly", 0, "FIELDS", 1, "0"}, []any{"HPEXPIRE", "wholly", 0, "FIELDS", 1, "0"}))
+		}
+	})
+	report, err := Import(t.Context(), source, "*", backuptest.Connect(t, target), backuptest.IgnoreProgress)
+	require.NoError(t, err)
+	require.Zero(t, report.WrittenCount)
+	require.EqualValues(t, 1, report.ExpiredCount)
+	require.EqualValues(t, 1, report.Skipped[ReasonFieldExpiry].Count)
+}
+
+func TestImportFindsOpenSlotWithDocumentedPermissions(t *testing.T) {
+	t.Parallel()
+	servers := startValkeyCluster(t)
+	for _, server := range servers {
+		runCommands(t, server, []any{"ACL", "SETUSER", "reader", "on", ">" + testPassword, "~session:*", "+@read", "+@connection", "+info", "+cluster|slots"})
+	}
+	config := newConfig(servers[2])
+	config.URL = "redis://reader@" + servers[2].address
+	target := startTarget(t)
+	_, err := runImport(t, config, "session:*", target)
+	require.NoError(t, err)
+
+	runCommands(t, servers[0], []any{"CLUSTER", "SETSLOT", 77, "MIGRATING", servers[1].readText(t.Context(), "CLUSTER", "MYID")})
+	_, err = runImport(t, config, "session:*", target)
+	require.ErrorContains(t, err, "is moving a slot")
+}
+
+// runIDFilter renames the field run_id in the replies of INFO, as a proxy might omit it.
+type runIDFilter struct {
+	net.Conn
+}
+
+func (c runIDFilter) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("run_id:"), []byte("hidden:")))
+	return count, err
+}
+
+func TestImportAfterFailoverOfSourceWithoutRunID(t *testing.T) {
+	t.Parallel()
+	const keyCount = 10_000
+	first, successor := startValkey(t), startValkey(t)
+	writeStrings(t, first, keyCount)
+	writeStrings(t, successor, keyCount)
+	var primary atomic.Pointer[testClient]
+	primary.Store(first)
+	var scanCount atomic.Int64
+	failOver := sync.OnceFunc(func() {
+		primary.Store(successor)
+		assert.NoError(t, first.sendCommands(t.Context(), []any{"CLIENT", "KILL", "TYPE", "normal"}))
+	})
+	source := newObservedSource(t, primary.Load, func(request []byte) {
+		if bytes.Contains(request, []byte("\nSCAN")) && scanCount.Add(1) == 8 {
+			failOver()
+		}
+	})
+	dial := source.options.DialCtxFn
+	source.options.DialCtxFn = func(ctx context.Context, address string, dialer *net.Dialer, config *tls.Config) (net.Conn, error) {
+		conn, err := dial(ctx, address, dialer, config)
+		return runIDFilter{conn}, err
+	}
+	target := startTarget(t)
+
+	report, err := Import(t.Context(), source, "*", backuptest.Connect(t, target), backuptest.IgnoreProgress)
+
+	require.NoError(t, err)
+	require.EqualValues(t, keyCount, report.WrittenCount)
+	require.Equal(t, fmt.Sprint(keyCount-1), getRecord(t, target, fmt.Sprint("key:", keyCount-1)).Value())
+}

@@ -1,0 +1,62 @@
+package importer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/redis/rueidis"
+)
+
+// This file finds a slot that is being moved, some of whose keys no scan of the slots' owners returns.
+
+const slotCount = 16384
+
+// buildProbeKeys returns an absent key of each slot. They begin as pattern does, because
+// the user's permissions may cover only such keys.
+func (c *sourceClient) buildProbeKeys(pattern string) []string {
+	if end := strings.IndexAny(pattern, `*?[\{`); end >= 0 {
+		pattern = pattern[:end]
+	}
+	keys, prefix := make([]string, slotCount), pattern+rand.Text()
+	for index, foundCount := 0, 0; foundCount < slotCount; index++ {
+		key := prefix + strconv.Itoa(index)
+		command := c.buildKeyCommand("EXISTS", key)
+		if slot := command.Slot(); keys[slot] == "" {
+			keys[slot], foundCount = key, foundCount+1
+		}
+	}
+	return keys
+}
+
+// checkSlotsAreClosed fails if the server at address is moving one of its slots. A user without
+// CLUSTER NODES can tell only from the redirection that answers a read of an absent key.
+func checkSlotsAreClosed(ctx context.Context, server rueidis.Client, address string, owners map[[2]int64]slotOwner, getProbeKeys func() []string) error {
+	errMoving := fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", address)
+	if nodes, err := server.Do(ctx, buildCommand(server, "CLUSTER", "NODES")).ToString(); err == nil {
+		if strings.Contains(nodes, "->-") {
+			return errMoving
+		}
+		return nil
+	}
+	for slots, owner := range owners {
+		for slot := slots[0]; owner.address == address && slot <= slots[1]; {
+			var probes []rueidis.Completed
+			for ; slot <= slots[1] && len(probes) < scanPageKeys; slot++ {
+				probes = append(probes, server.B().Exists().Key(getProbeKeys()[slot]).Build())
+			}
+			for _, reply := range server.DoMulti(ctx, probes...) {
+				switch err := reply.Error(); {
+				case hasErrorPrefix(err, "ASK"), hasErrorPrefix(err, "MOVED"):
+					return errMoving
+				case err != nil:
+					return errors.Join(fmt.Errorf("cannot tell whether %s is moving a slot; give the user the permission +cluster|nodes", address), err)
+				}
+			}
+		}
+	}
+	return nil
+}
