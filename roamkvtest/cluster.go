@@ -222,7 +222,7 @@ func isSettled(n *roamkv.Node, memberCount int) bool {
 	}
 	coordinators := slices.DeleteFunc(status.Members, func(member roamkv.Member) bool { return !member.Coordinator })
 	return memberCount < minCoordinatorCount ||
-		len(coordinators) >= minCoordinatorCount && len(node.From(n).Status().AwaitedCoordinators) == 0
+		len(coordinators) == node.From(n).Map().CountExpectedCoordinators() && len(node.From(n).Status().AwaitedCoordinators) == 0
 }
 
 func requireNoError(t testing.TB, err error) {

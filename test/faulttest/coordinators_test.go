@@ -88,24 +88,24 @@ func TestHandleOutlastsHomeAndVoter(t *testing.T) {
 
 // The cluster shrinks to three nodes, by the loss of its leader each time.
 func TestDeadCoordinatorsAreReplaced(t *testing.T) {
-	runScenario(t, clusterOptions{}, func(c *cluster) {
-		for range 2 {
+	runScenario(t, clusterOptions{nodeCount: 6}, func(c *cluster) {
+		for range 3 {
 			leader := c.findLeader()
 			leader.isRetired = true
 			leader.kill()
-			c.waitUntil("three live nodes are the coordinators", func() bool { return len(c.listCoordinators(c.waitUntilHealthy())) == 3 })
+			c.waitUntil("the live nodes are the coordinators", func() bool { return len(c.listCoordinators(c.waitUntilHealthy())) == len(c.listRunning()) })
 			c.waitForProgress()
 		}
 	})
 }
 
 func TestMajorityOfCoordinatorsDown(t *testing.T) {
-	runScenario(t, clusterOptions{nodeCount: 6}, func(c *cluster) {
+	runScenario(t, clusterOptions{nodeCount: 8}, func(c *cluster) {
 		before := c.waitUntilBalanced()
 		c.network.resetSilence()
 		coordinators := c.listCoordinators(before)
-		dead, owner := coordinators[:2], c.pickNode(coordinators...)
-		requester := c.pickNode(dead[0], dead[1], owner)
+		dead, owner := coordinators[:len(coordinators)/2+1], c.pickNode(coordinators...)
+		requester := c.pickNode(append([]*node{owner}, dead...)...)
 		locations := map[session]location{}
 		for range 32 {
 			opened := owner.openSession(newKey("targeted"))
@@ -125,7 +125,7 @@ func TestMajorityOfCoordinatorsDown(t *testing.T) {
 		c.waitUntil("the status names the dead coordinators", func() bool {
 			status := owner.getStatus()
 			return status.State == admin.StateUnavailable && len(status.Absent) == len(dead) &&
-				slices.Contains(status.Problems[0].Nodes, dead[0].name) && slices.Contains(status.Problems[0].Nodes, dead[1].name)
+				!slices.ContainsFunc(dead, func(n *node) bool { return !slices.Contains(status.Problems[0].Nodes, n.name) })
 		})
 	})
 }

@@ -195,10 +195,10 @@ func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 }
 
 // chooseBadDisks keeps the assumption that no log, partition or Raft group has two bad disks.
-// missing has no role but its logs, which it shares with old. empty is a voter.
+// missing is no voter, and shares its logs with old. empty is a voter.
 func (c *cluster) chooseBadDisks(status admin.Status) (old, empty, missing *node) {
 	for _, member := range status.Nodes {
-		if member.IsCoordinator || member.Replicas > 0 {
+		if member.Replicas > 0 {
 			continue
 		}
 		missing = c.findNode(member.Name)
@@ -221,16 +221,17 @@ func (c *cluster) chooseBadDisks(status admin.Status) (old, empty, missing *node
 // logs: the partitions of which it is a voter (R8). Here those are half, or none.
 func TestCrashOfAllNodesDoesNotAwaitMissingHolder(t *testing.T) {
 	t.Parallel()
-	for name, isVoter := range map[string]bool{"voter": true, "other member": false} {
+	for name, matches := range map[string]func(admin.Member) bool{
+		"voter":        func(member admin.Member) bool { return member.Replicas > 0 },
+		"coordinator":  func(member admin.Member) bool { return member.IsCoordinator },
+		"other member": func(member admin.Member) bool { return member.Replicas == 0 },
+	} {
 		t.Run(name, func(t *testing.T) {
 			options := newLoggingOptions(12, roamkv.DiskDurability)
 			options.bypassesProxies = true
 			runScenario(t, options, func(c *cluster) {
 				members := c.waitUntilBalanced().Nodes
-				c.crashAllNodesAndLose(members[slices.IndexFunc(members, func(member admin.Member) bool {
-					// Three coordinators that restart together need each other (M6).
-					return !member.IsCoordinator && member.Replicas > 0 == isVoter
-				})])
+				c.crashAllNodesAndLose(pickOne(slices.DeleteFunc(members, func(member admin.Member) bool { return !matches(member) })))
 			})
 		})
 	}
@@ -281,8 +282,11 @@ func TestLogWithOneCopyWaitsForDeclaration(t *testing.T) {
 		for _, member := range status.Nodes {
 			// The first is no voter, since a partition that loses two disks can lose writes.
 			first := c.findNode(member.Name)
-			partners := excludeNodes(c.listHolders(status, first), append(c.listCoordinators(status), first)...)
-			if !member.IsCoordinator && member.Replicas == 0 && len(partners) > 0 {
+			partners := excludeNodes(c.listHolders(status, first), first)
+			if member.IsCoordinator { // Two absent coordinators would need declarations for an election too (M19).
+				partners = excludeNodes(partners, c.listCoordinators(status)...)
+			}
+			if member.Replicas == 0 && len(partners) > 0 {
 				missing = []*node{first, partners[0]}
 			}
 		}
@@ -375,7 +379,7 @@ func runHolderFault(t *testing.T, inject func(holder *node) (repair func())) {
 
 // L3 needs no lease and no leader. The owners then crash with records that they could not flush.
 func TestLoggedWritesOutlastLossOfMostCoordinators(t *testing.T) {
-	runScenario(t, newLoggingOptions(9, roamkv.DiskDurability), func(c *cluster) {
+	runScenario(t, newLoggingOptions(12, roamkv.DiskDurability), func(c *cluster) {
 		c.waitUntilGrouped()
 		before := c.waitUntilBalanced()
 		coordinators := c.listCoordinators(before)

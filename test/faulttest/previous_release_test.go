@@ -74,7 +74,8 @@ func (c *cluster) rollFromPreviousRelease(commit, directory string) {
 	// All logs now have entries of both formats.
 	c.killAll()
 	u.repairAll()
-	refused := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+	c.waitUntilHealthy()
+	refused := c.pickNode()
 	refused.kill()
 	refused.requireRefusal(previousDirectory)
 	u.repairAll()

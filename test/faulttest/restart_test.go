@@ -96,7 +96,7 @@ func TestRestartAllNodes(t *testing.T) {
 	t.Parallel()
 	for _, change := range restartChanges {
 		t.Run(change.name, func(t *testing.T) {
-			runScenario(t, clusterOptions{}, func(c *cluster) {
+			runScenario(t, clusterOptions{nodeCount: 6}, func(c *cluster) {
 				// The changed node is the leader, and then a node that is no coordinator.
 				for _, isLeader := range []bool{true, false} {
 					changed := c.findLeader()
@@ -274,7 +274,8 @@ func (c *cluster) removeNode(target *node, flags ...string) {
 
 func TestLostDiskAfterFullOutage(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
-		lost := c.pickNode(c.listCoordinators(c.waitUntilBalanced())...)
+		c.waitUntilBalanced()
+		lost := c.pickNode()
 		if c.options.durability == roamkv.MemoryDurability {
 			// Otherwise a write of the last 50 ms may be only on the lost disk, which that durability excludes.
 			c.network.setLinks(c.nodes, c.nodes, linkDropping)

@@ -69,7 +69,8 @@ func TestStopBesideSlowVoterIsRefusedUntilItIsReplaced(t *testing.T) {
 
 func TestFlappingNodeRejoinsWithoutRoles(t *testing.T) {
 	runScenario(t, unloadedMachine, func(c *cluster) {
-		flapping := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+		c.waitUntilHealthy()
+		flapping := c.pickNode()
 		stop := repeatUntilStopped(func() {
 			flapping.pause()
 			time.Sleep(time.Second)

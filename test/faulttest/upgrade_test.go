@@ -34,7 +34,8 @@ func TestRollingUpgradeToNextFormat(t *testing.T) {
 				c.drainWithoutErrors(n)
 			}
 		}
-		last := c.pickNode(c.listCoordinators(c.waitUntilHealthy())...)
+		c.waitUntilHealthy()
+		last := c.pickNode()
 		others := excludeNodes(c.nodes, last)
 		rollNodes(nextReleaseDirectory, others...)
 

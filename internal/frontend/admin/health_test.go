@@ -61,9 +61,9 @@ func TestClusterIsNotHealthyWhileNodeRefusesConnections(t *testing.T) {
 func TestFullDisksAreCountedWithoutLeader(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Nodes: 7})
 	coordinators, others := c.splitByRole()
-	c.Stop(coordinators[:2]...)
-	c.waitForState(others[0], admin.StateUnavailable, coordinators[:2]...)
-	for _, index := range append(others, coordinators[2]) {
+	c.Stop(coordinators[:3]...)
+	c.waitForState(others[0], admin.StateUnavailable, coordinators[:3]...)
+	for _, index := range append(others, coordinators[3:]...) {
 		c.Internal(index).SetSyncHook(func() error { return syscall.ENOSPC })
 	}
 	repeatCall(t, testcluster.PollInterval, func() {

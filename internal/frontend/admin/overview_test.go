@@ -123,9 +123,9 @@ func repeatCall(t *testing.T, interval time.Duration, call func()) {
 }
 
 func TestLostCoordinatorMajorityIsNamedAndDated(t *testing.T) {
-	c := startServedCluster(t, testcluster.Options{Nodes: 6})
+	c := startServedCluster(t, testcluster.Options{Nodes: 7})
 	coordinators, others := c.splitByRole()
-	stopped, running := []int{coordinators[0], coordinators[1], others[0]}, []int{coordinators[2], others[1], others[2]}
+	stopped, running := append(coordinators[:3:3], others[0]), append(coordinators[3:], others[1])
 	c.Stop(stopped...)
 
 	var firstReportedAt time.Time
@@ -161,13 +161,13 @@ func TestLostCoordinatorMajorityIsNamedAndDated(t *testing.T) {
 }
 
 func TestNodesThatServeWithoutLeaderStayReady(t *testing.T) {
-	c := startServedCluster(t, testcluster.Options{Nodes: 7, Partitions: 256})
+	c := startServedCluster(t, testcluster.Options{Nodes: 11, Partitions: 256})
 	coordinators, others := c.splitByRole()
-	c.Stop(coordinators[:2]...)
+	c.Stop(coordinators[:3]...)
 	for _, index := range others {
-		c.waitForState(index, admin.StateUnavailable, coordinators[:2]...)
+		c.waitForState(index, admin.StateUnavailable, coordinators[:3]...)
 	}
-	c.requireReadiness(http.StatusOK, append(others, coordinators[2])...)
+	c.requireReadiness(http.StatusOK, append(others, coordinators[3:]...)...)
 }
 
 func TestEachSideOfSplitNamesTheOther(t *testing.T) {

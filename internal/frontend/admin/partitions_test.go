@@ -60,11 +60,11 @@ func (c *servedCluster) countFailingWrites(index int) int {
 
 func TestFailingPartitionsMatchFailingWritesInSplitWithoutLeader(t *testing.T) {
 	t.Parallel()
-	c := startServedCluster(t, testcluster.Options{Nodes: 7, Partitions: 64})
+	c := startServedCluster(t, testcluster.Options{Nodes: 9, Partitions: 64})
 	coordinators, others := c.splitByRole()
-	c.splitNetwork(coordinators[:1], coordinators[1:2], append(others, coordinators[2]))
+	c.splitNetwork(coordinators[:1], coordinators[1:3], append(others, coordinators[3:]...))
 
-	status := c.waitForState(others[0], admin.StateUnavailable, coordinators[:2]...).Status
+	status := c.waitForState(others[0], admin.StateUnavailable, coordinators[:3]...).Status
 	require.Greater(t, status.FailingPartitions, status.Health.UnavailablePartitions)
 	require.Equal(t, c.countFailingWrites(others[0]), status.FailingPartitions)
 	c.waitForOverview(coordinators[0], func(t *assert.CollectT, overview admin.Overview) {
@@ -137,7 +137,7 @@ func TestStatusAccountsForOwnerLogs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 27 nodes")
 	}
-	// Six voters and three coordinators rule out at most eight of the nine groups of holders.
+	// Six voters and five coordinators rule out at most eight of the nine groups of holders.
 	c := startServedCluster(t, testcluster.Options{Nodes: 27, NodesPerVoter: 8})
 	coordinators, _ := c.splitByRole()
 	for index := range c.Len() {

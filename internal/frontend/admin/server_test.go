@@ -228,14 +228,13 @@ func TestOperatorActionsProtectQuorums(t *testing.T) {
 	cluster.Stop(2)
 	waitForStatus(t, client, func(status admin.Status) bool { return len(status.Nodes) == 2 && len(status.Departures) > 0 })
 	require.False(t, isSafeToStop())
-	status := waitForStatus(t, client, func(status admin.Status) bool {
-		return status.Health.IsSettled && len(cluster.Internal(0).Status().Coordinators) == 2
-	})
+	status := waitForStatus(t, client, func(status admin.Status) bool { return status.Health.IsSettled })
 	require.NotEqual(t, admin.StateHealthy, status.State)
 	_, err = client.DrainNode(ctx, "", true)
 	requireCode(t, admin.CodeRefused, err)
 	_, err = client.RemoveNode(ctx, "node-2", false)
 	require.NoError(t, err)
+	waitForStatus(t, client, func(admin.Status) bool { return len(cluster.Internal(0).Status().Coordinators) == 2 })
 
 	cluster.Stop(1)
 	waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateUnavailable })
@@ -248,7 +247,7 @@ func TestDeclaringDiskLostEndsWaitAfterFullOutage(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: nodeCount})
 	client := newClient(t, admin.ClientConfig{Address: startServer(t, cluster, admin.Config{}).Address()})
 	status := waitForStatus(t, client, func(status admin.Status) bool { return status.State == admin.StateHealthy })
-	lostName := status.Nodes[slices.IndexFunc(status.Nodes, func(member admin.Member) bool { return !member.IsCoordinator })].Name
+	lostName := status.Nodes[slices.IndexFunc(status.Nodes, func(member admin.Member) bool { return member.Replicas > 0 })].Name
 	require.NoError(t, cluster.Node(0).Set(t.Context(), "key", "value"))
 	cluster.StopAll()
 

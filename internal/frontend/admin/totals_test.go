@@ -26,6 +26,7 @@ func TestRecordsAreNotOvercountedWhilePartitionsWaitForDisk(t *testing.T) {
 		}
 	}
 	coordinators, _ := c.splitByRole()
+	coordinators = coordinators[:3]
 	c.StopAll()
 	c.StartNodes(coordinators...)
 	c.serveNode(coordinators[0], server.Config{NoPassword: true})

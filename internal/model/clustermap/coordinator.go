@@ -12,6 +12,9 @@ type Coordinator struct {
 	Incarnation Incarnation
 	// IsRaftVoter is false while it is a learner.
 	IsRaftVoter bool
+	// FencedCounter is the counter of the start number that last suspended it, or 0 (M18).
+	// Only the Raft log's copy counts, because a node without a map sends an earlier format.
+	FencedCounter uint64
 }
 
 // Code implements wire.Codable.
@@ -22,4 +25,7 @@ func (o *Coordinator) Code(c *wire.Codec) {
 	wire.String(c, &o.Address)
 	wire.Uint(c, &o.Incarnation)
 	wire.Bool(c, &o.IsRaftVoter)
+	if c.Version() >= 5 {
+		wire.Uint(c, &o.FencedCounter)
+	}
 }

@@ -67,9 +67,11 @@ type Config struct {
 	// two map changes. Expulsions are exempt.
 	EpochIntervalPerMember time.Duration
 
-	// LargeClusterSize is the member count from which a cluster with at least
-	// five zones has five coordinators instead of three.
+	// LargeClusterSize is the member count from which a cluster has more than three
+	// coordinators, if its zones allow that (M17).
 	LargeClusterSize int
+	// SuspensionDelay is how long a third Raft voter may be silent before it counts as stopped (M18).
+	SuspensionDelay time.Duration
 	// FanOut is the size of the groups in which one member forwards a map
 	// change to the others. Clusters of up to two groups do not forward.
 	FanOut int
@@ -102,7 +104,8 @@ func DefaultConfig() Config {
 		DemotionBackoff:        4 * time.Second,
 		RemovalTimeout:         10 * time.Second,
 		EpochIntervalPerMember: 200 * time.Microsecond,
-		LargeClusterSize:       50,
+		LargeClusterSize:       defaultRaftVoterCount + 1,
+		SuspensionDelay:        5 * time.Minute,
 		FanOut:                 32,
 		MaxMembers:             10_000,
 		MaxLogEntries:          1024,
@@ -112,10 +115,6 @@ func DefaultConfig() Config {
 		MaxRetiredStarts:       16,
 	}
 }
-
-// flappingVoterLeases is for how many lease durations a silent Raft voter that is flapping
-// may stay. Meanwhile another coordinator cannot finish a restart without it (M6).
-const flappingVoterLeases = 10
 
 // renewalsPerLease is how many times a member renews within one lease duration.
 const renewalsPerLease = 5
@@ -134,6 +133,7 @@ func (c *Config) validate() error {
 		validatePositive("RoundInterval", c.RoundInterval),
 		validatePositive("DemotionBackoff", c.DemotionBackoff),
 		validatePositive("RemovalTimeout", c.RemovalTimeout),
+		validatePositive("SuspensionDelay", c.SuspensionDelay),
 		validatePositive("FanOut", c.FanOut),
 		validatePositive("MaxMembers", c.MaxMembers),
 		validatePositive("MaxLogEntries", c.MaxLogEntries),

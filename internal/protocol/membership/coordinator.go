@@ -111,6 +111,10 @@ func (c *coordinator) tick() {
 }
 
 func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinatorMessage) {
+	// While its Log fails, a coordinator that has recovered only reports its log.
+	if l.log.err != nil && (l.coordinator == nil || l.coordinator.recovery != nil || message.PayloadKind != logRequestPayload) {
+		return
+	}
 	// A removed coordinator that returns, or a second bootstrap node, learns so without
 	// disturbing the others.
 	if !l.discovery.registry.permitsID(message.From, message.Name) {
@@ -131,6 +135,10 @@ func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	// M6, step 2: only coordinators that agree on every start number interact.
 	if !message.Starts.equals(&c.identity.Starts) {
 		c.adoptStarts(c.identity.Starts.merge(&message.Starts))
+	}
+	if c.layer.log.err != nil {
+		c.answerFromMemory(message)
+		return
 	}
 	if c.barrierCount > 0 {
 		c.layer.runAfterSync(func() { c.layer.handleCoordinatorMessage(fromAddress, message) })
@@ -227,11 +235,14 @@ func (c *coordinator) findMissingID(name, address string) uint64 {
 	return listed.ID
 }
 
-// isReplaceable reports whether the leader can remove this coordinator without
-// going below minRaftVoterCount.
+// isReplaceable reports whether the leader can remove this coordinator, or take over from it.
 func (c *coordinator) isReplaceable() bool {
-	coordinators := c.layer.discovery.registry.Coordinators
-	if len(coordinators) > minRaftVoterCount {
+	l := c.layer
+	coordinators, minCount := l.discovery.registry.Coordinators, defaultRaftVoterCount
+	if l.departure.decommissioning || c.role.RaftState == raft.StateLeader || l.maps.current.GetFormatVersion() < suspensionFormatVersion {
+		minCount = minRaftVoterCount
+	}
+	if len(coordinators) > minCount {
 		return true
 	}
 	if current := c.layer.maps.current; current != nil {

@@ -39,7 +39,7 @@ func TestDeadCoordinatorsAreReplaced(t *testing.T) {
 	}
 	c.listFollowers()[0].crash()
 	c.run(3 * time.Second)
-	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, minRaftVoterCount)
+	require.Len(t, c.listRunning()[0].layer.Status().Coordinators, defaultRaftVoterCount)
 	c.startAll()
 	c.waitUntilStable()
 }
@@ -159,7 +159,8 @@ func TestRollingRestartKeepsEveryOtherLease(t *testing.T) {
 			node.layer.Leave()
 			require.False(t, node.hasLease())
 			require.Less(t, waitWithLeases("the node has left", node.layer.HasLeft), 250*time.Millisecond)
-			require.Nil(t, node.layer.coordinator)
+			require.Equal(t, nodeCount == defaultRaftVoterCount, node.layer.coordinator != nil, "only a third coordinator without a successor stays one")
+			require.False(t, node.layer.isLeader())
 			require.Equal(t, clustermap.ReasonLeft, getLastExpulsion(t, node).Reason)
 			c.run(time.Second)
 			require.Zero(t, node.self)

@@ -22,6 +22,9 @@ const (
 	tickInterval  = 10 * time.Millisecond
 	// wallOrigin is the true time at the start of a test.
 	wallOrigin = 1000 * time.Hour
+	// scriptedLargeClusterSize leaves small clusters three coordinators. Scripts need members that
+	// are none, and quorums that one coordinator decides.
+	scriptedLargeClusterSize = 50
 )
 
 // cluster runs layers on simulated time. It checks the safety properties
@@ -120,7 +123,7 @@ func (c *cluster) listFirstNames(initialNodeCount int) (names []string) {
 	return names
 }
 
-// startCluster returns a stable cluster with the default configuration.
+// startCluster returns a stable cluster with scriptedLargeClusterSize.
 func startCluster(t testing.TB, nodeCount int) *cluster {
 	c := newCluster(t, 1, nodeCount, nil)
 	c.startAll()
@@ -153,6 +156,7 @@ func (n *testNode) newConfig() Config {
 	config := DefaultConfig()
 	config.Name, config.Zone, config.Address, config.ClusterID, config.Seeds = n.name, n.zone, n.address, testClusterID, n.seeds
 	config.Random = rand.New(rand.NewPCG(n.cluster.random.Uint64(), 0))
+	config.LargeClusterSize = scriptedLargeClusterSize
 	if n.cluster.configure != nil {
 		n.cluster.configure(&config)
 	}
@@ -362,12 +366,16 @@ func (c *cluster) isStable() bool {
 			return false
 		}
 	}
+	absentCount := 0
 	for _, entry := range known.Coordinators {
 		if c.byAddress[entry.Address] == nil {
-			return false
+			absentCount++
 		}
 	}
-	return len(known.Coordinators) == min(len(running), leader.layer.coordinator.leader.getTargetRaftVoterCount())
+	// A third Raft voter stays until it has a successor (M18).
+	mayBeAbsent := len(running) == minRaftVoterCount && absentCount == 1
+	return (absentCount == 0 || mayBeAbsent) &&
+		len(known.Coordinators)-absentCount == min(len(running), leader.layer.coordinator.leader.getTargetRaftVoterCount())
 }
 
 func (c *cluster) filterNodes(matches func(*testNode) bool) []*testNode {

@@ -25,6 +25,7 @@ type (
 type LogSummary struct {
 	Term, Vote, Commit  uint64
 	LastIndex, LastTerm uint64
+	SnapshotIndex       uint64
 	// RaftVoters has those of the last committed checkpoint, and those of the last entry.
 	RaftVoters [2][]clustermap.Coordinator
 	// Start is the coordinator's own start number. It is zero in a report.
@@ -47,6 +48,17 @@ func SummarizeLog(records [][]byte) (LogSummary, error) {
 // IsLogReport reports whether the message carries the sender's log (M6, step 4).
 func (m *coordinatorMessage) IsLogReport() bool { return m.PayloadKind == logReportPayload }
 
+// GetDeclaredName returns the name in a query or an echo of M19, or else "".
+func (m *coordinatorMessage) GetDeclaredName() string {
+	if m.PayloadKind != declarationQueryPayload && m.PayloadKind != declarationPayload {
+		return ""
+	}
+	return string(m.Payload)
+}
+
+// IsSuspended reports whether entry is suspended under the vector (M18).
+func (v *startVector) IsSuspended(entry clustermap.Coordinator) bool { return v.isSuspended(entry) }
+
 // SummarizeReport describes the log of a message for which IsLogReport is true.
 func (m *coordinatorMessage) SummarizeReport() (LogSummary, error) {
 	var report raftLog
@@ -64,7 +76,7 @@ func (m *coordinatorMessage) HasStarts(starts *StartVector) bool { return m.Star
 
 func (r *raftLog) summarize() LogSummary {
 	summary := LogSummary{Term: r.Term, Vote: r.Vote, Commit: r.Commit, LastIndex: r.getLastIndex(), LastTerm: r.getTerm(r.getLastIndex())}
-	if summary.LastIndex == 0 {
+	if summary.SnapshotIndex = r.SnapshotIndex; summary.LastIndex == 0 {
 		return summary
 	}
 	set := mustDecodeState(r.Snapshot).Coordinators

@@ -3,7 +3,7 @@
 // Every node runs a Layer, which finds the leader, joins, renews its lease and
 // installs maps. A few nodes are also coordinators, which replicate the map
 // with Raft. The Raft leader grants leases, admits and expels members, and
-// chooses the coordinators. Comments cite the rules M1 to M14 of
+// chooses the coordinators. Comments cite the rules M1 to M19 of
 // docs/protocol/membership.md, and T1 to T8 of docs/protocol/time.md.
 //
 // A Layer is a single-threaded state machine. It reaches the network, the
@@ -140,10 +140,11 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 	case *leaseReply:
 		l.handleLeaseReply(fromAddress, message)
 	case *coordinatorMessage:
-		if l.log.err == nil {
+		if !l.handleDeclarationMessage(fromAddress, message) {
 			l.handleCoordinatorMessage(fromAddress, message)
 		}
 	case *removalRequest:
+		l.queryDeclaration(fromAddress, message)
 		if !l.acceptDeclaration(fromAddress, message) {
 			l.routeToLeader(fromAddress, message)
 		}

@@ -11,7 +11,7 @@ import (
 const minReportBytesPerSecond = 256 << 10
 
 // sendLogReport answers a log request (M6, step 4). The report has a snapshot in
-// place of the applied entries, so its cost does not depend on the length of the log.
+// place of the committed entries, so its cost does not depend on the length of the log.
 func (c *coordinator) sendLogReport(recipientID uint64) {
 	l := c.layer
 	if l.now.Monotonic < c.nextReportAt[recipientID] {
@@ -21,9 +21,27 @@ func (c *coordinator) sendLogReport(recipientID uint64) {
 	if c.recovery == nil && c.applied > report.SnapshotIndex {
 		report.compact(c.applied, c.state.encodeSnapshot())
 	}
+	if report.Commit > report.SnapshotIndex { // These entries await a sync.
+		if _, err := report.compactCommitted(); err != nil {
+			l.Stop(err)
+			return
+		}
+	}
 	payload := wire.EncodeVersioned(l.maps.current.GetFormatVersion(), &report)
 	c.nextReportAt[recipientID] = l.now.Monotonic + time.Duration(len(payload))*time.Second/minReportBytesPerSecond
 	c.send(recipientID, logReportPayload, payload)
+}
+
+// answerFromMemory answers a log request while the Log fails, so that one full disk blocks no
+// restart. This process knows all that it has promised, and its next one must recover too.
+func (c *coordinator) answerFromMemory(request *coordinatorMessage) {
+	switch {
+	case c.recovery != nil: // Its new start number is not durable.
+	case request.Starts.equals(&c.identity.Starts):
+		c.sendLogReport(request.From)
+	default:
+		c.send(request.From, noPayload, nil)
+	}
 }
 
 func (c *coordinator) handleLogReport(from uint64, payload []byte) {

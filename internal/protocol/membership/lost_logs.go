@@ -66,11 +66,14 @@ func (l *Layer) listEmptyCoordinators() (names []string) {
 	return names
 }
 
-// sendDeclaration passes a declaration to the coordinator that it names, if there
+// sendDeclaration passes a declaration about a coordinator to all of them, if there
 // is no leader to commit it.
 func (l *Layer) sendDeclaration(request *removalRequest) {
-	if named := l.discovery.registry.Coordinators.findByName(request.Name); named != nil && request.DiskLost && !l.hasLeader() {
-		l.sendToCoordinator(named, request)
+	coordinators := l.discovery.registry.Coordinators
+	if coordinators.findByName(request.Name) != nil && request.DiskLost && !l.hasLeader() {
+		for index := range coordinators {
+			l.sendToCoordinator(&coordinators[index], request)
+		}
 	}
 }
 

@@ -311,7 +311,7 @@ func (l *Layer) Leave() {
 		return
 	}
 	deadline := l.host.Now().Monotonic + leaveTimeoutLeases*l.member.leaseDuration
-	l.departure = departure{draining: true, leaving: true, deadline: deadline}
+	l.departure = departure{draining: true, decommissioning: l.departure.decommissioning, leaving: true, deadline: deadline}
 	l.member.expiresAt = clock.Instant{}
 	if l.maps.self != 0 {
 		l.host.SetLease(l.maps.self, clock.Instant{})

@@ -327,11 +327,13 @@ func (m *removalReply) Code(c *wire.Codec) {
 type payloadKind uint8
 
 const (
-	noPayload         payloadKind = iota
-	raftPayload                   // a raftpb.Message
-	logRequestPayload             // empty: asks for a logReportPayload (M6, step 4)
-	logReportPayload              // the sender's raftLog
-	challengePayload              // empty: asks for any answer (M7)
+	noPayload               payloadKind = iota
+	raftPayload                         // a raftpb.Message
+	logRequestPayload                   // empty: asks for a logReportPayload (M6, step 4)
+	logReportPayload                    // the sender's raftLog
+	challengePayload                    // empty: asks for any answer (M7)
+	declarationQueryPayload             // a name: asks the caller of RemoveNode, whose ID is 0, to confirm its declaration (M19)
+	declarationPayload                  // that name, with the start vector of the query
 )
 
 // coordinatorMessage is the envelope of all traffic between coordinators.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +15,7 @@ const (
 	// minRaftVoterCount is the floor of a cluster of several nodes: M6 needs
 	// another Raft voter to confirm the log of a restarted one.
 	minRaftVoterCount     = 2
-	defaultRaftVoterCount = 3
-	largeRaftVoterCount   = 5
+	defaultRaftVoterCount = clustermap.BaseCoordinatorCount
 
 	learnerStartTimeout = 2 * logWriteTimeout
 )
@@ -117,14 +117,14 @@ func (d *leader) proposeCoordinatorChange() {
 func (d *leader) planCoordinatorChange() *coordinatorChange {
 	set := &d.coordinator.state.Coordinators
 	raftVoters := set.Current.listRaftVoters()
-	// A dead Raft voter goes first, because every restart needs the others' reports (M6).
-	if dead := findFunc(raftVoters, d.isDead); dead != nil && len(raftVoters) > minRaftVoterCount && !d.awaitsReturn(*dead, raftVoters) {
+	dead := findFunc(raftVoters, d.isDead)
+	if dead != nil && (len(raftVoters) > defaultRaftVoterCount || len(raftVoters) > minRaftVoterCount && d.mustRemoveThird(*dead)) {
 		return &coordinatorChange{Coordinator: *dead, Remove: true}
 	}
 	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
 		return d.planLearnerChange(*learner)
 	}
-	staying := slices.DeleteFunc(slices.Clone(raftVoters), d.isResigning)
+	staying := slices.DeleteFunc(slices.Clone(raftVoters), func(entry clustermap.Coordinator) bool { return d.isResigning(entry) || d.isDead(entry) })
 	zoneCounts := map[string]int{}
 	mostPerZone := 0
 	for _, raftVoter := range staying {
@@ -135,13 +135,17 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		}
 	}
 	target := d.getTargetRaftVoterCount()
-	candidate := d.findCandidate(zoneCounts, false)
-	if candidate == nil && len(raftVoters) < target {
-		candidate = d.findCandidate(zoneCounts, true)
+	candidates := d.listCandidates(zoneCounts, false)
+	if len(candidates) == 0 && (len(raftVoters) < defaultRaftVoterCount || dead != nil) {
+		candidates = d.listCandidates(zoneCounts, true)
 	}
-	if candidate != nil {
-		improvesSpread := len(staying) == target && zoneCounts[candidate.Zone]+1 < mostPerZone
-		if len(staying) < target || improvesSpread {
+	if len(candidates) > 0 {
+		zoneCount := zoneCounts[candidates[0].Zone]
+		improvesSpread := len(staying) == target && zoneCount+1 < mostPerZone
+		fillsVacancy := len(staying) < defaultRaftVoterCount ||
+			len(staying) < target && zoneCount < clustermap.GetCoordinatorZoneLimit(d.getMap().Members, target)
+		if fillsVacancy || improvesSpread {
+			candidate := d.selectCandidate(candidates)
 			d.layer.observeAddress(candidate.Name, candidate.Address, d.layer.now.Monotonic)
 			return &coordinatorChange{Coordinator: clustermap.Coordinator{
 				ID: set.Marked.LastID + 1, Name: candidate.Name, Zone: candidate.Zone, Address: candidate.Address, Incarnation: candidate.Incarnation,
@@ -154,21 +158,41 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 		isReplaced := d.isResigning(entry) && len(staying) >= target
 		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isInLargestZone)
 	})
-	if surplus != nil && len(raftVoters) > minRaftVoterCount && !slices.ContainsFunc(staying, d.isSuspect) {
+	if surplus != nil && len(raftVoters) > d.getMinRaftVoterCount(*surplus) && dead == nil && !slices.ContainsFunc(staying, d.isSuspect) {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
-	return d.planRelocation(raftVoters)
+	return cmp.Or(d.planSuspension(raftVoters), d.planRelocation(raftVoters))
 }
 
-// awaitsReturn reports whether a dead Raft voter stays for now, because it is flapping and
-// no member can replace it. After its removal, the crash of another Raft voter would
-// leave no quorum even when it has returned (D1).
-func (d *leader) awaitsReturn(dead clustermap.Coordinator, raftVoters coordinatorList) bool {
-	record := d.demotions.records[dead.Name]
-	// A node that has rejoined is demoted only by its next expulsion, which may be excused for longer.
-	isFlapping := record != nil && (record.reasons.Has(clustermap.Flapping) || record.wasExpelled && d.getMap().FindMemberByName(dead.Name) != nil)
-	return isFlapping && d.getCoordinatorSilence(dead.ID) < flappingVoterLeases*d.getLeaseDuration() &&
-		len(raftVoters) == defaultRaftVoterCount && len(d.coordinator.state.Coordinators.Current) == len(raftVoters) && d.findCandidate(nil, true) == nil
+// mustRemoveThird reports whether a dead Raft voter goes although only two remain. Otherwise it
+// stays until it has a successor, because after its removal the crash of another would leave
+// no quorum even when it has returned (M18).
+func (d *leader) mustRemoveThird(dead clustermap.Coordinator) bool {
+	d.expireRemovals()
+	if slices.ContainsFunc(d.removals, func(removal operatorRemoval) bool { return removal.request.Name == dead.Name }) {
+		return true
+	}
+	if len(d.coordinator.state.Coordinators.Current) > defaultRaftVoterCount || len(d.listCandidates(nil, true)) > 0 {
+		return false
+	}
+	// A member that has lost its log can succeed itself only under a new Raft ID.
+	if member := d.getMap().FindMemberByName(dead.Name); member != nil && d.isRenewing(member.Incarnation) && !member.Demotion.Has(clustermap.FailedDisk) {
+		return true
+	}
+	return d.hasStopped(dead) && d.getMinRaftVoterCount(dead) == minRaftVoterCount
+}
+
+// getMinRaftVoterCount returns how many Raft voters must remain after the removal of
+// one that is stopping.
+func (d *leader) getMinRaftVoterCount(stopping clustermap.Coordinator) int {
+	member := d.getMap().FindMemberByName(stopping.Name)
+	if removal := d.findLastRemoval(stopping.Name); removal != nil {
+		member = &removal.Member
+	}
+	if !d.supportsSuspension() || member != nil && member.Decommissioning {
+		return minRaftVoterCount
+	}
+	return defaultRaftVoterCount
 }
 
 // planLearnerChange promotes a learner that has caught up, or removes one that has failed.
@@ -205,29 +229,36 @@ func (d *leader) getTargetRaftVoterCount() int {
 	if len(members) < d.layer.config.LargeClusterSize {
 		return defaultRaftVoterCount
 	}
-	zones := map[string]bool{}
-	for _, member := range members {
-		if zones[member.Zone] = true; len(zones) == largeRaftVoterCount {
-			return largeRaftVoterCount
-		}
-	}
-	return defaultRaftVoterCount
+	return clustermap.CountCoordinators(members)
 }
 
-// findCandidate returns the oldest healthy member of a zone with the fewest Raft voters, or nil.
+// selectCandidate prefers a member that is no voter, so that leases do not queue behind writes (R12).
+func (d *leader) selectCandidate(candidates []*clustermap.Member) *clustermap.Member {
+	isVoter := map[string]bool{}
+	for _, partition := range d.getMap().Partitions {
+		for _, replica := range partition.Voters {
+			isVoter[replica.Name] = true
+		}
+	}
+	return candidates[max(0, slices.IndexFunc(candidates, func(member *clustermap.Member) bool { return !isVoter[member.Name] }))]
+}
+
+// listCandidates returns the healthy members of the zones with the fewest Raft voters, oldest first.
 // With acceptsDemoted, any working disk qualifies: a third Raft voter cannot delay a quorum of two.
-func (d *leader) findCandidate(zoneCounts map[string]int, acceptsDemoted bool) *clustermap.Member {
-	var best *clustermap.Member
+func (d *leader) listCandidates(zoneCounts map[string]int, acceptsDemoted bool) (best []*clustermap.Member) {
 	members := d.getMap().Members
 	for index := range members {
 		member := &members[index]
-		if best != nil && zoneCounts[member.Zone] >= zoneCounts[best.Zone] {
+		if len(best) > 0 && zoneCounts[member.Zone] > zoneCounts[best[0].Zone] {
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
 		isEligible := !member.Demotion.DelaysQuorums() || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
 		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
-			best = member
+			if len(best) > 0 && zoneCounts[member.Zone] < zoneCounts[best[0].Zone] {
+				best = nil
+			}
+			best = append(best, member)
 		}
 	}
 	return best

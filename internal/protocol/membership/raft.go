@@ -91,6 +91,7 @@ func (c *coordinator) tickRaft() {
 	}
 	c.processReady()
 	c.pruneStarts()
+	c.fenceStoppedVoter()
 }
 
 // pruneStarts keeps the start vector from growing with every replaced coordinator.

@@ -16,6 +16,8 @@ type recovery struct {
 	nextRequestAt time.Duration
 	reports       map[uint64]*raftLog
 	awaitedNames  []string
+	// declaredAt is when an operator last declared each Raft ID's disk lost (M19).
+	declaredAt map[uint64]time.Duration
 	// configurations caches listConfigurations for the selected log, which has configurationsKey.
 	configurations    []coordinatorList
 	configurationsKey logKey
@@ -51,9 +53,9 @@ func (r *recovery) discardReports() {
 func (c *coordinator) beginRecovery() {
 	l := c.layer
 	c.stopRaft()
-	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}}
+	c.recovery = &recovery{startedAt: l.now.Monotonic, nextRequestAt: l.now.Monotonic, reports: map[uint64]*raftLog{}, declaredAt: map[uint64]time.Duration{}}
 	next := c.identity.Starts.getStart(c.identity.ID)
-	next.Counter, next.Random = next.Counter+1, l.config.Random.Uint64()
+	next.Counter, next.Random = next.Counter+1, max(l.config.Random.Uint64(), 1) // 0 marks a fence (M18).
 	c.identity.Starts = c.identity.Starts.merge(&startVector{Starts: []start{next}})
 	c.storeIdentity()
 	if c.log.getLastIndex() > 0 {
@@ -112,7 +114,8 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 		if raftVoters := configuration.listRaftVoters(); len(raftVoters) == 1 && raftVoters[0].ID == c.identity.ID {
 			r.refusesToRunAlone = !c.mayRunAlone(&selected)
 		} else {
-			isComplete = isComplete && c.hasEnoughReports(raftVoters) && c.hasEnoughLogs(raftVoters)
+			active := c.identity.Starts.excludeSuspended(raftVoters)
+			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughReports(active) && c.hasEnoughLogs(active))
 		}
 	}
 	if isComplete && !r.refusesToRunAlone && r.creationError == nil {

@@ -55,7 +55,11 @@ func (l *Layer) tickRemovals() {
 		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
 			l.sendDeclaration(&removal.request)
-			if l.discovery.leader.Term != 0 {
+			// A call without a map refers to the first one, or every replica would seem to have returned since.
+			if removal.request.LastIncarnation == 0 && l.maps.current != nil {
+				removal.request.LastIncarnation = l.maps.current.LastIncarnation
+			}
+			if l.discovery.leader.Term != 0 && l.maps.current != nil {
 				l.host.Send(l.discovery.leader.Address, &removal.request)
 			}
 		}

@@ -140,16 +140,16 @@ func TestDrainOfLastNodesEndsHandlesAndReportsTooFewNodes(t *testing.T) {
 // The coordinators stop first, so no map shows that the others are stopping too.
 func TestDrainOfAllNodesEndsWithoutLeader(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 5})
-	cluster.Stop(0, 1)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 6})
+	cluster.Stop(0, 1, 2)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	results := make(chan error)
-	for index := 2; index < cluster.Len(); index++ {
+	for index := 3; index < cluster.Len(); index++ {
 		go func() { results <- cluster.Node(index).Drain(ctx) }()
 	}
 
-	for range cluster.Len() - 2 {
+	for range cluster.Len() - 3 {
 		require.ErrorIs(t, <-results, roamkv.ErrTooFewNodes)
 	}
 }

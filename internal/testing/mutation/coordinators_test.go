@@ -31,6 +31,46 @@ var coordinatorMutations = []mutation{
 		skipStatement("protocol/membership/raft.go", "c.transferIfDiskLags()"),
 	},
 	{
+		"M6 a report has the committed entries", "membership.TestReportSizeDoesNotDependOnLogLength",
+		replaceText("protocol/membership/log_reports.go", "GetFormatVersion(), &report)", "GetFormatVersion(), &c.log)"),
+	},
+	{
+		"M6 a coordinator with a full disk reports nothing", "membership.TestCoordinatorWithFullDiskReportsItsLog",
+		skipStatement("protocol/membership/coordinator.go", "c.answerFromMemory(message)"),
+	},
+	{
+		"M17 every cluster has three coordinators", "membership.TestRestartElectsLeaderWithoutAnyOneNode",
+		forceFalse("model/clustermap/coordinator_count.go", "placeableCount >= count"),
+	},
+	{
+		"M17 one zone has most coordinators", "membership.TestCoordinatorsSurviveAnyZone",
+		forceTrue("model/clustermap/coordinator_count.go", "zoneCount < BaseCoordinatorCount"),
+	},
+	{
+		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
+		skipStatement("protocol/membership/raft.go", "c.fenceStoppedVoter()"),
+	},
+	{
+		"M18 a fence counts before its commit", "membership.TestRaceFenceIsNotCommitted",
+		forceTrue("protocol/membership/suspension.go", "known.Counter == entry.FencedCounter"),
+	},
+	{
+		"M18 a suspension outlasts the return", "membership.TestRaceOldDiskPrecedesEndOfSuspension",
+		replaceText("protocol/membership/suspension.go", "known.isFence() && known.Counter == entry.FencedCounter", "known.Counter > 0 && entry.FencedCounter > 0"),
+	},
+	{
+		"M19 a declaration replaces a majority of logs", "membership.TestDeclarationsMakeNoSecondLeader",
+		forceTrue("protocol/membership/absent_logs.go", "logCount >= clustermap.WriteQuorumSize(len(raftVoters))"),
+	},
+	{
+		"M19 a declaration counts in a later recovery", "membership.TestRaceDeclarationArrivesInLaterRecovery",
+		forceTrue("protocol/membership/absent_logs.go", "message.Starts.getStart(message.To) == c.identity.Starts.getStart(message.To)"),
+	},
+	{
+		"M19 a running coordinator's report is skipped", "membership.TestDeclarationAwaitsReportOfRunningCoordinator",
+		forceTrue("protocol/membership/absent_logs.go", "declaredAt-silentSince >= c.layer.config.LeaseDuration"),
+	},
+	{
 		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
 		forceTrue("protocol/membership/duplicates.go", "listed == nil"),
 	},

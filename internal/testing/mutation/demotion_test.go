@@ -87,12 +87,12 @@ var demotionMutations = []mutation{
 		forceFalse("protocol/membership/demotion.go", "record.restartCount >= crashLoopRestartCount"),
 	},
 	{
-		"D1 a flapping node is no third Raft voter", "membership.TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode",
-		replaceText("protocol/membership/promotion.go", "Has(clustermap.FailedDisk)", "Has(clustermap.FailedDisk|clustermap.Flapping)"),
+		"D1 a demoted node is no third Raft voter", "membership.TestSlowLeaderOfThreeHandsOverAndStaysCoordinator",
+		replaceText("protocol/membership/promotion.go", "acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)", "acceptsDemoted && false"),
 	},
 	{
-		"D1 a flapping third Raft voter is removed in each pause", "membership.TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode",
-		forceFalse("protocol/membership/promotion.go", "d.awaitsReturn(*dead, raftVoters)"),
+		"M18 a third Raft voter is removed in each pause", "membership.TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother",
+		forceTrue("protocol/membership/promotion.go", "d.mustRemoveThird(*dead)"),
 	},
 	{
 		"D1 a demoted node fills no empty slot", "placement.TestDemotedMemberOfThreeRegainsItsReplicas",

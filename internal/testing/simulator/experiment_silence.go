@@ -186,7 +186,7 @@ func (e *experiment) crashBesideFlappingNode() {
 	e.startNode(crashed)
 }
 
-// pauseFlappingCoordinator expects it to regain that role while it is still demoted, since no other node can have it (D1).
+// pauseFlappingCoordinator expects it to keep that role while it is absent or demoted, since no other node can have it (D1).
 func (e *experiment) pauseFlappingCoordinator() {
 	n := e.shuffleFollowers()[0]
 	isRaftVoter := func() bool { return slices.Contains(e.listCoordinators(e.findLeader().process), n) }
@@ -194,7 +194,7 @@ func (e *experiment) pauseFlappingCoordinator() {
 	e.expelByPause(n, 5*e.lease)
 	e.awaitHealth()
 	resume := e.pauseUntilAbsent(n, 5*e.lease)
-	e.expectWithin(15*e.lease, "M6: the removal of a paused coordinator", func() bool { return !isRaftVoter() })
+	e.expectThroughout(15*e.lease, "M18: the vote of a paused third coordinator", isRaftVoter)
 	resume()
 	e.expectDemotion(clustermap.Flapping, n)
 	e.expectWithin(2*e.lease, "D1: a flapping node as the third coordinator", isRaftVoter)

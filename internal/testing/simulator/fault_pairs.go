@@ -90,14 +90,9 @@ func runFaultPair(c *cluster) {
 	r.sendRequests()
 	c.runFor(2 * time.Second)
 
-	hasFaultyCoordinator := false
-	for _, target := range r.drawTargets() {
+	// Five coordinators keep a quorum without any two nodes (M17).
+	for _, target := range r.shuffleNodes(func(*node) bool { return false })[:2] {
 		c.runFor(c.drawSkewedDuration(2 * time.Second))
-		// The second target may have been added to Raft beside the first.
-		if hasFaultyCoordinator && c.isCoordinator(target) {
-			target = c.shuffleNodes(func(n *node) bool { return c.isCoordinator(n) || r.faults[n].name != "" })[0]
-		}
-		hasFaultyCoordinator = c.isCoordinator(target)
 		fault := drawOne(c.random, lastingFaults...)
 		c.tracef("fault: %s, target %s", fault.name, target.name)
 		c.counters["lasting fault: "+fault.name]++
@@ -128,13 +123,6 @@ func (r *faultPairRun) moveRecordToEveryMember() {
 	for _, n := range r.shuffleNodes(func(n *node) bool { return newest.FindMemberByName(n.name) == nil }) {
 		r.takeOver(n.process, r.listKeysOf(clustermap.PartitionID(id), 1)[0])
 	}
-}
-
-// drawTargets returns two nodes of which at most one is a coordinator, so that Raft keeps its quorum.
-func (r *faultPairRun) drawTargets() [2]*node {
-	first := r.drawNode()
-	second := r.shuffleNodes(func(n *node) bool { return n == first || r.isCoordinator(n) })[0]
-	return drawOne(r.random, [...]*node{first, second}, [...]*node{second, first})
 }
 
 // sendRequests keeps every node talking to all homes, and writing.

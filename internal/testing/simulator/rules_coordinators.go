@@ -17,14 +17,27 @@ type coordinatorRules struct {
 	leaderTerm   uint64
 	leaderStarts *membership.StartVector
 	reports      []*membership.CoordinatorMessage
+	// declaredNames has the coordinators whose disks an operator has declared lost (M19).
+	declaredNames []string
 }
 
 func (r *coordinatorRules) checkStep(s *step) {
 	received, isFromCoordinator := s.getReceived().(*membership.CoordinatorMessage)
+	if isFromCoordinator && received.GetDeclaredName() != "" {
+		r.declaredNames, isFromCoordinator = append(r.declaredNames, received.GetDeclaredName()), false
+	}
 	if t := &r.cluster.invariants.time; isFromCoordinator && !s.now.IsSynchronized() {
 		t.maxReadingAge = max(t.maxReadingAge, r.cluster.now-s.received.sentAt)
 	}
 	for _, message := range listSent[*membership.CoordinatorMessage](s) {
+		if message.GetDeclaredName() != "" {
+			continue
+		}
+		if message.IsLogReport() {
+			if report := r.requireSummary(message.SummarizeReport()); report.Commit > report.SnapshotIndex {
+				r.failRule("M6", "reports the committed entries of %+v", report)
+			}
+		}
 		if isFromCoordinator && len(message.Payload) > 0 && !message.HasStarts(&received.Starts) {
 			r.failRule("M6", "acted on the start vector %+v under %+v", received.Starts, message.Starts)
 		}
@@ -83,7 +96,7 @@ func (r *coordinatorRules) checkRecovery(s *step, last *membership.CoordinatorMe
 	}
 	for _, raftVoters := range recovered.RaftVoters {
 		missing := slices.DeleteFunc(slices.Clone(raftVoters), func(raftVoter clustermap.Coordinator) bool {
-			return slices.ContainsFunc(r.reports, func(report *membership.CoordinatorMessage) bool {
+			return slices.Contains(r.declaredNames, raftVoter.Name) || last.Starts.IsSuspended(raftVoter) || slices.ContainsFunc(r.reports, func(report *membership.CoordinatorMessage) bool {
 				return report.From == raftVoter.ID && report.HasStarts(&last.Starts)
 			})
 		})

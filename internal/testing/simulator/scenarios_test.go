@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,10 +144,12 @@ func TestRecordsMoveWithoutCoordinators(t *testing.T) {
 	chosen := newProductionSettings(8)
 	chosen.partitionCount = 64
 	runOnHealthyCluster(t, chosen, func(s *script) {
-		faultyNodes := s.findLeader().process.core.Status().Coordinators[:2]
+		s.runFor(time.Second)
+		coordinators := s.findLeader().process.core.Status().Coordinators
+		faultyNodes := coordinators[:clustermap.WriteQuorumSize(len(coordinators))]
 		isFaultyNode := func(incarnation clustermap.Incarnation) bool {
 			name := s.findNode(incarnation).name
-			return name == faultyNodes[0].Name || name == faultyNodes[1].Name
+			return slices.ContainsFunc(faultyNodes, func(entry clustermap.Coordinator) bool { return entry.Name == name })
 		}
 		key := s.findKeyWhere(func(partition *clustermap.Partition) bool {
 			return !isFaultyNode(partition.Home) && !isFaultyNode(partition.Voters[0].Incarnation) && !isFaultyNode(partition.Voters[1].Incarnation)

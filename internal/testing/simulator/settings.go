@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -65,6 +66,8 @@ func newQuietSettings(nodeCount int) settings {
 		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxReadTime: 100 * time.Microsecond, maxUnsynced: 1 << 20,
 	}
 	shrinkTimeouts(&s.config, s.leaseDuration)
+	// Scripts and experiments need members that are no coordinators.
+	s.config.Membership.LargeClusterSize = math.MaxInt
 	return s
 }
 
@@ -156,7 +159,8 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	membership.FanOut = drawOne(random, membership.FanOut, 2, 1)
 	membership.LeaseScalingSize = drawOne(random, membership.LeaseScalingSize, membership.LeaseScalingSize, 4)
 	membership.EpochIntervalPerMember = drawOne(random, membership.EpochIntervalPerMember, membership.EpochIntervalPerMember, lease/20)
-	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, 5)
+	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, core.DefaultConfig().Membership.LargeClusterSize)
+	membership.SuspensionDelay = drawOne(random, membership.SuspensionDelay, 2*lease)
 
 	placement := &membership.Placement
 	placement.ReplacementDelay = drawOne(random, lease/8, lease, 3*lease)

@@ -1,0 +1,61 @@
+package clustermap
+
+const (
+	// BaseCoordinatorCount is the number of Raft voters of a cluster that can have no more.
+	BaseCoordinatorCount = 3
+	maxCoordinatorCount  = 5
+)
+
+// CountCoordinators returns how many Raft voters members should have (M17). Four or five let the
+// others recover while one is down (M6), but are used only if the loss of any zone leaves a majority.
+func CountCoordinators(members []Member) int {
+	eligibleCounts := countEligibleMembers(members)
+	for count := maxCoordinatorCount; count > BaseCoordinatorCount; count-- {
+		placeableCount := 0
+		for _, eligibleCount := range eligibleCounts {
+			placeableCount += min(eligibleCount, getZoneLimit(count, len(eligibleCounts)))
+		}
+		if placeableCount >= count {
+			return count
+		}
+	}
+	return BaseCoordinatorCount
+}
+
+// GetCoordinatorZoneLimit returns how many of coordinatorCount Raft voters one zone of members may have.
+func GetCoordinatorZoneLimit(members []Member, coordinatorCount int) int {
+	return getZoneLimit(coordinatorCount, len(countEligibleMembers(members)))
+}
+
+// CountExpectedCoordinators returns how many Raft voters the cluster has once it has settled.
+// Before format 5, a leader of an earlier release may keep three.
+func (m *Map) CountExpectedCoordinators() int {
+	if m.GetFormatVersion() < 5 {
+		return min(BaseCoordinatorCount, len(m.Members))
+	}
+	return min(CountCoordinators(m.Members), len(m.Members))
+}
+
+// countEligibleMembers counts the members that are not demoted, for each zone that has
+// a member that is not draining.
+func countEligibleMembers(members []Member) map[string]int {
+	counts := map[string]int{}
+	for _, member := range members {
+		switch {
+		case member.Draining:
+		case member.Demotion.DelaysQuorums():
+			counts[member.Zone] += 0
+		default:
+			counts[member.Zone]++
+		}
+	}
+	return counts
+}
+
+// getZoneLimit has no effect below three zones, where no placement survives the loss of each.
+func getZoneLimit(coordinatorCount, zoneCount int) int {
+	if zoneCount < BaseCoordinatorCount {
+		return coordinatorCount
+	}
+	return coordinatorCount - WriteQuorumSize(coordinatorCount)
+}

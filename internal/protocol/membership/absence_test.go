@@ -1,0 +1,323 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// startZonedCluster returns a stable cluster with the default number of coordinators.
+// Each letter of zones is the zone of one node.
+func startZonedCluster(t *testing.T, zones string) *cluster {
+	c := newCluster(t, 1, len(zones), func(config *Config) { config.LargeClusterSize = DefaultConfig().LargeClusterSize })
+	for index, node := range c.nodes {
+		node.zone = zones[index : index+1]
+	}
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	return c
+}
+
+func (c *cluster) hasLeaderAndLeases() bool {
+	return c.findLeader() != nil && len(c.filterNodes(func(node *testNode) bool { return !node.hasLease() })) == 0
+}
+
+func (c *cluster) restartAllExcept(absent ...*testNode) {
+	c.crashAll()
+	for _, node := range c.nodes {
+		if !slices.Contains(absent, node) {
+			node.start()
+		}
+	}
+}
+
+// stopAndSuspend drains and stops a node of three, and waits for its suspension.
+func (c *cluster) stopAndSuspend(node *testNode) {
+	node.layer.Leave()
+	c.waitUntil("the node has left", node.layer.HasLeft)
+	node.crash()
+	c.waitUntilSuspended(node)
+}
+
+func (c *cluster) waitUntilSuspended(node *testNode) {
+	c.waitUntil("the node is suspended", func() bool {
+		leader := c.findLeader()
+		return leader != nil && leader.layer.coordinator.identity.Starts.isSuspended(*leader.layer.coordinator.state.Coordinators.Marked.Coordinators.findByName(node.name))
+	})
+	c.run(100 * time.Millisecond)
+}
+
+// M17.
+func TestCoordinatorsSurviveAnyZone(t *testing.T) {
+	for zones, expectedCount := range map[string]int{
+		"abc": 3, "abca": 3, "abcaaaa": 3, "abcd": 4, "aaaa": 4, "abcab": 5, "aaabbc": 5, "aaaaabcd": 5, "abcabcabc": 5, "abcdef": 5, "aaaaa": 5,
+	} {
+		t.Run(zones, func(t *testing.T) {
+			c := startZonedCluster(t, zones)
+			coordinators := c.findLeader().layer.Status().Coordinators
+			require.Len(t, coordinators, expectedCount)
+			require.Equal(t, expectedCount, c.latestMap.CountExpectedCoordinators())
+			zoneCounts := map[string]int{}
+			for _, entry := range coordinators {
+				zoneCounts[entry.Zone]++
+			}
+			for zone, count := range zoneCounts {
+				require.True(t, len(zoneCounts) == 1 && zones[2] == 'a' || 2*(expectedCount-count) > expectedCount, "zone %s has %d", zone, count)
+			}
+		})
+	}
+}
+
+// M17.
+func TestRestartElectsLeaderWithoutAnyOneNode(t *testing.T) {
+	for _, zones := range []string{"abcd", "abcab", "abcabc", "abcdefg"} {
+		for index := range zones {
+			t.Run(fmt.Sprintf("%s/%d", zones, index), func(t *testing.T) {
+				c := startZonedCluster(t, zones)
+				restored := c.nodes[(index+1)%len(zones)]
+				oldDisk, epoch := restored.disk, c.latestMap.Epoch
+				c.nodes[(index+2)%len(zones)].pause(time.Second)
+				c.waitUntil("the map changes", func() bool { return c.latestMap.Epoch > epoch })
+				c.run(2 * time.Second)
+				c.waitUntilPlacedAndStable()
+				restored.crash()
+				restored.disk = oldDisk
+				c.restartAllExcept(c.nodes[index])
+				c.waitUntil("the others have leases", c.hasLeaderAndLeases)
+			})
+		}
+	}
+}
+
+// M6.
+func TestCoordinatorWithFullDiskReportsItsLog(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	full, restarted := c.listFollowers()[0], c.listFollowers()[1]
+	full.diskError = syscall.ENOSPC
+	restarted.restartWithDisk(restarted.disk)
+	c.waitUntil("the restarted node has a lease", restarted.hasLease)
+	full.diskError = nil
+	c.waitUntilStable()
+}
+
+// M18.
+func TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother(t *testing.T) {
+	for _, pause := range []time.Duration{2 * time.Second, time.Minute} {
+		for index := range 6 {
+			t.Run(fmt.Sprintf("%v/%d", pause, index), func(t *testing.T) {
+				c := startZonedCluster(t, "abc")
+				paused, crashed := c.nodes[index%3], c.nodes[(index+1+index/3)%3]
+				paused.pause(pause)
+				c.run(pause - 100*time.Millisecond)
+				crashed.crash()
+				c.run(time.Second)
+				c.waitUntil("the others have leases", c.hasLeaderAndLeases)
+			})
+		}
+	}
+}
+
+// M18: the successor is promoted first, so there are never only two Raft voters.
+func TestThirdCoordinatorIsRemovedAfterItsSuccessorVotes(t *testing.T) {
+	c := startZonedCluster(t, "abca")
+	c.listFollowers()[0].crash()
+	c.waitUntil("the coordinator is replaced", func() bool {
+		for _, node := range c.listRunning() {
+			require.GreaterOrEqual(t, len(node.layer.discovery.registry.Coordinators.listRaftVoters()), defaultRaftVoterCount)
+		}
+		return c.isStable()
+	})
+}
+
+// M18.
+func TestRestartDoesNotAwaitSuspendedCoordinator(t *testing.T) {
+	for name, stopNode := range map[string]func(*cluster, *testNode){
+		"drain": (*cluster).stopAndSuspend,
+		"long silence": func(c *cluster, node *testNode) {
+			node.crash()
+			c.run(DefaultConfig().SuspensionDelay)
+			c.waitUntilSuspended(node)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startZonedCluster(t, "abc")
+			stopNode(c, c.nodes[0])
+			for _, restarted := range []struct {
+				node *testNode
+				disk [][]byte
+			}{{c.nodes[1], c.nodes[1].disk}, {c.nodes[2], nil}} {
+				restarted.node.restartWithDisk(restarted.disk)
+				c.waitUntilStable()
+			}
+			c.restartAllExcept(c.nodes[0])
+			c.waitUntilStable()
+			c.startAll()
+			c.waitUntilStable()
+			require.Len(t, c.findLeader().layer.Status().Coordinators, defaultRaftVoterCount)
+		})
+	}
+}
+
+// M18: the suspended coordinator returns, and commits with one of the others. That one's disk
+// then goes back to the time of the suspension.
+func TestRaceOldDiskPrecedesEndOfSuspension(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	returned, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.stopAndSuspend(returned)
+	oldDisk, incarnation := restored.disk, lagging.self
+	returned.start()
+	c.waitUntilStable()
+	lagging.crash()
+	c.waitUntilExpelled(incarnation)
+	restored.crash()
+	restored.disk = oldDisk
+	c.restartAllExcept(returned)
+	c.run(3 * time.Second)
+	require.Nil(t, c.findLeader())
+	c.startAll()
+	c.waitUntilStable()
+}
+
+// M18: the leader's fence reaches nobody, and the other two go on without it.
+func TestRaceFenceIsNotCommitted(t *testing.T) {
+	c := newCluster(t, 1, 3, func(config *Config) { config.SuspensionDelay = time.Second })
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	leader, fenced, restored := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.isolate(fenced)
+	own, fencedID := leader.layer.coordinator, fenced.layer.coordinator.identity.ID
+	c.waitUntil("the leader has a fence", func() bool { return own.identity.Starts.getStart(fencedID).isFence() })
+	c.isolate(leader)
+	oldDisk, incarnation := restored.disk, leader.self
+	c.waitUntil("the former leader is expelled", func() bool { return !c.latestMap.IsMember(incarnation) })
+	c.isolate(fenced)
+	restored.restartWithDisk(oldDisk)
+	c.run(3 * time.Second)
+	require.NotNil(t, restored.layer.coordinator.recovery)
+	c.heal()
+	c.waitUntilStable()
+}
+
+// M19.
+func TestDeclarationEndsWaitForAbsentCoordinator(t *testing.T) {
+	for name, test := range map[string]struct {
+		zones string
+		fail  func(*cluster)
+	}{
+		"three nodes crash":     {"abc", func(c *cluster) { c.restartAllExcept(c.nodes[1]) }},
+		"zones of one node":     {"abcaa", func(c *cluster) { c.restartAllExcept(c.nodes[1]) }},
+		"a crash during a roll": {"abc", func(c *cluster) { c.stopAndSuspend(c.nodes[0]); c.nodes[1].crash(); c.nodes[0].start() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startZonedCluster(t, test.zones)
+			test.fail(c)
+			c.run(3 * time.Second)
+			require.Nil(t, c.findLeader())
+			caller := c.nodes[len(c.nodes)-1]
+			require.Error(t, removeNode(c, caller, c.nodes[1].name, false))
+			require.Nil(t, c.findLeader())
+			require.NoError(t, removeNode(c, caller, c.nodes[1].name, true))
+			c.waitUntilStable()
+			c.startAll()
+			c.waitUntilStable()
+		})
+	}
+}
+
+// M19: either absent disk could have an entry that the others lack.
+func TestRecoveryNeedsDeclarationForEachAbsentCoordinator(t *testing.T) {
+	c := startZonedCluster(t, "abcab")
+	c.restartAllExcept(c.nodes[3], c.nodes[4])
+	require.Error(t, removeNode(c, c.nodes[0], c.nodes[3].name, true))
+	require.Nil(t, c.findLeader())
+	require.NoError(t, removeNode(c, c.nodes[0], c.nodes[4].name, true))
+	c.waitUntilStable()
+}
+
+// M19: the two declared coordinators are only cut off, and one of them has a replacement.
+func TestDeclarationsMakeNoSecondLeader(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	leader, replaced, restarted := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	replacement := c.addNode(replaced.zone)
+	replacement.name = replaced.name
+	c.isolate(restarted, replacement)
+	restarted.restartWithDisk(restarted.disk)
+	replacement.start()
+	c.run(3 * time.Second)
+	require.NotNil(t, replacement.layer.coordinator)
+	for _, name := range []string{leader.name, replaced.name, leader.name} {
+		_ = removeNode(c, restarted, name, true)
+	}
+	require.NotNil(t, restarted.layer.coordinator.recovery)
+	require.NotNil(t, replacement.layer.coordinator.recovery)
+}
+
+// M19.
+func TestRaceDeclarationArrivesInLaterRecovery(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	absent := c.nodes[1]
+	var delayed []*packet
+	c.shouldDrop = func(sent *packet) bool {
+		if message, isValid := sent.decode(t).(*coordinatorMessage); sent.kind == removalRequestKind || isValid && message.PayloadKind == declarationPayload {
+			delayed = append(delayed, sent)
+		}
+		return false
+	}
+	c.restartAllExcept(absent)
+	c.run(time.Second)
+	require.NoError(t, removeNode(c, c.nodes[0], absent.name, true))
+	c.heal()
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+
+	c.restartAllExcept(absent)
+	c.run(time.Second)
+	for _, sent := range delayed {
+		c.deliver(sent, c.now)
+	}
+	c.run(3 * time.Second)
+	require.Nil(t, c.findLeader())
+}
+
+// M19: the declaration precedes the report of a coordinator that is starting too.
+func TestDeclarationAwaitsReportOfRunningCoordinator(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	declared := c.nodes[1]
+	c.restartAllExcept()
+	c.shouldDrop = func(sent *packet) bool {
+		message, isValid := sent.decode(t).(*coordinatorMessage)
+		return isValid && sent.from == declared && message.IsLogReport()
+	}
+	c.nodes[0].layer.RemoveNode(declared.name, true, func(error) {})
+	c.run(3 * time.Second)
+	require.NotNil(t, c.nodes[0].layer.coordinator.recovery)
+}
+
+// M18.
+func TestThirdCoordinatorIsRemovedForGood(t *testing.T) {
+	for name, remove := range map[string]func(*cluster, *testNode){
+		"decommission": func(c *cluster, node *testNode) {
+			node.layer.Decommission()
+			node.layer.Drain()
+			c.waitUntil("the node drains", func() bool { return node.current.FindMember(node.self).Decommissioning })
+			node.layer.Leave()
+			c.waitUntil("the node has left", node.layer.HasLeft)
+		},
+		"removal": func(c *cluster, node *testNode) {
+			node.crash()
+			require.NoError(c.t, removeNode(c, c.nodes[1], node.name, false))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startZonedCluster(t, "abc")
+			remove(c, c.nodes[0])
+			require.False(t, slices.ContainsFunc(c.findLeader().layer.Status().Coordinators, func(entry clustermap.Coordinator) bool { return entry.Name == c.nodes[0].name }))
+		})
+	}
+}
