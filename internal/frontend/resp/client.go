@@ -157,6 +157,7 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 		err = setClientAttribute(&c.name, "Client names", arguments[1])
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-name"):
 		err = setClientAttribute(&c.libraryName, "lib-name", arguments[2])
+		c.adaptToLibrary()
 	case subcommand == "SETINFO" && count == 2 && strings.EqualFold(arguments[1], "lib-ver"):
 		err = setClientAttribute(&c.libraryVersion, "lib-ver", arguments[2])
 	case (subcommand == "NO-EVICT" || subcommand == "NO-TOUCH") && count == 1: // nothing is ever evicted
@@ -164,7 +165,7 @@ func (c *connection) runClient(arguments []string, _ requestOptions) (err error)
 		return newSubcommandError("CLIENT", arguments[0])
 	}
 	if err == nil {
-		w.writeOK()
+		c.getWriter().writeOK()
 	}
 	return err
 }

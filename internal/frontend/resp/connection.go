@@ -75,6 +75,13 @@ type connection struct {
 	transaction                       transaction
 	// autoReleased holds the handles that end with the connection.
 	autoReleased map[*acquisition]struct{}
+	unsentTokens []unsentToken
+	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
+	stalledAt time.Time
+	// pauseCount is the node's at the latest acquire.
+	pauseCount uint64
+	// authenticationTimer closes the connection. It is nil while the client has a role.
+	authenticationTimer *time.Timer
 
 	// The scratch space of a local read, which would otherwise be allocated.
 	localInvocation invocation
@@ -118,9 +125,11 @@ func (c *connection) serveClient() {
 	c.mutex.Unlock()
 	close(stopResponder)
 	responder.Wait()
+	c.socket.discardUnread()
 	c.usage.addBytes(-c.chargedBytes)
 	c.parser, c.localInvocation, c.transaction, c.output = parser{}, invocation{}, transaction{}, replyWriter{}
 	c.closeStream()
+	c.stopAuthenticationTimer()
 }
 
 func (c *connection) completeHandshake() error {
@@ -203,14 +212,22 @@ func (c *connection) getRequestLimit() int {
 	return c.server.config.MaxRequestBytes
 }
 
-// setRole also starts or stops the timeout of authentication.
+// setRole also starts or stops the limits before authentication. It never restarts a running timer.
 func (c *connection) setRole(role access.Role) {
-	c.role = role
-	var deadline time.Time
-	if role == access.RoleNone {
-		deadline = time.Now().Add(authenticationTimeout)
+	if c.role = role; role != access.RoleNone {
+		c.stopAuthenticationTimer()
+		c.socket.setMaxBacklogBytes(c.server.config.MaxOutputBytes)
+	} else if c.authenticationTimer == nil {
+		c.authenticationTimer = time.AfterFunc(authenticationTimeout, c.abortCalls)
+		c.socket.setMaxBacklogBytes(min(maxUnauthenticatedBytes, c.server.config.MaxOutputBytes))
 	}
-	_ = c.socket.SetReadDeadline(deadline) // fails only if closed, which Read reports
+}
+
+func (c *connection) stopAuthenticationTimer() {
+	if c.authenticationTimer != nil {
+		c.authenticationTimer.Stop()
+		c.authenticationTimer = nil
+	}
 }
 
 // flushOutput starts the submitted requests and sends the replies that are ready.
@@ -225,6 +242,7 @@ func (c *connection) flushOutput() {
 		_, err = c.stream.Write(c.output.buffer)
 	}
 	c.output.resetBuffer(c.getMaxIdleBufferBytes())
+	c.dropSentTokens()
 	c.updateUsage()
 	if hasOutput && err == nil {
 		err = c.socket.waitForBacklog()
@@ -251,6 +269,7 @@ func (c *connection) handleSocketError(err error) {
 // abortCalls makes both goroutines finish promptly.
 func (c *connection) abortCalls() {
 	_ = c.socket.Close()
+	c.cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosing = true
@@ -261,7 +280,11 @@ func (c *connection) abortCalls() {
 // Errors only mean that the client has gone.
 func (c *connection) closeStream() {
 	defer c.socket.Close()
-	if c.socket.waitUntilSent() != nil {
+	err := c.socket.waitUntilSent()
+	c.mutex.Lock()
+	c.withdrawUnsentTokens()
+	c.mutex.Unlock()
+	if err != nil {
 		return
 	}
 	if secure, isSecure := c.stream.(*tls.Conn); isSecure {

@@ -15,7 +15,7 @@ func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) 
 	}
 	internal := c.server.node
 	epoch := cmp.Or(uint64(cursor), internal.GetEpoch())
-	c.runInBackground(func() (func(*replyWriter), error) {
+	c.runWaitingCommand(func() (func(*replyWriter), error) {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		page, err := internal.WaitForDepartures(ctx, epoch)

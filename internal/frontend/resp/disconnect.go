@@ -9,11 +9,18 @@ import (
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
 )
 
-// This file stops the acquires of a client that has given up, which would otherwise fence the
+// This file stops the commands of a client that has given up. Its acquires would otherwise fence the
 // handles of its retries (H23). Unread commands can hide the end of the input, so it asks the kernel.
 
-// disconnectCheckInterval applies while acquires are in progress and the connection reads no input.
-const disconnectCheckInterval = 10 * time.Millisecond
+const (
+	// A connection that waits instead of reading asks every disconnectCheckInterval, or
+	// every acquireCheckInterval while acquires are in progress.
+	disconnectCheckInterval = 100 * time.Millisecond
+	acquireCheckInterval    = 10 * time.Millisecond
+	// A client may close only its output and still read. So its remaining commands run, unless
+	// they are behind a waiting command, or no call completes for halfCloseTimeout.
+	halfCloseTimeout = time.Second
+)
 
 var errDisconnected = node.WrapUnavailable(errors.New("the client closed its connection before the acquire started"))
 
@@ -26,13 +33,54 @@ func isAcquire(request *node.Request) bool { return request.Action == clientapi.
 
 // waitForCalls waits until the pipeline may have shrunk. It also runs after the end of the input.
 func (c *connection) waitForCalls() {
-	if c.pipeline.acquireCount > 0 {
-		if c.socket.isDisconnected() {
-			c.cancelCalls(isAcquire)
-		} else {
-			defer time.AfterFunc(disconnectCheckInterval, c.inbox.wake.Raise).Stop()
+	if c.stalledAt.IsZero() {
+		c.stalledAt = time.Now()
+	}
+	stallTime, interval, hasAcquires := time.Since(c.stalledAt), disconnectCheckInterval, c.pipeline.acquireCount != 0
+	if hasAcquires {
+		if interval = acquireCheckInterval; stallTime >= acquireCheckInterval {
+			c.socket.readAhead()
 		}
 	}
+	if stallTime >= acquireCheckInterval || hasAcquires {
+		c.checkDisconnection(stallTime)
+	}
+	defer time.AfterFunc(interval, c.inbox.wake.Raise).Stop()
 	c.flushOutput()
 	c.pipelineShrank.Wait()
+}
+
+func (c *connection) checkDisconnection(stallTime time.Duration) {
+	if !c.socket.isDisconnected() {
+		return
+	}
+	if c.pipeline.acquireCount > 0 {
+		c.cancelCalls(isAcquire)
+	}
+	if c.pipeline.hasWaitingCommand() || stallTime >= halfCloseTimeout {
+		c.isClosing = true
+		c.cancel()
+		c.releaseHandles()
+	}
+}
+
+func (p *pipeline) hasWaitingCommand() bool {
+	for pending := p.head; pending != nil; pending = pending.next {
+		if pending.isWaiting && !pending.isDone.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// readAheadAfterPause reveals a close that waits in the client's kernel, because a pause
+// of this process has let the receive buffer fill.
+func (c *connection) readAheadAfterPause() {
+	if pauseCount := c.server.node.CountPauses(); pauseCount != c.pauseCount {
+		c.pauseCount = pauseCount
+		c.flushOutput()
+		c.mutex.Unlock()
+		c.socket.readUntilIdle()
+		c.mutex.Lock()
+	}
 }

@@ -52,7 +52,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.socket.isDisconnected() {
+	if c.readAheadAfterPause(); c.socket.isDisconnected() {
 		return nil, errDisconnected
 	}
 	tracked := options.tracked
@@ -63,6 +63,8 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 		if tracked.lease, err = c.server.leases.findLease(options.leaseID); err != nil {
 			return nil, err
 		}
+		// A client that fails over may acquire for longer than its lease lasts (N7).
+		tracked.lease.tickCount.Store(0)
 	}
 	pending := c.newCall(respondToAcquire)
 	request := &pending.request
@@ -214,6 +216,7 @@ func (c *connection) releaseHandles() {
 	for tracked := range c.autoReleased {
 		c.detachHandle(tracked.key, tracked.token)
 	}
+	clear(c.autoReleased)
 }
 
 func (c *connection) detachHandle(key string, token uint64) (hadHandle bool) {

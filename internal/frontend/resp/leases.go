@@ -12,7 +12,7 @@ import (
 )
 
 // A client lease ties handles to a client instead of a connection, and carries their
-// notices. Reading the notices renews it (N7, N8).
+// notices. Reading the notices or acquiring with it renews it (N7, N8).
 
 const (
 	maxLeases        = 1024

@@ -1,8 +1,10 @@
 package resp
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -186,4 +188,15 @@ func TestCountLimitsEventsOfOneReply(t *testing.T) {
 	for range 2 {
 		require.Len(t, client.callCommand("ROAM.EVENTS 0 COUNT 1"), 1)
 	}
+}
+
+func TestAcquiresRenewLease(t *testing.T) {
+	const duration = 2 * time.Second
+	client := connectClient(t, startSingleNode(t, Config{}))
+	lease := client.callForString(fmt.Sprint("ROAM.LEASE ", duration.Milliseconds()))
+	token := client.callForString("ROAM.ACQUIRE first LEASE " + lease)
+	for startedAt := time.Now(); time.Since(startedAt) < 2*duration; time.Sleep(duration / 50) {
+		client.callForString("ROAM.ACQUIRE other LEASE " + lease)
+	}
+	client.requireReply("ROAM.FENCED "+token+" SET first value", okReply)
 }

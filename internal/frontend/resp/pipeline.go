@@ -3,6 +3,7 @@ package resp
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
@@ -21,9 +22,11 @@ type call struct {
 	request     node.Request
 	isSubmitted bool
 	isCancelled bool
-	isDone      atomic.Bool
-	inbox       *inbox
-	usage       *usage
+	// isWaiting marks a command that waits for notices, events or departures.
+	isWaiting bool
+	isDone    atomic.Bool
+	inbox     *inbox
+	usage     *usage
 	// respond writes the reply of a call that has not failed.
 	respond func(*connection, *call)
 	// invocations are the commands whose results the request returns.
@@ -161,6 +164,7 @@ func (c *connection) getWriter() *replyWriter {
 func (c *connection) newCall(respond func(*connection, *call)) *call {
 	pending := callPool.Get().(*call)
 	pending.inbox, pending.usage, pending.respond, pending.following.isRESP3 = c.inbox, c.usage, respond, c.output.isRESP3
+	pending.following.reportRetryReason = c.output.reportRetryReason
 	return pending
 }
 
@@ -224,9 +228,12 @@ func (c *connection) writeCompletedCalls() {
 		if done.request.Err != nil {
 			_, err := c.server.node.FindAppliedChanges(c.server.ctx, &done.request, done.request.Err)
 			c.output.writeError(err)
+		} else if done.request.Handle != nil {
+			c.respondWithToken(done)
 		} else {
 			done.respond(c, done)
 		}
+		c.stalledAt = time.Time{}
 		c.output.buffer = append(c.output.buffer, done.following.buffer...)
 		c.releaseResults(done)
 		done.returnToPool()

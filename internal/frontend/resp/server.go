@@ -37,7 +37,7 @@ type Server struct {
 	leases    leaseTable
 	budget    *budget
 
-	refusalWarnings, slowClientWarnings rate.Sometimes
+	refusalWarnings, slowClientWarnings, retryWarnings rate.Sometimes
 
 	// ctx ends when the server closes.
 	ctx        context.Context
@@ -76,7 +76,7 @@ func Listen(config Config, served Store) (*Server, error) {
 	config.applyDefaults()
 	s := &Server{config: config, node: served, startedAt: time.Now()}
 	s.budget = newBudget(&config, &s.openConnections)
-	s.refusalWarnings.Interval, s.slowClientWarnings.Interval = warningInterval, warningInterval
+	s.refusalWarnings.Interval, s.slowClientWarnings.Interval, s.retryWarnings.Interval = warningInterval, warningInterval, warningInterval
 	if s.getMaxConnections() < config.MaxConnections {
 		s.logConnectionLimit("the descriptor limit lowers the limit on Redis connections")
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,12 @@ type socket struct {
 	// reading.receiveInput, bound once so that a read allocates no closure.
 	reading         readAttempt
 	receiveCallback func(descriptor uintptr) bool
+	// unread has the input that the same goroutine has read ahead.
+	unread      [][]byte
+	unreadBytes int
+
+	// acceptedBytes counts the output that Write has got, and sentBytes what the kernel has got of it.
+	acceptedBytes, sentBytes atomic.Int64
 
 	mutex sync.Mutex
 	// unsent is the argument and the result of sendUnsent, which is bound to
@@ -82,6 +89,9 @@ func (r *readAttempt) receiveInput(descriptor uintptr) (isDone bool) {
 
 // Read is that of net.Conn, without the cost of a blocking system call.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.unreadBytes > 0 {
+		return s.takeUnread(buffer), nil
+	}
 	s.reading = readAttempt{buffer: buffer}
 	switch err := s.raw.Read(s.receiveCallback); {
 	case err != nil:
@@ -101,6 +111,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unsent = data
+	s.acceptedBytes.Add(int64(len(data)))
 	isDraining := s.backlogBytes > 0
 	if !isDraining && s.err == nil {
 		s.err = s.raw.Write(s.sendCallback)
@@ -123,6 +134,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) sendUnsent(descriptor uintptr) bool {
 	size, _ := nonblocking.Write(descriptor, s.unsent)
 	s.unsent = s.unsent[max(size, 0):]
+	s.sentBytes.Add(int64(max(size, 0)))
 	return true
 }
 
@@ -155,6 +167,7 @@ func (s *socket) flushBacklog() {
 		s.mutex.Lock()
 		chunk, s.backlogBytes = chunk[size:], s.backlogBytes-size
 		s.usage.addBytes(-size)
+		s.sentBytes.Add(int64(size))
 		switch {
 		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
 			s.err = err
@@ -184,8 +197,12 @@ func (s *socket) waitForBacklog() error {
 
 // waitUntilSent waits until the backlog is empty.
 func (s *socket) waitUntilSent() error {
-	s.mutex.Lock()
-	s.maxBacklogBytes = 0
-	s.mutex.Unlock()
+	s.setMaxBacklogBytes(0)
 	return s.waitForBacklog()
+}
+
+func (s *socket) setMaxBacklogBytes(maxBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.maxBacklogBytes = maxBytes
 }

@@ -24,6 +24,7 @@ type recordStore interface {
 	Submit(request *node.Request)
 	Cancel(request *node.Request)
 	Detach(key string, token uint64) (hadHandle bool)
+	WithdrawHandle(key string, token uint64)
 	Flush()
 	FindAppliedChanges(ctx context.Context, failed *node.Request, cause error) ([]record.Result, error)
 	BeginScan(ctx context.Context) (err error)
@@ -49,4 +50,5 @@ type clusterMember interface {
 	WaitForContact(ctx context.Context) error
 	WaitForIsolation(ctx context.Context, isIsolated bool) bool
 	CheckIsolation() error
+	CountPauses() uint64
 }

@@ -7,14 +7,13 @@ import (
 
 // This file has what the commands that wait for notices, events or departures share.
 
-// maxWaitTimeout bounds one such command, behind which a full pipeline would
-// keep the reader from seeing that its client has gone.
+// maxWaitTimeout bounds one such command, whose client may have gone without a close.
 const maxWaitTimeout = time.Minute
 
 // waitInBackground runs wait, whose context ends after timeout or once the node is isolated.
 // An isolated node fails instead of sending a reply without elements (N9).
 func (c *connection) waitInBackground(timeout time.Duration, wait func(context.Context) (writeReply func(*replyWriter), elementCount int, err error)) {
-	c.runInBackground(func() (func(*replyWriter), error) {
+	c.runWaitingCommand(func() (func(*replyWriter), error) {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		go func() {
@@ -28,6 +27,12 @@ func (c *connection) waitInBackground(timeout time.Duration, wait func(context.C
 		}
 		return writeReply, err
 	})
+}
+
+// runWaitingCommand is runInBackground for a command that ends with the connection's input.
+func (c *connection) runWaitingCommand(run func() (func(*replyWriter), error)) {
+	c.runInBackground(run)
+	c.pipeline.tail.isWaiting = true
 }
 
 func parseCursorAndTimeout(arguments []string) (cursor int64, timeout time.Duration, err error) {

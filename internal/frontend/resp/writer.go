@@ -11,6 +11,8 @@ const lineEnd = "\r\n"
 type replyWriter struct {
 	buffer  []byte
 	isRESP3 bool
+	// reportRetryReason, if not nil, gets the text of each TRYAGAIN error in place of the client.
+	reportRetryReason func(reason string)
 }
 
 // resetBuffer empties the buffer, and frees it if it grew beyond maxCapacity.
@@ -35,7 +37,12 @@ func (w *replyWriter) writeOK() { w.writeStatus("OK") }
 var lineBreakRemover = strings.NewReplacer("\r", " ", "\n", " ")
 
 func (w *replyWriter) writeError(err error) {
-	w.writeLine('-', lineBreakRemover.Replace(formatError(err)))
+	text := formatError(err)
+	if reason, isRetryable := strings.CutPrefix(text, retryPrefix+" "); isRetryable && w.reportRetryReason != nil {
+		w.reportRetryReason(reason)
+		text = retryPrefix
+	}
+	w.writeLine('-', lineBreakRemover.Replace(text))
 }
 
 func (w *replyWriter) writeInteger(number int64) { w.writeHeader(':', number) }

@@ -15,6 +15,8 @@ type detachment struct {
 	Token uint64
 	// IsUnreturned is set if the acquire of Token has failed, so that no caller has the token.
 	IsUnreturned bool
+	// IsUndelivered is set if the acquire has succeeded, but its reply has not reached the client (H23).
+	IsUndelivered bool
 }
 
 // Code implements wire.Codable. In format 3 the call is empty, which detaches any token without a handle.
@@ -24,6 +26,9 @@ func (d *detachment) Code(c *wire.Codec) {
 	}
 	if wire.Uint(c, &d.Token); d.Token != 0 {
 		wire.Bool(c, &d.IsUnreturned)
+	}
+	if d.Token != 0 && c.Version() >= 5 {
+		wire.Bool(c, &d.IsUndelivered)
 	}
 }
 

@@ -150,9 +150,30 @@ func (l *Layer) mustWithdraw(p *pipeline) bool {
 	return len(m.Replaced) > 0 && l.process.unreturned[queuedDetachment{p.entry.key, detachment{Token: m.Token.Token, IsUnreturned: true}}]
 }
 
+// WithdrawHandle ends the handle of an acquire whose reply has not reached its client (H23).
+func (l *Layer) WithdrawHandle(key string, token uint64) {
+	if !l.beginCall() {
+		return
+	}
+	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
+		l.revokeHandle(e, clientapi.Released)
+	} else if !l.unverified.End(key, token, clientapi.Released) {
+		return
+	}
+	l.process.queueDetachment(key, detachment{Token: token, IsUndelivered: true})
+	l.admitWaitingWork()
+}
+
 // detachToken runs a call of the detach queue, which may be a repetition (H18, H21).
 func (l *Layer) detachToken(p *pipeline, d detachment) {
 	tokens, index := p.findLiveToken(d.Token)
+	if d.IsUndelivered && index > 0 {
+		// The token has had a handle, so clients may have seen its predecessors replaced (H22).
+		for earlier := range index {
+			tokens[earlier].IsFinal = true
+		}
+		d.IsUnreturned = true
+	}
 	switch {
 	case index < 0, tokens[index].State.isWithdrawn() && tokens[index].State.Token == d.Token:
 		return

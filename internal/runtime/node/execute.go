@@ -35,6 +35,10 @@ func (n *Node) Cancel(request *ownership.Request) { n.postCommand(command{reques
 // Like Submit, it needs a Flush.
 func (n *Node) Detach(key string, token uint64) (hadHandle bool) { return n.core.Detach(key, token) }
 
+// WithdrawHandle ends the handle of an acquire whose reply has not reached its client (H23).
+// Like Submit, it needs a Flush.
+func (n *Node) WithdrawHandle(key string, token uint64) { n.core.WithdrawHandle(key, token) }
+
 // completion lets a goroutine wait for a request without allocating.
 type completion struct {
 	done   wakeup.Signal

@@ -24,6 +24,7 @@ var (
 // watchdog is the state of checkHealth.
 type watchdog struct {
 	diskCalls, dataPathCalls stallDetector
+	pauses                   pauseDetector
 	// syncError and holderError are the results of the latest commits of the two data logs.
 	syncError, holderError, diskError atomicError
 	isDataPathStuck                   atomic.Bool
@@ -50,6 +51,7 @@ func (e *atomicError) store(err error) {
 // nor the data path (M8).
 func (n *Node) checkHealth() {
 	now := n.clock.getElapsed()
+	n.watchdog.pauses.recordCheck(now)
 	n.checkDisk(now)
 	n.checkDataPath(now)
 	n.monitor.CheckLease(now)

@@ -149,8 +149,6 @@ func (c *connection) sendOwnFrame(frame string) {
 		return
 	}
 	c.link.mutex.Lock()
-	isQueued := c.link.enqueueFrame([]byte(frame), c.link.lane)
-	if c.link.flushAndUnlock(); !isQueued {
-		c.transport.ReportFullQueue(c.link.address, c.link.lane)
-	}
+	c.link.enqueueFrame([]byte(frame), c.link.lane) // The frames of a full queue show the same liveness.
+	c.link.flushAndUnlock()
 }

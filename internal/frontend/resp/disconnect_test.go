@@ -1,0 +1,179 @@
+package resp
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/frontend/access"
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// waitForHolder waits until the node with that name holds key, or with nil until none does.
+func (c *testClient) waitForHolder(key string, expected any) {
+	c.t.Helper()
+	const holderIndex = 11
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
+		if location, isArray := c.callCommand("ROAM.LOCATE " + key).([]any); isArray && location[holderIndex] == expected {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "the holder of %s is not %v", key, expected)
+	}
+}
+
+func waitForConnectionCount(t *testing.T, server *Server, expected int) {
+	t.Helper()
+	require.Eventually(t, func() bool { return server.Stats().OpenConnections == expected }, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestAcquireWithUnsentReplyIsWithdrawn(t *testing.T) {
+	largeReplies := strings.Repeat("GET large,", 20)
+	for name, precedingCommands := range map[string]string{"behind a slower command": "ROAM.DEPARTURES 0 0,", "behind unread replies": largeReplies} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, servers := startThreeNodes(t)
+			abandoned, holder := connectClient(t, servers[0]), connectClient(t, servers[1])
+			abandoned.requireReply("SET large "+strings.Repeat("v", 1_000_000), okReply)
+			token := holder.callForString("ROAM.ACQUIRE key GRACE 100 ONLOSS will")
+			abandoned.sendCommands(strings.Split(precedingCommands+"ROAM.ACQUIRE key", ",")...)
+			holder.waitForHolder("key", "node-0")
+
+			require.NoError(t, abandoned.Close())
+
+			require.Equal(t, []any{[]any{"key", token, "lost", "will"}}, holder.callCommand("ROAM.EVENTS 0"))
+			holder.waitForHolder("key", nil)
+			holder.requireError("ROAM.ACQUIRE key IFTOKEN "+token, "FENCED")
+		})
+	}
+}
+
+func TestAcquireWithSentReplyOutlastsConnection(t *testing.T) {
+	server := startSingleNode(t, Config{})
+	first := connectClient(t, server)
+	first.requireReply("SET large "+strings.Repeat("v", 1_000_000), okReply)
+	first.sendCommands(strings.Split("ROAM.ACQUIRE key"+strings.Repeat(",GET large", 20), ",")...)
+	token := first.receiveReply().(string)
+
+	require.NoError(t, first.Close())
+
+	waitForConnectionCount(t, server, 0)
+	connectClient(t, server).requireReply("ROAM.FENCED "+token+" SET key value", okReply)
+}
+
+func TestCloseBehindWaitingCommandEndsConnection(t *testing.T) {
+	server := startSingleNode(t, Config{})
+	observer := connectClient(t, server)
+	for _, wait := range []string{"ROAM.EVENTS 0", "ROAM.DEPARTURES 0 0"} {
+		for _, blocking := range []string{"WATCH other", "HELLO 3", strings.Repeat("SET other value,", maxPipelineCalls) + "PING"} {
+			closed := connectClient(t, server)
+			closed.callForString("ROAM.ACQUIRE key AUTORELEASE")
+			closed.sendCommands(strings.Split(wait+","+blocking+",SET key stale", ",")...)
+
+			require.NoError(t, closed.Close())
+
+			waitForConnectionCount(t, server, 1)
+			observer.waitForHolder("key", nil)
+			observer.requireReply("GET key", nil)
+		}
+	}
+}
+
+func TestCloseBehindStalledWriteStopsLaterCommands(t *testing.T) {
+	cluster, servers := startThreeNodes(t)
+	closed := connectClient(t, servers[0])
+	token := closed.callForString("ROAM.ACQUIRE key AUTORELEASE")
+	cluster.Isolate(0)
+	closed.sendCommands("SET other value", "ROAM.LOCATE other", "SET key stale")
+
+	require.NoError(t, closed.Close())
+
+	observer := connectClient(t, servers[0])
+	require.Eventually(t, func() bool {
+		return cluster.Internal(0).Stats().Ownership.EndedHandles[clientapi.Released] == 1
+	}, testcluster.Timeout/2, testcluster.PollInterval)
+	cluster.Heal(0)
+	waitForConnectionCount(t, servers[0], 1)
+	observer.requireReply("GET key", nil)
+	observer.requireError("ROAM.FENCED "+token+" GET key", "FENCED")
+}
+
+// pausedStore imitates a pause of the process, which blocks a connection in its first acquire.
+type pausedStore struct {
+	Store
+	resumed      chan struct{}
+	acquireCount atomic.Int32
+}
+
+func (s *pausedStore) CountPauses() uint64 {
+	<-s.resumed
+	return 1
+}
+
+func (s *pausedStore) Submit(request *node.Request) {
+	s.acquireCount.Add(1)
+	s.Store.Submit(request)
+}
+
+// sendAcquiresAndClose sends more acquires than the server's receive buffer takes, and closes the connection.
+func sendAcquiresAndClose(t *testing.T, server *Server) {
+	abandoned := connectClient(t, server)
+	require.NoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
+	var commands strings.Builder
+	for index := range 20_000 {
+		commands.WriteString(encodeCommand("ROAM.ACQUIRE", fmt.Sprintf("device:%032d", index)))
+	}
+	require.NoError(t, abandoned.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = abandoned.Write([]byte(commands.String())) // may time out, like the client
+	require.NoError(t, abandoned.Close())
+}
+
+func TestCloseBehindFullReceiveBufferStopsAcquiresAfterPause(t *testing.T) {
+	store := &pausedStore{Store: testcluster.Start(t, testcluster.Options{Nodes: 1}).Internal(0), resumed: make(chan struct{})}
+	server, err := Listen(Config{Address: "127.0.0.1:0"}, store)
+	require.NoError(t, err)
+	defer server.Close()
+	sendAcquiresAndClose(t, server)
+	waitForConnectionCount(t, server, 1)
+
+	close(store.resumed)
+
+	waitForConnectionCount(t, server, 0)
+	require.Zero(t, store.acquireCount.Load())
+	require.Zero(t, server.Stats().MemoryBytes)
+}
+
+func TestCloseBehindFullReceiveBufferCancelsAcquiresInProgress(t *testing.T) {
+	cluster, servers := startThreeNodes(t)
+	cluster.Isolate(0)
+
+	sendAcquiresAndClose(t, servers[0])
+
+	require.Eventually(t, func() bool {
+		stats := servers[0].Stats()
+		return stats.AcceptedConnections == 1 && stats.OpenConnections == 0
+	}, testcluster.Timeout/2, testcluster.PollInterval, "the acquires wait for their timeout")
+}
+
+func TestResetAndUnreadRepliesDoNotExtendAuthenticationTimeout(t *testing.T) {
+	t.Parallel()
+	server := startSingleNode(t, Config{Access: access.Policy{Password: "0123456789abcdef"}, StallTimeout: time.Hour})
+	resetting, unreading, authenticated := connectClient(t, server), connectClient(t, server), connectClient(t, server)
+	authenticated.requireReply("AUTH 0123456789abcdef", okReply)
+	require.NoError(t, unreading.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = unreading.Write([]byte(strings.Repeat("HELLO\r\n", 200_000))) // may time out once the server stops reading
+	require.Less(t, server.Stats().MemoryBytes, int64(1<<20))
+
+	require.Eventually(t, func() bool {
+		_, _ = resetting.Write([]byte("RESET\r\n")) // fails once the server has closed the connection
+		return server.Stats().OpenConnections == 1
+	}, testcluster.Timeout, authenticationTimeout/20)
+
+	authenticated.requireReply("PING", statusReply("PONG"))
+}
