@@ -87,9 +87,9 @@ func newRemoveCommand() *cobra.Command {
 		Short: "Remove a stopped node for good",
 		Long: `Remove a stopped node for good, through any other node. A running node is refused.
 
---disk-lost also declares that the node's disk will never return, so that the partitions
-and owner logs that wait for it recover from their other disks. That loses nothing as long
-as those are intact. It is also accepted for a node that runs on an empty or old disk
+--disk-lost also declares that the node's disk will never return, so that the partitions,
+owner logs and coordinators that wait for it recover from their other disks. That loses nothing
+as long as those are intact. It is also accepted for a node that runs on an empty or old disk
 and holds up a recovery; that node stays. Use it only when 'roamkv status' names this command.`,
 		Args: cobra.ExactArgs(1),
 	}

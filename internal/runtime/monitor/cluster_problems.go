@@ -26,7 +26,8 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 		problems = append(problems, Problem{
 			IsCritical: !r.source.Core.HasLease(), Nodes: names,
 			Cause:  fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", r.source.Name, FormatNames(names)),
-			Repair: "start those nodes with 'roamkv serve', or an empty node under the name of one whose disk is lost",
+			Repair: "start those nodes with 'roamkv serve'. If a disk is lost, run 'roamkv remove NODE --disk-lost', " +
+				"or, if most coordinators' disks are, start empty nodes under their names",
 		})
 	}
 	if view.Map == nil {
