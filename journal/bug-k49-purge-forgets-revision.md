@@ -15,4 +15,4 @@ A time limit on the request for an event would break its promise.
 
 **Cost.** A `WATCH` of an absent key is a write, at most once a minute. A deleted key with a pending `ONEXPIRY` keeps its tombstone until that event or its next acquire.
 
-**Tests.** `TestWatchedRevisionDoesNotReturnAfterPurge`, `TestPurgeCausesNoConflictSoonAfterWatch`, `TestRequestForExpiryEventOutlastsDeletion`, and `TestPurgeBetweenTwoCommands` in the simulator.
+**Tests.** `TestWatchedRevisionDoesNotReturnAfterPurge`, `TestPurgeCausesNoConflictSoonAfterWatch`, `TestRequestForExpiryEventOutlastsDeletion`, and the simulator's experiment *purge between a watch and its transaction*.

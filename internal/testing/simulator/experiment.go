@@ -37,6 +37,7 @@ var experimentPlans = slices.Concat(
 	planExperiments(separateVotersFromCoordinators, graceExperiments, slowVoterExperiments, recoveryExperiments),
 	planExperiments(detectLoneWrites, loneWriteExperiments),
 	planExperiments(shortenRetryWindow, requestIDExperiments),
+	planExperiments(hastenPurges, purgeExperiments),
 	planExperiments(disableLogs, withdrawalExperiments),
 	planExperiments(prolongResumeWaits, restoredTokenExperiments),
 	planExperiments(shortenIdleTimeout, []experimentKind{{"load before the limit of an absence", 7, 8, (*experiment).awaitPreload}}),

@@ -136,8 +136,7 @@ func (j *injector) crashAll(*node) {
 
 func (j *injector) pause(n *node) {
 	p := n.process
-	// A suspend below clock.MaxJump goes unnoticed, and exceeds the margin of the short RetryWindow of timed ids.
-	isSuspend := j.canSuspend && p.paused.depth == 0 && j.drawChance(0.5) && !j.settings.hasTimedIDs
+	isSuspend := j.canSuspend && p.paused.depth == 0 && j.drawChance(0.5)
 	if isSuspend {
 		n.clock.suspend()
 	}
