@@ -10,7 +10,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 const (
@@ -126,14 +128,19 @@ func (s *Server) getRecord(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := s.public.Get(request.Context(), key)
-	if err != nil {
+	// The public Record cannot tell an empty string from an empty queue.
+	read := node.Request{Key: key, Operations: []record.Operation{record.Read()}}
+	if err := s.store.Execute(request.Context(), &read); err != nil {
 		return nil, err
 	}
+	stored := read.Results[0].Record()
 	if !stored.Exists() {
 		return nil, newError(CodeNotFound, "key %q has no record", key)
 	}
-	result := Record{Key: Text(key), ExpiresAt: stored.ExpiresAt().UTC()}
+	result := Record{Key: Text(key)}
+	if expiresAt := stored.ExpiresAt(); expiresAt != 0 {
+		result.ExpiresAt = time.UnixMilli(expiresAt).UTC()
+	}
 	if result.ExpiresAt.After(maxExpiry) {
 		result.ExpiresAt = maxExpiry
 	}
@@ -144,11 +151,11 @@ func (s *Server) getRecord(request *http.Request) (any, error) {
 			return nil, newError(CodeNotFound, "key %q has no field %q", key, query.Get("field"))
 		}
 		result.Value = new(Text(value))
-	case stored.FieldCount() == 0 && stored.LastSequence() == 0:
+	case stored.Type() == record.TypeString:
 		result.Value = new(Text(stored.Value()))
 	default:
-		if stored.LastSequence() != 0 {
-			result.Queue = &Queue{stored.QueueLength(), stored.LastSequence()}
+		if queue := stored.Queue(); queue.Exists() {
+			result.Queue = &Queue{queue.Len(), queue.LastSequence()}
 		}
 		for name, value := range stored.Fields() {
 			result.Fields = append(result.Fields, Field{Text(name), Text(value)})
