@@ -2,10 +2,12 @@ package roamkv
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -15,10 +17,22 @@ import (
 type Draft struct {
 	Record
 	pending record.Draft
-	err     error
-	output  draftOutput
+	// maxBytes is the cluster's size limit of a record.
+	maxBytes int
+	err      error
+	output   draftOutput
 	// committedSums is the rest of the sums that a repeat replays.
 	committedSums []fieldSum
+}
+
+func (r recordRef) newDraft(current record.Record) *Draft {
+	clusterMap := r.node.internal.Map()
+	queueID := versioned.Version{Sequence: rand.Uint64(), Counter: rand.Uint64()}
+	draft := &Draft{Record: Record{current}, pending: record.Draft{FormatVersion: clusterMap.GetFormatVersion(), QueueID: queueID}, maxBytes: maxRecordBytesLimit}
+	if clusterMap != nil {
+		draft.maxBytes = clusterMap.Settings.GetParameters().MaxRecordBytes
+	}
+	return draft
 }
 
 // Apply makes changes, with the effects that they have in [Handle.Apply]. Reads of
@@ -26,7 +40,7 @@ type Draft struct {
 func (d *Draft) Apply(changes ...Change) {
 	operations, err := appendOperations(nil, changes)
 	for d.err = cmp.Or(d.err, err); d.err == nil && len(operations) > 0; operations = operations[1:] {
-		d.storeResult(d.pending.Apply(d.encoded, operations[0], maxRecordBytesLimit))
+		d.storeResult(d.pending.Apply(d.encoded, operations[0], d.maxBytes))
 	}
 }
 
@@ -65,7 +79,8 @@ func (d *Draft) changeContents(change Change) record.Result {
 	if d.err != nil {
 		return record.Result{}
 	}
-	return d.storeResult(record.ApplyToContents(d.encoded, change.operation, maxRecordBytesLimit))
+	// Only the committed contents must be within the cluster's limit.
+	return d.storeResult(d.pending.ApplyToContents(d.encoded, change.operation, maxRecordBytesLimit))
 }
 
 func (d *Draft) storeResult(next record.Record, result record.Result) record.Result {

@@ -74,8 +74,8 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 		return false, err
 	}
 
-	draft := Draft{Record: Record{current}}
-	draft.output.Result, err = u.modify(&draft)
+	draft := u.newDraft(current)
+	draft.output.Result, err = u.modify(draft)
 	if err = cmp.Or(err, draft.err); err != nil {
 		return false, u.failUnlessCommitted(ctx, current, err)
 	}
@@ -84,7 +84,7 @@ func (u *update) runAttempt(ctx context.Context, readTurn clientapi.Turn) (isCon
 		output = string(wire.Append(nil, &draft.output))
 	}
 	if draft.encoded != current || output != "" || draft.pending.HasDeferredOperations() {
-		committed, err := u.commitDraft(ctx, record.RequireRevision(current.Revision()), &draft, output)
+		committed, err := u.commitDraft(ctx, record.RequireRevision(current.Revision()), draft, output)
 		if err != nil {
 			return errors.Is(err, record.ErrRevisionMismatch), err
 		}
@@ -127,7 +127,9 @@ func (u *update) replayOutput(current record.Record, encoded string) error {
 		return fmt.Errorf("%w: decode the result of the first Update: %w", ErrOutcomeUnknown, err)
 	}
 	if u.result = first.Result; len(first.Sums) > 0 {
-		_, _ = u.modify(&Draft{Record: Record{current}, committedSums: first.Sums})
+		draft := u.newDraft(current)
+		draft.committedSums = first.Sums
+		_, _ = u.modify(draft)
 	}
 	return nil
 }

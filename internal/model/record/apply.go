@@ -34,6 +34,8 @@ type Context struct {
 	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
 	MaxBytes int
+	// newQueueID, unless it is zero, replaces Version as the id of a new queue.
+	newQueueID versioned.Version
 }
 
 // Apply runs operations in order as one atomic step, and stores their outcomes
@@ -233,8 +235,11 @@ func (e *editor) runWrite(operation *Operation) Result {
 	case KindTrimQueue:
 		return e.trimQueue(operation)
 	case KindReplace, KindRestore:
-		if len(operation.Fields) > 0 {
+		if operation.hasFlag(orderedDraft) {
 			return e.commitDraft(operation)
+		}
+		if len(operation.Fields) > 0 {
+			return e.commitDraftOfFormat4(operation)
 		}
 		return e.replace(operation)
 	}
@@ -313,7 +318,7 @@ func (e *editor) delete(operation *Operation) Result {
 	result := e.describePrevious(operation)
 	if e.exists() && isConditionMet(operation, true, e.contents) {
 		e.commitDeletion()
-	} else if !e.context.HasHandle {
+	} else if !e.context.HasHandle && !operation.hasFlag(IfPresent) {
 		e.record = e.record.TrimIdleTimeout()
 	}
 	return result

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -80,5 +81,5 @@ func (c *Context) selectQueueID(previous Queue) string {
 	if previous.lastSequence != 0 || c.FormatVersion < queueFormatVersion {
 		return previous.id
 	}
-	return string(appendVersion(nil, c.Version))
+	return string(appendVersion(nil, cmp.Or(c.newQueueID, c.Version)))
 }

@@ -63,7 +63,7 @@ const (
 	// IfAbsent requires that the record (Set, Restore), the field (SetField) or
 	// the expiry (SetExpiry) does not exist.
 	IfAbsent Flags = 1 << iota
-	// IfPresent requires that it exists (Set, SetField, SetExpiry).
+	// IfPresent requires that it exists (Set, SetField, SetExpiry, Delete).
 	IfPresent
 	// IfEqual requires that the value equals Operation.Expected (Set, SetField,
 	// Delete).
@@ -96,6 +96,8 @@ const (
 	// IndependentArguments marks a RequireRevision whose client has not read the record at that
 	// revision, so that a repeat of its step must have the same arguments (O16).
 	IndependentArguments
+	// orderedDraft marks the Replace that commits a Draft of format 5.
+	orderedDraft
 )
 
 // Operation is one step on a record. Build it with a constructor. All times are

@@ -116,6 +116,9 @@ func (o *Operation) DecodeQueue(result *Result) (queue Queue, missedCount uint64
 // Len returns the number of entries.
 func (q Queue) Len() int { return int(q.lastSequence - q.trimmedSequence) }
 
+// Exists reports whether the record has a queue, which may be empty, and not only the numbering of a removed one.
+func (q Queue) Exists() bool { return q.exists }
+
 // LastSequence returns the sequence number of the last entry, even if that was trimmed.
 func (q Queue) LastSequence() uint64 { return q.lastSequence }
 
@@ -191,13 +194,13 @@ func (c *Context) keepsQueueNumbering() bool {
 // applyQueueLimit frees addedBytes in the queue, or returns the failure of operation (Q4).
 func (e *editor) applyQueueLimit(operation *Operation, addedBytes int) Result {
 	maxCount, maxBytes := cmp.Or(operation.Number, math.MaxInt64), cmp.Or(operation.SecondNumber, math.MaxInt64)
-	if int64(addedBytes) > maxBytes {
-		return newFailure(FailureTooLarge, "the entry takes %d bytes, and the queue's limit is %d", addedBytes, maxBytes)
-	}
 	if size := len(e.contents) + addedBytes; size > e.context.MaxBytes {
 		return e.newSizeFailure(uint64(size))
 	}
 	maxBytes = min(maxBytes, int64(max(0, e.context.MaxBytes-e.context.MaxBytes/fieldReserveDivisor-len(e.contents))))
+	if int64(addedBytes) > maxBytes {
+		return newFailure(FailureTooLarge, "the entry takes %d bytes, and the queue's limit is %d", addedBytes, maxBytes)
+	}
 	kept := e.queue.keepNewest(maxCount-1, maxBytes-int64(addedBytes))
 	switch {
 	case kept.Len() == e.queue.Len() || operation.hasFlag(DropOldest):

@@ -181,3 +181,14 @@ func TestQueueChangesAreSmallPatches(t *testing.T) {
 		require.Equal(t, next, patched)
 	}
 }
+
+func TestOneEntryLeavesSpaceForFields(t *testing.T) {
+	const maxValueBytes = DefaultMaxBytes - DefaultMaxBytes/fieldReserveDivisor - 3
+	for _, enqueue := range []func(string) Operation{Enqueue, func(value string) Operation { return EnqueueWithLimit(value, 0, 0).With(DropOldest) }} {
+		o := newOwner(t)
+		require.ErrorIs(t, o.run(enqueue(strings.Repeat("x", maxValueBytes+1))).Err(), ErrTooLarge)
+		require.NoError(t, o.run(enqueue(strings.Repeat("x", maxValueBytes))).Err())
+		require.ErrorIs(t, o.run(enqueue(strings.Repeat("x", maxValueBytes+1))).Err(), ErrTooLarge)
+		require.NoError(t, o.run(SetField("session", strings.Repeat("x", 16_000))).Err())
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/admission"
 )
 
@@ -123,6 +125,10 @@ func (l *Layer) validateRequest(request *Request) error {
 
 func (l *Layer) checkSizes(request *Request) error {
 	parameters := l.clusterMap.Settings.GetParameters()
+	if slices.ContainsFunc(request.Operations, carriesCurrentContents) {
+		// They may exceed a limit that was lowered. The owner checks that they do not grow.
+		parameters.MaxRecordBytes = clustermap.RecordBytesLimit
+	}
 	for _, limit := range [...]struct {
 		name      string
 		size, max int
@@ -138,6 +144,10 @@ func (l *Layer) checkSizes(request *Request) error {
 		}
 	}
 	return nil
+}
+
+func carriesCurrentContents(operation record.Operation) bool {
+	return operation.Kind == record.KindReplace || operation.Flags&record.IfEqual != 0
 }
 
 // dispatch runs t here if possible, and otherwise queues it for a slot or a lookup.

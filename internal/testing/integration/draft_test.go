@@ -2,6 +2,7 @@ package integration
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +47,59 @@ func TestDeleteKeepsIdleTimeoutOnlyUnderHandle(t *testing.T) {
 			require.Equal(t, state == "held", !getRecord(t, node, handle.Key()).ExpiresAt().IsZero(), handle.Key())
 		}
 	}
+}
+
+func applyInDraft(changes ...roamkv.Change) func(*roamkv.Draft) error {
+	return func(draft *roamkv.Draft) error {
+		draft.Apply(changes...)
+		return nil
+	}
+}
+
+func TestDraftKeepsQueueWithinItsShareOfRecord(t *testing.T) {
+	cluster := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1})
+	node, ctx, entry := cluster.Node(0), t.Context(), strings.Repeat("x", 104_000)
+	for range 9 {
+		require.NoError(t, node.Update(ctx, "key", applyInDraft(roamkv.Enqueue(entry))))
+	}
+	require.ErrorIs(t, node.Update(ctx, "key", applyInDraft(roamkv.Enqueue(entry))), roamkv.ErrTooLarge)
+	require.ErrorIs(t, node.Update(ctx, "key", applyInDraft(roamkv.EnqueueWithLimit(entry, roamkv.QueueLimit{}))), roamkv.ErrQueueFull)
+	for range 2 {
+		require.NoError(t, node.Update(ctx, "key", applyInDraft(roamkv.EnqueueWithLimit(entry, roamkv.QueueLimit{DropOldest: true}))))
+	}
+	require.Equal(t, 9, getRecord(t, node, "key").QueueLength())
+}
+
+func TestCursorOfQueueThatDraftCreatesStaysValid(t *testing.T) {
+	node, ctx := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0), t.Context()
+	var cursors [2]roamkv.QueueCursor
+	for index := range cursors {
+		_, err := node.Delete(ctx, "key")
+		require.NoError(t, err)
+		require.NoError(t, node.Update(ctx, "key", func(draft *roamkv.Draft) error {
+			draft.Apply(roamkv.Enqueue("entry"))
+			entries, _, err := draft.ReadQueue(roamkv.QueueCursor{})
+			for cursor := range entries {
+				cursors[index] = cursor
+			}
+			return err
+		}))
+	}
+
+	_, err := node.TrimQueueThrough(ctx, "key", cursors[0])
+	require.ErrorIs(t, err, roamkv.ErrQueueReset)
+	removedCount, err := node.TrimQueueThrough(ctx, "key", cursors[1])
+	require.NoError(t, err)
+	require.Equal(t, 1, removedCount)
+}
+
+func TestRecordFarAboveLoweredLimitCanShrink(t *testing.T) {
+	node, ctx, large := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0), t.Context(), strings.Repeat("x", 300_000)
+	require.NoError(t, node.SetFields(ctx, "key", map[string]string{"large": large, "small": "1"}))
+	require.NoError(t, node.UpdateClusterSettings(ctx, roamkv.ClusterSettings{MaxRecordBytes: 64 << 10}))
+
+	require.NoError(t, node.Update(ctx, "key", applyInDraft(roamkv.DeleteField("small"))))
+	require.ErrorIs(t, node.Update(ctx, "key", func(draft *roamkv.Draft) error { draft.SetField("small", "1"); return nil }), roamkv.ErrTooLarge)
+	_, err := node.Apply(ctx, "key", []roamkv.Change{roamkv.CompareAndSwapField("large", large, "")})
+	require.NoError(t, err)
 }

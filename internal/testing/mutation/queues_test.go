@@ -55,6 +55,10 @@ var queueMutations = []mutation{
 		forceFalse("model/record/cursor.go", "c.FormatVersion < queueFormatVersion"),
 	},
 	{
+		"Q4 one entry may fill its record", "record.TestOneEntryLeavesSpaceForFields",
+		forceFalse("model/record/queue.go", "int64(addedBytes) > maxBytes"),
+	},
+	{
 		"Q4 a queue may fill its record", "record.TestFullQueueLeavesSpaceForFields",
 		replaceText("model/record/queue.go", "-e.context.MaxBytes/fieldReserveDivisor", ""),
 	},
