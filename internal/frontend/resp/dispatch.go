@@ -9,7 +9,6 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/access"
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
-	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
 // The prefixes, which modify the command that follows them and their argument.
@@ -154,7 +153,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
-	if options.requestID != "" && c.server.node.Map().GetFormatVersion() < ownership.LabelFormatVersion {
+	if options.requestID != "" && c.server.node.Map().GetFormatVersion() < record.LabelFormatVersion {
 		// An owner of format 4 would take a label for an argument, which a repeat through its own front end lacks.
 		for index, operation := range pending.request.Operations {
 			pending.request.Operations[index] = operation.WithoutLabel()

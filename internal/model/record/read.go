@@ -4,6 +4,9 @@ import "maps"
 
 // This file has the reads that return a Record, and the label that tells reads apart (O16).
 
+// LabelFormatVersion is the first format in which a request id compares the labels of reads.
+const LabelFormatVersion = 5
+
 // readView, in Operation.SecondNumber of a KindRead, selects the part of the record to return.
 type readView int64
 

@@ -10,9 +10,6 @@ import (
 
 // This file decides what a request with an id returns (O14 to O16).
 
-// LabelFormatVersion is the first format whose fingerprints cover flags and the labels of reads in their shape.
-const LabelFormatVersion = 5
-
 // fingerprint tells a repeat from another request with the same id (O16).
 type fingerprint struct {
 	// shape covers all that gives the results their meaning: the kinds of the operations,
@@ -36,7 +33,7 @@ func (f fingerprint) matches(other fingerprint) bool {
 // lacks flags and labels, so a step whose results depend on them matches only with equal arguments.
 func (l *Layer) computeFingerprint(operations []record.Operation, formatVersion uint32) (computed fingerprint) {
 	var operation record.Operation
-	isFormat4, isShapeComplete := formatVersion < LabelFormatVersion, true
+	isFormat4, isShapeComplete := formatVersion < record.LabelFormatVersion, true
 	l.scratch = l.scratch[:0]
 	for index := range operations {
 		if operation = operations[index].Normalize(); isFormat4 {
@@ -88,7 +85,7 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, l.clusterMap.GetFormatVersion())}
 	if first, following, found := e.requests.findRequest(current.id); found {
 		// The first run may precede the upgrade to this format.
-		if !first.fingerprint.matches(current.fingerprint) && !first.fingerprint.matches(l.computeFingerprint(s.operations, LabelFormatVersion-1)) {
+		if !first.fingerprint.matches(current.fingerprint) && !first.fingerprint.matches(l.computeFingerprint(s.operations, record.LabelFormatVersion-1)) {
 			return statusRequestIDReused, false
 		}
 		results := mustDecodeOutcome(first.outcome).Results
