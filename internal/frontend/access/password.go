@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 
 	"github.com/roamkv/roamkv/internal/support/textfile"
 )
@@ -67,7 +66,7 @@ func LoadOrGeneratePassword(path string) (string, error) {
 
 func generatePassword(path string) (string, error) {
 	password := rand.Text()
-	if err := renameio.WriteFile(path, []byte(password+"\n"), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	if err := durablefile.Write(path, []byte(password+"\n")); err != nil {
 		return "", fmt.Errorf("generate a password: %w", err)
 	}
 	return password, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 const (
@@ -72,7 +73,7 @@ func writeFile(ctx context.Context, source Connection, path string, progress Pro
 	if err := publish(file); err != nil {
 		return Summary{}, err
 	}
-	return summary, syncDirectory(directory)
+	return summary, durablefile.SyncDirectory(directory)
 }
 
 // computeTokenFloor returns the first token of the term that is termMargin above highestTerm.
@@ -80,15 +81,6 @@ func computeTokenFloor(highestTerm uint64) uint64 {
 	const sampleToken = 1 << 62
 	tokensPerTerm := sampleToken / versioned.GetTerm(sampleToken)
 	return (highestTerm + termMargin) * tokensPerTerm
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
 
 // exporter writes concurrently read pages to one file.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 const certificateBlockType = "CERTIFICATE"
@@ -79,7 +79,7 @@ func writeKey(directory, name string, key crypto.Signer) error {
 
 // writeFile replaces a file atomically, because running nodes may be reading it.
 func writeFile(directory, name string, content []byte) error {
-	if err := renameio.WriteFile(filepath.Join(directory, name), content, 0o600, renameio.WithTempDir(directory)); err != nil {
+	if err := durablefile.Write(filepath.Join(directory, name), content); err != nil {
 		return fmt.Errorf("write credentials: %w", err)
 	}
 	return nil

@@ -22,7 +22,9 @@ import (
 //
 // The tag is a random number that is the same throughout one file. It tells a
 // batch from the former contents of a recycled file, and no client can forge it
-// in a value. The checksum covers all that follows it. The length counts the
+// in a value. The checksum covers all that follows it. The tag must equal a copy in
+// the manifest or the end marker, which have checksums too. Where neither has one,
+// hasBatchAt rules out that a damaged tag hides batches. The length counts the
 // payload. The previous end is the location at which the preceding batch ended.
 const batchHeaderBytes = 24
 
@@ -65,6 +67,22 @@ func sealBatch(batch []byte, tag uint64, previousEnd location) {
 	binary.LittleEndian.PutUint32(batch[12:], uint32(len(batch)-batchHeaderBytes))
 	binary.LittleEndian.PutUint64(batch[16:], uint64(previousEnd))
 	binary.LittleEndian.PutUint32(batch[8:], computeChecksum(batch[12:]))
+}
+
+// hasBatchAt reports whether file has a batch, under any tag, with a valid checksum at
+// the offset of start, and with start as its previous end.
+func hasBatchAt(file io.ReaderAt, size int64, start location) (bool, error) {
+	var header [batchHeaderBytes]byte
+	offset := start.getOffset()
+	if size-offset < batchHeaderBytes {
+		return false, nil
+	}
+	if _, err := file.ReadAt(header[:], offset); err != nil || location(binary.LittleEndian.Uint64(header[16:])) != start {
+		return false, err
+	}
+	var scanner batchScanner
+	scanner.reset(io.NewSectionReader(file, offset, size-offset), size-offset, binary.LittleEndian.Uint64(header[:]))
+	return scanner.scanBatch(), scanner.err
 }
 
 // batchScanner reads the batches of one file after another, reusing its buffers.

@@ -111,6 +111,7 @@ func (l *Log) writeBatch() error {
 	if err := writeAndSync(target.file, batch.data, batch.start.getOffset()); err != nil {
 		return l.recordResult(committing, err)
 	}
+	l.marker.recordEnd(target.tag, batch.getEnd())
 	duration := time.Since(startedAt)
 
 	l.mutex.Lock()

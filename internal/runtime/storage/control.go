@@ -23,26 +23,50 @@ type ControlLog struct {
 	fileSystem FileSystem
 	path       string
 
-	mutex sync.Mutex
-	file  File
-	tag   uint64
-	end   int64
-	err   error
+	mutex  sync.Mutex
+	file   File
+	tag    uint64
+	end    int64
+	marker endMarker
+	err    error
 }
 
 func openControlLog(fileSystem FileSystem, directory string) (*ControlLog, [][]byte, error) {
 	c := &ControlLog{fileSystem: fileSystem, path: filepath.Join(directory, controlFileName)}
 	var entries [][]byte
-	var err error
-	if c.file, err = fileSystem.Open(c.path); errors.Is(err, fs.ErrNotExist) {
-		err = c.Replace()
-	} else if err == nil {
-		entries, err = c.recoverEntries()
+	err := c.marker.open(fileSystem, directory)
+	if err == nil {
+		entries, err = c.openFile()
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("control log: %w", err), c.close())
 	}
+	c.marker.syncFile()
 	return c, entries, nil
+}
+
+func (c *ControlLog) openFile() ([][]byte, error) {
+	file, err := c.fileSystem.Open(c.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && c.marker.end != 0:
+		return nil, fmt.Errorf("%w: the file is missing", ErrCorrupt)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, c.Replace()
+	case err != nil:
+		return nil, err
+	}
+	c.file = file
+	return c.recoverEntries()
+}
+
+// checkEnd returns ErrCorrupt if the log had batches beyond c.end. A marker with another
+// tag is from before a Replace, unless the tag of the first batch is damaged.
+func (c *ControlLog) checkEnd(size int64) error {
+	hasLaterBatch, err := hasBatchAt(c.file, size, location(c.end))
+	if err == nil && (hasLaterBatch || c.marker.tag == c.tag && c.marker.end > location(c.end)) {
+		return fmt.Errorf("%w: the batches from offset %d on are missing, or have another tag", ErrCorrupt, c.end)
+	}
+	return err
 }
 
 func (c *ControlLog) recoverEntries() ([][]byte, error) {
@@ -75,10 +99,17 @@ func (c *ControlLog) recoverEntries() ([][]byte, error) {
 	if c.end == 0 {
 		return nil, fmt.Errorf("%w: invalid first batch", ErrCorrupt)
 	}
+	if err := c.checkEnd(size); err != nil {
+		return nil, err
+	}
 	if err := scanner.rewriteLastBatch(c.file, c.end); err != nil {
 		return nil, err
 	}
-	return entries, truncateTail(c.file, c.end, size)
+	if err := truncateTail(c.file, c.end, size); err != nil {
+		return nil, err
+	}
+	c.marker.recordEnd(c.tag, location(c.end))
+	return entries, nil
 }
 
 func encodeControlBatch(entries [][]byte, tag uint64, offset int64) ([]byte, error) {
@@ -106,6 +137,7 @@ func (c *ControlLog) Append(entries ...[]byte) error {
 	}
 	if c.err = writeAndSync(c.file, batch, c.end); c.err == nil {
 		c.end += int64(len(batch))
+		c.marker.recordEnd(c.tag, location(c.end))
 	}
 	return c.err
 }
@@ -130,6 +162,7 @@ func (c *ControlLog) Replace(entries ...[]byte) error {
 		c.file.Close()
 	}
 	c.file, c.tag, c.end = file, tag, int64(len(batch))
+	c.marker.recordEnd(c.tag, location(c.end))
 	return nil
 }
 
@@ -137,6 +170,7 @@ func (c *ControlLog) close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.err = ErrClosed
+	c.marker.close()
 	if c.file == nil {
 		return nil
 	}

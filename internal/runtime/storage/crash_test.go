@@ -197,8 +197,6 @@ func TestDamageIsDetectedOrHarmless(t *testing.T) {
 		if seed%2 == 0 {
 			require.NoError(t, d.Close())
 		}
-		// Without a Close, damage to the last batch is indistinguishable from a torn write.
-		lastName := formatSegmentName(d.replicas.durableEnd.getSegment())
 		names, err := fileSystem.List(d.replicas.path)
 		require.NoError(t, err)
 		name := names[random.IntN(len(names))]
@@ -207,8 +205,6 @@ func TestDamageIsDetectedOrHarmless(t *testing.T) {
 		switch choice := random.IntN(4); {
 		case choice == 0:
 			require.NoError(t, fileSystem.Remove(d.replicas.path+"/"+name))
-		case seed%2 == 1 && name == lastName:
-			continue
 		case choice == 1:
 			damaged.data = damaged.data[:random.IntN(len(damaged.data))]
 		case choice == 2:
@@ -236,6 +232,7 @@ func TestOnlyLastBatchCanBeTorn(t *testing.T) {
 		}
 		file := l.active.file.(*inode)
 		file.data[len(file.data)/2*damagedBatch] ^= 1
+		removeEndMarker(t, fileSystem, l.path)
 		require.EqualValues(t, damagedBatch, mustOpen(t, fileSystem).Replicas().GetSyncMark(0))
 		require.Equal(t, isCorrupt, isQuarantined(t, fileSystem))
 	}
@@ -249,10 +246,12 @@ func TestTruncatedBatchCannotBeCompletedLater(t *testing.T) {
 	file := l.active.file.(*inode)
 	secondSector := slices.Clone(file.data[sectorBytes:])
 	clear(file.data[sectorBytes:])
+	removeEndMarker(t, fileSystem, l.path)
 	require.Zero(t, mustOpen(t, fileSystem).Replicas().Stats().Keys)
 	// A similar batch is torn in the opposite way.
 	copy(file.data[sectorBytes:], secondSector)
 	require.Zero(t, mustOpen(t, fileSystem).Replicas().Stats().Keys)
+	require.False(t, isQuarantined(t, fileSystem))
 }
 
 func TestCorruptionWhileOpenFailsTheLog(t *testing.T) {

@@ -4,6 +4,7 @@
 //	identity.json            format version, cluster ID and node name
 //	lock                     held by the process that has the directory open
 //	last-lease               written by package node
+//	*/end                    see end_marker.go
 //	control/log              see control.go
 //	owner-logs/even, odd     see holder_log.go
 //	replicas/manifest        see manifest.go

@@ -1,12 +1,13 @@
 package storage
 
 import (
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+
+	"github.com/roamkv/roamkv/internal/support/durablefile"
 )
 
 // FileSystem is the I/O that the package uses. Tests substitute one that
@@ -93,13 +94,7 @@ func (OSFileSystem) List(path string) ([]string, error) {
 }
 
 // SyncDirectory implements FileSystem.
-func (OSFileSystem) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (OSFileSystem) SyncDirectory(path string) error { return durablefile.SyncDirectory(path) }
 
 // Lock implements FileSystem. The lock ends with the process, or at Close even
 // if a forked child still shares its descriptor.

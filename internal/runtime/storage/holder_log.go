@@ -39,29 +39,74 @@ type HolderLog struct {
 	// end is the generation and the offset of the next batch.
 	end    location
 	tag    uint64
+	marker endMarker
 	buffer []byte
 }
 
 // openHolderLog also returns the data of the last snapshot and the writes after it.
-func openHolderLog(fileSystem FileSystem, directory string) (_ *HolderLog, writes [][]byte, _ error) {
+func openHolderLog(fileSystem FileSystem, directory string) (_ *HolderLog, writes [][]byte, err error) {
 	h := &HolderLog{fileSystem: fileSystem, directory: directory}
+	if err = h.marker.open(fileSystem, directory); err == nil {
+		writes, err = h.recoverWrites()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", holderDirectoryName, err), h.close())
+	}
+	return h, writes, nil
+}
+
+func (h *HolderLog) recoverWrites() (writes [][]byte, _ error) {
 	var failures [2]error
 	var generations [2]uint32
+	var writeCounts [2]int
 	for index, name := range holderFileNames {
-		end, fileWrites, err := readHolderFile(fileSystem, filepath.Join(directory, name))
-		if generations[index] = end.getSegment(); err != nil {
-			failures[index] = fmt.Errorf("%s/%s: %w", holderDirectoryName, name, err)
-		} else if end > h.end {
+		end, fileWrites, err := readHolderFile(h.fileSystem, filepath.Join(h.directory, name))
+		switch generations[index], writeCounts[index] = end.getSegment(), len(fileWrites); {
+		case errors.Is(err, ErrCorrupt):
+			failures[index] = fmt.Errorf("file %s: %w", name, err)
+		case err != nil:
+			return nil, err // Without this file, damage to the other could not be told from a torn snapshot.
+		case end > h.end:
 			h.end, writes = end, fileWrites
 		}
 	}
 	for index, err := range failures {
 		// A torn snapshot can leave the first sector of the generation before last, and destroy others.
-		if errors.Is(err, ErrCorrupt) && generations[index]+1 == h.end.getSegment() {
-			failures[index] = nil
+		if err != nil && generations[index]+1 != h.end.getSegment() {
+			return nil, err
 		}
 	}
-	return h, writes, errors.Join(failures[:]...)
+	if h.end < h.marker.end {
+		return nil, fmt.Errorf("%w: the log ends before offset %d of generation %d", ErrCorrupt, h.marker.end.getOffset(), h.marker.end.getSegment())
+	}
+	// If the marker lags, damage to a snapshot or its tag shows only in the batches that follow it.
+	for _, start := range []location{h.end, makeLocation(h.end.getSegment()+1, blockBytes)} {
+		if writeCounts[start.getSegment()%2] <= 1 {
+			if err := h.checkNoBatchFrom(start); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return writes, nil
+}
+
+// checkNoBatchFrom returns ErrCorrupt if the generation of start has a batch at or after start.
+func (h *HolderLog) checkNoBatchFrom(start location) error {
+	file, err := h.fileSystem.Open(filepath.Join(h.directory, holderFileNames[start.getSegment()%2]))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	for offset := start.getOffset(); err == nil && offset < min(size, maxFileBytes); offset += blockBytes {
+		var isFound bool
+		if isFound, err = hasBatchAt(file, size, makeLocation(start.getSegment(), offset)); isFound {
+			return fmt.Errorf("%w: the snapshot of generation %d is damaged", ErrCorrupt, start.getSegment())
+		}
+	}
+	return err
 }
 
 // readHolderFile makes what it returns durable, because the next snapshot overwrites the other file.
@@ -121,6 +166,7 @@ func (h *HolderLog) Write(data []byte, isSnapshot bool) error {
 		return err
 	}
 	h.end, h.sizes[index] = start+location(batchBytes), max(h.sizes[index], start.getOffset()+int64(writeBytes))
+	h.marker.recordEnd(h.tag, h.end)
 	return nil
 }
 
@@ -154,6 +200,7 @@ func (h *HolderLog) getBuffer(byteCount int) []byte {
 }
 
 func (h *HolderLog) close() (err error) {
+	h.marker.close()
 	for _, file := range h.files {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -135,6 +135,7 @@ func TestHolderLogTellsTornWriteFromCorruption(t *testing.T) {
 			require.NoError(t, err)
 			contents[test.batchIndex*blockBytes+batchHeaderBytes+1] ^= 0xff
 			require.NoError(t, os.WriteFile(filePath, contents, 0o600))
+			removeEndMarker(t, OSFileSystem{}, filepath.Dir(filePath))
 
 			require.Equal(t, test.expected, readHolderLog(t, path))
 			_, err = os.Stat(filepath.Join(path, holderDirectoryName+".corrupt-1"))

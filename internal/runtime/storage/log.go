@@ -20,6 +20,8 @@ type Log struct {
 	// never held during I/O.
 	commitMutex sync.Mutex
 	mutex       sync.Mutex
+	// marker is guarded by commitMutex.
+	marker endMarker
 
 	index logIndex
 	// longChains has the keys that wait for flattenLongChains.
@@ -189,6 +191,7 @@ func (l *Log) close() error {
 }
 
 func (l *Log) closeFiles() (err error) {
+	l.marker.close()
 	for _, segments := range [][]*segment{l.segments, l.retired} {
 		for _, s := range segments {
 			err = errors.Join(err, s.file.Close())

@@ -29,7 +29,10 @@ func (l *Log) recoverState() error {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
-	if err := l.openManifest(len(names) > 0); err != nil {
+	if err := l.marker.open(l.options.FileSystem, l.path); err != nil {
+		return err
+	}
+	if err := l.openManifest(len(names) > 0 || l.marker.end != 0); err != nil {
 		return err
 	}
 	if err := l.replaySegments(); err != nil {
@@ -100,7 +103,11 @@ func (l *Log) replaySegments() error {
 			l.active = s
 		}
 	}
-	if expected := l.manifest.durableEnd; l.durableEnd < expected && expected.getSegment() >= l.manifest.first {
+	expected := l.manifest.durableEnd
+	if l.marker.tag == l.manifest.computeTag(l.marker.end.getSegment()) {
+		expected = max(expected, l.marker.end)
+	}
+	if l.durableEnd < expected && expected.getSegment() >= l.manifest.first {
 		return fmt.Errorf("%w: the log ends before offset %d of segment %d", ErrCorrupt, expected.getOffset(), expected.getSegment())
 	}
 	if count := l.index.brokenChainCount; count > 0 {

@@ -149,7 +149,9 @@ func (s *asyncSyncer) run(request controlBlock) (isSubmitted bool, err error) {
 	*s.request = request
 	poll := func(uintptr) (isDone bool) {
 		if !isSubmitted {
-			count, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))
+			// The kernel begins a write within this call, which blocks on a frozen file
+			// system. RawSyscall would keep the processor from all other goroutines.
+			count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request)))
 			isSubmitted = errno == 0 && count == 1
 			return !isSubmitted
 		}

@@ -4,12 +4,15 @@ package storage
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -54,6 +57,36 @@ func TestFailedSyncerIsNotReused(t *testing.T) {
 	defer file.Close()
 	require.NoError(t, file.(osFile).syncData(false), "the blocking call takes over")
 	require.Empty(t, idleSyncers)
+}
+
+// A write to a full pipe blocks within io_submit, as one to a frozen file system does. If that
+// call kept the only processor, the runtime's attempt to preempt it would end it with EINTR.
+func TestBlockedSubmissionLeavesProcessorToOtherGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	data := make([]byte, 1<<20)
+	defer runtime.KeepAlive(data)
+	writeToPipe := func() (writtenBytes int, isSubmitted bool) {
+		var descriptors [2]int
+		require.NoError(t, unix.Pipe2(descriptors[:], unix.O_CLOEXEC))
+		reader := os.NewFile(uintptr(descriptors[0]), "pipe")
+		var copying sync.WaitGroup
+		copying.Go(func() { _, _ = io.Copy(io.Discard, reader) })
+		address := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data))))
+		writtenBytes, isSubmitted, _ = runAsynchronously(controlBlock{opcode: opcodeWrite, descriptor: uint32(descriptors[1]), buffer: address, byteCount: uint64(len(data))})
+		require.NoError(t, unix.Close(descriptors[1]))
+		copying.Wait()
+		require.NoError(t, reader.Close())
+		return writtenBytes, isSubmitted
+	}
+	// Any other signal also ends the write early.
+	for range 20 {
+		if writtenBytes, isSubmitted := writeToPipe(); !isSubmitted {
+			t.Skip("the kernel refuses asynchronous I/O")
+		} else if writtenBytes == len(data) {
+			return
+		}
+	}
+	require.Fail(t, "the reader never ran during the write")
 }
 
 // Each sync outlasts several polls, so a timer that passed for a completion

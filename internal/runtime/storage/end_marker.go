@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+)
+
+// Each log has an end marker, which says how far the log is known to be durable. Recovery
+// can thus tell a damaged or missing last batch from a torn one. It fits in one sector.
+//
+//	0          4     12    20
+//	+----------+-----+-----+
+//	| checksum | tag | end |
+//	+----------+-----+-----+
+//
+// It is overwritten after each sync of the log, and is itself synced only when the log is
+// opened or closed. So it is exact after a crash of the process, and may lag after a power
+// loss. Earlier releases ignore it, which also leaves it lagging.
+const (
+	endMarkerFileName = "end"
+	endMarkerBytes    = 20
+)
+
+// endMarker is not safe for concurrent use.
+type endMarker struct {
+	// file is nil if the disk had no space for it.
+	file File
+	// tag is that of the batch that ends at end. Both are 0 if the file had no valid marker.
+	tag     uint64
+	end     location
+	encoded [endMarkerBytes]byte
+}
+
+// open reads the marker in directory. It ignores a damaged one, which says nothing about the log.
+func (m *endMarker) open(fileSystem FileSystem, directory string) error {
+	path := filepath.Join(directory, endMarkerFileName)
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if m.file, err = replaceFile(fileSystem, path, m.encoded[:]); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return nil // The directory of an earlier release must open on a full disk.
+		}
+		return err
+	} else if err != nil {
+		return err
+	}
+	m.file = file
+	encoded, err := readPrefix(file, endMarkerBytes)
+	if err != nil {
+		return err
+	}
+	if len(encoded) == endMarkerBytes && binary.LittleEndian.Uint32(encoded) == computeChecksum(encoded[4:]) {
+		m.tag, m.end = binary.LittleEndian.Uint64(encoded[4:]), location(binary.LittleEndian.Uint64(encoded[12:]))
+	}
+	return writeAndSync(file, encoded, 0)
+}
+
+// recordEnd must follow the sync of the batch that ends at end. It ignores
+// errors, because that batch is durable, and a marker that lags is valid.
+func (m *endMarker) recordEnd(tag uint64, end location) {
+	if m.file == nil {
+		return
+	}
+	m.tag, m.end = tag, end
+	binary.LittleEndian.PutUint64(m.encoded[4:], tag)
+	binary.LittleEndian.PutUint64(m.encoded[12:], uint64(end))
+	binary.LittleEndian.PutUint32(m.encoded[:], computeChecksum(m.encoded[4:]))
+	_, _ = m.file.WriteAt(m.encoded[:], 0)
+}
+
+// syncFile ignores errors for the same reason as recordEnd.
+func (m *endMarker) syncFile() {
+	if m.file != nil {
+		_ = m.file.Sync()
+	}
+}
+
+func (m *endMarker) close() {
+	if m.syncFile(); m.file != nil {
+		m.file.Close()
+	}
+}
