@@ -31,7 +31,7 @@ type ScanOptions struct {
 // ScanPage is one page of a partition's records.
 type ScanPage struct {
 	// Entries has no tombstones. It may be empty although Done is false. Copies
-	// have only a Header unless values were requested.
+	// have only a Header, and a Value if values were requested.
 	Entries []Entry
 	// Retained has the page's tombstones that have a Deadline. Their values may
 	// hold state that outlives a deletion, such as locks.
@@ -192,6 +192,10 @@ func (v *Voter) handleScan(from clustermap.Incarnation, message *ScanRequest) {
 		needsValue:   func(held versioned.Header) bool { return message.WithValues && (!held.Tombstone || held.Deadline != 0) },
 		checkRequest: func() bool { return v.checkConfigNumber(from, message.Partition, message.ConfigNumber) != nil },
 		sendReply: func(entries []Entry) {
+			// A scan does not use these fields, which can be several times as large as the value.
+			for index := range entries {
+				entries[index].Copy.Metadata, entries[index].Copy.Log = "", versioned.Log{}
+			}
 			v.host.Send(from, wire.BulkLane, &ScanReply{
 				Exchange: message.Exchange, Entries: entries, Truncated: len(entries) < len(keys),
 				UnsettledKeys: v.listUnsettledKeys(message.Partition, entries, message.WithValues),
