@@ -42,7 +42,7 @@ var (
 	// ErrStaleGeneration reports an Acquire below the record's generation.
 	ErrStaleGeneration = clientapi.ErrStaleGeneration
 
-	// ErrTooLarge reports a key, record, lock or request id above its limit.
+	// ErrTooLarge reports a key, record, lock or request id above its limit, or a call with too much work.
 	ErrTooLarge = clientapi.ErrTooLarge
 
 	// ErrRequestIDReused reports a [WithRequestID] that another operation, or one

@@ -34,6 +34,8 @@ type Context struct {
 	FormatVersion uint32
 	// MaxBytes limits the size of the contents. 0 means DefaultMaxBytes.
 	MaxBytes int
+	// Work, if not nil, gets the work of the step, and limits it to MaxStepWork.
+	Work *WorkMeter
 	// newQueueID, unless it is zero, replaces Version as the id of a new queue.
 	newQueueID versioned.Version
 }
@@ -60,6 +62,7 @@ func Apply(current Record, operations []Operation, context Context, results []Re
 		if resultBytes += result.Size(); resultBytes > maxResultBytes {
 			*result = newFailure(FailureTooLarge, "the results of one step exceed %d bytes", maxResultBytes)
 		}
+		context.Work.chargeOperation(&operations[index], next, edit.record, result)
 		if isFailedGuard(*result) || isExceededLimit(*result) || mustSucceed && result.Failure != NoFailure {
 			fillResults(results[unchangedCount:], *result)
 			context.Suspension.setValue(suspension)

@@ -39,21 +39,60 @@ func (r *completedBatch) record(forwarded *batch, outcomes []string, expiresAt i
 	}
 }
 
-// findBatch returns the newest batch of origin or nil, and the size of the others.
-func (m *recordMetadata) findBatch(origin clustermap.Incarnation) (completed *completedBatch, otherBytes int) {
-	const fixedFieldBytes = 16
+// findBatch returns the newest batch of origin, or nil.
+func (m *recordMetadata) findBatch(origin clustermap.Incarnation) *completedBatch {
 	for index := range m.Batches {
-		candidate := &m.Batches[index]
-		if candidate.Origin == origin {
-			completed = candidate
-			continue
-		}
-		otherBytes += fixedFieldBytes
-		for _, encoded := range candidate.Outcomes {
-			otherBytes += 1 + len(encoded)
+		if m.Batches[index].Origin == origin {
+			return &m.Batches[index]
 		}
 	}
-	return completed, otherBytes
+	return nil
+}
+
+// measureResults returns the size that discarding the results would free.
+func (r *completedBatch) measureResults() (size int) {
+	for _, encoded := range r.Outcomes {
+		size += max(0, len(encoded)-len(discardedOutcome))
+	}
+	return size
+}
+
+// discardResults limits the results of the origins other than kept to maxBytes, largest first.
+// Their batches stay, so a retry still runs nothing twice, but has an unknown outcome.
+func (m *recordMetadata) discardResults(kept clustermap.Incarnation, maxBytes int) {
+	for {
+		var largest *completedBatch
+		largestBytes, totalBytes := 0, 0
+		for index := range m.Batches {
+			if candidate := &m.Batches[index]; candidate.Origin != kept {
+				size := candidate.measureResults()
+				if totalBytes += size; size > largestBytes {
+					largest, largestBytes = candidate, size
+				}
+			}
+		}
+		if totalBytes <= maxBytes {
+			return
+		}
+		for index, encoded := range largest.Outcomes {
+			if len(encoded) > len(discardedOutcome) {
+				largest.Outcomes[index] = discardedOutcome
+			}
+		}
+	}
+}
+
+// isOutdatedBatch reports whether later operations of the origin of message may have run without being
+// forwarded, because it has owned the record since. The batch could then overwrite their writes (O10).
+func (l *Layer) isOutdatedBatch(e *entry, message *forwardedBatch) bool {
+	if message.Claim.Sequence < e.sequence {
+		return true
+	}
+	if message.Attempt.Origin != l.self {
+		return false
+	}
+	o := l.origins[e.key]
+	return o == nil || o.forward == nil || o.forward.batch.ID != message.Batch.ID
 }
 
 // executeBatch runs or replays a forwarded batch, and reports whether it did.
@@ -65,15 +104,13 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	}
 	m := p.latest.getMetadata()
 	m.dropExpired(l.now.UnixMilli())
-	completed, otherBytes := m.findBatch(origin)
+	completed := m.findBatch(origin)
 	refusal := answer{Key: p.entry.key, AnswerKind: answerBelowFloor, Floor: m.Floor}
 	switch {
 	case completed != nil && completed.ID == forwarded.ID:
 		j.outcomes = l.replayCalls(p, forwarded.Calls, completed.Outcomes)
 		return true
 	case completed != nil && completed.ID > forwarded.ID, l.isBelowFloor(p, forwarded):
-	case otherBytes >= l.config.MaxCompletedBatchBytes:
-		refusal.AnswerKind = answerOverloaded
 	default:
 		version := p.latest.version
 		j.outcomes = l.executeCalls(p, forwarded.Calls)
@@ -81,6 +118,7 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 			// A token never becomes valid again, so a repeat is refused too.
 			return true
 		}
+		m.discardResults(origin, l.config.MaxCompletedBatchBytes)
 		if completed == nil {
 			m.Batches = append(m.Batches, completedBatch{Origin: origin})
 			completed = &m.Batches[len(m.Batches)-1]
@@ -93,10 +131,13 @@ func (l *Layer) executeBatch(p *pipeline, j *job) bool {
 	return false
 }
 
-// executeCalls runs calls until their outcomes fill an answer.
+// executeCalls runs calls until their outcomes fill an answer, or the work budget is spent.
 func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
 	outcomes := make([]string, 0, len(calls))
 	for size := 0; len(outcomes) < len(calls) && size < l.config.MaxBatchBytes; {
+		if len(outcomes) > 0 && l.exceedsWorkBudget(p, calls[len(outcomes)].Operations) {
+			break
+		}
 		encoded := l.executeCall(p, &calls[len(outcomes)])
 		outcomes, size = append(outcomes, encoded), size+len(encoded)
 	}
@@ -107,12 +148,12 @@ func (l *Layer) executeCalls(p *pipeline, calls []call) []string {
 // replayCalls returns the remembered outcomes, and runs the repeatable calls again.
 func (l *Layer) replayCalls(p *pipeline, calls []call, remembered []string) []string {
 	outcomes := make([]string, min(len(calls), len(remembered)))
-	size := 0
+	size, maxWork := 0, l.work.spentWork+l.config.MaxWorkPerTick
 	for index := range outcomes {
 		switch {
 		case remembered[index] != "":
 			outcomes[index] = remembered[index]
-		case size < l.config.MaxBatchBytes:
+		case size < l.config.MaxBatchBytes && l.work.spentWork < maxWork:
 			outcomes[index] = l.executeCall(p, &calls[index])
 			size += len(outcomes[index])
 		default:

@@ -71,7 +71,8 @@ type Config struct {
 	RetryWindow time.Duration
 	BatchWindow time.Duration
 	// MaxRequestLogBytes and MaxCompletedBatchBytes bound what one record
-	// remembers of each. Above them, new ids are refused retryably.
+	// remembers of each. Above the first, new ids are refused retryably. Above the
+	// second, a batch discards the largest results of other origins.
 	MaxRequestLogBytes     int
 	MaxCompletedBatchBytes int
 	// MaxUnresolvedRequests bounds the failed plain request ids that a process tracks (O21),
@@ -92,6 +93,10 @@ type Config struct {
 	// MaxBytesPerCommit bounds the size of a record times the operations that run on
 	// it for one write. Later ones wait, so that other records get the processor.
 	MaxBytesPerCommit int
+	// MaxWorkPerTick bounds the work, as record.WorkMeter counts it, of all records together.
+	// Beyond it, a record's operations wait unless they process less than MinDeferredWork.
+	MaxWorkPerTick  int
+	MinDeferredWork int
 	// MaxQueuedBytes bounds the lookups that wait at this node as a home.
 	MaxQueuedBytes int
 	// MaxBatchCalls and MaxBatchBytes bound a forwarded batch and its reply.
@@ -160,6 +165,8 @@ func DefaultConfig() Config {
 		MinSlotTimeout:    30 * time.Millisecond,
 		MaxSlotTimeout:    2 * time.Second,
 		MaxBytesPerCommit: 2 << 20,
+		MaxWorkPerTick:    64 << 20,
+		MinDeferredWork:   64 << 10,
 		MaxQueuedBytes:    64 << 20,
 		MaxBatchCalls:     1024,
 		MaxBatchBytes:     1 << 20,

@@ -42,11 +42,17 @@ func mustDecodeOutcome(encoded string) (decoded outcome) {
 	return decoded
 }
 
+// discardedOutcome has statusApplied and no results, which every format takes for an unknown outcome.
+var discardedOutcome = string(wire.Append(nil, new(outcome)))
+
 // decodeOutcome fills request.Results, and returns the request's error.
 func (l *Layer) decodeOutcome(encoded string, request *Request) error {
 	var decoded outcome
 	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
 		return fmt.Errorf("%w: decode the outcome: %w", clientapi.ErrOutcomeUnknown, err)
+	}
+	if encoded == discardedOutcome && len(request.Operations) > 0 {
+		return fmt.Errorf("%w: the request has run, but the record no longer has its results", clientapi.ErrOutcomeUnknown)
 	}
 	if decoded.Status == statusApplied && len(decoded.Results) != len(request.Operations) {
 		return fmt.Errorf("%w: the request has %d operations, but its outcome has %d results",
@@ -75,7 +81,7 @@ func (l *Layer) convertStatus(result status, request *Request) error {
 		return fmt.Errorf("%w: the record remembers %d bytes of request ids and results, which is the limit",
 			clientapi.ErrUnavailable, l.config.MaxRequestLogBytes)
 	case statusAnswerFull:
-		return fmt.Errorf("%w: the results of the batch exceed %d bytes", clientapi.ErrUnavailable, l.config.MaxBatchBytes)
+		return fmt.Errorf("%w: the batch exceeds its limit of work, or of %d bytes of results", clientapi.ErrUnavailable, l.config.MaxBatchBytes)
 	case statusTimeAhead:
 		return errTimeAhead
 	default:

@@ -88,9 +88,11 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 		if !first.fingerprint.matches(current.fingerprint) && !first.fingerprint.matches(l.computeFingerprint(s.operations, record.LabelFormatVersion-1)) {
 			return statusRequestIDReused, false
 		}
+		l.chargeWork(p, len(first.outcome))
 		results := mustDecodeOutcome(first.outcome).Results
 		if index := s.findRead(); index >= 0 && index < len(results) {
 			results[index].Value = restoreRead(results[index].Value, following, p.latest.record)
+			l.chargeWork(p, len(following)+len(results[index].Value))
 		}
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
 		return s.copyResults(results)

@@ -35,7 +35,9 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	}
 	const fixedCostBytes = 512
 	p.processedBytes += len(s.operations) * (fixedCostBytes + len(p.latest.record))
+	l.work.meter, context.Work = record.WorkMeter{}, &l.work.meter
 	next, isChanged := record.Apply(p.latest.record, s.operations, context, s.results)
+	l.chargeWork(p, l.work.meter.Total)
 	if s.isAcquire && hasFailure(s.results) {
 		next, isChanged = p.latest.record, false
 	}

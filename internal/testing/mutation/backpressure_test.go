@@ -75,6 +75,18 @@ var backPressureMutations = []mutation{
 		forceFalse("protocol/ownership/owner.go", "p.processedBytes >= l.config.MaxBytesPerCommit"),
 	},
 	{
+		"B6 a step has any amount of work", "ownership.TestStepAboveWorkLimitIsRefusedOnEveryRoute",
+		forceFalse("model/record/work.go", "m.Total > MaxStepWork"),
+	},
+	{
+		"B6 a batch ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
+		forceFalse("protocol/ownership/batch.go", "len(outcomes) > 0"),
+	},
+	{
+		"B6 a job ignores the work budget", "ownership.TestWorkBudgetDefersOnlyExpensiveRequests",
+		forceFalse("protocol/ownership/owner.go", "l.deferJob(p, &j)"),
+	},
+	{
 		"B7 failures return at once", "node.TestFailuresArePacedAfterABurst",
 		forceTrue("runtime/node/failures.go", "p.takeCredit()"),
 	},

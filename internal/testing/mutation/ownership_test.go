@@ -198,6 +198,14 @@ var ownershipMutations = []mutation{
 		skipStatement("protocol/ownership/owner.go", "l.sendDisowns(message.Claim)"),
 	},
 	{
+		"O10 a batch runs after its origin has owned the record", "ownership.TestRaceTimedOutBatchArrivesAfterRecordHasReturned",
+		forceFalse("protocol/ownership/batch.go", "message.Claim.Sequence < e.sequence"),
+	},
+	{
+		"O10 a batch runs at its origin after its timeout", "ownership.TestRaceTimedOutBatchArrivesAtItsOwnOrigin",
+		forceTrue("protocol/ownership/batch.go", "message.Attempt.Origin != l.self"),
+	},
+	{
 		"O10 a retried read sees a later write", "ownership.TestRetriedReadDoesNotSeeLaterWrite",
 		replaceText("protocol/ownership/forward.go", "isBlocked :=", "isBlocked := false &&"),
 	},

@@ -1,0 +1,96 @@
+package ownership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+// This file keeps expensive operations from holding the layer's lock (B6).
+
+// maxWorkPause bounds a pause whose measurement includes a pause of the process.
+const maxWorkPause = 500 * time.Millisecond
+
+// workBudget is shared by all records of the node.
+type workBudget struct {
+	// meter is the scratch space of the current step.
+	meter record.WorkMeter
+	// spentWork counts towards Config.MaxWorkPerTick.
+	spentWork int
+	// refillAt is the monotonic time before which a tick does not reset spentWork.
+	refillAt        time.Duration
+	hasDeferredJobs bool
+}
+
+// chargeWork follows the work. Once the budget is spent, it stays so for as long as the current
+// call has taken. The next tick is already due by then, and would otherwise take the lock at once.
+func (l *Layer) chargeWork(p *pipeline, work int) {
+	l.work.spentWork += work
+	if len(p.queued) > 0 {
+		p.backlogWork += work
+	}
+	if l.work.spentWork >= l.config.MaxWorkPerTick && l.work.spentWork-work < l.config.MaxWorkPerTick {
+		now := l.host.Now().Monotonic
+		l.work.refillAt = now + min(now-l.now.Monotonic, maxWorkPause)
+	}
+}
+
+// estimateWork is proportional to the most work that operations can cause on the record of p.
+func (p *pipeline) estimateWork(operations []record.Operation) int {
+	return len(operations)*(record.OperationWork+len(p.latest.record)) + estimateSize(operations)
+}
+
+// exceedsWorkBudget reports whether operations must wait for a refill. Cheap ones never do.
+func (l *Layer) exceedsWorkBudget(p *pipeline, operations []record.Operation) bool {
+	return l.work.spentWork >= l.config.MaxWorkPerTick && len(operations) > 0 &&
+		p.processedBytes+p.estimateWork(operations) >= l.config.MinDeferredWork
+}
+
+// deferJob reports whether j must wait in the queue of p, and if so arranges for a tick to run it.
+func (l *Layer) deferJob(p *pipeline, j *job) bool {
+	isDeferred := l.exceedsWorkBudget(p, j.getFirstOperations())
+	l.work.hasDeferredJobs = l.work.hasDeferredJobs || isDeferred
+	return isDeferred
+}
+
+func (j *job) getFirstOperations() []record.Operation {
+	switch {
+	case j.forwarded != nil && len(j.forwarded.Batch.Calls) > 0:
+		return j.forwarded.Batch.Calls[0].Operations
+	case j.task != nil && !j.task.isDone():
+		return j.task.request.Operations
+	}
+	return nil
+}
+
+// refillWorkBudget runs the deferred jobs, first those of the records that have had and need the least work.
+func (l *Layer) refillWorkBudget() {
+	if l.now.Monotonic < l.work.refillAt {
+		return
+	}
+	if l.work.spentWork = 0; !l.work.hasDeferredJobs {
+		return
+	}
+	l.work.hasDeferredJobs = false
+	type backlog struct {
+		entry *entry
+		work  int
+	}
+	var backlogs []backlog
+	for _, p := range l.pipelines {
+		if len(p.queued) > 0 {
+			backlogs = append(backlogs, backlog{p.entry, p.backlogWork + p.estimateWork(p.queued[0].getFirstOperations())})
+		}
+	}
+	slices.SortStableFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.work, b.work) })
+	for _, next := range backlogs {
+		if p := next.entry.pipeline; p != nil {
+			if !p.isDirty {
+				p.processedBytes = 0
+			}
+			l.advancePipeline(next.entry)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
+)
+
+const largeValueBytes = 1_000_000
+
+// holdLargeRecord makes nodeA the holder of key, where each write costs about largeValueBytes.
+func (c *testCluster) holdLargeRecord(key string) {
+	c.requireSuccess(c.call(nodeA, Request{Key: key, Action: clientapi.Acquire}))
+	c.requireSuccess(c.call(nodeA, Request{Key: key, Operations: []record.Operation{record.SetField("padding", strings.Repeat("v", largeValueBytes))}}))
+	c.tick(time.Millisecond)
+}
+
+func countDone(requests []*testRequest) int {
+	return len(slices.DeleteFunc(slices.Clone(requests), func(r *testRequest) bool { return !r.isDone }))
+}
+
+func TestWorkBudgetDefersOnlyExpensiveRequests(t *testing.T) {
+	const requestCount, requestsPerTick = 40, 4
+	for name, test := range map[string]struct {
+		origin    clustermap.Incarnation
+		keyCount  int
+		operation record.Operation
+	}{
+		"local reads":                 {nodeA, 1, record.ReadFields([]string{"absent"})},
+		"forwarded reads":             {nodeB, 1, record.ReadFields([]string{"absent"})},
+		"forwarded writes":            {nodeB, 1, record.IncrementField("count", 1)},
+		"forwarded writes, many keys": {nodeB, 10, record.IncrementField("count", 1)},
+		"writes that change nothing":  {nodeA, 1, record.Operation{Kind: record.KindDeleteFields, Fields: []string{"absent"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, func(config *Config) { config.MaxWorkPerTick = requestsPerTick * largeValueBytes })
+			c.acquire(nodeA)
+			for index := range test.keyCount {
+				c.holdLargeRecord(fmt.Sprint(index))
+			}
+			var requests []*testRequest
+			for index := range requestCount {
+				requests = append(requests, c.submit(test.origin, Request{Key: fmt.Sprint(index % test.keyCount), Operations: []record.Operation{test.operation}}))
+			}
+
+			for tickCount := 1; tickCount <= requestCount/requestsPerTick; tickCount++ {
+				c.runUntilIdle()
+				require.Equal(t, tickCount*requestsPerTick, countDone(requests))
+				c.execute(nodeA, record.Increment(1))
+				c.execute(nodeC, record.Increment(1))
+				c.tick(time.Millisecond)
+			}
+
+			for index, request := range requests {
+				if c.requireSuccess(request); test.operation.Kind == record.KindIncrementField {
+					require.EqualValues(t, 1+index/test.keyCount, request.Results[0].Number)
+				}
+			}
+		})
+	}
+}
+
+func TestDeferredRecordsTakeTurns(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxWorkPerTick = largeValueBytes })
+	c.holdLargeRecord("busy")
+	c.holdLargeRecord("other")
+	read := []record.Operation{record.ReadFields([]string{"absent"})}
+	for range 20 {
+		c.submit(nodeA, Request{Key: "busy", Operations: read})
+	}
+	other := c.submit(nodeA, Request{Key: "other", Operations: read})
+
+	c.runFor(20 * time.Millisecond)
+
+	c.requireSuccess(other)
+}
+
+func TestWorkBudgetStaysSpentForAsLongAsItsWorkTook(t *testing.T) {
+	const workTime = 100 * time.Millisecond
+	c := newTestCluster(t)
+	c.holdLargeRecord(testKey)
+	c.now = c.now.Add(workTime)
+	c.nodes[nodeA].chargeWork(new(pipeline), DefaultConfig().MaxWorkPerTick)
+	read := c.submit(nodeA, makeRequest(record.Read()))
+
+	c.runFor(workTime / 2)
+	require.False(t, read.isDone)
+	c.runFor(workTime / 2)
+	c.requireSuccess(read)
+}
+
+func TestStepAboveWorkLimitIsRefusedOnEveryRoute(t *testing.T) {
+	c := newTestCluster(t)
+	c.holdLargeRecord(testKey)
+	increments := slices.Repeat([]record.Operation{record.IncrementField("count", 1)}, 1+record.MaxStepWork/largeValueBytes)
+	for _, origin := range []clustermap.Incarnation{nodeA, nodeB} {
+		for _, action := range []clientapi.Action{clientapi.Execute, clientapi.Acquire} {
+			refused := c.call(origin, Request{Action: action, Operations: increments})
+			require.ErrorIs(t, refused.Results[len(increments)-1].Err(), record.ErrTooLarge)
+			require.Nil(t, refused.Handle)
+			c.tick(time.Millisecond)
+			require.False(t, c.execute(origin, record.GetField("count")).Found)
+		}
+	}
+}
