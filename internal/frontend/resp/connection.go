@@ -78,6 +78,8 @@ type connection struct {
 	unsentTokens []unsentToken
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
+	// batchCount counts the reads of input.
+	batchCount uint64
 	// pauseCount is the node's at the latest acquire.
 	pauseCount uint64
 	// authenticationTimer closes the connection. It is nil while the client has a role.
@@ -145,6 +147,7 @@ func (c *connection) completeHandshake() error {
 // runBatch runs the complete commands in input.
 func (c *connection) runBatch(input []byte) (consumed int) {
 	var window [clientapi.MaxPrefetchKeys][]string
+	c.batchCount++
 	for !c.isClosing {
 		commands, size, err := c.parseWindow(window[:0], input[consumed:])
 		consumed += size

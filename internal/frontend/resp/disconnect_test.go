@@ -177,3 +177,15 @@ func TestResetAndUnreadRepliesDoNotExtendAuthenticationTimeout(t *testing.T) {
 
 	authenticated.requireReply("PING", statusReply("PONG"))
 }
+
+func TestWithdrawnContinuationCanBeRetried(t *testing.T) {
+	_, servers := startThreeNodes(t)
+	abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
+	continuation := "ROAM.ACQUIRE key IFTOKEN " + retry.callForString("ROAM.ACQUIRE key") + " ATTEMPT client "
+	abandoned.sendCommands("ROAM.DEPARTURES 0 0", continuation+"1")
+	retry.waitForHolder("key", "node-0")
+	require.NoError(t, abandoned.Close())
+	retry.waitForHolder("key", nil)
+
+	retry.callForString(continuation + "2")
+}

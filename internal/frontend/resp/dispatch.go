@@ -25,11 +25,12 @@ type requestOptions struct {
 	confirmRead bool
 }
 
-// dispatchCommand runs one command, whose arguments alias the input buffer.
-func (c *connection) dispatchCommand(arguments []string) {
-	found, arguments, options, err := c.resolveCommand(arguments)
+// dispatchCommand runs one command. The elements of line alias the input buffer.
+func (c *connection) dispatchCommand(line []string) {
+	found, arguments, options, err := c.resolveCommand(line)
 	switch {
 	case err != nil:
+		found = findPrefixedCommand(line)
 	case c.transaction.isOpen && !found.hasFlag(allowedInMulti):
 		err = c.queueInTransaction(found, arguments, options)
 	case found.parse != nil:
@@ -42,6 +43,22 @@ func (c *connection) dispatchCommand(arguments []string) {
 	if err != nil {
 		c.transaction.handleError(found)
 		c.getWriter().writeError(err)
+	}
+}
+
+// findPrefixedCommand returns the command that follows the prefixes in line, even if those are invalid, or nil.
+func findPrefixedCommand(line []string) *command {
+	for {
+		switch found := findCommand(line[0]); {
+		case len(line) == 1:
+			return found
+		case found == confirmedPrefix:
+			line = line[1:]
+		case found == fencedPrefix, found == oncePrefix:
+			line = line[min(2, len(line)-1):]
+		default:
+			return found
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"cmp"
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -37,6 +38,10 @@ type transaction struct {
 	// isWatchBroken is set if a WATCH failed. EXEC then reports a conflict, so
 	// that a pipelined transaction never runs without its guard.
 	isWatchBroken bool
+	// isKeyReplaceable is set while only a failed WATCH has named key. failedAtBatch is
+	// the connection's batchCount at that failure, or the maximum if the WATCH was invalid.
+	isKeyReplaceable bool
+	failedAtBatch    uint64
 	// hasReadKey is set if a command on key has followed the WATCH, so that the client
 	// may have computed the queued arguments from the record (O16).
 	hasReadKey bool
@@ -57,8 +62,22 @@ func (t *transaction) handleError(refused *command) {
 	case t.isOpen:
 		t.isAborted, t.invocations = true, nil
 	case refused == watchCommand:
-		t.isWatchBroken = true
+		t.markWatchFailed(math.MaxUint64)
 	}
+}
+
+func (t *transaction) markWatchFailed(batchCount uint64) {
+	t.isWatchBroken, t.isKeyReplaceable, t.failedAtBatch = true, !t.isWatching, batchCount
+}
+
+// replaceFailedKey precedes a WATCH or a queued command of key. Client libraries send no UNWATCH after
+// a failed WATCH, so a pooled connection's next user must not inherit its key. That user inherits
+// the conflict only if it has the same key, or may not have seen the failure.
+func (t *transaction) replaceFailedKey(key string, batchCount uint64) {
+	if t.isKeyReplaceable && t.key != key {
+		t.hasKey, t.hasReadKey, t.isWatchBroken = false, false, batchCount <= t.failedAtBatch
+	}
+	t.isKeyReplaceable = false
 }
 
 // noteAccess precedes each command on key outside MULTI.
@@ -117,6 +136,7 @@ func (c *connection) runWatch(keys []string, _ requestOptions) error {
 	if t.isOpen {
 		return newTransactionError("watch")
 	}
+	t.replaceFailedKey(keys[0], c.batchCount)
 	for _, key := range keys {
 		if err := t.setKey(key); err != nil {
 			return err
@@ -132,8 +152,9 @@ func (c *connection) runWatch(keys []string, _ requestOptions) error {
 	})
 	pending.request.Operations = append(pending.request.Operations, record.GetRevision())
 	c.submitOperations(pending, t.key, requestOptions{})
-	c.waitUntilIdle()
-	t.isWatchBroken = t.isWatchBroken || !t.isWatching
+	if c.waitUntilIdle(); !t.isWatching {
+		t.markWatchFailed(c.batchCount)
+	}
 	return nil
 }
 
@@ -149,6 +170,9 @@ func (c *connection) queueInTransaction(found *command, arguments []string, opti
 	case len(t.invocations) == maxTransactionCommands || t.size > c.server.config.MaxRequestBytes:
 		return newError("ERR the transaction exceeds the limit of %d commands or %d bytes",
 			maxTransactionCommands, c.server.config.MaxRequestBytes)
+	}
+	if found.parse != nil || found.name == acquireName {
+		t.replaceFailedKey(arguments[0], c.batchCount)
 	}
 	queued, err := t.parseCommand(found, arguments)
 	if err = cmp.Or(err, t.mergeOptions(options)); err != nil {

@@ -75,6 +75,14 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp/handles.go", "c.socket.isDisconnected()"),
 	},
 	{
+		"H23 a close stays behind a full receive buffer", "resp.TestCloseBehindFullReceiveBufferStopsAcquiresAfterPause",
+		forceFalse("frontend/resp/disconnect.go", "pauseCount != c.pauseCount"),
+	},
+	{
+		"H23 an unsent token hides the event of its predecessor", "resp.TestAcquireWithUnsentReplyIsWithdrawn",
+		forceFalse("protocol/ownership/withdrawal.go", "d.IsUndelivered && index > 0"),
+	},
+	{
 		"H21 a restored token is not reported", "ownership.TestRestoredTokenIsReportedToItsProcess",
 		forceFalse("protocol/ownership/token_report.go", "process != previous"),
 	},
