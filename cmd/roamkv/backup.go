@@ -118,7 +118,7 @@ overwrites no record, so delete a damaged one first, and it restores no locks.`,
 			report, err = file.Restore(command.Context(), target, display.showProgress)
 		}
 		if err != nil {
-			return explainInterruption(err, report.WrittenCount)
+			return explainInterruption(err, report.WrittenCount, report.HasUnknownOutcome)
 		}
 		display.endLine()
 		if err := printMessage(command, report, "%s", describeCounts(report.WrittenCount, report.ExistingCount, report.ExpiredCount)); err != nil {
@@ -139,8 +139,8 @@ func describeCounts(writtenCount, existingCount, expiredCount int64) string {
 }
 
 // explainInterruption keeps the exit code from claiming that nothing was applied.
-func explainInterruption(err error, writtenCount int64) error {
-	if writtenCount == 0 && !errors.Is(err, context.Canceled) {
+func explainInterruption(err error, writtenCount int64, hasUnknownOutcome bool) error {
+	if writtenCount == 0 && !hasUnknownOutcome && !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return withExitCode(exitOutcomeUnknown, fmt.Errorf("%w\nstopped after writing at least %d records; repeat the command to finish", err, writtenCount))

@@ -46,7 +46,7 @@ import, and then exits with code 3.`,
 		}
 		report, err := importer.Import(command.Context(), source, *pattern, target, display.showProgress)
 		if err != nil {
-			return explainInterruption(err, report.WrittenCount)
+			return explainInterruption(err, report.WrittenCount, report.HasUnknownOutcome)
 		}
 		display.endLine()
 		if err := printResult(command, report, func(output io.Writer) error { return printImportReport(output, report) }); err != nil {

@@ -90,7 +90,9 @@ func newRemoveCommand() *cobra.Command {
 --disk-lost also declares that the node's disk will never return, so that the partitions,
 owner logs and coordinators that wait for it recover from their other disks. That loses nothing
 as long as those are intact. It is also accepted for a node that runs on an empty or old disk
-and holds up a recovery; that node stays. Use it only when 'roamkv status' names this command.`,
+and holds up a recovery; that node stays. Use it only when 'roamkv status' names this command.
+It takes 5 seconds, in which a node that is only cut off stops serving, and is refused while
+most members are absent.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isDiskLost := command.Flags().Bool("disk-lost", false, "declare that the node's disk will never return")

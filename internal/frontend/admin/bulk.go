@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,6 +19,8 @@ type Terms struct {
 	PartitionCount clustermap.PartitionID `json:"partitions"`
 	HighestTerm    uint64                 `json:"highest_term"`
 	ClusterTime    time.Time              `json:"cluster_time"`
+	// CreationID differs even between clusters with the same credentials. Earlier releases omit it.
+	CreationID string `json:"creation_id"`
 }
 
 // GetTerms returns the home terms in the node's cluster map.
@@ -35,15 +38,30 @@ func (c *Client) ReadPage(ctx context.Context, clusterID string, cursor bulk.Cur
 	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
 }
 
-// WriteBatch calls [bulk.WriteBatch] on the node, if its cluster awaits the backup
-// with backupID. For an import, backupID is empty and the cluster must await none.
-func (c *Client) WriteBatch(ctx context.Context, backupID string, batch *bulk.Batch) (bulk.Outcome, error) {
-	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", url.Values{"backup_id": {backupID}}, string(batch.Encode()))
+// Destination says which cluster may take a bulk write.
+type Destination struct {
+	// BackupID is the backup that it awaits. For an import it is empty, and the cluster must await none.
+	BackupID string
+	// CreationID is that of its Terms, or empty for any cluster.
+	CreationID string
+}
+
+func (d Destination) buildQuery() url.Values {
+	query := url.Values{"backup_id": {d.BackupID}}
+	if d.CreationID != "" {
+		query.Set("creation_id", d.CreationID)
+	}
+	return query
+}
+
+// WriteBatch calls [bulk.WriteBatch] on the node, if its cluster is destination.
+func (c *Client) WriteBatch(ctx context.Context, destination Destination, batch *bulk.Batch) (bulk.Outcome, error) {
+	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", destination.buildQuery(), string(batch.Encode()))
 }
 
 // EndRestore lets clients into a cluster that has every record of the backup. It is safe to repeat.
-func (c *Client) EndRestore(ctx context.Context, backupID string) error {
-	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", url.Values{"backup_id": {backupID}}, "")
+func (c *Client) EndRestore(ctx context.Context, destination Destination) error {
+	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", destination.buildQuery(), "")
 	return err
 }
 
@@ -70,12 +88,26 @@ func (s *Server) waitForReadyMap(request *http.Request) (*clustermap.Map, error)
 	return s.node.Map(), nil
 }
 
+func formatCreationID(settings *clustermap.Settings) string {
+	return fmt.Sprintf("%s-%x", settings.ClusterID, settings.CreationID)
+}
+
+// waitForDestinationMap is waitForReadyMap, and refuses a request that continues a transfer to another cluster.
+func (s *Server) waitForDestinationMap(request *http.Request) (*clustermap.Map, error) {
+	current, err := s.waitForReadyMap(request)
+	if expected := request.URL.Query().Get("creation_id"); err == nil && expected != "" && expected != formatCreationID(&current.Settings) {
+		return nil, newError(CodeRefused, "the cluster was created again during the transfer, so it lacks the records that were sent earlier")
+	}
+	return current, err
+}
+
 func (s *Server) getTerms(request *http.Request) (any, error) {
 	current, err := s.waitForReadyMap(request)
 	if err != nil {
 		return nil, err
 	}
 	terms := Terms{ClusterID: current.Settings.ClusterID, PartitionCount: clustermap.PartitionID(len(current.Partitions))}
+	terms.CreationID = formatCreationID(&current.Settings)
 	for _, partition := range current.Partitions {
 		terms.HighestTerm = max(terms.HighestTerm, partition.HomeTerm)
 	}
@@ -109,7 +141,7 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, newError(CodeInvalid, "invalid batch: %v", err)
 	}
-	current, err := s.waitForReadyMap(request)
+	current, err := s.waitForDestinationMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +156,7 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
 	backupID := request.URL.Query().Get("backup_id")
-	current, err := s.waitForReadyMap(request)
+	current, err := s.waitForDestinationMap(request)
 	if err != nil || current.Settings.AwaitedBackup == "" {
 		return struct{}{}, err
 	}

@@ -182,7 +182,7 @@ func TestClientsAndRestoreExcludeEachOther(t *testing.T) {
 	connection := backuptest.Connect(t, target.Node(2))
 	_, err = createBackup(t, source, backuptest.IgnoreProgress).Restore(ctx, connection, backuptest.IgnoreProgress)
 	require.ErrorContains(t, err, "this cluster awaits backup "+file.Summary.FormatID())
-	_, err = connection.Client.WriteBatch(ctx, "", new(bulk.Batch))
+	_, err = connection.Client.WriteBatch(ctx, admin.Destination{}, new(bulk.Batch))
 	require.ErrorContains(t, err, "accepts no other writes")
 
 	report := restoreBackup(t, file, target.Node(2))
@@ -313,6 +313,6 @@ func TestNodeRefusesInvalidRequests(t *testing.T) {
 	require.ErrorContains(t, err, `cluster_id is "another"`)
 	_, err = client.ReadPage(ctx, terms.ClusterID, bulk.Cursor{EndPartition: terms.PartitionCount + 1})
 	require.ErrorContains(t, err, "end_partition is at most")
-	_, err = client.WriteBatch(ctx, "", &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
+	_, err = client.WriteBatch(ctx, admin.Destination{}, &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
 	require.ErrorContains(t, err, "malformed record")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
@@ -22,7 +23,7 @@ func TestBackupAndRestoreUseClusterTime(t *testing.T) {
 
 	target := backuptest.StartCluster(t, testcluster.Options{}, file.Summary.FormatID())
 	target.RestartWithClusterTimeAhead(time.Hour)
-	_, err := backuptest.Connect(t, target.Node(0)).Client.WriteBatch(t.Context(), file.Summary.FormatID(), new(bulk.Batch))
+	_, err := backuptest.Connect(t, target.Node(0)).Client.WriteBatch(t.Context(), admin.Destination{BackupID: file.Summary.FormatID()}, new(bulk.Batch))
 	require.ErrorContains(t, err, "restored records would expire early")
 
 	require.NoError(t, target.Internal(0).StepClusterTime(t.Context(), must(target.Internal(0).PlanTimeStep())(t)))

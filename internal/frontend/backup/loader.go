@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -37,36 +38,55 @@ type Report struct {
 	ExpiredCount  int64 `json:"expired"`
 	// TooLarge has the keys that exceed the cluster's key or record limit.
 	TooLarge Skipped `json:"too_large"`
+	// HasUnknownOutcome is set if a request may have had effects that the counts omit.
+	HasUnknownOutcome bool `json:"-"`
 }
 
 // Load writes the batches that produce passes to send, several at once, and
 // never overwrites a key. It writes nothing unless the cluster awaits the backup
-// with backupID, or none if that is empty.
+// with backupID, or none if that is empty. It then ends that restore, unless a record was too large.
 // send is safe for concurrent use, and blocks while the cluster is busy.
 func Load(ctx context.Context, target Connection, backupID string, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
-	l := loader{target: target, backupID: backupID}
-	if _, err := target.checkNode(ctx); err != nil {
+	terms, err := target.checkNode(ctx)
+	if err != nil {
 		return Report{}, err
 	}
+	l := loader{target: target, destination: admin.Destination{BackupID: backupID, CreationID: terms.CreationID}}
 	// An empty batch checks the role and backupID, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	l.report.HasUnknownOutcome = false
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(1 + writeConcurrency)
 	group.Go(func() error {
-		return produce(ctx, func(batch *bulk.Batch) error {
-			group.Go(func() error { return l.writeBatch(ctx, batch) })
-			return context.Cause(ctx)
+		return produce(groupContext, func(batch *bulk.Batch) error {
+			group.Go(func() error { return l.writeBatch(groupContext, batch) })
+			return context.Cause(groupContext)
 		})
 	})
-	err := group.Wait()
+	if err = group.Wait(); err == nil && backupID != "" && l.report.TooLarge.Count == 0 {
+		err = l.retryWrite(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, l.destination) })
+	}
 	return l.report, err
 }
 
+// retryWrite is retryCall, and remembers any attempt that was not refused, whatever the last one returns.
+func (l *loader) retryWrite(ctx context.Context, call func(context.Context) error) error {
+	return l.target.retryCall(ctx, func(ctx context.Context) error {
+		err := call(ctx)
+		if reply, isReply := errors.AsType[*admin.Error](err); err != nil && (!isReply || reply.Code == admin.CodeOutcomeUnknown) {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.report.HasUnknownOutcome = true
+		}
+		return err
+	})
+}
+
 type loader struct {
-	target   Connection
-	backupID string
+	target      Connection
+	destination admin.Destination
 
 	mutex  sync.Mutex
 	report Report
@@ -77,10 +97,10 @@ type loader struct {
 func (l *loader) writeBatch(ctx context.Context, batch *bulk.Batch) error {
 	for {
 		var outcome bulk.Outcome
-		err := l.target.retryCall(ctx, func(ctx context.Context) (err error) {
-			outcome, err = l.target.Client.WriteBatch(ctx, l.backupID, batch)
+		err := l.retryWrite(ctx, func(ctx context.Context) (err error) {
+			outcome, err = l.target.Client.WriteBatch(ctx, l.destination, batch)
 			if err == nil && len(outcome.Failed) > 0 && len(outcome.Failed) == len(batch.Entries) {
-				return &admin.Error{Code: admin.CodeUnavailable, Message: outcome.Failure}
+				return &admin.Error{Code: admin.CodeOutcomeUnknown, Message: outcome.Failure}
 			}
 			return err
 		})
@@ -104,6 +124,7 @@ func (l *loader) addOutcome(batch *bulk.Batch, outcome bulk.Outcome) {
 	defer l.mutex.Unlock()
 	l.report.WrittenCount += int64(outcome.WrittenCount)
 	l.report.ExistingCount += int64(outcome.ExistingCount)
+	l.report.HasUnknownOutcome = l.report.HasUnknownOutcome || len(outcome.Failed) > 0
 	l.report.ExpiredCount += int64(outcome.ExpiredCount)
 	for _, index := range outcome.TooLarge {
 		l.report.TooLarge.AddKey(batch.Entries[index].Key)

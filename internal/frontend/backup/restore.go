@@ -38,15 +38,10 @@ func Open(ctx context.Context, path string, progress Progress) (*File, error) {
 // its clients in, unless a record was too large. It continues an earlier Restore
 // that did not get that far.
 func (f *File) Restore(ctx context.Context, target Connection, progress Progress) (Report, error) {
-	backupID := f.Summary.FormatID()
-	report, err := Load(ctx, target, backupID, func(_ context.Context, send func(*bulk.Batch) error) error {
+	return Load(ctx, target, f.Summary.FormatID(), func(_ context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, send)
 		return err
 	})
-	if err != nil || report.TooLarge.Count > 0 {
-		return report, err
-	}
-	return report, target.retryCall(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, backupID) })
 }
 
 // FormatID returns the id that a cluster must be created with to accept the backup.

@@ -45,6 +45,8 @@ type Report struct {
 	ExpiredCount int64 `json:"expired"`
 	// Skipped has the keys that cannot be imported, by reason.
 	Skipped map[string]backup.Skipped `json:"skipped"`
+	// HasUnknownOutcome is that of [backup.Report].
+	HasUnknownOutcome bool `json:"-"`
 }
 
 // Import copies the keys that match the glob pattern, as [backup.Load] does.
@@ -58,6 +60,7 @@ func Import(ctx context.Context, source *Source, pattern string, target backup.C
 	loaded, err := backup.Load(ctx, target, "", i.readSource)
 	i.report.WrittenCount, i.report.ExistingCount = loaded.WrittenCount, max(loaded.ExistingCount-i.repeatedCount, 0)
 	i.report.ExpiredCount += loaded.ExpiredCount
+	i.report.HasUnknownOutcome = loaded.HasUnknownOutcome
 	if tooLarge := i.report.Skipped[ReasonTooLarge]; loaded.TooLarge.Count > 0 {
 		tooLarge.Count += loaded.TooLarge.Count
 		tooLarge.ExampleKeys = append(tooLarge.ExampleKeys, loaded.TooLarge.ExampleKeys...)

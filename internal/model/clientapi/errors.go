@@ -30,5 +30,6 @@ var (
 // The errors of a request to remove a node.
 var (
 	ErrNodeRunning    = errors.New("node is still running")
+	ErrNodeMayRun     = errors.New("node may still be running")
 	ErrRemovalTimeout = errors.New("removal timed out")
 )

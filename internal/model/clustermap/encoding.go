@@ -24,6 +24,9 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Uint(c, &s.LogEpoch)
 	}
 	if c.Version() >= 5 {
+		wire.Uint(c, &s.CreationID)
+		wire.Int(c, &s.RestoredAt)
+		wire.Uint(c, &s.PeakMemberCount)
 		s.AbsentZones.Code(c)
 	}
 }

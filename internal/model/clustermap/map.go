@@ -39,6 +39,15 @@ type Settings struct {
 	// 0 means 1.
 	NodesPerVoter uint32
 
+	// CreationID is random, and tells apart clusters that were created with the same
+	// credentials. It is 0 in a cluster that was created before format 5.
+	CreationID uint64
+	// RestoredAt is the cluster time, in Unix milliseconds, at which a restore ended, or 0 (M10).
+	RestoredAt int64
+	// PeakMemberCount, unless it is 0, is at least the size of every map that an expelled
+	// voter or holder can have (M20).
+	PeakMemberCount uint32
+
 	// FormatVersion is read with Map.GetFormatVersion (M12).
 	FormatVersion uint32
 	// Configured has what an operator has chosen, most recently at ConfiguredEpoch.

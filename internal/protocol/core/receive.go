@@ -154,12 +154,12 @@ func (c *Core) receiveFromNewerEpoch(fromAddress string, header wire.Header, mes
 }
 
 // deliver passes a message to its data layer, whose map is at least as new as
-// the sender's.
+// the sender's. A node that has lost contact with its cluster takes none (M20).
 func (c *Core) deliver(header wire.Header, message wire.Message) {
 	receiver := c.selectPlane(header.Kind)
 	receiver.lock()
 	defer receiver.unlock()
-	if !receiver.acceptsHeader(header) {
+	if !receiver.acceptsHeader(header) || !c.control.layer.HasContact(clustermap.Incarnation(header.To), c.host.Now()) {
 		c.counters.rejectedFrames.Add(1)
 		return
 	}

@@ -61,7 +61,10 @@ type Config struct {
 	// DemotionDelay is how long a fault signal must last, and DemotionBackoff how long a
 	// first demotion outlasts it (D3).
 	DemotionDelay, DemotionBackoff time.Duration
-	// RemovalTimeout limits RemoveNode.
+	// ContactTimeout is for how long a member takes data messages without a grant or
+	// answers from most members (M20). All nodes must agree on it.
+	ContactTimeout time.Duration
+	// RemovalTimeout limits RemoveNode, besides a declaration's wait for ContactTimeout.
 	RemovalTimeout time.Duration
 	// EpochIntervalPerMember, times the member count, is the least time between
 	// two map changes. Expulsions are exempt.
@@ -102,6 +105,7 @@ func DefaultConfig() Config {
 		ElectionTimeout:        300 * time.Millisecond,
 		DemotionDelay:          800 * time.Millisecond,
 		DemotionBackoff:        4 * time.Second,
+		ContactTimeout:         5 * time.Second,
 		RemovalTimeout:         10 * time.Second,
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       defaultRaftVoterCount + 1,
@@ -132,6 +136,7 @@ func (c *Config) validate() error {
 		validatePositive("LeaseScalingSize", c.LeaseScalingSize),
 		validatePositive("RoundInterval", c.RoundInterval),
 		validatePositive("DemotionBackoff", c.DemotionBackoff),
+		validatePositive("ContactTimeout", c.ContactTimeout),
 		validatePositive("RemovalTimeout", c.RemovalTimeout),
 		validatePositive("SuspensionDelay", c.SuspensionDelay),
 		validatePositive("FanOut", c.FanOut),

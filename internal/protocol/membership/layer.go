@@ -56,6 +56,8 @@ type Layer struct {
 	departure departure
 	removals  []pendingRemoval
 	timeline  atomic.Pointer[presence.Timeline]
+	// contact is nil until a member has seen format 5 (M20).
+	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.
 	coordinator *coordinator
 	// exitPlanInputs belong to the last result of TakeExitPlan.
@@ -108,6 +110,7 @@ func (l *Layer) Tick() {
 	}
 	l.tickDiscovery()
 	l.tickMember()
+	l.tickContact()
 }
 
 // Receive handles a message that NewMessage created.
@@ -139,6 +142,8 @@ func (l *Layer) receiveUnlessStopped(fromAddress string, message wire.Message) {
 		l.handleJoinReply(fromAddress, message)
 	case *leaseReply:
 		l.handleLeaseReply(fromAddress, message)
+	case *contactMessage:
+		l.handleContactMessage(fromAddress, message)
 	case *coordinatorMessage:
 		if !l.handleDeclarationMessage(fromAddress, message) {
 			l.handleCoordinatorMessage(fromAddress, message)

@@ -52,6 +52,8 @@ type lease struct {
 	hasFailedWithOthers bool
 	unreachable         []clustermap.Incarnation
 	time                timeSample
+	// epoch is that of the newest map that the member has reported.
+	epoch uint64
 }
 
 // newLeaseTable returns an empty table, or former if no other leader can have
@@ -134,6 +136,7 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 	entry.renewedAt, entry.hasRenewed = d.getTableTime(), true
 	entry.draining = entry.draining || request.Draining
 	entry.decommissioning = entry.decommissioning || request.Decommissioning
+	entry.epoch = max(entry.epoch, request.Epoch)
 	entry.time.update(request, grant.receivedAt)
 	d.inheritAvailability(request)
 	entry.unreachable, entry.awaitsFirstRenewal = request.Health.Unreachable, false

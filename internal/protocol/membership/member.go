@@ -31,6 +31,9 @@ type member struct {
 	sendTimes     sendTimeLog
 	// grantedAt is when the latest grant arrived.
 	grantedAt time.Duration
+	// contactAt is when the cluster last counted this incarnation as a member, as far as it knows (M20).
+	contactAt clock.Instant
+	poll      contactPoll
 	// unansweredJoinCount counts the join requests since the last reply.
 	unansweredJoinCount int
 	hasJoinReply        bool
@@ -144,6 +147,7 @@ func (l *Layer) handleJoinReply(fromAddress string, reply *joinReply) {
 	}
 	l.endZoneCheck()
 	m.incarnation, m.directContactAt, m.nextRequestAt = reply.Incarnation, l.now.Monotonic, l.now.Monotonic
+	l.recordContact(l.now) // It has no role yet.
 	l.tickMember()
 	if l.maps.hasEpoch(reply.Epoch) {
 		l.announceMap()
@@ -222,6 +226,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 	l.adoptTime(reply)
 	if reply.Duration > 0 {
 		m.grantedAt = l.now.Monotonic
+		l.recordContact(reply.SentAt)
 		m.leaseDuration = min(reply.Duration, maxLeaseScale*l.config.LeaseDuration)
 	}
 

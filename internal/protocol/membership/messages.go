@@ -24,6 +24,7 @@ const (
 	timeStepRequestKind
 	exitNoticeKind
 	watcherNoticeKind
+	contactKind
 )
 
 // NewMessage returns an empty message of the given kind, or nil if the kind
@@ -55,6 +56,8 @@ func NewMessage(kind wire.Kind) wire.Message {
 		return new(SettingsRequest)
 	case timeStepRequestKind:
 		return new(timeStepRequest)
+	case contactKind:
+		return new(contactMessage)
 	case watcherNoticeKind:
 		return new(watcherNotice)
 	case exitNoticeKind:
@@ -314,6 +317,8 @@ func (m *removalRequest) Code(c *wire.Codec) {
 type removalReply struct {
 	ID        uint64
 	IsRunning bool
+	// MissingMemberCount, unless it is 0, refuses a declaration until that many more members run (M20).
+	MissingMemberCount int
 }
 
 func (*removalReply) Kind() wire.Kind { return removalReplyKind }
@@ -321,6 +326,9 @@ func (*removalReply) Kind() wire.Kind { return removalReplyKind }
 func (m *removalReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Bool(c, &m.IsRunning)
+	if c.Version() >= contactFormatVersion {
+		wire.Int(c, &m.MissingMemberCount)
+	}
 }
 
 // payloadKind says what a coordinatorMessage carries besides its start vector.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -41,7 +42,11 @@ func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
 		if l.maps.current != nil {
 			request.LastIncarnation = l.maps.current.LastIncarnation
 		}
-		l.removals = append(l.removals, pendingRemoval{request, done, now, now + l.config.RemovalTimeout})
+		deadline := now + l.config.RemovalTimeout
+		if diskLost {
+			deadline += l.config.ContactTimeout
+		}
+		l.removals = append(l.removals, pendingRemoval{request, done, now, deadline})
 	}
 }
 
@@ -72,7 +77,11 @@ func (l *Layer) handleRemovalReply(reply *removalReply) {
 		return
 	}
 	var err error
-	if reply.IsRunning {
+	if reply.MissingMemberCount > 0 {
+		err = fmt.Errorf("%w: most members are absent, and may be serving behind a broken network, %q among them; "+
+			"power them off, then start %d more nodes, if need be empty ones under their names, and repeat the command",
+			clientapi.ErrNodeMayRun, l.removals[index].request.Name, reply.MissingMemberCount)
+	} else if reply.IsRunning {
 		err = fmt.Errorf("%w: drain and stop %q before removing it", clientapi.ErrNodeRunning, l.removals[index].request.Name)
 	}
 	l.finishRemoval(index, err)
@@ -91,6 +100,7 @@ type operatorRemoval struct {
 	firstHeardAt, lastHeardAt time.Duration
 	// wasBlocking is set if the node ran on a disk that blocked a recovery (R8).
 	wasBlocking bool
+	contactWait contactWait
 }
 
 func (d *leader) handleRemovalRequest(fromAddress string, request *removalRequest) {
@@ -111,7 +121,12 @@ func (d *leader) handleRemovalRequest(fromAddress string, request *removalReques
 	isCoordinator := d.coordinator.state.Coordinators.Marked.Coordinators.findByName(request.Name) != nil
 	isBlocking := request.DiskLost && !hasReturned && placement.BlocksRecovery(d.getMap(), request.Name)
 	removal.wasBlocking = removal.wasBlocking || isBlocking
+	missingCount := getRequiredWitnessCount(d.getMap()) - len(d.getMap().Members)
 	switch {
+	// The members of a cluster that has just restarted may still be joining.
+	case request.DiskLost && hasReplica && !hasReturned && (member == nil || isBlocking) && missingCount > 0 &&
+		now-removal.firstHeardAt >= d.layer.config.ContactTimeout:
+		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID, MissingMemberCount: missingCount})
 	case removal.wasBlocking && !hasReplica:
 		d.layer.host.Send(fromAddress, &removalReply{ID: request.ID})
 	case isBlocking:
@@ -132,13 +147,13 @@ func (d *leader) expireRemovals() {
 func (d *leader) listLostDisks() []string {
 	d.expireRemovals()
 	var names []string
-	for _, removal := range d.removals {
-		request := &removal.request
+	for index := range d.removals {
+		request, wait := &d.removals[index].request, &d.removals[index].contactWait
 		isRunning := d.getMap().FindMemberByName(request.Name) != nil
 		if !request.DiskLost || slices.Contains(names, request.Name) || isRunning && !placement.BlocksRecovery(d.getMap(), request.Name) {
 			continue
 		}
-		if hasReplica, hasReturned := inspectReplicas(d.getMap(), request); hasReplica && !hasReturned {
+		if hasReplica, hasReturned := inspectReplicas(d.getMap(), request); hasReplica && !hasReturned && d.hasLostContact(request.Name, wait) {
 			names = append(names, request.Name)
 		}
 	}
@@ -148,21 +163,31 @@ func (d *leader) listLostDisks() []string {
 // inspectReplicas reports whether the node of request is an expelled voter or holder whose disk is
 // not marked as lost, and whether it became one after the request was made.
 func inspectReplicas(current *clustermap.Map, request *removalRequest) (hasReplica, hasReturned bool) {
-	inspect := func(replica clustermap.Replica) {
+	for replica := range iterateReplicas(current) {
 		if replica.Name == request.Name && !replica.DiskLost {
 			hasReplica = hasReplica || !current.IsMember(replica.Incarnation)
 			hasReturned = hasReturned || replica.Incarnation > request.LastIncarnation
 		}
 	}
-	for _, partition := range current.Partitions {
-		for _, replica := range partition.Voters {
-			inspect(replica)
-		}
-	}
-	for _, log := range current.Logs {
-		for _, holder := range log.Holders {
-			inspect(holder.Replica)
-		}
-	}
 	return hasReplica, hasReturned
+}
+
+// iterateReplicas yields the voters of all partitions and the holders of all logs.
+func iterateReplicas(current *clustermap.Map) iter.Seq[clustermap.Replica] {
+	return func(yield func(clustermap.Replica) bool) {
+		for _, partition := range current.Partitions {
+			for _, replica := range partition.Voters {
+				if !yield(replica) {
+					return
+				}
+			}
+		}
+		for _, log := range current.Logs {
+			for _, holder := range log.Holders {
+				if !yield(holder.Replica) {
+					return
+				}
+			}
+		}
+	}
 }

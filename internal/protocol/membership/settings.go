@@ -74,10 +74,13 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 	}
 	d.raisePurgeCutoffs(delta)
 	next.AbsentZones = placement.PlanAbsentZones(current, delta, d.listRemovedNames())
-	if d.settings.isRestoreComplete {
-		next.AwaitedBackup = ""
+	if d.settings.isRestoreComplete && next.AwaitedBackup != "" && d.time.current.IsSynchronized() {
+		if next.AwaitedBackup = ""; current.GetFormatVersion() >= 5 {
+			next.RestoredAt = d.time.current.UnixMilli()
+		}
 	}
 	d.expireFormerLeases(&next)
+	d.updatePeakMemberCount(&next, planned)
 	d.applyRequest(&next)
 	d.raiseFormatVersion(&next, delta.Members)
 	if next == current.Settings {

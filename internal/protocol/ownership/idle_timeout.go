@@ -79,6 +79,19 @@ func (l *Layer) stopIdleTimeout(p *pipeline) {
 	}
 }
 
+// postponeIdleTimeout starts a restored record's idle timeout at the end of the restore,
+// before which no client could stop it (M10).
+func (l *Layer) postponeIdleTimeout(p *pipeline) {
+	settings, current := &l.clusterMap.Settings, p.latest.record
+	switch expiresAt := current.IdleExpiresAt(); {
+	case expiresAt == 0:
+	case settings.AwaitedBackup != "" && expiresAt <= l.now.UnixMilli():
+		l.setRecord(p, current.WithIdleStart(l.now.UnixMilli()))
+	case settings.RestoredAt != 0 && expiresAt-current.IdleTimeout() < settings.RestoredAt:
+		l.setRecord(p, current.WithIdleStart(settings.RestoredAt))
+	}
+}
+
 // revertIdleTimeout follows a withdrawal, and undoes what applyChangesOfAcquire did to the timeout.
 func (l *Layer) revertIdleTimeout(p *pipeline) {
 	switch token, current := p.latest.getToken(), p.latest.record; {

@@ -154,6 +154,7 @@ func (l *Layer) applyExpiry(p *pipeline) {
 	} else if p.entry.hasEvents {
 		l.updateEvents(p)
 	}
+	l.postponeIdleTimeout(p)
 	previous := p.latest.record
 	next, isChanged := record.Expire(previous, l.buildRecordContext(p))
 	if !isChanged {

@@ -45,5 +45,6 @@ func CreateCluster(config Config, settings clustermap.Settings, coordinatorNames
 	if err != nil {
 		return err
 	}
+	settings.CreationID = coreConfig.Membership.Random.Uint64()
 	return membership.CreateCluster(coreConfig.Membership, settings, coordinatorNames, controlLog)
 }

@@ -29,7 +29,7 @@ type mutation struct {
 }
 
 var allMutations = slices.Concat(membershipMutations, coordinatorMutations, timeMutations, recoveryMutations, demotionMutations, healthMutations, replicationMutations, diskMutations, ownershipMutations, handleMutations, tokenMutations, noticeMutations,
-	confirmedReadMutations, exitMutations, backPressureMutations, proxyMutations, ownerLogMutations, resumeMutations, queueMutations)
+	confirmedReadMutations, declarationMutations, exitMutations, backPressureMutations, proxyMutations, ownerLogMutations, resumeMutations, queueMutations)
 
 func replaceText(path, oldText, newText string) []Patch { return []Patch{{path, oldText, newText}} }
 

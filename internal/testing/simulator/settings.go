@@ -120,7 +120,7 @@ func shrinkTimeouts(config *core.Config, lease time.Duration) {
 
 	membership := &config.Membership
 	membership.LeaseDuration, membership.RoundInterval, membership.ElectionTimeout = lease, lease/8, lease/2
-	membership.RemovalTimeout = 5 * lease
+	membership.RemovalTimeout, membership.ContactTimeout = 5*lease, 6*lease
 	membership.DemotionDelay, membership.DemotionBackoff, membership.Health.SlowSync = lease/2, lease, lease/4
 	membership.Health.SaturationDelay, membership.Health.SaturationHold = lease/4, 2*lease
 

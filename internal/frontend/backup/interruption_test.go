@@ -1,0 +1,140 @@
+package backup_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/frontend/backup"
+	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/frontend/bulk"
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+func buildBatch(key string, operations ...record.Operation) *bulk.Batch {
+	operations = append([]record.Operation{record.Set("value", 0)}, operations...)
+	built, _ := record.Apply("", operations, record.Context{Now: time.Now().UnixMilli(), HasHandle: true, MaxBytes: 1 << 20}, make([]record.Result, len(operations)))
+	batch := new(bulk.Batch)
+	batch.Add(bulk.Entry{Key: key, Record: built})
+	return batch
+}
+
+func createEmptyBackupID(t *testing.T) string {
+	return createBackup(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0), backuptest.IgnoreProgress).Summary.FormatID()
+}
+
+// startProxy passes each request to serve, together with the handler that forwards it to the present target.
+func startProxy(t *testing.T, getTarget func() string, serve func(http.ResponseWriter, *http.Request, http.Handler)) backup.Connection {
+	forward := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(&url.URL{Scheme: "http", Host: getTarget()}) }}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { serve(writer, request, forward) }))
+	t.Cleanup(proxy.Close)
+	client := must(admin.NewClient(admin.ClientConfig{Address: proxy.Listener.Addr().String()}))(t)
+	return backup.Connection{Client: client, Timeout: testcluster.Timeout}
+}
+
+func serveHTTP(t *testing.T, served *roamkv.Node) (address string) {
+	address = testcluster.PickAddress(t)
+	server := must(admin.Listen(admin.Config{Address: address}, served))(t)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return address
+}
+
+func TestIdleTimeoutsStartAtEndOfRestore(t *testing.T) {
+	t.Parallel()
+	const shortTimeout, longTimeout = 100 * time.Millisecond, time.Hour
+	backupID := createEmptyBackupID(t)
+	cluster := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, backupID)
+	ctx, target, connection := t.Context(), cluster.Node(0), backuptest.Connect(t, cluster.Node(0))
+	for key, timeout := range map[string]time.Duration{"short": shortTimeout, "long": longTimeout} {
+		outcome := must(connection.Client.WriteBatch(ctx, admin.Destination{BackupID: backupID}, buildBatch(key, record.SetIdleTimeout(timeout.Milliseconds()))))(t)
+		require.Equal(t, 1, outcome.WrittenCount)
+	}
+	time.Sleep(20 * shortTimeout)
+	// A restore's own read is the only one that the cluster admits now.
+	request := &node.Request{Key: "short", Operations: []record.Operation{record.Read()}, IsRestore: true}
+	require.NoError(t, cluster.Internal(0).Execute(ctx, request))
+	require.True(t, request.Results[0].Record().Exists())
+
+	endedAfter := must(connection.Client.GetTerms(ctx))(t).ClusterTime
+	require.NoError(t, connection.Client.EndRestore(ctx, admin.Destination{BackupID: backupID}))
+	require.WithinRange(t, must(target.Get(ctx, "long"))(t).ExpiresAt(), endedAfter.Add(longTimeout-time.Second), endedAfter.Add(longTimeout+testcluster.Timeout))
+	require.Eventually(t, func() bool { return !must(target.Get(ctx, "short"))(t).Exists() }, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func TestTransferFailsIfClusterIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	for name, backupID := range map[string]string{"restore": createEmptyBackupID(t), "import": ""} {
+		t.Run(name, func(t *testing.T) {
+			cluster := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, backupID)
+			var address atomic.Value
+			address.Store(serveHTTP(t, cluster.Node(0)))
+			connection := startProxy(t, func() string { return address.Load().(string) }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+				forward.ServeHTTP(writer, request)
+			})
+			isStarted, isCreated, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+			go func() {
+				_, err := backup.Load(t.Context(), connection, backupID, func(ctx context.Context, send func(*bulk.Batch) error) error {
+					close(isStarted)
+					select {
+					case <-isCreated:
+					case <-ctx.Done():
+					}
+					return send(buildBatch("key"))
+				})
+				result <- err
+			}()
+
+			// The credentials stay the same.
+			<-isStarted
+			cluster.StopAll()
+			require.NoError(t, os.RemoveAll(cluster.Config(0).DataDir))
+			require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{Nodes: 1, AwaitedBackup: backupID}))
+			cluster.RestartAll()
+			address.Store(serveHTTP(t, cluster.Node(0)))
+			close(isCreated)
+
+			require.ErrorContains(t, <-result, "created again")
+			require.Equal(t, backupID, cluster.Internal(0).Map().Settings.AwaitedBackup)
+		})
+	}
+}
+
+func TestLostReplyIsReportedAfterLaterRefusals(t *testing.T) {
+	t.Parallel()
+	target := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)
+	address := serveHTTP(t, target)
+	var isSending, hasFailed atomic.Bool
+	connection := startProxy(t, func() string { return address }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		switch {
+		case !isSending.Load():
+			forward.ServeHTTP(writer, request)
+		case hasFailed.Swap(true):
+			writer.Header().Set("Content-Type", "application/json")
+			writer.WriteHeader(http.StatusConflict)
+			_, _ = writer.Write([]byte(`{"code":"refused","error":"refused by the test"}`)) // The test fails without it.
+		default:
+			forward.ServeHTTP(httptest.NewRecorder(), request)
+			panic(http.ErrAbortHandler)
+		}
+	})
+	report, err := backup.Load(t.Context(), connection, "", func(_ context.Context, send func(*bulk.Batch) error) error {
+		isSending.Store(true)
+		return send(buildBatch("key"))
+	})
+	require.ErrorContains(t, err, "refused by the test")
+	require.True(t, must(target.Get(t.Context(), "key"))(t).Exists())
+	require.Zero(t, report.WrittenCount)
+	require.True(t, report.HasUnknownOutcome)
+}

@@ -1,0 +1,25 @@
+package mutation
+
+// declarationMutations remove the parts of M20.
+var declarationMutations = []mutation{
+	{
+		"M20 a node without contact takes data messages", "simulator.TestCutOffVotersCommitNothingAfterDeclaration simulator.TestCutOffHoldersCommitNothingAfterDeclaration",
+		forceTrue("protocol/membership/contact.go", "now.Before(deadline.expiresAt)"),
+	},
+	{
+		"M20 a declaration does not wait", "simulator.TestCutOffVotersCommitNothingAfterDeclaration",
+		forceTrue("protocol/membership/declaration.go", "d.getTableTime() >= wait.endsAt"),
+	},
+	{
+		"M20 most members give no contact", "simulator.TestMostMembersKeepCommittingAndCannotBeDeclaredLost",
+		forceFalse("protocol/membership/contact.go", "2*len(poll.witnesses) > len(l.maps.current.Members)"),
+	},
+	{
+		"M20 a minority declares the others lost", "simulator.TestMostMembersKeepCommittingAndCannotBeDeclaredLost",
+		replaceText("protocol/membership/declaration.go", "max(int(current.Settings.PeakMemberCount), len(current.Members))", "len(current.Members)"),
+	},
+	{
+		"M20 the peak never falls", "simulator.TestPeakMemberCountFallsOnceNoReplicaIsAwaited",
+		forceFalse("protocol/membership/declaration.go", "!hasExpelledReplica(current)"),
+	},
+}
