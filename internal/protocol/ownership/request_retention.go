@@ -136,8 +136,9 @@ func (l *Layer) checkRequestAge(p *pipeline, requestID string, firstSeenAt int64
 
 // checkTimedRequestAge trusts a floor even if that is in the future, because cluster time may have gone back (O22).
 func (l *Layer) checkTimedRequestAge(createdAt, floor int64) status {
-	if !l.clusterMap.HasPurgeCutoffs() {
-		// Format 3 stores no floor, so any entry that has expired may be lost.
+	const maxConfigNumber = 1 << 32
+	if !l.clusterMap.HasPurgeCutoffs() || 0 < floor && floor < maxConfigNumber {
+		// Format 3 stores a configuration number in place of the floor, so any entry that has expired may be lost.
 		floor = max(floor, l.now.UnixMilli())
 	}
 	switch earliestExpiry := createdAt + l.config.getRepeatPeriod().Milliseconds(); {

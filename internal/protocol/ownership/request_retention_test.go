@@ -9,6 +9,8 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestOutageRenewsRequestIDsDespiteLackOfRoom(t *testing.T) {
@@ -78,15 +80,32 @@ func TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack(t *testing.T) {
 	}
 }
 
-func TestTimedRequestIDIsNotAppliedAgainInFormat3(t *testing.T) {
+func TestTimedRequestIDOfFormat3IsNotAppliedAgain(t *testing.T) {
+	for _, repeatFormat := range []uint32{3, wire.Version} {
+		c := newTestCluster(t)
+		c.setFormat(3)
+		request := c.makeTimedRequest(0)
+		c.requireSuccess(c.call(nodeA, request))
+		c.runFor(2 * time.Minute)
+		c.execute(nodeA, record.Increment(1))
+		c.expel(nodeA)
+		c.setFormat(repeatFormat)
+
+		require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrRequestIDExpired)
+		c.requireSuccess(c.call(nodeB, c.makeTimedRequest(-29*time.Second)))
+	}
+}
+
+func TestLatePlainRequestIDIsNotAppliedAgain(t *testing.T) {
 	c := newTestCluster(t)
-	c.setFormat(3)
-	request := c.makeTimedRequest(0)
+	request := makeRequestWithID("id", record.Increment(1))
 	c.requireSuccess(c.call(nodeA, request))
 	c.runFor(2 * time.Minute)
 	c.execute(nodeA, record.Increment(1))
-	c.expel(nodeA)
 
-	require.ErrorIs(t, c.call(nodeB, request).Err, clientapi.ErrRequestIDExpired)
-	c.requireSuccess(c.call(nodeB, c.makeTimedRequest(-29*time.Second)))
+	request.FirstSeenAt = c.now
+	c.call(nodeB, request)
+
+	count := c.execute(nodeB, record.Get()).Value
+	knownissue.ExpectFailure(t, "K14", func(t knownissue.T) { require.Equal(t, "2", count) })
 }
