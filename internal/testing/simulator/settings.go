@@ -104,9 +104,9 @@ func drawSettings(random *rand.Rand) settings {
 	return s
 }
 
-// drawTimedIDs needs the estimates of cluster time to agree within a quarter of the window.
+// drawTimedIDs shortens the retry window, since a timed id applies once under any clocks (O22).
 func (s *settings) drawTimedIDs(random *rand.Rand) {
-	if s.hasTimedIDs = !s.hasWrongClocks && s.maxSkew < s.leaseDuration/4 && random.IntN(4) > 0; s.hasTimedIDs {
+	if s.hasTimedIDs = random.IntN(3) == 0; s.hasTimedIDs {
 		s.config.Ownership.RetryWindow = 2 * s.leaseDuration
 	}
 }
