@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestQueueCommands(t *testing.T) {
@@ -82,4 +84,18 @@ func TestCursorDetectsQueueThatWasRecreatedWithoutToken(t *testing.T) {
 	newCursor := readFirstCursor()
 	reader.requireReply("ROAM.READQUEUE key "+newCursor, []any{[]any{int64(2), "second"}})
 	reader.requireReply("ROAM.TRIMQUEUE key "+newCursor, int64(1))
+}
+
+func TestPlainNumberSkipsNoEntryOfRecreatedQueue(t *testing.T) {
+	client := connectClient(t, startSingleNode(t, Config{}))
+	client.requireReply("ROAM.ENQUEUE key old", int64(1))
+	client.requireReply("ROAM.READQUEUE key 0", []any{[]any{int64(1), "old"}})
+	client.requireReply("DEL key", int64(1))
+	client.runTransaction("ROAM.ENQUEUE key first", "ROAM.ENQUEUE key second")
+
+	if entries, isPage := client.callCommand("ROAM.READQUEUE key 1").([]any); isPage {
+		knownissue.ExpectFailure(t, "K12", func(t knownissue.T) { require.Len(t, entries, 2) })
+	} else {
+		t.Fatal("the read was refused, so K12 is fixed: require that, and remove the expected failure")
+	}
 }
