@@ -92,12 +92,16 @@ func (g *grantedEntries) Code(c *wire.Codec) {
 }
 
 // applyTo returns the newest copy that follows from loaded and the entries (L11).
-func (g grantedEntries) applyTo(loaded versioned.Copy, current *clustermap.Map) versioned.Copy {
+func (g grantedEntries) applyTo(loaded versioned.Copy, current *clustermap.Map) (versioned.Copy, error) {
 	var entries []Entry
 	for _, granted := range g {
 		// A purge of the key's tombstone may have followed the removal of a log.
 		if current.FindLog(granted.log) != nil {
-			entries = append(entries, DecodeEntries(granted.payload)...)
+			var series entrySeries
+			if err := wire.Decode([]byte(granted.payload), &series); err != nil {
+				return versioned.Copy{}, fmt.Errorf("decode the entries of log %v: %w", granted.log, err)
+			}
+			entries = append(entries, series...)
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return a.Copy.Version.Compare(b.Copy.Version) })
@@ -107,8 +111,8 @@ func (g grantedEntries) applyTo(loaded versioned.Copy, current *clustermap.Map) 
 		}
 		var err error
 		if loaded, err = entry.Patch.RestoreCopy(&loaded, entry.Copy); err != nil {
-			panic(fmt.Sprintf("ownerlog: the entry of %q with version %v: %v", entry.Key, entry.Copy.Version, err))
+			return versioned.Copy{}, fmt.Errorf("apply the log entry with version %v: %w", entry.Copy.Version, err)
 		}
 	}
-	return loaded
+	return loaded, nil
 }

@@ -35,6 +35,8 @@ type Writer struct {
 	host       WriterHost
 	client     *replication.Client
 	replication.Listener
+	// OnInvalidLoad replaces OnLoaded if the granted entries of key cannot be applied.
+	OnInvalidLoad func(key string, sequence uint64, cause error)
 
 	appender appender
 	overlaps overlapDetector
@@ -50,7 +52,7 @@ type Writer struct {
 	stats         WriterStats
 }
 
-// NewWriter returns the Writer of one incarnation. Set its Listener next.
+// NewWriter returns the Writer of one incarnation. Set its Listener and OnInvalidLoad next.
 func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host WriterHost, client *replication.Client) *Writer {
 	w := &Writer{
 		config: config, self: self, host: host, client: client,
@@ -138,7 +140,11 @@ func (w *Writer) Load(key string, sequence uint64, entries string) {
 func (w *Writer) OnLoaded(key string, sequence uint64, copied versioned.Copy, found bool) {
 	if granted := w.loads[key]; granted != nil {
 		delete(w.loads, key)
-		copied = granted.applyTo(copied, w.clusterMap)
+		var err error
+		if copied, err = granted.applyTo(copied, w.clusterMap); err != nil {
+			w.OnInvalidLoad(key, sequence, err)
+			return
+		}
 		found = copied.Version != versioned.Version{}
 	}
 	w.Listener.OnLoaded(key, sequence, copied, found)

@@ -69,14 +69,22 @@ func (m *recordMetadata) getLastExpiry() int64 {
 	return last
 }
 
-func decodeMetadata(metadata string) *recordMetadata {
+func parseMetadata(metadata string) (*recordMetadata, error) {
 	decoded := new(recordMetadata)
 	if metadata == "" {
-		return decoded
+		return decoded, nil
 	}
-	// Only an owner writes metadata, and checksums cover it ever after.
 	if err := wire.Decode([]byte(metadata), decoded); err != nil {
-		panic(fmt.Sprintf("ownership: a record has invalid metadata: %v", err))
+		return nil, fmt.Errorf("decode the metadata: %w", err)
+	}
+	return decoded, nil
+}
+
+// decodeMetadata is for an owned record, whose load has passed validateCopy.
+func decodeMetadata(metadata string) *recordMetadata {
+	decoded, err := parseMetadata(metadata)
+	if err != nil {
+		panic(fmt.Sprintf("ownership: an owned record is invalid: %v", err))
 	}
 	return decoded
 }

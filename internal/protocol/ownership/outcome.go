@@ -34,14 +34,6 @@ func (o *outcome) Code(c *wire.Codec) {
 	wire.Slice(c, &o.Results, wire.Struct)
 }
 
-// mustDecodeOutcome decodes a stored outcome, which checksums have covered since an owner wrote it.
-func mustDecodeOutcome(encoded string) (decoded outcome) {
-	if err := wire.Decode([]byte(encoded), &decoded); err != nil {
-		panic(fmt.Sprintf("ownership: a record has an invalid outcome: %v", err))
-	}
-	return decoded
-}
-
 // discardedOutcome has statusApplied and no results, which every format takes for an unknown outcome.
 var discardedOutcome = string(wire.Append(nil, new(outcome)))
 

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"hash/crc32"
 
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -89,9 +90,12 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 			return statusRequestIDReused, false
 		}
 		l.chargeWork(p, len(first.outcome))
-		results := mustDecodeOutcome(first.outcome).Results
+		results, err := s.restoreResults(first.outcome, following, p.latest.record)
+		if err != nil {
+			l.config.Logger.Error("a logged result is invalid, so its repeat has an unknown outcome", "key", e.key, "error", err)
+			return statusRequestIDExpired, false
+		}
 		if index := s.findRead(); index >= 0 && index < len(results) {
-			results[index].Value = restoreRead(results[index].Value, following, p.latest.record)
 			l.chargeWork(p, len(following)+len(results[index].Value))
 		}
 		p.outsideChanges.inLatest = p.outsideChanges.inLatest || s.isAcquire // O18
@@ -115,6 +119,23 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	l.logRequest(p, current, &s, previous)
 	p.markChanged()
 	return statusApplied, true
+}
+
+// restoreResults decodes the logged outcome of the first run of s. following is the rest of the log.
+func (s *step) restoreResults(encoded string, following []byte, latest record.Record) (_ []record.Result, err error) {
+	var first outcome
+	if err = wire.Decode([]byte(encoded), &first); err != nil {
+		return nil, err
+	}
+	if index := s.findRead(); index >= 0 && index < len(first.Results) {
+		first.Results[index].Value, err = restoreRead(first.Results[index].Value, following, latest)
+	}
+	for index := range min(len(s.operations), len(first.Results)) {
+		if result := &first.Results[index]; s.operations[index].Kind == record.KindRead && result.Failure == record.NoFailure {
+			err = cmp.Or(err, result.Record().Validate())
+		}
+	}
+	return first.Results, err
 }
 
 // copyResults returns the results of a first run to its repeat.

@@ -3,6 +3,7 @@ package ownership
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"unsafe"
 
 	"github.com/roamkv/roamkv/internal/model/versioned"
@@ -61,6 +62,21 @@ func cutLoggedRequest(data []byte) (first loggedRequest, rest []byte) {
 	data = data[expiryBytes+lengthBytes:]
 	first.expiresAt, first.outcome = int64(expiresAt), aliasString(data[:length])
 	return first, data[length:]
+}
+
+// validateRequestLog reports whether cutLoggedRequest can remove every entry of stored.
+func validateRequestLog(stored versioned.Log) error {
+	const fixedBytes = len(idDigest{}) + 8
+	for rest := unsafe.Slice(unsafe.StringData(stored.Data), len(stored.Data)); len(rest) > 0; {
+		fields := rest[min(fixedBytes, len(rest)):]
+		_, expiryBytes := binary.Uvarint(fields)
+		length, lengthBytes := binary.Uvarint(fields[max(expiryBytes, 0):])
+		if expiryBytes <= 0 || lengthBytes <= 0 || length > uint64(len(fields)-expiryBytes-lengthBytes) {
+			return fmt.Errorf("the request log has a truncated entry %d bytes before its end", len(rest))
+		}
+		_, rest = cutLoggedRequest(rest)
+	}
+	return nil
 }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -118,13 +117,13 @@ func (s *step) findRead() int {
 
 // restoreRead returns the record that a request has read. stored is what its entry has
 // of that, and following is the rest of the log.
-func restoreRead(stored string, following []byte, latest record.Record) string {
+func restoreRead(stored string, following []byte, latest record.Record) (string, error) {
 	if len(following) == 0 {
-		return stored
+		return stored, nil
 	}
 	first, following := cutLoggedRequest(following)
 	if first.getUndoKind() != firstUndo {
-		return stored
+		return stored, nil
 	}
 	chain := []versioned.Edits{versioned.Edits(first.outcome)}
 	for logged := first; len(following) > 0 && logged.getUndoKind() != lastUndo; {
@@ -133,9 +132,5 @@ func restoreRead(stored string, following []byte, latest record.Record) string {
 		}
 	}
 	slices.Reverse(chain)
-	value, err := versioned.ApplyEdits(string(latest), chain, first.fingerprint.arguments)
-	if err != nil {
-		panic(fmt.Sprintf("ownership: a record has an invalid chain of %d undo entries: %v", len(chain), err))
-	}
-	return value
+	return versioned.ApplyEdits(string(latest), chain, first.fingerprint.arguments)
 }

@@ -1,0 +1,35 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/model/versioned"
+)
+
+// This file keeps an invalid copy from reaching the decoders, which trust an owned record.
+// Checksums exclude damage on the way, but not a bug of the owner that wrote it.
+
+// validateCopy reports whether the value, the metadata and the request log of copied can be decoded.
+func validateCopy(copied *versioned.Copy) error {
+	_, err := parseMetadata(copied.Metadata)
+	return cmp.Or(record.Record(copied.Value).Validate(), err, validateRequestLog(copied.Log))
+}
+
+// OnInvalidLoad fails the requests that wait for the load of key, and gives the record up.
+// Its stored copies stay as they are, and other keys are not affected.
+func (l *Layer) OnInvalidLoad(key string, sequence uint64, cause error) {
+	p := l.findPipeline(key)
+	if p == nil || !p.isLoading || p.entry.sequence != sequence {
+		return
+	}
+	l.config.Logger.Error("a stored record is invalid, so its requests fail", "key", p.entry.key, "error", cause)
+	for _, j := range p.queued {
+		if j.task != nil {
+			l.failTask(j.task, fmt.Sprintf("the stored record is invalid: %v", cause))
+		}
+	}
+	l.giveUpRecord(p.entry)
+	l.admitWaitingWork()
+}
