@@ -108,8 +108,9 @@ func serveUntilDrained(ctx context.Context, node *roamkv.Node, httpConfig server
 	case <-ctx.Done():
 	}
 	// Draining ends the handles one by one, and so sends the devices elsewhere.
-	if err := node.Drain(context.Background()); !errors.Is(err, roamkv.ErrTooFewNodes) {
-		return err
+	if err = node.Drain(context.Background()); errors.Is(err, roamkv.ErrTooFewNodes) {
+		slog.Warn("stopping before the drain has finished, as when the whole cluster stops", "reason", err)
+		return nil
 	}
-	return nil // the whole cluster is stopping
+	return err
 }

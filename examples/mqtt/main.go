@@ -82,7 +82,9 @@ func runBrokers(startNode func(roamkv.Config) (*roamkv.Node, error)) {
 			return runBroker(ctx, node, clientAddresses[index], ownHTTPConfig)
 		})
 	}
-	if err := brokers.Wait(); err != nil && !errors.Is(err, roamkv.ErrTooFewNodes) {
+	if err := brokers.Wait(); errors.Is(err, roamkv.ErrTooFewNodes) {
+		log.Print("stopping before the drain has finished, as when the whole cluster stops: ", err)
+	} else if err != nil {
 		log.Fatal(err)
 	}
 }

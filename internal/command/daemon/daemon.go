@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv"
-	"github.com/roamkv/roamkv/internal/protocol/placement"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/support/asynclog"
@@ -24,9 +23,6 @@ const (
 	// waitLogInterval is the period of the log line of a node that is not yet ready.
 	waitLogInterval   = 5 * time.Second
 	drainPollInterval = 250 * time.Millisecond
-	// maxTimeWithoutLease outlasts an election. After it, a drain assumes that
-	// the coordinators are gone and that nobody will take over.
-	maxTimeWithoutLease = 5 * time.Second
 	// inUseTimeout outlasts the exit of a killed predecessor, which keeps its
 	// lock and its ports until the kernel has freed its memory.
 	inUseTimeout       = 2 * time.Second
@@ -211,22 +207,15 @@ func (d *daemon) drainNode(ctx context.Context) error {
 	internal := node.From(d.node)
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
-	for leaseSeenAt := time.Now(); ; {
+	for successors := internal.NewSuccessorCheck(); ; {
 		select {
 		case err := <-drained:
 			return err
 		case <-ticker.C:
 		}
-		stats, current := internal.Stats(), internal.Map()
-		if stats.HasLease {
-			leaseSeenAt = time.Now()
-		}
-		switch {
-		case stats.Ownership.Handles > 0: // they still end at the pace of the drain period
-		case current != nil && !placement.CanHandOver(current, internal.Name()):
-			return errors.New("too few other nodes remain to take over")
-		case time.Since(leaseSeenAt) > maxTimeWithoutLease:
-			return errors.New("the coordinators do not answer")
+		// Handles still end at the pace of the drain period.
+		if successors.LacksSuccessors() && internal.Stats().Ownership.Handles == 0 {
+			return roamkv.ErrTooFewNodes
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	}
 	err = errors.New("this node has no lease, so its view of the cluster may be outdated")
 	if view := s.monitor.GetClusterView(); view.Map != nil && s.node.HasLease() {
-		err = errors.Join(checkCopies(view.Map, names), checkCoordinatorQuorum(view, s.node.Status().Coordinators, names))
+		err = errors.Join(checkCopies(view.Map, names), s.checkCoordinatorQuorum(view, names))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -52,10 +52,17 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	return Safety{Nodes: names, IsSafe: true}, nil
 }
 
-func checkCoordinatorQuorum(view *monitor.ClusterView, coordinators []clustermap.Coordinator, stopping []string) error {
+// checkCoordinatorQuorum asks the coordinators that would remain, because a member
+// with a coordinator's name may lack its log (M6).
+func (s *Server) checkCoordinatorQuorum(view *monitor.ClusterView, stopping []string) error {
+	coordinators := s.node.Status().Coordinators
 	live, absent := view.SplitCoordinators(coordinators)
 	totalCount := len(live) + len(absent)
-	remaining := slices.DeleteFunc(live, func(name string) bool { return slices.Contains(stopping, name) })
+	isRemaining := func(name string) bool { return slices.Contains(live, name) && !slices.Contains(stopping, name) }
+	reports := s.collectReports(Status{Nodes: slices.DeleteFunc(listMembers(view.Map, nil), func(member Member) bool { return !isRemaining(member.Name) })})
+	remaining := slices.DeleteFunc(coordinators, func(coordinator clustermap.Coordinator) bool {
+		return !isRemaining(coordinator.Name) || !reports[coordinator.Name].CanVote(coordinator)
+	})
 	if len(remaining) < clustermap.WriteQuorumSize(totalCount) {
 		return fmt.Errorf("stopping %q would leave %d of %d coordinators, which is not a majority", stopping, len(remaining), totalCount)
 	}

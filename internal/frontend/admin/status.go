@@ -191,10 +191,7 @@ func listDegradations(view *monitor.ClusterView, coordinators []clustermap.Coord
 	}
 	health, memberCount := &view.Health, len(view.Map.Members)
 	running, absent := view.SplitCoordinators(coordinators)
-	expectedCount := len(running) + len(absent)
-	if memberCount >= faultTolerantNodeCount {
-		expectedCount = max(expectedCount, faultTolerantNodeCount)
-	}
+	expectedCount := max(len(running)+len(absent), view.Map.CountExpectedCoordinators())
 	addProblem(len(running) < expectedCount, "stop no coordinator until the cluster has replaced the others", "only %d of %d coordinators vote", len(running), expectedCount)
 	// The map of a cluster that has lost one of three nodes settles on two copies.
 	addProblem(memberCount < faultTolerantNodeCount && memberCount != int(view.Map.Settings.InitialNodeCount), "", "with fewer than %d members, the cluster tolerates no failure", faultTolerantNodeCount)

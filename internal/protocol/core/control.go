@@ -207,6 +207,9 @@ func (h *membershipHost) Send(address string, message wire.Message) {
 }
 
 func (h *membershipHost) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnation) {
+	if self != 0 {
+		h.core.mayHaveRoles.Store(true)
+	}
 	h.core.announced.Store(&announcement{clusterMap, self})
 }
 

@@ -64,6 +64,8 @@ type Core struct {
 	isDraining atomic.Bool
 	// isDrained is set while the node has neither roles nor records (M9).
 	isDrained atomic.Bool
+	// mayHaveRoles is set once the node or its disk has been in the cluster.
+	mayHaveRoles atomic.Bool
 	hasLeft   atomic.Bool
 	isClosed  atomic.Bool
 }
@@ -90,6 +92,7 @@ func New(config Config, host Host, store replication.Store, writer membership.Lo
 	if err := c.startHolder(stored.HolderWrites); err != nil {
 		return nil, err
 	}
+	c.mayHaveRoles.Store(len(stored.MembershipEntries) > 0)
 	layer, err := membership.New(config.Membership, &membershipHost{Clock: host, core: c}, writer, stored.MembershipEntries)
 	if err != nil {
 		return nil, fmt.Errorf("start membership: %w", err)

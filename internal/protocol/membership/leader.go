@@ -34,6 +34,9 @@ type leader struct {
 	nextEpochAt, nextReviewAt, nextTransferAt, nextSeedAt time.Duration
 	// seedIndex selects the seed of the next announcement.
 	seedIndex int
+	// formerIndex selects the former address of the next announcement, at nextFormerAt.
+	formerIndex  int
+	nextFormerAt time.Duration
 }
 
 func newLeader(c *coordinator) *leader {
@@ -108,6 +111,7 @@ func (d *leader) tick() {
 	d.selectFailedMembers()
 	d.reviewDemotions()
 	d.announceToSeed()
+	d.announceToFormerMember()
 	// A demoted leader first commits its demotion, of which its successor would not know.
 	if c := d.coordinator; c.applied < c.log.getLastIndex() || len(d.listDemotionChanges()) == 0 && d.transferLeadership() {
 		return

@@ -36,7 +36,7 @@ func (c *coordinator) sendLogReport(recipientID uint64) {
 // restart. This process knows all that it has promised, and its next one must recover too.
 func (c *coordinator) answerFromMemory(request *coordinatorMessage) {
 	switch {
-	case c.recovery != nil: // Its new start number is not durable.
+	case c.recovery != nil || c.log.getLastIndex() == 0: // Its identity may not be durable.
 	case request.Starts.equals(&c.identity.Starts):
 		c.sendLogReport(request.From)
 	default:

@@ -26,6 +26,9 @@ type replicatedState struct {
 
 	// CommittedTime is a recent cluster time, or 0 (T6).
 	CommittedTime time.Duration
+	// FormerAddresses is oldest first. It decides nothing, so it may differ between
+	// coordinators before the format that stores it.
+	FormerAddresses []formerAddress
 }
 
 func decodeState(snapshot []byte, maxVersion uint32) (*replicatedState, error) {
@@ -54,6 +57,9 @@ func (s *replicatedState) Code(c *wire.Codec) {
 	wire.Int(c, &s.PeakMemberCount)
 	if c.Version() >= timeFormatVersion {
 		wire.Int(c, &s.CommittedTime)
+	}
+	if c.Version() >= 5 {
+		wire.Slice(c, &s.FormerAddresses, wire.Struct)
 	}
 	if s.LeaseScalingSize <= 0 {
 		c.Fail("state has LeaseScalingSize %d, expected a positive value", s.LeaseScalingSize)
@@ -85,6 +91,7 @@ func (s *replicatedState) applyEntry(entry *decodedEntry) (effects entryEffects,
 	effects.hasChangedCoordinators = s.Coordinators.applyEntry(entry)
 	if entry.Kind == timeCommand {
 		s.CommittedTime = entry.Time
+		s.expireFormerAddresses()
 	}
 	// A change that was decided on another epoch does nothing (M1).
 	if entry.Kind == mapCommand && entry.MapChange.Delta.BaseEpoch == s.Map.Epoch {
@@ -109,6 +116,7 @@ func (s *replicatedState) applyMapChange(change *mapChange) error {
 			s.Tokens[member.Incarnation] = change.Tokens[index]
 		}
 	}
+	s.updateFormerAddresses(change)
 	s.Map = next
 	s.PeakMemberCount = max(s.PeakMemberCount, len(next.Members))
 	return nil

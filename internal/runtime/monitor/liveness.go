@@ -3,9 +3,11 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -181,16 +183,17 @@ func (l *Liveness) answerLiveness(sender string) any {
 	return livenessReply{l.source.Core.Self(), l.source.GetDiskError() != nil, l.source.Core.IsDraining()}
 }
 
-// LacksSuccessors reports whether the node has no leader, and too few members that answer and are
+// LacksSuccessors reports whether the node has no leader, and too few members that have a process and are
 // not draining. Its map cannot show that, because only a leader changes it (M9).
 func (l *Liveness) LacksSuccessors() bool {
 	view := l.GetClusterView()
 	if view.LeaseLostAt.IsZero() || l.source.Core.HasLease() {
 		return false
 	}
-	remaining := *view.reachable
+	remaining := *view.Map
 	remaining.Members = slices.DeleteFunc(slices.Clone(remaining.Members), func(member clustermap.Member) bool {
-		return view.round.isDraining[member.Incarnation]
+		hasStopped := view.IsSilent(member.Incarnation) && errors.Is(l.source.GetDialError(member.Address), syscall.ECONNREFUSED)
+		return hasStopped || view.round.isDraining[member.Incarnation]
 	})
 	return !placement.CanHandOver(&remaining, l.source.Name)
 }

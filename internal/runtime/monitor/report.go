@@ -42,6 +42,8 @@ type Report struct {
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
 	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
+	// RaftID is the ID under which the node can vote, or 0. Earlier releases omit it.
+	RaftID *uint64 `json:"raft_id,omitempty"`
 	// StartedAt tells a restart from a rejoin. The second release omits it.
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// Downtime is nil until the node has a lease, and in the first run on a data directory.
@@ -58,6 +60,14 @@ type Report struct {
 	ClockOffsetSeconds *float64            `json:"clock_offset_s,omitempty"`
 	Certificate        credentials.Summary `json:"certificate"`
 	Problems           []Problem           `json:"problems,omitempty"`
+}
+
+// CanVote reports whether the node takes part in Raft as coordinator. r may be nil.
+func (r *Report) CanVote(coordinator clustermap.Coordinator) bool {
+	if r == nil || r.RaftID == nil {
+		return r != nil && r.IsReady // A coordinator without its log is not ready.
+	}
+	return *r.RaftID == coordinator.ID
 }
 
 // ServerReport describes the process and its listeners for clients.
@@ -116,6 +126,10 @@ func (r *Reporter) BuildReport() *Report {
 		Name: r.source.Name, StartedAt: r.startedAt,
 		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Traffic: traffic, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
+	}
+	report.RaftID = new(uint64)
+	if status := r.source.Core.Status(); status.LogError == nil && status.FatalError == nil {
+		report.RaftID = &status.RaftID
 	}
 	if traffic.bypassesLog {
 		report.Problems = append(report.Problems, Problem{

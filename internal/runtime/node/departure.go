@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
-	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // ErrTooFewNodes is returned by Drain if no other nodes can take over.
@@ -25,9 +24,9 @@ func (n *Node) Drain(ctx context.Context) error {
 	delayEnd := time.Now().Add(delay)
 	_ = n.waitUntil(ctx, func() bool { return n.core.IsDraining() || !time.Now().Before(delayEnd) }) // The drain outlasts ctx.
 	n.core.Drain(period)
-	periodEnd := time.Now().Add(period)
+	periodEnd, successors := time.Now().Add(period), n.NewSuccessorCheck()
 	err := n.waitUntil(ctx, func() bool {
-		return n.core.HasLeft() || time.Now().After(periodEnd) && n.lacksSuccessors()
+		return n.core.HasLeft() || successors.LacksSuccessors() && time.Now().After(periodEnd)
 	})
 	if err == nil && !n.core.HasLeft() {
 		err = ErrTooFewNodes
@@ -50,12 +49,6 @@ func (c Config) planDrain(ctx context.Context, handleCount int) (delay, period t
 	}
 	period = max(MinDrainPeriod, min(time.Duration(handleCount)*time.Second/drainRate, maxDrainPeriod, (timeout-delay)/2))
 	return cmp.Or(delay, max(0, min(period/2, maxDrainDelay, (timeout-period)/4))), period
-}
-
-// lacksSuccessors reports whether the node has roles that the remaining members cannot take.
-func (n *Node) lacksSuccessors() bool {
-	self, current := n.core.Self(), n.core.Map()
-	return self != 0 && !placement.CanHandOver(current, n.config.Name) && placement.HasRoles(current, self) || n.monitor.LacksSuccessors()
 }
 
 // Decommission makes a later Drain keep three copies, for a node that will not return.

@@ -137,6 +137,22 @@ func TestDrainOfLastNodesEndsHandlesAndReportsTooFewNodes(t *testing.T) {
 	resumeSessions(t, cluster.Node(0), handles)
 }
 
+func TestDrainAwaitsBrieflyAbsentSuccessor(t *testing.T) {
+	t.Parallel()
+	const drainPeriod = 100 * time.Millisecond
+	cluster := testcluster.Start(t, testcluster.Options{Configure: func(config *roamkv.Config) { config.DrainPeriod = drainPeriod }})
+	cluster.Isolate(1)
+	require.Eventually(t, func() bool { return len(cluster.Node(2).Status().Members) == 2 }, testcluster.Timeout, testcluster.PollInterval)
+	result := make(chan error, 1)
+	go func() { result <- cluster.Node(2).Drain(t.Context()) }()
+	require.Never(t, func() bool { return len(result) > 0 }, 10*drainPeriod, testcluster.PollInterval)
+
+	cluster.Heal(1)
+	require.NoError(t, <-result)
+	cluster.Stop(2)
+	require.NoError(t, cluster.Node(0).Set(t.Context(), "key", "value"))
+}
+
 // The coordinators stop first, so no map shows that the others are stopping too.
 func TestDrainOfAllNodesEndsWithoutLeader(t *testing.T) {
 	t.Parallel()

@@ -39,6 +39,22 @@ var coordinatorMutations = []mutation{
 		skipStatement("protocol/membership/coordinator.go", "c.answerFromMemory(message)"),
 	},
 	{
+		"M6 safe-to-stop counts a coordinator without a log", "admin.TestCoordinatorWithoutLogDoesNotMakeStopSafe",
+		forceTrue("runtime/monitor/report.go", "*r.RaftID == coordinator.ID"),
+	},
+	{
+		"M7 an expelled node is not told of the leader", "membership.TestPausedNodeRejoinsAfterAllAddressesHaveChanged",
+		skipStatement("protocol/membership/leader.go", "d.announceToFormerMember()"),
+	},
+	{
+		"M9 a node that is no member counts as drained", "simulator.TestDrainOfExpelledVoterAwaitsItsPartitions",
+		forceTrue("protocol/core/drain.go", "!c.mayHaveRoles.Load()"),
+	},
+	{
+		"M9 a drain does not await an expelled successor", "integration.TestDrainAwaitsBrieflyAbsentSuccessor",
+		forceFalse("runtime/node/successors.go", "now.Sub(expulsion.Time) < maxSuccessorAbsence"),
+	},
+	{
 		"M17 every cluster has three coordinators", "membership.TestRestartElectsLeaderWithoutAnyOneNode",
 		forceFalse("model/clustermap/coordinator_count.go", "placeableCount >= count"),
 	},

@@ -132,10 +132,6 @@ func (c *cluster) countNodes() (count int) {
 func (c *cluster) listSeeds() (seeds []string) {
 	for _, seed := range c.nodes[:min(len(c.nodes), maxSeedCount)] {
 		seeds = append(seeds, seed.address)
-		// That process returns without a restart, so its own seeds may all be outdated (M7).
-		if seed.replacedProcess != nil {
-			seeds = append(seeds, seed.replacedProcess.address)
-		}
 	}
 	return seeds
 }
@@ -170,7 +166,7 @@ func (c *cluster) startNode(n *node) {
 	if n.clock.resume(); n.replacedProcess == nil {
 		n.clock.startProcess(c.drawDuration(0, time.Second))
 	}
-	p := &process{cluster: c, node: n, address: n.address, zone: n.zone, disk: n.disk}
+	p := &process{cluster: c, node: n, address: n.address, zone: n.zone, disk: n.disk, hadEmptyDisk: len(n.disk.controlLog) == 0}
 	p.connections.readyAt = map[*process]time.Duration{}
 	p.disk.replicas.MaxUnsynced = c.settings.maxUnsynced
 	config := c.buildConfig(n)

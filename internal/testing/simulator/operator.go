@@ -41,7 +41,12 @@ func (j *injector) drain(n *node) {
 
 func (j *injector) finishDrain(n *node) {
 	j.counters["finished drains"]++
-	isNeeded := j.isNeeded(n)
+	// An empty disk that has never joined has nothing to hand over, but may replace one that had.
+	isUnused := n.process.core.Stats().Membership.Joins == 0 && n.process.hadEmptyDisk
+	if !isUnused {
+		j.checkDrained(n.process)
+	}
+	isNeeded := isUnused || j.isNeeded(n)
 	j.stopNode(n, false)
 	if !isNeeded && j.canShrink() && j.drawChance(0.5) {
 		j.tracef("%s stays out", n.name)
@@ -51,19 +56,27 @@ func (j *injector) finishDrain(n *node) {
 	j.schedule(j.drawSkewedDuration(j.settings.leaseDuration), func() { j.startNode(n) })
 }
 
-// isNeeded reports whether a node that has drained still has a role, as it does
-// if the drain timed out, or began before the node had rejoined.
+// isNeeded reports whether a node that has drained must return, because its departure timed out,
+// or it is a third coordinator (M18).
 func (j *injector) isNeeded(n *node) bool {
 	newest := j.invariants.newest
 	if newest == nil || newest.FindMemberByName(n.name) != nil || j.isCoordinator(n) {
 		return true
 	}
-	if slices.ContainsFunc(newest.Logs, func(log clustermap.Log) bool { return log.FindHolder(n.name) != nil }) {
-		return true
+	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool { return len(partition.Voters) == 0 })
+}
+
+// checkDrained requires that nothing needs the disk of p, whose drain has finished (M9).
+func (j *injector) checkDrained(p *process) {
+	newest, name := j.invariants.newest, p.node.name
+	if slices.ContainsFunc(newest.Logs, func(log clustermap.Log) bool { return log.FindHolder(name) != nil }) {
+		j.fail("M9: %s has drained, but holds a log", name)
 	}
-	return slices.ContainsFunc(newest.Partitions, func(partition *clustermap.Partition) bool {
-		return len(partition.Voters) == 0 || slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return replica.Name == n.name })
-	})
+	for id, partition := range newest.Partitions {
+		if slices.ContainsFunc(partition.Voters, func(replica clustermap.Replica) bool { return replica.Name == name }) {
+			j.fail("M9: %s has drained, but is a voter of partition %d", name, id)
+		}
+	}
 }
 
 // isCoordinator reports whether any process lists n as a coordinator.

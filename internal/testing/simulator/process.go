@@ -34,7 +34,7 @@ type process struct {
 	readers       readers
 	watcher       exitWatcher
 
-	isDead bool
+	isDead, hadEmptyDisk bool
 	// paused stops everything, controlStall only membership (as a starved
 	// goroutine does), and syncStall only the fsyncs.
 	paused, controlStall, syncStall       stall

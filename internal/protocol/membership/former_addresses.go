@@ -1,0 +1,63 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// A node that was paused or cut off while all of its peers moved knows no address
+// of the cluster. Its own has not changed, so the leader contacts it there (M7).
+
+const (
+	maxFormerAddresses    = 256
+	formerAddressLifetime = 24 * time.Hour
+)
+
+// formerAddress is the address of an expelled member whose process may still run.
+type formerAddress struct {
+	Address string
+	// ExpelledAt is the committed cluster time of the expulsion, or 0 if there was none.
+	ExpelledAt time.Duration
+}
+
+func (f *formerAddress) Code(c *wire.Codec) {
+	wire.String(c, &f.Address)
+	wire.Int(c, &f.ExpelledAt)
+}
+
+// updateFormerAddresses runs before change is applied to the map.
+func (s *replicatedState) updateFormerAddresses(change *mapChange) {
+	for index, incarnation := range change.Delta.Removed {
+		reason := change.Reasons[index]
+		if member := s.Map.FindMember(incarnation); member != nil && reason != clustermap.ReasonLeft && reason != clustermap.ReasonExited {
+			s.FormerAddresses = append(s.FormerAddresses, formerAddress{member.Address, s.CommittedTime})
+		}
+	}
+	s.FormerAddresses = slices.DeleteFunc(s.FormerAddresses[max(0, len(s.FormerAddresses)-maxFormerAddresses):], func(former formerAddress) bool {
+		return slices.ContainsFunc(change.Delta.Members, func(member clustermap.Member) bool { return member.Address == former.Address })
+	})
+}
+
+// expireFormerAddresses runs after CommittedTime has changed.
+func (s *replicatedState) expireFormerAddresses() {
+	for index := range s.FormerAddresses {
+		s.FormerAddresses[index].ExpelledAt = cmp.Or(s.FormerAddresses[index].ExpelledAt, s.CommittedTime)
+	}
+	s.FormerAddresses = slices.DeleteFunc(s.FormerAddresses, func(former formerAddress) bool {
+		return s.CommittedTime-former.ExpelledAt > formerAddressLifetime
+	})
+}
+
+// announceToFormerMember tells one former address per lease duration where the leader is, newest first.
+func (d *leader) announceToFormerMember() {
+	l, addresses := d.layer, d.coordinator.state.FormerAddresses
+	if len(addresses) > 0 && l.now.Monotonic >= d.nextFormerAt {
+		d.formerIndex %= len(addresses)
+		l.host.Send(addresses[len(addresses)-1-d.formerIndex].Address, l.newDiscoveryMessage(false))
+		d.nextFormerAt, d.formerIndex = l.now.Monotonic+l.config.LeaseDuration, d.formerIndex+1
+	}
+}

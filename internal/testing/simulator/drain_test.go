@@ -1,0 +1,43 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
+// M9: one voter is absent while another crashes, and then drains before it has rejoined.
+func TestDrainOfExpelledVoterAwaitsItsPartitions(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"cut off": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			chosen := newQuietSettings(7)
+			separateVotersFromCoordinators(&chosen, nil)
+			runOnHealthyCluster(t, chosen, func(s *script) {
+				key := s.findKey()
+				voters := s.getPartition(key).Voters
+				draining, crashed, survivor := s.findNode(voters[0].Incarnation), s.findNode(voters[1].Incarnation), s.findNode(voters[2].Incarnation)
+				s.acquireAndIncrement(survivor, key)
+				heal := s.cutBothWays([]*node{draining}, s.nodes)
+				s.stopNode(crashed, false)
+				s.runFor(5 * chosen.leaseDuration)
+				if isRestarted {
+					s.stopNode(draining, false)
+					s.startNode(draining)
+					s.startNode(crashed)
+				}
+				drainedCore := draining.process.core
+				drainedCore.Drain(0)
+				heal()
+				s.await("the drain has finished", drainedCore.HasLeft)
+				s.stopNode(draining, false)
+
+				require.False(t, slices.ContainsFunc(s.getPartition(key).Voters, func(voter clustermap.Replica) bool { return voter.Name == draining.name }))
+				s.acquireAndIncrement(survivor, key)
+				require.EqualValues(t, 2, s.readValue(survivor, key))
+			})
+		})
+	}
+}

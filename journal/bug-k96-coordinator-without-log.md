@@ -1,0 +1,13 @@
+# K96: `safe-to-stop` counted a coordinator that had no Raft log
+
+State: fixed
+
+**Found by** a model, as a tester. A coordinator was replaced by an empty node under its name. For over a lease, `safe-to-stop` approved the stop of a second one, which left no leader.
+
+**Cause.** The check counted a Raft voter if a member had its name.
+
+**Fix.** It asks each coordinator that would remain for the Raft ID under which it votes. One that is recovering, has a failing log or does not answer is not counted. A node of an earlier release counts if it is ready.
+
+**Cost.** The command takes one round of reports longer. `/v1/status` asks no other node, so it can still say `healthy` until the leader has replaced that ID; `roamkv status --check` asks, and does not.
+
+**Test.** `TestCoordinatorWithoutLogDoesNotMakeStopSafe`.
