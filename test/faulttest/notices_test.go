@@ -204,11 +204,17 @@ func findPythonWithRedis(t *testing.T) string {
 	return ""
 }
 
-func TestPythonFrontEndFailsOver(t *testing.T) { runFailoverScript(t, (*node).kill) }
+func TestPythonFrontEndFailsOver(t *testing.T) { runFailoverScript(t, 20, (*node).kill) }
+
+func TestPythonFrontEndLeavesDrainingNode(t *testing.T) { runFailoverScript(t, 20, (*node).beginDrain) }
+
+func TestPythonFrontEndFailsOverWithFullLoad(t *testing.T) {
+	runFailoverScript(t, 25_000, (*node).kill)
+}
 
 // The node stays isolated, and its Redis port keeps answering.
 func TestPythonFrontEndLeavesIsolatedNode(t *testing.T) {
-	runFailoverScript(t, func(n *node) { n.cluster.network.isolateNodes(linkDropping, n) })
+	runFailoverScript(t, 20, func(n *node) { n.cluster.network.isolateNodes(linkDropping, n) })
 }
 
 func TestPauseCausesNoFailover(t *testing.T) {
@@ -225,14 +231,16 @@ func TestPauseCausesNoFailover(t *testing.T) {
 	})
 }
 
-func runFailoverScript(t *testing.T, injectFault func(*node)) {
+func runFailoverScript(t *testing.T, deviceCount int, injectFault func(*node)) {
 	python := findPythonWithRedis(t)
-	runScenario(t, clusterOptions{timeout: 9 * time.Second}, func(c *cluster) {
+	const maxSharedDeviceCount = 1000
+	isLarge := deviceCount > maxSharedDeviceCount
+	runScenario(t, clusterOptions{timeout: 9 * time.Second, isSerial: isLarge, bypassesProxies: isLarge}, func(c *cluster) {
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		defer cancel()
 		nodes := c.listRedisNodes()
 		script := exec.CommandContext(ctx, python, "../../internal/frontend/resp/testdata/clients/failover.py",
-			nodes[0].getRedisClient().Options().Addr, nodes[1].getRedisClient().Options().Addr)
+			nodes[0].getRedisClient().Options().Addr, nodes[1].getRedisClient().Options().Addr, fmt.Sprint(deviceCount))
 		script.Stderr = t.Output()
 		input, err := script.StdinPipe()
 		require.NoError(t, err)

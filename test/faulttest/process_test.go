@@ -58,6 +58,8 @@ type node struct {
 	isEmbedded bool
 	// scalesProcessors leaves GOMAXPROCS to 'roamkv serve', as in production.
 	scalesProcessors bool
+	// fixedClientAddress, if set, is the Redis address of every later process.
+	fixedClientAddress string
 	// address is that of the node's proxy, which the node advertises.
 	address string
 	// binaryDirectory, if set, replaces that of the cluster's options.
@@ -102,7 +104,7 @@ func (n *node) start() {
 	c, t := n.cluster, n.cluster.t
 	n.waitForExit()
 	c.logEvent("start %s", n)
-	p := &process{peerAddress: pickAddress(t), clientAddress: pickAddress(t), httpAddress: pickAddress(t), exited: make(chan struct{})}
+	p := &process{peerAddress: pickAddress(t), clientAddress: cmp.Or(n.fixedClientAddress, pickAddress(t)), httpAddress: pickAddress(t), exited: make(chan struct{})}
 	if c.options.bypassesProxies {
 		p.peerAddress = n.address
 	}

@@ -1,7 +1,7 @@
 """The failover procedure of docs/redis.md, with redis-py.
 
-Usage: failover.py ADDRESS OTHER_ADDRESS. The fault suite runs it, and kills or
-isolates the node at ADDRESS when it prints "kill".
+Usage: failover.py ADDRESS OTHER_ADDRESS DEVICE_COUNT. The fault suite runs it, and
+kills, drains or isolates the node at ADDRESS when it prints "kill".
 """
 
 import itertools
@@ -11,12 +11,14 @@ import sys
 import threading
 import time
 import uuid
+from collections.abc import Callable, Iterator
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 LEASE_MILLISECONDS = 15_000
+PIPELINE_LENGTH = 500
 
 
 def connect_client(address):
@@ -41,43 +43,57 @@ class FrontEnd:
         self.lease, self.cursor = self.call_node("ROAM.LEASE", LEASE_MILLISECONDS), 0
         self.addresses |= {listed for _, _, listed in self.call_node("ROAM.NODES")}
 
-    def acquire_key(self, key, *condition):
-        self.tokens[key] = self.call_node("ROAM.ACQUIRE", key, "LEASE", self.lease, "CHANGES", *condition)
+    def run_pipelines(self, keys: list[str], build_command: Callable[[str], tuple]) -> Iterator[tuple[str, object]]:
+        """Yield each key with its reply, which may be an error."""
+        for start in range(0, len(keys), PIPELINE_LENGTH):
+            batch, pipeline = keys[start:start + PIPELINE_LENGTH], self.client.pipeline(transaction=False)
+            for key in batch:
+                pipeline.execute_command(*build_command(key))
+            yield from zip(batch, pipeline.execute(raise_on_error=False))
+
+    def build_acquire(self, key: str) -> tuple:
+        return "ROAM.ACQUIRE", key, "LEASE", self.lease, "CHANGES"
+
+    def build_continuation(self, key: str) -> tuple:
+        return *self.build_acquire(key), "IFTOKEN", self.tokens[key], "ATTEMPT", self.client_id, next(self.attempt_numbers)
 
     def connect_device(self, key):
         with self.lock:
-            self.acquire_key(key)
+            self.tokens[key] = self.call_node(*self.build_acquire(key))
 
-    def increment_count(self, key):
-        return self.call_node("ROAM.FENCED", self.tokens[key], "INCR", key)
+    def increment_counts(self, keys: list[str]) -> set[object]:
+        return {count for _, count in self.run_pipelines(keys, lambda key: ("ROAM.FENCED", self.tokens[key], "INCR", key))}
 
-    def continue_session(self, key):
-        try:
-            self.acquire_key(key, "IFTOKEN", self.tokens[key], "ATTEMPT", self.client_id, next(self.attempt_numbers))
-            self.notices.put((key, "change"))
-        except redis.ResponseError as error:
-            if not str(error).startswith("FENCED"):
-                raise
+    def continue_sessions(self, keys: list[str]) -> None:
+        for key, reply in self.run_pipelines(keys, self.build_continuation):
+            if isinstance(reply, Exception) and not str(reply).startswith("FENCED"):
+                raise reply
+            # A continued key moves to the end, so that another failover starts with the oldest grace periods.
             del self.tokens[key]
-            self.notices.put((key, "fenced"))
+            if isinstance(reply, Exception):
+                self.notices.put((key, "fenced"))
+            else:
+                self.tokens[key] = reply
+                self.notices.put((key, "change"))
 
     def receive_notices(self):
         self.cursor, notices = self.call_node("ROAM.NOTICES", self.lease, self.cursor, 0)
         with self.lock:
+            ended_keys = []
             for key, token, reason in notices:
                 if self.tokens.get(key) != token:
                     continue
                 if reason == "change":
                     self.notices.put((key, reason))
                 else:
-                    self.continue_session(key)
+                    ended_keys.append(key)
+            self.continue_sessions(ended_keys)
 
     def fail_over(self):
         while True:
             try:
                 self.open_lease(random.choice(list(self.addresses)))
-                for key in list(self.tokens):
-                    self.continue_session(key)
+                self.continue_sessions(list(self.tokens))
                 return
             except redis.RedisError:
                 time.sleep(0.05)
@@ -92,10 +108,9 @@ class FrontEnd:
 
 
 first, second = FrontEnd(sys.argv[1]), FrontEnd(sys.argv[2])
-stayed, moved = [[f"{name}:{index}" for index in range(20)] for name in ("stayed", "moved")]
-for key in stayed + moved:
-    first.connect_device(key)
-    assert first.increment_count(key) == 1
+stayed, moved = [f"stayed:{index}" for index in range(int(sys.argv[3]))], [f"moved:{index}" for index in range(20)]
+first.tokens.update(first.run_pipelines(stayed + moved, first.build_acquire))
+assert first.increment_counts(stayed + moved) == {1}
 
 with first.lock:  # The devices reconnect before their former front end fails over.
     print("kill", flush=True)
@@ -104,9 +119,12 @@ with first.lock:  # The devices reconnect before their former front end fails ov
         second.connect_device(key)
 
 expected = {key: "change" for key in stayed} | {key: "fenced" for key in moved}
-assert dict(first.notices.get() for _ in expected) == expected
-assert all(first.increment_count(key) == 2 for key in stayed)
-assert all(second.increment_count(key) == 2 for key in moved)
+received = [first.notices.get()]
+with first.lock:  # The failover has finished. Each of its attempts has reported the devices that it continued.
+    received += [first.notices.get() for _ in range(first.notices.qsize())]
+assert set(received) == set(expected.items())
+assert first.increment_counts(stayed) == {2}
+assert second.increment_counts(moved) == {2}
 assert second.notices.empty()
 
 second.call_node("INCR", stayed[0])
