@@ -190,6 +190,15 @@ func TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks(t *testing.T) {
 		empty.wipeDisk()
 		missing.isRetired = true
 		c.startStopped()
+		// If the old disk lacks a sync mark, the log has only one current copy, and waits (L8).
+		var status admin.Status
+		c.waitUntil("the logs are recovered or blocked", func() bool {
+			status = c.pickNode().getStatus()
+			return len(status.Nodes) == len(c.nodes)-1 && status.Health.SealedLogs == status.Health.BlockedLogs
+		})
+		if status.Health.BlockedLogs > 0 {
+			c.removeNode(missing, "--disk-lost")
+		}
 		written.takeOver(c)
 	})
 }

@@ -41,6 +41,9 @@ type LogHolder struct {
 	// EmptyIncarnation is a later incarnation of the node whose empty or old disk
 	// blocks the recovery of the log, or 0 (L8).
 	EmptyIncarnation Incarnation
+	// SyncMark is one that the incarnation has stored, so a disk with a lower one is old (L8).
+	// It is 0 before format 5.
+	SyncMark uint64
 }
 
 // Code implements wire.Codable.
@@ -50,6 +53,9 @@ func (l *Log) Code(c *wire.Codec) {
 		holder.Code(c)
 		wire.Uint(c, &holder.Process)
 		wire.Uint(c, &holder.EmptyIncarnation)
+		if c.Version() >= 5 {
+			wire.Uint(c, &holder.SyncMark)
+		}
 	})
 	wire.Bool(c, &l.IsClosed)
 }
@@ -73,8 +79,10 @@ type LogReport struct {
 	CanHold bool
 	// Obsolete lists the logs whose committed writes are all on the voters (L7, L12).
 	Obsolete []LogID
-	// Missing lists the sealed logs that the disk of no running holder has stored (L8).
+	// Missing lists the sealed logs for which the member's disk is empty or old, and too few others are current (L8).
 	Missing []LogID
+	// SyncMark is the highest that the member's disk has stored for its incarnation (L8).
+	SyncMark uint64
 }
 
 // Code implements wire.Codable.
@@ -83,11 +91,15 @@ func (r *LogReport) Code(c *wire.Codec) {
 	wire.Bool(c, &r.CanHold)
 	wire.Slice(c, &r.Obsolete, wire.Struct)
 	wire.Slice(c, &r.Missing, wire.Struct)
+	if c.Version() >= 5 {
+		wire.Uint(c, &r.SyncMark)
+	}
 }
 
 // Equal reports whether r and other say the same.
 func (r *LogReport) Equal(other *LogReport) bool {
-	return r.LogEpoch == other.LogEpoch && r.CanHold == other.CanHold && slices.Equal(r.Obsolete, other.Obsolete) && slices.Equal(r.Missing, other.Missing)
+	return r.LogEpoch == other.LogEpoch && r.CanHold == other.CanHold && r.SyncMark == other.SyncMark &&
+		slices.Equal(r.Obsolete, other.Obsolete) && slices.Equal(r.Missing, other.Missing)
 }
 
 // MayHaveLogs is false only if no member can have committed a write that the voters lack.
@@ -96,36 +108,37 @@ func (m *Map) MayHaveLogs() bool { return m.Settings.LogEpoch != 0 }
 // IsSealed reports whether the owner of log has been expelled.
 func (m *Map) IsSealed(log *Log) bool { return !m.IsMember(log.ID.Owner) }
 
-// CanMergeCopies reports whether the copies of holders together have every committed batch of
-// their log, although none of their processes has kept running (L8). One disk may be old, and
-// with memory durability a whole zone may have lost its unsynced batches.
-func (m *Map) CanMergeCopies(holders []LogHolder) bool {
-	return len(holders) >= 2 &&
-		(!m.Settings.MemoryDurability || slices.ContainsFunc(holders, func(holder LogHolder) bool { return holder.Zone != holders[0].Zone }))
+// HasHolderSyncMarks reports whether the format has LogHolder.SyncMark.
+func (m *Map) HasHolderSyncMarks() bool { return m.GetFormatVersion() >= 5 }
+
+// CanMergeCopies reports whether the disks of current together have every committed batch of their
+// log, although none of their processes has kept running (L8). current omits the disks that are known
+// to be empty or old. One of the rest may still be slightly old, and with memory durability a whole
+// zone may have lost its unsynced batches. One suffices only if no holder is left to wait for.
+func (m *Map) CanMergeCopies(current []Replica, hasAbsentHolder bool) bool {
+	return len(current) >= 1 && !hasAbsentHolder || len(current) >= 2 && (!m.Settings.MemoryDurability || CountZones(current) >= 2)
 }
 
 // ListAwaitedHolders returns the holders for lack of which log has no tail, or would have
 // none once sealed, if the nodes in isStopping stopped (L8). The map shows no seal records,
 // so it may name some that a restarted holder does not need.
 func (m *Map) ListAwaitedHolders(log *Log, isStopping map[string]bool) (awaited []LogHolder) {
-	var mergeable []LogHolder
-	hasCurrentDisk := false
+	var current []Replica
+	hasAbsentHolder := false
 	for _, holder := range log.Holders {
 		member := m.FindMemberByName(holder.Name)
 		isRunning := member != nil && !isStopping[holder.Name]
 		if isRunning && member.GetProcess() == holder.Process {
 			return nil
 		}
-		if isRunning || holder.DiskLost {
-			mergeable = append(mergeable, holder)
-		}
+		hasAbsentHolder = hasAbsentHolder || !isRunning && !holder.DiskLost
 		if isRunning && member.Incarnation != holder.EmptyIncarnation {
-			hasCurrentDisk = true
+			current = append(current, holder.Replica)
 		} else if !holder.DiskLost {
 			awaited = append(awaited, holder)
 		}
 	}
-	if hasCurrentDisk && m.CanMergeCopies(mergeable) {
+	if m.CanMergeCopies(current, hasAbsentHolder) {
 		return nil
 	}
 	return awaited

@@ -23,6 +23,8 @@ type Config struct {
 	FlushGroupSize int
 	// PurgeInterval is the least time between a member's barriers for purges (L14).
 	PurgeInterval time.Duration
+	// SyncMarkInterval is the time between a holder's sync marks, which show how old its disk is (L8).
+	SyncMarkInterval time.Duration
 
 	// MaxLogBytes and MaxRecordBytes limit the entries that are not obsolete, and so
 	// the size of a tail and of a grant (L2). A larger record fills its own packets, so logging
@@ -38,17 +40,18 @@ type Config struct {
 // DefaultConfig returns the production settings, for a tick of about 10 ms.
 func DefaultConfig() Config {
 	return Config{
-		BatchInterval:   5 * time.Millisecond,
-		OverlapTimeout:  100 * time.Millisecond,
-		HedgeTimeout:    20 * time.Millisecond,
-		MaxTimeout:      time.Second,
-		RetryInterval:   100 * time.Millisecond,
-		FlushInterval:   time.Second,
-		FlushGroupSize:  256,
-		PurgeInterval:   time.Minute,
-		MaxLogBytes:     16 << 20,
-		MaxRecordBytes:  32 << 10,
-		MaxMessageBytes: 128 << 10,
+		BatchInterval:    5 * time.Millisecond,
+		OverlapTimeout:   100 * time.Millisecond,
+		HedgeTimeout:     20 * time.Millisecond,
+		MaxTimeout:       time.Second,
+		RetryInterval:    100 * time.Millisecond,
+		FlushInterval:    time.Second,
+		FlushGroupSize:   256,
+		PurgeInterval:    time.Minute,
+		SyncMarkInterval: time.Minute,
+		MaxLogBytes:      16 << 20,
+		MaxRecordBytes:   32 << 10,
+		MaxMessageBytes:  128 << 10,
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type CopyState uint8
 
 const (
-	// Missing means that the disk has not stored the incarnation that the log names, so it is empty or old.
+	// Missing means that the disk has not stored the incarnation and the sync mark that the log names, so it is empty or old.
 	Missing CopyState = iota
 	// Incomplete means that an earlier process left the copy without a seal record. It could be old.
 	Incomplete

@@ -20,12 +20,15 @@ const (
 	batchRecord
 	// sealRecord says that a copy is complete.
 	sealRecord
+	// syncMarkRecord counts the intervals for which an incarnation has run on this disk. It needs format 5.
+	syncMarkRecord
 )
 
 type fileRecord struct {
 	Kind        recordKind
 	Incarnation clustermap.Incarnation
 	Append      Append
+	SyncMark    uint64
 }
 
 func (r *fileRecord) Code(c *wire.Codec) {
@@ -36,6 +39,9 @@ func (r *fileRecord) Code(c *wire.Codec) {
 		r.Append.Code(c)
 	case sealRecord:
 		r.Append.Log.Code(c)
+	case syncMarkRecord:
+		wire.Uint(c, &r.Incarnation)
+		wire.Uint(c, &r.SyncMark)
 	default:
 		c.Fail("record kind %d is unknown", r.Kind)
 	}
@@ -61,6 +67,8 @@ type fileState struct {
 
 	hasQueuedSeal, hasWritingSeal         bool
 	writingIncarnation, syncedIncarnation clustermap.Incarnation
+	// writingMark and syncedMark are sync marks of those incarnations.
+	writingMark, syncedMark uint64
 	// record is reused, because it escapes to the encoder.
 	record fileRecord
 }
@@ -89,6 +97,8 @@ func (h *Holder) applyRecord(record *fileRecord) {
 	case sealRecord:
 		held := h.ensureCopy(record.Append.Log)
 		held.state, held.sources = Complete, nil
+	case syncMarkRecord:
+		h.syncMarks[record.Incarnation] = record.SyncMark
 	}
 }
 
@@ -134,6 +144,7 @@ func (h *Holder) TakeWrite() FileWrite {
 	f.hasWritingSeal, f.hasQueuedSeal = f.hasUnsyncedSeal(), false
 	if count := len(h.storedIncarnations); count > 0 {
 		f.writingIncarnation = h.storedIncarnations[count-1]
+		f.writingMark = h.syncMarks[f.writingIncarnation]
 	}
 	return FileWrite{f.writing, isSnapshot}
 }
@@ -142,6 +153,9 @@ func (h *Holder) queueSnapshot() {
 	f := &h.file
 	for _, incarnation := range h.storedIncarnations {
 		f.queueRecord(&fileRecord{Kind: incarnationRecord, Incarnation: incarnation})
+		if mark := h.syncMarks[incarnation]; mark > 0 {
+			f.queueRecord(&fileRecord{Kind: syncMarkRecord, Incarnation: incarnation, SyncMark: mark})
+		}
 	}
 	for _, held := range h.copies {
 		f.queueRecord(&fileRecord{Kind: batchRecord, Append: Append{Log: held.id, Start: held.start}})
@@ -166,8 +180,8 @@ func (h *Holder) FinishWrite(err error) {
 	for _, held := range h.copies {
 		h.acknowledgeWrite(held)
 	}
-	if f.hasWritingSeal || f.syncedIncarnation != f.writingIncarnation {
-		f.hasWritingSeal, f.syncedIncarnation = false, f.writingIncarnation
+	if f.hasWritingSeal || f.syncedIncarnation != f.writingIncarnation || f.syncedMark != f.writingMark {
+		f.hasWritingSeal, f.syncedIncarnation, f.syncedMark = false, f.writingIncarnation, f.writingMark
 		h.updateStatus()
 	}
 }

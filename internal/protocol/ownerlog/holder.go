@@ -1,7 +1,9 @@
 package ownerlog
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -11,7 +13,9 @@ import (
 type HolderStatus struct {
 	// StoredIncarnation is the newest incarnation that is durable on this disk.
 	StoredIncarnation clustermap.Incarnation
-	Tails             []Tail
+	// SyncMark is the highest of StoredIncarnation that is durable.
+	SyncMark uint64
+	Tails    []Tail
 	// Missing is clustermap.LogReport.Missing.
 	Missing []clustermap.LogID
 	// HasDoubtfulCopy is set while a log names an earlier process of this node, and the
@@ -31,9 +35,12 @@ type Holder struct {
 	process clustermap.Incarnation
 	// storedIncarnations has those of this disk that a log names or may yet name.
 	storedIncarnations []clustermap.Incarnation
-	copies             []*logCopy
-	file               fileState
-	status             *HolderStatus
+	// syncMarks has the highest mark of each of them.
+	syncMarks      map[clustermap.Incarnation]uint64
+	nextSyncMarkAt time.Duration
+	copies         []*logCopy
+	file           fileState
+	status         *HolderStatus
 	// reply is reused, because a message passed to Send escapes.
 	reply AppendReply
 }
@@ -41,7 +48,7 @@ type Holder struct {
 // NewHolder returns the Holder of the named node. storedWrites has the data of the
 // writes that its file held when it was opened, from the last snapshot on.
 func NewHolder(config Config, name string, host Host, storedWrites [][]byte) (*Holder, error) {
-	h := &Holder{config: config, name: name, host: host, status: new(HolderStatus)}
+	h := &Holder{config: config, name: name, host: host, status: new(HolderStatus), syncMarks: map[clustermap.Incarnation]uint64{}}
 	return h, h.replayWrites(storedWrites)
 }
 
@@ -88,6 +95,7 @@ func (h *Holder) InstallMap(clusterMap *clustermap.Map, self clustermap.Incarnat
 	}
 	if self != 0 {
 		h.storedIncarnations = slices.DeleteFunc(h.storedIncarnations, func(stored clustermap.Incarnation) bool { return !slices.Contains(named, stored) })
+		maps.DeleteFunc(h.syncMarks, func(stored clustermap.Incarnation, _ uint64) bool { return !slices.Contains(named, stored) })
 		if clusterMap.MayHaveLogs() && !slices.Contains(h.storedIncarnations, self) {
 			h.storeRecord(&fileRecord{Kind: incarnationRecord, Incarnation: self})
 		}
@@ -105,7 +113,7 @@ func (h *Holder) updateCopy(held *logCopy, holder *clustermap.LogHolder, isSeale
 	case holder.Process == h.process:
 		// This process has seen every append that the node accepted.
 		h.storeRecord(&fileRecord{Kind: sealRecord, Append: Append{Log: held.id}})
-	case slices.Contains(h.storedIncarnations, holder.Incarnation):
+	case slices.Contains(h.storedIncarnations, holder.Incarnation) && h.syncMarks[holder.Incarnation] >= holder.SyncMark:
 		held.state = Incomplete
 	}
 }
@@ -150,15 +158,21 @@ func (h *Holder) acknowledgeWrite(held *logCopy) {
 	}
 }
 
-// Tick repeats the requests of merges.
+// Tick stores sync marks, and repeats the requests of merges.
 func (h *Holder) Tick() {
+	if h.self != 0 && h.clusterMap.MayHaveLogs() && h.clusterMap.HasHolderSyncMarks() {
+		if now := h.host.Now().Monotonic; now >= h.nextSyncMarkAt {
+			h.nextSyncMarkAt = now + h.config.SyncMarkInterval
+			h.storeRecord(&fileRecord{Kind: syncMarkRecord, Incarnation: h.self, SyncMark: h.syncMarks[h.self] + 1})
+		}
+	}
 	if h.status.HasDoubtfulCopy {
 		h.advanceMerges()
 	}
 }
 
 func (h *Holder) updateStatus() {
-	status := &HolderStatus{StoredIncarnation: h.file.syncedIncarnation, HasDoubtfulCopy: h.status.HasDoubtfulCopy && h.file.hasUnsyncedSeal()}
+	status := &HolderStatus{StoredIncarnation: h.file.syncedIncarnation, SyncMark: h.file.syncedMark, HasDoubtfulCopy: h.status.HasDoubtfulCopy && h.file.hasUnsyncedSeal()}
 	for _, held := range h.copies {
 		switch log := h.clusterMap.FindLog(held.id); {
 		case held.state < Complete:

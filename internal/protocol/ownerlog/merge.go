@@ -25,27 +25,33 @@ const (
 	mergeComplete
 )
 
-// assessMerge waits for every holder that runs, although two suffice: that also survives two old disks.
+// assessMerge waits for every holder that runs, although two current ones suffice: that also survives two old disks.
 func (h *Holder) assessMerge(held *logCopy, log *clustermap.Log) mergeOutcome {
-	var merged []clustermap.LogHolder
-	bestState, isWaiting := held.state, false
+	var current []clustermap.Replica
+	isWaiting, hasAbsentHolder := false, false
 	for _, holder := range log.Holders {
-		member := h.clusterMap.FindMemberByName(holder.Name)
-		if holder.Name == h.name || member == nil && holder.DiskLost {
-			merged = append(merged, holder)
-		} else if member != nil {
-			source := held.sources[member.Incarnation]
-			if source == nil || !source.isFinished {
-				isWaiting = true
-				continue
-			}
-			bestState, merged = max(bestState, source.state), append(merged, holder)
+		state := Missing
+		switch member := h.clusterMap.FindMemberByName(holder.Name); {
+		case holder.Name == h.name:
+			state = held.state
+		case member == nil:
+			hasAbsentHolder = hasAbsentHolder || !holder.DiskLost
+		case held.sources[member.Incarnation] != nil && held.sources[member.Incarnation].isFinished:
+			state = held.sources[member.Incarnation].state
+		default:
+			isWaiting = true
+		}
+		if state == Complete {
+			return mergeComplete
+		} else if state == Incomplete {
+			current = append(current, holder.Replica)
 		}
 	}
 	switch {
-	case bestState == Complete, !isWaiting && bestState == Incomplete && h.clusterMap.CanMergeCopies(merged):
+	case isWaiting:
+	case h.clusterMap.CanMergeCopies(current, hasAbsentHolder):
 		return mergeComplete
-	case !isWaiting && bestState == Missing:
+	case held.state == Missing:
 		return mergeLacksCurrentDisk
 	}
 	return mergeInProgress

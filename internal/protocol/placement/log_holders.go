@@ -71,11 +71,34 @@ func chooseHolders(draft *clustermap.Map, candidates []*clustermap.Member, holde
 			holders = append(holders, partner)
 			logCounts[partner]++
 		}
+		holders = replaceSharedZone(owner, holders, candidates, logCounts, holderCount)
 		if chosen[owner.Incarnation] = sortMembers(holders); len(holders) < holderCount || countMemberZones(holders) < 2 {
 			delete(chosen, owner.Incarnation)
 		}
 	}
 	return chosen
+}
+
+// replaceSharedZone replaces a holder that shares its zone, if choosePartner now prefers a node of a
+// further zone, as after that zone's return. Only the logs of members without a group have such a holder.
+func replaceSharedZone(owner *clustermap.Member, holders, candidates []*clustermap.Member, logCounts map[*clustermap.Member]int, holderCount int) []*clustermap.Member {
+	zoneCount := countMemberZones(holders)
+	if len(holders) < holderCount || zoneCount == holderCount {
+		return holders
+	}
+	for index, holder := range holders {
+		others := slices.Delete(slices.Clone(holders), index, index+1)
+		if holder == owner || countMemberZones(others) < zoneCount {
+			continue
+		}
+		logCounts[holder]--
+		if partner := choosePartner(others, candidates, logCounts, holderCount); !hasZone(others, partner.Zone) {
+			logCounts[partner]++
+			return append(others, partner)
+		}
+		logCounts[holder]++
+	}
+	return holders
 }
 
 // addGroups groups the candidates that are not yet. Those left over may be in too few zones, as

@@ -12,6 +12,9 @@ import (
 // maxLogsPerOwner bounds the map while an owner cannot empty its closed logs.
 const maxLogsPerOwner = 4
 
+// syncMarksPerRepair is how often the holders' sync marks enter the map in each Config.RepairInterval.
+const syncMarksPerRepair = 10
+
 // LogPlanner lists, closes and removes owner logs during one leader term (L1, L7, L12).
 type LogPlanner struct {
 	config  Config
@@ -19,6 +22,8 @@ type LogPlanner struct {
 	// plannedEpoch needed no change, and no report has brought news since. It is 0 otherwise.
 	plannedEpoch uint64
 	batchEndsAt  time.Duration
+	// nextSyncMarksAt is the earliest time for a change that only raises sync marks.
+	nextSyncMarksAt time.Duration
 }
 
 // NewLogPlanner returns a planner for one leader term.
@@ -29,7 +34,8 @@ func NewLogPlanner(config Config) *LogPlanner {
 // RecordReport takes the report in a member's renewal.
 func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clustermap.LogReport) {
 	previous := p.reports[from]
-	if previous == nil || previous.LogEpoch != report.LogEpoch || previous.CanHold != report.CanHold || len(report.Obsolete)+len(report.Missing) > 0 {
+	if previous == nil || previous.LogEpoch != report.LogEpoch || previous.CanHold != report.CanHold || previous.SyncMark != report.SyncMark ||
+		len(report.Obsolete)+len(report.Missing) > 0 {
 		p.reports[from], p.plannedEpoch = new(*report), 0
 	}
 }
@@ -56,6 +62,7 @@ func (p *LogPlanner) Plan(current *clustermap.Map, planned *clustermap.Delta, in
 		}
 	} else {
 		p.planLogs(draft, delta, input.LostDisks)
+		p.planSyncMarks(draft, delta, input.Now)
 	}
 	if planned == nil && delta.Settings == nil && len(delta.Logs)+len(delta.RemovedLogs) == 0 {
 		return nil
@@ -112,6 +119,38 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 	for _, owner := range slices.Sorted(maps.Keys(chosen)) {
 		if len(draft.ListLogs(owner)) < maxLogsPerOwner {
 			delta.Logs = append(delta.Logs, chosen.makeLog(clustermap.LogID{Owner: owner, Epoch: draft.Epoch}))
+		}
+	}
+}
+
+// planSyncMarks gives the logs that delta changes, and periodically all others, the latest marks
+// of their holders. The disk of a holder is known to be old if it lacks its mark (L8).
+func (p *LogPlanner) planSyncMarks(draft *clustermap.Map, delta *clustermap.Delta, now time.Duration) {
+	if !draft.HasHolderSyncMarks() {
+		return
+	}
+	// A new leader has no reports yet.
+	marks := map[clustermap.Incarnation]uint64{}
+	for _, log := range draft.Logs {
+		for _, holder := range log.Holders {
+			marks[holder.Incarnation] = max(marks[holder.Incarnation], holder.SyncMark)
+		}
+	}
+	for incarnation, report := range p.reports {
+		marks[incarnation] = max(marks[incarnation], report.SyncMark)
+	}
+	if now >= p.nextSyncMarksAt {
+		for _, log := range draft.Logs {
+			isChanged := slices.Contains(delta.RemovedLogs, log.ID) || slices.ContainsFunc(delta.Logs, func(changed clustermap.Log) bool { return changed.ID == log.ID })
+			if !isChanged && slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool { return holder.SyncMark < marks[holder.Incarnation] }) {
+				log.Holders = slices.Clone(log.Holders)
+				delta.Logs, p.nextSyncMarksAt = append(delta.Logs, log), now+p.config.RepairInterval/syncMarksPerRepair
+			}
+		}
+	}
+	for _, log := range delta.Logs {
+		for index := range log.Holders {
+			log.Holders[index].SyncMark = marks[log.Holders[index].Incarnation]
 		}
 	}
 }

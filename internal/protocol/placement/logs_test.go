@@ -190,3 +190,22 @@ func TestStopOfAllHoldersIsUnsafe(t *testing.T) {
 	}
 	require.ErrorContains(t, checkLogsSurvive(c.current, isStopping), "too few copies of an owner log")
 }
+
+func TestLeftoverLogsReturnToThreeZones(t *testing.T) {
+	for _, zoneSizes := range [][]int{{9, 8, 8}, {9, 9, 8}, {10, 8, 8}} {
+		joiners := makeZonedJoiners(zoneSizes...)
+		c := newLoggingCluster(t, joiners, 64)
+		for zone := range zoneSizes {
+			restarted := slices.DeleteFunc(slices.Clone(joiners), func(joiner Joiner) bool { return joiner.Zone != fmt.Sprint("z", zone) })
+			c.drain(listNames(restarted)...)
+			c.runUntilStable()
+			c.expel(listNames(restarted)...)
+			for index := range restarted {
+				c.apply(Input{Joiners: restarted[index:][:1]})
+				c.run(5 * tickInterval)
+			}
+			c.runUntilStable()
+			require.Equal(t, replicaCount, c.measureHolders().minZoneCount, "zones of %v, after a restart of zone %d", zoneSizes, zone)
+		}
+	}
+}

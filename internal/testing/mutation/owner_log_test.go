@@ -104,7 +104,19 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 one restarted copy is a tail", "simulator.TestOldDiskAloneIsNoTail",
-		forceTrue("model/clustermap/log.go", "len(holders) >= 2"),
+		forceTrue("model/clustermap/log.go", "len(current) >= 2"),
+	},
+	{
+		"L8 one disk suffices while a holder is absent", "simulator.TestOldAndEmptyDisksAreNoTail",
+		forceTrue("model/clustermap/log.go", "!hasAbsentHolder"),
+	},
+	{
+		"L8 an outdated sync mark is ignored", "simulator.TestDisksFromOneOldSnapshotAreNoTail",
+		forceTrue("protocol/ownerlog/holder.go", "h.syncMarks[holder.Incarnation] >= holder.SyncMark"),
+	},
+	{
+		"L1 a leftover log keeps two holders in one zone", "placement.TestLeftoverLogsReturnToThreeZones",
+		forceFalse("protocol/placement/log_holders.go", "!hasZone(others, partner.Zone)"),
 	},
 	{
 		"L8 the unsynced copies of one zone are a tail", "ownerlog.TestMemoryDurabilityMergesCopiesOfTwoZones",
@@ -112,7 +124,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L8 empty disks are an empty log", "simulator.TestEmptyHoldersAwaitDeclarations",
-		forceTrue("protocol/ownerlog/merge.go", "bestState == Incomplete"),
+		forceTrue("protocol/ownerlog/merge.go", "state == Incomplete"),
 	},
 	{
 		"L8 a merge ignores the higher start position", "simulator.TestRaceOldDiskHasEntryOfPurgedKey",

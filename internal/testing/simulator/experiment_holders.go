@@ -163,11 +163,13 @@ func (e *experiment) restoreHolders(failed []failedHolder, read *attempt) {
 }
 
 func (e *experiment) hasTail(returned []failedHolder) bool {
-	hasFate := func(fates ...holderFate) bool {
-		return slices.ContainsFunc(returned, func(holder failedHolder) bool { return slices.Contains(fates, holder.fate) })
+	if slices.ContainsFunc(returned, func(holder failedHolder) bool { return holder.fate == pauseFate }) {
+		return true
 	}
-	hasTwoZones := slices.ContainsFunc(returned, func(holder failedHolder) bool { return holder.zone != returned[0].zone })
-	return hasFate(pauseFate) || len(returned) >= 2 && hasFate(crashFate, oldDiskFate) && (hasTwoZones || !e.settings.memoryDurability)
+	// The old disk is more recent than its last sync mark.
+	current := slices.DeleteFunc(slices.Clone(returned), func(holder failedHolder) bool { return holder.fate != crashFate && holder.fate != oldDiskFate })
+	hasTwoZones := slices.ContainsFunc(current, func(holder failedHolder) bool { return holder.zone != current[0].zone })
+	return len(current) >= 1 && len(returned) == fullCopyCount || len(current) >= 2 && (hasTwoZones || !e.settings.memoryDurability)
 }
 
 // cloneDiskBeforePurge returns the disk of holder with an entry whose key has been purged since.

@@ -58,7 +58,8 @@ func (e *experiment) countVotersAmong(key string, nodes ...*node) (count int) {
 }
 
 // restartAllButOne expects every partition to serve unless the missing node is its voter (R8),
-// although another node may have an old or empty disk (L8).
+// although another node may have an old or empty disk. Only a log that is then left with one
+// current disk waits for the missing node (L8).
 func (e *experiment) restartAllButOne() {
 	missing := e.shuffleNodes(e.isCoordinator)[0]
 	others := e.shuffleNodes(func(n *node) bool { return n == missing })
@@ -68,9 +69,20 @@ func (e *experiment) restartAllButOne() {
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
 	}
-	others[0].disk = drawOne(e.random, others[0].disk, oldDisk, newEmptyDisk())
+	emptyDisk := newEmptyDisk()
+	others[0].disk = drawOne(e.random, others[0].disk, oldDisk, emptyDisk)
+	lacksSecondDisk := others[0].disk == emptyDisk && slices.ContainsFunc(e.invariants.newest.Logs, func(log clustermap.Log) bool {
+		return log.FindHolder(missing.name) != nil && log.FindHolder(others[0].name) != nil
+	})
 	for _, n := range others {
 		e.startNode(n)
+	}
+	if lacksSecondDisk {
+		e.runFor(20 * e.lease)
+		if e.invariants.newest.CountBlockedLogs() == 0 {
+			e.fail("L8: a log was recovered from one disk while %s was absent", missing.name)
+		}
+		e.startNode(missing)
 	}
 	keys = slices.DeleteFunc(keys, func(key string) bool { return e.countVotersAmong(key, missing) > 0 })
 	for _, key := range keys {

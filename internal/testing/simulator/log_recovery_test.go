@@ -12,7 +12,8 @@ import (
 
 // These scripts cover the recovery of sealed owner logs (L8 to L12).
 
-// The first holder never returns, and the second may have a bad disk. No operator acts.
+// The first holder never returns, and the second may have a bad disk. An operator acts only if that
+// is empty, because the third alone could be old.
 func TestPowerLossOfAllNodesKeepsLoggedWrites(t *testing.T) {
 	for name, chooseDisk := range map[string]func(current, old *disk) *disk{
 		"current disk": func(current, _ *disk) *disk { return current },
@@ -31,6 +32,12 @@ func TestPowerLossOfAllNodesKeepsLoggedWrites(t *testing.T) {
 				s.partners[0].disk, s.owner.isRemoved = chooseDisk(s.partners[0].disk, oldDisk), true
 				for _, n := range slices.Concat(s.voters, s.partners, s.successors) {
 					s.startNode(n)
+				}
+				if name == "empty disk" {
+					s.await("the wait for the first holder", func() bool {
+						return s.findLeader() != nil && len(s.invariants.newest.Members) == len(s.nodes)-1 && s.countBlockedLogs() > 0
+					})
+					require.NoError(t, s.declareDiskLost(s.findLeader(), s.owner))
 				}
 				s.awaitHealth()
 				s.requireValue(1)
@@ -108,6 +115,40 @@ func TestOldDiskAloneIsNoTail(t *testing.T) {
 	})
 }
 
+// L8: the old disk is too recent for its sync mark to be outdated.
+func TestOldAndEmptyDisksAreNoTail(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		oldDisk := s.partners[0].disk.clone(0)
+		s.writeDirtyRecord()
+		s.restartPartnersBeforeOwner(oldDisk, newEmptyDisk())
+	})
+}
+
+func TestDisksFromOneOldSnapshotAreNoTail(t *testing.T) {
+	chosen := newLogSettings()
+	chosen.config.OwnerLog.SyncMarkInterval, chosen.config.Membership.Placement.RepairInterval = chosen.leaseDuration, 10*chosen.leaseDuration
+	runLogScript(t, chosen, func(s *logScript) {
+		oldDisks := []*disk{s.partners[0].disk.clone(0), s.partners[1].disk.clone(0)}
+		s.runFor(4 * s.lease)
+		s.writeDirtyRecord()
+		s.restartPartnersBeforeOwner(oldDisks...)
+	})
+}
+
+// restartPartnersBeforeOwner requires that the log waits for the intact disk of its owner.
+func (s *logScript) restartPartnersBeforeOwner(disks ...*disk) {
+	s.cutPower(s.holders...)
+	for index, n := range s.partners {
+		n.disk = disks[index]
+		s.startNode(n)
+	}
+	finishRead := s.startBlockedRead()
+	require.Equal(s.t, len(s.holders), s.countBlockedLogs())
+	s.startNode(s.owner)
+	finishRead()
+	s.awaitHealth()
+}
+
 func TestRaceOldDiskHasEntryOfPurgedKey(t *testing.T) {
 	runLogScript(t, newPurgingLogSettings(), func(s *logScript) {
 		s.incrementValue(s.owner)
@@ -159,6 +200,7 @@ func TestRaceReplacedProcessRejoins(t *testing.T) {
 		require.True(t, replaced.process.core.HasLease())
 		require.Equal(t, len(s.holders), s.countBlockedLogs())
 		s.startNode(s.owner)
+		s.startNode(s.partners[1])
 		finishRead()
 	})
 }

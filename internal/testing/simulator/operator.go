@@ -6,6 +6,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/membership"
+	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
 
 // This file has the faults in which an operator takes part.
@@ -24,6 +25,7 @@ func (j *injector) drain(n *node) {
 	}
 	p.core.Drain(period)
 	j.injectSecondFault(n, period)
+	periodEnd := j.now + period
 	var poll func()
 	poll = func() {
 		switch {
@@ -32,11 +34,22 @@ func (j *injector) drain(n *node) {
 		case p.core.HasLeft():
 			j.drainingCount--
 			j.finishDrain(n)
+		case j.now >= periodEnd && j.isLastOfSecondZone(n):
+			// The drain of a real node gives up too (R19).
+			j.drainingCount--
+			j.stopNode(n, false)
+			j.startNode(n)
 		default:
 			j.schedule(2*tickInterval, poll)
 		}
 	}
 	poll()
+}
+
+// isLastOfSecondZone reports whether enough members could take over from n, but all are in one zone.
+func (j *injector) isLastOfSecondZone(n *node) bool {
+	newest := j.invariants.newest
+	return newest != nil && placement.CountSuccessors(newest, n.name) >= 2 && !placement.CanHandOver(newest, n.name)
 }
 
 func (j *injector) finishDrain(n *node) {
@@ -60,6 +73,9 @@ func (j *injector) finishDrain(n *node) {
 // or it is a third coordinator (M18).
 func (j *injector) isNeeded(n *node) bool {
 	newest := j.invariants.newest
+	if newest != nil && slices.ContainsFunc(newest.Settings.AbsentZones.List(), func(absent clustermap.AbsentZone) bool { return absent.LastNode == n.name }) {
+		return true
+	}
 	if newest == nil || newest.FindMemberByName(n.name) != nil || j.isCoordinator(n) {
 		return true
 	}

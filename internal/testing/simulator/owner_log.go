@@ -84,4 +84,5 @@ func drawLogLimits(config *core.Config, random *rand.Rand) {
 	logs.MaxRecordBytes = drawOne(random, logs.MaxRecordBytes, logs.MaxRecordBytes, 1<<10)
 	logs.MaxMessageBytes = drawOne(random, logs.MaxMessageBytes, 64)
 	logs.OverlapTimeout = drawOne(random, 0, 0, logs.RetryInterval)
+	logs.SyncMarkInterval = drawOne(random, logs.SyncMarkInterval, 4*logs.MaxTimeout)
 }
