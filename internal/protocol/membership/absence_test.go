@@ -139,6 +139,13 @@ func TestThirdCoordinatorIsRemovedAfterItsSuccessorVotes(t *testing.T) {
 func TestRestartDoesNotAwaitSuspendedCoordinator(t *testing.T) {
 	for name, stopNode := range map[string]func(*cluster, *testNode){
 		"drain": (*cluster).stopAndSuspend,
+		"refused connection": func(c *cluster, node *testNode) {
+			node.crash()
+			for _, other := range c.listRunning() {
+				other.layer.config.IsRefused = func(address string) bool { return address == node.address }
+			}
+			c.waitUntilSuspended(node)
+		},
 		"long silence": func(c *cluster, node *testNode) {
 			node.crash()
 			c.run(DefaultConfig().SuspensionDelay)

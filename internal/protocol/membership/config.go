@@ -75,6 +75,9 @@ type Config struct {
 	LargeClusterSize int
 	// SuspensionDelay is how long a third Raft voter may be silent before it counts as stopped (M18).
 	SuspensionDelay time.Duration
+	// IsRefused, if not nil, reports whether the last connection to address was refused, which
+	// shows that no process listens there (M18). It must not block.
+	IsRefused func(address string) bool
 	// FanOut is the size of the groups in which one member forwards a map
 	// change to the others. Clusters of up to two groups do not forward.
 	FanOut int

@@ -147,7 +147,15 @@ func (c *cluster) countPersistent() int {
 }
 
 func TestSlowLeaderOfThreeHandsOverAndStaysCoordinator(t *testing.T) {
-	c := startCluster(t, 3)
+	for _, version := range []uint32{suspensionFormatVersion - 1, suspensionFormatVersion} {
+		c := newCluster(t, 1, 3, func(config *Config) { config.MaxFormatVersion = version })
+		c.startAll()
+		c.waitUntilStable()
+		requireSlowLeaderStaysCoordinator(t, c)
+	}
+}
+
+func requireSlowLeaderStaysCoordinator(t *testing.T, c *cluster) {
 	slow := c.findLeader()
 	raftID := slow.layer.Status().RaftID
 	c.reportRoundTrips(c.nodes, slow)

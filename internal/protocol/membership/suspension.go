@@ -57,7 +57,8 @@ func (d *leader) findLastRemoval(name string) *clustermap.Expulsion {
 func (d *leader) hasStopped(entry clustermap.Coordinator) bool {
 	removal := d.findLastRemoval(entry.Name)
 	hasEnded := removal != nil && (removal.Reason == clustermap.ReasonLeft || removal.Reason == clustermap.ReasonExited)
-	return hasEnded || d.getCoordinatorSilence(entry.ID) > d.layer.config.SuspensionDelay
+	config, address := &d.layer.config, d.coordinator.resolveAddress(&entry)
+	return hasEnded || d.getCoordinatorSilence(entry.ID) > config.SuspensionDelay || config.IsRefused != nil && address != "" && config.IsRefused(address)
 }
 
 // fenceStoppedVoter begins a suspension. Like any change of the start vector, it costs an election.

@@ -3,11 +3,9 @@ package monitor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -183,19 +181,20 @@ func (l *Liveness) answerLiveness(sender string) any {
 	return livenessReply{l.source.Core.Self(), l.source.GetDiskError() != nil, l.source.Core.IsDraining()}
 }
 
-// LacksSuccessors reports whether the node has no leader, and too few members that have a process and are
+// LacksSuccessors reports whether the node has no leader, other members are draining too, and too few answer and are
 // not draining. Its map cannot show that, because only a leader changes it (M9).
 func (l *Liveness) LacksSuccessors() bool {
 	view := l.GetClusterView()
 	if view.LeaseLostAt.IsZero() || l.source.Core.HasLease() {
 		return false
 	}
-	remaining := *view.Map
+	remaining, hasDrainingPeer := *view.reachable, false
 	remaining.Members = slices.DeleteFunc(slices.Clone(remaining.Members), func(member clustermap.Member) bool {
-		hasStopped := view.IsSilent(member.Incarnation) && errors.Is(l.source.GetDialError(member.Address), syscall.ECONNREFUSED)
-		return hasStopped || view.round.isDraining[member.Incarnation]
+		isDraining := view.round.isDraining[member.Incarnation]
+		hasDrainingPeer = hasDrainingPeer || isDraining
+		return isDraining
 	})
-	return !placement.CanHandOver(&remaining, l.source.Name)
+	return hasDrainingPeer && !placement.CanHandOver(&remaining, l.source.Name)
 }
 
 // HasJustLostLease reports whether the node is a member without a lease, and does

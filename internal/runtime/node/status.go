@@ -45,6 +45,9 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	err := n.waitUntil(ctx, func() bool {
 		status := n.core.Status()
 		joinErr = cmp.Or(status.FatalError, status.JoinError)
+		if status.Self == 0 {
+			joinErr = cmp.Or(joinErr, n.transport.GetAddressConflict())
+		}
 		return joinErr != nil || n.core.IsReady()
 	})
 	if err != nil {
@@ -78,5 +81,5 @@ func (n *Node) getAddressError() error {
 	if err := n.addressError.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return n.transport.GetAddressConflict()
 }

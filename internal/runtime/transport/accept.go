@@ -57,6 +57,11 @@ func (t *Transport) acceptPeer(conn net.Conn) error {
 	}
 	conn = established.socket
 	reply := t.newHello()
+	if err := t.verifyInstance(peer); err != nil {
+		defer conn.Close()
+		reply.IsDuplicate, reply.IsAddressInUse = true, errors.Is(err, ErrAddressInUse)
+		return errors.Join(err, established.sendHello(reply))
+	}
 	if peer.DialedAddress != t.Address() || peer.Address == t.Address() {
 		// The peer dialled an alias, such as a seed's host name. It may dial the
 		// advertised address too, and that connection must not compete with this one.
@@ -108,7 +113,7 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 	if err != nil {
 		return peer, err
 	}
-	c.peerAddress, c.peerMaxVersion = peer.Address, peer.MaxVersion
+	c.peerAddress, c.peerInstanceID, c.peerMaxVersion = peer.Address, peer.InstanceID, peer.MaxVersion
 	local := t.newHello()
 	if err := local.checkPeer(peer); err != nil {
 		// The dialler derives the same error from this hello, if it arrives.

@@ -19,6 +19,8 @@ type connection struct {
 	tls       *tls.Conn
 	// peerAddress is the address that the peer advertises.
 	peerAddress string
+	// peerInstanceID identifies the peer's process, or is empty.
+	peerInstanceID string
 	// peerMaxVersion is the newest format of the peer's release.
 	peerMaxVersion int
 	// link is nil if this end only reads.

@@ -71,6 +71,9 @@ func (l *link) dialPeer() (*connection, error) {
 		t.counters.handshakeFailures.Add(1)
 		err = fmt.Errorf("%w with %s: %w", errHandshake, l.address, err)
 	}
+	if err == nil && established.peerAddress == l.address {
+		t.closeOtherInstances(l.address, established.peerInstanceID)
+	}
 	return established, err
 }
 
@@ -101,10 +104,13 @@ func (l *link) exchangeAsDialer(c *connection) error {
 	if err != nil {
 		return err
 	}
+	if peer.IsAddressInUse {
+		return l.transport.recordAddressConflict(l.address)
+	}
 	if peer.IsDuplicate {
 		return errDuplicate
 	}
-	c.peerAddress, c.peerMaxVersion = peer.Address, peer.MaxVersion
+	c.peerAddress, c.peerInstanceID, c.peerMaxVersion = peer.Address, peer.InstanceID, peer.MaxVersion
 	return local.checkPeer(peer)
 }
 

@@ -37,6 +37,8 @@ type hello struct {
 	DialedAddress string `json:"dialed_address,omitempty"`
 	// IsDuplicate refuses a connection because the acceptor is dialling too.
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
+	// IsAddressInUse adds that the dialler's address leads the acceptor to another process.
+	IsAddressInUse bool `json:"is_address_in_use,omitempty"`
 }
 
 func newHello(clusterID, address string) hello {

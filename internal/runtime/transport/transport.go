@@ -68,6 +68,8 @@ type Transport struct {
 	pacer      pacer
 	counters   counters
 	filter     atomic.Pointer[func(address string, outbound bool) bool]
+	// addressConflict holds the latest one, or nil.
+	addressConflict atomic.Pointer[addressConflict]
 	// bandwidthLimit holds nil unless a slow link is injected.
 	bandwidthLimit atomic.Pointer[bandwidthLimit]
 	// dirtyLinks holds, per lane, the links that await a Flush.

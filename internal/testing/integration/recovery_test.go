@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -156,17 +157,31 @@ func TestDrainAwaitsBrieflyAbsentSuccessor(t *testing.T) {
 // The coordinators stop first, so no map shows that the others are stopping too.
 func TestDrainOfAllNodesEndsWithoutLeader(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 6})
-	cluster.Stop(0, 1, 2)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	results := make(chan error)
-	for index := 3; index < cluster.Len(); index++ {
-		go func() { results <- cluster.Node(index).Drain(ctx) }()
-	}
+	for name, test := range map[string]struct {
+		drainingCount int
+		removeNode    func(*testcluster.Cluster, int)
+	}{
+		"their ports refuse connections": {1, func(cluster *testcluster.Cluster, index int) { cluster.Stop(index) }},
+		"their hosts are gone":           {3, (*testcluster.Cluster).Isolate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const stoppedCount = 3
+			cluster := testcluster.Start(t, testcluster.Options{Nodes: 6})
+			for index := range stoppedCount {
+				test.removeNode(cluster, index)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+			defer cancel()
+			results := make(chan error)
+			for index := range test.drainingCount {
+				go func() { results <- cluster.Node(stoppedCount + index).Drain(ctx) }()
+			}
 
-	for range cluster.Len() - 3 {
-		require.ErrorIs(t, <-results, roamkv.ErrTooFewNodes)
+			for range test.drainingCount {
+				require.ErrorIs(t, <-results, roamkv.ErrTooFewNodes)
+			}
+		})
 	}
 }
 
@@ -220,4 +235,19 @@ func TestHotCounterIsExactThroughCrashOfItsOwner(t *testing.T) {
 	cluster.Stop(0)
 	require.NoError(t, group.Wait())
 	requireField(t, cluster.Node(1), "hot", "count", fmt.Sprint(2*workersPerNode*incrementsPerWorker))
+}
+
+// Without an exit watcher, only the refused connections show that the first node has stopped (M18).
+func TestNodeOfThreeRestartsWhileAnotherIsStopped(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	handles := createSessions(t, cluster)
+	cluster.Stop(2)
+	require.Eventually(t, func() bool {
+		return cluster.Node(0).Status().Settled && slices.ContainsFunc(cluster.Internal(0).Status().Coordinators, func(coordinator clustermap.Coordinator) bool {
+			return coordinator.FencedCounter != 0
+		})
+	}, testcluster.Timeout, testcluster.PollInterval)
+	cluster.Restart(0, 1)
+	resumeSessions(t, cluster.Node(0), handles)
 }

@@ -43,6 +43,10 @@ var coordinatorMutations = []mutation{
 		forceTrue("runtime/monitor/report.go", "*r.RaftID == coordinator.ID"),
 	},
 	{
+		"M7 a second process takes over a connected address", "transport.TestSecondProcessDoesNotTakeOverAddress",
+		forceFalse("runtime/transport/instances.go", "sender.peer.InstanceID != peer.InstanceID"),
+	},
+	{
 		"M7 an expelled node is not told of the leader", "membership.TestPausedNodeRejoinsAfterAllAddressesHaveChanged",
 		skipStatement("protocol/membership/leader.go", "d.announceToFormerMember()"),
 	},
