@@ -21,3 +21,4 @@ Rejected:
 **Cost.** A declaration takes 5 s, and needs half of the members. Without a leader, service now needs most members, where it needed only a record's own quorum, and each member sends every other a query each 3 s. One clock reading for each data message.
 
 **Tests.** `TestCutOffVotersCommitNothingAfterDeclaration`, `TestCutOffHoldersCommitNothingAfterDeclaration`, `TestMostMembersKeepCommittingAndCannotBeDeclaredLost`, `TestPeakMemberCountFallsOnceNoReplicaIsAwaited`.
+The tester's script passes. Its variant with voters was run with 12 nodes in place of six, which now have only one member that is no coordinator.

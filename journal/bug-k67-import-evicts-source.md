@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** No value is read without an upper bound on the reply. The bound is the exact `MEMORY USAGE`, or on a source without it the sum of `HSTRLEN`. Measuring also takes its share of the budget of replies. `HSCAN NOVALUES` was rejected, because Redis has it only from 7.4.
 
-No command gives the length of a key before `SCAN` returns it, or without `MEMORY USAGE` that of a field's name. Names of many megabytes can therefore still cause an eviction, which the import reports as a failure.
+Without `MEMORY USAGE`, no command gives the length of a field's name. A name of many megabytes can therefore still cause an eviction on such a source, which the import reports as a failure.
 
 **Cost.** On a source that can evict, a hash of over 1,024 fields costs one full `MEMORY USAGE`. It is skipped and reported if it takes over half of the free memory, or if that command is refused.
 

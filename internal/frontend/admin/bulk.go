@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
@@ -44,12 +45,18 @@ type Destination struct {
 	BackupID string
 	// CreationID is that of its Terms, or empty for any cluster.
 	CreationID string
+	// HasAbsoluteTimes says that the deadlines come from a backup, even if BackupID is empty.
+	HasAbsoluteTimes bool
 }
 
 func (d Destination) buildQuery() url.Values {
 	query := url.Values{"backup_id": {d.BackupID}}
+	// A release without a CreationID would refuse both parameters.
 	if d.CreationID != "" {
 		query.Set("creation_id", d.CreationID)
+		if d.HasAbsoluteTimes {
+			query.Set("absolute_times", "true")
+		}
 	}
 	return query
 }
@@ -148,7 +155,11 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
 	}
-	if backupID != "" && s.node.GetTimeStatus().IsAhead {
+	hasAbsoluteTimes, err := parseParameter(request.URL.Query(), "absolute_times", backupID != "", strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
 		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}
 	return bulk.WriteBatch(s.store, batch, backupID != ""), nil

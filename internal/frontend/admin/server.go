@@ -123,7 +123,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.listKeys, "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
 	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.readPage, "cluster_id", "cursor"))
-	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.writeBatch, "backup_id", "creation_id"))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.writeBatch, "backup_id", "creation_id", "absolute_times"))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id", "creation_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))

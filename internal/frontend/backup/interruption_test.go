@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -137,4 +138,29 @@ func TestLostReplyIsReportedAfterLaterRefusals(t *testing.T) {
 	require.True(t, must(target.Get(t.Context(), "key"))(t).Exists())
 	require.Zero(t, report.WrittenCount)
 	require.True(t, report.HasUnknownOutcome)
+}
+
+func TestRestoreOfKeysIsRefusedWhileClusterTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	require.NoError(t, cluster.Node(0).SetWithTTL(t.Context(), "session", "value", 30*time.Minute))
+	file := createBackup(t, cluster.Node(0), backuptest.IgnoreProgress)
+	cluster.RestartWithClusterTimeAhead(time.Hour)
+	address := serveHTTP(t, cluster.Node(0))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var refusal atomic.Value
+	connection := startProxy(t, func() string { return address }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		reply := httptest.NewRecorder()
+		if forward.ServeHTTP(reply, request); request.Method == http.MethodPost && reply.Code != http.StatusOK {
+			refusal.Store(reply.Body.String())
+			cancel()
+		}
+		maps.Copy(writer.Header(), reply.Header())
+		writer.WriteHeader(reply.Code)
+		_, _ = reply.Body.WriteTo(writer) // The client may have left.
+	})
+	_, err := file.RestoreKeys(ctx, connection, func(string) bool { return true }, backuptest.IgnoreProgress)
+	require.Error(t, err)
+	require.Contains(t, refusal.Load(), "restored records would expire early")
 }

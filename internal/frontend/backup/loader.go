@@ -47,11 +47,17 @@ type Report struct {
 // with backupID, or none if that is empty. It then ends that restore, unless a record was too large.
 // send is safe for concurrent use, and blocks while the cluster is busy.
 func Load(ctx context.Context, target Connection, backupID string, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
+	return loadInto(ctx, target, admin.Destination{BackupID: backupID}, produce)
+}
+
+// loadInto is Load, and fills in the CreationID of destination.
+func loadInto(ctx context.Context, target Connection, destination admin.Destination, produce func(ctx context.Context, send func(*bulk.Batch) error) error) (Report, error) {
 	terms, err := target.checkNode(ctx)
 	if err != nil {
 		return Report{}, err
 	}
-	l := loader{target: target, destination: admin.Destination{BackupID: backupID, CreationID: terms.CreationID}}
+	destination.CreationID = terms.CreationID
+	l := loader{target: target, destination: destination}
 	// An empty batch checks the role and backupID, even if there are no records.
 	if err := l.writeBatch(ctx, new(bulk.Batch)); err != nil {
 		return Report{}, err
@@ -65,7 +71,7 @@ func Load(ctx context.Context, target Connection, backupID string, produce func(
 			return context.Cause(groupContext)
 		})
 	})
-	if err = group.Wait(); err == nil && backupID != "" && l.report.TooLarge.Count == 0 {
+	if err = group.Wait(); err == nil && destination.BackupID != "" && l.report.TooLarge.Count == 0 {
 		err = l.retryWrite(ctx, func(ctx context.Context) error { return target.Client.EndRestore(ctx, l.destination) })
 	}
 	return l.report, err

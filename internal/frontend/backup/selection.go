@@ -3,13 +3,14 @@ package backup
 import (
 	"context"
 
+	"github.com/roamkv/roamkv/internal/frontend/admin"
 	"github.com/roamkv/roamkv/internal/frontend/bulk"
 )
 
 // RestoreKeys writes the selected records to a cluster that serves clients. Like an
 // import, it overwrites no contents. It omits locks, which may have been released since.
 func (f *File) RestoreKeys(ctx context.Context, target Connection, isSelected func(key string) bool, progress Progress) (Report, error) {
-	return Load(ctx, target, "", func(ctx context.Context, send func(*bulk.Batch) error) error {
+	return loadInto(ctx, target, admin.Destination{HasAbsoluteTimes: true}, func(ctx context.Context, send func(*bulk.Batch) error) error {
 		_, err := f.visitBatches("Restoring", progress, func(batch *bulk.Batch) error {
 			selected := new(bulk.Batch)
 			for _, entry := range batch.Entries {

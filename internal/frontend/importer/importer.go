@@ -34,6 +34,7 @@ const (
 	ReasonTooLarge     = "too large"
 	ReasonFieldExpiry  = "hash with field expiry"
 	ReasonSourceMemory = "too large for the free memory of the source"
+	ReasonDatabase     = "not in database 0 of the cluster"
 )
 
 // Report says what became of the source's keys.
@@ -110,6 +111,9 @@ func (i *importer) runPass(ctx context.Context, send func(*bulk.Batch) error) (e
 	if i.maxReplyBytes, err = i.initialState.getMaxReplyBytes(); err != nil {
 		return err
 	}
+	if count := i.initialState.otherKeyCount; count > 0 && i.client.isCluster {
+		i.report.Skipped[ReasonDatabase] = backup.Skipped{Count: count}
+	}
 	i.budgetBytes = min(i.maxReplyBytes, maxInFlightBytes)
 	i.budget = semaphore.NewWeighted(i.budgetBytes)
 	scanErr := i.scanPrimaries(ctx, send)
@@ -164,10 +168,14 @@ func (i *importer) scanCompletely(ctx context.Context, address string, server ru
 	return fmt.Errorf("%s reports no run_id, and each of %d scans found further keys, so some may be missing; stop its writers", address, maxPassCount+1)
 }
 
+// scanServer passes the keys to visit in groups. Nothing tells the length of a key before SCAN returns it,
+// so a page has only as many as fit the source's free memory if each is as long as any can be expected to be.
 func (i *importer) scanServer(ctx context.Context, address string, server rueidis.Client, visit func(keys []string)) error {
-	for cursor := uint64(0); ; {
+	var keys []string
+	var keyBytes int64
+	for cursor, pageKeys, longestKeyBytes := uint64(0), int64(1), int64(maxKeyBytes); ; {
 		// A pipeline uses one connection, so INFO names the process that ran the SCAN.
-		replies := server.DoMulti(ctx, server.B().Scan().Cursor(cursor).Match(cmp.Or(i.pattern, "*")).Count(scanPageKeys).Build(),
+		replies := server.DoMulti(ctx, server.B().Scan().Cursor(cursor).Match(cmp.Or(i.pattern, "*")).Count(pageKeys).Build(),
 			buildCommand(server, "INFO", "server"))
 		page, scanErr := replies[0].AsScanEntry()
 		info, infoErr := replies[1].ToString()
@@ -177,19 +185,26 @@ func (i *importer) scanServer(ctx context.Context, address string, server rueidi
 		if serverInfo(info).getField("run_id") != i.initialState.runIDs[address] {
 			return errSourceChanged
 		}
-		if len(page.Elements) > 0 {
-			visit(page.Elements)
+		for _, key := range page.Elements {
+			keys, keyBytes, longestKeyBytes = append(keys, key), keyBytes+int64(len(key)), max(longestKeyBytes, int64(len(key)))
 		}
-		if cursor = page.Cursor; cursor == 0 {
+		if cursor = page.Cursor; len(keys) >= scanPageKeys || keyBytes >= i.getChunkBytes() || cursor == 0 && len(keys) > 0 {
+			visit(keys)
+			keys, keyBytes = nil, 0
+		}
+		if cursor == 0 {
 			return nil
 		}
+		pageKeys = max(min(2*pageKeys, scanPageKeys, i.maxReplyBytes/readConcurrency/longestKeyBytes), 1)
 	}
 }
 
 func (i *importer) importKeys(ctx context.Context, keys []string, send func(*bulk.Batch) error) error {
 	items := make([]*item, len(keys))
 	for index, key := range keys {
-		items[index] = &item{key: key}
+		if items[index] = (&item{key: key}); len(key) > maxKeyBytes {
+			items[index].skipReason = ReasonTooLarge
+		}
 	}
 	if err := i.runStages(ctx, items, i.readType, i.readSize); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/frontend/backup/backuptest"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // observedConn passes each request to onRequest before it is sent.
@@ -149,4 +151,37 @@ func TestImportAfterFailoverOfSourceWithoutRunID(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, keyCount, report.WrittenCount)
 	require.Equal(t, fmt.Sprint(keyCount-1), getRecord(t, target, fmt.Sprint("key:", keyCount-1)).Value())
+}
+
+func TestImportScansLongKeysInPagesThatFitFreeMemoryOfSource(t *testing.T) {
+	t.Parallel()
+	const keyCount, longKeyCount = 500, 1000
+	server := startValkey(t)
+	writeStrings(t, server, keyCount)
+	for index := range longKeyCount {
+		runCommands(t, server, []any{"SET", fmt.Sprintf("%060000d", index), "value"})
+	}
+	limitMemory(t, server, 16<<20)
+	report, err := runImport(t, newConfig(server), "*", startTarget(t))
+	require.NoError(t, err)
+	require.Zero(t, getInfoNumber(t, server, "Stats", "evicted_keys"))
+	require.EqualValues(t, keyCount, report.WrittenCount)
+	require.EqualValues(t, longKeyCount, report.Skipped[ReasonTooLarge].Count)
+}
+
+func TestImportReportsOtherDatabasesOfCluster(t *testing.T) {
+	t.Parallel()
+	if !strings.Contains(fmt.Sprint(startValkey(t).sendCommands(t.Context(), []any{"CONFIG", "SET", "cluster-databases", 2})), "immutable") {
+		t.Skip("this valkey-server has one database in a cluster")
+	}
+	server := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", getPort(testcluster.PickAddress(t)), "--cluster-databases", "2")
+	runCommands(t, server, []any{"CLUSTER", "ADDSLOTSRANGE", 0, slotCount - 1})
+	require.Eventually(t, func() bool {
+		return server.sendCommands(t.Context(), []any{"MSET", "{a}1", 1, "{a}2", 2, "{a}3", 3}) == nil
+	}, testcluster.Timeout, testcluster.PollInterval)
+	runCommands(t, server, []any{"MOVE", "{a}1", 1}, []any{"MOVE", "{a}2", 1})
+	report, err := runImport(t, newConfig(server), "*", startTarget(t))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.WrittenCount)
+	require.EqualValues(t, 2, report.Skipped["not in database 0 of the cluster"].Count)
 }

@@ -123,7 +123,7 @@ func (i *importer) runWithinBudget(ctx context.Context, replyBytes int64, read f
 func (i *importer) setSize(it *item, contentBytes, elementCount int64) {
 	it.replyBytes = contentBytes + framingBytes*elementCount
 	switch {
-	case contentBytes > maxRecordBytes || len(it.key) > maxKeyBytes:
+	case contentBytes > maxRecordBytes:
 		it.skipReason = ReasonTooLarge
 	case it.replyBytes > i.maxReplyBytes:
 		it.skipReason = ReasonSourceMemory

@@ -30,6 +30,8 @@ type sourceState struct {
 	slotOwners   map[[2]int64]slotOwner
 	keyCount     int64
 	evictedCount int64
+	// otherKeyCount counts the keys outside database 0.
+	otherKeyCount int64
 	// freeBytes is the least memory that a server can use before it evicts keys.
 	freeBytes int64
 }
@@ -76,6 +78,12 @@ func (s *sourceState) addServer(address string, info serverInfo, keyCount int64)
 	}
 	s.runIDs[address] = info.getField("run_id")
 	s.keyCount += keyCount
+	for line := range strings.Lines(string(info)) {
+		var database, count int64
+		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &database, &count); err == nil && database != 0 {
+			s.otherKeyCount += count
+		}
+	}
 	s.evictedCount += info.getNumber("evicted_keys")
 	if maxBytes := info.getNumber("maxmemory"); maxBytes > 0 && info.getField("maxmemory_policy") != "noeviction" {
 		s.freeBytes = min(s.freeBytes, maxBytes-info.getNumber("used_memory")+info.getNumber("mem_not_counted_for_evict"))
