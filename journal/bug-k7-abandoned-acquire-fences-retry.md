@@ -6,7 +6,7 @@
 
 **Cause.** The close waited in the client's kernel, behind the node's full receive buffer.
 
-**Fix.** The node reads ahead, so that the close can arrive: before the first acquire after a pause, until the input has been idle for 50 ms, and whenever acquires are stalled. It reads at most 12 MiB, and only while less than half of the clients' memory is used.
+**Fix.** The node reads ahead, so that the close can arrive: before the first acquire after a pause, until the input has been idle for 50 ms, and whenever acquires are stalled. It reads at most 12 MiB, and only while less than a quarter of the clients' memory is used.
 Refusing all acquires after a pause was rejected, because it fails live clients too.
 A close that the network or a proxy delays looks exactly like a client that still waits, so that case needs `GENERATION` or `IFTOKEN`, as before.
 

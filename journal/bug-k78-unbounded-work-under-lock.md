@@ -9,6 +9,6 @@
 **Fix.** `record.WorkMeter` counts the bytes that a step copies and the fields that it passes. A step above 512 MiB is refused, and applies nothing. All records of a node share 64 MiB for each tick; beyond that, expensive jobs wait and batches end early (B6).
 A budget for each record would fail against many large records. A budget for each tick alone would fail too: after a long step the next tick is already due, so the budget now stays spent for as long as its work took.
 
-**Cost.** Transactions above the limit, which used to stall the node, now fail. Expensive operations get at most about half of the time of the lock.
+**Cost.** Transactions above the limit, which used to stall the node, now fail. Expensive operations get at most about half of the time of the lock. A step on a hash of 1 KiB or more counts its fields once.
 
 **Tests.** `TestStepAboveWorkLimitAppliesNothing`, `TestStepAboveWorkLimitIsRefusedOnEveryRoute`, `TestWorkBudgetDefersOnlyExpensiveRequests`, `TestDeferredRecordsTakeTurns`, `TestWorkBudgetStaysSpentForAsLongAsItsWorkTook`.

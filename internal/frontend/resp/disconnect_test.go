@@ -16,15 +16,15 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
-// waitForHolder waits until the node with that name holds key, or with nil until none does.
-func (c *testClient) waitForHolder(key string, expected any) {
+// waitForHolder waits until the node with that name holds "key", or with nil until none does.
+func (c *testClient) waitForHolder(expected any) {
 	c.t.Helper()
 	const holderIndex = 11
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(testcluster.PollInterval) {
-		if location, isArray := c.callCommand("ROAM.LOCATE " + key).([]any); isArray && location[holderIndex] == expected {
+		if location, isArray := c.callCommand("ROAM.LOCATE key").([]any); isArray && location[holderIndex] == expected {
 			return
 		}
-		require.True(c.t, time.Now().Before(deadline), "the holder of %s is not %v", key, expected)
+		require.True(c.t, time.Now().Before(deadline), "the holder is not %v", expected)
 	}
 }
 
@@ -38,17 +38,18 @@ func TestAcquireWithUnsentReplyIsWithdrawn(t *testing.T) {
 	for name, precedingCommands := range map[string]string{"behind a slower command": "ROAM.DEPARTURES 0 0,", "behind unread replies": largeReplies} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, servers := startThreeNodes(t)
-			abandoned, holder := connectClient(t, servers[0]), connectClient(t, servers[1])
+			// A resume after an expulsion would confirm the token.
+			cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+			abandoned, holder := connectClient(t, startServer(t, cluster, 0, Config{})), connectClient(t, startServer(t, cluster, 1, Config{}))
 			abandoned.requireReply("SET large "+strings.Repeat("v", 1_000_000), okReply)
 			token := holder.callForString("ROAM.ACQUIRE key GRACE 100 ONLOSS will")
 			abandoned.sendCommands(strings.Split(precedingCommands+"ROAM.ACQUIRE key", ",")...)
-			holder.waitForHolder("key", "node-0")
+			holder.waitForHolder("node-0")
 
 			require.NoError(t, abandoned.Close())
 
 			require.Equal(t, []any{[]any{"key", token, "lost", "will"}}, holder.callCommand("ROAM.EVENTS 0"))
-			holder.waitForHolder("key", nil)
+			holder.waitForHolder(nil)
 			holder.requireError("ROAM.ACQUIRE key IFTOKEN "+token, "FENCED")
 		})
 	}
@@ -79,7 +80,7 @@ func TestCloseBehindWaitingCommandEndsConnection(t *testing.T) {
 			require.NoError(t, closed.Close())
 
 			waitForConnectionCount(t, server, 1)
-			observer.waitForHolder("key", nil)
+			observer.waitForHolder(nil)
 			observer.requireReply("GET key", nil)
 		}
 	}
@@ -183,9 +184,9 @@ func TestWithdrawnContinuationCanBeRetried(t *testing.T) {
 	abandoned, retry := connectClient(t, servers[0]), connectClient(t, servers[1])
 	continuation := "ROAM.ACQUIRE key IFTOKEN " + retry.callForString("ROAM.ACQUIRE key") + " ATTEMPT client "
 	abandoned.sendCommands("ROAM.DEPARTURES 0 0", continuation+"1")
-	retry.waitForHolder("key", "node-0")
+	retry.waitForHolder("node-0")
 	require.NoError(t, abandoned.Close())
-	retry.waitForHolder("key", nil)
+	retry.waitForHolder(nil)
 
 	retry.callForString(continuation + "2")
 }

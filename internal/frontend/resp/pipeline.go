@@ -225,12 +225,13 @@ func (c *connection) runResponder(stop <-chan struct{}) {
 
 func (c *connection) writeCompletedCalls() {
 	for done := c.pipeline.popDone(); done != nil; done = c.pipeline.popDone() {
-		if done.request.Err != nil {
+		switch {
+		case done.request.Err != nil:
 			_, err := c.server.node.FindAppliedChanges(c.server.ctx, &done.request, done.request.Err)
 			c.output.writeError(err)
-		} else if done.request.Handle != nil {
+		case done.request.Handle != nil:
 			c.respondWithToken(done)
-		} else {
+		default:
 			done.respond(c, done)
 		}
 		c.stalledAt = time.Time{}

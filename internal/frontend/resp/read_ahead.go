@@ -24,7 +24,7 @@ const (
 func (s *socket) readAhead() (byteCount int) {
 	var chunk [readAheadChunkBytes]byte
 	_ = s.raw.Control(func(descriptor uintptr) { // fails only if closed, which isDisconnected reports
-		for s.unreadBytes < maxReadAheadBytes && !s.usage.isContended() {
+		for s.unreadBytes < maxReadAheadBytes && s.usage.allowsIdleBuffers() {
 			size, _ := nonblocking.Read(descriptor, chunk[:]) // after an error, Read finds the end of the input
 			if size <= 0 {
 				return
