@@ -22,6 +22,8 @@ type Store struct {
 	MaxUnsynced int
 	// ReadError, if set, is returned by Get.
 	ReadError error
+	// VisitedKeyCount counts the keys that Range has visited.
+	VisitedKeyCount int
 
 	copies    map[uint32]map[string]versioned.Copy
 	syncMarks map[uint32]uint64
@@ -104,7 +106,7 @@ func (s *Store) logCopy(partition uint32, key string) {
 func (s *Store) Range(partition uint32, visit func(key string, header versioned.Header) bool) {
 	copies := s.copies[partition]
 	for _, key := range slices.Sorted(maps.Keys(copies)) {
-		if !visit(key, copies[key].Header) {
+		if s.VisitedKeyCount++; !visit(key, copies[key].Header) {
 			return
 		}
 	}

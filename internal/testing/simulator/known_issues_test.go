@@ -1,0 +1,103 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
+)
+
+func TestPartitionRecoversOnceTwoOfThreeVotersRun(t *testing.T) {
+	runOnHealthyCluster(t, newStaticSettings(9), func(s *script) {
+		voters := s.listVoterNodes("key")
+		slices.SortFunc(voters, func(a, b *node) int { return slices.Index(s.nodes, b) - slices.Index(s.nodes, a) })
+		s.stopNode(voters[0], false)
+		s.stopNode(voters[1], false)
+		s.runFor(10 * s.settings.leaseDuration)
+		s.startNode(voters[0])
+		s.runFor(20 * s.settings.leaseDuration)
+
+		err := s.awaitResult(s.startOperation(voters[2], &operation{key: "key"}))
+		s.startNode(voters[1])
+		s.awaitHealth()
+		s.readValue(voters[2], "key")
+		knownissue.ExpectFailure(t, "K23", func(t knownissue.T) { require.NoError(t, err) })
+	})
+}
+
+func TestCrashBesideSlowVoterStallsNoRecordForLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("is slow under the race detector")
+	}
+	const keyCount, maxRecoveryTime = 1500, 3 * time.Second
+	chosen := newProductionSettings(6)
+	chosen.zoneCount, chosen.partitionCount, chosen.skipsRules = fullCopyCount, 64, true
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		// A lookup that another overtakes counts as lost (O10), which would delay it too.
+		s.network.lastArrivalTimes = map[connection]time.Duration{}
+		s.runFor(5 * time.Second)
+		voters := slices.DeleteFunc(s.listVoterNodes("key0"), func(n *node) bool { return n == s.findLeader() })
+		slow, crashed := voters[0], voters[1]
+		acquireKeys := func(n *node) {
+			for firstIndex := 0; firstIndex < keyCount; firstIndex += 500 {
+				var attempts []*attempt
+				for index := firstIndex; index < firstIndex+500; index++ {
+					attempts = append(attempts, s.startOperation(n, &operation{key: fmt.Sprintf("%01000d", index), action: actionAcquire}))
+				}
+				s.await("the acquires", func() bool { return !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isDone }) })
+			}
+		}
+		acquireKeys(crashed)
+		slow.process.beginNarrowLink(125_000)
+		s.runFor(500 * time.Millisecond)
+		s.stopNode(crashed, false)
+		crashedAt := s.now
+
+		acquireKeys(s.listOthers(slow, crashed)[0])
+		knownissue.AllowFailure(t, "K24", func(t knownissue.T) { require.Less(t, s.now-crashedAt, maxRecoveryTime) })
+	})
+}
+
+func TestFailureOfAllDataLinksExpelsNobody(t *testing.T) {
+	chosen := newProductionSettings(4)
+	chosen.zoneCount, chosen.skipsRules = fullCopyCount, true
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.runFor(2 * time.Second)
+		require.Zero(t, s.invariants.expulsionCount)
+		s.network.intercept = func(sent *packet) bool {
+			return sent.toAddress != sent.fromAddress && sent.getKind() >= wire.FirstCoreKind
+		}
+
+		s.runTakeovers(s.nodes[:1], 5*time.Second)
+		knownissue.AllowFailure(t, "K34", func(t knownissue.T) { require.Zero(t, s.invariants.expulsionCount) })
+	})
+}
+
+func TestBacklogOfWillsRestartsNoGracePeriod(t *testing.T) {
+	const sessionCount = 300
+	chosen := newStaticSettings(4)
+	// The wills then take longer than MaxHintDelay, as 250,000 do with the production settings.
+	chosen.config.Ownership.MaxHints, chosen.maxSyncTime, chosen.skipsRules = 1, 40*time.Millisecond, true
+	chosen.config.Ownership.GracePeriod = 30 * time.Second
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		holder := s.listOthers()[0]
+		var sessions []keyToken
+		for index := range sessionCount {
+			key := fmt.Sprint("key", index)
+			token := s.execute(holder.process, &operation{key: key, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}).token
+			sessions = append(sessions, keyToken{key, token})
+		}
+		s.stopNode(holder, false)
+		s.runFor(chosen.config.Ownership.GracePeriod * 19 / 10)
+
+		lateCount := len(slices.DeleteFunc(sessions, func(lost keyToken) bool { return s.history.reportedAt[lost] != 0 }))
+		require.Less(t, lateCount, sessionCount)
+		knownissue.ExpectFailure(t, "K119", func(t knownissue.T) { require.Zero(t, lateCount, "wills that are missing after 1.9 grace periods") })
+	})
+}

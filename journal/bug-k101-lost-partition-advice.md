@@ -1,0 +1,9 @@
+# K101: the status says that a lost partition will recover
+
+State: open
+
+- **Found by:** a model, as a tester.
+- **Symptom:** empty nodes start under the three voters' names, and their disks are declared lost. The status says to wait, and never mentions a backup.
+- **Cause:** `listWaiting` skips lost sources and partitions that have next voters, so `chooseAdvice` is never reached.
+- **Tried:** no fix has been built.
+- **Test:** `TestStatusAdvisesBackupOnceAllDisksAreLost`, an expected failure.

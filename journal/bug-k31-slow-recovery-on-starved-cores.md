@@ -1,0 +1,9 @@
+# K31: clusters on starved cores recover slowly or never form
+
+State: open
+
+- **Found by:** models that reviewed the project, in its journal or manual. A model saw it again, as a tester.
+- **Symptom:** three [emulated machines](process-environment.md#running-the-deployment-files) took up to three minutes to recover. 200 nodes on 14 saturated cores were still `degraded` 3 minutes after a crash of all.
+- **Cause:** not traced. Peer handshakes timed out for over 100 s. [K70](bug-k70-long-raft-log.md) may have been a part of it.
+- **Tried:** 132 nodes recovered in 24 s. One run of 24 nodes on a single core formed its cluster, and all devices resumed 28 s after a crash of all nodes.
+- **Test:** none, since it was not reproduced.

@@ -1,0 +1,176 @@
+package knownissues
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
+)
+
+// killVoters returns once the map of observer shows a partition without a quorum.
+func (c *cluster) killVoters(observer *node, voters []*node) {
+	c.killTogether(voters...)
+	for _, n := range voters {
+		c.waitUntilExpelled(n, observer)
+	}
+	c.skipUnlessTriggered(observer.getStatus().Health.UnavailablePartitions > 0, "the voters were replaced")
+}
+
+// startLoggingCluster returns the holders of each node's log.
+func startLoggingCluster(t *testing.T) (*cluster, map[*node][]*node) {
+	// Six voters and five coordinators leave two nodes of some log without those roles.
+	const nodeCount = 18
+	c := startCluster(t, clusterOptions{
+		nodeCount: nodeCount, executable: loggingExecutable, initFlags: []string{"--nodes-per-voter", "3"}, serveFlags: []string{"--timeout", "2s"},
+	})
+	c.waitUntil("every node has a log", func() bool { return c.nodes[0].getStatus().Health.Logs == nodeCount })
+	holders := map[*node][]*node{}
+	for _, member := range c.waitUntilBalanced().Nodes {
+		holders[c.findNodes(member.Name)[0]] = c.findNodes(member.LogHolders...)
+	}
+	return c, holders
+}
+
+func containsAny(nodes, candidates []*node) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return slices.Contains(candidates, n) })
+}
+
+// findHoldersWithoutRoles returns the holders of a log. The first two are no voters or coordinators.
+func (c *cluster) findHoldersWithoutRoles(holders map[*node][]*node) []*node {
+	status := c.waitUntilHealthy()
+	for _, owner := range c.nodes {
+		var roleless, others []*node
+		for _, holder := range holders[owner] {
+			if member := status.FindMember(holder.name); member.Replicas == 0 && !member.IsCoordinator {
+				roleless = append(roleless, holder)
+			} else {
+				others = append(others, holder)
+			}
+		}
+		if len(roleless) >= 2 {
+			return append(roleless, others...)
+		}
+	}
+	c.skipUnlessTriggered(false, "no log has two holders without another role")
+	return nil
+}
+
+// listKeysAvoiding returns those of keys whose home and voters are not among avoided.
+func (n *node) listKeysAvoiding(keys []string, avoided []*node) []string {
+	return slices.DeleteFunc(keys, func(key string) bool {
+		home, voters := n.locateKey(key)
+		return containsAny(append(voters, home), avoided)
+	})
+}
+
+func TestBlockedLogPostponesNoOtherWill(t *testing.T) {
+	c, holders := startLoggingCluster(t)
+	crashed := c.findHoldersWithoutRoles(holders)
+	owner := c.listRunning(crashed...)[0]
+	keys, holder := owner.listKeysAvoiding(listKeys("device", 50), crashed), owner.connect()
+	c.skipUnlessTriggered(len(keys) > 0, "every key needs a holder of the log")
+	token := holder.runCommand("ROAM.ACQUIRE", keys[0], "ONLOSS", "will", "GRACE", 2000)
+	c.killTogether(crashed...)
+	c.skipUnlessTriggered(pollUntil(time.Minute, func() bool { return owner.getStatus().Health.BlockedLogs > 0 }), "no log is blocked")
+	holder.runCommand("ROAM.FENCED", token, "SET", keys[0], "value")
+	holder.runCommand("ROAM.RELEASE", keys[0], token, "DETACH")
+
+	events := holder.listRows("ROAM.EVENTS", 15_000)
+	knownissue.AllowFailure(t, "K22", func(t knownissue.T) {
+		require.NotEmpty(t, events, "the will of a writable record with a grace period of 2 s")
+	})
+}
+
+func TestReadinessFailsWhileBlockedLogStopsEveryKey(t *testing.T) {
+	c, holders := startLoggingCluster(t)
+	restarted := c.listRunning(c.findHoldersWithoutRoles(holders)[:2]...)
+	c.killTogether(c.nodes...)
+	for _, n := range restarted {
+		n.start()
+	}
+	observer := restarted[0]
+	c.skipUnlessTriggered(pollUntil(time.Minute, func() bool {
+		health := observer.getStatus().Health
+		return health.BlockedLogs > 0 && health.UnavailablePartitions == 0 && len(observer.getStatus().Nodes) == len(restarted)
+	}), "the partitions have not recovered beside a blocked log")
+	time.Sleep(2 * leaseDuration)
+
+	replies := observer.connect().attemptPipeline(buildCommands("SET", listKeys("key", 50), "value")...)
+	isWritable := slices.Contains(replies, "OK")
+	statusCode, _ := observer.getHTTP("/readyz")
+	knownissue.AllowFailure(t, "K100", func(t knownissue.T) {
+		require.False(t, !isWritable && statusCode == http.StatusOK, "/readyz passes, and every write fails: %v", replies[0])
+	})
+}
+
+// blockPartitionOfLoggingOwner returns a key of a blocked partition, and its owner, whose log has all holders.
+func blockPartitionOfLoggingOwner(t *testing.T) (owner *node, blockedKey string, otherKeys []string) {
+	c, holders := startLoggingCluster(t)
+	blockedKey, voters := c.findKeyWithFewCoordinators()
+	candidates := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return containsAny(holders[n], voters[:2]) })
+	c.skipUnlessTriggered(len(candidates) > 0, "every log has one of the voters as a holder")
+	owner = candidates[0]
+	otherKeys = owner.listKeysAvoiding(listKeys("other", 20), voters[:2])
+	c.skipUnlessTriggered(len(otherKeys) > 0, "every key needs one of the voters")
+	owner.connect().runCommands(command{"ROAM.ACQUIRE", blockedKey}, command{"SET", blockedKey, "first"}, command{"SET", otherKeys[0], "first"})
+	c.killVoters(owner, voters[:2])
+	c.skipUnlessTriggered(owner.connect().attemptCommand("SET", blockedKey, "second") == "OK", "the log did not take the write")
+	return owner, blockedKey, otherKeys
+}
+
+func TestBlockedPartitionStopsNoOtherExistenceCheck(t *testing.T) {
+	owner, _, otherKeys := blockPartitionOfLoggingOwner(t)
+	require.Equal(t, "first", owner.connect().runCommand("GET", otherKeys[0]))
+
+	_, body := owner.getHTTP("/v1/exists?key=" + otherKeys[0])
+	knownissue.AllowFailure(t, "K83", func(t knownissue.T) { require.NotContains(t, body, "begin a scan") })
+}
+
+func TestWaitingDevicesBlockNoOtherAcquire(t *testing.T) {
+	const waitingCount, batchSize = 3500, 50
+	c := startCluster(t, clusterOptions{nodeCount: 12})
+	blockedKey, voters := c.findKeyWithFewCoordinators()
+	server := c.listRunning(voters...)[0]
+	client := server.connect()
+	otherKeys := server.listKeysAvoiding(listKeys("other", 200), voters[:2])
+	c.skipUnlessTriggered(len(otherKeys) > 20, "most keys need one of the voters")
+	var blockedKeys []string
+	readReplicas := func(location any) any { return location.([]any)[slices.Index(location.([]any), "replicas")+1] }
+	blockedReplicas, keys := readReplicas(client.runCommand("ROAM.LOCATE", blockedKey)), listKeys("device", 3*waitingCount)
+	for index, location := range client.runForEach("ROAM.LOCATE", keys) {
+		if replicas := readReplicas(location).([]any); slices.Contains(replicas, any(voters[0].name)) && slices.Contains(replicas, any(voters[1].name)) {
+			blockedKeys = append(blockedKeys, keys[index])
+		}
+	}
+	c.skipUnlessTriggered(len(blockedKeys) >= waitingCount, fmt.Sprint("few keys have the voters ", blockedReplicas))
+	c.killVoters(server, voters[:2])
+
+	var devices sync.WaitGroup
+	t.Cleanup(devices.Wait)
+	repeatCommands := func(commands ...command) {
+		devices.Go(func() {
+			for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+				client.attemptPipeline(commands...)
+			}
+		})
+	}
+	repeatCommands(command{"SET", otherKeys[0], "active"})
+	for batch := range slices.Chunk(blockedKeys[:waitingCount], batchSize) {
+		repeatCommands(buildCommands("ROAM.ACQUIRE", batch)...)
+		time.Sleep(5 * time.Second * batchSize / waitingCount)
+	}
+	var reply any
+	for _, key := range otherKeys[1:21] {
+		time.Sleep(time.Second)
+		if reply = client.attemptCommand("ROAM.ACQUIRE", key); isError(reply) {
+			break
+		}
+	}
+	knownissue.AllowFailure(t, "K82", func(t knownissue.T) { require.NotContains(t, fmt.Sprint(reply), "overloaded") })
+}

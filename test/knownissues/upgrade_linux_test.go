@@ -1,0 +1,62 @@
+package knownissues
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
+	"github.com/roamkv/roamkv/internal/testing/release"
+)
+
+func createClusterOfRelease(t *testing.T, commit string) *cluster {
+	skipIfShort(t)
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "roamkv")
+	release.RunCommand(t, release.Extract(t, commit), "go", "build", "-trimpath", "-o", path, "./cmd/roamkv")
+	return createCluster(t, clusterOptions{executable: func() (string, error) { return path, nil }, keepsDefaultLease: commit == release.FirstCommit})
+}
+
+func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
+	c := createClusterOfRelease(t, release.FirstCommit)
+	upgraded := c.nodes[0]
+	upgraded.omitsJoin = true
+	isReady := func() bool {
+		statusCode, _ := upgraded.getHTTP("/readyz")
+		return statusCode == http.StatusOK
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.waitUntil("the first release is ready", isReady)
+	readIdentity := func() string {
+		content, err := os.ReadFile(filepath.Join(upgraded.getDataDirectory(), "identity.json"))
+		require.NoError(t, err)
+		return string(content)
+	}
+	upgraded.kill()
+	identity := readIdentity()
+
+	upgraded.executablePath = defaultExecutable.getPath(t)
+	upgraded.start()
+	c.waitUntil("the node refuses to start, or converts its directory", func() bool { return !upgraded.isRunning() || readIdentity() != identity })
+	laterIdentity := readIdentity()
+	knownissue.ExpectFailure(t, "K106", func(t knownissue.T) { require.Equal(t, identity, laterIdentity) })
+}
+
+func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {
+	c := createClusterOfRelease(t, release.SecondCommit)
+	upgraded := c.nodes[0]
+	upgraded.executablePath = defaultExecutable.getPath(t)
+	c.startAll()
+	holder := upgraded.connect()
+	token := holder.runCommand("ROAM.ACQUIRE", "inbox")
+	firstSequence := holder.runCommand("ROAM.FENCED", token, "ROAM.ENQUEUE", "inbox", "first")
+	holder.runCommand("DEL", "inbox")
+
+	secondSequence := holder.runCommand("ROAM.FENCED", token, "ROAM.ENQUEUE", "inbox", "second")
+	knownissue.AllowFailure(t, "K40", func(t knownissue.T) { require.Greater(t, secondSequence, firstSequence) })
+}
