@@ -87,7 +87,8 @@ func TestHTTPReadsStayWithinBudget(t *testing.T) {
 }
 
 func TestRepliesBehindWaitingCommandBlockNoOtherClient(t *testing.T) {
-	n := startCluster(t, clusterOptions{}).nodes[0]
+	// A lease read has its reply at once, which is then charged to the budget.
+	n := startCluster(t, clusterOptions{serveFlags: []string{"--lease-reads"}}).nodes[0]
 	n.connect().runCommands(command{"ROAM.ACQUIRE", "large"}, command{"SET", "large", largeValue})
 	for range 300 {
 		n.sendInline("ROAM.DEPARTURES 0 20000", "GET large")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,15 +35,17 @@ func TestSafeToStopCountsNodeInDrainDelay(t *testing.T) {
 }
 
 func TestSafeToStopCountsFrozenNodeWithLongLease(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
+	c := startCluster(t, clusterOptions{nodeCount: 9})
 	leader := c.findNodes(c.waitUntilHealthy().Leader)[0]
-	c.requireSuccess("configure", "--lease-duration", "20s", "--address", leader.httpAddress)
-	followers := c.listRunning(leader)
+	_, voters := c.findKeyWithFewCoordinators()
+	voters = slices.DeleteFunc(voters, func(n *node) bool { return n == leader })
+	frozen, stopped := voters[0], voters[1]
+	c.requireSuccess("configure", "--lease-duration", "30s", "--address", leader.httpAddress)
 	time.Sleep(leaseDuration)
-	followers[0].sendSignal(syscall.SIGSTOP)
-	c.waitUntil("the status names the frozen node", func() bool { return strings.Contains(leader.describeProblems(), followers[0].name) })
+	frozen.sendSignal(syscall.SIGSTOP)
+	c.waitUntil("the status names the frozen node", func() bool { return strings.Contains(leader.describeProblems(), frozen.name) })
 
-	exitCode, output := leader.runProgram("safe-to-stop", followers[1].name)
+	exitCode, output := leader.runProgram("safe-to-stop", stopped.name)
 	knownissue.AllowFailure(t, "K97", func(t knownissue.T) { require.NotZero(t, exitCode, output) })
 }
 
@@ -85,7 +88,7 @@ func TestRollRestartsNodeThatWasBrieflyOut(t *testing.T) {
 	})
 }
 
-func TestStatusAdvisesBackupOnceAllDisksAreLost(t *testing.T) {
+func TestStatusPromisesNoRecoveryOnceAllDisksAreLost(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodeCount: 9})
 	_, voters := c.findKeyWithFewCoordinators()
 	observer := c.listRunning(voters...)[0]
@@ -102,13 +105,14 @@ func TestStatusAdvisesBackupOnceAllDisksAreLost(t *testing.T) {
 		c.skipUnlessTriggered(exitCode == 0, "the declaration was refused: "+output)
 	}
 
+	const promise = "they recover once"
 	var problems string
 	pollUntil(15*time.Second, func() bool {
 		problems = observer.describeProblems()
-		return strings.Contains(problems, "backup")
+		return !strings.Contains(problems, promise)
 	})
 	c.skipUnlessTriggered(observer.getStatus().Health.UnavailablePartitions > 0, "no partition is lost")
-	knownissue.AllowFailure(t, "K101", func(t knownissue.T) { require.Contains(t, problems, "backup") })
+	knownissue.AllowFailure(t, "K101", func(t knownissue.T) { require.NotContains(t, problems, promise) })
 }
 
 func TestStatusNamesNodeThatMissedRenewal(t *testing.T) {
