@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv"
 	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
 	"github.com/roamkv/roamkv/test/faulttest/internal/call"
 )
 
@@ -168,4 +171,24 @@ func probeWithoutCoordinators(opened session, located location, requester *node,
 		return
 	}
 	checkCall(requester, acquire, hasQuorum && located.home.isRunning())
+}
+
+// Of three coordinators, one that restarts needs the logs of both others, or a declaration (M19).
+func TestDeclarationEndsOutageOfThreeNodes(t *testing.T) {
+	runScenario(t, clusterOptions{nodeCount: 3, durability: roamkv.DiskDurability}, func(c *cluster) {
+		c.waitUntilBalanced()
+		lost := c.pickNode()
+		c.killTogether(c.nodes...)
+		lost.isRetired = true
+		c.startStopped()
+		c.waitUntil("the status advises a declaration for "+lost.name, func() bool {
+			return slices.ContainsFunc(c.pickNode().getStatus().Problems, func(problem monitor.Problem) bool {
+				return slices.Equal(problem.Nodes, []string{lost.name}) && strings.Contains(problem.Repair, "--disk-lost")
+			})
+		})
+		c.removeNode(lost, "--disk-lost")
+		c.waitForProgress()
+		lost.wipeDisk()
+		lost.isRetired = false
+	})
 }

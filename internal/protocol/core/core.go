@@ -66,8 +66,8 @@ type Core struct {
 	isDrained atomic.Bool
 	// mayHaveRoles is set once the node or its disk has been in the cluster.
 	mayHaveRoles atomic.Bool
-	hasLeft   atomic.Bool
-	isClosed  atomic.Bool
+	hasLeft      atomic.Bool
+	isClosed     atomic.Bool
 }
 
 // Stored is what a node's logs held when they were opened.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // startZonedCluster returns a stable cluster with the default number of coordinators.
@@ -235,6 +236,15 @@ func TestDeclarationEndsWaitForAbsentCoordinator(t *testing.T) {
 			c.waitUntilStable()
 		})
 	}
+}
+
+func TestThreeCoordinatorsElectLeaderAfterCrashDuringRoll(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	c.stopAndSuspend(c.nodes[0])
+	c.nodes[1].crash()
+	c.nodes[0].start()
+	c.run(10 * time.Second)
+	knownissue.ExpectFailure(t, "K235", func(t knownissue.T) { require.True(t, c.hasLeaderAndLeases()) })
 }
 
 // M19: either absent disk could have an entry that the others lack.

@@ -75,6 +75,8 @@ type Config struct {
 	LargeClusterSize int
 	// SuspensionDelay is how long a third Raft voter may be silent before it counts as stopped (M18).
 	SuspensionDelay time.Duration
+	// CheckpointInterval is the least time between two checkpoints that only record changes of the map (M21).
+	CheckpointInterval time.Duration
 	// IsRefused, if not nil, reports whether the last connection to address was refused, which
 	// shows that no process listens there (M18). It must not block.
 	IsRefused func(address string) bool
@@ -113,6 +115,7 @@ func DefaultConfig() Config {
 		EpochIntervalPerMember: 200 * time.Microsecond,
 		LargeClusterSize:       defaultRaftVoterCount + 1,
 		SuspensionDelay:        5 * time.Minute,
+		CheckpointInterval:     30 * time.Second,
 		FanOut:                 32,
 		MaxMembers:             10_000,
 		MaxLogEntries:          1024,
@@ -142,6 +145,7 @@ func (c *Config) validate() error {
 		validatePositive("ContactTimeout", c.ContactTimeout),
 		validatePositive("RemovalTimeout", c.RemovalTimeout),
 		validatePositive("SuspensionDelay", c.SuspensionDelay),
+		validatePositive("CheckpointInterval", c.CheckpointInterval),
 		validatePositive("FanOut", c.FanOut),
 		validatePositive("MaxMembers", c.MaxMembers),
 		validatePositive("MaxLogEntries", c.MaxLogEntries),

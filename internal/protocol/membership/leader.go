@@ -27,6 +27,7 @@ type leader struct {
 	removals    []operatorRemoval
 	time        timeSource
 	settings    settingsPlan
+	witnesses   witnessState
 	// coordinatorHeardAt holds, in lease table time, when each coordinator last
 	// took part in Raft.
 	coordinatorHeardAt map[uint64]time.Duration
@@ -51,6 +52,7 @@ func newLeader(c *coordinator) *leader {
 		demotions:          demotionTable{records: map[string]*demotionRecord{}},
 		coordinatorHeardAt: map[uint64]time.Duration{},
 	}
+	d.witnesses.nextCheckpointAt = l.now.Monotonic + l.config.CheckpointInterval
 	d.synchronizeLeases(0)
 	if l.member.assessment.IsOverloaded {
 		d.leases.detector.RecordOverload(d.getTableTime(), d.getLeaseDuration()) // It has no reports yet (D4).

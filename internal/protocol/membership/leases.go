@@ -154,13 +154,16 @@ func (d *leader) handleLeaseRequest(fromAddress string, request *leaseRequest) {
 func (d *leader) startRound() {
 	if d.rounds.started-d.rounds.finished < maxPendingRounds {
 		d.rounds.started++
+		d.noteMissingCheckpoint()
 		d.coordinator.node.ReadIndex(binary.BigEndian.AppendUint64(nil, d.rounds.started))
 	}
 }
 
 // finishRound grants the requests that arrived before an applied round began (M2).
 func (d *leader) finishRound(context []byte) {
-	d.rounds.finished = binary.BigEndian.Uint64(context)
+	if d.rounds.finished = binary.BigEndian.Uint64(context); d.stopIfForked() {
+		return
+	}
 	d.leases.confirmedTime, d.leases.confirmedAt = d.getTableTime(), d.layer.now.Monotonic
 	d.leases.maxUnconfirmedTime = d.getLeaseDuration() / renewalsPerLease
 	d.layer.noteLeaderContact()

@@ -217,7 +217,7 @@ func (l *Layer) handleLeaseReply(fromAddress string, reply *leaseReply) {
 		m.relayAnswered = true
 	}
 	m.answeredAt = max(m.answeredAt, reply.SentAt.Monotonic)
-	if reply.RegistryIndex > l.discovery.registry.Index {
+	if reply.RegistryIndex != l.discovery.registry.Index {
 		l.host.Send(fromAddress, l.newDiscoveryMessage(true))
 	}
 	// The change is usually on its way already, so the fetch is a fallback.

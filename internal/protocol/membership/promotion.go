@@ -102,6 +102,7 @@ func (d *leader) proposeCoordinatorChange() {
 	}
 	change := d.planCoordinatorChange()
 	if change == nil {
+		d.proposeCheckpoint()
 		// A review scans all members, so its rate falls as the cluster grows.
 		d.nextReviewAt = l.now.Monotonic + time.Duration(len(d.getMap().Members))*l.config.EpochIntervalPerMember
 		return

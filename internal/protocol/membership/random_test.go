@@ -46,7 +46,7 @@ func TestSeedReproducesRun(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	c := newCluster(t, seed, 2+int(seed%7), func(config *Config) {
 		config.LargeClusterSize, config.LeaseScalingSize, config.FanOut = 4+2*int(seed%2), 6, 2
-		config.SuspensionDelay = time.Second
+		config.SuspensionDelay, config.CheckpointInterval = time.Second, time.Duration(1+seed%5)*time.Second
 		config.MaxLogEntries, config.MaxHistoryChanges, config.MaxRetiredStarts = 4+int(seed%50), 3, int(seed%3)
 	})
 	for _, node := range c.nodes {

@@ -21,6 +21,10 @@ type recovery struct {
 	// configurations caches listConfigurations for the selected log, which has configurationsKey.
 	configurations    []coordinatorList
 	configurationsKey logKey
+	// nodeCount is the size of the cluster according to that log.
+	nodeCount int
+	// lacksCheckpoint is set while reports have arrived, but no log has the registry's checkpoint (M21).
+	lacksCheckpoint bool
 	// emptyRaftVoters await an operator's declaration, because too few others have a log.
 	emptyRaftVoters coordinatorList
 	// refusesToRunAlone is set while this sole Raft voter may not start (M7).
@@ -40,6 +44,8 @@ func (r *recovery) getConfigurations(selected *raftLog) []coordinatorList {
 	key := logKey{&selected.Snapshot[0], selected.Commit, selected.getLastIndex(), selected.getTerm(selected.getLastIndex())}
 	if key != r.configurationsKey {
 		r.configurations, r.configurationsKey = listConfigurations(selected), key
+		current := mustDecodeState(selected.Snapshot).Map
+		r.nodeCount = max(len(current.Members), int(current.Settings.InitialNodeCount))
 	}
 	return r.configurations
 }
@@ -78,7 +84,10 @@ func (c *coordinator) tickRecovery() {
 	}
 	// Reports that predate the registry can never suffice, so they are requested again.
 	if _, hasCheckpoint := c.selectLog(); !hasCheckpoint {
+		r.lacksCheckpoint = r.lacksCheckpoint || len(r.reports) > 0
 		clear(r.reports)
+	} else {
+		r.lacksCheckpoint = false
 	}
 	recipients := slices.Concat(append(configurations, l.discovery.registry.Coordinators)...)
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
@@ -118,7 +127,7 @@ func (c *coordinator) tryFinishRecovery() []coordinatorList {
 			isComplete = isComplete && (c.canSkipDeclared(raftVoters) || c.hasEnoughReports(active) && c.hasEnoughLogs(active))
 		}
 	}
-	if isComplete && !r.refusesToRunAlone && r.creationError == nil {
+	if isComplete && !r.refusesToRunAlone && r.creationError == nil && c.hasHeardWitnesses(r.nodeCount) {
 		c.finishRecovery(selected)
 	}
 	return configurations

@@ -35,6 +35,8 @@ type Status struct {
 	// AwaitedCoordinators names the coordinators whose logs this restarted
 	// coordinator still needs before it may take part in Raft (M6).
 	AwaitedCoordinators []string
+	// HasOutdatedLogs is set if their logs so far all lack a checkpoint that another node has stored (M21).
+	HasOutdatedLogs bool
 	// RefusesToRunAlone is set if this node is the sole Raft voter of its log, but has
 	// seeds or was created with other nodes. It can only join a cluster (M7).
 	RefusesToRunAlone bool
@@ -89,6 +91,7 @@ func (l *Layer) Status() Status {
 	}
 	if l.coordinator != nil && l.coordinator.recovery != nil {
 		status.AwaitedCoordinators = slices.Clone(l.coordinator.recovery.awaitedNames)
+		status.HasOutdatedLogs = l.coordinator.recovery.lacksCheckpoint
 		status.RefusesToRunAlone = l.coordinator.recovery.refusesToRunAlone
 		status.JoinError = cmp.Or(l.coordinator.recovery.creationError, status.JoinError)
 	}

@@ -22,10 +22,15 @@ func (r *Reporter) ListClusterProblems(view *ClusterView) (problems []Problem) {
 	for _, name := range status.EmptyCoordinators {
 		problems = append(problems, Problem{IsCritical: true, Cause: placement.DescribeEmptyDisk(name), Nodes: []string{name}})
 	}
-	if names := status.AwaitedCoordinators; len(names) > 0 {
+	if names := status.AwaitedCoordinators; status.HasOutdatedLogs && !r.source.Core.HasLease() {
+		problems = append(problems, Problem{
+			IsCritical: true, Nodes: names, Cause: "the logs of the coordinators that answer " + r.source.Name + " are older than what another node has stored",
+			Repair: "start " + FormatNames(names) + " on their current disks. If those are lost, restore a backup into a new cluster",
+		})
+	} else if len(names) > 0 {
 		problems = append(problems, Problem{
 			IsCritical: !r.source.Core.HasLease(), Nodes: names,
-			Cause:  fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", r.source.Name, FormatNames(names)),
+			Cause: fmt.Sprintf("the restarted coordinator %s waits for the logs of %s", r.source.Name, FormatNames(names)),
 			Repair: "start those nodes with 'roamkv serve'. If a disk is lost, run 'roamkv remove NODE --disk-lost', " +
 				"or, if most coordinators' disks are, start empty nodes under their names",
 		})

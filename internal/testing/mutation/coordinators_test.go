@@ -91,6 +91,18 @@ var coordinatorMutations = []mutation{
 		forceTrue("protocol/membership/absent_logs.go", "declaredAt-silentSince >= c.layer.config.LeaseDuration"),
 	},
 	{
+		"M21 the registry does not follow the map", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
+		skipStatement("protocol/membership/promotion.go", "d.proposeCheckpoint()"),
+	},
+	{
+		"M21 a recovery awaits no witness", "membership.TestOutdatedCoordinatorsElectNoLeaderBesideWitness",
+		forceTrue("protocol/membership/recovery.go", "c.hasHeardWitnesses(r.nodeCount)"),
+	},
+	{
+		"M21 a forked leader continues", "membership.TestForkedLeaderStopsWhenWitnessReturns",
+		skipStatement("protocol/membership/leases.go", "d.noteMissingCheckpoint()"),
+	},
+	{
 		"M7 a second process acts under a live Raft ID", "membership.TestCopyOfRunningNodeDisturbsNobody membership.TestDuplicateDoesNotTakeRaftIDDuringElection",
 		forceTrue("protocol/membership/duplicates.go", "listed == nil"),
 	},

@@ -46,6 +46,7 @@ var experimentPlans = slices.Concat(
 		{"long pause of a flapping coordinator", 3, 3, (*experiment).pauseFlappingCoordinator},
 	}),
 	planExperiments(addWatchers, watcherExperiments),
+	planExperiments(useDefaultCoordinators, coordinatorExperiments),
 	planExperiments(useFormerFormat, []experimentKind{{"unreachable node in the former format", 4, 6, (*experiment).cutOffNode}}),
 	planExperiments(prolongReplacement, replacementExperiments),
 	planExperiments(useThreeZones, zoneExperiments),

@@ -160,6 +160,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	membership.LeaseScalingSize = drawOne(random, membership.LeaseScalingSize, membership.LeaseScalingSize, 4)
 	membership.EpochIntervalPerMember = drawOne(random, membership.EpochIntervalPerMember, membership.EpochIntervalPerMember, lease/20)
 	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, core.DefaultConfig().Membership.LargeClusterSize)
+	membership.CheckpointInterval = drawOne(random, membership.CheckpointInterval, 10*lease, lease)
 	membership.SuspensionDelay = drawOne(random, membership.SuspensionDelay, 2*lease)
 
 	placement := &membership.Placement
