@@ -116,3 +116,6 @@ func (c *Core) installAnnouncedMap() {
 		c.config.Logger.Info("installed a map with fewer members", "epoch", next.getEpoch(), "duration", c.host.Now().Monotonic-startedAt)
 	}
 }
+
+// HasContact reports whether the node takes data messages (M20).
+func (c *Core) HasContact() bool { return c.control.layer.HasContact(c.Self(), c.host.Now()) }

@@ -82,8 +82,8 @@ func TestIsolatedNodeSaysSoAndCatchesUp(t *testing.T) {
 
 func TestNodeThatReachesMostMembersWithoutLeaderIsNotIsolated(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 5})
-	cluster.Stop(0, 1)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 7})
+	cluster.Stop(0, 1, 2)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	for range cluster.Node(4).IsolationChanges(ctx) {

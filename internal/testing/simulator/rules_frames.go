@@ -19,7 +19,7 @@ func (r frameRules) checkStep(s *step) {
 
 // getHandled returns the message of s if the step did nothing but handle it, or else nil.
 func (s *step) getHandled() wire.Message {
-	if s.received == nil || s.installsMap() || findRejectingRule(s.received, &s.before) != "" {
+	if s.received == nil || s.installsMap() || s.dropsData || findRejectingRule(s.received, &s.before) != "" {
 		return nil
 	}
 	return s.received.message

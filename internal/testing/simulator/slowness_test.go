@@ -147,7 +147,8 @@ func TestMemberWithFullDiskKeepsLeaseAndHandles(t *testing.T) {
 				}
 				setFull(true)
 				s.runTakeovers(s.nodes, 5*time.Second)
-				require.False(t, s.hasReplicas(full) || s.isCoordinator(full))
+				require.False(t, s.hasReplicas(full) || s.findLeader() == full)
+				require.Equal(t, nodeCount == fullCopyCount, s.isCoordinator(full), "only a third coordinator without a successor stays one (M18)")
 				require.True(t, full.process.core.IsReady())
 				s.execute(full.process, &operation{key: "own", action: actionIncrement, token: token})
 

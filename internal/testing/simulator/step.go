@@ -33,6 +33,8 @@ func newRuleCheckers(p *process) []ruleChecker {
 
 // step is one call into a core.
 type step struct {
+	// dropsData is set if the process has lost contact with its cluster (M20).
+	dropsData bool
 	// index rises from 1 in each process.
 	index int
 	// now is read after the call, and startedAt before it if it receives a frame.
@@ -133,6 +135,7 @@ func (s *step) listWrites() iter.Seq2[string, *versioned.Copy] {
 func (p *process) finishStep() {
 	s := &p.step
 	s.now, s.after = p.core.Now(), processState{p.core.Self(), s.before.installed, p.core.HasUninstalledMap(), p.core.ListOwned()}
+	s.dropsData = s.received != nil && s.received.getKind() >= wire.FirstReplicationKind && !p.core.HasContact()
 	if !s.after.hasUninstalledMap {
 		s.after.installed = p.core.Map()
 	}
