@@ -26,14 +26,15 @@ type Durability string
 
 const (
 	// DiskDurability acknowledges a write once two zones have synced it to
-	// disk. It survives the power loss of the whole cluster. While only one zone
-	// has copies of a record, which the status warns of, two nodes there suffice.
+	// disk. It survives the power loss of the whole cluster. In a cluster of
+	// one zone, two nodes there suffice.
 	DiskDurability Durability = "disk"
 
-	// MemoryDurability acknowledges a write once two zones have it in memory,
+	// MemoryDurability acknowledges a write once three nodes have it in memory,
 	// and syncs it about 50 ms later. It survives the loss of any one zone.
 	// If two zones crash or lose power together, the latest writes can be lost.
-	// A cluster of one node syncs before it acknowledges. It takes the fsync out of a
+	// While one of the three is missing or late, a write waits for the syncs of
+	// the others, as it does in a smaller cluster. Otherwise this takes the fsync out of a
 	// write's latency, so choose it for slow disks; see journal/group-commit.md.
 	MemoryDurability Durability = "memory"
 )

@@ -276,13 +276,7 @@ func TestLostDiskAfterFullOutage(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
 		c.waitUntilBalanced()
 		lost := c.pickNode()
-		if c.options.durability == roamkv.MemoryDurability {
-			// Otherwise a write of the last 50 ms may be only on the lost disk, which that durability excludes.
-			c.network.setLinks(c.nodes, c.nodes, linkDropping)
-			time.Sleep(memoryCrashInterval)
-		}
 		c.killAll()
-		c.network.healLinks()
 		lost.isRetired = true
 		c.startStopped()
 		c.waitUntil("the status names "+lost.name, func() bool {

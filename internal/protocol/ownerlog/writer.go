@@ -32,6 +32,7 @@ type Writer struct {
 	config     Config
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
+	zoneRule   clustermap.ZoneRule
 	host       WriterHost
 	client     *replication.Client
 	replication.Listener
@@ -69,11 +70,12 @@ func NewWriter(config Config, self clustermap.Incarnation, clusterMap *clusterma
 
 // InstallMap follows the Client's. It moves on to the owner's newest log (L7).
 func (w *Writer) InstallMap(clusterMap *clustermap.Map) {
-	w.clusterMap = clusterMap
+	w.clusterMap, w.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	previous := w.appender.current
 	if w.appender.installLogs(clusterMap.ListLogs(w.self), w.sendDirectly); w.appender.current != previous {
 		w.flushes.expediteAll()
 	}
+	w.logBlockedWrites()
 }
 
 // Close precedes the end of the incarnation, at which the owner drops even dirty
@@ -100,6 +102,8 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 		}
 		// L2: the voters may never have a loaded version, and may purge a tombstone.
 		return w.appendWrite(record, &base, &copied, source == versioned.Committed && !base.Tombstone)
+	case w.shouldReplaceEntries(record, &copied):
+		return w.replaceEntries(record, &copied)
 	case w.appender.current != nil && !w.appender.hasRoom():
 		w.stats.Overflows++
 	}
@@ -109,10 +113,11 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	return w.sendToVoters(record, &copied, sendingUrgently)
 }
 
-// isLone is false without a lease, because no failed voter may then have been replaced.
+// isLone is false while the voters have no quorum. It is also false without a lease, because
+// no failed voter may then have been replaced.
 func (w *Writer) isLone(key string) bool {
 	startedAt, isLogBusy := w.host.Now(), w.HasOpenBatch() || w.appender.isAwaitingWrites()
-	return w.overlaps.recordWrite(key, isLogBusy, startedAt.Monotonic, w.config.OverlapTimeout) && w.host.HasLease(startedAt)
+	return w.overlaps.recordWrite(key, isLogBusy, startedAt.Monotonic, w.config.OverlapTimeout) && w.host.HasLease(startedAt) && !w.lacksQuorum(key)
 }
 
 func (w *Writer) appendWrite(record *dirtyRecord, base, copied *versioned.Copy, mayPatch bool) (entryBytes int) {
@@ -157,11 +162,11 @@ type confirmation struct {
 }
 
 // Confirm shares the open batch, whose commit proves ownership (L3). Without one it asks
-// the voters, which need no sync. An owner without a lease starts a batch instead, as for a lone write.
+// the voters, which need no sync. Without a lease or a quorum, it starts a batch instead, as for a lone write.
 func (w *Writer) Confirm(key string, sequence, id uint64) {
 	w.confirmations[key] = confirmation{key, sequence, id}
 	now := w.host.Now()
-	if !w.HasOpenBatch() && (!w.appender.hasRoom() || w.host.HasLease(now)) {
+	if !w.HasOpenBatch() && (!w.appender.hasRoom() || w.host.HasLease(now) && !w.lacksQuorum(key)) {
 		w.client.Confirm(key, sequence, id)
 		return
 	}

@@ -26,11 +26,11 @@ type latePenalty struct {
 func (c *Client) chooseSpare(outstanding *request, now time.Duration) clustermap.Incarnation {
 	configuration := c.getConfiguration(outstanding)
 	voters := configuration.Voters
+	c.latePenalties = slices.DeleteFunc(c.latePenalties, func(penalty latePenalty) bool { return now >= penalty.until })
 	needsNextVoters := outstanding.kind == writeKind && len(configuration.Next) > 0
 	if c.config.HedgeTimeout == 0 || len(voters) != 3 || needsNextVoters || !isServing(configuration) {
 		return 0
 	}
-	c.latePenalties = slices.DeleteFunc(c.latePenalties, func(penalty latePenalty) bool { return now >= penalty.until })
 	spare, spareDelay := -1, responsiveVoter
 	for index := range voters {
 		candidate := voters[index].Incarnation

@@ -40,7 +40,15 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L3 a confirmation needs the voters without a lease", "simulator.TestLogServesOwnerWithoutLeaseAndVoters",
-		forceTrue("protocol/ownerlog/writer.go", "!w.appender.hasRoom() || w.host.HasLease(now)"),
+		forceTrue("protocol/ownerlog/writer.go", "w.host.HasLease(now)"),
+	},
+	{
+		"L2 a record at its limit waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
+		forceFalse("protocol/ownerlog/writer.go", "w.shouldReplaceEntries(record, &copied)"),
+	},
+	{
+		"L2 a direct write in flight waits for failed voters", "simulator.TestHandleOutlastsFailureOfTwoVoters",
+		skipStatement("protocol/ownerlog/writer.go", "w.logBlockedWrites()"),
 	},
 	{
 		"L2 a record's entries have no size limit", "simulator.TestWritesBeyondLimitAreDirect",

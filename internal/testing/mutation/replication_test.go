@@ -104,6 +104,14 @@ var replicationMutations = []mutation{
 		replaceText("protocol/replication/client.go", "hasWriteQuorum(c.getConfiguration(write), c.zoneRule)", "hasMajorities(c.getConfiguration(write))"),
 	},
 	{
+		"R3 two unsynced copies commit a write", "replication.TestMemoryDurabilityCommitsOnThreeVotersWithoutSync",
+		forceFalse("protocol/replication/client.go", "c.needsEveryReplica(write)"),
+	},
+	{
+		"R3 an earlier acknowledgement stands for a sync", "replication.TestMemoryDurabilityNeedsSyncsWithoutThirdVoter",
+		forceFalse("protocol/replication/client.go", "!acknowledgement.IsSynced"),
+	},
+	{
 		"R19 voters in one zone commit a write", "replication.TestWriteWaitsWhileVotersAreInOneOfSeveralZones",
 		forceTrue("model/clustermap/zones.go", "r.SurvivesZoneLoss(voters)"),
 	},

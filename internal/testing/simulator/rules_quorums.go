@@ -35,7 +35,11 @@ type quorumRequestID struct {
 type quorumRequest struct {
 	partition clustermap.PartitionID
 	firstStep int
-	replies   []quorumReply
+	// formatVersion is that of the owner's map before firstStep.
+	formatVersion uint32
+	replies       []quorumReply
+	// synced has those of replies that promise a sync despite memory durability.
+	synced    []quorumReply
 	hasQuorum bool
 }
 
@@ -102,7 +106,7 @@ func (c *cluster) needsConfirmation(o *operation) bool {
 }
 
 func (r *quorumRules) recordRequest(s *step, sent *packet) {
-	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index}
+	id, request := quorumRequestID{owner: sent.getSender()}, quorumRequest{firstStep: s.index, formatVersion: s.before.installed.GetFormatVersion()}
 	switch message := sent.message.(type) {
 	case *replication.WriteRequest:
 		id.key, id.version = message.Key, message.Copy.Version
@@ -129,7 +133,11 @@ func (r *quorumRules) recordReplies(received *packet) {
 	case *replication.WriteReply:
 		for _, acknowledgement := range message.Acknowledgements {
 			id := quorumRequestID{owner: owner, key: acknowledgement.Key, version: acknowledgement.Version}
-			r.addReply(id, quorumReply{voter, acknowledgement.ConfigNumber})
+			reply := quorumReply{voter, acknowledgement.ConfigNumber}
+			if request := r.requests[id]; request != nil && acknowledgement.IsSynced {
+				request.synced = append(request.synced, reply)
+			}
+			r.addReply(id, reply)
 		}
 	case *replication.ConfirmReply:
 		r.addReply(quorumRequestID{owner: owner, key: message.Key, id: message.ID}, quorumReply{voter, message.ConfigNumber})
@@ -157,6 +165,10 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 	request.hasQuorum = request.hasMajority(configuration.Voters, number, isWrite) &&
 		(len(configuration.Next) == 0 || request.hasMajority(configuration.Next, number, isWrite)) &&
 		(!isWrite || countZones(request.listReplied(slices.Concat(configuration.Voters, configuration.Next), number)) >= min(2, countMemberZones(r.step.before.installed), countMemberZones(r.step.after.installed)))
+	if isWrite && r.cluster.settings.memoryDurability && request.formatVersion >= 5 {
+		request.hasQuorum = request.hasQuorum && request.survivesCrashAndLostDisk(configuration.Voters, number) &&
+			(len(configuration.Next) == 0 || request.survivesCrashAndLostDisk(configuration.Next, number))
+	}
 	switch {
 	case !request.hasQuorum:
 	case id.key == "":
@@ -167,6 +179,12 @@ func (r *quorumRules) addReply(id quorumRequestID, reply quorumReply) {
 			appends.flushed[id.key] = id.version
 		}
 	}
+}
+
+// survivesCrashAndLostDisk reports whether three of replicas have a write, or a majority has synced it (R3).
+func (q *quorumRequest) survivesCrashAndLostDisk(replicas []clustermap.Replica, number uint64) bool {
+	synced := quorumRequest{replies: q.synced}
+	return len(q.listReplied(replicas, number)) == fullCopyCount || synced.hasMajority(replicas, number, true)
 }
 
 func (q *quorumRequest) listReplied(replicas []clustermap.Replica, number uint64) []clustermap.Replica {

@@ -126,7 +126,7 @@ func (r *voterRules) isUnsynced(stored replication.KeyVersion) bool {
 func (r *voterRules) checkAcknowledgement(s *step, acknowledgement replication.Acknowledgement) {
 	c := r.cluster
 	configuration := c.invariants.configurations[configurationID{s.after.installed.HashKey(acknowledgement.Key), acknowledgement.ConfigNumber}]
-	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 ||
+	needsSync := !c.settings.memoryDurability || len(configuration.Voters) == 1 || acknowledgement.IsSynced ||
 		c.appends.isLogged(acknowledgement.KeyVersion) || c.appends.writeBacks[acknowledgement.KeyVersion]
 	if needsSync && r.isUnsynced(acknowledgement.KeyVersion) {
 		r.failRule("R1", "sent %+v before its sync", acknowledgement)
