@@ -15,6 +15,9 @@ import (
 // Each copy has a value of the largest size, and holds it three more times: as a logged
 // result, as an undo entry and as the result of a forwarded batch.
 func TestLargestCopiesCanBeScannedAndMoved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("sends several hundred MB, which takes half a minute under the race detector")
+	}
 	settings := testcluster.LongLease
 	settings.MaxRecordBytes = clustermap.RecordBytesLimit
 	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 1, Settings: settings}), t.Context()
