@@ -43,7 +43,8 @@ func (h *Holder) assessMerge(held *logCopy, log *clustermap.Log) mergeOutcome {
 		}
 		if state == Complete {
 			return mergeComplete
-		} else if state == Incomplete {
+		}
+		if state == Incomplete {
 			current = append(current, holder.Replica)
 		}
 	}

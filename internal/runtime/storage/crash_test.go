@@ -202,12 +202,12 @@ func TestDamageIsDetectedOrHarmless(t *testing.T) {
 		name := names[random.IntN(len(names))]
 		damaged, err := fileSystem.findInode(d.replicas.path + "/" + name)
 		require.NoError(t, err)
-		switch choice := random.IntN(4); {
-		case choice == 0:
+		switch random.IntN(4) {
+		case 0:
 			require.NoError(t, fileSystem.Remove(d.replicas.path+"/"+name))
-		case choice == 1:
+		case 1:
 			damaged.data = damaged.data[:random.IntN(len(damaged.data))]
-		case choice == 2:
+		case 2:
 			clear(damaged.data[random.IntN(len(damaged.data)):])
 		default:
 			damaged.data[random.IntN(len(damaged.data))] ^= 1 << random.IntN(8)
