@@ -19,6 +19,9 @@ type Instant struct {
 	Wall time.Duration
 	// Slew is the sum of the gradual corrections that Wall includes and Monotonic does not.
 	Slew time.Duration
+	// Suspended is the sum of the suspends that the kernel has reported. It omits
+	// those that a hypervisor hides.
+	Suspended time.Duration
 	// Cluster is the cluster time since the Unix epoch. It may decrease. It is 0
 	// in a machine's own readings, and while the node is unsynchronized (T3).
 	Cluster time.Duration
@@ -51,14 +54,24 @@ func (i Instant) IsSynchronized() bool { return i.Cluster != 0 }
 // 0 unless i is synchronized, so that no deadline has passed.
 func (i Instant) UnixMilli() int64 { return i.Cluster.Milliseconds() }
 
+// GetElapsedSince returns the time since earlier, with the suspends that the machine has counted.
+func (i Instant) GetElapsedSince(earlier Instant) time.Duration {
+	return i.Monotonic - earlier.Monotonic + i.Suspended - earlier.Suspended
+}
+
+// HasJumpedSince reports whether the two clocks have moved apart by more than MaxJump since earlier (T3).
+func (i Instant) HasJumpedSince(earlier Instant) bool {
+	elapsed := i.Monotonic - earlier.Monotonic
+	jump := i.Wall - earlier.Wall - (i.Slew - earlier.Slew) - elapsed
+	return max(jump, -jump) > MaxJump
+}
+
 // WithClusterTime returns i with the cluster time of reference, advanced by the
-// monotonic clock. It returns i unchanged if reference is unsynchronized, or if
+// elapsed time. It returns i unchanged if reference is unsynchronized, or if
 // the clocks have jumped since (T3).
 func (i Instant) WithClusterTime(reference Instant) Instant {
-	elapsed := i.Monotonic - reference.Monotonic
-	jump := i.Wall - reference.Wall - (i.Slew - reference.Slew) - elapsed
-	if reference.IsSynchronized() && max(jump, -jump) <= MaxJump {
-		i.Cluster, i.IsAhead = reference.Cluster+elapsed, reference.IsAhead
+	if reference.IsSynchronized() && !i.HasJumpedSince(reference) {
+		i.Cluster, i.IsAhead = reference.Cluster+i.GetElapsedSince(reference), reference.IsAhead
 	}
 	return i
 }

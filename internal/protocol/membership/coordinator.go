@@ -69,7 +69,6 @@ type coordinator struct {
 type peer struct {
 	name, address string
 	heardAt       time.Duration
-	wallTime      time.Duration
 	isDiskLost    bool
 	resigning     bool
 	// isChallenged is set from challengedAt, when another address claimed its ID, until it answers.
@@ -129,7 +128,7 @@ func (l *Layer) handleCoordinatorMessage(fromAddress string, message *coordinato
 
 func (c *coordinator) receive(fromAddress string, message *coordinatorMessage) {
 	now := c.layer.now.Monotonic
-	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, wallTime: message.WallTime, resigning: message.Resigning, isDiskLost: message.IsDiskLost}
+	c.peers[message.From] = peer{name: message.Name, address: fromAddress, heardAt: now, resigning: message.Resigning, isDiskLost: message.IsDiskLost}
 	c.layer.observeAddress(message.Name, fromAddress, now)
 
 	// M6, step 2: only coordinators that agree on every start number interact.

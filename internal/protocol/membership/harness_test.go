@@ -79,6 +79,8 @@ type testNode struct {
 	slewFilter              *clock.SlewFilter
 	clockOffset             time.Duration
 	wallError               time.Duration
+	// reportedSuspends is clock.Instant.Suspended.
+	reportedSuspends time.Duration
 	// layer is nil while the node is down.
 	layer *Layer
 	// logWrite is in progress until syncedAt. syncLatency overrides the cluster's.
@@ -193,7 +195,9 @@ func (n *testNode) hasLease() bool { return n.self != 0 && n.Now().Before(n.expi
 
 func (n *testNode) Now() clock.Instant {
 	elapsed := time.Duration(float64(n.cluster.now) * n.hardwareRate * n.clockRate)
-	return n.slewFilter.Apply(clock.Instant{Monotonic: n.clockOffset + elapsed, Wall: wallOrigin + n.wallError + elapsed})
+	now := n.slewFilter.Apply(clock.Instant{Monotonic: n.clockOffset + elapsed, Wall: wallOrigin + n.wallError + elapsed})
+	now.Suspended = n.reportedSuspends
+	return now
 }
 
 func (n *testNode) Send(address string, message wire.Message) {

@@ -15,11 +15,8 @@ const (
 	// slewTimeConstantLeases damps the slew near its target. An offset is up to two
 	// renewals old, so a full correction would oscillate.
 	slewTimeConstantLeases = 4
-	// startTimeoutLeases is how long a leader waits for coordinators whose wall
-	// clocks agree (T6).
-	startTimeoutLeases = 2
 	// timeCommitInterval is how far cluster time advances between two commits (T6).
-	timeCommitInterval = time.Minute
+	timeCommitInterval = time.Second
 	// timeFormatVersion is the first format that stores cluster time.
 	timeFormatVersion = 3
 )
@@ -33,10 +30,15 @@ type timeSource struct {
 	// to lastPolled can have had an estimate then.
 	pollStartedAt time.Duration
 	lastPolled    clustermap.Incarnation
+	// polledVoters has the Raft voters at pollStartedAt, whose clocks count even if they are replaced (T6).
+	polledVoters coordinatorList
 	// pendingStep is an operator's step that waits for the members (T8), or 0.
 	pendingStep time.Duration
-	survey      clockSurvey
-	surveyedAt  time.Duration
+	// requiredCommit is the last time that came from wall clocks. No grant has a time
+	// until that is committed (T6).
+	requiredCommit time.Duration
+	survey         clockSurvey
+	surveyedAt     time.Duration
 }
 
 // timeSample is what a member's newest renewal said about time.
@@ -55,9 +57,24 @@ func (s *timeSample) update(request *leaseRequest, now time.Duration) {
 	}
 }
 
+// getMaxDelay bounds the message's delay, because it follows a grant of the same leader.
+func (s *timeSample) getMaxDelay() time.Duration { return s.receivedAt - s.NewestGrant.SentAt }
+
+// getMaxSampleDelay is the delay from which a sample is too inaccurate. A long lease does not raise it.
+func (d *leader) getMaxSampleDelay() time.Duration {
+	return min(d.getLeaseDuration(), maxLeaseScale*d.layer.config.LeaseDuration)
+}
+
+// isPollAnswer reports whether sample follows a grant of the current poll.
+func (d *leader) isPollAnswer(sample *timeSample) bool {
+	grant := sample.NewestGrant
+	return grant.Term == d.leases.term && grant.SentAt > d.time.pollStartedAt
+}
+
 // startTimePoll begins to wait for renewals that were sent from now on.
 func (d *leader) startTimePoll() {
 	d.time.pollStartedAt, d.time.lastPolled = d.layer.now.Monotonic, d.getMap().LastIncarnation
+	d.time.polledVoters = d.coordinator.state.Coordinators.Current.listRaftVoters()
 }
 
 // listPollAnswers returns the samples that follow a grant of the current poll, and
@@ -65,9 +82,9 @@ func (d *leader) startTimePoll() {
 func (d *leader) listPollAnswers() (answers []*timeSample, missingCount int) {
 	for _, member := range d.getMap().Members {
 		sample := &d.leases.members[member.Incarnation].time
-		switch grant := sample.NewestGrant; {
+		switch {
 		case member.Incarnation > d.time.lastPolled:
-		case grant.Term == d.leases.term && grant.SentAt > d.time.pollStartedAt:
+		case d.isPollAnswer(sample):
 			answers = append(answers, sample)
 		default:
 			missingCount++
@@ -79,10 +96,10 @@ func (d *leader) listPollAnswers() (answers []*timeSample, missingCount int) {
 // advanceTime brings cluster time up to now, before the grants of a round.
 func (d *leader) advanceTime() {
 	t := &d.time
-	wasSynchronized := t.current.IsSynchronized()
+	hasJumped := t.current != clock.Instant{} && d.layer.now.HasJumpedSince(t.current)
 	t.current = d.layer.now.WithClusterTime(t.current)
 	switch {
-	case !t.current.IsSynchronized() && wasSynchronized:
+	case hasJumped:
 		t.pendingStep = 0
 		d.startTimePoll()
 	case !t.current.IsSynchronized():
@@ -106,40 +123,46 @@ func (d *leader) recoverTime() {
 		if sample.Estimate == 0 {
 			continue
 		}
-		maxDelay := sample.receivedAt - sample.NewestGrant.SentAt
-		estimate := correctDelay(sample.Estimate+now.Monotonic-sample.receivedAt, min(maxDelay, d.getLeaseDuration()), local)
+		maxDelay := sample.getMaxDelay()
+		estimate := correctDelay(sample.Estimate+now.Monotonic-sample.receivedAt, min(maxDelay, d.getMaxSampleDelay()), local)
 		highest = max(highest, estimate)
-		if sample.IsSynchronized && maxDelay < d.getLeaseDuration() {
+		if sample.IsSynchronized && maxDelay < d.getMaxSampleDelay() {
 			synchronized = append(synchronized, estimate)
 		}
 	}
 	switch {
 	case len(synchronized) > 0 && len(answers) > missingCount:
-		d.setTime(findLowerMedian(synchronized), "synchronized members")
+		d.continueTime(findLowerMedian(synchronized), "synchronized members")
 	case missingCount > 0:
 	case highest != 0:
-		d.setTime(highest, "unsynchronized members")
+		d.continueTime(highest, "unsynchronized members")
 	default:
 		d.startTimeFromWallClocks()
 	}
 }
 
-// startTimeFromWallClocks starts cluster time when no member has an estimate (T6).
-func (d *leader) startTimeFromWallClocks() {
-	c, now := d.coordinator, d.layer.now
-	raftVoters := c.state.Coordinators.Current.listRaftVoters()
-	readings := []time.Duration{now.Wall}
-	for _, raftVoter := range raftVoters {
-		if known, found := c.peers[raftVoter.ID]; found && known.heardAt >= d.time.pollStartedAt {
-			readings = append(readings, known.wallTime+now.Monotonic-known.heardAt)
-		}
+// continueTime sets cluster time from the members' estimate, unless the committed time
+// shows that it has missed a suspend (T4).
+func (d *leader) continueTime(estimate time.Duration, source string) {
+	committed := d.coordinator.state.CommittedTime
+	switch earliest := d.getEarliestTime(); {
+	case estimate >= earliest-d.getMaxSampleDelay():
+		d.setTime(max(estimate, committed), source)
+	case earliest >= committed+maxUncommittedTime:
+		d.setTime(earliest, "committed time")
 	}
-	median := findLowerMedian(readings)
-	hasTimedOut := now.Monotonic-d.time.pollStartedAt >= startTimeoutLeases*d.getLeaseDuration()
-	if 2*countAgreeing(readings, median) > len(raftVoters) || hasTimedOut && 2*len(readings) > len(raftVoters) {
-		median = correctDelay(median, d.getLeaseDuration(), now.Wall)
-		// A wall clock may be at or before the Unix epoch, and 0 means no time.
-		d.setTime(max(median, c.state.CommittedTime, time.Millisecond), "wall clocks and committed time")
+}
+
+// getEarliestTime returns a lower bound of cluster time, because every commit precedes the poll.
+func (d *leader) getEarliestTime() time.Duration {
+	return d.coordinator.state.CommittedTime + d.layer.now.Monotonic - d.time.pollStartedAt
+}
+
+// stepTime sets cluster time from wall clocks, which may be at or before the Unix epoch, while 0 means no time.
+func (d *leader) stepTime(clusterTime time.Duration, source string) {
+	d.setTime(max(clusterTime, time.Millisecond), source)
+	if d.getMap().GetFormatVersion() >= timeFormatVersion {
+		d.time.requiredCommit = d.time.current.Cluster
 	}
 }
 
@@ -184,7 +207,7 @@ func (d *leader) finishTimeStep() {
 	d.surveyClocks()
 	median := correctDelay(t.current.Cluster+t.survey.MedianOffset, t.current.Monotonic-t.pollStartedAt, t.current.Wall)
 	if t.isStepApproved(median-t.current.Cluster, t.pendingStep) {
-		d.setTime(max(median, time.Millisecond), "operator")
+		d.stepTime(median, "operator")
 	}
 	t.pendingStep = 0
 }
@@ -194,15 +217,16 @@ func (t *timeSource) isStepApproved(step, requestedStep time.Duration) bool {
 	return t.survey.HasAgreement && (step-requestedStep).Abs() <= MaxClockOffset
 }
 
-// isCommittedTimeAhead reports whether a full restart would step the time forward.
-func (d *leader) isCommittedTimeAhead() bool {
-	return d.coordinator.state.CommittedTime > d.time.current.Cluster
+// isStepCommitted reports whether a full restart would keep the latest step, in either direction.
+func (d *leader) isStepCommitted() bool {
+	committed := d.coordinator.state.CommittedTime
+	return committed >= d.time.requiredCommit && committed <= d.time.current.Cluster
 }
 
 // proposeTime keeps the committed time shortly behind cluster time (T6).
 func (d *leader) proposeTime() {
 	current := d.time.current
-	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || d.isCommittedTimeAhead()
+	isDue := current.Cluster-d.coordinator.state.CommittedTime >= timeCommitInterval || !d.isStepCommitted()
 	if isDue && current.IsSynchronized() && d.getMap().GetFormatVersion() >= timeFormatVersion {
 		d.propose(&command{Kind: timeCommand, Time: current.Cluster})
 	}
@@ -212,7 +236,7 @@ func (d *leader) proposeTime() {
 func (d *leader) buildTimeGrant(receivedAt time.Duration) timeGrant {
 	t := &d.time
 	grant := timeGrant{ID: grantID{d.leases.term, t.current.Monotonic}, IsStepping: t.pendingStep != 0}
-	if !grant.IsStepping && !d.isCommittedTimeAhead() {
+	if !grant.IsStepping && d.isStepCommitted() {
 		grant.Time, grant.QueueDelay, grant.Survey = t.current.Cluster, t.current.Monotonic-receivedAt, t.survey
 	}
 	return grant

@@ -19,12 +19,12 @@ type timeEstimate struct {
 	survey      clockSurvey
 }
 
-// extrapolate returns the cluster time at now if there was no suspend, or 0.
+// extrapolate returns the cluster time at now unless the clocks have missed a suspend, or 0.
 func (e *timeEstimate) extrapolate(now clock.Instant) time.Duration {
 	if !e.reference.IsSynchronized() {
 		return 0
 	}
-	return e.reference.Cluster + now.Monotonic - e.reference.Monotonic
+	return e.reference.Cluster + now.GetElapsedSince(e.reference)
 }
 
 // GetTimeReference returns the argument for clock.Instant.WithClusterTime. Tick
@@ -61,6 +61,9 @@ func (l *Layer) adoptTime(reply *leaseReply) {
 	e.newestGrant = grant.ID
 	if grant.IsStepping {
 		e.reference = clock.Instant{}
+	}
+	if grant.Time == 0 && !e.reference.IsSynchronized() && l.coordinator != nil {
+		l.expediteRenewal() // The leader may await this wall clock (T6).
 	}
 	isLeaseValid := l.now.Before(reply.SentAt.Add(reply.Duration))
 	if grant.Time == 0 || !isLeaseValid {

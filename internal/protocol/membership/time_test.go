@@ -308,14 +308,14 @@ func TestFullRestartNeverStartsBeforeCommittedTime(t *testing.T) {
 	c := newCluster(t, 1, 3, func(config *Config) { config.MaxLogEntries = 2 })
 	c.startAll()
 	c.waitUntilPlacedAndStable()
-	c.run(timeCommitInterval)
+	c.run(time.Minute)
 	epoch := c.latestMap.Epoch
-	c.run(2 * timeCommitInterval)
+	c.run(2 * time.Minute)
 	require.Equal(t, epoch, c.latestMap.Epoch)
 	c.crashAll()
 	setWallErrors(c.nodes, -wallOrigin)
 	c.startAll()
-	c.runWithTimeError(5*time.Second, -timeCommitInterval/2, timeCommitInterval/2)
+	c.runWithTimeError(5*time.Second, -time.Second, time.Second)
 }
 
 func TestOperatorStepsTime(t *testing.T) {
@@ -397,7 +397,6 @@ func TestRaceClocksMoveDuringStep(t *testing.T) {
 func TestRaceLeaderFailsDuringStep(t *testing.T) {
 	c := startSynchronizedCluster(t, 4)
 	c.restartWithTimeError(time.Hour)
-	c.run(timeCommitInterval / 2)
 	leader, requester := c.findLeader(), c.listPlainMembers()[0]
 	step := TimeStep{Offset: requester.layer.GetTimeStatus().MedianOffset}
 	requestUntil := func(description string, condition func() bool) {
@@ -411,7 +410,7 @@ func TestRaceLeaderFailsDuringStep(t *testing.T) {
 	requestUntil("every estimate is discarded", func() bool { return len(c.filterNodes((*testNode).isSynchronized)) == 0 })
 	leader.crash()
 	requestUntil("the requester has a time", requester.isSynchronized)
-	require.InDelta(t, time.Hour-timeCommitInterval/2, requester.getTimeError(), float64(timeCommitInterval/4))
+	require.InDelta(t, time.Hour-time.Second, requester.getTimeError(), float64(time.Second))
 	requestUntil("the step has finished", func() bool { return requester.isSynchronized() && requester.getTimeError() < time.Minute })
 	c.runWithTimeError(time.Second, 0, timeTolerance)
 }

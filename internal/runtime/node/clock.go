@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +13,9 @@ import (
 
 // systemClock implements clock.Clock with the operating system's clocks.
 type systemClock struct {
-	origin     time.Time
-	slewFilter *clock.SlewFilter
+	origin         time.Time
+	slewFilter     *clock.SlewFilter
+	suspendCounter *clock.SuspendCounter
 	// wallOffset is an injected error, in nanoseconds.
 	wallOffset *atomic.Int64
 }
@@ -21,13 +23,20 @@ type systemClock struct {
 func newSystemClock() systemClock {
 	rawOrigin := readRawClock()
 	filter := &clock.SlewFilter{ReadRaw: func() time.Duration { return readRawClock() - rawOrigin }}
-	return systemClock{time.Now(), filter, new(atomic.Int64)}
+	origin := time.Now()
+	counter := &clock.SuspendCounter{
+		ReadMonotonic: func() time.Duration { return time.Since(origin) },
+		ReadBootTime:  func() time.Duration { return readBootTime(origin) },
+	}
+	return systemClock{origin, filter, counter, new(atomic.Int64)}
 }
 
-func readRawClock() time.Duration {
+func readRawClock() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
+
+func readClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	if err := nonblocking.ReadClock(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
-		panic("node: read CLOCK_MONOTONIC_RAW: " + err.Error())
+	if err := nonblocking.ReadClock(clockID, &now); err != nil {
+		panic(fmt.Sprintf("node: read clock %d: %v", clockID, err))
 	}
 	return time.Duration(now.Nano())
 }
@@ -39,5 +48,8 @@ func (c systemClock) getElapsed() time.Duration { return time.Since(c.origin) }
 // Now implements clock.Clock.
 func (c systemClock) Now() clock.Instant {
 	now := time.Now()
-	return c.slewFilter.Apply(clock.Instant{Monotonic: now.Sub(c.origin), Wall: time.Duration(now.UnixNano() + c.wallOffset.Load())})
+	slewed := clock.Instant{Monotonic: now.Sub(c.origin), Wall: time.Duration(now.UnixNano() + c.wallOffset.Load())}
+	instant := c.slewFilter.Apply(slewed)
+	instant.Suspended = c.suspendCounter.GetTotal(slewed)
+	return instant
 }

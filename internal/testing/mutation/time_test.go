@@ -42,7 +42,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T3 a jump goes unnoticed", "membership.TestJumpUnsynchronizesUntilNextGrant simulator.TestRaceSuspendedOwnerWakesWithoutGrant",
-		forceTrue("model/clock/clock.go", "max(jump, -jump) <= MaxJump"),
+		forceFalse("model/clock/clock.go", "max(jump, -jump) > MaxJump"),
 	},
 	{
 		"T3 a second jump hides the first", "membership.TestJumpUnsynchronizesUntilNextGrant",
@@ -58,7 +58,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T4 a suspended leader keeps its time", "membership.TestRaceSuspendedCoordinatorLeads",
-		replaceText("protocol/membership/time_leader.go", "wasSynchronized := ", "t.current.Wall = d.layer.now.Wall - d.layer.now.Monotonic + t.current.Monotonic; wasSynchronized := "),
+		replaceText("protocol/membership/time_leader.go", "hasJumped := ", "t.current.Wall = d.layer.now.Wall - d.layer.now.Monotonic + t.current.Monotonic; hasJumped := "),
 	},
 	{
 		"T4 the first synchronized estimate decides", "membership.TestNewLeaderOutvotesOneWrongEstimate",
@@ -80,7 +80,7 @@ var timeMutations = []mutation{
 		"T4 old renewals count", "membership.TestRaceOldRenewalsReachUnsynchronizedLeader",
 		slices.Concat(
 			forceTrue("protocol/membership/time_leader.go", "grant.SentAt > d.time.pollStartedAt"),
-			forceTrue("protocol/membership/time_leader.go", "maxDelay < d.getLeaseDuration()"),
+			forceTrue("protocol/membership/time_leader.go", "maxDelay < d.getMaxSampleDelay()"),
 		),
 	},
 	{
@@ -88,20 +88,48 @@ var timeMutations = []mutation{
 		replaceText("model/clock/clock.go", "max(jump, -jump)", "max(jump, -jump, elapsed)"),
 	},
 	{
-		"T6 time starts at the leader's wall clock", "membership.TestRaceFullRestartWithOneWrongClock",
-		replaceText("protocol/membership/time_leader.go", "max(median, c.state", "max(now.Wall, c.state"),
+		"T6 time starts at the highest wall clock", "membership.TestRaceFullRestartWithOneWrongClock",
+		replaceText("protocol/membership/time_start.go", "return max(startTime, earliest)", "return max(readings[len(readings)-2], earliest)"),
 	},
 	{
 		"T6 the first majority of clocks decides", "membership.TestFullRestartWaitsForClocksThatAgree",
-		replaceText("protocol/membership/time_leader.go", "startTimeoutLeases = 2", "startTimeoutLeases = 0"),
+		replaceText("protocol/membership/time_start.go", "startTimeoutLeases = 2", "startTimeoutLeases = 0"),
 	},
 	{
 		"T6 time starts before the committed time", "membership.TestFullRestartNeverStartsBeforeCommittedTime",
-		replaceText("protocol/membership/time_leader.go", "median, c.state.CommittedTime,", "median,"),
+		replaceText("protocol/membership/time_start.go", "if state.CommittedTime != 0 {", "if false {"),
+	},
+	{
+		"T6 time starts just above the committed time", "membership.TestFullRestartNeverSetsTimeBack",
+		forceFalse("protocol/membership/time_start.go", "startTime < state.CommittedTime+maxUncommittedTime"),
+	},
+	{
+		"T6 a start is granted before its commit", "membership.TestFullRestartNeverSetsTimeBack",
+		forceTrue("protocol/membership/time_leader.go", "committed >= d.time.requiredCommit"),
+	},
+	{
+		"T6 most clocks step the time although one refutes it", "membership.TestOneRightClockPreventsStepAtFullRestart",
+		forceFalse("protocol/membership/time_start.go", "reading < median-MaxClockOffset"),
+	},
+	{
+		"T6 a step awaits no absent clock", "membership.TestOneRightClockPreventsStepAtFullRestart",
+		forceFalse("protocol/membership/time_start.go", "len(readings) < max(len(raftVoters), len(d.time.polledVoters))"),
+	},
+	{
+		"T6 a delayed reading counts", "membership.TestRaceLeaderIsPausedWhileReadingClocks",
+		replaceText("protocol/membership/time_start.go", "correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)", "sample.sentAt.Wall"),
+	},
+	{
+		"T4 an estimate omits a reported suspend", "membership.TestRaceOnlySuspendedMemberHasEstimate",
+		replaceText("model/clock/clock.go", " + i.Suspended - earlier.Suspended", ""),
+	},
+	{
+		"T4 an estimate below the committed time decides", "membership.TestRaceOnlySuspendedMemberHasEstimate",
+		forceTrue("protocol/membership/time_leader.go", "estimate >= earliest-d.getMaxSampleDelay()"),
 	},
 	{
 		"T6 a time below the committed one is granted", "membership.TestOperatorStepsTime",
-		forceTrue("protocol/membership/time_leader.go", "!d.isCommittedTimeAhead()"),
+		forceTrue("protocol/membership/time_leader.go", "committed <= d.time.current.Cluster"),
 	},
 	{
 		"T7 deadlines use the wall clock", "simulator.TestClockStepOnOneNodeDeletesNothing simulator.TestLockLastsItsTimeWhicheverClocksStep",
@@ -129,7 +157,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T8 the step repeats the latest slew", "membership.TestStepDuringSlewEndsAtWallClocks",
-		replaceText("protocol/membership/time_leader.go", "max(median, time.Millisecond)", "max(t.current.Cluster+t.pendingStep, time.Millisecond)"),
+		replaceText("protocol/membership/time_leader.go", "d.stepTime(median,", "d.stepTime(t.current.Cluster+t.pendingStep,"),
 	},
 	{
 		"T8 the step follows clocks that moved after the request", "membership.TestRaceClocksMoveDuringStep",

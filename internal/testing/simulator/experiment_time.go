@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clock"
@@ -124,24 +125,36 @@ func (e *experiment) suspendAllNodes() {
 }
 
 // restartWithWrongClocks expects that one wrong coordinator moves cluster time by nothing,
-// and that no majority takes it below the committed time (T6).
+// and that a majority sets it neither back nor forward (T6).
 func (e *experiment) restartWithWrongClocks() {
 	e.expellable, e.demotable = e.nodes, e.nodes
 	for _, n := range e.nodes {
 		e.stopNode(n, true)
 	}
-	nodes := e.shuffleNodes(func(*node) bool { return false })
+	nodes, usedTime := e.shuffleNodes(func(*node) bool { return false }), e.invariants.time.highestTime
 	if e.drawChance(0.25) {
 		e.setSkews(-time.Hour, nodes...)
 		e.startNodes()
-		e.expectTimeError(6*e.lease, "T6: a start at the committed time", -time.Minute, 0)
+		e.expectThroughout(6*e.lease+2*time.Second, "T6: a start above every time that was used", func() bool {
+			return !slices.ContainsFunc(e.listProcesses(), func(p *process) bool {
+				now := p.core.Now()
+				return now.IsSynchronized() && now.Cluster < usedTime
+			})
+		})
+		e.expectTimeError(e.lease, "T6: a start near the committed time", -time.Minute, 0)
 		return
 	}
 	e.setSkews(drawOne(e.random, -time.Hour, time.Hour), nodes[0])
+	if nodes[0].clock.wallSkew > 0 && e.drawChance(0.5) {
+		e.setSkews(time.Hour, nodes[1])
+		e.startNodes()
+		e.expectTimeError(6*e.lease+2*time.Second, "T6: no step to most clocks while one refutes it", 0, e.lease+time.Second/10)
+		return
+	}
 	if e.drawChance(0.5) {
 		// The node with the wrong clock may then be the only member for a while (T1).
 		e.schedule(6*e.lease, e.network.addCut(&cut{sources: nodes[1:], targets: nodes, kind: new(membership.JoinRequest).Kind()}))
 	}
 	e.startNodes()
-	e.expectTimeError(6*e.lease, "T6: a start at the correct clocks", 0, 0)
+	e.expectTimeError(6*e.lease+2*time.Second, "T6: a start at the correct clocks", 0, 0)
 }

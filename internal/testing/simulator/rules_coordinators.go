@@ -26,9 +26,6 @@ func (r *coordinatorRules) checkStep(s *step) {
 	if isFromCoordinator && received.GetDeclaredName() != "" {
 		r.declaredNames, isFromCoordinator = append(r.declaredNames, received.GetDeclaredName()), false
 	}
-	if t := &r.cluster.invariants.time; isFromCoordinator && !s.now.IsSynchronized() {
-		t.maxReadingAge = max(t.maxReadingAge, r.cluster.now-s.received.sentAt)
-	}
 	for _, message := range listSent[*membership.CoordinatorMessage](s) {
 		if message.GetDeclaredName() != "" {
 			continue

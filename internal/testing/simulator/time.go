@@ -25,9 +25,6 @@ type timeChecker struct {
 	highestTime time.Duration
 	// allowedLead and allowedLag cover steps to wrong wall clocks (T6, T8).
 	allowedLead, allowedLag time.Duration
-	// maxReadingAge is the longest delay of a wall clock's reading on its way to a coordinator
-	// without cluster time, since the last start from wall clocks (T6).
-	maxReadingAge time.Duration
 	// slewLead is the highest lead over exact wall clocks that slewRules has accepted.
 	slewLead time.Duration
 	// maxLease is the longest lease that an operator has requested.
@@ -105,9 +102,8 @@ func (v *invariants) allowStepToWallClocks() {
 	var leads []time.Duration
 	for _, n := range v.cluster.nodes {
 		leads = append(leads, n.clock.highestSkew+n.clock.slew.limit)
-		v.time.allowedLag = max(v.time.allowedLag, n.clock.slew.limit-n.clock.lowestSkew+v.time.maxReadingAge)
+		v.time.allowedLag = max(v.time.allowedLag, n.clock.slew.limit-n.clock.lowestSkew)
 	}
-	v.time.maxReadingAge = 0
 	if v.cluster.settings.initialNodeCount > 1 {
 		slices.Sort(leads)
 		leads = leads[:len(leads)-1]

@@ -3,7 +3,6 @@ package simulator
 import (
 	"fmt"
 	"slices"
-	"time"
 )
 
 // verify is the final phase, on a healthy cluster. The checks that need long waits
@@ -19,12 +18,10 @@ func (w *workload) verify() {
 	w.awaitAudits()
 	w.awaitTruncation()
 	w.awaitLogging()
-	// Only a full restart before the first commit of cluster time sets it back further (T6).
-	canAwaitDeadlines := w.getTimeSetback() < time.Minute
-	if w.drawChance(0.5) && canAwaitDeadlines {
+	if w.drawChance(0.5) {
 		w.awaitEventDeliveries()
 	}
-	if w.drawChance(0.15) && canAwaitDeadlines {
+	if w.drawChance(0.15) {
 		w.awaitExpiries()
 		w.checkMissingEvents()
 	}

@@ -1,0 +1,72 @@
+package membership
+
+import (
+	"slices"
+	"time"
+)
+
+// This file starts cluster time when no member has an estimate (T6).
+
+const (
+	// startTimeoutLeases is how long a leader waits for coordinators whose wall clocks agree.
+	startTimeoutLeases = 2
+	// maxUncommittedTime is how far cluster time passes the committed time while the coordinators can commit.
+	maxUncommittedTime = timeCommitInterval + timeCommitInterval/4
+	// maxAbsentClockWait limits the wait for a coordinator whose wall clock could refute a step.
+	maxAbsentClockWait = 10 * time.Second
+	// maxPlausibleLag is how far a wall clock can be behind the committed time and still refute a step.
+	maxPlausibleLag = time.Minute
+)
+
+// listWallClocks returns the present readings of the Raft voters' and of all members' wall
+// clocks. It omits those that a slow message or a pause may have made inaccurate.
+func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memberReadings []time.Duration) {
+	now := d.layer.now
+	voterReadings, memberReadings = []time.Duration{now.Wall}, []time.Duration{now.Wall}
+	for _, member := range d.getMap().Members {
+		sample := &d.leases.members[member.Incarnation].time
+		if member.Name == d.layer.config.Name || !d.isPollAnswer(sample) || sample.getMaxDelay() >= d.getMaxSampleDelay() {
+			continue
+		}
+		reading := correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)
+		memberReadings = append(memberReadings, reading)
+		if raftVoters.findByName(member.Name) != nil || d.time.polledVoters.findByName(member.Name) != nil {
+			voterReadings = append(voterReadings, reading)
+		}
+	}
+	return voterReadings, memberReadings
+}
+
+// startTimeFromWallClocks sets cluster time, unless it must wait for clocks or for time to pass.
+func (d *leader) startTimeFromWallClocks() {
+	state := d.coordinator.state
+	raftVoters := state.Coordinators.Current.listRaftVoters()
+	readings, memberReadings := d.listWallClocks(raftVoters)
+	startTime, elapsed := findLowerMedian(readings), d.layer.now.Monotonic-d.time.pollStartedAt
+	hasTimedOut := elapsed >= startTimeoutLeases*d.getMaxSampleDelay()
+	if 2*len(readings) <= len(raftVoters) || 2*countAgreeing(readings, startTime) <= len(raftVoters) && !hasTimedOut {
+		return
+	}
+	// Without a committed time, no deadline exists yet.
+	if state.CommittedTime != 0 {
+		earliest := d.getEarliestTime()
+		startTime = chooseStartTime(startTime, earliest, append(slices.Clip(readings), findLowerMedian(memberReadings)))
+		awaitsClock := len(readings) < max(len(raftVoters), len(d.time.polledVoters)) && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
+		if awaitsClock || startTime < state.CommittedTime+maxUncommittedTime {
+			return
+		}
+	}
+	d.stepTime(startTime, "wall clocks and committed time")
+}
+
+// chooseStartTime returns the lowest of median and the readings that disagree with it, but at least
+// earliest. It ignores a reading that is further behind earliest than median is ahead.
+func chooseStartTime(median, earliest time.Duration, readings []time.Duration) time.Duration {
+	startTime := median
+	for _, reading := range readings {
+		if reading < median-MaxClockOffset && earliest-reading <= min(median-earliest, maxPlausibleLag) {
+			startTime = min(startTime, reading)
+		}
+	}
+	return max(startTime, earliest)
+}
