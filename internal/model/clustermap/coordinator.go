@@ -12,7 +12,7 @@ type Coordinator struct {
 	Incarnation Incarnation
 	// IsRaftVoter is false while it is a learner.
 	IsRaftVoter bool
-	// FencedCounter is the counter of the start number that last suspended it, or 0 (M18).
+	// FencedCounter is the counter of the start number that suspends it, or 0 (M18).
 	// Only the Raft log's copy counts, because a node without a map sends an earlier format.
 	FencedCounter uint64
 }

@@ -338,3 +338,20 @@ func TestThirdCoordinatorIsRemovedForGood(t *testing.T) {
 		})
 	}
 }
+
+// M18: if a full disk could miss the end of a suspension, one old disk would hide it.
+func TestSuspensionEndsOnlyAfterBothOthersHaveStoredThat(t *testing.T) {
+	c := startZonedCluster(t, "abc")
+	returned, full := c.nodes[0], c.nodes[1]
+	c.stopAndSuspend(returned)
+	full.diskError = syscall.ENOSPC
+	returned.start()
+	c.run(3 * time.Second)
+	require.True(t, returned.layer.coordinator.recovery != nil, "it recovered without a durable report")
+	full.diskError = nil
+	c.waitUntilPlacedAndStable()
+
+	full.diskError = syscall.ENOSPC
+	returned.restartWithDisk(returned.disk)
+	c.waitUntil("it recovers, since the suspension has ended", func() bool { return returned.layer.coordinator.recovery == nil })
+}

@@ -35,8 +35,9 @@ func (c *coordinator) sendLogReport(recipientID uint64) {
 // answerFromMemory answers a log request while the Log fails, so that one full disk blocks no
 // restart. This process knows all that it has promised, and its next one must recover too.
 func (c *coordinator) answerFromMemory(request *coordinatorMessage) {
-	switch {
+	switch requester := c.state.Coordinators.Current.findByID(request.From); {
 	case c.recovery != nil || c.log.getLastIndex() == 0: // Its identity may not be durable.
+	case requester != nil && requester.FencedCounter != 0: // The end of a suspension must be durable (M18).
 	case request.Starts.equals(&c.identity.Starts):
 		c.sendLogReport(request.From)
 	default:

@@ -76,12 +76,16 @@ func (c *coordinator) fenceStoppedVoter() {
 	c.adoptStarts(c.identity.Starts.merge(&startVector{Starts: []start{fence}}))
 }
 
-// planSuspension records a fence. Both other Raft voters must acknowledge that entry, so
-// each then has every entry that the fenced process helped to commit.
+// planSuspension records a fence, or its end. Both other Raft voters must acknowledge a fence,
+// so each then has every entry that the fenced process helped to commit.
 func (d *leader) planSuspension(raftVoters coordinatorList) *coordinatorChange {
 	for _, raftVoter := range raftVoters {
-		if known := d.coordinator.identity.Starts.getStart(raftVoter.ID); known.isFence() && known.Counter != raftVoter.FencedCounter {
-			raftVoter.FencedCounter = known.Counter
+		var fencedCounter uint64
+		if known := d.coordinator.identity.Starts.getStart(raftVoter.ID); known.isFence() {
+			fencedCounter = known.Counter
+		}
+		if fencedCounter != raftVoter.FencedCounter {
+			raftVoter.FencedCounter = fencedCounter
 			return &coordinatorChange{Coordinator: raftVoter}
 		}
 	}

@@ -57,7 +57,8 @@ func (r *Reporter) describeLostLeader(view *ClusterView, coordinators []clusterm
 	problem := Problem{
 		IsCritical: true, Nodes: slices.Concat(stopped, others),
 		Cause: fmt.Sprintf("%s cannot reach a majority of the coordinators: no answer from %s", r.source.Name, FormatNames(stopped)),
-		Repair: "start these nodes with 'roamkv serve', on an empty data directory if a disk is lost. " +
+		Repair: "start these nodes with 'roamkv serve'. If a disk is lost, start its node on an empty data directory, or, if most coordinators run, " +
+			"run 'roamkv remove NODE --disk-lost'. " +
 			"If they are running, repair the network between them and " + r.source.Name,
 	}
 	if len(running) > len(absent) {
