@@ -34,7 +34,7 @@ type lockList struct {
 // The id has at most 128 bytes, and must be new for each intended write: another
 // operation under it fails with [ErrRequestIDReused]. Get ignores it. A record keeps
 // 4 MiB of ids and results, enough for 3,000 increments a second, and then refuses
-// new ids with ErrUnavailable until the oldest expire.
+// new ids with ErrUnavailable until the oldest expire, which none does during an outage.
 func WithRequestID(id string) Option { return Option{requestID: id} }
 
 // WithConfirmedRead makes a read confirm its ownership with the record's

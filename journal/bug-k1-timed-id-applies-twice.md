@@ -12,3 +12,4 @@ State: fixed
 No node can avoid that: an id that was made at some time and forgotten, and a new id of the same time, look alike. Plain ids are not affected.
 
 **Tests.** `TestTimedRequestIDIsNotAppliedAgainAfterTimeGoesBack`. The simulator's schedules with timed ids have suspends again, and now also wrong clocks.
+With the fix removed, 4,000 seeds still did not find the bug, so the experiment *repeat of a timed id after a step back* forces it.

@@ -341,6 +341,10 @@ var ownershipMutations = []mutation{
 		replaceText("protocol/ownership/request_retention.go", "earliestExpiry <= floor:", "earliestExpiry <= min(floor, l.now.UnixMilli()):"),
 	},
 	{
+		"H12 the header of a tombstone lacks its idle expiry", "ownership.TestHeaderOfEmptySessionShowsIdleExpiry",
+		skipStatement("protocol/ownership/state.go", "s.updateHolderDeadline()"),
+	},
+	{
 		"O23 a purge brings a watched revision back", "ownership.TestWatchedRevisionDoesNotReturnAfterPurge",
 		forceFalse("protocol/ownership/tombstone_retention.go", "s.record.Revision() == (versioned.Version{})"),
 	},

@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 )
 
-// This file has the experiments in which a plain request id is repeated for longer than its record
-// remembers it (O20, O21). The history shows whether the request ran twice.
+// This file has the experiments in which a request id is repeated for longer than its record
+// remembers it (O20 to O22). The history shows whether the request ran twice.
 
 var requestIDExperiments = []experimentKind{
 	{"retries of a cut-off caller", 3, 5, (*experiment).retryWhileCutOff},
@@ -19,6 +20,7 @@ var requestIDExperiments = []experimentKind{
 	{"repeat that waits at another node", 4, 5, (*experiment).repeatElsewhere},
 	{"repeat after a restart of all nodes", 3, 5, (*experiment).repeatAfterOutage},
 	{"repeat at a node without the handle", 3, 4, (*experiment).repeatAfterRefusal},
+	{"repeat of a timed id after a step back", 3, 4, (*experiment).repeatAfterStepBack},
 }
 
 const (
@@ -180,4 +182,21 @@ func (e *experiment) repeatAfterOutage() {
 	}
 	repeat := e.history.submit(e.drawProcess(), write, e.lease, func() {})
 	e.expectWithin(2*e.lease, "O20: the first result after an outage", func() bool { return repeat.isDone && repeat.err == nil })
+}
+
+// repeatAfterStepBack lets cluster time pass the time of a forgotten id a second time (O22).
+func (e *experiment) repeatAfterStepBack() {
+	increment, owner, others := e.prepareRepeat()
+	e.stop()
+	increment.idTime = time.Unix(0, int64(wallOrigin+e.now))
+	e.execute(others[0].process, increment)
+	e.expireRequestIDs(owner, others[1])
+	skew := -e.drawDuration(2*time.Second, 4*time.Second)
+	e.setSkews(skew, e.nodes...)
+	e.invariants.time.allowedLag = -skew
+	e.runFor(2 * e.lease)
+	leader := e.findLeader().process
+	leader.runStep(func() { leader.core.RequestTimeStep(leader.core.GetTimeStatus().MedianOffset) })
+	e.expectWithin(3*e.lease, "T8: a step back", func() bool { return e.invariants.time.lowestError < skew/2 })
+	e.expectWithin(-skew+5*e.lease, "O22: a final answer", e.retryUntilFinal(e.drawProcess(), increment))
 }
