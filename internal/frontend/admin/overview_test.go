@@ -125,7 +125,7 @@ func repeatCall(t *testing.T, interval time.Duration, call func()) {
 func TestLostCoordinatorMajorityIsNamedAndDated(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Nodes: 7})
 	coordinators, others := c.splitByRole()
-	stopped, running := append(coordinators[:3:3], others[0]), append(coordinators[3:], others[1])
+	stopped, running := slices.Concat(coordinators[:3], others[:1]), slices.Concat(coordinators[3:], others[1:])
 	c.Stop(stopped...)
 
 	var firstReportedAt time.Time

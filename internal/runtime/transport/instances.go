@@ -27,7 +27,7 @@ func (t *Transport) listOtherInstances(address, instanceID string) (connections 
 	if instanceID == "" {
 		return nil
 	}
-	for lane := range wire.Lane(wire.LaneCount) {
+	for lane := range wire.LaneCount {
 		t.linksMutex.RLock()
 		found := t.links[linkKey{address, lane}]
 		t.linksMutex.RUnlock()
