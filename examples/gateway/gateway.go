@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/roamkv/roamkv"
@@ -18,12 +20,17 @@ import (
 //	                           BYE reason               the gateway hangs up
 //
 // A device raises its generation with every connection. A real gateway would
-// authenticate the device before it acquires the session.
+// authenticate the device before it acquires the session. A session remembers the ids of its
+// last maxRememberedIDs messages, so a device must have no more than that without an ACK.
 
 const (
 	helloTimeout = 10 * time.Second
 	// sessionTimeout is how long a session outlives its device's connection.
-	sessionTimeout = time.Hour
+	sessionTimeout   = time.Hour
+	maxRememberedIDs = 1000
+	// byeTimeout is how long a lost session's connection has for its last lines.
+	byeTimeout       = time.Second
+	acceptRetryDelay = 100 * time.Millisecond
 )
 
 // serveDevices accepts connections until listener is closed.
@@ -37,8 +44,10 @@ func serveDevices(listener net.Listener, node *roamkv.Node) error {
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
-		if err != nil {
-			return err
+		if err != nil { // for example, at the limit of file descriptors
+			slog.Warn("retrying a failed accept", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
 		go func() {
 			defer connection.Close()
@@ -55,6 +64,7 @@ func serveDevice(connection net.Conn, node *roamkv.Node) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	lines := bufio.NewScanner(connection)
+	lines.Split(scanCompleteLines)
 	device, generation, err := readHello(connection, lines)
 	if err != nil {
 		return err
@@ -69,6 +79,7 @@ func serveDevice(connection net.Conn, node *roamkv.Node) error {
 	go func() {
 		<-session.Lost()
 		_ = connection.SetReadDeadline(time.Now()) // interrupts lines.Scan
+		_ = connection.SetWriteDeadline(time.Now().Add(byeTimeout))
 	}()
 
 	messageCount, err := resumeSession(ctx, session)
@@ -88,6 +99,11 @@ func serveDevice(connection net.Conn, node *roamkv.Node) error {
 	default:
 		return lines.Err()
 	}
+}
+
+// scanCompleteLines discards a last line without a newline, which a broken connection has truncated.
+func scanCompleteLines(data []byte, _ bool) (advance int, line []byte, err error) {
+	return bufio.ScanLines(data, false)
 }
 
 func readHello(connection net.Conn, lines *bufio.Scanner) (device string, generation uint64, err error) {
@@ -118,5 +134,26 @@ func countMessage(ctx context.Context, session *roamkv.Handle, line string) (int
 	if _, err := fmt.Sscanf(line, "SEND %s", &messageID); err != nil {
 		return 0, errors.New("expected SEND message_id")
 	}
-	return session.Increment(ctx, "messages", 1, roamkv.WithRequestID(messageID))
+	// A request id lasts only 30 s for certain, so the record's queue also has the latest ids.
+	// No other write can come between this read and the commit, since the handle is exclusive.
+	record, err := session.Get(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for sequence, countedID := range record.QueueAfter(0) {
+		if countedID == messageID {
+			text, _ := record.Field("messages")
+			messageCount, err := strconv.ParseInt(text, 10, 64)
+			return messageCount - int64(record.LastSequence()-sequence), err
+		}
+	}
+	changes := []roamkv.Change{roamkv.Increment("messages", 1), roamkv.Enqueue(messageID)}
+	if record.QueueLength() >= maxRememberedIDs {
+		changes = append(changes, roamkv.TrimQueue(record.LastSequence()+1-maxRememberedIDs))
+	}
+	results, err := session.Apply(ctx, changes, roamkv.WithRequestID(messageID))
+	if err != nil {
+		return 0, err
+	}
+	return results[0].Sum, nil
 }

@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +23,10 @@ import (
 func startGateway(t *testing.T, node *roamkv.Node) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	return serveListener(t, listener, node)
+}
+
+func serveListener(t *testing.T, listener net.Listener, node *roamkv.Node) string {
 	done := make(chan error)
 	go func() { done <- serveDevices(listener, node) }()
 	t.Cleanup(func() {
@@ -116,4 +122,70 @@ func TestGatewayServesProbesMetricsAndStatus(t *testing.T) {
 	}
 	cancel()
 	require.NoError(t, <-done)
+}
+
+func TestTruncatedLineIsIgnored(t *testing.T) {
+	address := startGateway(t, roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0))
+	sendTruncated := func(d device, text string) {
+		_, err := fmt.Fprint(d.connection, text)
+		require.NoError(t, err)
+		require.NoError(t, d.connection.(*net.TCPConn).CloseWrite())
+	}
+	first := connectDevice(t, address)
+	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
+	sendTruncated(first, "SEND message-10")
+	first.requireClosed()
+
+	second := connectDevice(t, address)
+	sendTruncated(second, "HELLO phone 2")
+	require.Equal(t, "BYE expected HELLO device generation", second.readLine())
+	require.Equal(t, "WELCOME 0", connectDevice(t, address).sendCommand("HELLO phone 21"))
+}
+
+func TestMessageCountsOnceAfterItsRequestIDIsForgotten(t *testing.T) {
+	const messageCount = maxRememberedIDs + 2
+	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0)
+	address := startGateway(t, node)
+	first := connectDevice(t, address)
+	require.Equal(t, "WELCOME 0", first.sendCommand("HELLO phone 1"))
+	for count := 1; count <= messageCount; count++ {
+		require.NoError(t, first.connection.SetDeadline(time.Now().Add(roamkvtest.Timeout)))
+		require.Equal(t, fmt.Sprint("ACK ", count), first.sendCommand(fmt.Sprint("SEND m", count)))
+	}
+
+	// A copy of the contents has no request ids, like the record itself after a minute.
+	record, err := node.Get(t.Context(), "device:phone")
+	require.NoError(t, err)
+	require.LessOrEqual(t, record.QueueLength(), maxRememberedIDs)
+	require.NoError(t, node.SetFields(t.Context(), "device:copy", maps.Collect(record.Fields())))
+	for _, entry := range record.QueueAfter(0) {
+		_, err := node.Enqueue(t.Context(), "device:copy", entry)
+		require.NoError(t, err)
+	}
+	second := connectDevice(t, address)
+	require.Equal(t, fmt.Sprint("WELCOME ", messageCount), second.sendCommand("HELLO copy 1"))
+	require.Equal(t, "ACK 3", second.sendCommand("SEND m3"))
+	require.Equal(t, fmt.Sprint("ACK ", messageCount), second.sendCommand(fmt.Sprint("SEND m", messageCount)))
+	require.Equal(t, fmt.Sprint("ACK ", messageCount+1), second.sendCommand("SEND new"))
+}
+
+// failingListener fails its first Accept.
+type failingListener struct {
+	net.Listener
+	hasFailed bool
+}
+
+func (l *failingListener) Accept() (net.Conn, error) {
+	if !l.hasFailed {
+		l.hasFailed = true
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestAcceptContinuesAfterError(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address := serveListener(t, &failingListener{Listener: listener}, roamkvtest.Start(t, roamkvtest.Options{Nodes: 1}).Node(0))
+	require.Equal(t, "WELCOME 0", connectDevice(t, address).sendCommand("HELLO phone 1"))
 }
