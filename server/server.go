@@ -64,10 +64,14 @@ type Config struct {
 
 	// EnablePprof serves the process's profiles under /debug/pprof/.
 	EnablePprof bool
-	// Drain handles 'roamkv drain'. It should stop the application's accepting of work,
-	// call [roamkv.Node.Drain], and let the process exit. If nil, the command
+	// Drain handles 'roamkv drain'. It should call [roamkv.Node.Drain], keep accepting
+	// devices until that returns, and then let the process exit. If nil, the command
 	// is refused, since a drained node does not serve again.
 	Drain func(context.Context) error
+	// OnProbe, if not nil, gets the IP address of each request for /probe?accepting=N. After
+	// a gap in its requests, a load balancer may have closed the connections of live devices.
+	// It runs concurrently, and must not block.
+	OnProbe func(balancerIP string)
 
 	// Version is the release that the status, the metrics and INFO report.
 	Version string
@@ -167,7 +171,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	}
 	adminConfig := admin.Config{
 		Address: config.HTTPAddress, Access: policy, EnablePprof: config.EnablePprof,
-		Version: config.Version, Drain: config.Drain, Logger: config.Logger,
+		Version: config.Version, Drain: config.Drain, OnProbe: config.OnProbe, Logger: config.Logger,
 	}
 	if config.hasClientListener() {
 		if s.client, err = resp.Listen(config.buildClientConfig(policy), node.From(embedded)); err != nil {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"strings"
 	"time"
 
 	mqtt "github.com/mochi-mqtt/server/v2"
 	"github.com/mochi-mqtt/server/v2/hooks/auth"
-	"github.com/mochi-mqtt/server/v2/listeners"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/roamkv/roamkv"
@@ -25,25 +25,33 @@ const (
 	privatePrefix = "devices/"
 	// gracePeriod is how long a device has to reconnect after its broker ends, before its will is due.
 	gracePeriod = 10 * time.Second
-	// A session that has maxQueuedMessages, or a full record, gets no further messages.
-	maxQueuedMessages = 1000
+	// connectTimeout limits the wait for a CONNECT.
+	connectTimeout = 10 * time.Second
 	// maxPacketBytes refuses a message that no record could hold.
 	maxPacketBytes = 512 << 10
 )
 
-// runBroker serves MQTT clients until ctx ends, and then sends them to the other brokers.
-func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfig server.Config) error {
+func newBroker() (*mqtt.Server, error) {
 	broker := mqtt.New(&mqtt.Options{Logger: slog.Default()})
 	broker.Options.Capabilities.MaximumQos, broker.Options.Capabilities.MaximumPacketSize = 1, maxPacketBytes
-	if err := errors.Join(broker.AddHook(new(auth.AllowHook), nil), broker.AddHook(new(sessionHook), nil)); err != nil {
+	return broker, errors.Join(broker.AddHook(new(auth.AllowHook), nil), broker.AddHook(new(sessionHook), nil))
+}
+
+// runBroker serves MQTT clients until ctx ends, and then sends them to the other brokers.
+func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfig server.Config) error {
+	broker, err := newBroker()
+	if err != nil {
 		return err
 	}
+	startedAt := time.Now()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
 	// The listener stays open during the drain, since a load balancer takes time to notice it.
 	defer listener.Close()
+	outages := &outageDetector{node: node, balancers: map[string]*heartbeat{}}
+	httpConfig.OnProbe = outages.recordProbe
 	httpServer, err := server.Listen(node, httpConfig)
 	if err != nil {
 		return err
@@ -56,32 +64,22 @@ func runBroker(ctx context.Context, node *roamkv.Node, address string, httpConfi
 
 	detectorCtx, stopDetector := context.WithCancel(context.Background())
 	defer stopDetector()
-	outages := startOutageDetector(detectorCtx, node)
-	clients := listeners.NewNet(address, pacedListener{listener, node})
-	if err := clients.Init(broker.Log); err != nil {
-		return err
-	}
-	go clients.Serve(func(listenerID string, connection net.Conn) error {
-		s := &session{Conn: connection, node: node}
-		defer s.endHandle(outages)
-		return broker.EstablishConnection(listenerID, s)
+	go outages.watchBroker(detectorCtx)
+	go runSweeper(ctx, node)
+	go acceptConnections(listener.(*net.TCPListener), startedAt, node.WaitForCapacity, func(socket *net.TCPConn, queueEmptyAt time.Time) {
+		serveConnection(broker, newSession(node, socket, queueEmptyAt), outages)
 	})
 	slog.Info("accepting MQTT clients", "address", address)
-	_ = node.HandleEvents(ctx, func(ctx context.Context, will roamkv.Event) error { return publishMessage(ctx, node, will.Data) })
+	_ = node.HandleEvents(ctx, func(ctx context.Context, will roamkv.Event) error { return publishWill(ctx, node, will.Data) })
 	return node.Drain(context.Background())
 }
 
-// pacedListener leaves a reconnect storm in the listen queue until node can serve it.
-type pacedListener struct {
-	net.Listener
-	node *roamkv.Node
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	if err := l.node.WaitForCapacity(context.Background()); err != nil {
-		return nil, err
+func serveConnection(broker *mqtt.Server, s *session, outages *outageDetector) {
+	_ = s.SetDeadline(time.Now().Add(connectTimeout)) // If this fails, so does the first read.
+	if err := broker.EstablishConnection("tcp", s); err != nil {
+		slog.Debug("a connection has ended", "client", s.clientID, "error", err)
 	}
-	return l.Listener.Accept()
+	s.endHandle(outages)
 }
 
 // encodeMessage relies on MQTT, which forbids NUL in a topic.
@@ -98,25 +96,35 @@ func parsePrivateTopic(topic string) (clientID string, isPrivate bool) {
 	return clientID, isPrivate
 }
 
-// publishMessage returns once message is durable in the queue of every subscriber that can hold it.
-func publishMessage(ctx context.Context, node *roamkv.Node, message string) error {
+// publishWill ignores maxPageCount, because no client can repeat a will.
+func publishWill(ctx context.Context, node *roamkv.Node, will string) error {
+	return publishMessage(ctx, node, will, math.MaxInt)
+}
+
+// publishMessage returns nil once message is durable in the backlog of every subscriber.
+// A subscriber that causes errBacklogFull does not keep the others from getting it.
+func publishMessage(ctx context.Context, node *roamkv.Node, message string, pageLimit int) error {
 	topic, _ := decodeMessage(message)
 	key := topicPrefix + topic
-	if clientID, isPrivate := parsePrivateTopic(topic); isPrivate {
-		if err := enqueueMessage(ctx, node, sessionPrefix+clientID, key, message); !errors.Is(err, roamkv.ErrMismatch) {
-			return err
+	enqueueIfSubscribed := func(sessionKey string) (isSubscribed bool, err error) {
+		err = backlogWriter{node, sessionKey, key, message, pageLimit}.enqueueMessage(ctx)
+		if errors.Is(err, roamkv.ErrMismatch) || errors.Is(err, roamkv.ErrWrongType) {
+			return false, nil
 		}
-		return nil
+		return true, err
 	}
-	subscribers, err := retryCall(func() (roamkv.Record, error) { return node.Get(ctx, key) })
+	if clientID, isPrivate := parsePrivateTopic(topic); isPrivate {
+		_, err := enqueueIfSubscribed(sessionPrefix + clientID)
+		return err
+	}
+	subscribers, err := getRecord(ctx, node, key)
 	var writes errgroup.Group
 	writes.SetLimit(maxInFlight)
 	for sessionKey, subscriptionID := range subscribers.Fields() {
 		writes.Go(func() error {
-			err := enqueueMessage(ctx, node, sessionKey, key, message)
-			if errors.Is(err, roamkv.ErrMismatch) { // If this removal fails, the next message repeats it.
-				_, _ = node.Apply(ctx, key, []roamkv.Change{roamkv.CompareAndSwapField(sessionKey, subscriptionID, ""), roamkv.DeleteField(sessionKey)})
-				return nil
+			isSubscribed, err := enqueueIfSubscribed(sessionKey)
+			if !isSubscribed { // If this removal fails, the next message repeats it.
+				_ = removeSubscriber(ctx, node, key, sessionKey, subscriptionID)
 			}
 			return err
 		})
@@ -124,32 +132,21 @@ func publishMessage(ctx context.Context, node *roamkv.Node, message string) erro
 	return errors.Join(err, writes.Wait())
 }
 
-// enqueueMessage fails with ErrMismatch if the session has unsubscribed or expired. It drops
-// a message that the session cannot hold, since an error would repeat it for all subscribers.
-func enqueueMessage(ctx context.Context, node *roamkv.Node, sessionKey, topicKey, message string) error {
-	applyIfSubscribed := func(change roamkv.Change) error {
-		changes := []roamkv.Change{roamkv.CompareAndSwapField(topicKey, "", ""), change}
-		_, err := retryCall(func() ([]roamkv.Result, error) { return node.Apply(ctx, sessionKey, changes) })
-		return err
-	}
-	err := applyIfSubscribed(roamkv.EnqueueWithLimit(message, roamkv.QueueLimit{MaxEntries: maxQueuedMessages}))
-	if errors.Is(err, errors.ErrUnsupported) { // The cluster is being upgraded from a release without limits.
-		err = applyIfSubscribed(roamkv.Enqueue(message))
-	}
-	if errors.Is(err, roamkv.ErrQueueFull) || errors.Is(err, roamkv.ErrTooLarge) || errors.Is(err, roamkv.ErrWrongType) {
-		slog.Warn("dropping a message", "key", sessionKey, "error", err)
-		return nil
-	}
-	return err
+func getRecord(ctx context.Context, node *roamkv.Node, key string) (roamkv.Record, error) {
+	return retryCall(ctx, func() (roamkv.Record, error) { return node.Get(ctx, key) })
 }
 
 // retryCall waits out a recovery. It needs no request id, because QoS 1 allows duplicates.
-func retryCall[T any](call func() (T, error)) (T, error) {
+func retryCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for delay := 10 * time.Millisecond; ; delay *= 2 {
 		result, err := call()
 		if delay > gracePeriod || !errors.Is(err, roamkv.ErrUnavailable) && !errors.Is(err, roamkv.ErrOutcomeUnknown) {
 			return result, err
 		}
-		time.Sleep(delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return result, err
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,7 +139,7 @@ func TestClientsOutlastPausesKillsAndRoll(t *testing.T) {
 }
 
 func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
-	c, monitor, roaming := startCluster(t), &device{id: willTopic}, &device{id: "roaming", hasWill: true}
+	c, monitor, roaming := startCluster(t), &device{id: willTopic}, &device{id: "roaming"}
 	backEnd, first := c.subscribeDevice(monitor, 2), c.subscribeDevice(roaming, 0)
 	require.False(t, first.isSessionPresent)
 	require.NoError(t, first.waitForReply(first.Subscribe("dropped", 1, nil)))
@@ -159,7 +158,7 @@ func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
 	c.waitUntil("the message is delivered", func() bool { return roaming.hasReceived("subscribed") })
 	require.False(t, roaming.hasReceived("unsubscribed"))
 
-	c.connectDevice(roaming, 1).Disconnect(disconnectTimeoutMilliseconds)
+	c.connectDevice(&device{id: roaming.id, hasWill: true}, 1).Disconnect(disconnectTimeoutMilliseconds)
 	for index := range 2 * maxInFlight {
 		require.NoError(t, backEnd.publishPayload(roaming.id, fmt.Sprint(index)))
 	}
@@ -169,7 +168,7 @@ func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
 	}
 
 	require.False(t, c.subscribeDevice(&device{id: roaming.id, isClean: true}, 2).isSessionPresent)
-	last := c.connectDevice(roaming, 0)
+	last := c.connectDevice(&device{id: roaming.id, hasWill: true}, 0)
 	require.False(t, last.isSessionPresent)
 	require.False(t, monitor.hasReceived(roaming.id))
 	require.NoError(t, last.socket.Close())
@@ -177,9 +176,6 @@ func TestSessionFollowsClientUntilCleanStart(t *testing.T) {
 }
 
 func TestDelayedConnectLeavesLaterSessionUndisturbed(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux reports the age of a socket")
-	}
 	c, monitor, roaming := startCluster(t), &device{id: willTopic}, &device{id: "roaming", hasWill: true}
 	backEnd := c.subscribeDevice(monitor, 1)
 	c.sendSignal(2, syscall.SIGSTOP)

@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"net"
 	"time"
-
-	"github.com/roamkv/roamkv"
 )
 
 // clockTolerance covers the resolution of a socket's age and the error of cluster time.
@@ -15,13 +12,13 @@ const clockTolerance = 100 * time.Millisecond
 // of a paused broker still accepts them, so a CONNECT can be read long after its client has
 // connected elsewhere. The generation of such a delayed connection precedes its TCP
 // handshake, and that of any other is the current cluster time.
-func computeGeneration(node *roamkv.Node, connection net.Conn) (generation uint64, isDelayed bool, err error) {
+func (s *session) computeGeneration() (generation uint64, isDelayed bool, err error) {
 	// The time is read first, so that a pause before readSocketAge lowers the generation.
-	connectedAt, err := node.ClusterTime(context.Background())
+	connectedAt, err := s.node.ClusterTime(context.Background())
 	if err != nil {
 		return 0, false, err
 	}
-	age, isEstablished, err := readSocketAge(connection)
+	age, isEstablished, err := readSocketAge(s.TCPConn, s.queueEmptyAt)
 	if isDelayed = age > clockTolerance || !isEstablished; isDelayed {
 		connectedAt = connectedAt.Add(-age - clockTolerance)
 	}

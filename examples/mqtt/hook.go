@@ -1,8 +1,9 @@
 package main
 
 import (
-	"context"
 	"crypto/rand"
+	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -40,37 +41,56 @@ func (*sessionHook) OnPacketEncode(client *mqtt.Client, packet packets.Packet) p
 }
 
 func (*sessionHook) OnSessionEstablished(client *mqtt.Client, _ packets.Packet) {
-	s := getSession(client)
-	s.sendMessages(func() { s.inFlight = map[uint16]bool{} })
+	go getSession(client).runSender()
 }
 
 func (*sessionHook) OnSubscribed(client *mqtt.Client, packet packets.Packet, grantedQoS []byte) {
+	s := getSession(client)
 	for index, subscription := range packet.Filters {
 		clientID, isPrivate := parsePrivateTopic(subscription.Filter)
-		if s := getSession(client); grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != s.clientID {
+		if grantedQoS[index] != 1 || strings.ContainsAny(subscription.Filter, "+#") || isPrivate && clientID != s.clientID {
 			grantedQoS[index] = packets.ErrUnspecifiedError.Code
-		} else {
-			s.closeOnError(s.addSubscription(subscription.Filter))
+			continue
 		}
+		s.runRequest(func() error {
+			err := s.addSubscription(subscription.Filter)
+			if errors.Is(err, roamkv.ErrTooLarge) {
+				slog.Warn("refusing a subscription", "client", s.clientID, "error", err)
+				grantedQoS[index], err = packets.ErrUnspecifiedError.Code, nil
+			}
+			return err
+		})
 	}
 }
 
 func (*sessionHook) OnUnsubscribe(client *mqtt.Client, packet packets.Packet) packets.Packet {
 	s := getSession(client)
 	for _, subscription := range packet.Filters {
-		s.closeOnError(s.applyChanges(roamkv.DeleteField(topicPrefix + subscription.Filter)))
+		s.runRequest(func() error { return s.applyChanges(s.ctx, roamkv.DeleteField(topicPrefix+subscription.Filter)) })
 	}
 	return packet
 }
 
 func (*sessionHook) OnPublish(client *mqtt.Client, packet packets.Packet) (packets.Packet, error) {
-	s := getSession(client)
-	s.closeOnError(publishMessage(context.Background(), s.node, encodeMessage(packet.TopicName, packet.Payload)))
-	return packet, packets.CodeSuccessIgnore
+	s, outcome := getSession(client), packets.CodeSuccessIgnore
+	s.runRequest(func() error {
+		// OnLost can come late, but this read fails as soon as another connection has the session.
+		if _, err := s.readRecord(s.ctx); err != nil {
+			return err
+		}
+		err := publishMessage(s.ctx, s.node, encodeMessage(packet.TopicName, packet.Payload), maxPageCount)
+		if errors.Is(err, errBacklogFull) { // A disconnect would make the client repeat this message before any other.
+			slog.Warn("withholding a PUBACK", "client", s.clientID, "error", err)
+			outcome, err = packets.ErrRejectPacket, nil
+		}
+		return err
+	})
+	return packet, outcome
 }
 
 func (*sessionHook) OnPacketProcessed(client *mqtt.Client, packet packets.Packet, _ error) {
 	if s := getSession(client); packet.FixedHeader.Type == packets.Puback {
-		s.sendMessages(func() { delete(s.inFlight, packet.PacketID) })
+		s.window.acknowledgePacket(packet.PacketID)
+		s.wakeSender()
 	}
 }

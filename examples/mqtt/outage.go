@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"maps"
+	"net"
 	"sync"
 	"time"
 
@@ -9,41 +11,75 @@ import (
 )
 
 const (
-	// minOutage is below the time after which a load balancer gives up on a silent broker.
+	// minOutage is below the time after which a load balancer gives up on a silent broker,
+	// and above the interval of its checks.
 	minOutage = time.Second
 	// outageCheckInterval is below the interval of the load balancer's checks.
 	outageCheckInterval = minOutage / 10
+	// maxProbeGap is the silence after which a load balancer is forgotten. The wills of its clients are due by then.
+	maxProbeGap = 2 * gracePeriod
 )
 
-// outageDetector knows whether the broker was recently paused or failed its probe. A load
-// balancer closes the connections of such a broker, although their devices are alive.
+// heartbeat detects gaps in a periodic event.
+type heartbeat struct{ beatAt, outageAt time.Time }
+
+func (h *heartbeat) recordBeat() {
+	now := time.Now()
+	if h.isOverdue() {
+		h.outageAt = now
+	}
+	h.beatAt = now
+}
+
+func (h *heartbeat) isOverdue() bool { return !h.beatAt.IsZero() && time.Since(h.beatAt) > minOutage }
+
+func (h *heartbeat) hasRecentOutage() bool {
+	return h.isOverdue() || time.Since(h.outageAt) < gracePeriod
+}
+
+// outageDetector knows whether the broker was recently paused, failed its probe, or missed the probes
+// of a load balancer. That closes the connections of such a broker, although their devices are alive.
 type outageDetector struct {
 	node *roamkv.Node
 
-	mutex               sync.Mutex
-	checkedAt, outageAt time.Time
+	mutex  sync.Mutex
+	broker heartbeat
+	// balancers has the probes of each IP address.
+	balancers map[string]*heartbeat
 }
 
-// startOutageDetector returns a detector that checks node until ctx ends.
-func startOutageDetector(ctx context.Context, node *roamkv.Node) *outageDetector {
-	d := &outageDetector{node: node, checkedAt: time.Now()}
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(outageCheckInterval) {
-			d.checkForOutage()
-		}
-	}()
-	return d
+// watchBroker checks the process and its node until ctx ends.
+func (d *outageDetector) watchBroker(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(outageCheckInterval) {
+		d.mutex.Lock()
+		d.checkBroker()
+		maps.DeleteFunc(d.balancers, func(_ string, probes *heartbeat) bool { return time.Since(probes.beatAt) > maxProbeGap })
+		d.mutex.Unlock()
+	}
 }
 
-// checkForOutage reports whether there was an outage within gracePeriod.
-func (d *outageDetector) checkForOutage() bool {
+func (d *outageDetector) checkBroker() {
+	const acceptingCount = 1 // The load balancer may have another broker.
+	if d.broker.recordBeat(); d.node.ProbeState(acceptingCount) == roamkv.ProbeFailed {
+		d.broker.outageAt = time.Now()
+	}
+}
+
+func (d *outageDetector) recordProbe(balancerIP string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	const acceptingCount = 1 // The load balancer may have another broker.
-	now := time.Now()
-	if now.Sub(d.checkedAt) > minOutage || d.node.ProbeState(acceptingCount) == roamkv.ProbeFailed {
-		d.outageAt = now
+	if d.balancers[balancerIP] == nil {
+		d.balancers[balancerIP] = new(heartbeat)
 	}
-	d.checkedAt = now
-	return now.Sub(d.outageAt) < gracePeriod
+	d.balancers[balancerIP].recordBeat()
+}
+
+// checkForOutage reports whether a connection from peer had an outage within gracePeriod.
+func (d *outageDetector) checkForOutage(peer net.Addr) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.checkBroker()
+	peerIP, _, _ := net.SplitHostPort(peer.String())
+	probes := d.balancers[peerIP]
+	return d.broker.hasRecentOutage() || probes != nil && probes.hasRecentOutage()
 }

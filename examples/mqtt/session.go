@@ -1,14 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
-	"sync"
 	"time"
 
 	mqtt "github.com/mochi-mqtt/server/v2"
@@ -17,33 +14,43 @@ import (
 	"github.com/roamkv/roamkv"
 )
 
-const (
-	sessionExpiry = 24 * time.Hour
-	maxInFlight   = 256
-)
+const sessionExpiry = 24 * time.Hour
 
 // session is one client's connection and the handle of its record.
 type session struct {
-	net.Conn
-	node      *roamkv.Node
-	client    *mqtt.Client
-	clientID  string
-	handle    *roamkv.Handle
-	isPresent bool
+	bufferedConnection
+	sender
+	node         *roamkv.Node
+	queueEmptyAt time.Time
+	// ctx ends with the connection. Its cause is context.Canceled unless the broker has closed that.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
-	mutex      sync.Mutex
-	inFlight   map[uint16]bool // packet ids that await a PUBACK; nil before the CONNACK
-	sentCursor roamkv.QueueCursor
+	client         *mqtt.Client
+	clientID, will string
+	handle         *roamkv.Handle
+	isPresent      bool
+	// stalledAt is when the broker last made the client wait so long that it may have timed out.
+	stalledAt time.Time
+}
+
+func newSession(node *roamkv.Node, socket *net.TCPConn, queueEmptyAt time.Time) *session {
+	s := &session{node: node, queueEmptyAt: queueEmptyAt}
+	s.TCPConn, s.wakeUps = socket, make(chan struct{}, 1)
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	return s
 }
 
 // acquireHandle takes the session from whichever broker has it.
 func (s *session) acquireHandle(connect packets.ConnectParams) error {
 	options := []roamkv.AcquireOption{
-		roamkv.OnChange(func(*roamkv.Handle) { s.sendMessages(func() {}) }),
-		roamkv.OnLost(func(*roamkv.Handle) { s.client.Stop(packets.ErrServerUnavailable) }),
+		// OnLost waits for OnChange, so that must not block.
+		roamkv.OnChange(func(*roamkv.Handle) { s.wakeSender() }),
+		roamkv.OnLost(func(*roamkv.Handle) { s.closeOnError(roamkv.ErrFenced) }),
 	}
 	if connect.WillFlag {
-		options = append(options, roamkv.WithHolderLossEvent(encodeMessage(connect.WillTopic, connect.WillPayload)))
+		s.will = encodeMessage(connect.WillTopic, connect.WillPayload)
+		options = append(options, roamkv.WithHolderLossEvent(s.will))
 	}
 	changes := []roamkv.Change{roamkv.SetField("persistent", ""), roamkv.ExpireWhenIdle(sessionExpiry)}
 	if connect.Clean {
@@ -52,8 +59,15 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 	handle, previous, err := s.acquireWithGeneration(changes, options)
 	_, wasPersistent := previous.Field("persistent")
 	s.handle, s.isPresent = handle, wasPersistent && !connect.Clean
-	if previous.Exists() && !wasPersistent && !connect.Clean {
-		return s.applyChanges(append([]roamkv.Change{roamkv.Delete()}, changes...)...)
+	if err == nil && previous.Exists() && !wasPersistent && !connect.Clean {
+		err = s.applyChanges(s.ctx, append([]roamkv.Change{roamkv.Delete()}, changes...)...)
+	}
+	if err != nil {
+		return err
+	}
+	age, isEstablished, err := readSocketAge(s.TCPConn, s.queueEmptyAt)
+	if age > minOutage || !isEstablished {
+		s.stalledAt = time.Now()
 	}
 	return err
 }
@@ -61,7 +75,7 @@ func (s *session) acquireHandle(connect packets.ConnectParams) error {
 // acquireWithGeneration fails with ErrStaleGeneration if the client has a later connection.
 func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamkv.AcquireOption) (*roamkv.Handle, roamkv.Record, error) {
 	for ; ; time.Sleep(clockTolerance / 10) { // The previous broker's cluster time may be ahead.
-		generation, isDelayed, err := computeGeneration(s.node, s.Conn)
+		generation, isDelayed, err := s.computeGeneration()
 		if err != nil {
 			return nil, roamkv.Record{}, err
 		}
@@ -75,63 +89,81 @@ func (s *session) acquireWithGeneration(changes []roamkv.Change, options []roamk
 
 // endHandle runs when the connection has closed, and decides when the will is due.
 func (s *session) endHandle(outages *outageDetector) {
-	switch {
-	case s.handle == nil:
-	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
-		_, _ = retryCall(func() (any, error) { return nil, s.handle.Release(context.Background()) })
-	case errors.Is(s.client.StopCause(), packets.ErrServerUnavailable), outages.checkForOutage(): // unless the client reconnects
-		s.handle.Detach()
-	default: // now, or after the grace period if this fails
-		_ = s.handle.Abandon(context.Background())
-	}
-}
-
-func (s *session) applyChanges(changes ...roamkv.Change) error {
-	_, err := retryCall(func() ([]roamkv.Result, error) { return s.handle.Apply(context.Background(), changes) })
-	return err
-}
-
-func (s *session) addSubscription(topic string) error {
-	_, isPrivate := parsePrivateTopic(topic)
-	if err := s.applyChanges(roamkv.SetField(topicPrefix+topic, "")); err != nil || isPrivate {
-		return err
-	}
-	_, err := retryCall(func() (any, error) {
-		return nil, s.node.SetField(context.Background(), topicPrefix+topic, s.handle.Key(), rand.Text())
-	})
-	return err
-}
-
-// sendMessages runs updateInFlight, trims the queue if all that was sent is acknowledged, and sends what follows.
-func (s *session) sendMessages(updateInFlight func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previousCount := len(s.inFlight)
-	if updateInFlight(); s.inFlight == nil {
+	s.cancel(nil)
+	if s.handle == nil {
 		return
 	}
-	if previousCount > 0 && len(s.inFlight) == 0 {
-		s.closeOnError(s.applyChanges(roamkv.TrimQueueThrough(s.sentCursor)))
-	}
-	record, err := retryCall(func() (roamkv.Record, error) { return s.handle.Get(context.Background()) })
-	messages, _, cursorErr := record.ReadQueue(s.sentCursor)
-	err = cmp.Or(err, cursorErr)
-	trimmedSequence := record.LastSequence() - uint64(record.QueueLength())
-	for cursor, message := range messages {
-		if err != nil || cursor.Sequence() > trimmedSequence+maxInFlight {
-			break
+	ctx, cause := context.Background(), context.Cause(s.ctx)
+	isCausedByClient := errors.Is(cause, context.Canceled) || errors.Is(cause, roamkv.ErrFenced) && s.handle.LossReason() == roamkv.LostByTakeover
+	switch {
+	case errors.Is(s.client.StopCause(), packets.CodeDisconnect): // never
+	case !isCausedByClient, time.Since(s.stalledAt) < gracePeriod, outages.checkForOutage(s.RemoteAddr()): // unless the client reconnects
+		s.handle.Detach()
+		return
+	case s.will != "": // now. Abandon causes no event once the client has reconnected.
+		if err := publishWill(ctx, s.node, s.will); err != nil {
+			slog.Warn("passing a will to the cluster", "client", s.clientID, "error", err)
+			_ = s.handle.Abandon(ctx) // If this fails, the will follows the grace period.
+			return
 		}
-		packet := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1}, PacketID: uint16(cursor.Sequence()%math.MaxUint16) + 1}
-		packet.TopicName, packet.Payload = decodeMessage(message)
-		s.inFlight[packet.PacketID], s.sentCursor, err = true, cursor, s.client.WritePacket(packet)
 	}
-	s.closeOnError(err)
+	// A failed trim causes only duplicates, so it must not delay the release for long.
+	trimCtx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	if record, err := s.readRecord(trimCtx); err == nil {
+		_ = s.trimBacklog(trimCtx, record)
+	}
+	_, _ = retryCall(ctx, func() (any, error) { return nil, s.handle.Release(ctx) })
+}
+
+func (s *session) readRecord(ctx context.Context) (roamkv.Record, error) {
+	return retryCall(ctx, func() (roamkv.Record, error) { return s.handle.Get(ctx) })
+}
+
+func (s *session) applyChanges(ctx context.Context, changes ...roamkv.Change) error {
+	_, err := retryCall(ctx, func() ([]roamkv.Result, error) { return s.handle.Apply(ctx, changes) })
+	return err
+}
+
+// addSubscription fails with ErrTooLarge if the session's record or the topic's is full.
+func (s *session) addSubscription(topic string) error {
+	key := topicPrefix + topic
+	_, isPrivate := parsePrivateTopic(topic)
+	if err := s.applyChanges(s.ctx, roamkv.SetField(key, "")); err != nil || isPrivate {
+		return err
+	}
+	for {
+		_, err := retryCall(s.ctx, func() (any, error) { return nil, s.node.SetField(s.ctx, key, s.handle.Key(), rand.Text()) })
+		if !errors.Is(err, roamkv.ErrTooLarge) {
+			return err
+		}
+		switch endedCount, pruneErr := pruneTopic(s.ctx, s.node, key, 1); {
+		case pruneErr != nil:
+			return pruneErr
+		case endedCount == 0:
+			return err
+		}
+	}
+}
+
+// runRequest runs the work for one of the client's packets, unless the connection is closing.
+func (s *session) runRequest(request func() error) {
+	startedAt := time.Now()
+	if s.ctx.Err() == nil {
+		s.closeOnError(request())
+	}
+	if time.Since(startedAt) > minOutage {
+		s.stalledAt = time.Now()
+	}
 }
 
 // closeOnError disconnects the client, so that it gets no acknowledgement of what has failed.
 func (s *session) closeOnError(err error) {
-	if err != nil {
-		slog.Warn("disconnecting", "client", s.clientID, "error", err)
-		s.client.Stop(packets.ErrServerUnavailable)
+	if err == nil {
+		return
 	}
+	if s.ctx.Err() == nil && !errors.Is(err, roamkv.ErrFenced) {
+		slog.Warn("disconnecting", "client", s.clientID, "error", err)
+	}
+	s.shutDown(func() { s.cancel(err) })
 }

@@ -1,3 +1,5 @@
+//go:build !roamkv_portable
+
 package main
 
 import (
@@ -10,8 +12,8 @@ import (
 
 // readSocketAge returns the time since the TCP handshake, and whether the peer is still
 // connected. It must precede the first write to connection, including a TLS handshake.
-func readSocketAge(connection net.Conn) (age time.Duration, isEstablished bool, err error) {
-	socket, err := connection.(*net.TCPConn).SyscallConn()
+func readSocketAge(connection *net.TCPConn, _ time.Time) (age time.Duration, isEstablished bool, err error) {
+	socket, err := connection.SyscallConn()
 	if err != nil {
 		return 0, false, err
 	}

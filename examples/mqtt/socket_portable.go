@@ -1,4 +1,4 @@
-//go:build !linux
+//go:build !linux || roamkv_portable
 
 package main
 
@@ -7,5 +7,7 @@ import (
 	"time"
 )
 
-// readSocketAge treats every connection as new, because only Linux reports its age.
-func readSocketAge(net.Conn) (age time.Duration, isEstablished bool, err error) { return 0, true, nil }
+// readSocketAge returns an upper bound on the time since the TCP handshake, which only Linux reports.
+func readSocketAge(_ *net.TCPConn, queueEmptyAt time.Time) (age time.Duration, isEstablished bool, err error) {
+	return time.Since(queueEmptyAt), true, nil
+}

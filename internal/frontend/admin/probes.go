@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 
@@ -55,6 +56,10 @@ var probeStatusCodes = map[monitor.ProbeState]int{
 // make the balancer drop every server.
 func (s *Server) probeState(request *http.Request) (statusCode int, text string) {
 	acceptingCount, err := parseParameter(request.URL.Query(), "accepting", 0, strconv.Atoi)
+	if s.config.OnProbe != nil && request.URL.Query().Has("accepting") {
+		balancerIP, _, _ := net.SplitHostPort(request.RemoteAddr)
+		s.config.OnProbe(balancerIP)
+	}
 	state := s.monitor.GetProbeState(acceptingCount)
 	if text = string(state); err != nil {
 		text += " (ignored the parameter accepting, which must be an integer)"

@@ -44,6 +44,8 @@ type Config struct {
 	// Drain drains the node for an operator, and returns when the node has left.
 	// If nil, drains are refused.
 	Drain func(context.Context) error
+	// OnProbe, if not nil, gets the IP address of each request for /probe with the parameter accepting.
+	OnProbe func(balancerIP string)
 	// GetClientStats, if not nil, adds the Redis protocol's metrics.
 	GetClientStats func() resp.Stats
 	// Logger is slog.Default() if nil.
