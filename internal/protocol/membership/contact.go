@@ -39,6 +39,9 @@ type contactMessage struct {
 	Asker, Witness clustermap.Incarnation
 	StartedAt      time.Duration
 	IsReply        bool
+	// Estimate and IsSynchronized are the witness's, as in a timeReport (T5).
+	Estimate       time.Duration
+	IsSynchronized bool
 }
 
 func (*contactMessage) Kind() wire.Kind { return contactKind }
@@ -48,6 +51,8 @@ func (m *contactMessage) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Witness)
 	wire.Int(c, &m.StartedAt)
 	wire.Bool(c, &m.IsReply)
+	wire.Int(c, &m.Estimate)
+	wire.Bool(c, &m.IsSynchronized)
 }
 
 // HasContact reports whether the incarnation self may take data messages. It is safe for concurrent use.
@@ -74,12 +79,13 @@ func (l *Layer) publishContact() {
 	}
 }
 
-// tickContact polls the members once half of the timeout has passed without a grant.
+// tickContact polls the members once half of the timeout has passed without a grant, or for their time (T5).
 func (l *Layer) tickContact() {
 	l.publishContact()
 	poll, timeout := &l.member.poll, l.config.ContactTimeout
 	switch {
-	case l.maps.self == 0 || l.maps.current.GetFormatVersion() < contactFormatVersion || l.now.Before(l.member.contactAt.Add(timeout/2)):
+	case l.maps.self == 0 || l.maps.current.GetFormatVersion() < contactFormatVersion ||
+		l.now.Before(l.member.contactAt.Add(timeout/2)) && !l.needsPeerTime():
 		*poll = contactPoll{}
 		return
 	case poll.nextQueryAt == 0:
@@ -88,7 +94,7 @@ func (l *Layer) tickContact() {
 		return
 	case l.now.Monotonic < poll.nextQueryAt:
 		return
-	case poll.witnesses == nil || !l.now.Before(poll.startedAt.Add(timeout)):
+	case poll.witnesses == nil || !l.now.Before(poll.startedAt.Add(timeout)) || l.now.HasJumpedSince(poll.startedAt):
 		poll.startedAt, poll.witnesses = l.now, map[clustermap.Incarnation]bool{}
 	}
 	poll.nextQueryAt = l.now.Monotonic + timeout/pollsPerTimeout
@@ -104,13 +110,17 @@ func (l *Layer) handleContactMessage(fromAddress string, message *contactMessage
 	switch poll := &l.member.poll; {
 	case l.maps.self == 0:
 	case message.IsReply:
-		if message.Asker == l.maps.self && poll.witnesses != nil && message.StartedAt == poll.startedAt.Monotonic {
-			l.addWitness(message.Witness)
+		if message.Asker == l.maps.self && message.StartedAt == poll.startedAt.Monotonic {
+			isPolling := poll.witnesses != nil
+			if isPolling {
+				l.addWitness(message.Witness)
+			}
+			l.adoptPeerTime(message, isPolling && poll.witnesses == nil)
 		}
 	// A map that precedes the asker's join has not expelled it either.
 	case message.Witness == l.maps.self && (message.Asker > l.maps.current.LastIncarnation || l.maps.current.IsMember(message.Asker)):
-		reply := *message
-		reply.IsReply = true
+		reply, report := *message, l.buildTimeReport()
+		reply.IsReply, reply.Estimate, reply.IsSynchronized = true, report.Estimate, report.IsSynchronized
 		l.host.Send(fromAddress, &reply)
 	}
 }

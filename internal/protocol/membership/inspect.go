@@ -15,6 +15,7 @@ type (
 	LeaseRequest       = leaseRequest
 	LeaseReply         = leaseReply
 	CoordinatorMessage = coordinatorMessage
+	ContactMessage     = contactMessage
 	ExitNotice         = exitNotice
 	GrantID            = grantID
 	Start              = start

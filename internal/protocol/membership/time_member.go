@@ -11,12 +11,14 @@ import (
 // timeEstimate is a member's knowledge of cluster time. It ends with the
 // incarnation (T3).
 type timeEstimate struct {
-	// reference is the arrival of the newest grant that had a time, or zero.
+	// reference is the arrival of the newest grant that had a time, or of a later answer of a member (T5), or zero.
 	reference clock.Instant
 	// hasJumped stays set until the next such grant, even if the clocks jump back.
-	hasJumped   bool
-	newestGrant grantID
-	survey      clockSurvey
+	hasJumped bool
+	// peerPollCount counts the polls that most members have answered since the jump (T5).
+	peerPollCount int
+	newestGrant   grantID
+	survey        clockSurvey
 }
 
 // extrapolate returns the cluster time at now unless the clocks have missed a suspend, or 0.
@@ -36,6 +38,10 @@ func (l *Layer) GetTimeReference() clock.Instant {
 	return l.member.time.reference
 }
 
+// GetGrantDeadline returns the monotonic time from which the latest grant is no longer recent (N9).
+// That is the end of its lease, unless an operator has configured a long one.
+func (l *Layer) GetGrantDeadline() time.Duration { return l.member.grantedAt + l.member.leaseDuration }
+
 func (l *Layer) readClusterTime() clock.Instant { return l.now.WithClusterTime(l.GetTimeReference()) }
 
 // detectClockJump renews early after a jump, because operations wait for the grant (T3).
@@ -43,6 +49,7 @@ func (l *Layer) detectClockJump() {
 	if l.GetTimeReference().IsSynchronized() && !l.readClusterTime().IsSynchronized() {
 		l.logger.Warn("the wall clock was stepped or the machine was suspended; operations wait for cluster time")
 		l.member.time.hasJumped = true
+		l.member.time.peerPollCount = 0
 		l.expediteRenewal()
 	}
 }

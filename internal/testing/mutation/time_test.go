@@ -88,6 +88,18 @@ var timeMutations = []mutation{
 		replaceText("model/clock/clock.go", "max(jump, -jump)", "max(jump, -jump, elapsed)"),
 	},
 	{
+		"T5 only a grant ends a jump", "membership.TestClockStepWithoutQuorumEndsWithTimeOfPeers",
+		forceFalse("protocol/membership/time_peers.go", "m.time.hasJumped"),
+	},
+	{
+		"T5 the first majority of answers decides", "membership.TestRaceMostMembersAreSuspendedWithoutQuorum",
+		replaceText("protocol/membership/time_peers.go", "requiredPollCount = 2", "requiredPollCount = 1"),
+	},
+	{
+		"T5 an answer from before a jump counts", "membership.TestRaceSuspendDuringPollOfPeers",
+		forceFalse("protocol/membership/time_peers.go", "l.now.HasJumpedSince(startedAt)"),
+	},
+	{
 		"T6 time starts at the highest wall clock", "membership.TestRaceFullRestartWithOneWrongClock",
 		replaceText("protocol/membership/time_start.go", "return max(startTime, earliest)", "return max(readings[len(readings)-2], earliest)"),
 	},

@@ -10,7 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
-// memberTimeRules asserts that only grants and jumps of the clocks change a member's
+// memberTimeRules asserts that only grants, jumps of the clocks and the answers that follow them change a member's
 // estimate (T2, T3, T5).
 type memberTimeRules struct {
 	*process
@@ -44,6 +44,11 @@ func (r *memberTimeRules) checkStep(s *step) {
 	isMember := s.after.self == r.member && !s.after.hasUninstalledMap
 	if reply, isReply := s.getReceived().(*membership.LeaseReply); isReply && reply.Origin == "" && reply.Incarnation == r.member {
 		r.checkGrant(s, reply)
+	}
+	if answer, isAnswer := s.getReceived().(*membership.ContactMessage); isAnswer && answer.IsReply && r.hasEstimate && r.hasJumped && s.now.IsSynchronized() {
+		if r.grantedAt, r.hasJumped = s.now, false; s.now.Cluster < answer.Estimate {
+			r.failRule("T5", "has the time %d after the answer %+v", s.now.Cluster, *answer)
+		}
 	}
 	isJumping := r.hasEstimate && hasJumped(r.grantedAt, s.now)
 	r.hasJumped = r.hasJumped || isJumping && s.tickStatus != nil
