@@ -42,6 +42,7 @@ type coordinator struct {
 	formerLeases *leaseTable
 	// replacementTimer also runs while another coordinator leads (R7).
 	replacementTimer placement.ReplacementTimer
+	formatTimer      formatTimer
 
 	// pendingReads holds the confirmed ReadIndex rounds whose index is not yet applied.
 	pendingReads []raft.ReadState
@@ -80,6 +81,7 @@ func newCoordinator(layer *Layer, stored identity, log raftLog) *coordinator {
 	return &coordinator{
 		layer: layer, identity: stored, log: log, state: new(replicatedState),
 		peers: map[uint64]peer{}, nextReportAt: map[uint64]time.Duration{}, heartbeats: heartbeatLog{},
+		formatTimer: formatTimer{removedUpTo: map[string]clustermap.Incarnation{}},
 	}
 }
 
@@ -98,6 +100,7 @@ func (c *coordinator) storeIdentity() {
 
 func (c *coordinator) tick() {
 	c.replacementTimer.Advance(c.state.Map, c.layer.now.Monotonic, c.hasLeader())
+	c.advanceFormatTimer()
 	if c.barrierCount > 0 {
 		return
 	}

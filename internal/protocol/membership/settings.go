@@ -47,9 +47,6 @@ type settingsPlan struct {
 	// observedEpoch is the latest Settings.ConfiguredEpoch, first seen at observedAt.
 	observedEpoch uint64
 	observedAt    time.Duration
-	// commonVersion is the newest format that all members support, since commonSince.
-	commonVersion uint32
-	commonSince   time.Duration
 }
 
 func (d *leader) handleSettingsRequest(request *SettingsRequest) {
@@ -128,22 +125,6 @@ func (d *leader) expireFormerLeases(next *clustermap.Settings) {
 	}
 	if plan.observedAt <= d.getExpiryCutoff() {
 		next.FormerLeaseDuration = 0
-	}
-}
-
-// raiseFormatVersion adopts the newest format that all members have supported for
-// FormatRaiseDelay (M12).
-func (d *leader) raiseFormatVersion(next *clustermap.Settings, changedMembers []clustermap.Member) {
-	members := d.getMap().Members
-	if len(members) == 0 {
-		return
-	}
-	plan, now := &d.settings, d.getTableTime()
-	if version := min(findCommonVersion(members), findCommonVersion(changedMembers)); version != plan.commonVersion {
-		plan.commonVersion, plan.commonSince = version, now
-	}
-	if now-plan.commonSince >= d.layer.config.FormatRaiseDelay {
-		next.FormatVersion = max(next.FormatVersion, min(plan.commonVersion, d.layer.config.MaxFormatVersion))
 	}
 }
 

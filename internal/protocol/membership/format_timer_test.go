@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+const testRaiseDelay = 10 * time.Second
+
+// startUpgrade upgrades all of five nodes but last, a plain member. Nodes start with *release.
+func startUpgrade(t *testing.T) (c *cluster, last *testNode, release *uint32) {
+	release = new(uint32(wire.Version))
+	c = newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = *release, testRaiseDelay })
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	*release++
+	upgraded := append(c.listFollowers(), c.findLeader())
+	for _, node := range append(upgraded, c.listPlainMembers()[0]) {
+		node.restartWithDisk(node.disk)
+		c.waitUntilStable()
+	}
+	return c, c.filterNodes(func(node *testNode) bool { return node.layer.config.MaxFormatVersion == wire.Version })[0], release
+}
+
+func (c *cluster) requireFormatAfter(duration time.Duration, expected uint32) {
+	c.t.Helper()
+	c.run(duration)
+	require.Equal(c.t, expected, c.latestMap.GetFormatVersion())
+}
+
+func TestFormatAwaitsAbsentNode(t *testing.T) {
+	c, last, release := startUpgrade(t)
+	last.crash()
+	c.requireFormatAfter(3*testRaiseDelay, wire.Version)
+	*release = wire.Version
+	last.start()
+	c.waitUntilStable()
+
+	last.crash()
+	c.requireFormatAfter(testRaiseDelay*3/2, wire.Version)
+	*release++
+	last.start()
+	c.requireFormatAfter(testRaiseDelay*9/10, wire.Version)
+	c.requireFormatAfter(testRaiseDelay/2, wire.Version+1)
+}
+
+func TestFormatRisesWithoutNodeThatWillNotReturn(t *testing.T) {
+	for name, endAbsence := range map[string]func(*cluster, *testNode){
+		"removed": func(c *cluster, last *testNode) {
+			c.findLeader().layer.RemoveNode(last.name, false, func(err error) { require.NoError(t, err) })
+		},
+		"absent for a day": func(c *cluster, _ *testNode) { setWallErrors(c.nodes, maxAbsenceForFormat) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, last, _ := startUpgrade(t)
+			last.crash()
+			c.waitUntilExpelled(c.latestMap.FindMemberByName(last.name).Incarnation)
+			endAbsence(c, last)
+			c.requireFormatAfter(2*testRaiseDelay, wire.Version+1)
+		})
+	}
+}
+
+func TestElectionsDoNotPostponeFormat(t *testing.T) {
+	c, last, _ := startUpgrade(t)
+	last.restartWithDisk(last.disk)
+	for range 5 {
+		c.run(testRaiseDelay / 3)
+		c.waitUntilStable()
+		c.findLeader().pause(500 * time.Millisecond)
+	}
+	c.requireFormatAfter(0, wire.Version+1)
+}
