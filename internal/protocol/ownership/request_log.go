@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -90,7 +91,7 @@ func openRequestLog(stored versioned.Log) *requestLog {
 	for rest := r.data; len(rest) > 0; {
 		logged, following := cutLoggedRequest(rest)
 		r.undo.countEntry(&logged, r.end-uint64(len(rest)))
-		r.lastExpiry, rest = logged.expiresAt, following
+		r.lastExpiry, rest = max(r.lastExpiry, logged.expiresAt), following
 	}
 	return r
 }
@@ -168,7 +169,8 @@ func (r *requestLog) buildIndex() {
 	}
 }
 
-// appendRequest keeps the log ordered by expiry even if cluster time has gone back.
+// appendRequest gives an entry without an expiry the latest one. The log is ordered by
+// expiry unless cluster time has gone back.
 func (r *requestLog) appendRequest(logged loggedRequest) {
 	if r.offsets != nil {
 		r.offsets[logged.id] = uint32(r.end)
@@ -179,7 +181,7 @@ func (r *requestLog) appendRequest(logged loggedRequest) {
 	r.data = append(r.data, logged.id[:]...)
 	r.data = binary.LittleEndian.AppendUint32(r.data, logged.fingerprint.shape)
 	r.data = binary.LittleEndian.AppendUint32(r.data, logged.fingerprint.arguments)
-	r.data = binary.AppendUvarint(r.data, uint64(r.lastExpiry))
+	r.data = binary.AppendUvarint(r.data, uint64(cmp.Or(logged.expiresAt, r.lastExpiry)))
 	r.data = append(binary.AppendUvarint(r.data, uint64(len(logged.outcome))), logged.outcome...)
 	r.end += uint64(len(r.data) - previousBytes)
 }

@@ -19,18 +19,35 @@ func (l *Layer) dropExpiredRequests(p *pipeline) {
 	for !requests.isEmpty() {
 		oldest, _ := cutLoggedRequest(requests.data)
 		retention := l.getRequestRetention(p.entry, oldest.expiresAt)
+		expiredBy := now
+		if l.precedesStepBack(oldest.expiresAt) {
+			// Dropping it makes the floor refuse timed ids (O22), so it stays while there is room, unless that does so already.
+			retention.requiredUntil, expiredBy = l.getOutageExpiry(p.entry), oldest.expiresAt
+			if l.precedesStepBack(p.getRequestFloor()) {
+				retention.preferredUntil = l.getRetentionEnd(retention.requiredUntil)
+			}
+		}
 		keptBytes := uncommittedBytes
 		if now < retention.preferredUntil {
 			keptBytes = max(keptBytes, l.getSpareLogBytes())
 		}
-		if now < retention.requiredUntil || !requests.dropOldest(now, keptBytes) {
+		if now < retention.requiredUntil || !requests.dropOldest(expiredBy, keptBytes) {
 			return
 		}
-		requests.droppedExpiry = max(requests.droppedExpiry, retention.requiredUntil)
+		requests.droppedExpiry = max(requests.droppedExpiry, retention.requiredUntil, oldest.expiresAt)
 		if p.latest.mayAcceptToken(oldest.getRefusedToken()) {
 			l.logRefusal(p, oldest)
 		}
 	}
+}
+
+// ownExpiryFormatVersion is the first format in which no recent entry has inherited the expiry of an earlier one.
+const ownExpiryFormatVersion = 5
+
+// precedesStepBack reports whether expiresAt is so far ahead that cluster time has since been
+// stepped back (T8). That step was an outage, from which the entry's retention counts.
+func (l *Layer) precedesStepBack(expiresAt int64) bool {
+	return l.now.IsSynchronized() && expiresAt > l.addMilliseconds(2*l.config.RetryWindow) && l.clusterMap.GetFormatVersion() >= ownExpiryFormatVersion
 }
 
 // hasLoggedRequest reports whether applyOnce would find requestID.

@@ -109,3 +109,31 @@ func TestLatePlainRequestIDIsNotAppliedAgain(t *testing.T) {
 	count := c.execute(nodeB, record.Get()).Value
 	knownissue.ExpectFailure(t, "K14", func(t knownissue.T) { require.Equal(t, "2", count) })
 }
+
+func TestRequestLogEmptiesAfterStepBack(t *testing.T) {
+	const step = 24 * time.Hour
+	for _, hasFutureFloor := range []bool{false, true} {
+		c := newTestCluster(t, func(config *Config) { config.MaxRequestLogBytes = 1000 })
+		c.acquire(nodeA)
+		if hasFutureFloor {
+			c.requireSuccess(c.call(nodeA, makeRequestWithID("dropped", record.Increment(0))))
+			c.runFor(2 * time.Minute)
+		}
+		timed := c.makeTimedRequest(0)
+		c.requireSuccess(c.call(nodeA, timed))
+		c.now.Cluster -= step
+		c.runFor(30 * time.Second)
+		c.execute(nodeA, record.Increment(0))
+		require.Equal(t, int64(1), c.requireSuccess(c.call(nodeA, timed)).Results[0].Number, "a step counts as an outage")
+
+		for index := range 100 {
+			request := makeRequestWithID(strconv.Itoa(index), record.Increment(1))
+			first := c.requireSuccess(c.call(nodeA, request)).Results[0].Number
+			c.runFor(10 * time.Second)
+			c.execute(nodeA, record.Increment(0))
+			require.Equal(t, first, c.requireSuccess(c.call(nodeA, request)).Results[0].Number)
+		}
+		c.now.Cluster += step - 1030*time.Second
+		require.ErrorIs(t, c.call(nodeA, timed).Err, clientapi.ErrRequestIDExpired)
+	}
+}
