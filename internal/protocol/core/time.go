@@ -14,6 +14,8 @@ type clusterTimeHost struct {
 	Host
 	// reference is membership's latest time reference. It is never nil.
 	reference atomic.Pointer[clock.Instant]
+	// grantDeadline is membership's latest result of GetGrantDeadline.
+	grantDeadline atomic.Int64
 }
 
 func newClusterTimeHost(host Host) *clusterTimeHost {
@@ -29,9 +31,16 @@ func (h *clusterTimeHost) Now() clock.Instant {
 
 // publishTimeReference runs under the control mutex, after membership has run.
 func (c *Core) publishTimeReference() {
+	c.host.grantDeadline.Store(int64(c.control.layer.GetGrantDeadline()))
 	if reference := c.control.layer.GetTimeReference(); reference != *c.host.reference.Load() {
 		c.host.reference.Store(new(reference))
 	}
+}
+
+// HasRecentGrant is HasLease, except that a long lease does not hide unanswered renewals (N9).
+func (c *Core) HasRecentGrant() bool {
+	now := c.host.Now()
+	return c.hasLease(c.Self(), now) && now.Monotonic < time.Duration(c.host.grantDeadline.Load())
 }
 
 // Now reads the node's clocks and cluster time, without a lock or an allocation.

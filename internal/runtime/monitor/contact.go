@@ -102,7 +102,7 @@ func (l *Liveness) checkContactSample() {
 // HasContact reports whether the leader, or else most members, confirm the node's membership.
 // The control loop calls it, so it must not build a ClusterView, which visits every partition.
 func (l *Liveness) HasContact() bool {
-	if l.source.Core.HasLease() {
+	if l.source.Core.HasRecentGrant() {
 		return true
 	}
 	round, current := l.lastRound.Load(), l.source.Core.Map()

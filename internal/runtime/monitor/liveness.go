@@ -87,9 +87,9 @@ func (l *Liveness) getTimeWithoutLease() time.Duration {
 	return l.source.GetElapsed() - time.Duration(l.leaseSeenAt.Load())
 }
 
-// CheckLease runs on the control loop.
+// CheckLease runs on the control loop. In this file, a lease counts only while its grant is recent (N9).
 func (l *Liveness) CheckLease(now time.Duration) {
-	if l.source.Core.HasLease() || l.source.Core.Self() == 0 {
+	if l.source.Core.HasRecentGrant() || l.source.Core.Self() == 0 {
 		l.leaseSeenAt.Store(int64(now))
 	} else if l.getTimeWithoutLease() > l.getLivenessInterval() {
 		l.signal.Raise()
@@ -114,7 +114,7 @@ func (l *Liveness) runLivenessLoop() {
 // runLivenessRound returns nil once the node has a lease, and every silent member
 // has answered or has been expelled.
 func (l *Liveness) runLivenessRound(previous *livenessRound) *livenessRound {
-	self, current, hadLease := l.source.Core.Self(), l.source.Core.Map(), l.source.Core.HasLease()
+	self, current, hadLease := l.source.Core.Self(), l.source.Core.Map(), l.source.Core.HasRecentGrant()
 	if self == 0 || previous == nil && l.getTimeWithoutLease() <= l.getLivenessInterval() {
 		return nil
 	}
@@ -128,7 +128,7 @@ func (l *Liveness) runLivenessRound(previous *livenessRound) *livenessRound {
 	round.hasFailedDisk = map[clustermap.Incarnation]bool{self: l.source.GetDiskError() != nil}
 	round.isDraining = map[clustermap.Incarnation]bool{}
 	silent := l.findSilentMembers(round, members, hadLease)
-	if !hadLease && !l.source.Core.HasLease() {
+	if !hadLease && !l.source.Core.HasRecentGrant() {
 		round.leaseLostAt = leaseLostAt
 	}
 	for _, incarnation := range silent {
@@ -149,7 +149,7 @@ func (l *Liveness) findSilentMembers(round *livenessRound, members []clustermap.
 	self := round.self
 	ctx, cancel := context.WithTimeout(context.Background(), l.getLivenessInterval())
 	defer cancel()
-	isUnchanged := func() bool { return l.source.Core.Self() == self && l.source.Core.HasLease() == hadLease }
+	isUnchanged := func() bool { return l.source.Core.Self() == self && l.source.Core.HasRecentGrant() == hadLease }
 	incarnations := map[string]clustermap.Incarnation{}
 	request := query.Request{Topic: livenessTopic, Argument: strconv.FormatUint(uint64(self), 10), IsAwaited: func(address string) bool {
 		return isUnchanged() && l.source.Core.Map().IsMember(incarnations[address])
@@ -185,7 +185,7 @@ func (l *Liveness) answerLiveness(sender string) any {
 // not draining. Its map cannot show that, because only a leader changes it (M9).
 func (l *Liveness) LacksSuccessors() bool {
 	view := l.GetClusterView()
-	if view.LeaseLostAt.IsZero() || l.source.Core.HasLease() {
+	if view.LeaseLostAt.IsZero() || l.source.Core.HasRecentGrant() {
 		return false
 	}
 	remaining, hasDrainingPeer := *view.reachable, false
@@ -200,7 +200,7 @@ func (l *Liveness) LacksSuccessors() bool {
 // HasJustLostLease reports whether the node is a member without a lease, and does
 // not yet know whether that is more than an election or a late renewal.
 func (l *Liveness) HasJustLostLease(view *ClusterView) bool {
-	return l.source.Core.Self() != 0 && view.LeaseLostAt.IsZero() && !l.source.Core.HasLease() && l.isLeaseRecent()
+	return l.source.Core.Self() != 0 && view.LeaseLostAt.IsZero() && !l.source.Core.HasRecentGrant() && l.isLeaseRecent()
 }
 
 // WaitForLateRenewal waits while HasJustLostLease, for at most baseLivenessInterval.
@@ -218,9 +218,9 @@ func (l *Liveness) isLeaseRecent() bool {
 // reaches most members without one.
 func (l *Liveness) reachesMajority(view *ClusterView) bool {
 	if view.LeaseLostAt.IsZero() {
-		return l.source.Core.HasLease() || l.isLeaseRecent()
+		return l.source.Core.HasRecentGrant() || l.isLeaseRecent()
 	}
-	return l.source.Core.HasLease() || isMinority(len(view.SilentSince), view.Map)
+	return l.source.Core.HasRecentGrant() || isMinority(len(view.SilentSince), view.Map)
 }
 
 func isMinority(count int, current *clustermap.Map) bool { return 2*count < len(current.Members) }

@@ -50,7 +50,7 @@ func (n *Node) checkContact(now time.Duration) {
 // CheckIsolation returns ErrIsolated while the node is isolated.
 func (n *Node) CheckIsolation() error {
 	// A new lease ends the isolation before the detector's next tick.
-	if n.isolation.isIsolated.Load() && !n.core.HasLease() {
+	if n.isolation.isIsolated.Load() && !n.core.HasRecentGrant() {
 		return ErrIsolated
 	}
 	return nil
