@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -10,6 +11,9 @@ const (
 	// maxAgeTerms is about a year of minutes. It leaves terms for later restores
 	// even if a backup is very old or a clock is wrong.
 	maxAgeTerms = 1 << 19
+	// termsPerDoubling are added whenever the backup's age in hours, plus one, doubles. That is about
+	// 3 terms a second at first, 8 a minute after a day, and 110,000 in all after a year.
+	termsPerDoubling = 1 << 13
 )
 
 // BackupID identifies a backup, and has what a cluster that restores it needs to
@@ -35,8 +39,9 @@ func ParseBackupID(text string) (id BackupID, err error) {
 }
 
 // ComputeFirstHomeTerm returns the first term of a cluster that is created at now.
-// It rises by one a minute, to stay above clusters that restored the backup earlier.
+// It rises with the backup's age, to stay above clusters that restored the backup earlier.
+// Terms are too few for a constant rate that a cluster cannot outrun, so it rises fastest at first.
 func (b BackupID) ComputeFirstHomeTerm(now time.Time) uint64 {
-	ageMinutes := now.Unix()/60 - int64(b.UnixMinute)
-	return uint64(b.FloorTerm) + 1 + uint64(min(max(ageMinutes, 0), maxAgeTerms))
+	age := min(max(now.Sub(time.Unix(60*int64(b.UnixMinute), 0)), 0), maxAgeTerms*time.Minute)
+	return uint64(b.FloorTerm) + 1 + uint64(age/time.Minute) + uint64(termsPerDoubling*math.Log2(1+age.Hours()))
 }
