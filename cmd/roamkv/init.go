@@ -36,7 +36,11 @@ has lost its disk, needs only 'roamkv serve'.
 		[]string{string(roamkv.DiskDurability), string(roamkv.MemoryDurability)}, cobra.ShellCompDirectiveNoFileComp))
 	addJSONFlag(command)
 	flags := addNodeFlags(command)
+	command.Flags().Lookup("max-key-bytes").Usage = "limit on a key (default: 1KiB)"
+	command.Flags().Lookup("max-record-bytes").Usage = "limit on a record (default: 1MiB)"
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		// As flags of this command, the limits are cluster settings. From other sources, they are the node's.
+		options.Settings.MaxKeyBytes, options.Settings.MaxRecordBytes = flags.settings.Node.MaxKeyBytes, flags.settings.Node.MaxRecordBytes
 		settings, err := flags.loadSettings()
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/roamkv/roamkv/internal/command/daemon"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 const settingsHelp = `Each setting is also an environment variable and a key of the TOML file: --data-dir is
@@ -39,6 +41,10 @@ func (f *nodeFlags) loadSettings() (daemon.Settings, error) {
 	}
 	if err == nil {
 		err = f.settings.Resolve()
+	}
+	if errors.Is(err, credentials.ErrNotYetValid) {
+		// A service manager does not restart after a usage error, and a time daemon may yet set the clock.
+		return f.settings, err
 	}
 	return f.settings, withExitCode(exitUsage, err)
 }
