@@ -91,10 +91,13 @@ func TestRaceSuspendedOwnerWakesWithoutGrant(t *testing.T) {
 		resume()
 
 		lock := s.startOperation(owner, &operation{key: key, action: actionLock, timeToLive: 15 * time.Second, token: token, hasID: true})
-		require.ErrorIs(t, s.awaitResult(lock), clientapi.ErrUnavailable)
+		require.NoError(t, s.awaitResult(lock))
 
-		// T5: the others need no leader.
+		// T5: no node needs a leader.
 		s.execute(successor.process, &operation{key: key, action: actionAcquire})
+		s.runFor(14 * time.Second)
+		require.Equal(t, lock.operation.id, s.execute(successor.process, &operation{key: key}).observed.lockHolder)
+		s.runFor(time.Second)
 		require.True(t, s.execute(successor.process, &operation{key: key, action: actionLock, timeToLive: time.Second}).isApplied)
 		s.runFor(time.Second)
 		require.Zero(t, s.execute(successor.process, &operation{key: key}).observed.lockHolder)
