@@ -35,6 +35,7 @@ type testNetwork struct {
 
 type packet struct {
 	from, to int
+	lane     wire.Lane
 	frame    []byte
 	dueAt    time.Duration
 }
@@ -82,10 +83,10 @@ func (n *testNetwork) changeMap(change func(*clustermap.Map)) {
 
 func (n *testNode) Now() clock.Instant { return clock.Instant{Monotonic: n.network.now} }
 
-func (n *testNode) Send(address string, _ wire.Lane, frame []byte) {
+func (n *testNode) Send(address string, lane wire.Lane, frame []byte) {
 	to, err := strconv.Atoi(address)
 	require.NoError(n.network.t, err)
-	if sent := (packet{from: n.index, to: to, frame: slices.Clone(frame)}); !n.network.isBroken[[2]int{n.index, to}] {
+	if sent := (packet{from: n.index, to: to, lane: lane, frame: slices.Clone(frame)}); !n.network.isBroken[[2]int{n.index, to}] {
 		sent.dueAt = n.network.now + n.network.getDelay(sent)
 		n.network.inFlight = append(n.network.inFlight, sent)
 	}
