@@ -21,9 +21,11 @@ func TestProgramsOfEveryReleaseWork(t *testing.T) {
 			require.NoError(t, os.Rename(filepath.Join(sourceDirectory, source), filepath.Join(moduleDirectory, destination)))
 		}
 		modulePath := "example.com/programs"
+		if commit != release.SecondCommit {
+			modulePath = "github.com/roamkv/roamkv/programs" // Their tests import internal packages.
+		}
 		if commit == release.FirstCommit {
-			// It has no broker, and the test of its gateway imports an internal package that has moved.
-			modulePath = "github.com/roamkv/roamkv/programs"
+			// It has no broker, and the package that the test of its gateway imports has moved.
 			release.RunCommand(t, moduleDirectory, "sed", "-i.original", "s#internal/testcluster#internal/testing/testcluster#", "gateway/gateway_test.go")
 			release.RunCommand(t, moduleDirectory, "go", "mod", "init", modulePath)
 		}
