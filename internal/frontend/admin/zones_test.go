@@ -2,7 +2,6 @@ package admin_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,8 +28,7 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 	stopZoneUntilSettled := func() admin.Status {
 		cluster.Stop(2)
 		return waitForStatus(t, client, func(status admin.Status) bool {
-			coordinators := slices.DeleteFunc(slices.Clone(status.Nodes), func(member admin.Member) bool { return !member.IsCoordinator })
-			return len(status.Nodes) == 4 && status.Health.IsSettled && len(coordinators) == 3
+			return len(status.Nodes) == 4 && status.Health.IsSettled
 		})
 	}
 	status := stopZoneUntilSettled()

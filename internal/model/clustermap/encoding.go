@@ -28,6 +28,7 @@ func (s *Settings) Code(c *wire.Codec) {
 		wire.Int(c, &s.RestoredAt)
 		wire.Uint(c, &s.PeakMemberCount)
 		s.AbsentZones.Code(c)
+		wire.Uint(c, &s.RepairStep)
 	}
 }
 

@@ -60,6 +60,9 @@ type Settings struct {
 	LogEpoch uint64
 	// AbsentZones is read by Map.GetZoneRule (R19). It is zero before format 5.
 	AbsentZones AbsentZones
+	// RepairStep is the next batch of the periodic repairs, at which a new leader continues (R9).
+	// It is 0 before format 5.
+	RepairStep uint32
 }
 
 // Member is one incarnation of a node.

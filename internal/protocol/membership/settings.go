@@ -62,6 +62,9 @@ func (d *leader) handleSettingsRequest(request *SettingsRequest) {
 func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta {
 	current := d.getMap()
 	next, delta := current.Settings, cmp.Or(planned, &clustermap.Delta{BaseEpoch: current.Epoch})
+	if delta.Settings != nil {
+		next = *delta.Settings
+	}
 	for index := range delta.Members {
 		if member := &delta.Members[index]; member.Incarnation > current.LastIncarnation {
 			request := &d.joiners[member.Name].request

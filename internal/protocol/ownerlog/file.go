@@ -20,15 +20,18 @@ const (
 	batchRecord
 	// sealRecord says that a copy is complete.
 	sealRecord
-	// syncMarkRecord counts the intervals for which an incarnation has run on this disk. It needs format 5.
-	syncMarkRecord
 )
 
 type fileRecord struct {
 	Kind        recordKind
 	Incarnation clustermap.Incarnation
 	Append      Append
-	SyncMark    uint64
+}
+
+// makeSyncMarkRecord stores mark as the start position of a log without an owner, whose epoch
+// is incarnation. Earlier releases can read that, and discard it like any log that the map lacks.
+func makeSyncMarkRecord(incarnation clustermap.Incarnation, mark uint64) *fileRecord {
+	return &fileRecord{Kind: batchRecord, Append: Append{Log: clustermap.LogID{Epoch: uint64(incarnation)}, Start: mark}}
 }
 
 func (r *fileRecord) Code(c *wire.Codec) {
@@ -39,9 +42,6 @@ func (r *fileRecord) Code(c *wire.Codec) {
 		r.Append.Code(c)
 	case sealRecord:
 		r.Append.Log.Code(c)
-	case syncMarkRecord:
-		wire.Uint(c, &r.Incarnation)
-		wire.Uint(c, &r.SyncMark)
 	default:
 		c.Fail("record kind %d is unknown", r.Kind)
 	}
@@ -93,12 +93,14 @@ func (h *Holder) applyRecord(record *fileRecord) {
 	case incarnationRecord:
 		h.storedIncarnations = append(h.storedIncarnations, record.Incarnation)
 	case batchRecord:
-		h.ensureCopy(record.Append.Log).add(record.Append.Start, record.Append.Batch)
+		if id := record.Append.Log; id.Owner == 0 {
+			h.syncMarks[clustermap.Incarnation(id.Epoch)] = record.Append.Start
+		} else {
+			h.ensureCopy(id).add(record.Append.Start, record.Append.Batch)
+		}
 	case sealRecord:
 		held := h.ensureCopy(record.Append.Log)
 		held.state, held.sources = Complete, nil
-	case syncMarkRecord:
-		h.syncMarks[record.Incarnation] = record.SyncMark
 	}
 }
 
@@ -154,7 +156,7 @@ func (h *Holder) queueSnapshot() {
 	for _, incarnation := range h.storedIncarnations {
 		f.queueRecord(&fileRecord{Kind: incarnationRecord, Incarnation: incarnation})
 		if mark := h.syncMarks[incarnation]; mark > 0 {
-			f.queueRecord(&fileRecord{Kind: syncMarkRecord, Incarnation: incarnation, SyncMark: mark})
+			f.queueRecord(makeSyncMarkRecord(incarnation, mark))
 		}
 	}
 	for _, held := range h.copies {

@@ -163,7 +163,8 @@ func (h *Holder) Tick() {
 	if h.self != 0 && h.clusterMap.MayHaveLogs() && h.clusterMap.HasHolderSyncMarks() {
 		if now := h.host.Now().Monotonic; now >= h.nextSyncMarkAt {
 			h.nextSyncMarkAt = now + h.config.SyncMarkInterval
-			h.storeRecord(&fileRecord{Kind: syncMarkRecord, Incarnation: h.self, SyncMark: h.syncMarks[h.self] + 1})
+			h.storeRecord(makeSyncMarkRecord(h.self, h.syncMarks[h.self]+1))
+			h.file.isAwaited = true
 		}
 	}
 	if h.status.HasDoubtfulCopy {

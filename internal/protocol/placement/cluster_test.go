@@ -116,7 +116,7 @@ func (c *testCluster) apply(input Input) {
 	delta := c.planner.Plan(c.current, input)
 	if delta != nil || len(input.LostDisks) > 0 {
 		delta = cmp.Or(delta, &clustermap.Delta{BaseEpoch: c.current.Epoch})
-		delta.Settings = new(c.current.Settings)
+		delta.Settings = cmp.Or(delta.Settings, new(c.current.Settings))
 		delta.Settings.AbsentZones = PlanAbsentZones(c.current, delta, input.LostDisks)
 	}
 	if c.logPlanner != nil {

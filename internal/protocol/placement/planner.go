@@ -151,6 +151,7 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 		delta = &clustermap.Delta{BaseEpoch: current.Epoch}
 	}
 	draft := mustApply(current, delta)
+	draft.Settings.AbsentZones = PlanAbsentZones(current, delta, input.LostDisks)
 	p.planPartitions(draft, input)
 	for index, partition := range draft.Partitions {
 		if partition != current.Partitions[index] {
@@ -162,6 +163,9 @@ func (p *Planner) Plan(current *clustermap.Map, input Input) *clustermap.Delta {
 	if len(delta.Removed)+len(delta.Members)+len(delta.Partitions) == 0 {
 		p.wakeAt = min(p.rebalanceAt, p.repairAt, p.layout.findNextExpiry(input.Now))
 		return nil
+	}
+	if draft.Settings != current.Settings {
+		delta.Settings = new(draft.Settings)
 	}
 	p.wakeAt, p.batchEndsAt = 0, input.Now+p.config.BatchInterval
 	return delta
@@ -240,9 +244,7 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	}
 	if p.layout == nil {
 		p.layout = newLayout(p.config, draft, input)
-		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
-		p.repairStep = int(draft.Epoch % repairStepCount)
-		p.scheduleRepair(now)
+		p.resumeRepairs(draft, now)
 	}
 	markLostDisks(draft, input.LostDisks)
 	assignOrphanedHomes(draft)
@@ -262,8 +264,28 @@ func (p *Planner) planPartitions(draft *clustermap.Map, input Input) {
 	reconfigurePartitions(draft, p.layout, p.reports)
 	if now >= p.repairAt {
 		startRepairs(draft, p.repairStep)
+		if hasRepairStep(draft) && p.repairStep < len(draft.Partitions) {
+			draft.Settings.RepairStep = uint32((p.repairStep + 1) % min(repairStepCount, len(draft.Partitions)))
+		}
 		p.repairStep = (p.repairStep + 1) % repairStepCount
 		p.scheduleRepair(now)
+	}
+}
+
+// hasRepairStep reports whether the format has Settings.RepairStep.
+func hasRepairStep(m *clustermap.Map) bool { return m.GetFormatVersion() >= 5 }
+
+// resumeRepairs continues the previous leader's round at once, because only a repair
+// makes the sync mark of an old disk outdated (R8, R9).
+func (p *Planner) resumeRepairs(draft *clustermap.Map, now time.Duration) {
+	if !hasRepairStep(draft) || !isPlaced(draft) {
+		// A start that varies with the epoch repairs every partition even if leaders are short-lived.
+		p.repairStep = int(draft.Epoch % repairStepCount)
+		p.scheduleRepair(now)
+		return
+	}
+	if p.repairStep = int(draft.Settings.RepairStep); p.config.RepairInterval > 0 {
+		p.repairAt = now
 	}
 }
 

@@ -257,3 +257,23 @@ func TestRandomFaultsKeepRulesAndConverge(t *testing.T) {
 		})
 	}
 }
+
+// R8: only a repair makes the sync mark of an old disk outdated.
+func TestElectionsPostponeNoRepair(t *testing.T) {
+	for _, partitionCount := range []int{16, 256} {
+		for _, termDuration := range []time.Duration{5 * time.Second, 4 * time.Minute} {
+			c := newSettledCluster(t, 3, 1, partitionCount)
+			c.current.Settings.FormatVersion, c.config.RepairInterval = 5, DefaultConfig().RepairInterval
+			for range 2 {
+				before := c.current
+				for end := c.now + c.config.RepairInterval + 5*time.Second; c.now < end; {
+					c.changeLeader()
+					c.run(min(termDuration, end-c.now))
+				}
+				for id, partition := range c.current.Partitions {
+					require.Greater(t, partition.CopiedConfigNumber, before.Partitions[id].CopiedConfigNumber, "partition %d of %d, terms of %v", id, partitionCount, termDuration)
+				}
+			}
+		}
+	}
+}

@@ -112,6 +112,10 @@ var replicationMutations = []mutation{
 		forceFalse("protocol/replication/client.go", "!acknowledgement.IsSynced"),
 	},
 	{
+		"R9 a new leader restarts the round of repairs", "placement.TestElectionsPostponeNoRepair",
+		forceTrue("protocol/placement/planner.go", "!hasRepairStep(draft)"),
+	},
+	{
 		"R19 voters in one zone commit a write", "replication.TestWriteWaitsWhileVotersAreInOneOfSeveralZones",
 		forceTrue("model/clustermap/zones.go", "r.SurvivesZoneLoss(voters)"),
 	},
