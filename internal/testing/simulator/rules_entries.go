@@ -3,6 +3,7 @@ package simulator
 import (
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -16,10 +17,12 @@ type entryRules struct {
 	loadNumbers map[keySequence]uint64
 	// presumedFlushes has the write-backs without a reload that the next batch must show to be logged.
 	presumedFlushes []keySequence
+	// batchMaps has the maps under which the open batch may have taken its entries.
+	batchMaps []*clustermap.Map
 }
 
 func newEntryRules(owner *logOwnerRules) *entryRules {
-	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil}
+	return &entryRules{owner, map[keySequence]bool{}, map[keySequence]bool{}, map[keySequence]uint64{}, nil, nil}
 }
 
 // checkStep follows that of logOwnerRules.
@@ -31,6 +34,7 @@ func (r *entryRules) checkStep(s *step) {
 		storeIfAbsent(r.isLoaded, keySequence{load.Key, load.Sequence}, true)
 		r.loadNumbers[keySequence{load.Key, load.Sequence}] = load.ConfigNumber
 	}
+	r.batchMaps = slices.Compact(append(r.batchMaps, s.before.installed, s.after.installed))
 	for index := range s.logged {
 		entry := &s.logged[index]
 		if id := (keySequence{entry.Key, entry.Copy.Version.Sequence}); r.isLoaded[id] {
@@ -51,6 +55,9 @@ func (r *entryRules) checkStep(s *step) {
 		if id := (keySequence{write.Key, write.Copy.Version.Sequence}); r.isLoaded[id] {
 			r.isLoaded[id], r.cluster.appends.writeBacks[replication.KeyVersion{Key: write.Key, Version: write.Copy.Version}] = false, r.hasEntries[id]
 		}
+	}
+	if !r.isBatchTimerArmed {
+		r.batchMaps = nil
 	}
 	if s.after.self != s.before.self {
 		r.presumedFlushes = nil
@@ -83,7 +90,11 @@ func (r *entryRules) checkLimits(added *sentEntry) {
 			}
 		}
 	}
-	if config := &r.cluster.settings.config.OwnerLog; logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes {
+	// While its voters have no quorum, a whole value replaces the entries of a record.
+	isReplacement := added.Patch.IsZero() && slices.ContainsFunc(r.batchMaps, func(m *clustermap.Map) bool {
+		return m != nil && !m.GetZoneRule().CanCommit(m.Partitions[m.HashKey(added.Key)], m.IsWritable)
+	})
+	if config := &r.cluster.settings.config.OwnerLog; logBytes >= config.MaxLogBytes || recordBytes > config.MaxRecordBytes && !isReplacement {
 		r.failRule("L2", "logged %q, which has %d bytes of entries, in a log of %d bytes", added.Key, recordBytes, logBytes)
 	}
 }
