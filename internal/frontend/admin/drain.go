@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
 	"strconv"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
@@ -29,6 +31,8 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Of two concurrent requests at different nodes, at least one thus sees the other.
+	defer s.monitor.AnnounceDrainRequest()()
 	if err := s.checkDrain(query.Get("node"), isForced); err != nil {
 		return nil, err
 	}
@@ -42,31 +46,42 @@ func (s *Server) drainNode(request *http.Request) (any, error) {
 		result.Copies = node.CountCopiesWithout(last, result.Node)
 	}
 	if result.Copies < faultTolerantNodeCount && !isForced {
-		return nil, newError(CodeOutcomeUnknown, "node %q has left, but some partitions have %d copies because another node is down; stop no other until 'roamkv status --check' succeeds",
+		return nil, newError(CodeOutcomeUnknown, "node %q has left, but some partitions have %d copies until the cluster has restored the others; stop no node until 'roamkv status --check' succeeds",
 			result.Node, result.Copies)
 	}
 	return result, nil
 }
 
 func (s *Server) checkDrain(expectedName string, isForced bool) error {
-	name, current := s.node.Name(), s.node.Map()
+	name := s.node.Name()
 	switch {
 	case s.config.Drain == nil:
 		return newError(CodeRefused, "the application that embeds node %q does not accept drains; stop the application instead", name)
 	case expectedName != "" && expectedName != name:
 		return newError(CodeRefused, "this address belongs to node %q, not %q; a drain goes to the node's own HTTP address", name, expectedName)
+	}
+	survey, err := s.surveyMembers([]string{name})
+	switch current := cmp.Or(survey.corrected, s.node.Map()); {
 	case current != nil && !node.CanDecommission(current, name):
-		return newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name)
+		return survey.explainRefusal(newError(CodeRefused, "too few other nodes remain to take over from %q; add a node, or send SIGTERM to stop it anyway", name))
 	case isForced:
 		return nil
-	case current == nil || !s.node.HasLease():
-		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas; retry, or pass --force", name)
+	case err != nil:
+		return newError(CodeUnavailable, "node %q reaches no leader that could move its replicas: %v; retry, or pass --force", name, err)
+	default:
+		return survey.explainRefusal(checkCopiesAfterDrain(current, name))
+	}
+}
+
+// checkCopiesAfterDrain returns an error unless every partition can have three copies without the named node.
+func checkCopiesAfterDrain(current *clustermap.Map, name string) error {
+	switch {
 	case node.CountSuccessors(current, name) < faultTolerantNodeCount:
 		return newError(CodeRefused, "without %q only two nodes can store copies, so one more failure would stop writes; add a node first, or pass --force", name)
 	case !node.CanHandOver(current, name):
 		return newError(CodeRefused, "without %q all copies are in one zone, whose loss would destroy them; add a node in another zone first, or pass --force", name)
 	}
-	if err := node.CheckHealthyQuorums(current, name); err != nil {
+	if err := cmp.Or(node.CheckRecordsAvailable(current), node.CheckHealthyQuorums(current, name)); err != nil {
 		return newError(CodeRefused, "%v; --force drains anyway", err)
 	}
 	return nil

@@ -42,9 +42,10 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	if isDraining {
 		checkCopies = node.CheckSafeToRestart
 	}
-	err = errors.New("this node has no lease, so its view of the cluster may be outdated")
-	if view := s.monitor.GetClusterView(); view.Map != nil && s.node.HasLease() {
-		err = errors.Join(checkCopies(view.Map, names), s.checkCoordinatorQuorum(view, names))
+	survey, err := s.surveyMembers(names)
+	if err == nil {
+		remaining := survey.corrected.ExcludeMembers(survey.leavingNames)
+		err = survey.explainRefusal(errors.Join(checkCopies(remaining, names), s.checkCoordinatorQuorum(remaining, survey.reports, names)))
 	}
 	if err != nil {
 		return Safety{Nodes: names, Reason: err.Error()}, nil
@@ -52,16 +53,12 @@ func (s *Server) checkSafeToStop(request *http.Request) (any, error) {
 	return Safety{Nodes: names, IsSafe: true}, nil
 }
 
-// checkCoordinatorQuorum asks the coordinators that would remain, because a member
-// with a coordinator's name may lack its log (M6).
-func (s *Server) checkCoordinatorQuorum(view *monitor.ClusterView, stopping []string) error {
-	coordinators := s.node.Status().Coordinators
-	live, absent := view.SplitCoordinators(coordinators)
-	totalCount := len(live) + len(absent)
-	isRemaining := func(name string) bool { return slices.Contains(live, name) && !slices.Contains(stopping, name) }
-	reports := s.collectReports(Status{Nodes: slices.DeleteFunc(listMembers(view.Map, nil), func(member Member) bool { return !isRemaining(member.Name) })})
+// checkCoordinatorQuorum needs reports, because a member with a coordinator's name may lack its log (M6).
+func (s *Server) checkCoordinatorQuorum(current *clustermap.Map, reports map[string]*monitor.Report, stopping []string) error {
+	coordinators := slices.DeleteFunc(s.node.Status().Coordinators, func(coordinator clustermap.Coordinator) bool { return !coordinator.IsRaftVoter })
+	totalCount := len(coordinators)
 	remaining := slices.DeleteFunc(coordinators, func(coordinator clustermap.Coordinator) bool {
-		return !isRemaining(coordinator.Name) || !reports[coordinator.Name].CanVote(coordinator)
+		return current.FindMemberByName(coordinator.Name) == nil || slices.Contains(stopping, coordinator.Name) || !reports[coordinator.Name].CanVote(coordinator)
 	})
 	if len(remaining) < clustermap.WriteQuorumSize(totalCount) {
 		return fmt.Errorf("stopping %q would leave %d of %d coordinators, which is not a majority", stopping, len(remaining), totalCount)

@@ -223,6 +223,10 @@ func (o *Overview) addReports(reports map[string]*monitor.Report, firstEpoch uin
 		if report == nil {
 			continue
 		}
+		member.IsDraining = member.IsDraining || report.IsDraining
+		if o.Status.State == StateHealthy && !report.IsReady || o.Status.State.IsSettled() && report.IsDraining {
+			o.Status.State = StateDegraded
+		}
 		totals.ReportingNodes++
 		totals.Add(report.Usage)
 		traffic.Add(&report.Traffic)

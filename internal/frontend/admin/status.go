@@ -18,7 +18,7 @@ type State string
 // The states.
 const (
 	// StateHealthy means that no copy or coordinator is missing or moving, that no zone's loss would stop
-	// a cluster of three zones (R19), that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
+	// a cluster of three zones (R19), that no member drains, that no problem is critical, and that most coordinators' clocks are within maxHealthyClockOffset.
 	StateHealthy State = "healthy"
 	// StateAwaitingRestore is StateHealthy, except that no client is served until a backup is restored.
 	StateAwaitingRestore State = "awaiting_restore"
@@ -139,7 +139,10 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	case !view.LeaseLostAt.IsZero() || len(local.AwaitedCoordinators)+len(local.EmptyCoordinators) > 0:
 		status.State = StateUnavailable
 	}
-	if status.State.IsSettled() && !status.hasCorrectClockMajority() {
+	if self := status.FindMember(s.node.Name()); self != nil && s.monitor.IsDraining() {
+		self.IsDraining = true
+	}
+	if status.State.IsSettled() && (!status.hasCorrectClockMajority() || slices.ContainsFunc(status.Nodes, func(member Member) bool { return member.IsDraining })) {
 		status.State = StateDegraded
 	}
 	status.addProblems(s.monitor.ListClusterProblems(view)...)

@@ -55,6 +55,16 @@ func CheckSafeToRestart(m *clustermap.Map, names []string) error {
 	return cmp.Or(checkLogsSurvive(m, isStopping), CheckHealthyQuorums(m, names))
 }
 
+// CheckRecordsAvailable returns an error if a partition has no write quorum or an owner log no
+// tail. A drain cannot copy them, and would stop a disk that their recovery may need.
+func CheckRecordsAvailable(m *clustermap.Map) error {
+	if health := CountPartitions(m); health.UnavailablePartitions+health.BlockedLogs > 0 {
+		return fmt.Errorf("%d partitions and %d owner logs are unavailable, so they cannot be copied; make the repairs that 'roamkv status' names",
+			health.UnavailablePartitions, health.BlockedLogs)
+	}
+	return nil
+}
+
 // losesQuorum reports whether replicas include a stopping node and have no live
 // majority without it. It matches names, because a restarted node is still
 // needed as a recovery source (R8).

@@ -82,6 +82,8 @@ func (a *assignment) countHolders(matches func(*node) bool) int {
 type group struct {
 	assignment
 	first, size int
+	// needsThirdCopy is set while a decommissioning member holds one of the partitions (M9).
+	needsThirdCopy bool
 }
 
 // layout assigns every partition to nodes.
@@ -166,8 +168,13 @@ func (l *layout) update(draft *clustermap.Map, input Input) bool {
 	if l.hasCompleteTriples() && l.assignments[0] == (assignment{}) {
 		l.placeOnTriples()
 	}
+	hasDecommissioningMember := slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return member.Decommissioning })
 	for index := range l.groups {
-		isChanged = l.fillEmptySlots(&l.groups[index], input.Now) || isChanged
+		g := &l.groups[index]
+		g.needsThirdCopy = hasDecommissioningMember && slices.ContainsFunc(draft.Partitions[g.first:g.first+g.size], func(partition *clustermap.Partition) bool {
+			return hasReplicaWhere(draft, partition.Voters, isDecommissioning) || hasReplicaWhere(draft, partition.Next, isDecommissioning)
+		})
+		isChanged = l.fillEmptySlots(g, input.Now) || isChanged
 	}
 	return isChanged
 }
@@ -236,7 +243,8 @@ func (l *layout) computeFairLoad() int {
 }
 
 // fillEmptySlots replaces the unavailable nodes of g. It honours a reservation
-// only if two other nodes can serve the partitions meanwhile (R7, R19).
+// only if two other nodes can serve the partitions meanwhile (R7, R19), and no
+// decommissioning member waits for three (M9).
 func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 	if g.isFrozen {
 		return false
@@ -245,7 +253,7 @@ func (l *layout) fillEmptySlots(g *group, now time.Duration) (isChanged bool) {
 		var replacement *node
 		switch {
 		case holder.isAvailable():
-		case holder == nil || now >= holder.reservedUntil || !l.hasHealthyQuorum(&g.assignment):
+		case holder == nil || now >= holder.reservedUntil || g.needsThirdCopy || !l.hasHealthyQuorum(&g.assignment):
 			if replacement = l.chooseSuccessor(g, slot); replacement == nil && !holder.canHoldReplicas() {
 				replacement = l.chooseDemotedNode(g)
 			}

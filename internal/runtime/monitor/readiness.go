@@ -11,6 +11,14 @@ type Readiness struct {
 	liveness   *Liveness
 	capacity   capacityDetector
 	isDraining atomic.Bool
+	// drainRequestCount counts the operators' requests for a drain that are in progress.
+	drainRequestCount atomic.Int32
+}
+
+// AnnounceDrainRequest makes the node's Report show a drain that may still be refused, until withdraw is called.
+func (r *Readiness) AnnounceDrainRequest() (withdraw func()) {
+	r.drainRequestCount.Add(1)
+	return func() { r.drainRequestCount.Add(-1) }
 }
 
 // AnnounceDrain turns new clients away for good, before the core starts to drain.

@@ -42,6 +42,12 @@ type Report struct {
 	Epoch       uint64                 `json:"epoch"`
 	IsReady     bool                   `json:"ready"`
 	IsZoneUnset bool                   `json:"zone_unset,omitempty"`
+	// IsDraining is set from the start of the drain delay, and HasDrainRequest from before the checks of 'roamkv drain'.
+	IsDraining      bool `json:"draining,omitempty"`
+	HasDrainRequest bool `json:"drain_requested,omitempty"`
+	// HasFailed is set if the node cannot stay a member without a restart.
+	HasFailed     bool `json:"failed,omitempty"`
+	HasFailedDisk bool `json:"failed_disk,omitempty"`
 	// RaftID is the ID under which the node can vote, or 0. Earlier releases omit it.
 	RaftID *uint64 `json:"raft_id,omitempty"`
 	// StartedAt tells a restart from a rejoin. The second release omits it.
@@ -68,6 +74,11 @@ func (r *Report) CanVote(coordinator clustermap.Coordinator) bool {
 		return r != nil && r.IsReady // A coordinator without its log is not ready.
 	}
 	return *r.RaftID == coordinator.ID
+}
+
+// MayBeLeaving reports whether the node drains or is about to. An earlier release shows only that it is not ready.
+func (r *Report) MayBeLeaving() bool {
+	return r.IsDraining || r.HasDrainRequest || r.RaftID == nil && !r.IsReady
 }
 
 // ServerReport describes the process and its listeners for clients.
@@ -127,6 +138,10 @@ func (r *Reporter) BuildReport() *Report {
 		Incarnation: r.source.Core.Self(), IsReady: r.readiness.IsReadyForClients(), IsZoneUnset: r.source.Zone == "",
 		Downtime: r.downtime.Load(), Traffic: traffic, Certificate: r.source.Credentials.GetSummary(), Problems: r.ListOwnProblems(),
 	}
+	// A request outlasts the start of its drain, so this order misses neither.
+	report.HasDrainRequest = r.readiness.drainRequestCount.Load() > 0
+	report.IsDraining = r.readiness.IsDraining()
+	report.HasFailed, report.HasFailedDisk = !r.readiness.IsAlive(), r.source.GetDiskError() != nil
 	report.RaftID = new(uint64)
 	if status := r.source.Core.Status(); status.LogError == nil && status.FatalError == nil {
 		report.RaftID = &status.RaftID

@@ -46,6 +46,9 @@ func CheckHealthyQuorums(m *clustermap.Map, name string) error {
 	return placement.CheckHealthyQuorums(m, []string{name})
 }
 
+// CheckRecordsAvailable returns an error if a partition or an owner log of m cannot be copied.
+func CheckRecordsAvailable(m *clustermap.Map) error { return placement.CheckRecordsAvailable(m) }
+
 // CanHandOver reports whether enough members of m remain for the named node to finish a drain.
 func CanHandOver(m *clustermap.Map, name string) bool { return placement.CanHandOver(m, name) }
 

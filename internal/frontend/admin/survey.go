@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/runtime/monitor"
+)
+
+// epochPollInterval is how often a survey checks for the newest map that a member has reported.
+const epochPollInterval = 10 * time.Millisecond
+
+// memberSurvey is the evidence for a stop or a drain. The map alone lists a frozen member
+// until its lease ends, and marks a leaving one only after its drain delay.
+type memberSurvey struct {
+	// corrected is the map without the members that did not answer or have failed. It marks
+	// those that have begun to leave as draining, and the failed disks.
+	corrected *clustermap.Map
+	reports   map[string]*monitor.Report
+	// silentNames and leavingNames explain how corrected differs from a healthy map.
+	silentNames, leavingNames []string
+}
+
+// surveyMembers asks every member, and fails unless this node's map is current. The
+// members in subjectNames, which the caller is about to stop, stay as the map has them.
+func (s *Server) surveyMembers(subjectNames []string) (memberSurvey, error) {
+	errNoLease := errors.New("this node has no lease, so its view of the cluster may be outdated")
+	first := s.node.Map()
+	if first == nil || !s.node.HasLease() {
+		return memberSurvey{}, errNoLease
+	}
+	survey := memberSurvey{reports: s.collectReports(Status{Nodes: listMembers(first, nil)})}
+	deadline := time.Now().Add(queryTimeout)
+	for _, report := range survey.reports {
+		for ; s.node.Map().Epoch < report.Epoch; time.Sleep(epochPollInterval) {
+			if time.Now().After(deadline) {
+				return memberSurvey{}, errors.New("this node's map is older than that of " + report.Name)
+			}
+		}
+	}
+	if !s.hasLeaseAfterRenewal() {
+		return memberSurvey{}, errNoLease
+	}
+	draft := *s.node.Map()
+	draft.Members = slices.Clone(draft.Members)
+	for index := range draft.Members {
+		member := &draft.Members[index]
+		switch report := survey.reports[member.Name]; {
+		case slices.Contains(subjectNames, member.Name):
+		case report == nil || report.Incarnation != member.Incarnation || report.HasFailed:
+			survey.silentNames = append(survey.silentNames, member.Name)
+		case member.Draining || report.MayBeLeaving():
+			member.Draining, survey.leavingNames = true, append(survey.leavingNames, member.Name)
+		case report.HasFailedDisk:
+			member.Demotion |= clustermap.FailedDisk
+		}
+	}
+	survey.corrected = draft.ExcludeMembers(survey.silentNames)
+	return survey, nil
+}
+
+func (s *Server) hasLeaseAfterRenewal() bool {
+	s.monitor.WaitForLateRenewal(context.Background())
+	return s.node.HasLease()
+}
+
+// explainRefusal names the members that the check behind err did not count on. err may be nil.
+func (m memberSurvey) explainRefusal(err error) error {
+	if err != nil && len(m.silentNames) > 0 {
+		err = fmt.Errorf("%w; not answering: %s", err, monitor.FormatNames(m.silentNames))
+	}
+	if err != nil && len(m.leavingNames) > 0 {
+		err = fmt.Errorf("%w; already leaving: %s", err, monitor.FormatNames(m.leavingNames))
+	}
+	return err
+}

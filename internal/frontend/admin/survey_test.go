@@ -1,0 +1,129 @@
+package admin_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv"
+	"github.com/roamkv/roamkv/internal/frontend/admin"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
+)
+
+// startClusterWithDrainDelay returns a healthy cluster whose drains never get beyond their delay.
+func startClusterWithDrainDelay(t *testing.T, nodeCount int) *servedCluster {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: nodeCount, Configure: func(config *roamkv.Config) { config.DrainDelay = time.Hour }})
+	c.waitForState(0, admin.StateHealthy)
+	return c
+}
+
+func (c *servedCluster) beginDrainDelay(index int) {
+	go c.Node(index).Drain(context.Background()) //nolint:errcheck // It fails when the test closes the node.
+	require.Eventually(c.t, c.Internal(index).IsDraining, testcluster.Timeout, testcluster.PollInterval)
+}
+
+func (c *servedCluster) requireUnsafeToStop(observer, stopped int) {
+	safety, err := c.getClient(observer).CheckSafeToRestart(c.t.Context(), []string{c.Config(stopped).Name})
+	require.NoError(c.t, err)
+	require.False(c.t, safety.IsSafe)
+}
+
+// requireDrainRefused limits the wait, because an accepted drain may never end.
+func (c *servedCluster) requireDrainRefused(index int, isForced bool) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testcluster.Timeout)
+	defer cancel()
+	_, err := c.getClient(index).DrainNode(ctx, "", isForced)
+	require.False(c.t, c.Internal(index).IsDraining())
+	require.Error(c.t, err)
+}
+
+func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
+	c := startClusterWithDrainDelay(t, 4)
+	c.beginDrainDelay(3)
+
+	overview, err := c.getClient(0).GetOverview(t.Context())
+	require.NoError(t, err)
+	require.NotEqual(t, admin.StateHealthy, overview.Status.State)
+	status, err := c.getClient(3).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.NotEqual(t, admin.StateHealthy, status.State)
+	c.requireUnsafeToStop(0, 2)
+	c.requireDrainRefused(2, false)
+	c.beginDrainDelay(2)
+	c.requireDrainRefused(1, true)
+}
+
+func TestConcurrentDrainsKeepThreeNodes(t *testing.T) {
+	c := startClusterWithDrainDelay(t, 4)
+	ctx, cancel := context.WithCancel(t.Context())
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	results := make(chan error, 2)
+	for _, client := range []*admin.Client{c.getClient(2), c.getClient(3)} {
+		requests.Go(func() {
+			_, err := client.DrainNode(ctx, "", false)
+			results <- err
+		})
+	}
+	isBothDraining := func() bool { return c.Internal(2).IsDraining() && c.Internal(3).IsDraining() }
+	require.Eventually(t, func() bool { return len(results) > 0 || isBothDraining() }, testcluster.Timeout, testcluster.PollInterval)
+	require.False(t, isBothDraining())
+}
+
+// startClusterWithLongLease returns a healthy cluster, and the indexes of its nodes, the leader first.
+func startClusterWithLongLease(t *testing.T, nodeCount int, leaseDuration time.Duration) (c *servedCluster, indexes []int) {
+	t.Parallel()
+	c = startServedCluster(t, testcluster.Options{Nodes: nodeCount})
+	require.NoError(t, c.Node(0).UpdateClusterSettings(t.Context(), roamkv.ClusterSettings{LeaseDuration: leaseDuration}))
+	leader := c.waitForState(0, admin.StateHealthy).Status.Leader
+	for index := range nodeCount {
+		if c.Config(index).Name == leader {
+			indexes = slices.Insert(indexes, 0, index)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return c, indexes
+}
+
+func TestGuardsCountSilentMemberWithLongLease(t *testing.T) {
+	c, indexes := startClusterWithLongLease(t, 4, 30*time.Second)
+	c.Isolate(indexes[1])
+
+	c.requireUnsafeToStop(indexes[0], indexes[2])
+	c.requireDrainRefused(indexes[2], false)
+}
+
+func TestDrainRefusesLastRunningCopy(t *testing.T) {
+	t.Parallel()
+	c := startServedCluster(t, testcluster.Options{Nodes: 7})
+	c.waitForState(0, admin.StateHealthy)
+	var voters []int
+	for _, voter := range c.Internal(0).Map().Partitions[0].Voters {
+		for index := range c.Len() {
+			if c.Config(index).Name == voter.Name {
+				voters = append(voters, index)
+			}
+		}
+	}
+	// Without a leader, neither voter is replaced before the other has stopped.
+	for index := range c.Len() {
+		c.Isolate(index)
+	}
+	c.Stop(voters[0])
+	c.Stop(voters[1])
+	for index := range c.Len() {
+		c.Heal(index)
+	}
+	waitForStatus(t, c.getClient(voters[2]), func(status admin.Status) bool {
+		return len(status.Nodes) == c.Len()-2 && len(status.Health.Waiting) > 0 && c.Internal(voters[2]).HasLease()
+	})
+
+	c.requireDrainRefused(voters[2], false)
+}
