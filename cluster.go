@@ -145,8 +145,5 @@ func (o ClusterOptions) computeFirstHomeTerm() (uint64, error) {
 		return term, nil
 	}
 	id, err := clustermap.ParseBackupID(o.AwaitedBackup)
-	if maxTerm := versioned.GetTerm(maxTokenFloor); err == nil && uint64(id.FloorTerm) > maxTerm {
-		err = fmt.Errorf("the backup's floor is term %d, and the limit is %d", id.FloorTerm, maxTerm)
-	}
-	return max(term, id.ComputeFirstHomeTerm(time.Now())), err
+	return max(term, id.ComputeFirstHomeTerm(time.Now())), cmp.Or(err, clustermap.CheckFloorTerm(uint64(id.FloorTerm)))
 }

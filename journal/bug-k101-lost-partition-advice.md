@@ -1,9 +1,10 @@
-# K101: the status says that a lost partition will recover
+# K101: the status said that a lost partition would recover
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** empty nodes start under the three voters' names, and their disks are declared lost. The status says to wait, and never mentions a backup.
-- **Cause:** `listWaiting` skips lost sources and partitions that have next voters, so `chooseAdvice` is never reached.
-- **Tried:** since the fix of K42, a warning advises a backup. The problem above it still says that the partitions will recover.
-- **Test:** `TestStatusPromisesNoRecoveryOnceAllDisksAreLost`, an expected failure.
+- **Symptom:** empty nodes started under the three voters' names, and their disks were declared lost. The status said to wait.
+- **Cause:** `listWaiting` skipped lost sources and partitions that have next voters, so only the fallback advice was left.
+- **Fix:** such a partition waits for its voters, with the advice to start one with its data directory or to restore a backup.
+- **Cost:** none.
+- **Test:** `TestPartitionWithOnlyEmptyDisksAdvisesBackup`.

@@ -1,9 +1,10 @@
-# K108: the status names no node that has missed a renewal
+# K108: the status named no node that had missed a renewal
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** two of three nodes get the new certificate, and the status lists no problem.
-- **Cause:** `listRotationProblems` compares only the authorities.
-- **Tried:** no fix has been built.
-- **Test:** `TestStatusNamesNodeThatMissedRenewal`, an expected failure.
+- **Symptom:** two of three nodes got the new certificate, and the status listed no problem.
+- **Cause:** `listRotationProblems` compared only the authorities.
+- **Fix:** it also names the nodes whose certificate is not the newest, unless each of three or more nodes has its own.
+- **Cost:** two nodes with separate certificates get a warning.
+- **Test:** `TestOverviewNamesNodeThatMissedRotationStep`.

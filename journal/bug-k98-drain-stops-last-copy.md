@@ -1,9 +1,10 @@
-# K98: `drain` stops the only running copy
+# K98: `drain` stopped the only running copy
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** after a crash of two voters, `drain` accepts the third, which exits at `drain_timeout`.
-- **Cause:** `checkDrain` counts successors, and does not ask whether the node's partitions or logs can be copied.
-- **Tried:** no fix has been built.
-- **Test:** `TestDrainRefusesLastRunningCopy`, an expected failure.
+- **Symptom:** after a crash of two voters, `drain` accepted the third, which exited at `drain_timeout`.
+- **Cause:** `checkDrain` counted successors, and did not ask whether the partitions and logs could be copied.
+- **Fix:** without `--force`, a drain is refused while any partition or owner log is unavailable.
+- **Cost:** that includes partitions of other nodes, for which the command could not keep its promise of three copies either.
+- **Test:** `TestDrainRefusesLastRunningCopy`, `TestProcessWithLastRunningCopyOutlastsDrainCommand`.

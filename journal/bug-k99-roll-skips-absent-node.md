@@ -1,9 +1,10 @@
-# K99: `roll` skips a node that was briefly out
+# K99: `roll` skipped a node that was briefly out
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** a node that is paused when the roll starts keeps its old process, and the roll succeeds.
-- **Cause:** `PlanBatches` lists the members once, before any wait for health, and nothing compares the final members with the plan.
-- **Tried:** no fix has been built.
-- **Test:** `TestRollRestartsNodeThatWasBrieflyOut`, an expected failure.
+- **Symptom:** a node that was paused when the roll started kept its old process, and the roll succeeded.
+- **Cause:** `PlanBatches` listed the members once, and nothing compared the later members with the plan.
+- **Fix:** after each batch, the roll adds batches for the members that its plan lacks. It fails at its end if a node that a status had listed was not restarted, and the flags that continue it include that zone.
+- **Cost:** a roll fails, after restarting all others, while the status lists a dead node that nobody has removed.
+- **Test:** `TestRollCoversNodeThatWasAbsentAtItsStart`.

@@ -66,12 +66,13 @@ are from different moments. The file is not encrypted, and only its owner can re
 	return command
 }
 
+// printSummary then fails if no new cluster can accept the backup.
 func printSummary(command *cobra.Command, summary backup.Summary) error {
 	result := struct {
 		ID string `json:"id"`
 		backup.Summary
 	}{summary.FormatID(), summary}
-	return printResult(command, result, func(output io.Writer) error {
+	err := printResult(command, result, func(output io.Writer) error {
 		rows := newTable(output)
 		rows.addRow("Id", result.ID)
 		rows.addRow("Cluster", summary.ClusterID)
@@ -80,6 +81,7 @@ func printSummary(command *cobra.Command, summary backup.Summary) error {
 		rows.addRow("Records", summary.RecordCount)
 		return rows.flush()
 	})
+	return errors.Join(err, withExitCode(exitNegative, summary.CheckTokenFloor()))
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -29,7 +29,8 @@ func newRollCommand() *cobra.Command {
 name, zone and advertised host. It must stop the node with SIGTERM, and start it again.
 
 A zone restarts only while the cluster is healthy and safe-to-stop allows it. The next follows
-once every node is ready in a new process. The roll stops if COMMAND fails.`,
+once every node is ready in a new process. The roll stops if COMMAND fails.
+It includes the nodes that join meanwhile, and fails at its end if a node has stayed absent.`,
 		Example: "  roamkv roll -- ssh {host} sudo systemctl restart roamkv",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -54,6 +55,7 @@ once every node is ready in a new process. The roll stops if COMMAND fails.`,
 		batches, err := plan.PlanBatches(ctx)
 		if err == nil && !*isDryRun {
 			err = plan.RunBatches(command.Context(), batches)
+			batches = plan.CompletedBatches
 		}
 		if err != nil {
 			return err

@@ -43,8 +43,7 @@ func TestNodeWithoutJoinCanReturnToFirstRelease(t *testing.T) {
 	upgraded.executablePath = defaultExecutable.getPath(t)
 	upgraded.start()
 	c.waitUntil("the node refuses to start, or converts its directory", func() bool { return !upgraded.isRunning() || readIdentity() != identity })
-	laterIdentity := readIdentity()
-	knownissue.ExpectFailure(t, "K106", func(t knownissue.T) { require.Equal(t, identity, laterIdentity) })
+	require.Equal(t, identity, readIdentity())
 }
 
 func TestQueueNumbersSurviveDeletionBeforeFormatIsRaised(t *testing.T) {

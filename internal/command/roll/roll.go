@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,11 @@ type Roll struct {
 	RestartNode func(ctx context.Context, member admin.Member) error
 	// ShowProgress receives one line for each change.
 	ShowProgress func(line string)
+
+	// CompletedBatches has the batches that RunBatches has restarted.
+	CompletedBatches []Batch
+	// zoneByName has every node of Zones that a status has listed, as a member or as absent.
+	zoneByName map[string]string
 }
 
 // Batch is nodes of one zone that restart together.
@@ -55,43 +61,95 @@ func (r *Roll) PlanBatches(ctx context.Context) (batches []Batch, err error) {
 	if state := overview.Status.State; state == admin.StateUnknown || state == admin.StateUnavailable {
 		return nil, fmt.Errorf("the cluster's state is %s; run 'roamkv status'", state)
 	}
-	zones := r.Zones
-	if len(zones) == 0 {
-		zones = overview.Status.ListZones()
-	}
-	for _, zone := range zones {
-		names, err := overview.Status.ListZoneMembers(zone)
-		if err != nil {
+	for _, zone := range r.Zones {
+		if _, err := overview.Status.ListZoneMembers(zone); err != nil {
 			return nil, err
 		}
-		for chunk := range slices.Chunk(names, cmp.Or(r.MaxNodeCount, len(names))) {
+	}
+	return r.planFurtherBatches(overview.Status, nil), nil
+}
+
+// planFurtherBatches covers the members of status that planned lacks.
+func (r *Roll) planFurtherBatches(status admin.Status, planned []Batch) (batches []Batch) {
+	r.recordNodes(status)
+	zones := r.Zones
+	if len(zones) == 0 {
+		zones = status.ListZones()
+	}
+	for _, zone := range zones {
+		names, _ := status.ListZoneMembers(zone) // A zone without members needs no batch.
+		names = slices.DeleteFunc(names, func(name string) bool { return hasNode(planned, name) || hasNode(batches, name) })
+		for chunk := range slices.Chunk(names, cmp.Or(r.MaxNodeCount, len(names), 1)) {
 			batches = append(batches, Batch{zone, chunk})
 		}
 	}
-	return batches, nil
+	return batches
 }
 
-// RunBatches stops at the first batch that fails. Its error names the zones that remain.
-func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
-	for index, batch := range batches {
-		run := batchRun{Roll: r, Batch: batch, label: fmt.Sprintf("[%d/%d] %s", index+1, len(batches), batch.Zone)}
-		if err := run.restartBatch(ctx); err != nil {
-			var flags []string
-			for _, remaining := range batches[index:] {
-				flags = append(flags, fmt.Sprintf("--zone %q", remaining.Zone))
-			}
-			return fmt.Errorf("%s: %w\nto continue the roll, repeat it with %s", run.label, err, strings.Join(slices.Compact(flags), " "))
+func (r *Roll) recordNodes(status admin.Status) {
+	if r.zoneByName == nil {
+		r.zoneByName = map[string]string{}
+	}
+	recordNode := func(name, zone string) {
+		if len(r.Zones) == 0 || slices.Contains(r.Zones, zone) {
+			r.zoneByName[name] = zone
 		}
 	}
+	for _, absence := range status.Absent {
+		recordNode(absence.Name, absence.Zone)
+	}
+	for _, member := range status.Nodes {
+		recordNode(member.Name, member.Zone)
+	}
+}
+
+func hasNode(batches []Batch, name string) bool {
+	return slices.ContainsFunc(batches, func(batch Batch) bool { return slices.Contains(batch.Nodes, name) })
+}
+
+// RunBatches adds batches for the nodes that join meanwhile. It stops at the first batch that
+// fails, and also fails if a node has stayed absent. Its error names the zones that remain.
+func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
+	for index := 0; index < len(batches); index++ {
+		batch := batches[index]
+		run := batchRun{Roll: r, Batch: batch, label: fmt.Sprintf("[%d/%d] %s", index+1, len(batches), batch.Zone)}
+		if err := run.restartBatch(ctx); err != nil {
+			return fmt.Errorf("%s: %w\n%s", run.label, err, r.describeContinuation(batches[index:]))
+		}
+		r.CompletedBatches = append(r.CompletedBatches, batch)
+		batches = slices.Concat(batches, r.planFurtherBatches(run.after, batches))
+	}
+	if names := r.listOmittedNames(); len(names) > 0 {
+		return fmt.Errorf("absent from the cluster, and so not restarted: %s; start each, or run 'roamkv remove NODE' if it is gone for good\n%s",
+			monitor.FormatNames(names), r.describeContinuation(nil))
+	}
 	return nil
+}
+
+func (r *Roll) listOmittedNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.zoneByName)), func(name string) bool { return hasNode(r.CompletedBatches, name) })
+}
+
+// describeContinuation names the zones of remaining, and those of the other nodes that have not restarted.
+func (r *Roll) describeContinuation(remaining []Batch) string {
+	for _, name := range r.listOmittedNames() {
+		remaining = append(slices.Clip(remaining), Batch{Zone: r.zoneByName[name]})
+	}
+	var flags []string
+	for _, batch := range remaining {
+		if flag := fmt.Sprintf("--zone %q", batch.Zone); !slices.Contains(flags, flag) {
+			flags = append(flags, flag)
+		}
+	}
+	return "to continue the roll, repeat it with " + strings.Join(flags, " ")
 }
 
 type batchRun struct {
 	*Roll
 	Batch
 	label string
-	// before is the status just before the restart.
-	before admin.Status
+	// before is the status just before the restart, and after the one that ended the batch.
+	before, after admin.Status
 }
 
 func (b *batchRun) restartBatch(ctx context.Context) error {
@@ -156,6 +214,7 @@ func (b *batchRun) checkSafeToStop(ctx context.Context, status admin.Status) err
 }
 
 func (b *batchRun) checkRestarted(_ context.Context, status admin.Status) error {
+	b.after = status
 	pending := slices.DeleteFunc(slices.Clone(b.Nodes), func(name string) bool {
 		member := status.FindMember(name)
 		return member != nil && member.Report != nil && member.Report.IsReady && isNewProcess(b.before.FindMember(name), member)

@@ -89,3 +89,29 @@ func TestBatchesFollowZoneOrderAndSizeLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Batch{{"b", []string{"b1"}}, {"b", []string{"b2"}}, {"a", []string{"a1"}}, {"a", []string{"a2"}}}, batches)
 }
+
+func TestRollCoversNodeThatWasAbsentAtItsStart(t *testing.T) {
+	for _, doesReturn := range []bool{true, false} {
+		c := newFakeCluster()
+		allNodes := c.status.Nodes
+		c.status.Nodes, c.status.Absent = allNodes[1:], []admin.Absence{{Departure: admin.Departure{Name: "a1"}, Zone: "a"}}
+		roll := Roll{Cluster: c, MaxNodeCount: 1, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+			c.restarted = append(c.restarted, member.Name)
+			c.status.FindMember(member.Name).Report = newReport(true, time.Now())
+			if c.status.Absent = nil; doesReturn && member.Name == "b2" {
+				c.status.Nodes = allNodes
+			}
+			return nil
+		}}
+		batches, err := roll.PlanBatches(t.Context())
+		require.NoError(t, err)
+
+		if err := roll.RunBatches(t.Context(), batches); doesReturn {
+			require.NoError(t, err)
+			require.Equal(t, []string{"a2", "b1", "b2", "a1"}, c.restarted)
+		} else {
+			require.ErrorContains(t, err, "not restarted: a1")
+			require.ErrorContains(t, err, `repeat it with --zone "a"`)
+		}
+	}
+}

@@ -145,6 +145,9 @@ func (s *Server) writeBatch(request *http.Request) (any, error) {
 		return nil, newError(CodeInvalid, "read the batch, of at most %d bytes: %v", bulk.MaxBatchBytes, err)
 	}
 	batch, err := bulk.DecodeBatch(encoded)
+	if err == nil && backupID == "" { // A restore keeps whatever its source had stored.
+		err = batch.ValidateExternal()
+	}
 	if err != nil {
 		return nil, newError(CodeInvalid, "invalid batch: %v", err)
 	}

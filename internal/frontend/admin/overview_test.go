@@ -298,6 +298,7 @@ func TestOverviewNamesNodeThatMissedRotationStep(t *testing.T) {
 		run      func(directory string) error
 		expected string
 	}{
+		{credentials.Renew, "the node certificate is older than that of other nodes"},
 		{credentials.AddAuthority, "ca.crt lacks the new authority"},
 		{credentials.Renew, "the node certificate is still from the old authority"},
 		{credentials.RemoveOldAuthorities, "ca.crt still has an old authority"},

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
@@ -95,6 +97,7 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 		isOldRemoved = isOldRemoved || slices.Equal(report.Certificate.TrustedAuthorities, []string{newest})
 	}
 	var problems monitor.ProblemSet
+	newestFingerprint := findNewestSharedCertificate(reports)
 	for _, name := range names {
 		switch certificate := reports[name].Certificate; {
 		case !slices.Contains(certificate.TrustedAuthorities, newest):
@@ -109,6 +112,8 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 			})
 		case len(certificate.TrustedAuthorities) > 1 && isOldRemoved:
 			problems.Add(name, monitor.Problem{Cause: "ca.crt still has an old authority", Repair: "copy the ca.crt of 'roamkv credentials remove-old-ca'"})
+		case newestFingerprint != "" && certificate.Fingerprint != "" && certificate.Fingerprint != newestFingerprint:
+			problems.Add(name, monitor.Problem{Cause: "the node certificate is older than that of other nodes", Repair: "copy the renewed node.crt and node.key"})
 		}
 		if count := reports[name].PasswordCount; 0 < count && count < maxPasswordCount {
 			problems.Add(name, monitor.Problem{
@@ -117,4 +122,24 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 		}
 	}
 	return problems.List()
+}
+
+// findNewestSharedCertificate returns the fingerprint of the newest node certificate, or "" if
+// each of three or more nodes has its own, as from an external authority.
+func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
+	var certificates []credentials.Summary
+	nodeCounts := map[string]int{}
+	for _, report := range reports {
+		if certificate := report.Certificate; certificate.Fingerprint != "" {
+			certificates = append(certificates, certificate)
+			nodeCounts[certificate.Fingerprint]++
+		}
+	}
+	if len(nodeCounts) < 2 || len(nodeCounts) == len(certificates) && len(certificates) > 2 {
+		return ""
+	}
+	// ValidFrom has a resolution of one second.
+	return slices.MaxFunc(certificates, func(a, b credentials.Summary) int {
+		return cmp.Or(a.ValidFrom.Compare(b.ValidFrom), nodeCounts[a.Fingerprint]-nodeCounts[b.Fingerprint], cmp.Compare(a.Fingerprint, b.Fingerprint))
+	}).Fingerprint
 }

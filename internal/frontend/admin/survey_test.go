@@ -119,7 +119,9 @@ func TestDrainRefusesLastRunningCopy(t *testing.T) {
 	c.Stop(voters[0])
 	c.Stop(voters[1])
 	for index := range c.Len() {
-		c.Heal(index)
+		if !slices.Contains(voters[:2], index) {
+			c.Heal(index)
+		}
 	}
 	waitForStatus(t, c.getClient(voters[2]), func(status admin.Status) bool {
 		return len(status.Nodes) == c.Len()-2 && len(status.Health.Waiting) > 0 && c.Internal(voters[2]).HasLease()

@@ -80,3 +80,13 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 	}
 	return batch, nil
 }
+
+// ValidateExternal checks the records of a batch that no cluster has stored yet.
+func (b *Batch) ValidateExternal() error {
+	for index, entry := range b.Entries {
+		if err := entry.Record.ValidateExternal(); err != nil {
+			return fmt.Errorf("entry %d of the batch: %w", index, err)
+		}
+	}
+	return nil
+}

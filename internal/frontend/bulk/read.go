@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -82,8 +83,11 @@ type pageBuilder struct {
 
 func (b *pageBuilder) addEntry(scanned node.ScanEntry, now int64) error {
 	entry := Entry{Key: scanned.Key, Record: record.Record(scanned.Copy.Value)}
-	if err := entry.Record.Validate(); err != nil || entry.isExpired(now) {
-		return err
+	if err := entry.Record.Validate(); err != nil {
+		return fmt.Errorf("key %.256q: %w", entry.Key, err)
+	}
+	if entry.isExpired(now) {
+		return nil
 	}
 	entry.Record = entry.Record.WithPortableQueue()
 	b.page.RecordCount++

@@ -102,9 +102,12 @@ func listWaiting(m *clustermap.Map) []Waiting {
 			}
 			byNode[name] = waiting
 		}
+		isLost := hasOnlyLostDisks(m, partition)
 		for _, replica := range partition.Voters {
 			if !replica.DiskLost && isBlockingSource(m, partition, replica.Name) {
 				addWaiting(replica.Name, true, DescribeEmptyDisk)
+			} else if isLost {
+				addWaiting(replica.Name, false, func(name string) string { return chooseAdvice(name, false, false) })
 			}
 		}
 		if len(partition.Next) > 0 || zoneRule.CanCommit(partition, func(replica clustermap.Replica) bool { return m.IsMember(replica.Incarnation) }) {

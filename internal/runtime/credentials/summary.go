@@ -14,6 +14,9 @@ type Summary struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// AuthorityExpiresFirst is set if that is the expiry of an authority, which a new node certificate cannot postpone.
 	AuthorityExpiresFirst bool `json:"authority_expires_first,omitempty"`
+	// Fingerprint and ValidFrom are those of the node certificate. Earlier releases omit them.
+	Fingerprint string    `json:"fingerprint,omitempty"`
+	ValidFrom   time.Time `json:"valid_from,omitzero"`
 	// Authority is the root of that chain.
 	Authority string `json:"authority"`
 	// TrustedAuthorities are those of ca.crt, oldest first.
@@ -27,7 +30,7 @@ func (c *Credentials) GetSummary() Summary { return c.current.Load().summary }
 func newSummary(path, trusted []*x509.Certificate) Summary {
 	summary := Summary{
 		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
-		Authority: formatFingerprint(path[len(path)-1]),
+		Authority: formatFingerprint(path[len(path)-1]), Fingerprint: formatFingerprint(path[0]), ValidFrom: path[0].NotBefore,
 	}
 	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
 	slices.SortStableFunc(trusted, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })

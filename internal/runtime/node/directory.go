@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 	"github.com/roamkv/roamkv/internal/runtime/credentials"
 	"github.com/roamkv/roamkv/internal/runtime/storage"
 	"github.com/roamkv/roamkv/internal/runtime/transport"
@@ -15,7 +17,9 @@ import (
 func openDirectory(config Config, loaded *credentials.Credentials, fileSystem storage.FileSystem) (*storage.Directory, error) {
 	return storage.Open(config.DataDir, storage.Options{
 		ClusterID: loaded.ClusterID(), NodeName: config.Name, Logger: config.Logger, FileSystem: fileSystem,
-		CheckUpgrade: func() error { return checkSeedVersions(loaded, config.Join) },
+		CheckUpgrade: func(controlEntries [][]byte) error {
+			return checkSeedVersions(loaded, slices.Concat(config.Join, membership.ListStoredCoordinatorAddresses(controlEntries, config.Name)))
+		},
 	})
 }
 

@@ -54,7 +54,8 @@ type Options struct {
 	// MaxUnsyncedBytes is the threshold of Log.IsBacklogged. 0 means 16 MiB.
 	MaxUnsyncedBytes int64
 	// CheckUpgrade, if not nil, can refuse to raise the format of an earlier release's directory.
-	CheckUpgrade func() error
+	// It gets the entries of the control log.
+	CheckUpgrade func(controlEntries [][]byte) error
 }
 
 func (o Options) applyDefaults() Options {
@@ -134,7 +135,7 @@ func (d *Directory) open() (err error) {
 		return err
 	}
 	if d.options.CheckUpgrade != nil {
-		if err := d.options.CheckUpgrade(); err != nil {
+		if err := d.options.CheckUpgrade(d.controlEntries); err != nil {
 			return fmt.Errorf("it keeps format %d, so the previous release can still use it: %w", format, err)
 		}
 	}
