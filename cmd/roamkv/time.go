@@ -22,7 +22,7 @@ refuse timed request ids as expired for as long as the step was. Writes pause br
 		Args: cobra.NoArgs,
 	}
 	shouldApply := command.Flags().Bool("apply", false, "make the step instead of showing it")
-	addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
+	addClientFlags(command, actionTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		switch step, err := client.StepTime(ctx, *shouldApply); {
 		case err != nil:
 			return err

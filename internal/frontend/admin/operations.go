@@ -15,7 +15,7 @@ import (
 )
 
 // removalTimeout exceeds that of the membership layer, whose error is more specific.
-const removalTimeout = time.Minute
+const removalTimeout = 3 * time.Minute
 
 // Safety says whether nodes can stop together without stalling the cluster.
 type Safety struct {

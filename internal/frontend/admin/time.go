@@ -15,7 +15,7 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/monitor"
 )
 
-// timeStepTimeout covers the expulsion of a member that does not answer (T8).
+// timeStepTimeout, together with a lease, covers the expulsion of a member that does not answer (T8).
 const timeStepTimeout = 10 * time.Second
 
 // maxHealthyClockOffset limits the offsets of most coordinators of a healthy cluster. No
@@ -82,7 +82,7 @@ func (s *Server) stepTime(request *http.Request) (any, error) {
 		return TimeStep{Seconds: step.Seconds()}, err
 	}
 	s.config.Logger.Warn("an operator requested a step of cluster time", "step", step, "remote_address", request.RemoteAddr)
-	ctx, cancel := context.WithTimeout(request.Context(), timeStepTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), timeStepTimeout+s.node.Map().Settings.GetParameters().LeaseDuration)
 	defer cancel()
 	if err := s.controller.StepClusterTime(ctx, step); err != nil {
 		return nil, newError(CodeOutcomeUnknown, "step cluster time by %v: %v", step, err)

@@ -16,9 +16,9 @@ const maxPendingRemovals = 256
 
 // pendingRemoval is a call of RemoveNode that awaits the leader's reply.
 type pendingRemoval struct {
-	request                 removalRequest
-	done                    func(error)
-	nextAttemptAt, deadline time.Duration
+	request                            removalRequest
+	done                               func(error)
+	startedAt, nextAttemptAt, deadline time.Duration
 }
 
 // RemoveNode waits until a stopped node is neither a member nor a coordinator.
@@ -42,12 +42,21 @@ func (l *Layer) RemoveNode(name string, diskLost bool, done func(error)) {
 		if l.maps.current != nil {
 			request.LastIncarnation = l.maps.current.LastIncarnation
 		}
-		deadline := now + l.config.RemovalTimeout
+		// The leader needs more than nameConflictLeases to tell a running node from a stopped one.
+		deadline := now + max(l.config.RemovalTimeout, (nameConflictLeases+1)*l.estimateMaxLeaseDuration())
 		if diskLost {
 			deadline += l.config.ContactTimeout
 		}
-		l.removals = append(l.removals, pendingRemoval{request, done, now, deadline})
+		l.removals = append(l.removals, pendingRemoval{request, done, now, now, deadline})
 	}
+}
+
+// estimateMaxLeaseDuration needs the settings, because the member's own figure is capped.
+func (l *Layer) estimateMaxLeaseDuration() time.Duration {
+	if current := l.maps.current; current != nil {
+		return max(l.member.leaseDuration, current.Settings.GetParameters().LeaseDuration, current.Settings.FormerLeaseDuration)
+	}
+	return l.member.leaseDuration
 }
 
 func (l *Layer) tickRemovals() {
@@ -56,7 +65,7 @@ func (l *Layer) tickRemovals() {
 		removal := &l.removals[index]
 		if l.now.Monotonic >= removal.deadline {
 			l.finishRemoval(index, fmt.Errorf("%w: node %q after %v; a majority of the coordinators must be running",
-				clientapi.ErrRemovalTimeout, removal.request.Name, l.config.RemovalTimeout))
+				clientapi.ErrRemovalTimeout, removal.request.Name, removal.deadline-removal.startedAt))
 		} else if l.now.Monotonic >= removal.nextAttemptAt {
 			removal.nextAttemptAt = l.now.Monotonic + l.config.retryInterval()
 			l.sendDeclaration(&removal.request)
