@@ -2,7 +2,7 @@ package clustermap
 
 import "fmt"
 
-// maxFloorTerm leaves a restored cluster 2^19 of the 2^23 terms, even after maxAgeTerms.
+// maxFloorTerm leaves a restored cluster 400,000 of the 2^23 terms, even if the backup is a year old.
 // It is far above the term of the highest token floor that an operator can choose.
 const maxFloorTerm = 1<<23 - 1<<19 - maxAgeTerms
 

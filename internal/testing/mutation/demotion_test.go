@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 // demotionMutations remove rules D1 to D5.
 var demotionMutations = []mutation{
 	{
@@ -80,7 +82,14 @@ var demotionMutations = []mutation{
 	},
 	{
 		"M9 the replicas of a decommissioning member stay reserved", "placement.TestDecommissionKeepsThreeCopies",
-		forceFalse("protocol/placement/layout.go", "member.Decommissioning"),
+		slices.Concat(
+			replaceText("protocol/placement/layout.go", "|| member.Decommissioning", ""),
+			replaceText("protocol/placement/layout.go", "g.needsThirdCopy ||", ""),
+		),
+	},
+	{
+		"M9 a decommissioning member's partitions reserve the slots of other nodes", "placement.TestDecommissionKeepsThreeCopiesDespiteReservations",
+		replaceText("protocol/placement/layout.go", "g.needsThirdCopy ||", ""),
 	},
 	{
 		"D5 a crash loop regains its roles at once", "membership.TestCrashLoopRegainsRolesOnlyAfterBackoff",
