@@ -15,7 +15,7 @@ import (
 // to a message, and that raises the cluster's format after a second.
 var nextReleasePatches = []mutation.Patch{
 	{Path: "model/wire/version.go", Old: "\tVersion = ", New: "\tVersion = 1 + "},
-	{Path: "protocol/membership/settings.go", Old: "d.layer.config.FormatRaiseDelay", New: "d.layer.config.FormatRaiseDelay/60"},
+	{Path: "protocol/membership/format_timer.go", Old: "config.FormatRaiseDelay", New: "config.FormatRaiseDelay/60"},
 	addField("model/clustermap/encoding.go", "wire.Uint(c, &m.MaxFormatVersion)"),
 	addField("protocol/replication/load.go", "wire.Bool(c, &m.OmitsValue)"),
 }
