@@ -1,5 +1,7 @@
 package clustermap
 
+import "slices"
+
 const (
 	// BaseCoordinatorCount is the number of Raft voters of a cluster that can have no more.
 	BaseCoordinatorCount = 3
@@ -36,9 +38,37 @@ func (m *Map) CountExpectedCoordinators() int {
 	return min(CountCoordinators(m.Members), len(m.Members))
 }
 
-// countEligibleMembers counts the members that are not demoted, for each zone that has
-// a member that is not draining.
+// ListDemotedCoordinatorZones returns the zones that need a Raft voter although all their
+// members are demoted, because fewer than three zones have another (D1).
+func ListDemotedCoordinatorZones(members []Member) (zones []string) {
+	healthyCounts := countHealthyMembers(members)
+	healthyZoneCount := 0
+	for _, count := range healthyCounts {
+		healthyZoneCount += min(count, 1)
+	}
+	if healthyZoneCount >= BaseCoordinatorCount || len(healthyCounts) < BaseCoordinatorCount {
+		return nil
+	}
+	for _, member := range members {
+		if !member.Draining && !member.Demotion.Has(FailedDisk) && healthyCounts[member.Zone] == 0 && !slices.Contains(zones, member.Zone) {
+			zones = append(zones, member.Zone)
+		}
+	}
+	return zones
+}
+
+// countEligibleMembers returns how many Raft voters each zone can supply.
 func countEligibleMembers(members []Member) map[string]int {
+	counts := countHealthyMembers(members)
+	for _, zone := range ListDemotedCoordinatorZones(members) {
+		counts[zone] = 1
+	}
+	return counts
+}
+
+// countHealthyMembers counts the members that are not demoted, for each zone that has
+// a member that is not draining.
+func countHealthyMembers(members []Member) map[string]int {
 	counts := map[string]int{}
 	for _, member := range members {
 		switch {

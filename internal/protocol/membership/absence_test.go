@@ -355,3 +355,33 @@ func TestSuspensionEndsOnlyAfterBothOthersHaveStoredThat(t *testing.T) {
 	returned.restartWithDisk(returned.disk)
 	c.waitUntil("it recovers, since the suspension has ended", func() bool { return returned.layer.coordinator.recovery == nil })
 }
+
+// D1: without a coordinator in the slow zone, another zone would have the majority.
+func TestDemotedZoneKeepsOneCoordinator(t *testing.T) {
+	for _, zones := range []string{"abca", "abcab", "abcabcabc"} {
+		t.Run(zones, func(t *testing.T) {
+			c := startZonedCluster(t, zones)
+			slow := c.filterNodes(func(node *testNode) bool { return node.zone == "c" })
+			requireSpread := func() {
+				c.run(5 * time.Second)
+				zoneCounts, coordinators := map[string]int{}, c.findLeader().layer.Status().Coordinators
+				for _, entry := range coordinators {
+					zoneCounts[entry.Zone]++
+				}
+				require.True(t, c.latestMap.FindMemberByName(slow[0].name).Demotion.DelaysQuorums())
+				require.Equal(t, 1, zoneCounts["c"], "%v", zoneCounts)
+				require.Less(t, 2*max(zoneCounts["a"], zoneCounts["b"]), len(coordinators))
+				require.Len(t, coordinators, c.latestMap.CountExpectedCoordinators())
+				require.NotEqual(t, "c", c.findLeader().zone)
+			}
+			c.reportRoundTrips(c.nodes, slow...)
+			requireSpread()
+
+			// It also regains the role, which it loses while it is absent.
+			for _, node := range slow {
+				node.pause(2 * time.Second)
+			}
+			requireSpread()
+		})
+	}
+}

@@ -125,7 +125,7 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
 		return d.planLearnerChange(*learner)
 	}
-	staying := slices.DeleteFunc(slices.Clone(raftVoters), func(entry clustermap.Coordinator) bool { return d.isResigning(entry) || d.isDead(entry) })
+	staying := d.listStaying(raftVoters)
 	zoneCounts := map[string]int{}
 	mostPerZone := 0
 	for _, raftVoter := range staying {
@@ -156,13 +156,33 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
 		isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
 		// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
-		isReplaced := d.isResigning(entry) && len(staying) >= target
+		isReplaced := staying.findByID(entry.ID) == nil && len(staying) >= target
 		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isInLargestZone)
 	})
 	if surplus != nil && len(raftVoters) > d.getMinRaftVoterCount(*surplus) && dead == nil && !slices.ContainsFunc(staying, d.isSuspect) {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
 	return cmp.Or(d.planSuspension(raftVoters), d.planRelocation(raftVoters))
+}
+
+// listStaying returns the Raft voters that need no successor. That includes one demoted
+// voter in each zone that would otherwise leave the majority to another (D1).
+func (d *leader) listStaying(raftVoters coordinatorList) (staying coordinatorList) {
+	current := d.getMap()
+	demotedZones := clustermap.ListDemotedCoordinatorZones(current.Members)
+	for _, entry := range raftVoters {
+		member := current.FindMemberByName(entry.Name)
+		switch {
+		case d.isDead(entry) || d.isDraining(entry):
+		// Until the map has a demotion, it does not show whether the zone needs this voter.
+		case !d.isResigning(entry) || member != nil && !member.Demotion.DelaysQuorums():
+			staying = append(staying, entry)
+		case member != nil && !member.Demotion.Has(clustermap.FailedDisk) && slices.Contains(demotedZones, member.Zone):
+			staying = append(staying, entry)
+			demotedZones = slices.DeleteFunc(demotedZones, func(zone string) bool { return zone == member.Zone })
+		}
+	}
+	return staying
 }
 
 // mustRemoveThird reports whether a dead Raft voter goes although only two remain. Otherwise it
@@ -248,13 +268,15 @@ func (d *leader) selectCandidate(candidates []*clustermap.Member) *clustermap.Me
 // With acceptsDemoted, any working disk qualifies: a third Raft voter cannot delay a quorum of two.
 func (d *leader) listCandidates(zoneCounts map[string]int, acceptsDemoted bool) (best []*clustermap.Member) {
 	members := d.getMap().Members
+	demotedZones := clustermap.ListDemotedCoordinatorZones(members)
 	for index := range members {
 		member := &members[index]
 		if len(best) > 0 && zoneCounts[member.Zone] > zoneCounts[best[0].Zone] {
 			continue
 		}
 		isDraining := member.Draining || d.leases.members[member.Incarnation].draining
-		isEligible := !member.Demotion.DelaysQuorums() || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
+		fillsZone := zoneCounts[member.Zone] == 0 && slices.Contains(demotedZones, member.Zone) && !member.Demotion.Has(clustermap.FailedDisk)
+		isEligible := !member.Demotion.DelaysQuorums() || fillsZone || acceptsDemoted && !member.Demotion.Has(clustermap.FailedDisk)
 		if !isDraining && isEligible && d.isRenewing(member.Incarnation) && d.coordinator.state.Coordinators.Current.findByName(member.Name) == nil {
 			if len(best) > 0 && zoneCounts[member.Zone] < zoneCounts[best[0].Zone] {
 				best = nil

@@ -59,6 +59,10 @@ var coordinatorMutations = []mutation{
 		forceFalse("runtime/node/successors.go", "now.Sub(expulsion.Time) < maxSuccessorAbsence"),
 	},
 	{
+		"D1 a demoted zone loses its last coordinator", "membership.TestDemotedZoneKeepsOneCoordinator",
+		forceTrue("model/clustermap/coordinator_count.go", "healthyZoneCount >= BaseCoordinatorCount"),
+	},
+	{
 		"M17 every cluster has three coordinators", "membership.TestRestartElectsLeaderWithoutAnyOneNode",
 		forceFalse("model/clustermap/coordinator_count.go", "placeableCount >= count"),
 	},
