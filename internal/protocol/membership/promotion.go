@@ -220,7 +220,9 @@ func (d *leader) getMinRaftVoterCount(stopping clustermap.Coordinator) int {
 func (d *leader) planLearnerChange(learner clustermap.Coordinator) *coordinatorChange {
 	// Before it first answers, a learner needs several syncs and round trips.
 	isStarting := d.isRenewing(learner.Incarnation) && d.getCoordinatorSilence(learner.ID) < learnerStartTimeout
-	if d.isDead(learner) && !isStarting || d.isDraining(learner) {
+	member := d.getMap().FindMemberByName(learner.Name)
+	hasFailedDisk := member != nil && member.Demotion.Has(clustermap.FailedDisk)
+	if d.isDead(learner) && !isStarting || d.isDraining(learner) || hasFailedDisk {
 		return &coordinatorChange{Coordinator: learner, Remove: true}
 	}
 	if d.isSuspect(learner) || !d.coordinator.hasMatched(learner.ID, d.coordinator.state.Coordinators.Marked.Index) {
