@@ -50,6 +50,14 @@ func (r Record) Locks() iter.Seq[LockState] {
 	}
 }
 
+// FirstLockExpiresAt returns the earliest expiry of the locks, or 0 if there is none or the record is malformed.
+func (r Record) FirstLockExpiresAt() int64 {
+	if !r.hasSection(hasLocks) || r.Validate() != nil {
+		return 0
+	}
+	return r.decode().firstLockExpiry
+}
+
 // Lock returns one lock of the record.
 func (r Record) Lock(name string) (LockState, bool) {
 	lock, encoded := findLock(r.decode().locks, name)

@@ -81,7 +81,7 @@ func (s *pageScan) handleVoterPage(page replication.ScanPage, err error) {
 	now, doubtful := s.core.host.Now(), page.Doubtful
 	page.Doubtful = nil
 	page.Entries = slices.DeleteFunc(page.Entries, func(entry replication.Entry) bool {
-		isDoubtful := mayHaveExpired(entry.Copy.Deadline, now)
+		isDoubtful := mayHaveExpired(entry.Copy.Deadline, now) || mayHaveExpired(record.Record(entry.Copy.Value).FirstLockExpiresAt(), now)
 		if isDoubtful {
 			doubtful = append(doubtful, entry)
 		}

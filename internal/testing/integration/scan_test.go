@@ -53,3 +53,23 @@ func TestScanOutlastsExpulsionOfItsNode(t *testing.T) {
 	}
 	require.ElementsMatch(t, keys, scanned)
 }
+
+func TestScanOmitsExpiredLock(t *testing.T) {
+	cluster, ctx := roamkvtest.Start(t, roamkvtest.Options{}), t.Context()
+	require.NoError(t, cluster.Node(0).SetField(ctx, "device", "field", "value"))
+	_, err := cluster.Node(0).Lock(ctx, "device", "held", "holder", time.Hour)
+	require.NoError(t, err)
+	_, err = cluster.Node(0).Lock(ctx, "device", "expired", "holder", 100*time.Millisecond)
+	require.NoError(t, err)
+	// By then every voter has the write, so the scan has no other reason to ask the owner.
+	time.Sleep(3 * time.Second)
+
+	isFound := map[string]bool{}
+	for entry, err := range cluster.Node(1).Scan(ctx) {
+		require.NoError(t, err)
+		for _, name := range []string{"held", "expired"} {
+			_, isFound[name] = entry.Record.Lock(name)
+		}
+	}
+	require.Equal(t, map[string]bool{"held": true, "expired": false}, isFound)
+}
