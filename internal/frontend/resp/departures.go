@@ -1,20 +1,49 @@
 package resp
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"math"
+
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
+
+// A cursor of departures has 53 bits, which a client that parses it as a float64 keeps.
+const (
+	cursorEpochBits = 32
+	maxCursorEpoch  = 1<<cursorEpochBits - 1
+	maxCursorTag    = 1<<(53-cursorEpochBits) - 1
+)
+
+// getCursorTag returns the high bits of the cluster's cursors. They are 0 only for a
+// cluster from before format 5, whose nodes may have issued bare epochs.
+func getCursorTag(settings *clustermap.Settings) uint64 {
+	if settings.CreationID == 0 {
+		return 0
+	}
+	return (1 + settings.CreationID%maxCursorTag) << cursorEpochBits
+}
 
 // runWaitForDepartures runs: ROAM.DEPARTURES cursor timeout-ms
 //
-// The cursor is an epoch, so it is valid on every node.
+// The cursor is an epoch and the cluster's tag, so it is valid on every node of one cluster (N10).
 func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) error {
 	cursor, timeout, err := parseCursorAndTimeout(arguments)
 	if err != nil {
 		return err
 	}
 	internal := c.server.node
-	epoch := cmp.Or(uint64(cursor), internal.GetEpoch())
+	current := internal.Map()
+	if current == nil {
+		return fmt.Errorf("%w: the node has not joined the cluster yet", clientapi.ErrUnavailable)
+	}
+	tag, epoch := getCursorTag(&current.Settings), uint64(cursor)&maxCursorEpoch
+	if cursor == 0 {
+		epoch = current.Epoch
+	} else if uint64(cursor)-epoch != tag || epoch == 0 {
+		epoch = math.MaxInt64 // No member knows this epoch, so the page has a gap.
+	}
 	c.runWaitingCommand(func() (func(*replyWriter), error) {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
@@ -29,7 +58,7 @@ func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) 
 		}
 		return func(w *replyWriter) {
 			w.writeArrayHeader(2)
-			w.writeInteger(int64(page.Epoch))
+			w.writeInteger(int64(tag | page.Epoch))
 			w.writeArrayHeader(len(rows))
 			for _, row := range rows {
 				w.writeBulkArray(row...)

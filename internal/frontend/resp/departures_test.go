@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
@@ -43,4 +45,31 @@ func TestDeparturesCursorOutlastsRestartOrReportsGap(t *testing.T) {
 	reply := listDepartures(futureCursor)
 	require.Equal(t, []any{gap}, reply[1])
 	require.NotContains(t, listDepartures(reply[0])[1], gap)
+}
+
+func TestDeparturesCursorOfAnotherClusterGetsGap(t *testing.T) {
+	t.Parallel()
+	previous := testcluster.Start(t, testcluster.Options{Nodes: 3})
+	cursor := connectClient(t, startServer(t, previous, 0, Config{})).callCommand("ROAM.DEPARTURES 0 1").([]any)[0].(int64)
+	_, servers := startThreeNodes(t)
+	client, gap := connectClient(t, servers[0]), []any{"", "", "", "gap"}
+	epoch := client.callCommand("ROAM.DEPARTURES 0 1").([]any)[0].(int64) & maxCursorEpoch
+
+	// The second is from a cluster that an earlier release has created.
+	for _, foreignCursor := range []int64{cursor&^maxCursorEpoch | epoch, epoch} {
+		reply := client.callCommand(fmt.Sprint("ROAM.DEPARTURES ", foreignCursor, " 1")).([]any)
+		require.Equal(t, []any{gap}, reply[1])
+		require.Less(t, reply[0], int64(1)<<53)
+		require.NotContains(t, client.callCommand(fmt.Sprint("ROAM.DEPARTURES ", reply[0], " 1")).([]any)[1], gap)
+	}
+}
+
+// unjoinedStore is a node that has no map yet.
+type unjoinedStore struct{ Store }
+
+func (unjoinedStore) Map() *clustermap.Map { return nil }
+
+func TestDeparturesNeedJoinedNode(t *testing.T) {
+	c := &connection{server: &Server{node: unjoinedStore{}}}
+	require.ErrorIs(t, c.runWaitForDepartures([]string{"0", "1"}, requestOptions{}), clientapi.ErrUnavailable)
 }

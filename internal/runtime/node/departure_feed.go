@@ -22,7 +22,7 @@ func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap
 	for {
 		mapChanged, isolationChanged := n.mapChanges.subscribe(), n.isolation.changes.subscribe()
 		page := n.core.GetExpulsionPage(cursor)
-		if page.HasGap && n.core.Map() == nil {
+		if page.Epoch == 0 && (page.HasGap || ctx.Err() != nil) {
 			return clustermap.ExpulsionPage{}, errNotJoined
 		}
 		if page.HasGap {
