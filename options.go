@@ -100,8 +100,8 @@ func IfToken(token uint64) AcquireOption { return AcquireOption{kind: tokenOptio
 
 // WithAttempt makes an Acquire with [IfToken] safe to retry, on any node. A retry
 // with the same token and clientID and a higher attemptNumber replaces the handle
-// of an earlier attempt, and a delayed earlier attempt fails. clientID names the
-// caller in 1 to 128 bytes.
+// of an earlier attempt, and a delayed earlier attempt fails. A repeat of the attempt
+// that succeeded gets [ErrOutcomeUnknown]. clientID names the caller in 1 to 128 bytes.
 func WithAttempt(clientID string, attemptNumber uint64) AcquireOption {
 	return AcquireOption{kind: attemptOption, text: clientID, number: attemptNumber}
 }

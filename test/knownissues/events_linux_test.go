@@ -41,7 +41,7 @@ func TestAcknowledgedEventIsNotDeliveredLater(t *testing.T) {
 	time.Sleep(6 * time.Second)
 
 	events := holder.listRows("ROAM.EVENTS", 1000)
-	knownissue.AllowFailure(t, "K6", func(t knownissue.T) { require.Empty(t, events) })
+	require.Empty(t, events)
 }
 
 func TestOverlappingEventsOfMovingRecordAreDeliveredOnce(t *testing.T) {
@@ -69,7 +69,7 @@ func TestOverlappingEventsOfMovingRecordAreDeliveredOnce(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, deliveredAt)
-	knownissue.AllowFailure(t, "K116", func(t knownissue.T) { require.Empty(t, repeated, "events that came twice within 5 s") })
+	require.Empty(t, repeated, "events that came twice within 5 s")
 }
 
 func TestEventIsRepeatedAfterCrashOfNextHolder(t *testing.T) {
@@ -83,7 +83,7 @@ func TestEventIsRepeatedAfterCrashOfNextHolder(t *testing.T) {
 	c.nodes[3].kill()
 
 	isRepeated := pollUntil(eventRetryInterval+10*time.Second, receiveEvent)
-	knownissue.AllowFailure(t, "K117", func(t knownissue.T) { require.True(t, isRepeated, "the unacknowledged event was not repeated") })
+	require.True(t, isRepeated, "the unacknowledged event was not repeated")
 }
 
 func TestLossNoticeOutlastsReconnect(t *testing.T) {
@@ -99,39 +99,4 @@ func TestLossNoticeOutlastsReconnect(t *testing.T) {
 
 	notices := holder.listRows("ROAM.LOST", "lost", 2000)
 	knownissue.ExpectFailure(t, "K18", func(t knownissue.T) { require.Len(t, notices, 1) })
-}
-
-func TestDepartureCursorOfPreviousClusterGetsGap(t *testing.T) {
-	original := startCluster(t, clusterOptions{nodeCount: 4})
-	restartNode := func(n *node) {
-		n.kill()
-		n.cluster.waitUntilExpelled(n, n.cluster.nodes[0])
-		n.start()
-		n.cluster.waitUntilHealthy()
-	}
-	readCursor := func(c *cluster) (cursor uint64) {
-		text, _ := c.nodes[0].connect().readPage("ROAM.DEPARTURES", 0, 1)
-		_, err := fmt.Sscan(fmt.Sprint(text), &cursor)
-		require.NoError(t, err)
-		return cursor
-	}
-	for range 3 {
-		restartNode(original.nodes[3])
-	}
-	cursor := readCursor(original)
-	original.killTogether(original.nodes...)
-	// A restore creates a new cluster in the same way, whose epochs begin again.
-	c := createCluster(t, clusterOptions{nodeCount: 5})
-	c.startAll()
-	crashed := c.nodes[4]
-	crashed.kill()
-	c.waitUntilExpelled(crashed, c.nodes[0])
-	for range 6 {
-		if readCursor(c) < cursor {
-			restartNode(c.nodes[3])
-		}
-	}
-
-	_, departures := c.nodes[0].connect().readPage("ROAM.DEPARTURES", cursor, 100)
-	knownissue.AllowFailure(t, "K13", func(t knownissue.T) { require.Regexp(t, crashed.name+"|gap", fmt.Sprint(departures)) })
 }

@@ -2,7 +2,6 @@ package knownissues
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,38 +19,6 @@ const idleHandleCount = 12_000
 func (c client) acquireIdleHandles(options ...any) (lease any, keys []string, tokens []any) {
 	lease, keys = c.runCommand("ROAM.LEASE", 600_000), listKeys("device", idleHandleCount)
 	return lease, keys, c.runForEach("ROAM.ACQUIRE", keys, append(options, "LEASE", lease)...)
-}
-
-func TestRefusedAcquireLeavesHolder(t *testing.T) {
-	const key = "device"
-	c := startCluster(t, clusterOptions{nodeCount: 9, serveFlags: []string{"--timeout", "500ms"}})
-	home, voters := c.nodes[0].locateKey(key)
-	others := c.listRunning(append(voters, home)...)
-	slices.Reverse(others)
-	contender, holder, refused := others[0], others[1].connect(), others[2].connect()
-	pausedVoters := slices.DeleteFunc(voters, func(n *node) bool { return n == home })[:2]
-	token := holder.runCommand("ROAM.ACQUIRE", key, "GENERATION", 1)
-	holder.runCommand("ROAM.FENCED", token, "SET", key, "value")
-
-	for _, n := range pausedVoters {
-		n.sendSignal(syscall.SIGSTOP)
-	}
-	time.Sleep(pollInterval)
-	reply := contender.connect().attemptCommand("ROAM.ACQUIRE", key, "GENERATION", 5)
-	c.skipUnlessTriggered(strings.HasPrefix(fmt.Sprint(reply), "UNKNOWN"), "the contender's acquire has a known outcome")
-	contender.sendSignal(syscall.SIGSTOP)
-	for _, n := range pausedVoters {
-		n.sendSignal(syscall.SIGCONT)
-	}
-	c.waitUntilExpelled(contender, others[2])
-	refused.runCommand("GET", key)
-	reply = refused.attemptCommand("ROAM.ACQUIRE", key, "GENERATION", 3)
-	c.skipUnlessTriggered(isError(reply), "the acquire of generation 3 succeeded")
-	contender.sendSignal(syscall.SIGCONT)
-	c.waitUntilHealthy()
-
-	reply = holder.runUntilAnswered(command{"ROAM.FENCED", token, "SET", key, "later"})[0]
-	knownissue.AllowFailure(t, "K8", func(t knownissue.T) { require.NotContains(t, fmt.Sprint(reply), "FENCED") })
 }
 
 func TestSlowReadsLeaveGracePeriod(t *testing.T) {
@@ -82,7 +49,7 @@ func TestSlowReadsLeaveGracePeriod(t *testing.T) {
 		reply = successor.attemptCommand("ROAM.ACQUIRE", key, "IFTOKEN", token, "ATTEMPT", "front-end", attemptNumber, "ONLOSS", "will")
 		return !isRetryable(reply)
 	})
-	knownissue.AllowFailure(t, "K9", func(t knownissue.T) { require.NotContains(t, fmt.Sprint(reply), "expiry") })
+	require.NotContains(t, fmt.Sprint(reply), "expiry")
 	require.False(t, isError(reply), reply)
 }
 

@@ -219,18 +219,9 @@ func (c *connection) releaseHandles() {
 	clear(c.autoReleased)
 }
 
-func (c *connection) detachHandle(key string, token uint64) (hadHandle bool) {
+func (c *connection) detachHandle(key string, token uint64) {
 	c.needsNodeFlush = true
-	return c.server.node.Detach(key, token)
-}
-
-func (c *connection) runDetach(key string, token uint64) error {
-	c.waitForKey(key)
-	if !c.detachHandle(strings.Clone(key), token) {
-		return newError("FENCED token %d is not current on this node", token)
-	}
-	c.getWriter().writeOK()
-	return nil
+	c.server.node.Detach(key, token)
 }
 
 // waitForKey precedes a command that the node does not order after the requests for its key.
@@ -247,14 +238,14 @@ func (c *connection) runRelease(arguments []string, _ requestOptions) error {
 		return err
 	}
 	hasOption := func(name string) bool { return len(arguments) == 3 && strings.EqualFold(arguments[2], name) }
-	if hasOption("DETACH") {
-		return c.runDetach(arguments[0], token)
-	}
-	if len(arguments) > 2 && !hasOption("ABANDON") {
+	if len(arguments) > 2 && !hasOption("ABANDON") && !hasOption("DETACH") {
 		return errSyntax
 	}
 	pending := c.newCall(func(c *connection, _ *call) { c.output.writeOK() })
 	pending.request.Action, pending.request.IsAbandoned, pending.size = clientapi.Release, hasOption("ABANDON"), len(arguments[0])
+	if hasOption("DETACH") {
+		pending.request.Action, pending.request.DetachesHandle = clientapi.Execute, true
+	}
 	c.submitOperations(pending, strings.Clone(arguments[0]), requestOptions{token: token})
 	return nil
 }

@@ -28,6 +28,7 @@ func TestFailoverWithIfToken(t *testing.T) {
 	other.requireReply("ROAM.FENCED "+reconnected+" INCR moved", int64(1))
 
 	next.callForString("ROAM.ACQUIRE stayed IFTOKEN " + stayed + " ATTEMPT edge 1")
+	next.requireError("ROAM.ACQUIRE stayed IFTOKEN "+stayed+" ATTEMPT edge 1", "UNKNOWN")
 	retried := other.callForString("ROAM.ACQUIRE stayed ATTEMPT edge 2 IFTOKEN " + stayed)
 	next.requireError("ROAM.ACQUIRE stayed IFTOKEN "+stayed, "FENCED")
 	next.requireReply("ROAM.RELEASE stayed "+retried, okReply)

@@ -36,13 +36,13 @@ func (a *availability) getCommonStart() int64 {
 	return max(a.clusterSince, a.lastRecoveredAt)
 }
 
-func (a *availability) installMap(next *clustermap.Map) {
+// installMap interrupts the partitions that next shows as unavailable, and all if isClusterBlocked.
+func (a *availability) installMap(next *clustermap.Map, isClusterBlocked bool) {
 	interrupted := map[clustermap.PartitionID]bool{}
 	for id := range a.interrupted {
 		interrupted[id] = false
 	}
-	// A log without a tail delays grants in nearly every partition (L10).
-	acceptsAcquires := next.CountBlockedLogs() == 0 &&
+	acceptsAcquires := !isClusterBlocked &&
 		slices.ContainsFunc(next.Members, func(member clustermap.Member) bool { return !member.Draining })
 	zoneRule := next.GetZoneRule()
 	for id, partition := range next.Partitions {
@@ -51,6 +51,16 @@ func (a *availability) installMap(next *clustermap.Map) {
 		}
 	}
 	a.interrupted = interrupted
+}
+
+// listBlockedLogs returns the sealed logs that lack the holders for a tail (L10).
+func listBlockedLogs(clusterMap *clustermap.Map) (blocked []clustermap.LogID) {
+	for _, log := range clusterMap.ListSealedLogs() {
+		if len(clusterMap.ListAwaitedHolders(log, nil)) > 0 {
+			blocked = append(blocked, log.ID)
+		}
+	}
+	return blocked
 }
 
 // canCommit reports whether partition has a home, and a write quorum of replicas that can store a write.

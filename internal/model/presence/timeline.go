@@ -8,6 +8,7 @@ package presence
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -37,7 +38,10 @@ type Timeline struct {
 	connectedSince int64
 	absences       absences
 	availability   availability
-	revision       uint64
+	// acquirability differs from availability only for blockedLogs. See GetAcquirableSince.
+	acquirability availability
+	blockedLogs   []clustermap.LogID
+	revision      uint64
 }
 
 // NewTimeline returns the timeline of a process that has no map. More than maxGap
@@ -46,6 +50,7 @@ func NewTimeline(maxGap time.Duration) *Timeline {
 	return &Timeline{
 		maxGap: maxGap.Milliseconds(), clusterMap: new(clustermap.Map),
 		absences: absences{othersStartedAt: Never}, availability: availability{clusterSince: Never},
+		acquirability: availability{clusterSince: Never},
 	}
 }
 
@@ -54,7 +59,14 @@ func (t *Timeline) WithMap(next *clustermap.Map) *Timeline {
 	updated := *t
 	updated.clusterMap = next
 	updated.absences.installMap(t.clusterMap, next)
-	updated.availability.installMap(next)
+	updated.blockedLogs = listBlockedLogs(next)
+	// A log without a tail may delay grants in any partition (L10).
+	updated.availability.installMap(next, updated.HasBlockedLog())
+	if slices.ContainsFunc(t.blockedLogs, func(id clustermap.LogID) bool { return !slices.Contains(updated.blockedLogs, id) }) {
+		// This outage ends at the next grant.
+		updated.acquirability.installMap(next, true)
+	}
+	updated.acquirability.installMap(next, false)
 	return &updated
 }
 
@@ -74,8 +86,9 @@ func (t *Timeline) WithGrant(grant Grant) *Timeline {
 	}
 	hasNewAbsence := updated.absences.confirm(grant.Time)
 	hasNewAvailability := updated.availability.confirm(grant, t.IsOutdated(grant.Time))
+	hasNewAcquirability := updated.acquirability.confirm(grant, t.IsOutdated(grant.Time))
 	updated.confirmedAt, updated.revision = grant.Time, t.revision
-	if hasNewAbsence || hasNewAvailability {
+	if hasNewAbsence || hasNewAvailability || hasNewAcquirability {
 		updated.revision++
 	}
 	return &updated
@@ -105,13 +118,22 @@ func (t *Timeline) GetAbsentSince(process clustermap.Incarnation, partition clus
 	if !t.IsAbsent(process) {
 		return Never
 	}
-	return max(t.absences.getStart(process), t.GetAvailableSince(partition))
+	return max(t.absences.getStart(process), t.GetAcquirableSince(partition))
 }
 
 // GetAvailableSince returns the end of the last outage that may have affected partition, or Never.
 func (t *Timeline) GetAvailableSince(partition clustermap.PartitionID) int64 {
 	return t.availability.getStart(partition)
 }
+
+// GetAcquirableSince is GetAvailableSince for a record that has an owner. No log that is still
+// blocked has kept that record from getting one, so a block counts only once it has ended.
+func (t *Timeline) GetAcquirableSince(partition clustermap.PartitionID) int64 {
+	return t.acquirability.getStart(partition)
+}
+
+// HasBlockedLog reports whether a sealed log lacks the holders for a tail (L10).
+func (t *Timeline) HasBlockedLog() bool { return len(t.blockedLogs) > 0 }
 
 // GetClusterAvailableSince returns since when all partitions have been available at now, or Never.
 func (t *Timeline) GetClusterAvailableSince(now int64) int64 {

@@ -51,7 +51,9 @@ type Header struct {
 //	| 1 | 1 | incarnation that delivers the events         |
 //	+---+---+----------------------------------------------+
 const (
-	holderDeadlineBit = 1 << 62
+	// HolderEventsBit accompanies a process id if the record has events (N11).
+	HolderEventsBit   uint64 = 1 << 63
+	holderDeadlineBit        = 1 << 62
 	// HolderPreloadBit, P above, asks for an owner shortly before the limit (N5).
 	HolderPreloadBit = 1 << 61
 	holderLimitShift = 32

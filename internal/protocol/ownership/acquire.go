@@ -31,7 +31,12 @@ const (
 	refusedForToken
 	// refusedWithoutLease comes from an owner whose token may be out of date (H4).
 	refusedWithoutLease
+	// refusedForRepeat answers a copy of the attempt that created the record's token (H5).
+	refusedForRepeat
 )
+
+// repeatRefusalFormatVersion is the first format whose origins know refusedForRepeat.
+const repeatRefusalFormatVersion = 5
 
 func (r *refusal) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Cause)
@@ -40,6 +45,9 @@ func (r *refusal) Code(c *wire.Codec) {
 
 // makeError returns the error of an acquire that was refused for its generation or its token.
 func (r refusal) makeError(request *Request) error {
+	if r.Cause == refusedForRepeat {
+		return fmt.Errorf("%w: attempt %d has run already; repeat the acquire with a higher attempt number", clientapi.ErrOutcomeUnknown, request.Condition.Attempt)
+	}
 	if r.Cause == refusedForToken {
 		return &fencedError{token: request.Condition.Token, reason: r.Reason}
 	}
@@ -64,6 +72,9 @@ func (s *state) checkAcquire(condition clientapi.Condition, generation uint64) r
 }
 
 func (s *tokenState) checkAcquire(storedGeneration uint64, condition clientapi.Condition, generation uint64) refusal {
+	if condition.ClientID != "" && condition == s.Retried {
+		return refusal{Cause: refusedForRepeat}
+	}
 	if condition.Token != 0 {
 		if reason := s.checkCondition(condition); reason != clientapi.NotLost {
 			return refusal{Cause: refusedForToken, Reason: reason}
@@ -88,6 +99,9 @@ func (l *Layer) checkTransfer(e *entry, message *transfer) refusal {
 	refused := committed.checkAcquire(message.Condition, message.Generation)
 	if refused.Cause != notRefused && e.handle == nil && committed.mayAcceptLater(message.Condition, message.Generation) {
 		return refusal{} // The next owner decides (H22).
+	}
+	if refused.Cause == refusedForRepeat && l.clusterMap.GetFormatVersion() < repeatRefusalFormatVersion {
+		return refusal{} // The next owner decides, since it may not know this cause.
 	}
 	if refused.Cause == refusedForToken && committed.getToken().Token < message.Condition.Token && !l.disproveToken(e, message.Condition.Token) {
 		return refusal{Cause: refusedWithoutLease}

@@ -1,12 +1,15 @@
 package ownership
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
@@ -87,4 +90,85 @@ func TestRaceFormatRisesDuringDetachment(t *testing.T) {
 	c.runUntilIdle()
 
 	require.False(t, isAttached(c.stored[testKey].Holder))
+}
+
+func TestFailedDetachmentsLeaveWindowToHints(t *testing.T) {
+	c := newTestCluster(t)
+	node, tokens := c.nodes[nodeA], map[string]uint64{}
+	for index := range 4 * DefaultConfig().MaxHints {
+		key := strconv.Itoa(index)
+		tokens[key] = c.requireSuccess(c.call(nodeA, Request{Key: key, Action: clientapi.Acquire})).Handle.Token()
+	}
+	node.isQuorumBlocked = true
+	for key, token := range tokens {
+		node.Detach(key, token)
+	}
+	c.runFor(20 * time.Second)
+
+	for range 10 {
+		c.runFor(time.Second)
+		require.Equal(t, DefaultConfig().MaxHints, node.CountFreeHintSlots())
+	}
+	node.unblockQuorum()
+	require.Zero(t, node.process.countDetachments())
+	for key := range tokens {
+		require.False(t, isAttached(c.stored[key].Holder))
+	}
+}
+
+func TestUnavailablePartitionUsesNoHintSlot(t *testing.T) {
+	c := newTestCluster(t)
+	node, handle := c.nodes[nodeA], c.acquire(nodeA)
+	// Without addLiveVoter, the partition has no quorum.
+	node.isQuorumBlocked, c.timeline = true, c.timeline.WithMap(c.clusterMap)
+
+	node.Detach(testKey, handle.Token())
+	node.ExpireRecord("other")
+
+	require.Equal(t, DefaultConfig().MaxHints, node.CountFreeHintSlots())
+	node.unblockQuorum()
+	require.False(t, isAttached(c.stored[testKey].Holder))
+}
+
+func TestDetachingRequestSucceedsOnlyForCurrentHandle(t *testing.T) {
+	for name, prepare := range map[string]func(*testCluster) clustermap.Incarnation{
+		"current":    func(*testCluster) clustermap.Incarnation { return nodeA },
+		"unverified": func(c *testCluster) clustermap.Incarnation { return c.rejoin(nodeA) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			handle := c.acquire(nodeA)
+			holder := prepare(c)
+
+			detach := c.submit(holder, Request{Token: handle.Token(), DetachesHandle: true})
+			later := c.call(holder, makeFencedRequest(handle, record.Increment(1)))
+
+			c.requireSuccess(detach)
+			require.ErrorIs(t, later.Err, clientapi.ErrFenced)
+			require.NotZero(t, c.getStoredToken().GraceDeadline)
+			c.requireSuccess(c.call(nodeB, makeConditionalAcquire(handle)))
+		})
+	}
+}
+
+func TestRaceDetachingRequestFollowsTakeover(t *testing.T) {
+	for _, hasRejoined := range []bool{false, true} {
+		c := newTestCluster(t)
+		handle, holder := c.acquire(nodeA), nodeA
+		c.expel(nodeA)
+		c.requireSuccess(c.call(nodeB, makeAcquire(0, record.Increment(1))))
+		if hasRejoined {
+			holder = c.rejoin(nodeA)
+		}
+
+		detach := c.submit(holder, Request{Token: handle.Token(), DetachesHandle: true})
+		if !hasRejoined {
+			c.rejoin(nodeA)
+		}
+		c.runFor(time.Second)
+
+		require.True(t, detach.isDone)
+		require.Error(t, detach.Err)
+		require.True(t, isLost(handle))
+	}
 }

@@ -23,6 +23,8 @@ type EventSink interface {
 	// CountFreeSlots returns how many more events its subscribers should be given now.
 	CountFreeSlots() int
 	AddEvents(events []clientapi.Event)
+	// TakeUnclaimedEvents returns the recent events that no subscriber has taken, once all have left.
+	TakeUnclaimedEvents() []clientapi.Event
 }
 
 // EventStats describes the events of one owner.
@@ -112,6 +114,20 @@ func (r *eventRouter) countLocalCredits() int {
 		return 0
 	}
 	return r.config.EventSink.CountFreeSlots() / maxEventsPerBatch
+}
+
+// reclaimEvents routes again what this node's last subscriber has left behind (N4).
+func (r *eventRouter) reclaimEvents() {
+	if r.config.EventSink == nil {
+		return
+	}
+	for _, event := range r.config.EventSink.TakeUnclaimedEvents() {
+		if d := r.outbox.find(event.Key, event.ID); d != nil && d.recipient == r.self {
+			r.outbox.markSent(d, 0, d.firstDueAt)
+		} else {
+			r.addStray(event)
+		}
+	}
 }
 
 // routeEvents serves the other owners first, or a local backlog would starve them.

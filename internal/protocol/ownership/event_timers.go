@@ -134,6 +134,10 @@ func (l *Layer) queueEventHint(key string, deliveries []*delivery) {
 func (l *Layer) startEventHints() {
 	for hints := &l.eventTimers.hints; len(*hints) > 0 && (*hints)[0].dueAt <= l.now.Monotonic && l.scheduler.CountFreeSlots(admission.Hints) > 0; {
 		hint := takeFirst(hints)
+		if !l.isPartitionAvailable(hint.key) {
+			l.queueEventHint(hint.key, hint.deliveries)
+			continue
+		}
 		l.startHint(&Request{Key: hint.key}, func(err error) {
 			if err != nil {
 				l.queueEventHint(hint.key, hint.deliveries)

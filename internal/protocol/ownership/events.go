@@ -18,12 +18,14 @@ const (
 	maxPendingEvents = 16
 	// eventOwnerFormatVersion is the first format whose headers name the owner of pending events (N11).
 	eventOwnerFormatVersion = 4
+	// eventDueFormatVersion is the first format with pendingEvent.DueAt and versioned.HolderEventsBit.
+	eventDueFormatVersion = 5
 )
 
 // pendingEvents is the stored list of events that no client has acknowledged.
 type pendingEvents struct {
 	List []pendingEvent
-	// DueAt, in Unix milliseconds, is the earliest time at which a new owner delivers them.
+	// DueAt stands in for that of each event before format 5.
 	// In format 3 it is also when the voters hint.
 	DueAt int64
 }
@@ -32,6 +34,19 @@ type pendingEvent struct {
 	ID        clientapi.EventID
 	Data      string
 	ExpiresAt int64
+	// DueAt, in Unix milliseconds, is the earliest time at which a new owner delivers the event.
+	DueAt int64
+}
+
+func (p *pendingEvents) hasDueTimes() bool {
+	return slices.ContainsFunc(p.List, func(e pendingEvent) bool { return e.DueAt != 0 })
+}
+
+// codeDueTimes codes the fields that Code omits.
+func (p *pendingEvents) codeDueTimes(c *wire.Codec) {
+	for index := range p.List {
+		wire.Int(c, &p.List[index].DueAt)
+	}
 }
 
 func (p *pendingEvents) Code(c *wire.Codec) {
@@ -79,16 +94,16 @@ func (l *Layer) addEvent(p *pipeline, id clientapi.EventID, data string) {
 // storeEvents follows each change of the events. Its commit starts the new deliveries.
 func (l *Layer) storeEvents(p *pipeline) {
 	if l.clusterMap.GetFormatVersion() < eventOwnerFormatVersion {
-		l.postponeEvents(p)
+		l.postponeDelivery(&p.latest.getEvents().DueAt)
 	}
 	l.updateHolder(p)
 	p.deliveryCounter = p.latest.version.Counter
 }
 
-// postponeEvents never extends a delay, so that a record which keeps moving still repeats its events.
-func (l *Layer) postponeEvents(p *pipeline) {
-	if events := p.latest.getEvents(); events.DueAt <= l.now.UnixMilli() {
-		events.DueAt = l.addMilliseconds(l.config.EventRetryInterval)
+// postponeDelivery never extends a delay, so that a record which keeps moving still repeats its events.
+func (l *Layer) postponeDelivery(dueAt *int64) {
+	if *dueAt <= l.now.UnixMilli() {
+		*dueAt = l.addMilliseconds(l.config.EventRetryInterval)
 	}
 }
 
@@ -99,6 +114,18 @@ func (l *Layer) encodeEventHolder(dueAt int64) uint64 {
 		return versioned.EncodeHolderDeadline(dueAt)
 	}
 	return versioned.EncodeEventOwner(uint64(l.self))
+}
+
+// updateHolderEventsBit makes the voters hint for the events of an attached token's record
+// while its process is absent (N11). Neither has changed unless the metadata is decoded.
+func (l *Layer) updateHolderEventsBit(s *state) {
+	if s.decoded == nil {
+		return
+	}
+	s.holder &^= versioned.HolderEventsBit
+	if isAttached(s.holder) && len(s.getEvents().List) > 0 && l.clusterMap.GetFormatVersion() >= eventDueFormatVersion {
+		s.holder |= versioned.HolderEventsBit
+	}
 }
 
 // getEventHintTime returns when the voters will hint for the events, or 0 if they will not.
@@ -117,9 +144,9 @@ func (l *Layer) updateEvents(p *pipeline) {
 	for ; len(events.List) > 0 && events.List[0].ExpiresAt <= now; isChanged = true {
 		l.eventRouter.recordDrop(p.entry.key, takeFirst(&events.List).ID)
 	}
-	for _, event := range events.List {
+	for index, event := range events.List {
 		if outbox := &l.eventRouter.outbox; outbox.find(p.entry.key, event.ID) == nil {
-			outbox.add(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data}, l.now.Monotonic+l.chooseAdoptionDelay(p))
+			outbox.add(clientapi.Event{Key: p.entry.key, ID: event.ID, Data: event.Data}, l.now.Monotonic+l.chooseAdoptionDelay(p, &events.List[index]))
 			isChanged = true
 		}
 	}
@@ -130,11 +157,15 @@ func (l *Layer) updateEvents(p *pipeline) {
 }
 
 // chooseAdoptionDelay leaves time for the acknowledgements of what the owner before a handover has sent.
-func (l *Layer) chooseAdoptionDelay(p *pipeline) time.Duration {
-	if p.loaded == nil {
-		l.postponeEvents(p)
+func (l *Layer) chooseAdoptionDelay(p *pipeline, event *pendingEvent) time.Duration {
+	dueAt := &event.DueAt
+	if l.clusterMap.GetFormatVersion() < eventDueFormatVersion && *dueAt == 0 {
+		dueAt = &p.latest.getEvents().DueAt
 	}
-	remaining := max(0, p.latest.getEvents().DueAt-l.now.UnixMilli())
+	if p.loaded == nil {
+		l.postponeDelivery(dueAt)
+	}
+	remaining := max(0, *dueAt-l.now.UnixMilli())
 	return min(time.Duration(remaining)*time.Millisecond, l.config.EventRetryInterval)
 }
 

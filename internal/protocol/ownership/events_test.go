@@ -1,12 +1,14 @@
 package ownership
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
@@ -22,9 +24,13 @@ type eventCluster struct {
 	sink testSink
 }
 
-type testSink struct{ events []clientapi.Event }
+type testSink struct{ events, unclaimed []clientapi.Event }
 
 func (*testSink) HasSubscriber() bool { return true }
+func (s *testSink) TakeUnclaimedEvents() (events []clientapi.Event) {
+	events, s.unclaimed = s.unclaimed, nil
+	return events
+}
 func (s *testSink) CountFreeSlots() int {
 	return max(0, maxEventsPerBatch+2*maxPendingEvents-len(s.events))
 }
@@ -186,4 +192,66 @@ func TestEventsOfOneTokenAreAcknowledgedSeparately(t *testing.T) {
 	require.Equal(t, lost, decodeMetadata(c.stored[testKey].Metadata).Events.List[0].ID)
 	c.runFor(eventRetryInterval)
 	c.requireImmediateEvents(clientapi.Event{Key: testKey, ID: lost})
+}
+
+func (c *eventCluster) abandonSession(id clustermap.Incarnation) (token uint64) {
+	c.t.Helper()
+	token = c.requireSuccess(c.call(id, Request{Action: clientapi.Acquire, Options: clientapi.TokenOptions{ReportsLoss: true}})).Handle.Token()
+	c.requireSuccess(c.call(id, Request{Action: clientapi.Release, Token: token, IsAbandoned: true}))
+	return token
+}
+
+func TestEachEventOfMovingRecordHasItsOwnDueTime(t *testing.T) {
+	c := newEventCluster(t)
+	first := c.abandonSession(nodeA)
+	require.Equal(t, []uint64{first}, c.takeDelivered())
+	c.acquire(nodeB)
+	c.runFor(14 * time.Second)
+	second := c.abandonSession(nodeB)
+	require.Equal(t, []uint64{second}, c.takeDelivered())
+
+	c.acquire(nodeA)
+	c.runFor(5 * time.Second)
+	require.Equal(t, []uint64{first}, c.takeDelivered())
+	c.acquire(nodeB)
+	c.runFor(11 * time.Second)
+	require.Equal(t, []uint64{second}, c.takeDelivered())
+}
+
+func TestHeaderOfAttachedTokenShowsPendingEvents(t *testing.T) {
+	c := newEventCluster(t)
+	token := c.abandonSession(nodeA)
+	handle := c.acquire(nodeB)
+	c.requireSuccess(c.call(nodeB, makeFencedRequest(handle, record.Set("value", 0), record.SetIdleTimeout(5000))))
+	require.NotZero(t, c.stored[testKey].Holder&versioned.HolderEventsBit)
+
+	c.requireSuccess(c.call(nodeC, Request{Acknowledged: clientapi.EventID{Kind: clientapi.HolderLost, Token: token}}))
+	require.Zero(t, c.stored[testKey].Holder&versioned.HolderEventsBit)
+}
+
+func TestHandleWithPendingEventResumesAtOnce(t *testing.T) {
+	c := newEventCluster(t)
+	token := c.abandonSession(nodeA)
+	c.acquire(nodeA)
+	c.runFor(eventRetryInterval)
+	c.takeDelivered()
+	for index := range 300 {
+		c.requireSuccess(c.call(nodeA, Request{Key: strconv.Itoa(index), Action: clientapi.Acquire}))
+	}
+
+	c.rejoin(nodeA)
+	c.runFor(time.Second)
+
+	require.Equal(t, []uint64{token}, c.takeDelivered())
+}
+
+func TestUnclaimedEventIsRoutedAgainAtOnce(t *testing.T) {
+	for _, owner := range []clustermap.Incarnation{homeNode, nodeA} { // The sink's first caller is homeNode.
+		c := newEventCluster(t)
+		token := c.abandonSession(owner)
+
+		c.sink.unclaimed = c.takeEvents()
+
+		require.Equal(t, []uint64{token}, c.takeDelivered())
+	}
 }

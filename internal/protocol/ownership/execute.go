@@ -74,6 +74,9 @@ func (l *Layer) executeTask(p *pipeline, t *task) error {
 	s.token, s.firstSeenAt = request.Token, l.getFirstSeenTime(request)
 	result, isWritten := l.applyOnce(p, request.RequestID, s)
 	t.inDoubt = isWritten
+	if request.DetachesHandle && !s.isFenced {
+		t.hasEndedHandle = l.endLocalHandle(request.Key, request.Token, clientapi.Released)
+	}
 	return l.convertStatus(result, request)
 }
 

@@ -124,18 +124,18 @@ func (l *Layer) restartPeriods(p *pipeline) {
 // getEarliestStart returns when a period of that many milliseconds can have started.
 func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
 	now, timeline := l.now.UnixMilli(), l.host.GetTimeline()
-	start := timeline.GetAvailableSince(p.entry.partition)
-	if timeline.IsOutdated(now) || l.isHintOverdue(&p.latest) {
+	start := max(timeline.GetAcquirableSince(p.entry.partition), l.getStallEnd(p))
+	if timeline.IsOutdated(now) {
 		start = presence.Never
 	}
-	if start != presence.Never && l.host.HasLease(l.now) {
+	if start != presence.Never && l.host.HasLease(l.now) && !l.mayHaveMissedUnblocking(p) {
 		return start
 	}
 	// Without a lease, an outage may just have begun. The owner decides again later.
 	return max(min(start, now), l.addMilliseconds(l.config.MaxRetryInterval)-period)
 }
 
-// isHintOverdue reports whether the hint for the detached token has met an outage that no map shows, such as hung reads.
+// isHintOverdue reports whether the hint for the detached token has met a backlog, or an outage that no map shows.
 func (l *Layer) isHintOverdue(s *state) bool {
 	dueAt := s.getEndTime()
 	if !s.record.Exists() {

@@ -5,11 +5,11 @@ import "github.com/roamkv/roamkv/internal/protocol/admission"
 // A hint is an empty call. It makes the record's owner, wherever that is, commit
 // whatever has expired (H12).
 
-// ExpireRecord hints at key, unless the node is busy with other hints. The voter
-// that calls it does so again in its next round.
+// ExpireRecord hints at key, unless the node is busy with other hints, or the hint would
+// hold its slot during an outage of the partition. The voter that calls it does so again in its next round.
 func (l *Layer) ExpireRecord(key string) {
-	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins[key] == nil {
-		l.startHint(&Request{Key: key}, func(error) {})
+	if l.beginCall() && l.scheduler.CountFreeSlots(admission.Hints) > 0 && l.origins[key] == nil && l.isPartitionAvailable(key) {
+		l.startHint(&Request{Key: key, KeepsOwner: true}, func(error) {})
 	}
 }
 

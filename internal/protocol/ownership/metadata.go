@@ -40,9 +40,14 @@ func (m *recordMetadata) Code(c *wire.Codec) {
 		m.Events.Code(c)
 	}
 	// Format 3 ends here.
-	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 {
+	hasDueTimes := m.Events.hasDueTimes()
+	if c.Decoding() && c.HasInput() || len(m.Replaced) > 0 || m.Token.isWithdrawn() || m.Token.SuspendedIdleTimeout != 0 || hasDueTimes {
 		m.Token.codeFormat4(c)
 		wire.Slice(c, &m.Replaced, wire.Struct)
+	}
+	// Format 4 ends here.
+	if c.Decoding() && c.HasInput() || hasDueTimes {
+		m.Events.codeDueTimes(c)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // Process is the state that outlasts an incarnation. A node has one, which it passes
@@ -12,6 +13,10 @@ type Process struct {
 	unverified unverifiedHandles
 	// detachQueue has the tokens that may be attached to the process without a handle (H18).
 	detachQueue []queuedDetachment
+	// deferredByPartition has those that wait for their partition, and readyDeferred those
+	// of its values that have none in progress.
+	deferredByPartition map[clustermap.PartitionID]*deferredDetachments
+	readyDeferred       []*deferredDetachments
 	// unreturned has those of failed acquires until their calls commit (H21).
 	unreturned map[queuedDetachment]bool
 	// lastLeaseAt precedes the start of the latest absence. It is monotonic, like expiresAt.

@@ -34,6 +34,9 @@ type Request struct {
 	Options clientapi.TokenOptions
 	// IsAbandoned makes a Release count as the loss of the holder (H11).
 	IsAbandoned bool
+	// DetachesHandle makes an Execute without operations end the handle of Token, as Layer.Detach
+	// does. It succeeds only if that handle was current, and ends it even if it times out.
+	DetachesHandle bool
 	// Acknowledged, if not zero, makes an Execute without operations remove that event.
 	Acknowledged clientapi.EventID
 	// OnChange, if not nil, is called like Done when the record has changed other

@@ -17,6 +17,8 @@ func (l *Layer) suspendHandle(e *entry) *unverifiedHandle {
 	}
 	h := &unverifiedHandle{Handle: l.takeHandle(e)}
 	_, h.absenceLimit = decodeAttachment(e.holder)
+	// No voter hints for the events while this process is present (N11).
+	h.isUrgent = e.hasEvents
 	l.unverified.add(h)
 	return h
 }

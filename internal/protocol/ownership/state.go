@@ -62,6 +62,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 		s.confirmToken()
 	}
 	s.updateHolderDeadline()
+	l.updateHolderEventsBit(s)
 	// Metadata this short is not worth decoding to look for expired batches.
 	const maxUntrimmedBytes = 46
 	isTombstone := !s.record.Exists()

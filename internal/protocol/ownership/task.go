@@ -243,9 +243,10 @@ func (l *Layer) failTask(t *task, reason string) {
 	if t.isDone() {
 		return
 	}
+	l.recordFailedTask(t)
 	class := clientapi.ErrUnavailable
 	// A release that fails must not leave its handle behind (H10).
-	if request := t.request; request.Action == clientapi.Release && l.endLocalHandle(request.Key, request.Token, clientapi.Released) {
+	if request := t.request; (request.Action == clientapi.Release || request.DetachesHandle) && l.endLocalHandle(request.Key, request.Token, clientapi.Released) {
 		t.hasEndedHandle = true
 	}
 	if t.newToken != 0 {

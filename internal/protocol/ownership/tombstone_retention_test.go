@@ -80,7 +80,7 @@ var (
 		"Metadata.Token.InheritedToken":        withLiveToken,
 		"Metadata.Token.SuspendedIdleTimeout":  withLiveToken,
 		"Metadata.Replaced":                    withLiveToken,
-		"Metadata.Events.DueAt":                {reason: "it matters only with Events.List"},
+		"Metadata.Events.DueAt":                {reason: "it matters only with Events.List, like the DueAt of each element"},
 		"Metadata.Events.List": {store: func(l *Layer, p *pipeline) {
 			l.addEvent(p, clientapi.EventID{Kind: clientapi.HolderLost, Token: 1}, "")
 		}},

@@ -111,16 +111,23 @@ func (s *state) mayAcceptLater(condition clientapi.Condition, generation uint64)
 }
 
 // refuseAcquire returns the error of an acquire that the latest state refuses. If a withdrawal
-// could change that, it waits for a present process, and overrules an absent one (H22).
+// could change that, it waits for a present or paused process, and overrules any other (H22).
 func (l *Layer) refuseAcquire(p *pipeline, request *Request, refused refusal) error {
-	if p.latest.mayAcceptLater(request.Condition, request.Generation) {
-		if l.isHolderPresent(p) || request.resumed != nil && l.mayHolderBePaused(p) {
+	if refused.Cause != refusedForRepeat && p.latest.mayAcceptLater(request.Condition, request.Generation) {
+		if l.mayHolderWithdraw(p) {
 			return errProvisionalToken
 		}
 		p.latest.finalizeReplacements()
 		p.markChanged()
 	}
 	return refused.makeError(request)
+}
+
+// mayHolderWithdraw reports whether the process of the latest token can be expected to decide on it.
+// A paused one is awaited only if that could save a session.
+func (l *Layer) mayHolderWithdraw(p *pipeline) bool {
+	hasSession := slices.ContainsFunc(p.latest.getMetadata().Replaced, func(r replacedToken) bool { return r.State.isLive() })
+	return l.isHolderPresent(p) || hasSession && l.mayHolderBePaused(p)
 }
 
 func (l *Layer) isHolderPresent(p *pipeline) bool {
@@ -138,7 +145,7 @@ func (l *Layer) mayHolderBePaused(p *pipeline) bool {
 // may be the real holder's, although the latest token's process is about to shorten the chain (H21).
 func (l *Layer) mustAwaitWithdrawals(p *pipeline, request *Request) bool {
 	m := p.latest.getMetadata()
-	return len(m.Replaced) == maxReplacedTokens && request.Condition.Token != m.Token.Token && l.isHolderPresent(p)
+	return len(m.Replaced) == maxReplacedTokens && request.Condition.Token != m.Token.Token && l.mayHolderWithdraw(p)
 }
 
 // mustWithdraw reports whether the latest token is that of a failed acquire of this process.

@@ -132,6 +132,7 @@ func TestRaceConditionMeetsProvisionalTokenOfAbsentProcess(t *testing.T) {
 	c := newEventCluster(t)
 	c.failAcquire(nodeB, makeAcquire(0))
 	c.expel(nodeB)
+	c.runFor(DefaultConfig().DeferredTransferTimeout)
 	require.ErrorIs(t, c.call(nodeC, makeConditionalAcquire(c.handle)).Err, clientapi.ErrFenced)
 
 	c.rejoin(nodeB)
@@ -295,4 +296,54 @@ func TestRaceFailedAcquiresFillChainOfReplacedTokens(t *testing.T) {
 		c.runFor(2 * time.Second)
 	}
 	c.requireSuccess(c.call(nodeA, makeFencedRequest(handle, record.Get())))
+}
+
+func TestRefusalDuringPauseOfFailedAcquirerLeavesHolder(t *testing.T) {
+	for name, makeRefused := range map[string]func(*Handle) Request{
+		"token":      makeConditionalAcquire,
+		"generation": func(*Handle) Request { return makeAcquire(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newEventCluster(t)
+			c.failAcquire(nodeB, makeAcquire(5))
+			c.expel(nodeB)
+			c.runFor(time.Second)
+
+			require.ErrorIs(t, c.call(nodeC, makeRefused(c.handle)).Err, errProvisionalToken)
+			c.rejoin(nodeB)
+			c.runFor(time.Second)
+
+			c.requireSuccess(c.call(nodeA, makeFencedRequest(c.handle, record.Increment(1))))
+		})
+	}
+}
+
+func TestFullChainOfReplacedTokensAwaitsPausedProcess(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.MaxHints, config.MaxSweepResumes = 0, 0 }) // delays the withdrawals
+	c.acquire(nodeA)
+	failing := []clustermap.Incarnation{nodeB, nodeC}
+	for index := range maxReplacedTokens {
+		c.failAcquire(failing[index%2], makeAcquire(0))
+		failing[index%2] = c.rejoin(failing[index%2])
+	}
+	c.expel(failing[1])
+
+	require.ErrorIs(t, c.call(failing[0], makeAcquire(0)).Err, errProvisionalToken)
+}
+
+func TestResentAttemptHasUnknownOutcome(t *testing.T) {
+	for _, format := range []uint32{repeatRefusalFormatVersion - 1, repeatRefusalFormatVersion} {
+		for _, receiver := range []clustermap.Incarnation{nodeB, nodeC} {
+			c := newEventCluster(t)
+			c.setFormat(format)
+			c.expel(nodeA)
+			first := c.requireSuccess(c.call(nodeB, makeAttempt(c.handle, "client", 1))).Handle
+
+			require.ErrorIs(t, c.call(receiver, makeAttempt(c.handle, "client", 1)).Err, clientapi.ErrOutcomeUnknown)
+
+			c.runFor(time.Second)
+			c.requireSuccess(c.call(nodeB, makeFencedRequest(first, record.Get())))
+			c.requireSuccess(c.call(receiver, makeAttempt(c.handle, "client", 2)))
+		}
+	}
 }

@@ -64,6 +64,9 @@ func (v *Voter) getDetachTime(partition clustermap.PartitionID, holder uint64) i
 	if versioned.NeedsPreload(holder) {
 		limit -= v.convertRounds(preloadRounds)
 	}
+	if holder&versioned.HolderEventsBit != 0 {
+		limit = 0 // The header does not name the owner that repeats the events (N11).
+	}
 	return v.expiry.timeline.GetAbsentSince(clustermap.Incarnation(process), partition) + max(limit, v.convertRounds(departureDelayRounds))
 }
 

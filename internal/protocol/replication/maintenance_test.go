@@ -148,6 +148,20 @@ func TestVoterHintsWhenAbsenceReachesLimit(t *testing.T) {
 	}
 }
 
+func TestVoterHintsForEventsOfAbsentHolder(t *testing.T) {
+	c := newCluster(t, DefaultConfig())
+	held := makeTombstone(1, 1)
+	held.Holder = versioned.EncodeHolderProcess(uint64(c.getNode("p").member.Incarnation), time.Hour.Milliseconds()) | versioned.HolderEventsBit
+	c.write("abc", "held", held)
+	c.runFor(3*c.config.ExpiryInterval, allPackets)
+	require.Empty(t, c.getNode("a").hints)
+
+	c.startAbsence("p")
+	c.runFor(c.config.ExpiryInterval*3/2, allPackets)
+
+	require.Equal(t, []string{"held"}, c.getNode("a").hints)
+}
+
 func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c := newCluster(t, DefaultConfig())
 	interval := c.config.ExpiryInterval

@@ -18,6 +18,8 @@ const (
 	maxQueuedEvents = 1 << 16
 	// subscriberTimeout is for how long after a call of ReceiveEvents the next is expected.
 	subscriberTimeout = time.Second
+	// minWaitAfterMiss lets the owners answer a call whose predecessor ended before its events arrived.
+	minWaitAfterMiss = subscriberTimeout / 4
 )
 
 // eventKey identifies an event in the cluster.
@@ -57,6 +59,8 @@ type eventQueue struct {
 	events                  map[eventKey]*queuedEvent
 	initial, repeats, taken []*queuedEvent
 	subscribers             map[*EventSubscriber]struct{}
+	// hasMissedEvents is set from when TakeUnclaimedEvents returned an event until the next addWaiter.
+	hasMissedEvents bool
 }
 
 func newEventQueue(maxWait time.Duration) *eventQueue {
@@ -103,6 +107,35 @@ func (q *eventQueue) AddEvents(events []clientapi.Event) {
 	q.added.notify()
 }
 
+func (q *eventQueue) TakeUnclaimedEvents() (events []clientapi.Event) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.initial)+len(q.repeats) == 0 {
+		return nil
+	}
+	q.dropOldEvents()
+	if q.removeInactiveSubscribers(); len(q.subscribers) > 0 {
+		return nil
+	}
+	for _, list := range []*[]*queuedEvent{&q.repeats, &q.initial} {
+		for len(*list) > 0 {
+			if next := q.removeFirst(list); next != nil {
+				events, q.hasMissedEvents = append(events, next.Event), true
+			}
+		}
+	}
+	return events
+}
+
+// dropOldEvents removes those that their owners may have repeated, and another subscriber acknowledged.
+func (q *eventQueue) dropOldEvents() {
+	for _, list := range []*[]*queuedEvent{&q.repeats, &q.initial} {
+		for len(*list) > 0 && time.Since((*list)[0].addedAt) > q.maxWait {
+			q.removeFirst(list)
+		}
+	}
+}
+
 // suppressEvent ignores the event until forgetEvent, even if it is queued now.
 func (q *eventQueue) suppressEvent(key eventKey) {
 	q.mutex.Lock()
@@ -116,11 +149,14 @@ func (q *eventQueue) forgetEvent(key eventKey) {
 	delete(q.events, key)
 }
 
-func (q *eventQueue) addWaiter(s *EventSubscriber) {
+// addWaiter reports whether events have arrived between two calls, and were handed back.
+func (q *eventQueue) addWaiter(s *EventSubscriber) (hasMissedEvents bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	s.waiterCount++
 	q.subscribers[s] = struct{}{}
+	hasMissedEvents, q.hasMissedEvents = q.hasMissedEvents, false
+	return hasMissedEvents
 }
 
 func (q *eventQueue) removeWaiter(s *EventSubscriber, isCancelled bool) {
@@ -132,10 +168,10 @@ func (q *eventQueue) removeWaiter(s *EventSubscriber, isCancelled bool) {
 	}
 }
 
-// takeEvents drops old events only afterwards, so that even a rare caller gets some.
 func (q *eventQueue) takeEvents(s *EventSubscriber, maxCount int) (events []clientapi.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.dropOldEvents()
 	lists := []*[]*queuedEvent{&q.repeats, &q.initial}
 	if q.hasBetterSubscriber(s) {
 		lists = lists[1:]
@@ -147,9 +183,6 @@ func (q *eventQueue) takeEvents(s *EventSubscriber, maxCount int) (events []clie
 				next.taker, next.Data = s, ""
 				q.events[next.getKey()], q.taken = next, append(q.taken, next)
 			}
-		}
-		for len(*list) > 0 && time.Since((*list)[0].addedAt) > q.maxWait {
-			q.removeFirst(list)
 		}
 	}
 	for len(q.taken) > maxQueuedEvents || len(q.taken) > 0 && q.events[q.taken[0].getKey()] != q.taken[0] {
@@ -183,9 +216,13 @@ func (q *eventQueue) hasBetterSubscriber(s *EventSubscriber) bool {
 // ReceiveEvents subscribes until there are events, and takes up to maxCount in no order.
 // It takes none while their acknowledgements could not commit before they are repeated.
 func (n *Node) ReceiveEvents(ctx context.Context, subscriber *EventSubscriber, maxCount int) ([]clientapi.Event, error) {
-	n.events.addWaiter(subscriber)
+	var minWait time.Duration
+	if n.events.addWaiter(subscriber) {
+		minWait = minWaitAfterMiss
+	}
 	defer func() { n.events.removeWaiter(subscriber, errors.Is(ctx.Err(), context.Canceled)) }()
-	for ctx.Err() == nil {
+	// Without minWait, a subscriber that polls rarely and briefly would never get an event.
+	for startedAt := time.Now(); ctx.Err() == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(startedAt) < minWait; {
 		added := n.events.added.subscribe()
 		if n.CheckIsolation() == nil && n.acknowledger.estimateDelay() < n.events.maxWait {
 			if events := n.events.takeEvents(subscriber, maxCount); events != nil {
@@ -193,13 +230,16 @@ func (n *Node) ReceiveEvents(ctx context.Context, subscriber *EventSubscriber, m
 			}
 		}
 		var retry <-chan time.Time
-		if n.events.countQueued() > 0 {
+		done := ctx.Done()
+		if ctx.Err() != nil {
+			done, retry = nil, time.After(tickInterval)
+		} else if n.events.countQueued() > 0 {
 			retry = time.After(tickInterval)
 		}
 		select {
 		case <-added:
 		case <-retry:
-		case <-ctx.Done():
+		case <-done:
 		case <-n.closed:
 			return nil, errClosed
 		}

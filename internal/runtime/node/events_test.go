@@ -62,10 +62,32 @@ func TestQueueSkipsAcknowledgedAndOldEvents(t *testing.T) {
 		queue.suppressEvent(eventKey{key: events[0].Key})
 		queue.AddEvents(events)
 		queue.suppressEvent(eventKey{key: events[1].Key})
+		require.Equal(t, events[2:3], queue.takeEvents(subscriber, 1))
 		time.Sleep(2 * time.Second)
 
-		require.Equal(t, events[2:3], queue.takeEvents(subscriber, 1))
-		require.Empty(t, queue.takeEvents(subscriber, 1), "its owner is about to repeat the last one")
+		require.Empty(t, queue.takeEvents(subscriber, 1), "its owner may have repeated the last one")
 		require.Equal(t, MaxEventsPerReceive, queue.CountFreeSlots())
+	})
+}
+
+func TestQueueHandsBackEventsOnceItsSubscribersHaveLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, events, subscriber := &Node{events: newEventQueue(time.Hour)}, makeEvents(2), new(EventSubscriber)
+		n.events.addWaiter(subscriber)
+		n.events.removeWaiter(subscriber, false)
+		n.events.AddEvents(events)
+		require.Empty(t, n.events.TakeUnclaimedEvents())
+
+		time.Sleep(subscriberTimeout)
+		require.Equal(t, events, n.events.TakeUnclaimedEvents())
+		require.Equal(t, MaxEventsPerReceive, n.events.CountFreeSlots())
+
+		// The next call waits for the owners, however short its timeout.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		time.AfterFunc(minWaitAfterMiss/2, func() { n.events.AddEvents(events) })
+		received, err := n.ReceiveEvents(ctx, subscriber, len(events))
+		require.NoError(t, err)
+		require.Equal(t, events, received)
 	})
 }

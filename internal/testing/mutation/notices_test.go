@@ -107,6 +107,26 @@ var noticeMutations = []mutation{
 		forceTrue("runtime/node/events.go", "n.acknowledger.estimateDelay() < n.events.maxWait"),
 	},
 	{
+		"N4 events stay with a subscriber that has left", "ownership.TestUnclaimedEventIsRoutedAgainAtOnce",
+		skipStatement("protocol/ownership/layer.go", "l.eventRouter.reclaimEvents()"),
+	},
+	{
+		"N11 the events of a record share a due time", "ownership.TestEachEventOfMovingRecordHasItsOwnDueTime",
+		forceTrue("protocol/ownership/events.go", "l.clusterMap.GetFormatVersion() < eventDueFormatVersion"),
+	},
+	{
+		"N11 an attached token hides the events", "ownership.TestHeaderOfAttachedTokenShowsPendingEvents",
+		skipStatement("protocol/ownership/state.go", "l.updateHolderEventsBit(s)"),
+	},
+	{
+		"N11 events wait for the sweep", "ownership.TestHandleWithPendingEventResumesAtOnce",
+		skipStatement("protocol/ownership/resume.go", "h.isUrgent = e.hasEvents"),
+	},
+	{
+		"N6 a blocked log postpones every will", "simulator.TestBlockedLogPostponesNoOtherWill",
+		replaceText("model/presence/timeline.go", "updated.acquirability.installMap(next, false)", "updated.acquirability.installMap(next, updated.HasBlockedLog())"),
+	},
+	{
 		"N4 a full subscriber gives credits", "ownership.TestBacklogOfSlowSubscriberIsDeliveredOnce",
 		replaceText("protocol/ownership/event_routing.go", "r.config.EventSink.CountFreeSlots() / maxEventsPerBatch", "1"),
 	},

@@ -104,7 +104,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H22 a resume overrules an absent process", "ownership.TestRaceResumeMeetsProvisionalTokenOfAbsentProcess",
-		forceFalse("protocol/ownership/withdrawal.go", "request.resumed != nil"),
+		forceFalse("protocol/ownership/withdrawal.go", "l.mayHolderBePaused(p)"),
 	},
 	{
 		"H22 a low generation makes the refusal of a token final", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
@@ -120,7 +120,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 an outage counts as an absence", "presence.TestGapIsOutageUnlessLeaderKnowsBetter",
-		replaceText("model/presence/timeline.go", "t.GetAvailableSince(partition))", "0)"),
+		replaceText("model/presence/timeline.go", "t.GetAcquirableSince(partition))", "0)"),
 	},
 	{
 		"N6 an outage uses up the idle timeout of a session", "ownership.TestOutageRestartsIdleTimeoutOnlyOfLiveToken",
@@ -131,8 +131,12 @@ var tokenMutations = []mutation{
 		forceTrue("protocol/ownership/grace.go", "l.host.HasLease(l.now)"),
 	},
 	{
-		"N6 hung reads use up the grace period", "simulator.TestEveryExperiment",
-		forceFalse("protocol/ownership/grace.go", "l.isHintOverdue(&p.latest)"),
+		"N6 hung reads use up the grace period", "ownership.TestSlowLoadRestartsGracePeriod",
+		replaceText("protocol/ownership/grace.go", "l.getStallEnd(p)", "0"),
+	},
+	{
+		"N6 a backlog of hints is an outage", "simulator.TestBacklogOfWillsRestartsNoGracePeriod",
+		replaceText("protocol/ownership/stall.go", "if endedAt == 0 {", "if isOverdue { return l.now.UnixMilli() }; if endedAt == 0 {"),
 	},
 	{
 		"N6 an idle expiry without a hint shows an outage", "ownership.TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint",
@@ -148,7 +152,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"N6 a blocked owner log uses up the grace period", "simulator.TestGracePeriodsOutlastBlockedLog",
-		forceTrue("model/presence/availability.go", "next.CountBlockedLogs() == 0"),
+		skipStatement("model/presence/timeline.go", "updated.acquirability.installMap(next, true)"),
 	},
 	{
 		"N6 the restart of one node is an outage", "simulator.TestGracePeriodsEndOnTimeDuringRoll",

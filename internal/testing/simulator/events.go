@@ -48,6 +48,9 @@ func (s eventSink) isFull() bool { return !s.hadFreeEventSlots && s.getTurn() ==
 
 func (s eventSink) HasSubscriber() bool { return s.getTurn() == 0 || s.isFailing() || s.isFull() }
 
+// TakeUnclaimedEvents returns none, because this sink has no queue.
+func (eventSink) TakeUnclaimedEvents() []clientapi.Event { return nil }
+
 func (s eventSink) CountFreeSlots() int {
 	if s.isFull() {
 		return 0

@@ -125,7 +125,7 @@ func (e *experiment) failAcquireAndPause() (holder, observer *node, token uint64
 	}
 }
 
-// refuseDuringPause expects a refusal during the acquirer's absence to outlast its withdrawal.
+// refuseDuringPause expects a refusal during a long absence of the acquirer to outlast its withdrawal.
 func (e *experiment) refuseDuringPause() {
 	_, observer, token, resume := e.failAcquireAndPause()
 	expectRefusal := func() {
@@ -134,6 +134,7 @@ func (e *experiment) refuseDuringPause() {
 			e.fail("H22: the acquire of a replaced token returned %v", err)
 		}
 	}
+	e.runFor(e.settings.config.Ownership.DeferredTransferTimeout + e.lease)
 	expectRefusal()
 	resume()
 	expectRefusal()
@@ -150,9 +151,12 @@ func (e *experiment) releaseDuringPause() {
 	})
 }
 
-// resumeDuringPause expects a handle that is in use to outlast a short absence of the acquirer.
+// resumeDuringPause expects a handle that is in use to outlast a short absence of the acquirer, and a client's acquire meanwhile.
 func (e *experiment) resumeDuringPause() {
-	holder, _, token, resume := e.failAcquireAndPause()
+	holder, observer, token, resume := e.failAcquireAndPause()
+	if err := e.tryOperation(observer, &operation{key: contestedKey, action: actionAcquire, condition: clientapi.Condition{Token: token}}); !errors.Is(err, clientapi.ErrUnavailable) {
+		e.fail("H22: during a short pause, the acquire of a replaced token returned %v", err)
+	}
 	_ = e.tryOperation(holder, &operation{key: contestedKey, token: token})
 	resume()
 	e.execute(holder.process, &operation{key: contestedKey, action: actionIncrement, token: token})

@@ -141,3 +141,43 @@ func TestRaceVotersRestartDuringAbsence(t *testing.T) {
 		require.Less(t, reportedAt, restartedAt+period+2*s.settings.leaseDuration)
 	})
 }
+
+func TestBacklogOfWillsRestartsNoGracePeriod(t *testing.T) {
+	const sessionCount = 300
+	chosen := newStaticSettings(4)
+	// The wills then take longer than MaxHintDelay, as 250,000 do with the production settings.
+	chosen.config.Ownership.MaxHints, chosen.maxSyncTime, chosen.skipsRules = 1, 40*time.Millisecond, true
+	chosen.config.Ownership.GracePeriod = 30 * time.Second
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		holder := s.listOthers()[0]
+		var sessions []keyToken
+		for index := range sessionCount {
+			key := fmt.Sprint("key", index)
+			token := s.execute(holder.process, &operation{key: key, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}).token
+			sessions = append(sessions, keyToken{key, token})
+		}
+		s.stopNode(holder, false)
+		s.runFor(chosen.config.Ownership.GracePeriod * 19 / 10)
+
+		lateCount := len(slices.DeleteFunc(sessions, func(lost keyToken) bool { return s.history.reportedAt[lost] != 0 }))
+		require.Zero(t, lateCount, "wills that are missing after 1.9 grace periods")
+	})
+}
+
+func TestBlockedLogPostponesNoOtherWill(t *testing.T) {
+	for name, isCrashed := range map[string]bool{"detach": false, "crash": true} {
+		t.Run(name, func(t *testing.T) {
+			runLogScript(t, newLogSettings(), func(s *logScript) {
+				s.cutPower(s.holders...)
+				s.await("a blocked log", func() bool { return s.countBlockedLogs() > 0 })
+				s.runFor(5 * s.lease)
+				lost := s.loseHolder(s.successors[0], s.key, isCrashed)
+				dueAt := s.now + s.settings.config.Ownership.GracePeriod
+
+				require.InDelta(t, dueAt, s.awaitLoss(lost), float64(s.settings.config.Ownership.MaxHintDelay))
+				require.Positive(t, s.countBlockedLogs())
+				s.startNodes()
+			})
+		})
+	}
+}

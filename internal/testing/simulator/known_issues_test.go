@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/wire"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
@@ -76,28 +75,5 @@ func TestFailureOfAllDataLinksExpelsNobody(t *testing.T) {
 
 		s.runTakeovers(s.nodes[:1], 5*time.Second)
 		knownissue.AllowFailure(t, "K34", func(t knownissue.T) { require.Zero(t, s.invariants.expulsionCount) })
-	})
-}
-
-func TestBacklogOfWillsRestartsNoGracePeriod(t *testing.T) {
-	const sessionCount = 300
-	chosen := newStaticSettings(4)
-	// The wills then take longer than MaxHintDelay, as 250,000 do with the production settings.
-	chosen.config.Ownership.MaxHints, chosen.maxSyncTime, chosen.skipsRules = 1, 40*time.Millisecond, true
-	chosen.config.Ownership.GracePeriod = 30 * time.Second
-	runOnHealthyCluster(t, chosen, func(s *script) {
-		holder := s.listOthers()[0]
-		var sessions []keyToken
-		for index := range sessionCount {
-			key := fmt.Sprint("key", index)
-			token := s.execute(holder.process, &operation{key: key, action: actionAcquire, options: clientapi.TokenOptions{ReportsLoss: true}}).token
-			sessions = append(sessions, keyToken{key, token})
-		}
-		s.stopNode(holder, false)
-		s.runFor(chosen.config.Ownership.GracePeriod * 19 / 10)
-
-		lateCount := len(slices.DeleteFunc(sessions, func(lost keyToken) bool { return s.history.reportedAt[lost] != 0 }))
-		require.Less(t, lateCount, sessionCount)
-		knownissue.ExpectFailure(t, "K119", func(t knownissue.T) { require.Zero(t, lateCount, "wills that are missing after 1.9 grace periods") })
 	})
 }
