@@ -95,6 +95,23 @@ func TestTakeoverClosesConnectionWhoseWriteBlocks(t *testing.T) {
 	require.False(t, monitor.hasReceived("replaced"))
 }
 
+// The paused broker reads the packet before it learns of the takeover.
+func TestReplacedConnectionCannotPublishAfterPause(t *testing.T) {
+	c, monitor := startCluster(t), &device{id: "monitor"}
+	backEnd, replaced := c.subscribeDevice(monitor, 1), c.connectRawClient("device", 2)
+	require.NoError(t, backEnd.waitForReply(backEnd.Subscribe(privatePrefix+monitor.id, 1, nil)))
+	c.sendSignal(2, syscall.SIGSTOP)
+	c.connectDevice(&device{id: "device"}, 0)
+	replaced.writePackets(buildPublish(privatePrefix+monitor.id, "replaced", 1))
+	c.sendSignal(2, syscall.SIGCONT)
+	_, err := packets.ReadPacket(replaced)
+	require.Error(t, err, "the replaced connection must get no PUBACK")
+	c.connectDevice(&device{id: "after-rejoin"}, 2)
+	require.NoError(t, backEnd.publishPayload(monitor.id, "last"))
+	c.waitUntil("the last message is delivered", func() bool { return monitor.hasReceived("last") })
+	require.False(t, monitor.hasReceived("replaced"))
+}
+
 func TestBacklogBeyondOneRecordIsDeliveredInOrderAcrossCrash(t *testing.T) {
 	for _, backlog := range []struct{ messageCount, byteCount int }{{2*maxQueuedMessages + 100, 6}, {40, 100 << 10}} {
 		t.Run(fmt.Sprint(backlog.byteCount, " bytes"), func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"strings"
 	"syscall"
@@ -59,7 +60,10 @@ type localBroker struct {
 const localRecordBytes = 8 << 10
 
 func startLocalBroker(t *testing.T) localBroker {
-	node := roamkvtest.Start(t, roamkvtest.Options{Nodes: 1, Settings: roamkv.ClusterSettings{MaxRecordBytes: localRecordBytes}}).Node(0)
+	node := roamkvtest.Start(t, roamkvtest.Options{
+		Nodes: 1, Settings: roamkv.ClusterSettings{MaxRecordBytes: localRecordBytes},
+		Configure: func(config *roamkv.Config) { config.Logger = slog.Default() }, // Sessions can outlast the test and its log.
+	}).Node(0)
 	broker, err := newBroker()
 	require.NoError(t, err)
 	listener, outages := listenOnLoopback(t), &outageDetector{node: node}
@@ -166,5 +170,23 @@ func TestMessageThatNoQueueCanHoldGetsNoPuback(t *testing.T) {
 	for _, index := range []int{0, 2} {
 		require.EqualValues(t, index+1, backEnd.readPacket().(*packets.PubackPacket).MessageID)
 		require.Equal(t, fmt.Sprintf("%06d", index), string(subscriber.readMessage().Payload))
+	}
+}
+
+// Seven messages fill the queue, so it moves to a page while the sender reads and trims it.
+func TestPagesAreWrittenDuringDeliveryAndReconnects(t *testing.T) {
+	const messageCount, byteCount, messagesPerConnection = 200, 1000, 25
+	b := startLocalBroker(t)
+	subscriber, backEnd := b.connectClient("device", false), b.connectClient("back-end", true)
+	subscriber.subscribeTopic("data")
+	for index := range messageCount {
+		backEnd.writePackets(buildPublish("data", buildPayload(index, byteCount), uint16(index+1)))
+	}
+	for index := range messageCount {
+		if index%messagesPerConnection == messagesPerConnection-1 {
+			subscriber = b.connectClient("device", false)
+		}
+		subscriber.readThroughIndex(index, index)
+		time.Sleep(time.Duration(index%10) * 2 * time.Millisecond)
 	}
 }
