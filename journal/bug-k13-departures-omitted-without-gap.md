@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** the cursor has 21 bits of `Settings.CreationID` above the epoch, and another value gets a gap (N10). A node without a map answers `TRYAGAIN`.
 - **Rejected:** a wider tag, which a JavaScript client would round. A cluster of an earlier release has no creation id and keeps its bare epochs, so its cursors outlast a roll.
 - **Cost:** two clusters share a tag once in two million.
-- **Test:** `TestDeparturesCursorOfAnotherClusterGetsGap`, `TestDeparturesNeedJoinedNode`.
+- **Test:** `TestDeparturesCursorOfAnotherClusterGetsGap`, `TestDeparturesNeedJoinedNode`. The original script compared the two clusters' cursors, and now compares their epochs.

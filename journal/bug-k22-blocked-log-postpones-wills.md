@@ -8,4 +8,4 @@ State: open
 - **Fix:** periods run while a log is blocked, and restart when it gets its tail (N6). A record that gets an owner meanwhile was not blocked by that log, and a blocked one gets none that could end it. An owner decides 1 s after such a load, in case its map lacks the tail.
 - **What remains:** scans, backups, and the keys of re-homed partitions wait. The log's owner may have created or written any key, and only its holders have that write. Take two runs that differ only in one such acknowledged write: every running node has the same state in both, so any answer for that key, or any complete scan, is wrong in one. After a crash of all nodes no directory says which keys that owner had. The one holder that runs cannot stand in, because a write needs only two of three. Narrowing the wait would need a durable list of each log's partitions before each first write.
 - **Cost:** the end of a block restarts the periods of all records once. Hints for blocked records fail, and use the voters' windows meanwhile.
-- **Test:** `TestBlockedLogPostponesNoOtherWill`, `TestGracePeriodsOutlastBlockedLog`. The wait of scans is an expected failure.
+- **Test:** `TestBlockedLogPostponesNoOtherWill`, `TestEndOfBlockRestartsGracePeriods`. The wait of scans is an expected failure.

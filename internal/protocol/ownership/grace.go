@@ -137,11 +137,5 @@ func (l *Layer) getEarliestStart(p *pipeline, period int64) int64 {
 
 // isHintOverdue reports whether the hint for the detached token has met a backlog, or an outage that no map shows.
 func (l *Layer) isHintOverdue(s *state) bool {
-	dueAt := s.getEndTime()
-	if !s.record.Exists() {
-		// Voters see only the Holder of a tombstone, which may lack the idle expiry.
-		_, deadline := versioned.DecodeHolder(s.holder)
-		dueAt = cmp.Or(deadline, s.getToken().GraceDeadline)
-	}
-	return l.now.UnixMilli()-dueAt > l.config.MaxHintDelay.Milliseconds()
+	return l.now.UnixMilli()-s.getEndTime() > l.config.MaxHintDelay.Milliseconds()
 }

@@ -139,10 +139,6 @@ var tokenMutations = []mutation{
 		replaceText("protocol/ownership/stall.go", "if endedAt == 0 {", "if isOverdue { return l.now.UnixMilli() }; if endedAt == 0 {"),
 	},
 	{
-		"N6 an idle expiry without a hint shows an outage", "ownership.TestTokenOfEmptyRecordWithIdleTimeoutEndsAtFirstHint",
-		forceTrue("protocol/ownership/grace.go", "s.record.Exists()"),
-	},
-	{
 		"N6 a partition without a quorum is available", "simulator.TestGracePeriodsOutlastOutages",
 		forceFalse("model/presence/availability.go", "!canCommit(next, zoneRule, partition)"),
 	},
@@ -151,7 +147,7 @@ var tokenMutations = []mutation{
 		forceFalse("runtime/monitor/liveness.go", "view.round.isDraining[member.Incarnation]"),
 	},
 	{
-		"N6 a blocked owner log uses up the grace period", "simulator.TestGracePeriodsOutlastBlockedLog",
+		"N6 a blocked owner log uses up the grace period", "simulator.TestEndOfBlockRestartsGracePeriods",
 		skipStatement("model/presence/timeline.go", "updated.acquirability.installMap(next, true)"),
 	},
 	{

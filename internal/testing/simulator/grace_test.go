@@ -164,6 +164,22 @@ func TestBacklogOfWillsRestartsNoGracePeriod(t *testing.T) {
 	})
 }
 
+// The next owner is a voter, which has seen the whole block.
+func TestEndOfBlockRestartsGracePeriods(t *testing.T) {
+	runLogScript(t, newLogSettings(), func(s *logScript) {
+		period := s.settings.config.Ownership.GracePeriod
+		lost := s.loseHolder(s.getHome(s.key), s.key, false)
+		s.runFor(s.lease)
+		s.cutPower(s.holders...)
+		s.runFor(period * 3 / 4)
+		require.Positive(t, s.countBlockedLogs())
+		startedAt := s.now
+		s.startNodes()
+
+		require.Greater(t, s.awaitLoss(lost), startedAt+period)
+	})
+}
+
 func TestBlockedLogPostponesNoOtherWill(t *testing.T) {
 	for name, isCrashed := range map[string]bool{"detach": false, "crash": true} {
 		t.Run(name, func(t *testing.T) {
