@@ -117,9 +117,9 @@ func TestDataIsKeptWhileNameHasReplica(t *testing.T) {
 	c.requireHeld("abc", "device:0", makeCopy(1, 1, kilobyteValue))
 }
 
-// startAbsence expels the named node, and gives every voter a timeline that confirms that.
-func (c *testCluster) startAbsence(name string) {
-	c.expel(name)
+// startAbsence expels the node p, and gives every voter a timeline that confirms that.
+func (c *testCluster) startAbsence() {
+	c.expel("p")
 	c.changePartitions(func(p *clustermap.Partition) { p.Home = c.getNode("f").member.Incarnation })
 	c.installEverywhere()
 	unconfirmed := presence.NewTimeline(time.Hour).WithMap(c.getMap())
@@ -136,7 +136,7 @@ func TestVoterHintsWhenAbsenceReachesLimit(t *testing.T) {
 		held, interval := makeTombstone(1, 1), c.config.ExpiryInterval
 		held.Holder = versioned.EncodeHolderProcess(uint64(c.getNode("p").member.Incarnation), limit.Milliseconds()) | preloadBit
 		c.write("abc", "held", held)
-		c.startAbsence("p")
+		c.startAbsence()
 
 		c.runFor(limit-leadRounds*interval-interval/2, allPackets)
 		require.Empty(t, c.getNode("a").hints)
@@ -156,7 +156,7 @@ func TestVoterHintsForEventsOfAbsentHolder(t *testing.T) {
 	c.runFor(3*c.config.ExpiryInterval, allPackets)
 	require.Empty(t, c.getNode("a").hints)
 
-	c.startAbsence("p")
+	c.startAbsence()
 	c.runFor(c.config.ExpiryInterval*3/2, allPackets)
 
 	require.Equal(t, []string{"held"}, c.getNode("a").hints)
@@ -180,7 +180,7 @@ func TestFirstLiveVoterHintsAtExpiredCopies(t *testing.T) {
 	c.write("abc", "expiring", makeTombstone(1, 2))
 	c.runFor(2*interval, allPackets)
 	c.expel("a")
-	c.startAbsence("p")
+	c.startAbsence()
 	c.runFor(interval/2, allPackets)
 	require.Empty(t, c.getNode("b").hints, "the holder's devices reconnect first")
 	c.runFor(interval, allPackets)
@@ -198,7 +198,7 @@ func TestOtherVotersHintIfFirstMissedWrite(t *testing.T) {
 			held.Holder = uint64(c.getNode("p").member.Incarnation)
 		}
 		if c.write("bc", "held", held); hasDeparted {
-			c.startAbsence("p")
+			c.startAbsence()
 		}
 
 		c.runFor(delayRounds*c.config.ExpiryInterval-c.config.ExpiryInterval/2, matchNodes("abc"))

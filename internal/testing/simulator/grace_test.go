@@ -87,9 +87,18 @@ func TestGracePeriodsOutlastOutages(t *testing.T) {
 
 // All partitions have their voters, but no client can acquire the record (L10).
 func TestGracePeriodsOutlastBlockedLog(t *testing.T) {
+	requirePeriodAfterBlock(t, func(s *logScript) *node { return s.owner })
+}
+
+// This owner sees the whole block, unlike one that restarts.
+func TestEndOfBlockRestartsGracePeriods(t *testing.T) {
+	requirePeriodAfterBlock(t, func(s *logScript) *node { return s.getHome(s.key) })
+}
+
+func requirePeriodAfterBlock(t *testing.T, selectHolder func(*logScript) *node) {
 	runLogScript(t, newLogSettings(), func(s *logScript) {
 		period := s.settings.config.Ownership.GracePeriod
-		lost := s.loseHolder(s.owner, s.key, false)
+		lost := s.loseHolder(selectHolder(s), s.key, false)
 		s.runFor(s.lease)
 		s.cutPower(s.holders...)
 		s.runFor(period * 3 / 4)
@@ -161,22 +170,6 @@ func TestBacklogOfWillsRestartsNoGracePeriod(t *testing.T) {
 
 		lateCount := len(slices.DeleteFunc(sessions, func(lost keyToken) bool { return s.history.reportedAt[lost] != 0 }))
 		require.Zero(t, lateCount, "wills that are missing after 1.9 grace periods")
-	})
-}
-
-// The next owner is a voter, which has seen the whole block.
-func TestEndOfBlockRestartsGracePeriods(t *testing.T) {
-	runLogScript(t, newLogSettings(), func(s *logScript) {
-		period := s.settings.config.Ownership.GracePeriod
-		lost := s.loseHolder(s.getHome(s.key), s.key, false)
-		s.runFor(s.lease)
-		s.cutPower(s.holders...)
-		s.runFor(period * 3 / 4)
-		require.Positive(t, s.countBlockedLogs())
-		startedAt := s.now
-		s.startNodes()
-
-		require.Greater(t, s.awaitLoss(lost), startedAt+period)
 	})
 }
 
