@@ -144,31 +144,48 @@ func (c *Credentials) NewTLSConfig() *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
 		// The built-in verification requires a host name. VerifyPeer replaces it
 		// at both ends, and checks the cluster id instead.
-		InsecureSkipVerify:     true,
-		ClientAuth:             tls.RequireAnyClientCert,
-		VerifyConnection:       func(state tls.ConnectionState) error { return c.VerifyPeer(state.PeerCertificates) },
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := c.VerifyPeer(state.PeerCertificates)
+			return err
+		},
 		SessionTicketsDisabled: true,
 	}
 }
 
+// Verification is the result of VerifyPeer for a valid chain.
+type Verification struct {
+	snapshot *snapshot
+	// expiresAt is the earliest expiry from the peer's certificate to its authority.
+	expiresAt time.Time
+}
+
+// IsCurrent reports whether verification still holds. After a reload or an
+// expiry, the chain must be verified again.
+func (c *Credentials) IsCurrent(verification *Verification) bool {
+	return verification.snapshot == c.current.Load() && !time.Now().After(verification.expiresAt)
+}
+
 // VerifyPeer checks that chain, leaf first, is a node certificate of this
 // cluster that a trusted authority issued.
-func (c *Credentials) VerifyPeer(chain []*x509.Certificate) error {
+func (c *Credentials) VerifyPeer(chain []*x509.Certificate) (*Verification, error) {
 	if len(chain) == 0 {
-		return errors.New("peer sent no certificate")
+		return nil, errors.New("peer sent no certificate")
 	}
 	current := c.current.Load()
 	clusterID, err := getClusterID(chain[0])
 	if err != nil {
-		return fmt.Errorf("peer is not a roamkv node: %w", err)
+		return nil, fmt.Errorf("peer is not a roamkv node: %w", err)
 	}
 	if clusterID != current.clusterID {
-		return fmt.Errorf("peer belongs to cluster %q, but this node belongs to cluster %q", clusterID, current.clusterID)
+		return nil, fmt.Errorf("peer belongs to cluster %q, but this node belongs to cluster %q", clusterID, current.clusterID)
 	}
-	if _, err := current.verifyChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
-		return fmt.Errorf("peer certificate is not valid under %s: %w", AuthorityCertificateFile, err)
+	path, err := current.verifyChain(chain, x509.ExtKeyUsageServerAuth)
+	if err != nil {
+		return nil, fmt.Errorf("peer certificate is not valid under %s: %w", AuthorityCertificateFile, err)
 	}
-	return nil
+	return &Verification{snapshot: current, expiresAt: newSummary(path, nil).ExpiresAt}, nil
 }
 
 // ErrNotYetValid says that a certificate's validity begins in the future.

@@ -83,7 +83,7 @@ func TestSharedAuthorityKeepsClustersApart(t *testing.T) {
 	chain := readNodeChain(t, secondDirectory)
 	_, err = first.current.Load().verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	require.NoError(t, err, "the existing authority issues the certificate")
-	require.ErrorContains(t, first.VerifyPeer(chain), `peer belongs to cluster "`+secondID)
+	require.ErrorContains(t, getPeerError(first, chain), `peer belongs to cluster "`+secondID)
 }
 
 func TestVerifyPeerRejectsUntrustedIssuerWithRightClusterID(t *testing.T) {
@@ -91,8 +91,8 @@ func TestVerifyPeerRejectsUntrustedIssuerWithRightClusterID(t *testing.T) {
 	forged := t.TempDir()
 	require.NoError(t, writeAuthority(forged, loaded.ClusterID(), nil))
 	require.NoError(t, writeNodeCertificate(forged, loaded.ClusterID()))
-	require.ErrorContains(t, loaded.VerifyPeer(readNodeChain(t, forged)), "unknown authority")
-	require.ErrorContains(t, loaded.VerifyPeer(nil), "no certificate")
+	require.ErrorContains(t, getPeerError(loaded, readNodeChain(t, forged)), "unknown authority")
+	require.ErrorContains(t, getPeerError(loaded, nil), "no certificate")
 }
 
 func TestLoadExplainsUnusableCertificates(t *testing.T) {
@@ -137,12 +137,17 @@ func TestAuthorityRotationKeepsAdjacentStepsCompatible(t *testing.T) {
 
 	require.NoError(t, Renew(directory))
 	newChain := readNodeChain(t, directory)
-	require.NoError(t, loaded.VerifyPeer(newChain), "a node that has only the new ca.crt accepts a renewed peer")
+	require.NoError(t, getPeerError(loaded, newChain), "a node that has only the new ca.crt accepts a renewed peer")
 	requireReloaded(t, loaded)
-	require.NoError(t, loaded.VerifyPeer(oldChain))
+	require.NoError(t, getPeerError(loaded, oldChain))
 
 	require.NoError(t, RemoveOldAuthorities(directory))
 	requireReloaded(t, loaded)
-	require.NoError(t, loaded.VerifyPeer(newChain))
-	require.Error(t, loaded.VerifyPeer(oldChain))
+	require.NoError(t, getPeerError(loaded, newChain))
+	require.Error(t, getPeerError(loaded, oldChain))
+}
+
+func getPeerError(loaded *Credentials, chain []*x509.Certificate) error {
+	_, err := loaded.VerifyPeer(chain)
+	return err
 }

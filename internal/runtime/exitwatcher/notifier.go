@@ -110,6 +110,9 @@ func (n *notifier) sendOnExit(ctx context.Context, credentialsDirectory, address
 		return false
 	}
 	defer sender.Close()
+	if sender.GetPeerAddress() != address { // The name is stale, so the next attempt resolves it again.
+		return false
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	n.goroutines.Go(func() {
 		defer cancel()

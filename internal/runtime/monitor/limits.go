@@ -80,6 +80,12 @@ func (s *Stats) ListProblems() []Problem {
 			Repair: "upgrade that node",
 		})
 	}
+	if address := s.Transport.BulkFallbackAddress; address != "" {
+		problems = append(problems, Problem{
+			Cause:  fmt.Sprintf("it cannot open new connections to %s, so copies and scans share a connection with requests", address),
+			Repair: "check the firewall between the two nodes, and the name server",
+		})
+	}
 	if s.Ownership.Events.Overdue > 0 {
 		problems = append(problems, Problem{Cause: "events are not being acknowledged, and are dropped after an hour", Repair: subscriberRepair})
 	}

@@ -103,7 +103,7 @@ func (t *Transport) exchangeAsAcceptor(c *connection) (hello, error) {
 					if waitTime := time.Since(c.socket.createdAt); waitTime > maxHandshakeWait {
 						return nil, fmt.Errorf("the handshake could begin only after %v, too late to finish within %v", waitTime, handshakeTimeout)
 					}
-					return t.newTLSConfig(protocol), nil
+					return c.newTLSConfig(protocol), nil
 				}
 			}
 			return nil, fmt.Errorf("client is not a roamkv node: it offers none of the ALPN protocols %v", laneProtocols)

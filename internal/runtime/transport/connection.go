@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/runtime/credentials"
 )
 
 // connection is an authenticated stream of frames to and from one peer.
@@ -23,6 +24,10 @@ type connection struct {
 	peerInstanceID string
 	// peerMaxVersion is the newest format of the peer's release.
 	peerMaxVersion int
+	// verification is used by the handshake, and then only by runCertificateChecks.
+	verification *credentials.Verification
+	// isRetired is set once the connection is only read, until it is closed.
+	isRetired atomic.Bool
 	// link is nil if this end only reads.
 	link     *link
 	failure  atomic.Pointer[error]
@@ -50,7 +55,17 @@ func (c *connection) fail(err error) {
 
 // retire closes the connection once the frames in flight have had time to arrive.
 func (c *connection) retire() {
-	time.AfterFunc(retirementTimeout, func() { c.fail(errors.New("connection was replaced")) })
+	if !c.isRetired.Swap(true) {
+		time.AfterFunc(retirementTimeout, func() { c.fail(errors.New("connection was replaced")) })
+	}
+}
+
+// detachAndRetire makes the link dial a new connection for its next frame.
+func (c *connection) detachAndRetire() {
+	c.retire()
+	if c.link != nil {
+		c.link.detach(c)
+	}
 }
 
 // encryptToSocket appends the TLS records of plaintext to the socket's output.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 type dialState uint8
@@ -34,7 +36,9 @@ func (l *link) startDial() {
 	delay := time.Until(l.nextDialAt)
 	l.transport.startGoroutine(func() {
 		if l.transport.sleep(delay) {
-			l.finishDial(l.dialPeer())
+			fallback := l.getFallback()
+			established, err := l.dialPeer()
+			l.finishDial(established, fallback, err)
 		}
 	})
 }
@@ -61,11 +65,16 @@ func (l *link) dialPeer() (*connection, error) {
 	slot.extend(handshakeSlotTimeout)
 	established, err := t.runHandshake(conn, l.lane, func(c *connection) error {
 		err := l.exchangeAsDialer(c)
-		if err == nil && isStale && c.peerAddress != l.address {
+		switch {
+		case err != nil || c.peerAddress == l.address:
+			return err
+		case isStale:
 			t.hosts.forgetHost(host)
 			return fmt.Errorf("the name server does not answer, and the last known address of %s belongs to %s", host, c.peerAddress)
+		case l.lane != wire.ControlLane: // Only discovery uses aliases.
+			return fmt.Errorf("the address leads to the node that advertises %s", c.peerAddress)
 		}
-		return err
+		return nil
 	})
 	if err != nil && !errors.Is(err, errDuplicate) {
 		t.counters.handshakeFailures.Add(1)
@@ -88,7 +97,7 @@ func (l *link) advanceDial(state dialState) bool {
 }
 
 func (l *link) exchangeAsDialer(c *connection) error {
-	c.tls = tls.Client(c.socket, l.transport.newTLSConfig(laneProtocols[l.lane]))
+	c.tls = tls.Client(c.socket, c.newTLSConfig(laneProtocols[l.lane]))
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
@@ -114,11 +123,14 @@ func (l *link) exchangeAsDialer(c *connection) error {
 	return local.checkPeer(peer)
 }
 
-func (l *link) finishDial(established *connection, err error) {
+func (l *link) finishDial(established, fallback *connection, err error) {
 	l.mutex.Lock()
 	l.dialState = dialIdle
 	if err == nil {
 		l.attachAndUnlock(established)
+		if established.peerAddress != l.address {
+			time.AfterFunc(aliasLifetime, established.detachAndRetire)
+		}
 		return
 	}
 	defer l.mutex.Unlock()
@@ -140,6 +152,7 @@ func (l *link) finishDial(established *connection, err error) {
 		return
 	}
 	l.recordDialError(err)
+	l.setFallback(fallback, err)
 	queue, frameCount := l.takeQueue()
 	queue.release()
 	l.transport.counters.framesDropped.Add(frameCount)

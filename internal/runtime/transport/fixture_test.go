@@ -94,13 +94,19 @@ func (p *testPeer) receiveFrame(t testing.TB) receivedFrame {
 // retransmitUntilReceived sends frame as the protocol layers would.
 func (p *testPeer) retransmitUntilReceived(t testing.TB, receiver *testPeer, frame string) {
 	t.Helper()
+	p.sendUntilReceived(t, receiver, wire.ControlLane, frame)
+}
+
+func (p *testPeer) sendUntilReceived(t testing.TB, receiver *testPeer, lane wire.Lane, frame string) {
+	t.Helper()
 	waitUntil(t, func() bool {
 		for len(receiver.frames) > 0 {
 			if (<-receiver.frames).frame == frame {
 				return true
 			}
 		}
-		p.sendAndFlush(receiver.Address(), frame)
+		p.Send(receiver.Address(), lane, []byte(frame))
+		p.Flush()
 		return false
 	})
 }

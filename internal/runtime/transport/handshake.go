@@ -118,7 +118,11 @@ func (t *Transport) runHandshake(conn net.Conn, lane wire.Lane, exchange func(*c
 	}
 	defer socket.endHandshake()
 	established = &connection{transport: t, socket: socket}
-	return established, exchange(established)
+	if err := exchange(established); err != nil {
+		return established, err
+	}
+	// The peer determines how long its hello takes.
+	return established, established.checkCertificate()
 }
 
 func (t *Transport) newTLSConfig(protocols ...string) *tls.Config {

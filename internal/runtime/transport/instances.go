@@ -64,6 +64,9 @@ func (t *Transport) verifyInstance(peer hello) error {
 		return fmt.Errorf("cannot tell which of two processes has the address %s: %w", peer.Address, err)
 	default:
 		sender.Close()
+		if sender.GetPeerAddress() != peer.Address {
+			return fmt.Errorf("cannot tell which of two processes has the address %s: it leads to %s", peer.Address, sender.GetPeerAddress())
+		}
 		if sender.peer.InstanceID != peer.InstanceID {
 			return fmt.Errorf("%w: another process answers at %s", ErrAddressInUse, peer.Address)
 		}

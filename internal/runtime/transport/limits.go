@@ -42,6 +42,9 @@ const (
 	retransmissionTimeout = 2 * time.Second
 	// retirementTimeout is how long a replaced connection is still read.
 	retirementTimeout = 2 * time.Second
+	// aliasLifetime is how long a link uses a connection to a node that advertises another
+	// address. A seed's alias cannot be told from a stale name, so the address is dialled again.
+	aliasLifetime = 2 * time.Second
 
 	maintenanceInterval = 2 * time.Second
 )

@@ -34,6 +34,8 @@ type link struct {
 	dialError   error
 	dialBackoff time.Duration
 	nextDialAt  time.Time
+	// fallback is the data connection that carries the frames of a bulk link, or nil.
+	fallback *connection
 }
 
 // enqueueFrame returns false if the queue is full. It requires the mutex.
@@ -145,7 +147,7 @@ func (l *link) attachAndUnlock(connection *connection) {
 		l.connection.retire()
 	}
 	l.connection, connection.link = connection, l
-	l.dialError, l.dialBackoff, l.nextDialAt = nil, 0, time.Time{}
+	l.dialError, l.dialBackoff, l.nextDialAt, l.fallback = nil, 0, time.Time{}, nil
 	// An accepted connection's hello awaits this write even if the queue is empty.
 	connection.isWriting = true
 	queue := l.takeQueueToSend()

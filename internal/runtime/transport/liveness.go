@@ -78,7 +78,9 @@ func (l *liveness) check() (frame string, isLateAnswer bool) {
 func (t *Transport) runLivenessChecks() {
 	var limit silenceLimit
 	for t.sleep(livenessInterval) {
-		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool { return c.link == nil || !c.liveness.isPolled.Load() })
+		connections := slices.DeleteFunc(t.listConnections(), func(c *connection) bool {
+			return c.link == nil || !c.liveness.isPolled.Load() || c.isRetired.Load()
+		})
 		hasLateAnswer := false
 		for _, connection := range connections {
 			// A starved poller leaves input unread for seconds. That input still shows

@@ -31,23 +31,25 @@ func (t *Transport) runMaintenance() {
 	}
 }
 
-// reloadCredentials also ends the connections that the new authorities do not
-// cover. Peers that have renewed their certificate simply reconnect.
 func (t *Transport) reloadCredentials() error {
-	changed, err := t.config.Credentials.Reload()
-	if !changed {
-		return err
+	var changed bool
+	result := make(chan error, 1)
+	// Close does not wait for this, because a read of a hung file system cannot be cancelled.
+	go func() {
+		var err error
+		changed, err = t.config.Credentials.Reload()
+		result <- err
+	}()
+	var err error
+	select {
+	case err = <-result:
+	case <-t.ctx.Done():
+		return nil
 	}
-	t.config.Logger.Info("reloaded credentials", "expires_at", t.config.Credentials.ExpiresAt())
-	for _, connection := range t.listConnections() {
-		if t.config.Credentials.VerifyPeer(connection.tls.ConnectionState().PeerCertificates) != nil {
-			connection.retire()
-			if connection.link != nil {
-				connection.link.detach(connection)
-			}
-		}
+	if changed {
+		t.config.Logger.Info("reloaded credentials", "expires_at", t.config.Credentials.ExpiresAt())
 	}
-	return nil
+	return err
 }
 
 func (t *Transport) listConnections() []*connection {

@@ -42,6 +42,10 @@ func DialSender(ctx context.Context, loaded *credentials.Credentials, address st
 	return sender, nil
 }
 
+// GetPeerAddress returns the address that the node advertises. It differs from the
+// dialled one if that is an alias, or a stale name.
+func (s *Sender) GetPeerAddress() string { return s.peer.Address }
+
 // Send writes one frame.
 func (s *Sender) Send(frame []byte) error {
 	_, err := s.conn.Write(appendDelimited(nil, frame))

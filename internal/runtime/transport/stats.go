@@ -28,6 +28,8 @@ type Stats struct {
 	LongestQueue   LinkQueue
 	// OversizedFrame is the latest of the last minute, or zero.
 	OversizedFrame OversizedFrame
+	// BulkFallbackAddress is that of a peer to which no bulk connection can be opened, or empty.
+	BulkFallbackAddress string
 }
 
 // LinkQueue describes the frames that wait for one peer on one lane.
@@ -45,7 +47,7 @@ type counters struct {
 
 // Stats returns the current statistics.
 func (t *Transport) Stats() Stats {
-	longestQueue := t.findLongestQueue()
+	longestQueue, bulkFallbackAddress := t.findLongestQueue(), t.findBulkFallbackAddress()
 	t.connectionsMutex.Lock()
 	defer t.connectionsMutex.Unlock()
 	c := &t.counters
@@ -55,6 +57,7 @@ func (t *Transport) Stats() Stats {
 		MaxQueuedBytes:       maxTotalQueueBytes,
 		LongestQueue:         longestQueue,
 		OversizedFrame:       t.getRecentOversizedFrame(),
+		BulkFallbackAddress:  bulkFallbackAddress,
 		CertificateExpiresAt: t.config.Credentials.ExpiresAt(),
 		FramesSent:           c.framesSent.Load(),
 		FramesReceived:       c.framesReceived.Load(),

@@ -136,6 +136,7 @@ func Listen(config Config) (*Transport, error) {
 	t.startGoroutine(t.acceptConnections)
 	t.startGoroutine(t.runMaintenance)
 	t.startGoroutine(t.runLivenessChecks)
+	t.startGoroutine(t.runCertificateChecks)
 	return t, nil
 }
 
@@ -170,7 +171,7 @@ func (t *Transport) Send(address string, lane wire.Lane, frame []byte) {
 	if t.isFiltered(address, true) {
 		return
 	}
-	link := t.lockLink(linkKey{address, lane.GetConnectionLane()})
+	link := t.lockLinkForFrame(linkKey{address, lane.GetConnectionLane()})
 	if maxBytes := link.getMaxFrameBytes(); len(frame) == 0 || len(frame) > maxBytes {
 		link.mutex.Unlock()
 		t.reportOversizedFrame(address, len(frame), maxBytes)
