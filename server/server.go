@@ -157,6 +157,11 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	config.Logger = asynclog.WrapLogger(cmp.Or(config.Logger, slog.Default()))
 	reloadContext, stopReloads := context.WithCancel(context.Background())
 	s := &Server{logger: config.Logger, stopReloads: stopReloads}
+	defer func() {
+		if err != nil {
+			stopReloads()
+		}
+	}()
 	if config.needsGeneratedPassword() {
 		s.passwordFile = filepath.Join(node.From(embedded).DataDir(), passwordFileName)
 		config.PasswordFile = s.passwordFile
@@ -167,6 +172,9 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 	}
 	policy, err := config.loadPolicy()
 	if err != nil {
+		return nil, err
+	}
+	if policy, err = policy.FollowCertificate(reloadContext, config.Logger); err != nil {
 		return nil, err
 	}
 	adminConfig := admin.Config{

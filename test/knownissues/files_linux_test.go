@@ -65,6 +65,6 @@ func TestHungCertificateFileFailsNoProbe(t *testing.T) {
 	require.NoError(t, syscall.Mkfifo(certificatePath+".fifo", 0o600))
 	require.NoError(t, os.Rename(certificatePath+".fifo", certificatePath))
 
-	err = probeHealth()
-	knownissue.ExpectFailure(t, "K86", func(t knownissue.T) { require.False(t, os.IsTimeout(err), "/healthz: %v", err) })
+	time.Sleep(time.Second) // The next reload begins.
+	require.NoError(t, probeHealth())
 }

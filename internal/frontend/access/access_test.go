@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,8 @@ func TestInvalidSettings(t *testing.T) {
 func TestCertificateRotation(t *testing.T) {
 	var policy access.Policy
 	oldClient := accesstest.WriteCertificate(t, &policy)
+	policy, err := policy.FollowCertificate(t.Context(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
 	listener, err := policy.Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer listener.Close()
@@ -82,10 +85,25 @@ func TestCertificateRotation(t *testing.T) {
 
 	require.NoError(t, connect(oldClient))
 	require.NoError(t, os.WriteFile(policy.KeyFile, []byte("partly written"), 0o600))
+	require.Eventually(t, func() bool {
+		_, _, err := policy.InspectFiles()
+		return err != nil
+	}, time.Minute, 10*time.Millisecond)
 	require.NoError(t, connect(oldClient))
 	newClient := accesstest.WriteCertificate(t, &policy)
-	require.NoError(t, connect(newClient))
+	require.Eventually(t, func() bool { return connect(newClient) == nil }, time.Minute, 10*time.Millisecond)
 	require.Error(t, connect(oldClient))
+
+	// The open returns once the reload has opened the FIFO, whose read then blocks, as on a hung volume.
+	require.NoError(t, syscall.Mkfifo(policy.KeyFile+".fifo", 0o600))
+	require.NoError(t, os.Rename(policy.KeyFile+".fifo", policy.KeyFile))
+	writer, err := os.OpenFile(policy.KeyFile, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, connect(newClient))
+	_, expiresAt, err := policy.InspectFiles()
+	require.NoError(t, err)
+	require.NotZero(t, expiresAt)
 }
 
 func TestUnixSocket(t *testing.T) {

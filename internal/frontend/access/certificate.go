@@ -3,61 +3,85 @@ package access
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
+	"sync/atomic"
 
 	"github.com/roamkv/roamkv/internal/support/pemfile"
 )
 
-// certificateSource reads the server's certificate at every handshake, which
-// costs little beside the handshake, and parses it when it has changed.
+// certificateSource holds the server's certificate, so that no handshake waits for the file system.
 type certificateSource struct {
 	certificateFile, keyFile string
-
-	mutex                  sync.Mutex
-	certificatePEM, keyPEM []byte
-	current                *tls.Certificate
-	isFailing              bool
+	current                  atomic.Pointer[loadedCertificate]
 }
 
-// getCurrent returns the last valid certificate, so that a rotation that
+// loadedCertificate is the last valid certificate, so that a rotation that
 // replaces one file at a time interrupts nothing.
-func (s *certificateSource) getCurrent(logger *slog.Logger) *tls.Certificate {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	changed, err := s.reload()
-	switch {
-	case err != nil && !s.isFailing:
-		logger.Warn("keeping the previous server certificate", "error", err)
-	case changed:
-		logger.Info("reloaded the server certificate", "file", s.certificateFile, "expires", s.current.Leaf.NotAfter)
-	}
-	s.isFailing = err != nil
-	return s.current
+type loadedCertificate struct {
+	certificatePEM, keyPEM []byte
+	certificate            *tls.Certificate
+	reloadErr              error
 }
 
-func (s *certificateSource) reload() (changed bool, err error) {
+// FollowCertificate loads the certificate, and returns a policy that reloads it
+// periodically until ctx ends. The logger reports reloads.
+func (p Policy) FollowCertificate(ctx context.Context, logger *slog.Logger) (_ Policy, err error) {
+	if p.certificates, err = p.loadCertificate(); p.certificates != nil {
+		go reloadPeriodically(ctx, func() { p.certificates.reload(logger) })
+	}
+	return p, err
+}
+
+// loadCertificate returns nil without TLS. It reads the files unless the policy follows them.
+func (p Policy) loadCertificate() (*certificateSource, error) {
+	if !p.UsesTLS() || p.certificates != nil {
+		return p.certificates, nil
+	}
+	source := &certificateSource{certificateFile: p.CertificateFile, keyFile: p.KeyFile}
+	loaded, err := source.readFiles(loadedCertificate{})
+	if err != nil {
+		return nil, err
+	}
+	source.current.Store(&loaded)
+	return source, nil
+}
+
+func (s *certificateSource) reload(logger *slog.Logger) {
+	previous := s.current.Load()
+	next, err := s.readFiles(*previous)
+	next.reloadErr = err
+	s.current.Store(&next)
+	switch {
+	case err != nil && previous.reloadErr == nil:
+		logger.Warn("keeping the previous server certificate", "error", err)
+	case next.certificate != previous.certificate:
+		logger.Info("reloaded the server certificate", "file", s.certificateFile, "expires", next.certificate.Leaf.NotAfter)
+	}
+}
+
+// readFiles returns previous after an error, or if the files have not changed.
+func (s *certificateSource) readFiles(previous loadedCertificate) (loadedCertificate, error) {
 	certificatePEM, err := os.ReadFile(s.certificateFile)
 	if err != nil {
-		return false, fmt.Errorf("read TLS certificate: %w", err)
+		return previous, fmt.Errorf("read TLS certificate: %w", err)
 	}
 	keyPEM, err := os.ReadFile(s.keyFile)
 	if err != nil {
-		return false, fmt.Errorf("read TLS key: %w", err)
+		return previous, fmt.Errorf("read TLS key: %w", err)
 	}
-	if s.current != nil && bytes.Equal(certificatePEM, s.certificatePEM) && bytes.Equal(keyPEM, s.keyPEM) {
-		return false, nil
+	if previous.certificate != nil && bytes.Equal(certificatePEM, previous.certificatePEM) && bytes.Equal(keyPEM, previous.keyPEM) {
+		return previous, nil
 	}
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err = cmp.Or(err, pemfile.CheckBlocks(certificatePEM)); err != nil {
-		return false, fmt.Errorf("TLS certificate %s with key %s: %w", s.certificateFile, s.keyFile, err)
+		return previous, fmt.Errorf("TLS certificate %s with key %s: %w", s.certificateFile, s.keyFile, err)
 	}
-	s.certificatePEM, s.keyPEM, s.current = certificatePEM, keyPEM, &certificate
-	return true, nil
+	return loadedCertificate{certificatePEM: certificatePEM, keyPEM: keyPEM, certificate: &certificate}, nil
 }
 
 // LoadAuthorities returns the certificates of a PEM file, for a client's

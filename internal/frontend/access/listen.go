@@ -36,9 +36,9 @@ func (p Policy) Validate(address string) error {
 
 // Listen listens on the TCP address, with TLS if the policy has a certificate.
 // An address without a host, such as ":6379", means 127.0.0.1. The logger
-// reports reloads of the certificate, and the errors that Accept retries.
+// reports the errors that Accept retries.
 func (p Policy) Listen(address string, logger *slog.Logger) (net.Listener, error) {
-	listener, tlsConfig, err := p.ListenTCP(address, logger)
+	listener, tlsConfig, err := p.ListenTCP(address)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (p Policy) Listen(address string, logger *slog.Logger) (net.Listener, error
 
 // ListenTCP is Listen for a caller that applies TLS itself, which it must do
 // if the returned configuration is not nil.
-func (p Policy) ListenTCP(address string, logger *slog.Logger) (net.Listener, *tls.Config, error) {
+func (p Policy) ListenTCP(address string) (net.Listener, *tls.Config, error) {
 	resolved, certificates, err := p.prepareListener(address)
 	if err != nil {
 		return nil, nil, err
@@ -65,7 +65,7 @@ func (p Policy) ListenTCP(address string, logger *slog.Logger) (net.Listener, *t
 	return listener, &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return certificates.getCurrent(logger), nil
+			return certificates.current.Load().certificate, nil
 		},
 	}, nil
 }
@@ -88,14 +88,8 @@ func (p Policy) prepareListener(address string) (*net.TCPAddr, *certificateSourc
 			return nil, nil, fmt.Errorf("listen address %q: %w", address, err)
 		}
 	}
-	if !p.UsesTLS() {
-		return resolved, nil, nil
-	}
-	certificates := &certificateSource{certificateFile: p.CertificateFile, keyFile: p.KeyFile}
-	if _, err := certificates.reload(); err != nil {
-		return nil, nil, err
-	}
-	return resolved, certificates, nil
+	certificates, err := p.loadCertificate()
+	return resolved, certificates, err
 }
 
 func (p Policy) validateForOtherHosts() error {

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// passwordReloadInterval lets a change take effect within a second, even on a slow volume.
-const passwordReloadInterval = 500 * time.Millisecond
+// reloadInterval lets a change take effect within a second, even on a slow volume.
+const reloadInterval = 500 * time.Millisecond
 
 // PasswordFile holds the passwords of a file. It is safe for concurrent use.
 // A nil PasswordFile has no passwords.
@@ -50,13 +50,16 @@ func (f *PasswordFile) listPasswords() ([]string, error) {
 // FollowChanges reloads the file periodically until ctx ends, so that no client
 // waits for the file system.
 func (f *PasswordFile) FollowChanges(ctx context.Context) {
-	if f == nil {
-		return
+	if f != nil {
+		reloadPeriodically(ctx, f.reload)
 	}
-	for ticks := time.Tick(passwordReloadInterval); ; {
+}
+
+func reloadPeriodically(ctx context.Context, reload func()) {
+	for ticks := time.Tick(reloadInterval); ; {
 		select {
 		case <-ticks:
-			f.reload()
+			reload()
 		case <-ctx.Done():
 			return
 		}

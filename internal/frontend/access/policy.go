@@ -32,8 +32,10 @@ type Policy struct {
 	// PasswordFile and ReadOnlyPasswordFile, if not nil, have further passwords of each role.
 	PasswordFile, ReadOnlyPasswordFile *PasswordFile
 	// CertificateFile and KeyFile are the server's PEM files. They turn on TLS,
-	// and are reloaded when they change.
+	// and are reloaded after FollowCertificate.
 	CertificateFile, KeyFile string
+
+	certificates *certificateSource
 }
 
 // RequiresPassword reports whether a client must authenticate.
@@ -86,16 +88,12 @@ func matchPassword(accepted []string, actual string) bool {
 }
 
 // InspectFiles returns the number of accepted passwords, the expiry of the certificate
-// if there is one, and why a file cannot be reloaded.
+// if the policy follows one, and why a file cannot be reloaded. It reads no file.
 func (p Policy) InspectFiles() (passwordCount int, expiresAt time.Time, err error) {
 	readWrite, readOnly, err := p.listPasswords()
-	if p.UsesTLS() {
-		source := certificateSource{certificateFile: p.CertificateFile, keyFile: p.KeyFile}
-		if _, reloadErr := source.reload(); reloadErr != nil {
-			err = reloadErr
-		} else {
-			expiresAt = source.current.Leaf.NotAfter
-		}
+	if p.certificates != nil {
+		current := p.certificates.current.Load()
+		expiresAt, err = current.certificate.Leaf.NotAfter, cmp.Or(current.reloadErr, err)
 	}
 	return len(readWrite) + len(readOnly), expiresAt, err
 }

@@ -83,7 +83,7 @@ func Listen(config Config, served Store) (*Server, error) {
 	s.throttle = &acceptThrottle{origin: time.Now(), callCount: &s.budget.callCount}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Address != "" {
-		listener, tlsConfig, err := config.Access.ListenTCP(config.Address, config.Logger)
+		listener, tlsConfig, err := config.Access.ListenTCP(config.Address)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
