@@ -36,6 +36,7 @@ type copyTask struct {
 	// exchangeID identifies the outstanding request, and is 0 if there is none.
 	exchangeID        uint64
 	timeout, deadline time.Duration
+	overdue           overdueExchanges
 }
 
 // copyPage is the progress of a copyTask through one range of hashes.
@@ -105,7 +106,7 @@ func (v *Voter) stepCopy(task *copyTask) {
 	case len(page.fetches) > 0:
 		v.sendFetch(task)
 	case page.lastHash < math.MaxUint32:
-		task.firstHash, task.page = page.lastHash+1, copyPage{}
+		task.firstHash, task.page, task.overdue = page.lastHash+1, copyPage{}, overdueExchanges{}
 		task.timeout = max(task.timeout/2, v.config.CopyTimeout)
 	default:
 		v.writeSyncMark(task)
@@ -140,7 +141,11 @@ func (v *Voter) beginComparison(task *copyTask) {
 
 func (v *Voter) handleCompareReply(from clustermap.Incarnation, reply *CompareReply) {
 	task := v.findCopyTask(reply.Exchange)
-	if task == nil || task.page.compared || !slices.Contains(task.peers, from) {
+	if task == nil {
+		v.extendCopyTimeout(reply.Exchange)
+		return
+	}
+	if task.page.compared || !slices.Contains(task.peers, from) {
 		return
 	}
 	page := &task.page
@@ -249,11 +254,15 @@ func (v *Voter) sendFetch(task *copyTask) {
 	v.host.Send(source, wire.BulkLane, message)
 }
 
-func (v *Voter) handleFetchReply(reply *FetchReply) {
+func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply) {
 	task := v.findCopyTask(reply.Exchange)
+	if task == nil {
+		task = v.resumeOverdueFetch(from, reply)
+	}
 	if task == nil || !task.page.isAnsweredBy(reply) {
 		return
 	}
+	task.overdue = overdueExchanges{}
 	for index := range reply.Entries {
 		entry, fetched := &reply.Entries[index], task.page.fetches[index]
 		// Both the source and this node may have accepted writes since the comparison.

@@ -109,8 +109,9 @@ func (v *Voter) requeueOverdueCopies(now time.Duration) {
 			return false
 		}
 		v.stats.CopyTimeouts++
+		task.recordTimeout()
 		task.exchangeID, task.page = 0, copyPage{}
-		task.timeout = min(2*task.timeout, v.config.MaxCopyTimeout)
+		task.timeout = max(task.timeout, min(2*task.timeout, v.config.MaxCopyTimeout))
 		v.copies.waiting = append(v.copies.waiting, task)
 		return true
 	})

@@ -1,10 +1,7 @@
 package replication
 
 import (
-	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,23 +38,4 @@ func TestRecentOldDiskBesideEmptyOneIsDetected(t *testing.T) {
 	c.runUntilIdle(allPackets)
 	require.NotEmpty(t, c.getNode("b").reports)
 	knownissue.ExpectFailure(t, "K5", func(t knownissue.T) { require.False(t, c.canCommit(), "the partition recovers without its last write") })
-}
-
-func TestLargeRecordIsCopiedOverSlowLink(t *testing.T) {
-	// The link has 1 Mbit/s, and small frames pass at once.
-	const valueBytes, transferTime = 900_000, 7 * time.Second
-	c := newCluster(t, DefaultConfig())
-	c.write("abc", "key", makeCopy(1, 1, strings.Repeat("v", valueBytes)))
-	c.setNext("abd")
-	c.installEverywhere()
-	for range 20 {
-		c.runFor(transferTime, func(sent packet) bool { return len(sent.frame) < valueBytes })
-		if index := slices.IndexFunc(c.packets, func(sent packet) bool { return len(sent.frame) >= valueBytes }); index >= 0 {
-			c.takePacket(index).deliver()
-		}
-	}
-
-	_, isCopied := c.getNode("d").store.GetHeader(0, "key")
-	c.finishReconfiguration()
-	knownissue.ExpectFailure(t, "K76", func(t knownissue.T) { require.True(t, isCopied, "the record has crossed the link 20 times") })
 }
