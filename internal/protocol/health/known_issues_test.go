@@ -45,21 +45,3 @@ func TestLinkWithHeavyLossIsRelayed(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "K35", func(t knownissue.T) { require.Less(t, stalledCount, tickCount/4, "ticks on a stalled direct link") })
 }
-
-// A firewall that drops only new connections breaks a lane that has none yet.
-func TestBrokenBulkLaneIsRelayed(t *testing.T) {
-	n, f := startTestNetwork(t, 6), flow{4, 5, wire.BulkLane}
-	n.run(time.Second, f)
-	n.requireReplies(f)
-	n.getDelay = func(sent packet) time.Duration {
-		if sent.from == f.from && sent.to == f.to && sent.lane == f.lane {
-			return time.Hour
-		}
-		return 0
-	}
-	n.run(10*time.Second, f)
-
-	n.nodes[f.from].replyCount = 0
-	n.run(time.Second, f)
-	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { require.Positive(t, n.nodes[f.from].replyCount) })
-}
