@@ -102,11 +102,16 @@ func TestReadinessFailsWhileBlockedLogStopsEveryKey(t *testing.T) {
 	time.Sleep(2 * leaseDuration)
 
 	replies := observer.connect().attemptPipeline(buildCommands("SET", listKeys("key", 50), "value")...)
-	isWritable := slices.Contains(replies, "OK")
-	statusCode, _ := observer.getHTTP("/readyz")
-	knownissue.AllowFailure(t, "K100", func(t knownissue.T) {
-		require.False(t, !isWritable && statusCode == http.StatusOK, "/readyz passes, and every write fails: %v", replies[0])
-	})
+	c.skipUnlessTriggered(!slices.Contains(replies, "OK"), "the blocked log does not stop every key")
+
+	for _, n := range restarted {
+		c.waitUntil(n.name+" fails its probes because of the log", func() bool {
+			readyCode, _ := n.getHTTP("/readyz")
+			probeCode, _ := n.getHTTP("/probe")
+			status := n.getStatus()
+			return readyCode == http.StatusServiceUnavailable && probeCode == http.StatusNotFound && 2*status.FailingPartitions > status.Partitions
+		})
+	}
 }
 
 // blockPartitionOfLoggingOwner returns a key of a blocked partition, and its owner, whose log has all holders.

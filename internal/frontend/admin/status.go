@@ -55,7 +55,7 @@ type Status struct {
 	Nodes []Member `json:"nodes"`
 	// Health has the counts of partitions, the nodes they wait for, and Problems as text.
 	Health node.Health `json:"health"`
-	// FailingPartitions adds to Health.UnavailablePartitions those whose home does not answer.
+	// FailingPartitions adds to Health.UnavailablePartitions those whose home does not answer or awaits a blocked log.
 	FailingPartitions int `json:"failing_partitions"`
 	// Clocks is absent while the node has no cluster time.
 	Clocks Clocks `json:"clocks,omitzero"`
@@ -124,7 +124,7 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 	}
 	if view.Map != nil {
 		status.describeMap(view.Map, local.Coordinators)
-		status.FailingPartitions = view.CountFailingPartitions()
+		status.FailingPartitions = max(view.CountFailingPartitions(), s.monitor.CountBlockedPartitions(view))
 		status.Absent = listAbsences(past.Absences, view, local.Coordinators)
 	}
 	status.describeClocks(s.node)

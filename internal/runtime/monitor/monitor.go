@@ -57,10 +57,12 @@ func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	reporter := &Reporter{source: source, readiness: readiness, startedAt: time.Now()}
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
 	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
+	source.Queries.HandleTopic(blockedHomesTopic, func(string) any { return readiness.blockedHomes.ownCount.Load() })
 	source.Queries.HandleTopic(ReportTopic, func(string) any { return reporter.BuildReport() })
 	goroutines.Go(liveness.runLivenessLoop)
 	goroutines.Go(liveness.runContactLoop)
 	goroutines.Go(readiness.capacity.runLoop)
+	goroutines.Go(func() { readiness.runBlockedHomesLoop(reporter) })
 	goroutines.Go(reporter.runLeaseFileLoop)
 	return &Monitor{liveness, readiness, reporter}
 }

@@ -7,10 +7,11 @@ import (
 
 // Readiness decides whether clients should use the node.
 type Readiness struct {
-	source     *Source
-	liveness   *Liveness
-	capacity   capacityDetector
-	isDraining atomic.Bool
+	source       *Source
+	liveness     *Liveness
+	capacity     capacityDetector
+	blockedHomes blockedHomeSampler
+	isDraining   atomic.Bool
 	// drainRequestCount counts the operators' requests for a drain that are in progress.
 	drainRequestCount atomic.Int32
 }
@@ -41,7 +42,7 @@ func (r *Readiness) canServe() bool {
 		return false
 	}
 	view := r.liveness.GetClusterView()
-	return r.liveness.reachesMajority(view) && !view.isMostlyUnavailable()
+	return r.liveness.reachesMajority(view) && !view.isMostlyUnavailable() && !r.isMostlyBlocked(view)
 }
 
 // DescribeUnreadiness says what a node that is not ready waits for.
@@ -70,6 +71,8 @@ func (r *Readiness) DescribeUnreadiness() string {
 		return "it reaches neither a leader nor a majority of the members"
 	case len(view.Health.Waiting) > 0:
 		return "its partitions wait for another disk: " + view.Health.Waiting[0].Advice
+	case r.isMostlyBlocked(view):
+		return "most partitions wait for the owner log of a failed node"
 	case view.Health.IsPlaced && view.isMostlyUnavailable():
 		return "most partitions have no write quorum"
 	case !r.source.Core.Now().IsSynchronized():
