@@ -125,17 +125,6 @@ func (n *node) seesMember(target *node) bool {
 	return status.FindMember(target.name) != nil
 }
 
-// describeProblems returns the causes and repairs that 'roamkv status' prints.
-func (n *node) describeProblems() string {
-	var overview admin.Overview
-	n.cluster.waitUntil(n.name+" returns an overview", func() bool {
-		var err error
-		overview, err = callAdmin(n, (*admin.Client).GetOverview)
-		return err == nil
-	})
-	return fmt.Sprint(overview.Status.Problems)
-}
-
 func (n *node) locateKey(key string) (home *node, voters []*node) {
 	var location admin.Location
 	n.cluster.waitUntil(n.name+" locates "+key, func() bool {
