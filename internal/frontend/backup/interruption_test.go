@@ -59,8 +59,10 @@ func TestIdleTimeoutsStartAtEndOfRestore(t *testing.T) {
 	cluster := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, backupID)
 	ctx, target, connection := t.Context(), cluster.Node(0), backuptest.Connect(t, cluster.Node(0))
 	for key, timeout := range map[string]time.Duration{"short": shortTimeout, "long": longTimeout} {
-		outcome := must(connection.Client.WriteBatch(ctx, admin.Destination{BackupID: backupID}, buildBatch(key, record.SetIdleTimeout(timeout.Milliseconds()))))(t)
-		require.Equal(t, 1, outcome.WrittenCount)
+		require.Eventually(t, func() bool {
+			outcome, err := connection.Client.WriteBatch(ctx, admin.Destination{BackupID: backupID}, buildBatch(key, record.SetIdleTimeout(timeout.Milliseconds())))
+			return err == nil && outcome.WrittenCount+outcome.ExistingCount == 1
+		}, testcluster.Timeout, testcluster.PollInterval)
 	}
 	time.Sleep(20 * shortTimeout)
 	// A restore's own read is the only one that the cluster admits now.

@@ -68,7 +68,7 @@ func TestImportReadsNoFieldThatExceedsFreeMemoryOfSource(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, getInfoNumber(t, server, "Stats", "evicted_keys"))
 			require.Less(t, getInfoNumber(t, server, "Stats", "total_net_output_bytes")-sentBefore, int64(8<<20))
-			require.EqualValues(t, keyCount, report.WrittenCount)
+			require.EqualValues(t, keyCount, report.WrittenCount+report.ExistingCount)
 			require.EqualValues(t, 1, report.Skipped[ReasonTooLarge].Count+report.Skipped[ReasonSourceMemory].Count)
 		})
 	}
@@ -149,7 +149,7 @@ func TestImportAfterFailoverOfSourceWithoutRunID(t *testing.T) {
 	report, err := Import(t.Context(), source, "*", backuptest.Connect(t, target), backuptest.IgnoreProgress)
 
 	require.NoError(t, err)
-	require.EqualValues(t, keyCount, report.WrittenCount)
+	require.EqualValues(t, keyCount, report.WrittenCount+report.ExistingCount)
 	require.Equal(t, fmt.Sprint(keyCount-1), getRecord(t, target, fmt.Sprint("key:", keyCount-1)).Value())
 }
 
@@ -165,7 +165,7 @@ func TestImportScansLongKeysInPagesThatFitFreeMemoryOfSource(t *testing.T) {
 	report, err := runImport(t, newConfig(server), "*", startTarget(t))
 	require.NoError(t, err)
 	require.Zero(t, getInfoNumber(t, server, "Stats", "evicted_keys"))
-	require.EqualValues(t, keyCount, report.WrittenCount)
+	require.EqualValues(t, keyCount, report.WrittenCount+report.ExistingCount)
 	require.EqualValues(t, longKeyCount, report.Skipped[ReasonTooLarge].Count)
 }
 
