@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -50,15 +51,18 @@ func TestStatusIsDegradedUntilEveryZoneHasCopies(t *testing.T) {
 func TestClusterOfTwoZonesCanRestartOnlyWithDrain(t *testing.T) {
 	t.Parallel()
 	_, client := startZonedCluster(t, "abab")
-	var reasons []string
-	for index := range 4 {
-		names := []string{fmt.Sprint("node-", index)}
-		safety, err := client.CheckSafeToStop(t.Context(), names)
-		require.NoError(t, err)
-		reasons = append(reasons, safety.Reason)
-		safety, err = client.CheckSafeToRestart(t.Context(), names)
-		require.NoError(t, err)
-		require.True(t, safety.IsSafe, safety.Reason)
-	}
-	require.Contains(t, fmt.Sprint(reasons), "copies in only one zone")
+	// Any answer is a refusal while the node's lease renewal is late.
+	require.EventuallyWithT(t, func(collected *assert.CollectT) {
+		var reasons []string
+		for index := range 4 {
+			names := []string{fmt.Sprint("node-", index)}
+			safety, err := client.CheckSafeToStop(t.Context(), names)
+			require.NoError(collected, err)
+			reasons = append(reasons, safety.Reason)
+			safety, err = client.CheckSafeToRestart(t.Context(), names)
+			require.NoError(collected, err)
+			require.True(collected, safety.IsSafe, safety.Reason)
+		}
+		require.Contains(collected, fmt.Sprint(reasons), "copies in only one zone")
+	}, testcluster.Timeout, testcluster.PollInterval)
 }
