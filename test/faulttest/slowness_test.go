@@ -46,21 +46,25 @@ func TestThrottledNodeLosesRolesAndKeepsHandles(t *testing.T) {
 	})
 }
 
-// R17. Until the last node starts, the slow one is alone in its zone, and keeps its replicas.
+// R17. Until the last node starts, the slow one is alone in its zone, and keeps its replicas and its coordinator role (D1).
 func TestStopBesideSlowVoterIsRefusedUntilItIsReplaced(t *testing.T) {
 	runScenario(t, clusterOptions{nodeCount: 4, unstartedCount: 1, zoneCount: 3, isSerial: true}, func(c *cluster) {
 		slow, stopped, successor := c.nodes[1], c.nodes[2], c.nodes[4]
 		runCommand := func(name string) error { return runBinary(name, "--address", stopped.process.Load().httpAddress) }
 		c.waitUntilBalanced()
 		defer slow.startThrottling()()
-		c.waitForMember(slow, "is demoted", isDemotedWithoutRoles)
+		c.waitUntil(stopped.name+" knows that "+slow.name+" is slow", func() bool {
+			status := stopped.getStatus()
+			member := status.FindMember(slow.name)
+			return member != nil && strings.Contains(member.Demotion, "slow") && member.Homes == 0 && member.IsCoordinator
+		})
 		for _, name := range []string{"safe-to-stop", "drain"} {
 			require.ErrorContains(t, runCommand(name), `would wait for node "node-1"`)
 		}
 
 		successor.isRetired = false
 		successor.start()
-		c.waitForMember(slow, "has lost its replicas", func(member admin.Member) bool { return member.Replicas == 0 })
+		c.waitForMember(slow, "has lost its roles", func(member admin.Member) bool { return member.Replicas == 0 && isDemotedWithoutRoles(member) })
 		c.waitUntil("the stop is safe", func() bool { return runCommand("safe-to-stop") == nil })
 		stopped.kill()
 		c.waitForProgress()

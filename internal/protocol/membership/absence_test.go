@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
@@ -180,7 +181,9 @@ func TestRaceOldDiskPrecedesEndOfSuspension(t *testing.T) {
 	c.stopAndSuspend(returned)
 	oldDisk, incarnation := restored.disk, lagging.self
 	returned.start()
-	c.waitUntilStable()
+	c.shouldDrop = func(sent *packet) bool { return sent.to == lagging && c.isRaftMessage(sent, raftpb.MsgApp) }
+	c.waitUntil("it has recovered", func() bool { return returned.layer.coordinator.recovery == nil })
+	c.heal()
 	lagging.crash()
 	c.waitUntilExpelled(incarnation)
 	restored.crash()

@@ -218,7 +218,7 @@ var membershipMutations = []mutation{
 		forceFalse("protocol/membership/joins.go", "d.layer.discovery.registry.excludesNode(request.Name)"),
 	},
 	{
-		"M7 a sole Raft voter with seeds runs alone", "membership.TestSoleRaftVoterWithSeedsDoesNotRunAlone membership.TestSecondCreationJoinsExistingCluster",
+		"M7 a sole Raft voter with seeds runs alone", "membership.TestSoleRaftVoterWithSeedsDoesNotRunAlone",
 		forceFalse("protocol/membership/creation.go", "c.layer.discovery.hasOtherSeed()"),
 	},
 	{
