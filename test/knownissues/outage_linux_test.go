@@ -69,7 +69,7 @@ func (n *node) listKeysAvoiding(keys []string, avoided []*node) []string {
 	})
 }
 
-func TestBlockedLogPostponesNoOtherWill(t *testing.T) {
+func TestBlockedLogDelaysNeitherWillsNorScans(t *testing.T) {
 	c, holders := startLoggingCluster(t)
 	crashed := c.findHoldersWithoutRoles(holders)
 	owner := c.listRunning(crashed...)[0]
@@ -81,10 +81,9 @@ func TestBlockedLogPostponesNoOtherWill(t *testing.T) {
 	holder.runCommand("ROAM.FENCED", token, "SET", keys[0], "value")
 	holder.runCommand("ROAM.RELEASE", keys[0], token, "DETACH")
 
-	events := holder.listRows("ROAM.EVENTS", 15_000)
-	knownissue.AllowFailure(t, "K22", func(t knownissue.T) {
-		require.NotEmpty(t, events, "the will of a writable record with a grace period of 2 s")
-	})
+	require.NotEmpty(t, holder.listRows("ROAM.EVENTS", 30_000), "the will of a writable record with a grace period of 2 s")
+	reply := holder.attemptCommand("DBSIZE")
+	knownissue.AllowFailure(t, "K22", func(t knownissue.T) { require.False(t, isError(reply), reply) })
 }
 
 func TestReadinessFailsWhileBlockedLogStopsEveryKey(t *testing.T) {
