@@ -28,6 +28,7 @@ func newConnection(socket net.Conn, isEmbedded bool, timeout time.Duration) conn
 	defer socket.Close()
 	return redisConnection{redis.NewClient(&redis.Options{
 		Addr: socket.RemoteAddr().String(), MaxRetries: -1, DialerRetries: 1, PoolSize: 128, ReadTimeout: timeout,
+		DisableIdentity: true, // A node omits the reason of TRYAGAIN for a client that names go-redis.
 	})}
 }
 
