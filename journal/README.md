@@ -100,6 +100,12 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 - [A backup is a scan, and a restore excludes clients](backup-and-restore.md): M10
 - [An import sizes its reads and verifies its source](import-safety.md)
 
+## Bugs
+
+Each file `bug-kN-TITLE.md` has one bug that was known at 54dce99 or found later: who found it, its cause, its fix or the attempts at one, and its test. The README lists the [open ones](../README.md#known-issues).
+
+- [What those fixes cost in speed](cost-of-fixes.md)
+
 ## Testing and measuring
 
 - [The real protocol code runs on a seed](simulator.md)
