@@ -12,7 +12,7 @@ const (
 	startTimeoutLeases = 2
 	// maxUncommittedTime is how far cluster time passes the committed time while the coordinators can commit.
 	maxUncommittedTime = timeCommitInterval + timeCommitInterval/4
-	// maxAbsentClockWait limits the wait for a coordinator whose wall clock could refute a step.
+	// maxAbsentClockWait limits the wait for a coordinator whose wall clock could refute a step or break a tie.
 	maxAbsentClockWait = 10 * time.Second
 	// maxPlausibleLag is how far a wall clock can be behind the committed time and still refute a step.
 	maxPlausibleLag = time.Minute
@@ -43,7 +43,9 @@ func (d *leader) startTimeFromWallClocks() {
 	raftVoters := state.Coordinators.Current.listRaftVoters()
 	readings, memberReadings := d.listWallClocks(raftVoters)
 	startTime, elapsed := findLowerMedian(readings), d.layer.now.Monotonic-d.time.pollStartedAt
-	hasTimedOut := elapsed >= startTimeoutLeases*d.getMaxSampleDelay()
+	lacksReading := len(readings) < max(len(raftVoters), len(d.time.polledVoters))
+	// An absent clock may break a tie, which the lowest reading would otherwise win.
+	hasTimedOut := elapsed >= startTimeoutLeases*d.getMaxSampleDelay() && (!lacksReading || elapsed >= maxAbsentClockWait)
 	if 2*len(readings) <= len(raftVoters) || 2*countAgreeing(readings, startTime) <= len(raftVoters) && !hasTimedOut {
 		return
 	}
@@ -51,7 +53,7 @@ func (d *leader) startTimeFromWallClocks() {
 	if state.CommittedTime != 0 {
 		earliest := d.getEarliestTime()
 		startTime = chooseStartTime(startTime, earliest, append(slices.Clip(readings), findLowerMedian(memberReadings)))
-		awaitsClock := len(readings) < max(len(raftVoters), len(d.time.polledVoters)) && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
+		awaitsClock := lacksReading && elapsed < min((startTime-earliest)/maxSlewDivisor, maxAbsentClockWait)
 		if awaitsClock || startTime < state.CommittedTime+maxUncommittedTime {
 			return
 		}

@@ -128,6 +128,10 @@ var timeMutations = []mutation{
 		forceFalse("protocol/membership/time_start.go", "len(readings) < max(len(raftVoters), len(d.time.polledVoters))"),
 	},
 	{
+		"T6 a tie awaits no absent clock", "simulator.TestFullRestartAwaitsClockThatBreaksTie",
+		forceTrue("protocol/membership/time_start.go", "elapsed >= maxAbsentClockWait"),
+	},
+	{
 		"T6 a delayed reading counts", "membership.TestRaceLeaderIsPausedWhileReadingClocks",
 		replaceText("protocol/membership/time_start.go", "correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)", "sample.sentAt.Wall"),
 	},

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/protocol/membership"
 )
 
 // suspendNode returns the function that ends the suspend.
@@ -193,4 +194,27 @@ func TestRaceFullRestartWithOneFastClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+// T6: two readings disagree, and the third arrives long after the timeout of the poll.
+func TestFullRestartAwaitsClockThatBreaksTie(t *testing.T) {
+	runOnHealthyCluster(t, newQuietSettings(3), func(s *script) {
+		correct, wrong, late := s.nodes[0], s.nodes[1], s.nodes[2]
+		s.execute(correct.process, &operation{key: "expired", action: actionSetExpiring, timeToLive: 30 * time.Second})
+		for _, n := range s.nodes {
+			s.stopNode(n, true)
+		}
+		s.runFor(time.Minute)
+		wrong.clock.wallSkew = -time.Hour
+		s.startNodes()
+		s.await("a leader", func() bool { return s.findLeader() != nil })
+		if s.findLeader() == late {
+			correct, late = late, correct
+		}
+		heal := s.network.addCut(&cut{sources: []*node{late}, targets: s.nodes, kind: new(membership.JoinRequest).Kind()})
+		s.runFor(5 * time.Second)
+		heal()
+		s.awaitHealth()
+		require.Zero(t, s.readValue(correct, "expired"))
+	})
 }
