@@ -37,6 +37,8 @@ type member struct {
 	// unansweredJoinCount counts the join requests since the last reply.
 	unansweredJoinCount int
 	hasJoinReply        bool
+	// hasRequestedAdmission is set once a join request has been sent without IsWaiting.
+	hasRequestedAdmission bool
 	// directContactAt is when the leader last answered without a relay.
 	directContactAt time.Duration
 	// relayIndex selects the coordinator that relays renewals. It advances unless
@@ -105,12 +107,19 @@ func (l *Layer) tickMember() {
 		l.sendLeaseRequest()
 	} else if !l.departure.leaving {
 		m.unansweredJoinCount++
+		isWaiting := m.health.IsInMinority || !m.hearsLeader()
+		m.hasRequestedAdmission = m.hasRequestedAdmission || !isWaiting
 		l.host.Send(l.discovery.leader.Address, &joinRequest{
 			Token: m.token, Name: l.config.Name, Zone: l.config.Zone, Address: l.config.Address, IsRejoin: l.stats.Joins > 0,
 			MaxFormatVersion: l.config.MaxFormatVersion, Limits: l.config.Limits, NeedsZoneCheck: l.needsZoneCheck, Process: m.process,
-			IsWaiting: m.health.IsInMinority || !m.hearsLeader(),
+			IsWaiting: isWaiting,
 		})
 	}
+}
+
+// MayBeAdmitted reports whether the leader has been asked to add this node to the map, and has not refused.
+func (l *Layer) MayBeAdmitted() bool {
+	return l.member.hasRequestedAdmission && l.member.joinError == nil
 }
 
 // hearsLeader reports whether a joining node would learn of its admission. One that

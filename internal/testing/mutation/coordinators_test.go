@@ -55,6 +55,10 @@ var coordinatorMutations = []mutation{
 		forceTrue("protocol/core/drain.go", "!c.mayHaveRoles.Load()"),
 	},
 	{
+		"M9 a node that may be admitted counts as drained", "simulator.TestDrainAwaitsRequestedJoin",
+		forceTrue("protocol/core/drain.go", "!control.layer.MayBeAdmitted()"),
+	},
+	{
 		"M9 a drain does not await an expelled successor", "integration.TestDrainAwaitsBrieflyAbsentSuccessor",
 		forceFalse("runtime/node/successors.go", "now.Sub(expulsion.Time) < maxSuccessorAbsence"),
 	},

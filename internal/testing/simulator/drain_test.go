@@ -41,3 +41,24 @@ func TestDrainOfExpelledVoterAwaitsItsPartitions(t *testing.T) {
 		})
 	}
 }
+
+// M9: a voter restarts on an empty disk, and drains while the leader holds its join request.
+func TestDrainAwaitsRequestedJoin(t *testing.T) {
+	chosen := newQuietSettings(7)
+	separateVotersFromCoordinators(&chosen, nil)
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		draining := s.findNode(s.getPartition(s.findKey()).Voters[0].Incarnation)
+		s.stopNode(draining, true)
+		draining.disk = newEmptyDisk()
+		s.startNode(draining)
+		s.await("the join request", func() bool { return draining.process.core.Status().Leader != "" })
+		s.runFor(chosen.leaseDuration / 2)
+		drainedCore := draining.process.core
+		require.Zero(t, drainedCore.Self())
+		drainedCore.Drain(0)
+		s.await("the drain has finished", drainedCore.HasLeft)
+
+		require.Nil(t, s.invariants.newest.FindMemberByName(draining.name))
+		newInjector(s.workload).checkDrained(draining.process)
+	})
+}
