@@ -42,5 +42,4 @@ One more client sent `INCR` every 10 ms. The new build also has the node's own b
 
 ## Limits
 
-The size of a reply from another node is unknown until it arrives. A connection reserves what its recent replies took, so a sudden change to large values can exceed the budget until its
-pipeline drains or it is disconnected. Resident memory reaches about twice the budget, because of garbage.
+The size of a reply from another node is unknown until it arrives; [K29](bug-k29-remote-reads-exceed-budget.md) has what bounds it. Resident memory reaches about twice the budget, because of garbage.

@@ -59,7 +59,8 @@ type Config struct {
 	MaxOutputBytes int
 	// MaxClientMemoryBytes limits the input, the commands in progress and the unread
 	// replies of all Redis clients together. Near it, clients wait. If zero, it is
-	// four times MaxOutputBytes, and at least 256 MiB.
+	// four times MaxOutputBytes, and at least 256 MiB. HTTP requests may use a further
+	// half of it, or 128 MiB if it is zero.
 	MaxClientMemoryBytes int
 
 	// EnablePprof serves the process's profiles under /debug/pprof/.
@@ -178,7 +179,7 @@ func Listen(embedded *roamkv.Node, config Config) (_ *Server, err error) {
 		return nil, err
 	}
 	adminConfig := admin.Config{
-		Address: config.HTTPAddress, Access: policy, EnablePprof: config.EnablePprof,
+		Address: config.HTTPAddress, Access: policy, EnablePprof: config.EnablePprof, MaxMemoryBytes: config.MaxClientMemoryBytes,
 		Version: config.Version, Drain: config.Drain, OnProbe: config.OnProbe, Logger: config.Logger,
 	}
 	if config.hasClientListener() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -122,7 +121,10 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 	return terms, err
 }
 
-func (s *Server) readPage(request *http.Request) (any, error) {
+// getMaxPageBytes has room for the entries of a [bulk.Page] and for their encoding.
+func (s *Server) getMaxPageBytes() int { return 2 * (bulk.FullBatchBytes + s.getMaxRecordBytes()) }
+
+func (s *Server) readPage(request *http.Request) (*largeReply, error) {
 	current, err := s.waitForReadyMap(request)
 	if err != nil {
 		return nil, err
@@ -135,21 +137,39 @@ func (s *Server) readPage(request *http.Request) (any, error) {
 	if json.Unmarshal([]byte(query.Get("cursor")), &cursor) != nil || int(cursor.EndPartition) > len(current.Partitions) {
 		return nil, newError(CodeInvalid, "the parameter cursor must be a JSON cursor whose end_partition is at most %d", len(current.Partitions))
 	}
-	return bulk.ReadPage(request.Context(), s.store, cursor)
+	page, err := bulk.ReadPage(request.Context(), s.store, cursor)
+	if err != nil {
+		return nil, err
+	}
+	const base64CodingFactor = 4 // the encoder's buffer and its copy
+	pageBytes := 0
+	for _, batch := range page.Batches {
+		pageBytes += len(batch)
+	}
+	return &largeReply{base64CodingFactor * pageBytes, func() any { return page }}, nil
 }
 
-func (s *Server) writeBatch(request *http.Request) (any, error) {
-	backupID := request.URL.Query().Get("backup_id")
-	encoded, err := io.ReadAll(request.Body)
+func (s *Server) decodeBatch(ctx context.Context, encoded []byte, isRestore bool) (*bulk.Batch, error) {
+	coding, err := s.reserveMemory(ctx, s.codingMemory, codingFactor*len(encoded))
 	if err != nil {
-		return nil, newError(CodeInvalid, "read the batch, of at most %d bytes: %v", bulk.MaxBatchBytes, err)
+		return nil, err
 	}
+	defer coding.releaseAll()
 	batch, err := bulk.DecodeBatch(encoded)
-	if err == nil && backupID == "" { // A restore keeps whatever its source had stored.
+	if err == nil && !isRestore { // A restore keeps whatever its source had stored.
 		err = batch.ValidateExternal()
 	}
 	if err != nil {
 		return nil, newError(CodeInvalid, "invalid batch: %v", err)
+	}
+	return batch, nil
+}
+
+func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) {
+	backupID := request.URL.Query().Get("backup_id")
+	batch, err := s.decodeBatch(request.Context(), encoded, backupID != "")
+	if err != nil {
+		return nil, err
 	}
 	current, err := s.waitForDestinationMap(request)
 	if err != nil {

@@ -12,9 +12,10 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// A KeyPage ends at either of these, so that a rare prefix delays no reply.
+// A KeyPage ends at any of these, so that a rare prefix delays no reply.
 const (
 	fullKeyPageCount   = 1000
+	fullKeyPageBytes   = 256 << 10
 	maxKeyPageDuration = time.Second
 )
 
@@ -30,7 +31,10 @@ func (c *Client) ListKeys(ctx context.Context, prefix, cursor string) (KeyPage, 
 	return callEndpoint[KeyPage](ctx, c, http.MethodGet, "/v1/keys", url.Values{"prefix": {prefix}, "cursor": {cursor}}, "")
 }
 
-func (s *Server) listKeys(request *http.Request) (any, error) {
+// getMaxKeyPageBytes has room for a KeyPage that is almost full, plus one page of a scan.
+func getMaxKeyPageBytes() int { return 2 * fullKeyPageBytes }
+
+func (s *Server) listKeys(request *http.Request) (*largeReply, error) {
 	current, query := s.node.Map(), request.URL.Query()
 	if !s.monitor.IsReadyForClients() || current == nil {
 		return nil, newError(CodeUnavailable, "node %q is not ready", s.node.Name())
@@ -42,9 +46,9 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := KeyPage{Keys: []Text{}}
+	result, keyBytes := KeyPage{Keys: []Text{}}, 0
 	for startedAt := time.Now(); partition < len(current.Partitions); {
-		if len(result.Keys) >= fullKeyPageCount || time.Since(startedAt) > maxKeyPageDuration {
+		if len(result.Keys) >= fullKeyPageCount || keyBytes >= fullKeyPageBytes || time.Since(startedAt) > maxKeyPageDuration {
 			result.Cursor = strconv.Itoa(partition) + "." + url.QueryEscape(afterKey)
 			break
 		}
@@ -53,13 +57,13 @@ func (s *Server) listKeys(request *http.Request) (any, error) {
 			return nil, err
 		}
 		for _, entry := range page.Entries {
-			result.Keys = append(result.Keys, Text(entry.Key))
+			result.Keys, keyBytes = append(result.Keys, Text(strings.Clone(entry.Key))), keyBytes+len(entry.Key)
 		}
 		if afterKey = page.NextKey; page.Done {
 			partition, afterKey = partition+1, ""
 		}
 	}
-	return result, nil
+	return &largeReply{codingFactor * keyBytes, func() any { return result }}, nil
 }
 
 func parseKeyCursor(cursor string, partitionCount int) (partition int, afterKey string, err error) {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -123,7 +122,7 @@ func (s *Server) locateRecord(request *http.Request) (any, error) {
 	return Location(location), s.addPlacement(request, err)
 }
 
-func (s *Server) getRecord(request *http.Request) (any, error) {
+func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
 	key, query, err := parseKeyQuery(request)
 	if err != nil {
 		return nil, err
@@ -154,17 +153,23 @@ func (s *Server) getRecord(request *http.Request) (any, error) {
 	case stored.Type() == record.TypeString:
 		result.Value = new(Text(stored.Value()))
 	default:
-		if queue := stored.Queue(); queue.Exists() {
-			result.Queue = &Queue{queue.Len(), queue.LastSequence()}
-		}
-		for name, value := range stored.Fields() {
-			result.Fields = append(result.Fields, Field{Text(name), Text(value)})
-		}
+		return &largeReply{codingFactor * (len(key) + len(stored)), func() any { return addHashContents(result, stored) }}, nil
 	}
-	return result, nil
+	return &largeReply{codingFactor * (len(key) + len(*result.Value)), func() any { return result }}, nil
 }
 
-func (s *Server) setRecord(request *http.Request) (any, error) {
+func addHashContents(result Record, hash record.Record) Record {
+	if queue := hash.Queue(); queue.Exists() {
+		result.Queue = &Queue{queue.Len(), queue.LastSequence()}
+	}
+	result.Fields = make([]Field, 0, hash.FieldCount())
+	for name, value := range hash.Fields() {
+		result.Fields = append(result.Fields, Field{Text(name), Text(value)})
+	}
+	return result
+}
+
+func (s *Server) setRecord(request *http.Request, value []byte) (any, error) {
 	key, query, err := parseKeyQuery(request)
 	if err != nil {
 		return nil, err
@@ -172,10 +177,6 @@ func (s *Server) setRecord(request *http.Request) (any, error) {
 	ttl, err := parseParameter(query, "ttl", 0, time.ParseDuration)
 	if err != nil {
 		return nil, err
-	}
-	value, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, newError(CodeInvalid, "read the value, of at most %d bytes: %v", MaxValueBytes, err)
 	}
 	ctx, requestID := request.Context(), roamkv.WithRequestID(query.Get("request_id"))
 	switch {
@@ -208,7 +209,7 @@ func (s *Server) deleteRecord(request *http.Request) (any, error) {
 	return Record{Key: Text(key)}, err
 }
 
-func (s *Server) listHotKeys(request *http.Request) (any, error) {
+func (s *Server) listHotKeys(request *http.Request) (*largeReply, error) {
 	limit, err := parseParameter(request.URL.Query(), "limit", DefaultHotKeyCount, strconv.Atoi)
 	if err != nil {
 		return nil, err
@@ -217,7 +218,14 @@ func (s *Server) listHotKeys(request *http.Request) (any, error) {
 		return nil, newError(CodeInvalid, "limit is %d, but must be from 1 to %d", limit, maxHotKeyCount)
 	}
 	traffic, err := s.monitor.MeasureTraffic(limit)
-	return convertHotKeys(s.node.Name(), traffic.HotKeys), err
+	if err != nil {
+		return nil, err
+	}
+	keyBytes := 0
+	for _, hotKey := range traffic.HotKeys {
+		keyBytes += len(hotKey.Key)
+	}
+	return &largeReply{codingFactor * keyBytes, func() any { return convertHotKeys(s.node.Name(), traffic.HotKeys) }}, nil
 }
 
 func convertHotKeys(owner string, measured []monitor.HotKey) []HotKey {

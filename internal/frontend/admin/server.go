@@ -26,6 +26,7 @@ import (
 
 const (
 	maxHeaderBytes  = 64 << 10
+	maxBodyBytes    = max(MaxValueBytes, bulk.MaxBatchBytes)
 	readTimeout     = 30 * time.Second
 	writeTimeout    = time.Minute
 	shutdownTimeout = 2 * time.Second
@@ -37,6 +38,9 @@ type Config struct {
 	Address string
 	// Access holds the passwords and the TLS certificate.
 	Access access.Policy
+	// MaxMemoryBytes is the Redis protocol's limit of that name, of which requests
+	// with records or lists of keys may use a further half.
+	MaxMemoryBytes int
 	// EnablePprof serves /debug/pprof/ to clients with the read-write role.
 	EnablePprof bool
 	// Version is the release that the status and the metrics report.
@@ -65,6 +69,10 @@ type Server struct {
 	limiter    *connectionLimiter
 	stopped    chan struct{}
 
+	// inputMemory is for bodies and for what a request reads from the cluster, and
+	// codingMemory for decoding, encoding and unsent replies.
+	inputMemory, codingMemory *memoryPool
+
 	history    historyLog
 	overviews  singleflight.Group
 	goroutines sync.WaitGroup
@@ -82,6 +90,8 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 		config: config, public: public, node: internal, store: internal, controller: internal, monitor: internal.Monitor(),
 		listener: listener, limiter: newConnectionLimiter(), stopped: make(chan struct{}),
 	}
+	poolBytes := max(cmp.Or(config.MaxMemoryBytes, resp.DefaultMaxMemoryBytes)/poolDivisor, 1)
+	s.inputMemory, s.codingMemory = newMemoryPool(poolBytes), newMemoryPool(poolBytes)
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
 		ConnContext:    addSocketToContext,
@@ -114,18 +124,18 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
 	handle("GET /v1/status", access.RoleReadOnly, s.afterLateRenewal(s.getStatus))
 	handle("GET /v1/safe-to-stop", access.RoleReadOnly, withParameters(s.afterLateRenewal(s.checkSafeToStop), "node...", "drain"))
-	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.listHotKeys, "limit"))
+	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.withInputMemory(func() int { return 0 }, s.listHotKeys), "limit"))
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
 	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))
 	handle("GET /v1/exists", access.RoleReadOnly, withParameters(s.checkExistence, "key"))
-	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.getRecord, "key", "field"))
-	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.setRecord, "key", "field", "ttl", "request_id"))
+	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxRecordBytes, s.getRecord), "key", "field"))
+	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
-	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.listKeys, "prefix", "cursor"))
+	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
-	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.readPage, "cluster_id", "cursor"))
-	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.writeBatch, "backup_id", "creation_id", "absolute_times"))
+	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(bulk.MaxBatchBytes, s.writeBatch), "backup_id", "creation_id", "absolute_times"))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id", "creation_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))
@@ -136,7 +146,7 @@ func (s *Server) newHandler() http.Handler {
 		handle("GET /debug/pprof/profile", access.RoleReadWrite, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", access.RoleReadWrite, http.HandlerFunc(pprof.Trace))
 	}
-	return s.withProbes(s.guardAgainstBrowsers(http.MaxBytesHandler(mux, max(MaxValueBytes, bulk.MaxBatchBytes))))
+	return s.withProbes(s.guardAgainstBrowsers(http.MaxBytesHandler(mux, maxBodyBytes)))
 }
 
 // Address returns the address on which the server listens.
@@ -167,17 +177,27 @@ func (s *Server) afterLateRenewal(serve endpoint) endpoint {
 type endpoint func(*http.Request) (any, error)
 
 func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// The node's timeout, which may exceed writeTimeout, bounds the time until writeJSONHeader.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // fails only if the client is gone
 	result, err := e(request)
 	if err != nil {
 		writeError(writer, err)
-		return
+	} else if response, isLarge := result.(*largeResponse); isLarge {
+		response.ServeHTTP(writer, request)
+	} else {
+		writeJSON(writer, http.StatusOK, result)
 	}
-	writeJSON(writer, http.StatusOK, result)
+}
+
+// writeJSONHeader gives the client writeTimeout to receive the reply.
+func writeJSONHeader(writer http.ResponseWriter, statusCode int) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the client is gone
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(statusCode)
+	writeJSONHeader(writer, statusCode)
 	_ = json.NewEncoder(writer).Encode(body) // an error means that the client is gone
 }
 

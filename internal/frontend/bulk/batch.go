@@ -3,6 +3,7 @@
 package bulk
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/roamkv/roamkv/internal/model/record"
@@ -14,8 +15,8 @@ const (
 	// is almost full, plus the largest record.
 	MaxBatchBytes = 6 << 20
 
-	// A batch is full at either of these.
-	fullBatchBytes   = 1 << 20
+	// FullBatchBytes or fullBatchEntries make a batch full.
+	FullBatchBytes   = 1 << 20
 	fullBatchEntries = 1024
 )
 
@@ -52,7 +53,7 @@ func (b *Batch) Add(entry Entry) {
 
 // IsFull reports whether the caller of Add should start another batch.
 func (b *Batch) IsFull() bool {
-	return len(b.Entries) >= fullBatchEntries || b.byteCount >= fullBatchBytes
+	return len(b.Entries) >= fullBatchEntries || b.byteCount >= FullBatchBytes
 }
 
 // Code implements wire.Codable.
@@ -66,12 +67,13 @@ func (b *Batch) Encode() []byte {
 
 // DecodeBatch decodes a batch and validates its records.
 func DecodeBatch(encoded []byte) (*Batch, error) {
+	// The count comes first. An empty entry takes 2 bytes of encoded, and 32 once decoded.
+	if entryCount, _ := binary.Uvarint(encoded); entryCount > fullBatchEntries {
+		return nil, fmt.Errorf("the batch has %d entries, and the limit is %d", entryCount, fullBatchEntries)
+	}
 	batch := new(Batch)
 	if err := wire.Decode(encoded, batch); err != nil {
 		return nil, err
-	}
-	if len(batch.Entries) > fullBatchEntries {
-		return nil, fmt.Errorf("the batch has %d entries, and the limit is %d", len(batch.Entries), fullBatchEntries)
 	}
 	for index, entry := range batch.Entries {
 		if err := entry.Record.Validate(); err != nil {

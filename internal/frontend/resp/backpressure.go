@@ -1,9 +1,13 @@
 package resp
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
 // This file applies the budget to one connection. Its methods require the mutex.
@@ -15,6 +19,8 @@ const (
 	// unknownResultBytes is assumed of each pipelined read until one has completed.
 	unknownResultBytes = 128 << 10
 )
+
+var errBudgetOverdrawn = node.WrapUnavailable(errors.New("the unread replies of all clients exceed max_client_memory_bytes"))
 
 // updateUsage charges the budget for what the connection holds now. The socket
 // charges for its backlog, and a call for a large result.
@@ -28,9 +34,13 @@ func (c *connection) updateUsage() {
 func (c *connection) applyBackpressure() {
 	c.updateUsage()
 	c.flushLargeOutput()
-	for c.pipeline.isFull() || c.pipeline.count > 0 && (c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count)) {
+	for c.pipeline.isFull() || c.pipeline.count > 0 && c.exceedsAnyShare() {
 		c.waitForCalls()
 	}
+}
+
+func (c *connection) exceedsAnyShare() bool {
+	return c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count) || c.usage.awaitsTooMuch(c.server.config.MaxOutputBytes)
 }
 
 // flushLargeOutput sends replies before the end of a batch, if they are many.
@@ -70,17 +80,52 @@ func (pending *call) returnsContents() bool {
 	})
 }
 
+// getMaxResultBytes returns the size that the results of a call can have, whatever earlier results were.
+func (c *connection) getMaxResultBytes(pending *call) int {
+	valueCount := 0
+	for index := range pending.request.Operations {
+		switch operation := &pending.request.Operations[index]; operation.Kind { //nolint:exhaustive // the other kinds return no stored value
+		case record.KindRead, record.KindGet, record.KindGetRange, record.KindGetField, record.KindReadQueue:
+			valueCount++
+		default:
+			if operation.Flags&record.ReturnPrevious != 0 {
+				valueCount++
+			}
+		}
+	}
+	if valueCount == 0 {
+		return 0
+	}
+	maxRecordBytes := clustermap.DefaultParameters.MaxRecordBytes
+	if current := c.server.node.Map(); current != nil {
+		maxRecordBytes = current.Settings.GetParameters().MaxRecordBytes
+	}
+	return min(valueCount*maxRecordBytes, clustermap.RecordBytesLimit)
+}
+
+// isPureRead reports whether the call leaves no trace, so that it may still fail after it has run.
+func (pending *call) isPureRead() bool {
+	request := &pending.request
+	return request.Action == clientapi.Execute && request.RequestID == "" &&
+		!slices.ContainsFunc(request.Operations, func(operation record.Operation) bool { return !operation.IsReadOnly() })
+}
+
 // chargeResults records the end of a submitted call. It runs under the node's lock,
 // and not under the connection's mutex.
 func (pending *call) chargeResults() {
 	pending.usage.callCount.Add(-1)
+	defer pending.usage.addAwaitedBytes(-pending.maxResultBytes)
 	if pending.request.Err != nil {
 		return
 	}
 	for index := range pending.request.Results {
 		pending.resultBytes += len(pending.request.Results[index].Value)
 	}
-	if pending.resultBytes > smallBytes {
+	switch {
+	case pending.resultBytes <= smallBytes:
+	case pending.usage.isOverdrawn() && pending.isPureRead():
+		pending.request.Results, pending.request.Err, pending.resultBytes = nil, errBudgetOverdrawn, 0
+	default:
 		pending.usage.addBytes(pending.resultBytes)
 	}
 }

@@ -19,17 +19,21 @@ const (
 	stallChecksPerTimeout = 40
 	// exhaustedTimeoutDivisor shortens the stall timeout of an exhausted budget.
 	exhaustedTimeoutDivisor = 10
+	// minOverdraftBytes keeps a small budget from refusing an ordinary burst of reads.
+	minOverdraftBytes = 64 << 20
 )
 
 // budget bounds the memory of all connections together: their input, their calls
-// in progress and their unread replies. It gives back-pressure, and no refusals:
+// in progress and their unread replies. It gives back-pressure, and refuses only as a last resort:
 //
 //	Used    Effect
 //	1/4     A connection frees its buffers as soon as they are empty.
 //	1/2     A connection above an equal share waits until it is below it.
 //	all     Large commands and replies wait, in order of arrival.
+//	twice   A read whose large result arrives fails with TRYAGAIN.
 //
-// The number of calls has equal shares too, from contendedCallCount on.
+// The number of calls has equal shares too, from contendedCallCount on, and so
+// have the results that calls await, each at its largest possible size.
 // Only a client that stalls while it holds memory is disconnected. See
 // journal/client-memory.md.
 type budget struct {
@@ -38,6 +42,8 @@ type budget struct {
 	// connectionCount is the server's count of open connections.
 	connectionCount      *atomic.Int64
 	usedBytes, callCount atomic.Int64
+	// awaitedBytes is the largest possible size of the results that have not arrived.
+	awaitedBytes atomic.Int64
 
 	// queue has an element while the first waiter waits for released. The others
 	// wait to send to it.
@@ -46,12 +52,17 @@ type budget struct {
 	// exemption has an element while one connection may exceed the budget. Without
 	// it, half-received commands could hold everything and wait for each other.
 	exemption chan struct{}
+
+	// scans has an element for each SCAN or KEYS that reads keys, and largeScans
+	// for each of those that has collected more than smallScanBytes.
+	scans, largeScans chan struct{}
 }
 
 func newBudget(config *Config, connectionCount *atomic.Int64) *budget {
 	return &budget{
 		maxBytes: int64(config.MaxMemoryBytes), stallTimeout: config.StallTimeout, connectionCount: connectionCount,
 		queue: make(chan struct{}, 1), released: wakeup.NewSignal(), exemption: make(chan struct{}, 1),
+		scans: make(chan struct{}, maxScanCount), largeScans: make(chan struct{}, maxLargeScanCount),
 	}
 }
 
@@ -60,6 +71,12 @@ func (b *budget) allowsIdleBuffers() bool { return b.usedBytes.Load() < b.maxByt
 func (b *budget) isContended() bool { return b.usedBytes.Load() >= b.maxBytes/2 }
 
 func (b *budget) isExhausted() bool { return b.usedBytes.Load() >= b.maxBytes }
+
+// isOverdrawn reports whether results have exceeded the budget by far. They can, because
+// every connection may await one, so that reads of a failed node block no other client.
+func (b *budget) isOverdrawn() bool {
+	return b.usedBytes.Load()-b.maxBytes >= max(b.maxBytes, minOverdraftBytes)
+}
 
 // getNextStallCheck returns the deadline of a read or write that holds memory.
 func (b *budget) getNextStallCheck() time.Time {
@@ -70,7 +87,9 @@ func (b *budget) getNextStallCheck() time.Time {
 type usage struct {
 	*budget
 	heldBytes atomic.Int64
-	isExempt  atomic.Bool
+	// ownAwaitedBytes is the connection's part of awaitedBytes.
+	ownAwaitedBytes atomic.Int64
+	isExempt        atomic.Bool
 }
 
 // addBytes records that the connection holds delta bytes more. It never blocks.
@@ -98,6 +117,20 @@ func (u *usage) exceedsShare() bool {
 
 func (u *usage) exceedsCallShare(callCount int) bool {
 	return u.isAboveShare(int64(callCount), u.callCount.Load(), contendedCallCount)
+}
+
+func (u *usage) addAwaitedBytes(delta int) {
+	if delta != 0 {
+		u.ownAwaitedBytes.Add(int64(delta))
+		u.awaitedBytes.Add(int64(delta))
+	}
+}
+
+// awaitsTooMuch reports whether the results that the connection awaits could
+// exceed maxOwnBytes, or its share of what the budget has left.
+func (u *usage) awaitsTooMuch(maxOwnBytes int) bool {
+	ownBytes := u.ownAwaitedBytes.Load()
+	return ownBytes >= int64(maxOwnBytes) || u.isAboveShare(ownBytes, u.usedBytes.Load()+u.awaitedBytes.Load(), u.maxBytes)
 }
 
 // hasRoom reports whether the connection may allocate size bytes now.

@@ -78,6 +78,7 @@ type connection struct {
 	unsentTokens []unsentToken
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
+	waits     waitScope
 	// batchCount counts the reads of input.
 	batchCount uint64
 	// pauseCount is the node's at the latest acquire.
@@ -98,7 +99,7 @@ func newConnection(server *Server, socket *socket, tlsConfig *tls.Config) *conne
 	if tlsConfig != nil {
 		c.stream = tls.Server(socket, tlsConfig)
 	}
-	c.pipelineShrank.L = &c.mutex
+	c.pipelineShrank.L, c.output.flushIfLarge = &c.mutex, c.flushLargeOutput
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
 	c.setRole(server.config.Access.Authenticate(""))
 	return c
@@ -247,6 +248,7 @@ func (c *connection) flushOutput() {
 	c.output.resetBuffer(c.getMaxIdleBufferBytes())
 	c.dropSentTokens()
 	c.updateUsage()
+	c.endWaitsIfStalled()
 	if hasOutput && err == nil {
 		err = c.socket.waitForBacklog()
 	}

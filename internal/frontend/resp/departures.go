@@ -44,8 +44,8 @@ func (c *connection) runWaitForDepartures(arguments []string, _ requestOptions) 
 	} else if uint64(cursor)-epoch != tag || epoch == 0 {
 		epoch = math.MaxInt64 // No member knows this epoch, so the page has a gap.
 	}
-	c.runWaitingCommand(func() (func(*replyWriter), error) {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	c.runWaitingCommand(func(ctx context.Context) (func(*replyWriter), error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		page, err := internal.WaitForDepartures(ctx, epoch)
 		var rows [][]string

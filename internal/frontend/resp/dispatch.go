@@ -151,7 +151,7 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 	c.transaction.noteAccess(key)
 	if !found.hasFlag(isWrite) && options.requestID == "" && !options.confirmRead && !c.pipeline.hasKey(key) {
 		if current, isLocal := c.readLocal(key, options.token); isLocal {
-			c.waitForRoom(len(current))
+			c.waitForRoom(len(current) * len(arguments)) // each argument can repeat the contents
 			return c.answerLocally(found, arguments, current)
 		}
 	}

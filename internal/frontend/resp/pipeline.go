@@ -42,6 +42,8 @@ type call struct {
 	size int
 	// resultBytes is the size of the results of a call that is done.
 	resultBytes int
+	// maxResultBytes is what the call adds to the budget's awaitedBytes until it is done.
+	maxResultBytes int
 }
 
 var callPool = sync.Pool{New: func() any {
@@ -173,6 +175,8 @@ func (c *connection) submitCall(pending *call) {
 	pending.isSubmitted, c.needsNodeFlush = true, true
 	c.usage.callCount.Add(1)
 	pending.size += c.estimateResultBytes(pending)
+	pending.maxResultBytes = c.getMaxResultBytes(pending)
+	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
 }

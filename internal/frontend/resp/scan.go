@@ -105,8 +105,8 @@ func (c *connection) runScan(arguments []string, _ requestOptions) error {
 	if err != nil {
 		return err
 	}
-	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
-		keys, next, err := c.server.scanKeys(ctx, cursor, maxScanPartitions, &options)
+	c.runKeyScan(math.MaxInt, func(ctx context.Context, memory *scanMemory) (func(*replyWriter), error) {
+		keys, next, err := c.server.scanKeys(ctx, cursor, maxScanPartitions, &options, memory)
 		return func(w *replyWriter) { writeScanPage(w, next, keys) }, err
 	})
 	return nil
@@ -118,11 +118,8 @@ func (c *connection) runKeys(arguments []string, _ requestOptions) error {
 		return err
 	}
 	options.count = math.MaxInt64
-	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
-		keys, next, err := c.server.scanKeys(ctx, 0, math.MaxUint32, &options)
-		if next != 0 {
-			err = newError("ERR the matching keys exceed %d bytes: use SCAN", c.server.config.MaxOutputBytes)
-		}
+	c.runKeyScan(c.server.config.MaxOutputBytes, func(ctx context.Context, memory *scanMemory) (func(*replyWriter), error) {
+		keys, _, err := c.server.scanKeys(ctx, 0, math.MaxUint32, &options, memory)
 		return func(w *replyWriter) { w.writeBulkArray(keys...) }, err
 	})
 	return nil
@@ -130,7 +127,7 @@ func (c *connection) runKeys(arguments []string, _ requestOptions) error {
 
 // scanKeys reads whole partitions from cursor on, in batches that double, until
 // it has enough keys. It returns the next cursor, which is 0 at the end.
-func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions) ([]string, uint64, error) {
+func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, options *scanOptions, memory *scanMemory) ([]string, uint64, error) {
 	if s.node.Self() == 0 {
 		return nil, 0, fmt.Errorf("%w: the node is not a member of the cluster", clientapi.ErrUnavailable)
 	}
@@ -147,7 +144,7 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 	end, keyBytes := min(cursor+maxPartitions, partitionCount), 0
 	for batchSize := uint64(1); cursor < end && int64(len(keys)) < options.count && keyBytes <= s.config.MaxOutputBytes; {
 		batchSize = min(batchSize, end-cursor)
-		batch, err := s.scanPartitions(ctx, clustermap.PartitionID(cursor), int(batchSize), options)
+		batch, err := s.scanPartitions(ctx, clustermap.PartitionID(cursor), int(batchSize), options, memory)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -158,7 +155,7 @@ func (s *Server) scanKeys(ctx context.Context, cursor, maxPartitions uint64, opt
 }
 
 // scanPartitions returns the matching keys of consecutive partitions.
-func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions) ([]string, error) {
+func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionID, count int, options *scanOptions, memory *scanMemory) ([]string, error) {
 	keys := make([][]string, count)
 	literalPrefix := options.pattern[:strings.IndexAny(options.pattern+"*", `*?[\`)]
 	selection := node.ScanOptions{Prefix: strings.Clone(literalPrefix), WithValues: options.typeName != ""}
@@ -166,8 +163,11 @@ func (s *Server) scanPartitions(ctx context.Context, first clustermap.PartitionI
 	for index := range keys {
 		group.Go(func() (err error) {
 			for page := (node.ScanPage{}); !page.Done && err == nil; {
-				page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection)
-				keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
+				if page, err = s.node.Scan(ctx, first+clustermap.PartitionID(index), page.NextKey, selection); err == nil {
+					previousCount := len(keys[index])
+					keys[index] = options.appendMatchingKeys(keys[index], page.Entries)
+					err = memory.chargeKeys(ctx, keys[index][previousCount:])
+				}
 			}
 			return err
 		})
@@ -180,7 +180,7 @@ func (o *scanOptions) appendMatchingKeys(keys []string, entries []node.ScanEntry
 	for _, entry := range entries {
 		hasType := o.typeName == "" || strings.EqualFold(o.typeName, record.Record(entry.Copy.Value).Type().String())
 		if hasType && matchGlob(o.pattern, entry.Key) {
-			keys = append(keys, entry.Key)
+			keys = append(keys, strings.Clone(entry.Key)) // which may alias a whole page
 		}
 	}
 	return keys

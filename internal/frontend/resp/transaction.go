@@ -221,7 +221,11 @@ func (c *connection) runExec(_ []string, options requestOptions) error {
 	case t.hasKey:
 		c.submitTransaction(&t)
 	default:
-		(&call{invocations: t.invocations}).writeResults(c.server, c.getWriter(), nil)
+		// Only the output applies back-pressure within a reply, so this one is built in its turn.
+		pending := c.newCall(func(c *connection, done *call) { done.writeResults(c.server, &c.output, nil) })
+		pending.invocations, pending.size = t.invocations, t.size
+		c.pipeline.pushCall(pending)
+		pending.markDone()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,8 +14,8 @@ const maxWaitTimeout = time.Minute
 // waitInBackground runs wait, whose context ends after timeout or once the node is isolated.
 // An isolated node fails instead of sending a reply without elements (N9).
 func (c *connection) waitInBackground(timeout time.Duration, wait func(context.Context) (writeReply func(*replyWriter), elementCount int, err error)) {
-	c.runWaitingCommand(func() (func(*replyWriter), error) {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	c.runWaitingCommand(func(ctx context.Context) (func(*replyWriter), error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		go func() {
 			if c.server.node.WaitForIsolation(ctx, true) && c.server.node.CheckIsolation() != nil {
@@ -30,9 +31,46 @@ func (c *connection) waitInBackground(timeout time.Duration, wait func(context.C
 }
 
 // runWaitingCommand is runInBackground for a command that ends with the connection's input.
-func (c *connection) runWaitingCommand(run func() (func(*replyWriter), error)) {
-	c.runInBackground(run)
+func (c *connection) runWaitingCommand(run func(context.Context) (func(*replyWriter), error)) {
+	if c.waits.ctx == nil {
+		c.waits.ctx, c.waits.cancel = context.WithCancel(c.ctx)
+	}
+	ctx := c.waits.ctx
+	c.runInBackground(func() (func(*replyWriter), error) { return run(ctx) })
 	c.pipeline.tail.isWaiting = true
+}
+
+// waitScope lets a connection end its waiting commands before their timeouts.
+type waitScope struct {
+	// ctx is nil until a command needs it.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// blockedAt is when a waiting command began to keep much memory in use, or zero.
+	blockedAt    time.Time
+	isCheckArmed atomic.Bool
+}
+
+// endWaitsIfStalled makes the waiting commands reply as at their timeout, if the commands and replies behind
+// them hold memory that others need. The client is then disconnected only if it does not read those replies.
+func (c *connection) endWaitsIfStalled() {
+	waits := &c.waits
+	switch head := c.pipeline.head; {
+	case head == nil || !head.isWaiting || waits.ctx == nil || c.usage.heldBytes.Load() <= smallBytes:
+		waits.blockedAt = time.Time{}
+		return
+	case waits.blockedAt.IsZero():
+		waits.blockedAt = time.Now()
+	case c.usage.hasStalled(waits.blockedAt):
+		waits.cancel()
+		waits.ctx, waits.blockedAt = nil, time.Time{}
+		return
+	}
+	if !waits.isCheckArmed.Swap(true) {
+		time.AfterFunc(time.Until(c.usage.getNextStallCheck()), func() {
+			waits.isCheckArmed.Store(false)
+			c.inbox.wake.Raise()
+		})
+	}
 }
 
 func parseCursorAndTimeout(arguments []string) (cursor int64, timeout time.Duration, err error) {

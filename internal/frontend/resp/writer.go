@@ -13,6 +13,8 @@ type replyWriter struct {
 	isRESP3 bool
 	// reportRetryReason, if not nil, gets the text of each TRYAGAIN error in place of the client.
 	reportRetryReason func(reason string)
+	// flushIfLarge, if not nil, may send and empty the buffer in the middle of a reply.
+	flushIfLarge func()
 }
 
 // resetBuffer empties the buffer, and frees it if it grew beyond maxCapacity.
@@ -56,7 +58,11 @@ func (w *replyWriter) writeFlag(isSet bool) {
 	}
 }
 
+// writeBulk applies back-pressure between the elements of a reply, which can be far larger than its source.
 func (w *replyWriter) writeBulk(value string) {
+	if len(w.buffer) >= smallBytes/2 && w.flushIfLarge != nil {
+		w.flushIfLarge()
+	}
 	w.writeHeader('$', int64(len(value)))
 	w.buffer = append(append(w.buffer, value...), lineEnd...)
 }

@@ -1,0 +1,87 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/roamkv/roamkv/internal/runtime/node"
+)
+
+// This file applies the budget to the keys that SCAN and KEYS collect. Their size is unknown until
+// the end, and a scan that waited midway would keep what it has. So only a few may grow at a time.
+
+const (
+	maxScanCount      = 32
+	maxLargeScanCount = 2
+	smallScanBytes    = 256 << 10
+)
+
+var errScanAbandoned = node.WrapUnavailable(errors.New("the client closed its connection before the scan started"))
+
+// scanMemory is what one scan has charged. chargeKeys is safe for concurrent use.
+type scanMemory struct {
+	usage    *usage
+	maxBytes int
+
+	mutex        sync.Mutex
+	chargedBytes int
+	isLarge      bool
+}
+
+// runKeyScan is runClusterWide for a command that collects up to maxBytes of keys. They stay charged until its reply is written.
+func (c *connection) runKeyScan(maxBytes int, scan func(context.Context, *scanMemory) (func(*replyWriter), error)) {
+	memory := &scanMemory{usage: c.usage, maxBytes: maxBytes}
+	c.runClusterWide(func(ctx context.Context) (func(*replyWriter), error) {
+		if !acquireSlot(c.ctx, c.usage.scans) {
+			return nil, errScanAbandoned
+		}
+		defer memory.releaseSlots()
+		return scan(ctx, memory)
+	})
+	c.usage.addBytes(-memory.chargedBytes)
+}
+
+// acquireSlot adds an element to slots. It fails only if they are full and ctx has ended.
+func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (m *scanMemory) releaseSlots() {
+	if m.isLarge {
+		<-m.usage.largeScans
+	}
+	<-m.usage.scans
+}
+
+// chargeKeys records that the scan keeps keys, and waits until it may read more.
+func (m *scanMemory) chargeKeys(ctx context.Context, keys []string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	size := measureArguments(keys)
+	m.usage.addBytes(size)
+	if m.chargedBytes += size; m.chargedBytes > m.maxBytes {
+		return newError("ERR the matching keys exceed %d bytes: use SCAN", m.maxBytes)
+	}
+	if m.isLarge || m.chargedBytes <= smallScanBytes {
+		return nil
+	}
+	if m.isLarge = acquireSlot(ctx, m.usage.largeScans); !m.isLarge {
+		return node.WrapUnavailable(ctx.Err())
+	}
+	// The timeout prevents a deadlock with an exempt connection that waits for a slot.
+	ctx, cancel := context.WithTimeout(ctx, m.usage.stallTimeout)
+	defer cancel()
+	m.usage.waitForRoom(ctx)
+	return nil
+}
