@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** Only a voter or holder that installs the newer map ends an expelled owner's commits, and a declaration waives exactly those.
 
-**Fix.** Rule M20. A member drops data messages 5 s after its last contact with the leader or with most members, and a declaration waits until that must have happened. Both need format 5.
+**Fix.** Rule M20. A member drops data messages 5 s after its last contact with the leader or with most members, and a declaration waits until that must have happened. K291 extended both to the former formats.
 
 **No fix works without clocks, short of consulting most nodes for every write.** Let a group G acknowledge a write after an exchange within G alone. Run 1: G is dead, and the declaration must end the wait. Run 2: G is cut off, and paused with its clocks stopped until the declaration has ended. The others see the same in both runs, so they go on. G sees the same as in run 3, a moment's split without any declaration, so it acknowledges. A limit on the number of writes would only bound the loss. To avoid this, every acknowledgement would have to await a set that every declaration must also reach, that is most coordinators or most members. So the timeout stays, and the owner, the voters and the holders each enforce it: the clocks of all of them must stop.
 

@@ -51,7 +51,7 @@ func TestRequestWithoutMemoryIsRefusedAndAppliesNothing(t *testing.T) {
 		func() (any, error) { return client.SetRecord(t.Context(), query, value) },
 		func() (any, error) { return client.ListKeys(t.Context(), "", "") },
 		func() (any, error) {
-			return client.ReadPage(t.Context(), terms.ClusterID, bulk.Cursor{EndPartition: 1})
+			return client.ReadPage(t.Context(), terms, bulk.Cursor{EndPartition: 1})
 		},
 		func() (any, error) {
 			return client.WriteBatch(t.Context(), Destination{}, &bulk.Batch{Entries: []bulk.Entry{{Key: value}}})

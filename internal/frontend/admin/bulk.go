@@ -28,13 +28,16 @@ func (c *Client) GetTerms(ctx context.Context) (Terms, error) {
 	return callEndpoint[Terms](ctx, c, http.MethodGet, "/v1/bulk/terms", nil, "")
 }
 
-// ReadPage calls [bulk.ReadPage] on the node, unless it is not in the given cluster.
-func (c *Client) ReadPage(ctx context.Context, clusterID string, cursor bulk.Cursor) (bulk.Page, error) {
+// ReadPage calls [bulk.ReadPage] on the node, unless it is not in the cluster of terms.
+func (c *Client) ReadPage(ctx context.Context, terms Terms, cursor bulk.Cursor) (bulk.Page, error) {
 	encoded, err := json.Marshal(cursor)
 	if err != nil {
 		return bulk.Page{}, err
 	}
-	query := url.Values{"cluster_id": {clusterID}, "cursor": {string(encoded)}}
+	query := url.Values{"cluster_id": {terms.ClusterID}, "cursor": {string(encoded)}}
+	if terms.CreationID != "" {
+		query.Set("creation_id", terms.CreationID)
+	}
 	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
 }
 
@@ -98,11 +101,11 @@ func formatCreationID(settings *clustermap.Settings) string {
 	return fmt.Sprintf("%s-%x", settings.ClusterID, settings.CreationID)
 }
 
-// waitForDestinationMap is waitForReadyMap, and refuses a request that continues a transfer to another cluster.
-func (s *Server) waitForDestinationMap(request *http.Request) (*clustermap.Map, error) {
+// waitForTransferMap is waitForReadyMap, and refuses a request that continues a transfer with another cluster.
+func (s *Server) waitForTransferMap(request *http.Request) (*clustermap.Map, error) {
 	current, err := s.waitForReadyMap(request)
 	if expected := request.URL.Query().Get("creation_id"); err == nil && expected != "" && expected != formatCreationID(&current.Settings) {
-		return nil, newError(CodeRefused, "the cluster was created again during the transfer, so it lacks the records that were sent earlier")
+		return nil, newError(CodeRefused, "the cluster was created again during the transfer, which is therefore incomplete")
 	}
 	return current, err
 }
@@ -125,7 +128,7 @@ func (s *Server) getTerms(request *http.Request) (any, error) {
 func (s *Server) getMaxPageBytes() int { return 2 * (bulk.FullBatchBytes + s.getMaxRecordBytes()) }
 
 func (s *Server) readPage(request *http.Request) (*largeReply, error) {
-	current, err := s.waitForReadyMap(request)
+	current, err := s.waitForTransferMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +174,7 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	current, err := s.waitForDestinationMap(request)
+	current, err := s.waitForTransferMap(request)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +193,7 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 
 func (s *Server) endRestore(request *http.Request) (any, error) {
 	backupID := request.URL.Query().Get("backup_id")
-	current, err := s.waitForDestinationMap(request)
+	current, err := s.waitForTransferMap(request)
 	if err != nil || current.Settings.AwaitedBackup == "" {
 		return struct{}{}, err
 	}

@@ -134,7 +134,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
 	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
-	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
+	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxPageBytes, s.readPage), "cluster_id", "creation_id", "cursor"))
 	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(bulk.MaxBatchBytes, s.writeBatch), "backup_id", "creation_id", "absolute_times"))
 	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id", "creation_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))

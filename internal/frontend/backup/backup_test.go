@@ -309,9 +309,9 @@ func TestNodeRefusesInvalidRequests(t *testing.T) {
 	ctx := t.Context()
 	client := backuptest.Connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(0)).Client
 	terms := must(client.GetTerms(ctx))(t)
-	_, err := client.ReadPage(ctx, "another", bulk.Cursor{EndPartition: 1})
+	_, err := client.ReadPage(ctx, admin.Terms{ClusterID: "another"}, bulk.Cursor{EndPartition: 1})
 	require.ErrorContains(t, err, `cluster_id is "another"`)
-	_, err = client.ReadPage(ctx, terms.ClusterID, bulk.Cursor{EndPartition: terms.PartitionCount + 1})
+	_, err = client.ReadPage(ctx, terms, bulk.Cursor{EndPartition: terms.PartitionCount + 1})
 	require.ErrorContains(t, err, "end_partition is at most")
 	_, err = client.WriteBatch(ctx, admin.Destination{}, &bulk.Batch{Entries: []bulk.Entry{{Key: "key", Record: "not a record"}}})
 	require.ErrorContains(t, err, "malformed record")

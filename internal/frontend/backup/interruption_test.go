@@ -8,10 +8,13 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv"
@@ -99,12 +102,8 @@ func TestTransferFailsIfClusterIsCreatedAgain(t *testing.T) {
 				result <- err
 			}()
 
-			// The credentials stay the same.
 			<-isStarted
-			cluster.StopAll()
-			require.NoError(t, os.RemoveAll(cluster.Config(0).DataDir))
-			require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{Nodes: 1, AwaitedBackup: backupID}))
-			cluster.RestartAll()
+			recreateCluster(t, cluster, backupID)
 			address.Store(serveHTTP(t, cluster.Node(0)))
 			close(isCreated)
 
@@ -165,4 +164,68 @@ func TestRestoreOfKeysIsRefusedWhileClusterTimeIsAhead(t *testing.T) {
 	_, err := file.RestoreKeys(ctx, connection, func(string) bool { return true }, backuptest.IgnoreProgress)
 	require.Error(t, err)
 	require.Contains(t, refusal.Load(), "restored records would expire early")
+}
+
+func TestBackupFailsIfClusterIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := backuptest.StartCluster(t, testcluster.Options{Nodes: 1}, "")
+	var address atomic.Value
+	address.Store(serveHTTP(t, cluster.Node(0)))
+	isReading, isCreated, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	reportRead := sync.OnceFunc(func() { close(isReading) })
+	connection := startProxy(t, func() string { return address.Load().(string) }, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Path == "/v1/bulk/records" {
+			reportRead()
+			select {
+			case <-isCreated:
+			case <-request.Context().Done():
+			}
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	path := filepath.Join(t.TempDir(), "backup")
+	go func() {
+		_, err := backup.Create(t.Context(), connection, path, backuptest.IgnoreProgress)
+		result <- err
+	}()
+
+	<-isReading
+	recreateCluster(t, cluster, "")
+	address.Store(serveHTTP(t, cluster.Node(0)))
+	close(isCreated)
+
+	require.ErrorContains(t, <-result, "created again")
+	require.NoFileExists(t, path)
+}
+
+// recreateCluster keeps the credentials and the partition count of a cluster of one node.
+func recreateCluster(t *testing.T, cluster *testcluster.Cluster, backupID string) {
+	partitionCount := len(cluster.Internal(0).Map().Partitions)
+	cluster.StopAll()
+	require.NoError(t, os.RemoveAll(cluster.Config(0).DataDir))
+	require.NoError(t, roamkv.CreateCluster(cluster.Config(0), roamkv.ClusterOptions{Nodes: 1, Partitions: partitionCount, AwaitedBackup: backupID}))
+	cluster.RestartAll()
+}
+
+func TestStepBackAfterRestoreDelaysNoNewIdleTimeout(t *testing.T) {
+	t.Parallel()
+	backupID := createEmptyBackupID(t)
+	cluster := backuptest.StartCluster(t, testcluster.Options{}, backupID)
+	cluster.RestartAllWithClockOffsets(time.Hour, time.Hour, time.Hour)
+	ctx, target := t.Context(), cluster.Node(0)
+	require.NoError(t, cluster.Internal(0).EndRestore(ctx))
+	for index := range cluster.Len() {
+		cluster.Internal(index).SetWallClockOffset(0)
+	}
+	require.Eventually(t, func() bool { return cluster.Internal(0).GetTimeStatus().IsAhead }, testcluster.Timeout, testcluster.PollInterval)
+	require.NoError(t, cluster.Internal(0).StepClusterTime(ctx, must(cluster.Internal(0).PlanTimeStep())(t)))
+
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.NoError(collect, target.Set(ctx, "key", "value"))
+		_, err := target.ExpireWhenIdle(ctx, "key", time.Minute)
+		require.NoError(collect, err)
+		stored, err := target.Get(ctx, "key")
+		require.NoError(collect, err)
+		require.WithinDuration(collect, time.Now(), stored.ExpiresAt(), 10*time.Minute)
+	}, testcluster.Timeout, testcluster.PollInterval)
 }

@@ -24,16 +24,16 @@ func (c Connection) visitPages(ctx context.Context, terms admin.Terms, visit pag
 	group.SetLimit(readConcurrency)
 	for first := clustermap.PartitionID(0); first < terms.PartitionCount; first += partitionsPerRange {
 		cursor := bulk.Cursor{Partition: first, EndPartition: min(first+partitionsPerRange, terms.PartitionCount)}
-		group.Go(func() error { return c.visitRange(ctx, terms.ClusterID, cursor, visit) })
+		group.Go(func() error { return c.visitRange(ctx, terms, cursor, visit) })
 	}
 	return group.Wait()
 }
 
-func (c Connection) visitRange(ctx context.Context, clusterID string, cursor bulk.Cursor, visit pageVisitor) error {
+func (c Connection) visitRange(ctx context.Context, terms admin.Terms, cursor bulk.Cursor, visit pageVisitor) error {
 	for !cursor.IsDone() {
 		var page bulk.Page
 		err := c.retryCall(ctx, func(ctx context.Context) (err error) {
-			page, err = c.Client.ReadPage(ctx, clusterID, cursor)
+			page, err = c.Client.ReadPage(ctx, terms, cursor)
 			return err
 		})
 		if err != nil {

@@ -186,6 +186,9 @@ func (i *importer) scanServer(ctx context.Context, address string, server rueidi
 			return errSourceChanged
 		}
 		for _, key := range page.Elements {
+			if err := i.checkKeyOwner(address, key); err != nil {
+				return err
+			}
 			keys, keyBytes, longestKeyBytes = append(keys, key), keyBytes+int64(len(key)), max(longestKeyBytes, int64(len(key)))
 		}
 		if cursor = page.Cursor; len(keys) >= scanPageKeys || keyBytes >= i.getChunkBytes() || cursor == 0 && len(keys) > 0 {

@@ -185,3 +185,25 @@ func TestImportReportsOtherDatabasesOfCluster(t *testing.T) {
 	require.EqualValues(t, 1, report.WrittenCount)
 	require.EqualValues(t, 2, report.Skipped["not in database 0 of the cluster"].Count)
 }
+
+// After a failover of a Redis 7 primary, only the receiver of a slot knows that it is open.
+func TestImportRefusesSlotThatOnlyItsReceiverShowsAsOpen(t *testing.T) {
+	t.Parallel()
+	const key, slot = "b", 3300
+	servers := startValkeyCluster(t)
+	for _, server := range servers {
+		runCommands(t, server, []any{"ACL", "SETUSER", "reader", "on", ">" + testPassword, "~*", "+@read", "+@connection", "+info", "+cluster|slots"})
+	}
+	receiver := servers[1]
+	runCommands(t, receiver, []any{"CLUSTER", "SETSLOT", slot, "IMPORTING", servers[0].readText(t.Context(), "CLUSTER", "MYID")})
+	for _, reply := range receiver.DoMulti(t.Context(), receiver.B().Asking().Build(), receiver.B().Set().Key(key).Value("value").Build()) {
+		require.NoError(t, reply.Error())
+	}
+	target := startTarget(t)
+	for _, user := range []string{"default", "reader"} {
+		config := newConfig(servers[2])
+		config.URL = "redis://" + user + "@" + servers[2].address
+		_, err := runImport(t, config, "*", target)
+		require.ErrorContains(t, err, "is moving a slot", user)
+	}
+}

@@ -32,12 +32,28 @@ func (c *sourceClient) buildProbeKeys(pattern string) []string {
 	return keys
 }
 
+func makeOpenSlotError(address string) error {
+	return fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", address)
+}
+
+// checkKeyOwner fails if the server at address has returned a key of another server's slot. That one lacks it.
+func (i *importer) checkKeyOwner(address, key string) error {
+	if !i.client.isCluster {
+		return nil
+	}
+	command := i.client.buildKeyCommand("EXISTS", key)
+	if i.initialState.slotAddresses[command.Slot()] != address {
+		return errors.Join(errSourceChanged, makeOpenSlotError(address))
+	}
+	return nil
+}
+
 // checkSlotsAreClosed fails if the server at address is moving one of its slots. A user without
 // CLUSTER NODES can tell only from the redirection that answers a read of an absent key.
 func checkSlotsAreClosed(ctx context.Context, server rueidis.Client, address string, owners map[[2]int64]slotOwner, getProbeKeys func() []string) error {
-	errMoving := fmt.Errorf("%s is moving a slot, whose keys a scan can miss; finish the resharding first", address)
+	errMoving := makeOpenSlotError(address)
 	if nodes, err := server.Do(ctx, buildCommand(server, "CLUSTER", "NODES")).ToString(); err == nil {
-		if strings.Contains(nodes, "->-") {
+		if strings.Contains(nodes, "->-") || strings.Contains(nodes, "-<-") {
 			return errMoving
 		}
 		return nil

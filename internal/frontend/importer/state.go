@@ -27,9 +27,11 @@ type sourceState struct {
 	// runIDs has the id of the process at each address.
 	runIDs map[string]string
 	// slotOwners has the primary of each range of slots.
-	slotOwners   map[[2]int64]slotOwner
-	keyCount     int64
-	evictedCount int64
+	slotOwners map[[2]int64]slotOwner
+	// slotAddresses has the same for each slot.
+	slotAddresses []string
+	keyCount      int64
+	evictedCount  int64
 	// otherKeyCount counts the keys outside database 0.
 	otherKeyCount int64
 	// freeBytes is the least memory that a server can use before it evicts keys.
@@ -43,8 +45,11 @@ func readSourceState(ctx context.Context, client *sourceClient, pattern string) 
 		if state.slotOwners, err = client.readSlotOwners(ctx); err != nil {
 			return state, fmt.Errorf("list the slots of the source: %w", err)
 		}
-		addresses = nil
-		for _, owner := range state.slotOwners {
+		addresses, state.slotAddresses = nil, make([]string, slotCount)
+		for slots, owner := range state.slotOwners {
+			for slot := max(slots[0], 0); slot <= min(slots[1], slotCount-1); slot++ {
+				state.slotAddresses[slot] = owner.address
+			}
 			addresses = append(addresses, owner.address)
 		}
 		slices.Sort(addresses)

@@ -12,7 +12,8 @@ import (
 // This file is the member's side of M20. A declaration of lost disks waives the quorums
 // that otherwise fence an expelled node, so such a node must stop by itself.
 
-// contactFormatVersion is the first format with M20.
+// contactFormatVersion is the first format with M20. A node that supports it applies the timeout
+// in any format, because one that is cut off during a roll never learns that the format has risen.
 const contactFormatVersion = 5
 
 // pollsPerTimeout is how many times within ContactTimeout a poll repeats its queries.
@@ -70,7 +71,7 @@ func (l *Layer) recordContact(provedAt clock.Instant) {
 }
 
 func (l *Layer) publishContact() {
-	if l.member.incarnation == 0 || l.maps.current.GetFormatVersion() < contactFormatVersion {
+	if l.member.incarnation == 0 || l.config.MaxFormatVersion < contactFormatVersion {
 		return
 	}
 	deadline := contactDeadline{l.member.incarnation, l.member.contactAt.Add(l.config.ContactTimeout)}
@@ -84,7 +85,7 @@ func (l *Layer) tickContact() {
 	l.publishContact()
 	poll, timeout := &l.member.poll, l.config.ContactTimeout
 	switch {
-	case l.maps.self == 0 || l.maps.current.GetFormatVersion() < contactFormatVersion ||
+	case l.maps.self == 0 || l.config.MaxFormatVersion < contactFormatVersion ||
 		l.now.Before(l.member.contactAt.Add(timeout/2)) && !l.needsPeerTime():
 		*poll = contactPoll{}
 		return
@@ -99,7 +100,7 @@ func (l *Layer) tickContact() {
 	}
 	poll.nextQueryAt = l.now.Monotonic + timeout/pollsPerTimeout
 	for _, member := range l.maps.current.Members {
-		if member.Incarnation != l.maps.self && !poll.witnesses[member.Incarnation] {
+		if member.Incarnation != l.maps.self && member.MaxFormatVersion >= contactFormatVersion && !poll.witnesses[member.Incarnation] {
 			l.host.Send(member.Address, &contactMessage{Asker: l.maps.self, Witness: member.Incarnation, StartedAt: poll.startedAt.Monotonic})
 		}
 	}

@@ -22,16 +22,13 @@ type contactWait struct {
 // getRequiredWitnessCount returns how many members must know of an expulsion, so that
 // the others are no majority of any map that an expelled voter or holder can have.
 func getRequiredWitnessCount(current *clustermap.Map) int {
-	if current.GetFormatVersion() < contactFormatVersion {
-		return 0
-	}
 	return (max(int(current.Settings.PeakMemberCount), len(current.Members)) + 1) / 2
 }
 
 // hasLostContact advances wait, and reports whether no expelled incarnation of name takes data messages any more.
 func (d *leader) hasLostContact(name string, wait *contactWait) bool {
 	current := d.getMap()
-	if current.GetFormatVersion() < contactFormatVersion {
+	if d.layer.config.MaxFormatVersion < contactFormatVersion {
 		return true
 	}
 	var holder clustermap.Incarnation
@@ -41,7 +38,8 @@ func (d *leader) hasLostContact(name string, wait *contactWait) bool {
 	if wait.epoch == 0 || wait.holder != holder {
 		*wait = contactWait{holder: holder, epoch: current.Epoch}
 	}
-	if wait.endsAt == 0 && d.countMembersWithEpoch(wait.epoch) >= getRequiredWitnessCount(current) {
+	// Members report no epoch in format 3.
+	if wait.endsAt == 0 && (current.GetFormatVersion() < 4 || d.countMembersWithEpoch(wait.epoch) >= getRequiredWitnessCount(current)) {
 		config := &d.layer.config
 		wait.endsAt = d.getTableTime() + time.Duration(float64(config.ContactTimeout)*(1+config.MaxClockDrift))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/wire"
+	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 const testRaiseDelay = 10 * time.Second
@@ -74,4 +75,21 @@ func TestElectionsDoNotPostponeFormat(t *testing.T) {
 		c.findLeader().pause(500 * time.Millisecond)
 	}
 	c.requireFormatAfter(0, wire.Version+1)
+}
+
+func TestFormatAwaitsNodeThatWentDownBeforeRoll(t *testing.T) {
+	release := uint32(wire.Version)
+	c := newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = release, testRaiseDelay })
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	absent := c.listPlainMembers()[0]
+	absent.crash()
+	c.waitUntilExpelled(c.latestMap.FindMemberByName(absent.name).Incarnation)
+	release++
+	for _, node := range c.listRunning() {
+		node.restartWithDisk(node.disk)
+		c.waitUntilStable()
+	}
+	c.run(3 * testRaiseDelay)
+	knownissue.ExpectFailure(t, "K302", func(t knownissue.T) { require.EqualValues(t, wire.Version, c.latestMap.GetFormatVersion()) })
 }

@@ -56,7 +56,7 @@ type Layer struct {
 	departure departure
 	removals  []pendingRemoval
 	timeline  atomic.Pointer[presence.Timeline]
-	// contact is nil until a member has seen format 5 (M20).
+	// contact is nil until the first join (M20).
 	contact atomic.Pointer[contactDeadline]
 	// coordinator is nil unless this node has a Raft ID.
 	coordinator *coordinator

@@ -79,6 +79,10 @@ func (d *leader) addSettingsChange(planned *clustermap.Delta) *clustermap.Delta 
 			next.RestoredAt = d.time.current.UnixMilli()
 		}
 	}
+	// After a step back, the former value would postpone every new idle timeout.
+	if d.time.current.IsSynchronized() {
+		next.RestoredAt = min(next.RestoredAt, d.time.current.UnixMilli())
+	}
 	d.expireFormerLeases(&next)
 	d.updatePeakMemberCount(&next, planned)
 	d.applyRequest(&next)

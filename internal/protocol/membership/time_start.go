@@ -14,8 +14,6 @@ const (
 	maxUncommittedTime = timeCommitInterval + timeCommitInterval/4
 	// maxAbsentClockWait limits the wait for a coordinator whose wall clock could refute a step or break a tie.
 	maxAbsentClockWait = 10 * time.Second
-	// maxPlausibleLag is how far a wall clock can be behind the committed time and still refute a step.
-	maxPlausibleLag = time.Minute
 )
 
 // listWallClocks returns the present readings of the Raft voters' and of all members' wall
@@ -66,7 +64,7 @@ func (d *leader) startTimeFromWallClocks() {
 func chooseStartTime(median, earliest time.Duration, readings []time.Duration) time.Duration {
 	startTime := median
 	for _, reading := range readings {
-		if reading < median-MaxClockOffset && earliest-reading <= min(median-earliest, maxPlausibleLag) {
+		if reading < median-MaxClockOffset && earliest-reading <= median-earliest {
 			startTime = min(startTime, reading)
 		}
 	}

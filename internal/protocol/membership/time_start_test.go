@@ -194,3 +194,14 @@ func TestFullRestartAfterLossOfQuorumNeverSetsTimeBack(t *testing.T) {
 	startTime := c.waitForFirstTime().readClusterTime().Cluster
 	knownissue.ExpectFailure(t, "K255", func(t knownissue.T) { require.Greater(t, startTime, usedTime) })
 }
+
+// T6: the wrong majority has itself slewed cluster time ahead of the right clock.
+func TestRightClockBehindClusterTimePreventsStepAtFullRestart(t *testing.T) {
+	const lead = 20 * time.Minute
+	c := startSynchronizedCluster(t, 3)
+	c.restartWithTimeError(lead)
+	c.crashAllForOutage(10 * time.Second)
+	setWallErrors(c.nodes[1:], 2*time.Hour)
+	c.startAll()
+	require.InDelta(t, lead, c.waitForFirstTime().getTimeError(), float64(time.Minute))
+}

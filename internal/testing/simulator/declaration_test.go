@@ -3,10 +3,12 @@ package simulator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
 // splitOff separates group from all other nodes, and returns once it has been expelled.
@@ -91,5 +93,25 @@ func TestPeakMemberCountFallsOnceNoReplicaIsAwaited(t *testing.T) {
 		s.stopNode(s.shuffleNodes(func(n *node) bool { return n.process == nil })[0], true)
 		s.await("the second expulsion", func() bool { return len(s.invariants.newest.Members) == 7 })
 		require.EqualValues(t, 8, s.invariants.newest.Settings.PeakMemberCount)
+	})
+}
+
+// M20: nodes that are cut off never learn that the format has risen.
+func TestVotersCutOffInFormerFormatCommitNothingAfterDeclaration(t *testing.T) {
+	chosen := newStaticSettings(9)
+	chosen.partitionCount = 16
+	chosen.config.Membership.MaxFormatVersion, chosen.config.Membership.FormatRaiseDelay = wire.Version-1, time.Hour
+	runOnHealthyCluster(t, chosen, func(s *script) {
+		s.settings.config.Membership.MaxFormatVersion = wire.Version
+		for _, n := range s.nodes {
+			s.stopNode(n, false)
+			s.startNode(n)
+			s.awaitHealth()
+		}
+		key, voters := s.findKeyWithTwoPlainVoters()
+		token := s.acquireAndIncrement(voters[0], key)
+		s.runFor(s.settings.leaseDuration)
+		require.EqualValues(t, wire.Version-1, s.invariants.newest.GetFormatVersion())
+		s.requireNoCommitAfterDeclaration(voters[:2], key, token)
 	})
 }
