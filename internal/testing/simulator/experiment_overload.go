@@ -137,6 +137,7 @@ func (e *experiment) overloadWithWrites() {
 // behind acquires (B2), and that the superseded acquires of one key cause no commit (O3).
 func (e *experiment) overtakeBacklogs() {
 	const key, backlogLength, reconnectCount = "device", 60, 8
+	e.network.lastArrivalTimes = map[connection]time.Duration{} // A lookup that another overtakes is lost (O10).
 	n := e.shuffleNodes(e.isCoordinator)[0]
 	e.prepareOverload()
 	submitBacklog := func(action clientapi.Action, firstIndex int) func() []completion {
