@@ -66,6 +66,16 @@ func TestTwoFailuresInSuccession(t *testing.T) {
 	require.Error(t, CheckSafeToStop(c.current, []string{"n3"}))
 }
 
+// R7: in one zone, R19 does not ask for the second voter.
+func TestPartitionInOneZoneKeepsTwoVoters(t *testing.T) {
+	c := newSettledCluster(t, 3, 3, 1)
+	c.expel("n2")
+	c.runUntilStable()
+	c.expel("n1")
+	c.runUntilStable()
+	c.requireReplicas([]string{"n0", "n1"}, nil)
+}
+
 func TestRecoveryWaitsForEveryDisk(t *testing.T) {
 	c := newSettledCluster(t, 3, 1, 1)
 	c.expel("n2")

@@ -13,7 +13,10 @@ var membershipMutations = []mutation{
 	},
 	{
 		"M1 a frame for another incarnation is accepted", "simulator.TestRaceGrantDelayedPastRestart",
-		forceFalse("protocol/core/endpoint.go", "clustermap.Incarnation(header.To) != e.view.self"),
+		slices.Concat(
+			forceFalse("protocol/core/endpoint.go", "clustermap.Incarnation(header.To) != e.view.self"),
+			replaceText("protocol/membership/contact.go", "self == deadline.self &&", "self <= deadline.self &&"),
+		),
 	},
 	{
 		"M1 a frame from an expelled incarnation is accepted", "core.TestFramesOfOtherIncarnationsAreRejected",

@@ -272,7 +272,7 @@ var replicationMutations = []mutation{
 		replaceText("protocol/replication/copy.go", "return task\n", "if !task.isSource { budget := workBudget(1 << 30); v.discardBatch(partition, &budget) }; return task\n"),
 	},
 	{
-		"R7 a partition falls to one voter", "placement.TestTwoFailuresInSuccession",
+		"R7 a partition falls to one voter", "placement.TestPartitionInOneZoneKeepsTwoVoters",
 		replaceText("protocol/placement/reconfigure.go", "\treturn minVoterCount", "\treturn 1"),
 	},
 	{

@@ -105,7 +105,7 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 the first majority of clocks decides", "membership.TestFullRestartWaitsForClocksThatAgree",
-		replaceText("protocol/membership/time_start.go", "startTimeoutLeases = 2", "startTimeoutLeases = 0"),
+		forceFalse("protocol/membership/time_start.go", "!hasTimedOut"),
 	},
 	{
 		"T6 time starts before the committed time", "membership.TestFullRestartNeverStartsBeforeCommittedTime",
