@@ -1,9 +1,12 @@
 # K102: after a pause, `release` denies that handles exist
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
 - **Symptom:** 15 s after a pause of a node with 10,000 idle handles, 17 of 20 releases found no handle, and those handles then wrote.
 - **Cause:** `handleHolderQuery` reports only current handles. Idle ones stay unverified until the sweep reaches them, at 100 a second.
-- **Tried:** no fix has been built.
-- **Test:** `TestReleaseFindsIdleHandleAfterPause`, an expected failure.
+- **Fix:** a locate that finds no current handle also asks the members that have rejoined. One with an unverified handle resumes it, and the locate's next attempt has the result (H17).
+- **Guessed wrong:** resuming a handle that awaits the report of a transfer broke H20 in the simulator. The locate now waits for that report.
+- **Limit:** while the holder's node is outside the cluster, nobody has a handle to report. `release --token` works then.
+- **Cost:** such a locate takes 200 ms. Locates without a handle ask each rejoined member until its sweep has finished, and before format 5 for as long as it runs.
+- **Test:** `TestLocateFindsUnverifiedHandle`, `TestLocateOmitsUnverifiedHandleOfEndedToken`, `TestReleaseFindsIdleHandleAfterPause`.

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 // idleHandleCount handles take the sweep about two minutes after a rejoin (H14).
@@ -66,7 +64,7 @@ func TestReleaseFindsIdleHandleAfterPause(t *testing.T) {
 			deniedKeys = append(deniedKeys, keys[index])
 		}
 	}
-	knownissue.AllowFailure(t, "K102", func(t knownissue.T) { require.Empty(t, deniedKeys, "working handles that 'roamkv release' denied") })
+	require.Empty(t, deniedKeys, "working handles that 'roamkv release' denied")
 }
 
 func TestDrainAfterPauseSpreadsHandles(t *testing.T) {
@@ -85,9 +83,7 @@ func TestDrainAfterPauseSpreadsHandles(t *testing.T) {
 		endedCount += len(notices)
 		return endedCount >= idleHandleCount/3
 	})
-	knownissue.AllowFailure(t, "K103", func(t knownissue.T) {
-		require.Less(t, endedCount, idleHandleCount/3, "handles that ended in a twentieth of the drain period")
-	})
+	require.Less(t, endedCount, idleHandleCount/3, "handles that ended in a twentieth of the drain period")
 }
 
 func TestNoticesOutlastPauseOfTheirSource(t *testing.T) {
@@ -115,5 +111,5 @@ func TestNoticesOutlastPauseOfTheirSource(t *testing.T) {
 		}
 		return len(missingKeys) == 0
 	})
-	knownissue.AllowFailure(t, "K115", func(t knownissue.T) { require.Empty(t, missingKeys, "changed keys without a notice") })
+	require.Empty(t, missingKeys, "changed keys without a notice")
 }

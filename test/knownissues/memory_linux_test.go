@@ -120,7 +120,7 @@ func TestMemoryLimitOutlastsPause(t *testing.T) {
 	c.pauseUntilExpelled(c.nodes[3])
 
 	acquireUntilRefused()
-	knownissue.AllowFailure(t, "K87", func(t knownissue.T) { require.Less(t, handleCount, capacity*5/4, "handles of a node that was full") })
+	require.Less(t, handleCount, capacity*5/4, "handles of a node that was full")
 }
 
 func TestOneRepairPurgesAllDueTombstones(t *testing.T) {

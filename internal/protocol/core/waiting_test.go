@@ -57,6 +57,9 @@ func TestCloseEndsUnverifiedHandles(t *testing.T) {
 
 func TestDrainBetweenIncarnationsEndsHandles(t *testing.T) {
 	n, handle := startUnverifiedHandle(t)
-	n.Drain(time.Minute)
+	n.Drain(10 * time.Second)
+	require.Equal(t, clientapi.NotLost, handle.LossReason())
+
+	n.tickOwner(n.Now().Monotonic + time.Second)
 	require.Equal(t, clientapi.Drained, handle.LossReason())
 }

@@ -9,12 +9,28 @@ import (
 // minDrainTime is a delay that no device notices.
 const minDrainTime = 100 * time.Millisecond
 
-// drain is the progress of giving up every record (M9).
-type drain struct {
+// drainSchedule spreads the ends of handles over period, from the monotonic time startedAt.
+type drainSchedule struct {
 	startedAt time.Duration
 	period    time.Duration
-	// handleCount is the number of handles at the start.
+	// handleCount is the number of current and unverified handles at the start.
 	handleCount int
+}
+
+func (s *drainSchedule) getRemainingTime(now time.Duration) time.Duration {
+	return max(0, s.startedAt+s.period-now)
+}
+
+// countKeptHandles returns how many handles may be left at now.
+func (s *drainSchedule) countKeptHandles(now time.Duration) int {
+	return int(float64(s.handleCount) * float64(s.getRemainingTime(now)) / float64(max(s.period, 1)))
+}
+
+// drain is one layer's progress of giving up every record (M9).
+type drain struct {
+	*drainSchedule
+	// overdueAt is the monotonic time from which requests no longer delay the departure.
+	overdueAt time.Duration
 	// isAbrupt is set if one node cannot commit and hand over that many records within
 	// period. It then drops them, and their next owners load them from all voters.
 	isAbrupt bool
@@ -25,12 +41,25 @@ type drain struct {
 
 // Drain refuses new acquires, ends the handles evenly over period so that their
 // devices reconnect elsewhere, and then releases the records. Their tokens stay
-// valid for the grace period.
+// valid for the grace period. If the process is draining already, the rest of its period applies.
 func (l *Layer) Drain(period time.Duration) {
-	if l.beginCall() && l.drain == nil {
-		l.drain = &drain{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles}
-		l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
-		l.unverified.all.visitAll(l.drainUnverifiedHandle)
+	if !l.beginCall() || l.drain != nil {
+		return
+	}
+	if l.process.drain == nil {
+		l.process.drain = &drainSchedule{startedAt: l.now.Monotonic, period: period, handleCount: l.stats.Handles + len(l.unverified.all)}
+	}
+	period = l.process.drain.getRemainingTime(l.now.Monotonic)
+	l.drain = &drain{drainSchedule: l.process.drain, overdueAt: l.now.Monotonic + period + l.config.RequestTimeout}
+	l.drain.isAbrupt = time.Duration(l.stats.Handles)*l.config.HandoverCost > max(period, minDrainTime)
+	l.drainUnverifiedHandles(l.drain.countKeptHandles(l.now.Monotonic))
+}
+
+// drainUnverifiedHandles ends unverified handles while the node has more than keptCount of both kinds.
+// They go before the current ones, since that saves their resumes.
+func (l *Layer) drainUnverifiedHandles(keptCount int) {
+	for len(l.unverified.all) > max(0, keptCount-l.stats.Handles) {
+		l.drainUnverifiedHandle(l.unverified.all[0])
 	}
 }
 
@@ -44,7 +73,7 @@ func (l *Layer) drainUnverifiedHandle(h *unverifiedHandle) {
 }
 
 func (l *Layer) isDrainOverdue() bool {
-	return l.host.Now().Monotonic >= l.drain.startedAt+l.drain.period+l.config.RequestTimeout
+	return l.host.Now().Monotonic >= l.drain.overdueAt
 }
 
 // IsDrained reports whether the node can leave without failing a request.
@@ -53,7 +82,7 @@ func (l *Layer) IsDrained() bool {
 	if l.drain == nil {
 		return false
 	}
-	return l.isDrainOverdue() || len(l.entrySet) == 0 && len(l.tasks) == 0
+	return l.isDrainOverdue() || len(l.entrySet) == 0 && len(l.tasks) == 0 && len(l.unverified.all) == 0
 }
 
 func (l *Layer) tickDrain() {
@@ -63,11 +92,8 @@ func (l *Layer) tickDrain() {
 	if l.isDrainOverdue() {
 		l.process.detachQueue, l.drain.tokens = append(l.process.detachQueue, l.drain.tokens...), nil
 	}
-	remaining := l.drain.period - (l.now.Monotonic - l.drain.startedAt)
-	keptCount := 0
-	if remaining > 0 {
-		keptCount = int(float64(l.drain.handleCount) * float64(remaining) / float64(l.drain.period))
-	}
+	remaining, keptCount := l.drain.getRemainingTime(l.now.Monotonic), l.drain.countKeptHandles(l.now.Monotonic)
+	l.drainUnverifiedHandles(keptCount)
 	// A record stays until the period ends, because a handover costs its next
 	// owner less than a load.
 	const maxVisitsPerTick = 1024

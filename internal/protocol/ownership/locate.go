@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"slices"
+
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -13,6 +15,10 @@ type locateAttempt struct {
 	singleTask
 	id    uint64
 	timer retryTimer
+	// rejoined has the members that may have an unverified handle of the key, and have yet to answer.
+	rejoined []clustermap.Incarnation
+	// awaitsOwner is set until the owner, if there is one, has answered.
+	awaitsOwner bool
 }
 
 func (l *Layer) startLocate(t *task) {
@@ -28,6 +34,12 @@ func (l *Layer) sendLocate(t *task) {
 	delete(l.locates, attempt.id)
 	attempt.id = l.allocateID()
 	l.locates[attempt.id] = t
+	attempt.rejoined, attempt.awaitsOwner = nil, true
+	for index := range l.clusterMap.Members {
+		if member := &l.clusterMap.Members[index]; member.GetProcess() != member.Incarnation && !l.verifiedMembers[member.Incarnation] {
+			attempt.rejoined = append(attempt.rejoined, member.Incarnation)
+		}
+	}
 	attempt.timer.schedule(l.now.Monotonic, &l.config)
 	l.taskTimers[t.index] = min(t.deadline, attempt.timer.dueAt)
 	l.sendToHome(&lookup{Key: t.request.Key, Purpose: purposeLocate, ID: attempt.id, Timeout: attempt.timer.interval})
@@ -45,14 +57,34 @@ func (l *Layer) handleLocated(message *answer) {
 		Sequence:  message.Sequence,
 	}
 	if message.Owner == 0 {
-		l.completeTask(t, nil)
+		l.queryRejoinedMembers(t)
 	} else {
 		l.host.Send(message.Owner, &holderQuery{Key: message.Key, ID: message.Attempt.ID})
 	}
 }
 
+// queryRejoinedMembers continues a Locate that has found no current handle (H17).
+func (l *Layer) queryRejoinedMembers(t *task) {
+	attempt := t.locate
+	attempt.awaitsOwner = false
+	for _, member := range attempt.rejoined {
+		l.host.Send(member, &holderQuery{Key: t.request.Key, ID: attempt.id})
+	}
+	if len(attempt.rejoined) == 0 {
+		l.completeTask(t, nil)
+	}
+}
+
+// handleHolderQuery does not answer for an unverified handle, whose token may have ended.
+// It resumes the handle, and the next attempt of the Locate finds the result.
 func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQuery) {
-	answered := &holderAnswer{ID: message.ID}
+	if h := l.unverified.byKey[message.Key]; h != nil {
+		if !h.isUrgent {
+			l.resumeSweep.expedite(h)
+		}
+		return
+	}
+	answered := &holderAnswer{ID: message.ID, IsVerified: len(l.unverified.all) == 0}
 	if e := l.findEntry(message.Key); e != nil {
 		answered.RecordBytes = len(e.readable.get())
 		if h := e.handle; h != nil {
@@ -62,15 +94,31 @@ func (l *Layer) handleHolderQuery(from clustermap.Incarnation, message *holderQu
 	l.host.Send(from, answered)
 }
 
-func (l *Layer) handleHolderAnswer(message *holderAnswer) {
-	if t := l.locates[message.ID]; t != nil {
-		location := &t.request.Location
+func (l *Layer) handleHolderAnswer(from clustermap.Incarnation, message *holderAnswer) {
+	t := l.locates[message.ID]
+	if t == nil {
+		return
+	}
+	attempt, location := t.locate, &t.request.Location
+	if from != location.Owner && message.Token != 0 {
+		l.sendLocate(t) // The handle has resumed since the home answered.
+		return
+	}
+	if index := slices.Index(attempt.rejoined, from); index >= 0 {
+		attempt.rejoined, l.verifiedMembers[from] = slices.Delete(attempt.rejoined, index, index+1), message.IsVerified
+	}
+	if from == location.Owner {
 		location.Token, location.AcquiredAt, location.RecordBytes = message.Token, message.AcquiredAt, message.RecordBytes
+	}
+	switch {
+	case location.Token != 0 || len(attempt.rejoined) == 0 && !attempt.awaitsOwner:
 		l.completeTask(t, nil)
+	case from == location.Owner && attempt.awaitsOwner:
+		l.queryRejoinedMembers(t)
 	}
 }
 
-// holderQuery goes from the origin of a Locate to the owner that the home has named.
+// holderQuery goes from the origin of a Locate to the owner that the home has named, and to members that have rejoined.
 type holderQuery struct {
 	Key string
 	ID  uint64
@@ -88,6 +136,8 @@ type holderAnswer struct {
 	ID, Token   uint64
 	AcquiredAt  uint32
 	RecordBytes int
+	// IsVerified is set if the sender has no unverified handle of any key. It is false before format 5.
+	IsVerified bool
 }
 
 func (*holderAnswer) Kind() wire.Kind { return kindHolderAnswer }
@@ -98,5 +148,8 @@ func (m *holderAnswer) Code(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Uint(c, &m.AcquiredAt)
 		wire.Int(c, &m.RecordBytes)
+	}
+	if c.Version() >= 5 {
+		wire.Bool(c, &m.IsVerified)
 	}
 }

@@ -21,13 +21,21 @@ func (l *Layer) isAbove(percent int64) bool {
 	return l.ownedBytes >= l.config.MaxMemoryBytes/100*percent
 }
 
-// staysAbove is isAbove without the records that the sweep can release. Loads can refill
-// the memory after every sweep, and must not cause refusals.
-func (l *Layer) staysAbove(percent int64) bool {
-	return l.ownedBytes-l.sweeper.releasableBytes >= l.config.MaxMemoryBytes/100*percent
+// getReservedBytes leaves out the records that the sweep can release, because loads can refill
+// the memory after every sweep, and must not cause refusals. It includes those of
+// unverified handles, because no resume is refused.
+func (l *Layer) getReservedBytes() int64 {
+	return l.ownedBytes - l.sweeper.releasableBytes + l.unverified.recordBytes
 }
 
-func (l *Layer) hasRoomForRecord() bool { return !l.isAbove(admissionPercent) }
+// staysAbove is isAbove for getReservedBytes.
+func (l *Layer) staysAbove(percent int64) bool {
+	return l.getReservedBytes() >= l.config.MaxMemoryBytes/100*percent
+}
+
+func (l *Layer) hasRoomForRecord() bool {
+	return !l.isAbove(admissionPercent) && !l.staysAbove(admissionPercent)
+}
 
 // countBytes adds e to the totals with a sign of 1, and subtracts it with -1. A pair of
 // calls encloses each change of its size, its handle or its pipeline.
@@ -50,7 +58,7 @@ func (l *Layer) refuseAcquireAtMemoryLimit(t *task) bool {
 	if !l.staysAbove(admissionPercent) || t.request.AttemptCount > 0 || t.request.resumed != nil {
 		return false
 	}
-	if e := l.findEntry(t.request.Key); e != nil && e.handle != nil {
+	if e := l.findEntry(t.request.Key); e != nil && e.handle != nil || l.unverified.byKey[t.request.Key] != nil {
 		return false
 	}
 	l.stats.Refusals++

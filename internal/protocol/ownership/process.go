@@ -23,6 +23,10 @@ type Process struct {
 	lastLeaseAt time.Duration
 	// expiresAt is when the handles end unless the process has rejoined (H17).
 	expiresAt time.Duration
+	// lastMap is the last map of the latest layer that has closed, or nil.
+	lastMap *clustermap.Map
+	// drain is nil until BeginDrain.
+	drain *drainSchedule
 	// unresolved has the request ids that callers may still repeat (O21).
 	unresolved unresolvedRequests
 }
@@ -54,9 +58,18 @@ func (p *Process) EndAllUnverified(reason clientapi.LossReason) {
 }
 
 // ExpireHandles ends the handles once the process has been outside the cluster for a
-// grace period (H17). Call it only while the process has no layer.
+// grace period (H17), and those that a drain has reached. Call it only while the process has no layer.
 func (p *Process) ExpireHandles(now time.Duration) {
 	if now >= p.expiresAt {
 		p.EndAllUnverified(clientapi.Expired)
 	}
+	for p.drain != nil && len(p.unverified.all) > p.drain.countKeptHandles(now) {
+		h := p.unverified.all[0]
+		p.EndUnverified(h.key, h.token, clientapi.Drained)
+	}
+}
+
+// BeginDrain is Layer.Drain for a process that has no layer.
+func (p *Process) BeginDrain(now, period time.Duration) {
+	p.drain = &drainSchedule{startedAt: now, period: period, handleCount: p.CountUnverified()}
 }

@@ -15,7 +15,7 @@ func (l *Layer) suspendHandle(e *entry) *unverifiedHandle {
 	if e.handle == nil {
 		return nil
 	}
-	h := &unverifiedHandle{Handle: l.takeHandle(e)}
+	h := &unverifiedHandle{Handle: l.takeHandle(e), recordBytes: e.estimateSize()}
 	_, h.absenceLimit = decodeAttachment(e.holder)
 	// No voter hints for the events while this process is present (N11).
 	h.isUrgent = e.hasEvents
@@ -64,10 +64,10 @@ func (l *Layer) awaitsResumeCommit(o *origin) bool {
 	return h != nil && h.resume != nil
 }
 
-// queueResume makes the resume of h the first task of o. A draining node takes no
+// queueResume makes the resume of h the first task of o. After its drain period a node takes no
 // record back: it ends h instead, and returns false.
 func (l *Layer) queueResume(o *origin, h *unverifiedHandle) bool {
-	if l.drain != nil {
+	if l.drain != nil && l.drain.getRemainingTime(l.now.Monotonic) == 0 {
 		l.drainUnverifiedHandle(h)
 		return false
 	}

@@ -1,6 +1,10 @@
 package ownership
 
-import "time"
+import (
+	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
 
 // resumeSweep schedules the resumes for which no caller waits (H17). Its window
 // leaves half of the resumes' slots to callers. A handle that has resumed or ended
@@ -36,6 +40,21 @@ func newResumeSweep(handles *unverifiedHandles, absence time.Duration) resumeSwe
 func (s *resumeSweep) expedite(h *unverifiedHandle) {
 	h.isUrgent, h.recordLeftAt = true, 0
 	s.urgent = append(s.urgent, h)
+}
+
+// expeditePaced follows the departure of a member, which may have had reports for this process (H19).
+func (s *resumeSweep) expeditePaced() {
+	for _, h := range s.paced {
+		if !h.isUrgent && s.handles.isPending(h) {
+			s.expedite(h)
+		}
+	}
+	s.paced = nil
+}
+
+// countDepartures returns how many incarnations were members in or after previous, and are none in next.
+func countDepartures(previous, next *clustermap.Map) int {
+	return len(previous.Members) + int(next.LastIncarnation-previous.LastIncarnation) - len(next.Members)
 }
 
 func (s *resumeSweep) awaitReport(h *unverifiedHandle, now time.Duration) {

@@ -345,7 +345,7 @@ func TestDrainEndsUnverifiedHandles(t *testing.T) {
 	handle := c.acquire(nodeA)
 	node := c.nodes[c.rejoin(nodeA)]
 	c.tick(time.Millisecond)
-	node.Drain(time.Minute)
+	node.Drain(0)
 	c.runUntilIdle()
 
 	require.Equal(t, clientapi.Drained, handle.LossReason())

@@ -74,7 +74,7 @@ func (l *Layer) Stats() Stats {
 	}
 	stats.IsAtMemoryLimit = !l.hasRoomForRecord()
 	stats.Events = l.eventRouter.getStats()
-	stats.Memory = clientapi.NewUsage(l.ownedBytes-l.sweeper.releasableBytes, l.config.MaxMemoryBytes/100*admissionPercent)
+	stats.Memory = clientapi.NewUsage(l.getReservedBytes(), l.config.MaxMemoryBytes/100*admissionPercent)
 	stats.HomeQueue = clientapi.NewUsage(l.home.queuedBytes, l.config.MaxQueuedBytes)
 	stats.QueueLengths = map[string]int{"detachments": l.process.countDetachments(), "event_hints": len(l.eventTimers.hints)}
 	for class, name := range queueNames {

@@ -19,6 +19,8 @@ type unverifiedHandle struct {
 	recordLeftAt time.Duration
 	// resume is the handle's one resume in progress, or nil.
 	resume *task
+	// recordBytes is the size of the record when it left, which the resume brings back.
+	recordBytes int64
 }
 
 // unverifiedHandles has at most one handle for each key.
@@ -26,6 +28,8 @@ type unverifiedHandles struct {
 	byKey map[string]*unverifiedHandle
 	// all has the same handles, in a deterministic order.
 	all indexedSet[*unverifiedHandle]
+	// recordBytes is the sum over all, which counts towards Config.MaxMemoryBytes.
+	recordBytes int64
 	// changed has those whose waiting calls may be able to continue (H7).
 	changed []*unverifiedHandle
 	// endedCounts also has the handles that ended while they were current.
@@ -38,6 +42,7 @@ func (u *unverifiedHandles) add(h *unverifiedHandle) {
 	}
 	u.byKey[h.key] = h
 	u.all.add(h)
+	u.recordBytes += h.recordBytes
 }
 
 func (u *unverifiedHandles) find(key string, token uint64) *unverifiedHandle {
@@ -62,5 +67,6 @@ func (u *unverifiedHandles) End(key string, token uint64, reason clientapi.LossR
 func (u *unverifiedHandles) remove(h *unverifiedHandle) {
 	delete(u.byKey, h.key)
 	u.all.remove(h)
+	u.recordBytes -= h.recordBytes
 	u.changed = append(u.changed, h)
 }

@@ -83,8 +83,8 @@ var handleMutations = []mutation{
 		skipStatement("protocol/ownership/resume.go", "l.resumeSweep.awaitReport(h, l.now.Monotonic)"),
 	},
 	{
-		"H6 a node that is expelled while draining keeps its handles", "simulator.TestRaceNodeIsExpelledWhileDraining",
-		skipStatement("protocol/core/owner.go", "owner.process.EndAllUnverified(clientapi.Drained)"),
+		"H6 a node that is expelled while draining keeps its handles", "ownership.TestDrainSpreadsUnverifiedHandles",
+		forceFalse("protocol/ownership/process.go", "p.drain != nil"),
 	},
 	{
 		"H7 a call with a request id does not wait", "ownership.TestRaceRequestIDWithUnverifiedToken",

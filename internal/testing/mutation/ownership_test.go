@@ -406,7 +406,7 @@ var ownershipMutations = []mutation{
 	},
 	{
 		"O11 records that the sweep will release cause refusals", "ownership.TestReadsSinceLastSweepCauseNoRefusal",
-		replaceText("protocol/ownership/memory.go", "l.ownedBytes-l.sweeper.releasableBytes", "l.ownedBytes"),
+		replaceText("protocol/ownership/memory.go", "l.ownedBytes - l.sweeper.releasableBytes", "l.ownedBytes"),
 	},
 	{
 		"O14 expired results of a held record fill the memory", "ownership.TestExpiredRequestIDsOfHeldRecordAreFreed",

@@ -138,4 +138,16 @@ var resumeMutations = []mutation{
 		"H20 an idle handle awaits its report for ever", "ownership.TestRaceAcquirerCrashesAfterHandover",
 		skipStatement("protocol/ownership/resume_sweep.go", "s.expedite(next.handle)"),
 	},
+	{
+		"H17 the memory limit omits unverified handles", "ownership.TestUnverifiedHandlesCountTowardsMemoryLimit",
+		replaceText("protocol/ownership/memory.go", " + l.unverified.recordBytes", ""),
+	},
+	{
+		"H17 a locate asks only the owner", "ownership.TestLocateFindsUnverifiedHandle",
+		forceFalse("protocol/ownership/locate.go", "member.GetProcess() != member.Incarnation"),
+	},
+	{
+		"H19 the sweep ignores the departure of a reporter", "ownership.TestNoticesOutlastTheirReporter",
+		forceFalse("protocol/ownership/layer.go", "countDepartures(previous, next) > 0"),
+	},
 }

@@ -15,16 +15,21 @@ var drainExperiments = []experimentKind{
 
 func makeDrainsAbrupt(s *settings, _ *rand.Rand) { s.config.Ownership.HandoverCost = time.Minute }
 
-// expelDuringDrain expects the handles to end, since the node takes no record back (H6).
+// expelDuringDrain expects the handles to end over the rest of the period, neither sooner nor later (H6).
 func (e *experiment) expelDuringDrain() {
 	n, keys := e.shuffleNodes(e.isCoordinator)[0], e.listKeysOf(0, 3)
 	e.stop()
 	for _, key := range keys {
 		e.takeOver(n.process, key)
 	}
-	n.process.core.Drain(time.Hour)
+	period := 15 * e.lease
+	periodEnd := e.now + period
+	n.process.beginDrain(period)
 	e.expelByPause(n, 5*e.lease)
-	e.expectWithin(2*e.lease, "H6: the end of a draining node's handles", func() bool { return !slices.ContainsFunc(keys, n.process.holdsKey) })
+	if e.runFor(2 * e.lease); !slices.ContainsFunc(keys, n.process.holdsKey) {
+		e.fail("H6: an expulsion has ended all handles of a draining node at once")
+	}
+	e.expectWithin(periodEnd-e.now+e.lease, "H6: the end of a draining node's handles", func() bool { return !slices.ContainsFunc(keys, n.process.holdsKey) })
 	e.stopNode(n, false)
 	e.startNode(n)
 }

@@ -95,7 +95,7 @@ func (e *experiment) drainAllNodes() {
 // drainAndStop ends p as a node does after SIGTERM.
 func (e *experiment) drainAndStop(p *process, period, timeout time.Duration) {
 	startedAt := e.now
-	p.core.Drain(period)
+	p.beginDrain(period)
 	var poll func()
 	poll = func() {
 		self, current := p.core.Self(), p.core.Map()

@@ -75,7 +75,7 @@ func (e *experiment) drainRelay() {
 	// A handle keeps the node a member for the period of its drain.
 	const drainLeases = 12
 	e.takeOver(relay.process, "held")
-	relay.process.core.Drain(drainLeases * e.lease)
+	relay.process.beginDrain(drainLeases * e.lease)
 	e.expellable = []*node{relay}
 	e.runFor(4 * e.lease)
 	isUsed := false

@@ -131,7 +131,7 @@ func (e *experiment) decommissionNode() {
 	}
 	e.expellable = []*node{n}
 	n.process.core.Decommission()
-	n.process.core.Drain(e.drawSkewedDuration(e.lease))
+	n.process.beginDrain(e.drawSkewedDuration(e.lease))
 	e.expectWithin(convergenceTimeout, "M9: the end of a drain", func() bool {
 		if !e.hasAllVoters() {
 			e.fail("M9: a partition has lost a copy to a decommission")

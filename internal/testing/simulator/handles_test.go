@@ -29,12 +29,16 @@ func TestRaceNodeIsExpelledWhileDraining(t *testing.T) {
 		handle := s.acquireHandle(drained, "first")
 		s.acquireHandle(drained, "second")
 		p := drained.process
-		p.runStep(func() { p.core.Drain(time.Hour) })
+		const period = 10 * time.Second
+		p.runStep(func() { p.beginDrain(period) })
 		heal := s.isolateUntilExpelled(drained)
 		require.Equal(t, clientapi.NotLost, handle.LossReason())
 		heal()
 
-		s.await("the end of the handle", func() bool { return handle.LossReason() != clientapi.NotLost })
+		s.runFor(period / 4)
+		require.Equal(t, 1, p.core.Stats().Ownership.Handles)
+		s.runFor(period * 3 / 4)
+		require.Zero(t, p.core.Stats().Ownership.Handles)
 		require.Equal(t, clientapi.Drained, handle.LossReason())
 		s.execute(successor.process, &operation{key: "first", action: actionAcquire, condition: clientapi.Condition{Token: handle.Token()}})
 	})

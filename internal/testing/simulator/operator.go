@@ -26,7 +26,7 @@ func (j *injector) drain(n *node) {
 	// An empty disk that has never joined has nothing to hand over, but may replace one that had.
 	// It leaves at once, even if the leader then admits a join that was in flight.
 	isUnused := p.hadEmptyDisk && p.core.Stats().Membership.Joins == 0
-	p.core.Drain(period)
+	p.beginDrain(period)
 	j.injectSecondFault(n, period)
 	periodEnd := j.now + period
 	var poll func()

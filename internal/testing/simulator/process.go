@@ -49,6 +49,8 @@ type process struct {
 	// isDiskBroken makes writes to the control log fail, and isStoreFull the syncs of the replica store.
 	isDiskBroken, isStoreFull bool
 	controlWriteCount         int
+	// drainEndsAt is the monotonic time at which the period of beginDrain ends, or 0.
+	drainEndsAt time.Duration
 	// onControlWrite, if not nil, crashes the process at its next write to the control log.
 	onControlWrite func()
 
@@ -261,4 +263,12 @@ func (p *process) startSync() {
 			p.core.OnSynced(position)
 		})
 	})
+}
+
+// beginDrain is Core.Drain for a process that may be expelled during period.
+func (p *process) beginDrain(period time.Duration) {
+	if !p.core.IsDraining() {
+		p.drainEndsAt = p.Now().Monotonic + period
+	}
+	p.core.Drain(period)
 }

@@ -163,7 +163,7 @@ func (r *requestRules) checkCommittedWrites(s *step) {
 	}
 }
 
-// checkHandles asserts that a resume notifies its handle (N2), and that a draining node has none to resume (H6).
+// checkHandles asserts that a resume notifies its handle (N2), and that a draining node has none after its period (H6).
 func (r *requestRules) checkHandles(s *step) {
 	for _, owned := range s.after.owned {
 		if owned.Token == 0 || owned.Token == owned.Sequence {
@@ -173,7 +173,7 @@ func (r *requestRules) checkHandles(s *step) {
 			r.failRule("N2", "resumed %#x of %q without a notice", owned.Token, owned.Key)
 		}
 	}
-	if s.after.self != 0 || !r.core.IsDraining() {
+	if s.after.self != 0 || !r.core.IsDraining() || !s.isDataTick || s.now.Monotonic < r.drainEndsAt+tickInterval {
 		return
 	}
 	for _, handle := range r.handles {
