@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
 func TestFailedReadsOfBlockedKeysLeaveNoRecords(t *testing.T) {
@@ -24,5 +22,5 @@ func TestFailedReadsOfBlockedKeysLeaveNoRecords(t *testing.T) {
 		ownedCount = int(server.readMetric("roamkv_owned_records"))
 		return ownedCount == 0
 	})
-	knownissue.AllowFailure(t, "K200", func(t knownissue.T) { require.Less(t, ownedCount, keyCount/20) })
+	require.Less(t, ownedCount, keyCount/20)
 }

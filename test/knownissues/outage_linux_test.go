@@ -176,5 +176,5 @@ func TestWaitingDevicesBlockNoOtherAcquire(t *testing.T) {
 			break
 		}
 	}
-	knownissue.AllowFailure(t, "K82", func(t knownissue.T) { require.NotContains(t, fmt.Sprint(reply), "overloaded") })
+	require.NotContains(t, fmt.Sprint(reply), "overloaded")
 }

@@ -132,6 +132,11 @@ func (t *Timeline) GetAcquirableSince(partition clustermap.PartitionID) int64 {
 	return t.acquirability.getStart(partition)
 }
 
+// LacksQuorum reports whether the latest map shows an outage of partition, other than by a blocked log.
+func (t *Timeline) LacksQuorum(partition clustermap.PartitionID) bool {
+	return t.acquirability.interrupted[partition]
+}
+
 // HasBlockedLog reports whether a sealed log lacks the holders for a tail (L10).
 func (t *Timeline) HasBlockedLog() bool { return len(t.blockedLogs) > 0 }
 

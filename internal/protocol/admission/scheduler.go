@@ -136,6 +136,13 @@ func (c *classState) getMaxGroupSize() int {
 	return c.limit * max(policies[c.class].groupFactor, 1) / groupsPerWindow
 }
 
+// ResetBackOff makes slots expire by their window's median latency again, although nothing has completed.
+func (s *Scheduler) ResetBackOff() {
+	for class := range classCount {
+		s.classes[class].stallTimeout = 0
+	}
+}
+
 // ExpireSlots frees the slots of work that is far slower than the rest. Call it on every tick.
 func (s *Scheduler) ExpireSlots(now time.Duration) {
 	if s.classes[Writes].hasFastCompletion {

@@ -133,7 +133,7 @@ func (l *Layer) advanceResumes() {
 
 func (l *Layer) startSweptResume(h *unverifiedHandle) {
 	o := l.getOrigin(h.key)
-	if l.queueResume(o, h) {
+	if l.queueResume(o, h) && !l.lacksQuorum(h.key) {
 		l.holdUntilDone(h.resume, admission.Sweeps)
 	}
 	l.advanceOrigin(o)

@@ -146,4 +146,16 @@ var backPressureMutations = []mutation{
 		"B13 an accept loop never waits", "node.TestWaitForCapacityWaitsOnlyWhileAcquiresAreQueued",
 		forceTrue("runtime/node/capacity.go", "n.submissions.acquireCount.Load() < maxPendingAcquires"),
 	},
+	{
+		"B2 a load for a blocked partition keeps its slot", "ownership.TestWorkOfBlockedPartitionHoldsNoSlot",
+		skipStatement("protocol/ownership/blocked_work.go", "p.slot.Release()"),
+	},
+	{
+		"B2 windows back off while a log is blocked", "ownership.TestBlockedLogCausesNoBackOff",
+		skipStatement("protocol/ownership/blocked_work.go", "l.scheduler.ResetBackOff()"),
+	},
+	{
+		"B2 a load outlasts its callers for ever", "ownership.TestAbandonedLoadsAreReleased",
+		forceFalse("protocol/ownership/owner.go", "l.isLoadAbandoned(p)"),
+	},
 }

@@ -1,0 +1,47 @@
+package ownership
+
+import "slices"
+
+// This file keeps the work that waits for a blocked partition or log from using the
+// slots and the memory that other keys need (B2).
+
+// lacksQuorum reports whether the map shows that the voters of key cannot commit.
+func (l *Layer) lacksQuorum(key string) bool {
+	return l.host.GetTimeline().LacksQuorum(l.clusterMap.HashKey(key))
+}
+
+// expireSlots runs on each tick. The work of a partition without a quorum loses its slot
+// but continues, since an owner with a log or a lease may still answer it.
+func (l *Layer) expireSlots() {
+	timeline := l.host.GetTimeline()
+	for _, o := range l.originSet {
+		if o.slot.IsHeld() && l.lacksQuorum(o.key) {
+			o.slot.Release()
+		}
+	}
+	for _, p := range l.pipelines {
+		if p.slot.IsHeld() && timeline.LacksQuorum(p.entry.partition) {
+			p.slot.Release()
+		}
+	}
+	// No map shows which keys wait for a log, but it explains a window in which nothing completes.
+	if timeline.HasBlockedLog() {
+		l.scheduler.ResetBackOff()
+	}
+	l.scheduler.ExpireSlots(l.now.Monotonic)
+}
+
+// isLoadAbandoned runs on each tick of a load. A load outlasts its last caller, so that
+// a retry finds the progress of a slow one, but only briefly while memory is short.
+func (l *Layer) isLoadAbandoned(p *pipeline) bool {
+	if slices.ContainsFunc(p.queued, func(j job) bool { return j.task != nil && !j.task.isDone() }) {
+		p.awaitedAt = l.now.Monotonic
+	}
+	// The origin of a forwarded batch repeats it within this time, for as long as its callers wait.
+	retention := l.config.MaxSlotTimeout + l.config.MaxRetryInterval
+	if l.isAbove(evictionPercent) && !slices.ContainsFunc(p.queued, func(j job) bool { return j.forwarded != nil }) {
+		retention = l.config.RetryInterval
+	}
+	// A transfer has its own deadline (O5).
+	return p.transfer == nil && l.now.Monotonic-max(p.grantedAt, p.awaitedAt) >= retention
+}
