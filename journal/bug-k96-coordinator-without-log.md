@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** It asks each coordinator that would remain for the Raft ID under which it votes. One that is recovering, has a failing log or does not answer is not counted. A node of an earlier release counts if it is ready.
 
-**Cost.** The command takes one round of reports longer. `/v1/status` asks no other node, so it can still say `healthy` until the leader has replaced that ID; `roamkv status --check` asks, and does not.
+The first fix left `/v1/status` saying `healthy` until the leader had replaced that ID. A status that would be `healthy` now asks each incarnation of a coordinator until it has confirmed its Raft ID. One of an earlier release cannot tell, and counts.
+
+**Cost.** The command takes one round of reports longer. The first status after a coordinator has joined asks it too, for up to 2 s.
 
 **Test.** `TestCoordinatorWithoutLogDoesNotMakeStopSafe`.

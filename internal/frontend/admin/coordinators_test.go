@@ -34,4 +34,11 @@ func TestCoordinatorWithoutLogDoesNotMakeStopSafe(t *testing.T) {
 	safety, err := c.getClient(leader).CheckSafeToStop(t.Context(), []string{c.Config(stopped).Name})
 	require.NoError(t, err)
 	require.True(t, !safety.IsSafe || c.Internal(replaced).Status().RaftID != 0, "the stop is called safe although %s has no Raft log", c.Config(replaced).Name)
+
+	for _, index := range []int{leader, stopped, replaced} {
+		status, err := c.getClient(index).GetStatus(t.Context())
+		require.NoError(t, err)
+		require.True(t, !status.State.IsSettled() || c.Internal(replaced).Status().RaftID != 0,
+			"%s reports %s although %s has no Raft log", c.Config(index).Name, status.State, c.Config(replaced).Name)
+	}
 }

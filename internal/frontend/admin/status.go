@@ -101,7 +101,7 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 	return s.buildStatus(s.monitor.ReadStats()), nil
 }
 
-// buildStatus asks no other node.
+// buildStatus asks no other node, except a coordinator that has not yet confirmed its log.
 func (s *Server) buildStatus(stats monitor.Stats) Status {
 	status := s.describeCluster(s.history.getHistory(s.node), s.monitor.GetClusterView())
 	status.Self.Usage = stats.GetUsage()
@@ -146,6 +146,15 @@ func (s *Server) describeCluster(past history, view *monitor.ClusterView) Status
 		status.State = StateDegraded
 	}
 	status.addProblems(s.monitor.ListClusterProblems(view)...)
+	if status.State.IsSettled() {
+		if names := s.monitor.ListUnconfirmedCoordinators(view.Map, local.Coordinators); len(names) > 0 {
+			status.State = StateDegraded
+			status.addProblems(monitor.Problem{
+				Nodes: names, Cause: "the coordinators " + monitor.FormatNames(names) + " lack their Raft logs or do not answer",
+				Repair: "stop no coordinator until they have recovered, or the cluster has replaced them",
+			})
+		}
+	}
 	if status.State == StateDegraded {
 		status.addProblems(listDegradations(view, local.Coordinators)...)
 	}

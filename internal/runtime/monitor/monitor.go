@@ -58,6 +58,7 @@ func Start(source *Source, goroutines *sync.WaitGroup) *Monitor {
 	source.Queries.HandleTopic(livenessTopic, liveness.answerLiveness)
 	source.Queries.HandleTopic(capacityTopic, readiness.answerCapacity)
 	source.Queries.HandleTopic(blockedHomesTopic, func(string) any { return readiness.blockedHomes.ownCount.Load() })
+	source.Queries.HandleTopic(raftIDTopic, func(string) any { return reporter.getRaftID() })
 	source.Queries.HandleTopic(ReportTopic, func(string) any { return reporter.BuildReport() })
 	goroutines.Go(liveness.runLivenessLoop)
 	goroutines.Go(liveness.runContactLoop)

@@ -32,6 +32,7 @@ type Reporter struct {
 	describeServer         atomic.Pointer[func() ServerReport]
 	findLongestUpdateQueue atomic.Pointer[func() KeyUsage]
 	downtime               atomic.Pointer[Downtime]
+	confirmedCoordinators  atomic.Pointer[[]coordinatorProcess]
 }
 
 // Report is what a node says about itself in the status of the cluster.
@@ -142,10 +143,7 @@ func (r *Reporter) BuildReport() *Report {
 	report.HasDrainRequest = r.readiness.drainRequestCount.Load() > 0
 	report.IsDraining = r.readiness.IsDraining()
 	report.HasFailed, report.HasFailedDisk = !r.readiness.IsAlive(), r.source.GetDiskError() != nil
-	report.RaftID = new(uint64)
-	if status := r.source.Core.Status(); status.LogError == nil && status.FatalError == nil {
-		report.RaftID = &status.RaftID
-	}
+	report.RaftID = new(r.getRaftID())
 	if traffic.bypassesLog {
 		report.Problems = append(report.Problems, Problem{
 			Cause: "its owner log is full or stalled, so its writes go to the voters and cost more", Repair: "look for a node with slow syncs or round trips",
