@@ -34,8 +34,9 @@ func (n *node) startThrottling() (stop func()) {
 	})
 }
 
+// The sixth node is the successor, without which one of five coordinators stays (M17).
 func TestThrottledNodeLosesRolesAndKeepsHandles(t *testing.T) {
-	runScenario(t, unloadedMachine, func(c *cluster) {
+	runScenario(t, clusterOptions{nodeCount: 6, isSerial: true}, func(c *cluster) {
 		slow := c.findLeader()
 		kept := slow.openSession(newKey("kept"))
 		stop := slow.startThrottling()

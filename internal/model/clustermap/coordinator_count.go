@@ -5,14 +5,15 @@ import "slices"
 const (
 	// BaseCoordinatorCount is the number of Raft voters of a cluster that can have no more.
 	BaseCoordinatorCount = 3
-	maxCoordinatorCount  = 5
+	// MaxCoordinatorCount is exceeded only while a Raft voter is being replaced.
+	MaxCoordinatorCount = 5
 )
 
 // CountCoordinators returns how many Raft voters members should have (M17). Four or five let the
 // others recover while one is down (M6), but are used only if the loss of any zone leaves a majority.
 func CountCoordinators(members []Member) int {
 	eligibleCounts := countEligibleMembers(members)
-	for count := maxCoordinatorCount; count > BaseCoordinatorCount; count-- {
+	for count := MaxCoordinatorCount; count > BaseCoordinatorCount; count-- {
 		placeableCount := 0
 		for _, eligibleCount := range eligibleCounts {
 			placeableCount += min(eligibleCount, getZoneLimit(count, len(eligibleCounts)))

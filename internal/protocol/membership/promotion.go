@@ -122,6 +122,10 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 	if dead != nil && (len(raftVoters) > defaultRaftVoterCount || len(raftVoters) > minRaftVoterCount && d.mustRemoveThird(*dead)) {
 		return &coordinatorChange{Coordinator: *dead, Remove: true}
 	}
+	// Among an even number, the quorum shrinks too, so this costs nothing even if the node returns.
+	if absent := findFunc(raftVoters, d.isAbsent); absent != nil && len(raftVoters) > defaultRaftVoterCount && len(raftVoters)%2 == 0 {
+		return &coordinatorChange{Coordinator: *absent, Remove: true}
+	}
 	if learner := findFunc(set.Current, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter }); learner != nil {
 		return d.planLearnerChange(*learner)
 	}
@@ -153,16 +157,37 @@ func (d *leader) planCoordinatorChange() *coordinatorChange {
 			}}
 		}
 	}
-	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
-		isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
-		// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
-		isReplaced := staying.findByID(entry.ID) == nil && len(staying) >= target
-		return entry.ID != d.coordinator.identity.ID && (d.isDraining(entry) || isReplaced || isInLargestZone)
-	})
+	isOther := func(entry clustermap.Coordinator) bool { return entry.ID != d.coordinator.identity.ID }
+	surplus := findFunc(raftVoters, func(entry clustermap.Coordinator) bool { return isOther(entry) && d.isDraining(entry) })
+	if surplus == nil && d.mayRemoveRunningVoter(raftVoters, mostPerZone) {
+		surplus = findFunc(raftVoters, func(entry clustermap.Coordinator) bool {
+			isInLargestZone := len(staying) > target && zoneCounts[entry.Zone] == mostPerZone
+			// A demoted Raft voter stays unless it has a successor: a slow third is better than none.
+			isReplaced := staying.findByID(entry.ID) == nil && len(staying) >= target
+			return isOther(entry) && (isReplaced || isInLargestZone)
+		})
+	}
 	if surplus != nil && len(raftVoters) > d.getMinRaftVoterCount(*surplus) && dead == nil && !slices.ContainsFunc(staying, d.isSuspect) {
 		return &coordinatorChange{Coordinator: *surplus, Remove: true}
 	}
 	return cmp.Or(d.planSuspension(raftVoters), d.planRelocation(raftVoters))
+}
+
+// isAbsent reports whether a coordinator has exited, or is expelled and silent. It may not be dead yet.
+func (d *leader) isAbsent(entry clustermap.Coordinator) bool {
+	removal := d.findLastRemoval(entry.Name)
+	return removal != nil && entry.ID != d.coordinator.identity.ID && (removal.Reason == clustermap.ReasonExited || d.isSuspect(entry))
+}
+
+// mayRemoveRunningVoter reports whether a Raft voter that neither fails nor drains may go (M17). Four
+// voters need as large a quorum as five, so the fifth goes only if one zone has the majority.
+// The target count follows the members, so it is too low while a voter is none.
+func (d *leader) mayRemoveRunningVoter(raftVoters coordinatorList, mostPerZone int) bool {
+	current := d.getMap()
+	if slices.ContainsFunc(raftVoters, func(entry clustermap.Coordinator) bool { return current.FindMemberByName(entry.Name) == nil }) {
+		return false
+	}
+	return len(raftVoters) != clustermap.MaxCoordinatorCount || mostPerZone > clustermap.GetCoordinatorZoneLimit(current.Members, len(raftVoters))
 }
 
 // listStaying returns the Raft voters that need no successor. That includes one demoted

@@ -75,6 +75,14 @@ var coordinatorMutations = []mutation{
 		forceTrue("model/clustermap/coordinator_count.go", "zoneCount < BaseCoordinatorCount"),
 	},
 	{
+		"M17 a running fifth Raft voter is removed", "membership.TestDemotedCoordinatorOfFiveStaysWithoutSuccessor",
+		forceTrue("protocol/membership/promotion.go", "len(raftVoters) != clustermap.MaxCoordinatorCount"),
+	},
+	{
+		"M17 an absent fourth Raft voter stays until it is dead", "membership.TestCoordinatorChangesKeepToleranceOfFailures",
+		forceFalse("protocol/membership/promotion.go", "len(raftVoters)%2 == 0"),
+	},
+	{
 		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
 		skipStatement("protocol/membership/raft.go", "c.fenceStoppedVoter()"),
 	},
