@@ -1,9 +1,13 @@
 # K88: transactions and `KEYS` build replies outside the budget
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **Symptom:** one transaction of 420 KB from a read-only client took 1.7 GiB. 60 concurrent `KEYS *` took 3 GiB, which the test does not cover.
+- **Symptom:** one transaction of 420 KB from a read-only client took 1.7 GiB. 60 concurrent `KEYS *` took 3 GiB.
 - **Cause:** the reply of `EXEC` is written into one buffer without a check of the budget, and `scanKeys` charges nothing.
-- **Tried:** no fix has been built.
-- **Test:** `TestTransactionOfMultiGetsStaysWithinBudget`, an expected failure.
+- **Fix:** the reply writer applies back-pressure between the elements of every reply. Scans charge each page of keys. At most 32 run at a time, of which two may exceed 256 KiB, and those first wait for the budget.
+- **Rejected:** refusing a large `EXEC`. The size of its reply is known only after its writes are applied.
+- **Cost:** further scans wait for their turn. `KEYS` now always fails above `max_output_bytes`; before, its last partitions could exceed that.
+- **Measured:** the transaction added 77 MiB, and the 60 `KEYS` 610 MiB, garbage included.
+- **Limit:** `SCAN` still returns at least one whole partition, because its cursor is a partition.
+- **Tests:** `TestTransactionOfMultiGetsStaysWithinBudget`, `TestReplyLargerThanBudgetIsSentInParts`, `TestKeyScansAreChargedAndAllComplete`.

@@ -56,7 +56,7 @@ func TestPipelinedRemoteReadsStayWithinBudget(t *testing.T) {
 			require.NoError(t, err)
 		}
 	})
-	knownissue.AllowFailure(t, "K29", func(t knownissue.T) { require.LessOrEqual(t, growthMiB, maxGrowthMiB) })
+	require.LessOrEqual(t, growthMiB, maxGrowthMiB)
 }
 
 func TestTransactionOfMultiGetsStaysWithinBudget(t *testing.T) {
@@ -65,7 +65,7 @@ func TestTransactionOfMultiGetsStaysWithinBudget(t *testing.T) {
 	commands := slices.Repeat([]string{"MGET" + strings.Repeat(" m", 490)}, 120)
 
 	growthMiB := c.nodes[0].measureGrowthMiB(func() { c.nodes[0].sendInline(slices.Concat([]string{"MULTI"}, commands, []string{"EXEC"})...) })
-	knownissue.AllowFailure(t, "K88", func(t knownissue.T) { require.LessOrEqual(t, growthMiB, maxGrowthMiB) })
+	require.LessOrEqual(t, growthMiB, maxGrowthMiB)
 }
 
 func TestHTTPReadsStayWithinBudget(t *testing.T) {
@@ -83,7 +83,7 @@ func TestHTTPReadsStayWithinBudget(t *testing.T) {
 			require.NoError(t, err)
 		}
 	})
-	knownissue.AllowFailure(t, "K89", func(t knownissue.T) { require.LessOrEqual(t, growthMiB, maxGrowthMiB) })
+	require.LessOrEqual(t, growthMiB, maxGrowthMiB)
 }
 
 func TestRepliesBehindWaitingCommandBlockNoOtherClient(t *testing.T) {
@@ -97,8 +97,8 @@ func TestRepliesBehindWaitingCommandBlockNoOtherClient(t *testing.T) {
 
 	startedAt := time.Now()
 	n.connect().runCommand("SET", "other", largeValue[:100_000])
-	// A client that holds exhausted memory is to be disconnected after 1 s.
-	knownissue.AllowFailure(t, "K90", func(t knownissue.T) { require.Less(t, time.Since(startedAt), 10*time.Second) })
+	// The waiting commands end after 1 s, and clients that do not read are disconnected after another.
+	require.Less(t, time.Since(startedAt), 10*time.Second)
 }
 
 func TestMemoryLimitOutlastsPause(t *testing.T) {
