@@ -125,6 +125,36 @@ func TestPausedThirdCoordinatorFormsQuorumAfterCrashOfAnother(t *testing.T) {
 	}
 }
 
+// runRejectedLinksThenCrash cuts off one of three nodes by a firewall that refuses connections.
+// Another node crashes before the links are repaired.
+func runRejectedLinksThenCrash(t *testing.T, hasExitWatchers bool) *cluster {
+	c := startZonedCluster(t, "abc")
+	isolated, crashed := c.listFollowers()[0], c.listFollowers()[1]
+	for _, node := range c.nodes {
+		node.layer.config.HasExitWatcher = hasExitWatchers
+		node.layer.config.IsRefused = func(address string) bool { return (node == isolated) != (address == isolated.address) }
+	}
+	c.isolate(isolated)
+	c.run(2 * time.Second)
+	crashed.crash()
+	c.heal()
+	for _, node := range c.listRunning() {
+		node.layer.config.IsRefused = func(address string) bool { return address == crashed.address }
+	}
+	c.run(5 * time.Second)
+	return c
+}
+
+// M18.
+func TestRejectedCoordinatorFormsQuorumAfterCrashOfAnother(t *testing.T) {
+	require.True(t, runRejectedLinksThenCrash(t, true).hasLeaderAndLeases())
+}
+
+func TestRejectedCoordinatorFormsQuorumWithoutExitWatchers(t *testing.T) {
+	c := runRejectedLinksThenCrash(t, false)
+	knownissue.ExpectFailure(t, "K292", func(t knownissue.T) { require.True(t, c.hasLeaderAndLeases()) })
+}
+
 // M18: the successor is promoted first, so there are never only two Raft voters.
 func TestThirdCoordinatorIsRemovedAfterItsSuccessorVotes(t *testing.T) {
 	c := startZonedCluster(t, "abca")
@@ -141,6 +171,10 @@ func TestThirdCoordinatorIsRemovedAfterItsSuccessorVotes(t *testing.T) {
 func TestRestartDoesNotAwaitSuspendedCoordinator(t *testing.T) {
 	for name, stopNode := range map[string]func(*cluster, *testNode){
 		"drain": (*cluster).stopAndSuspend,
+		"exit notice": func(c *cluster, node *testNode) {
+			node.crashWithWatcher()()
+			c.waitUntilSuspended(node)
+		},
 		"refused connection": func(c *cluster, node *testNode) {
 			node.crash()
 			for _, other := range c.listRunning() {

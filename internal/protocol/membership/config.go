@@ -78,8 +78,10 @@ type Config struct {
 	// CheckpointInterval is the least time between two checkpoints that only record changes of the map (M21).
 	CheckpointInterval time.Duration
 	// IsRefused, if not nil, reports whether the last connection to address was refused, which
-	// shows that no process listens there (M18). It must not block.
+	// suggests that no process listens there (M18). It must not block.
 	IsRefused func(address string) bool
+	// HasExitWatcher is set if this node has an exit watcher, and so expects that of the others (M18).
+	HasExitWatcher bool
 	// FanOut is the size of the groups in which one member forwards a map
 	// change to the others. Clusters of up to two groups do not forward.
 	FanOut int

@@ -58,7 +58,9 @@ func (d *leader) hasStopped(entry clustermap.Coordinator) bool {
 	removal := d.findLastRemoval(entry.Name)
 	hasEnded := removal != nil && (removal.Reason == clustermap.ReasonLeft || removal.Reason == clustermap.ReasonExited)
 	config, address := &d.layer.config, d.coordinator.resolveAddress(&entry)
-	return hasEnded || d.getCoordinatorSilence(entry.ID) > config.SuspensionDelay || config.IsRefused != nil && address != "" && config.IsRefused(address)
+	// A firewall or a stopped proxy refuses connections too, so that counts only where no watcher reports exits.
+	isRefused := !config.HasExitWatcher && config.IsRefused != nil && address != "" && config.IsRefused(address)
+	return hasEnded || isRefused || d.getCoordinatorSilence(entry.ID) > config.SuspensionDelay
 }
 
 // fenceStoppedVoter begins a suspension. Like any change of the start vector, it costs an election.

@@ -16,7 +16,7 @@ func (n *Node) openExitWatcher(coreConfig *core.Config) error {
 	link, err := exitwatcher.Open(exitwatcher.Config{SharedFile: sharedFile, CredentialsDirectory: n.config.CredentialsDir, Logger: n.logger})
 	switch {
 	case err == nil:
-		n.exitWatcher, coreConfig.ExitWatcher = link, link
+		n.exitWatcher, coreConfig.ExitWatcher, coreConfig.Membership.HasExitWatcher = link, link, true
 	case sharedFile != "":
 		return fmt.Errorf("exit watcher file: %w", err)
 	default: // as in a sandbox without robust futexes

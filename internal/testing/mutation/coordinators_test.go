@@ -87,6 +87,10 @@ var coordinatorMutations = []mutation{
 		skipStatement("protocol/membership/raft.go", "c.fenceStoppedVoter()"),
 	},
 	{
+		"M18 a rejected link counts as a stop", "membership.TestRejectedCoordinatorFormsQuorumAfterCrashOfAnother",
+		forceTrue("protocol/membership/suspension.go", "!config.HasExitWatcher"),
+	},
+	{
 		"M18 a fence counts before its commit", "membership.TestRaceFenceIsNotCommitted",
 		forceTrue("protocol/membership/suspension.go", "known.Counter == entry.FencedCounter"),
 	},
