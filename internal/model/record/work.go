@@ -24,6 +24,21 @@ type WorkMeter struct {
 	fieldCount int
 }
 
+// ReachesWork reports whether a WorkMeter would count at least minWork for operations, if each
+// ran on r and had an empty result. It passes only as many fields as minWork pays for.
+func (r Record) ReachesWork(operations []Operation, minWork int) bool {
+	var meter WorkMeter
+	for range r.Fields() {
+		if meter.fieldCount++; meter.fieldCount*elementWork >= minWork {
+			break
+		}
+	}
+	for index := 0; index < len(operations) && meter.Total < minWork; index++ {
+		meter.chargeOperation(&operations[index], r, r, new(Result))
+	}
+	return meter.Total >= minWork
+}
+
 // chargeOperation adds an operation that has turned previous into next, and fails
 // its result if the step then exceeds MaxStepWork. A nil meter does nothing.
 func (m *WorkMeter) chargeOperation(operation *Operation, previous, next Record, result *Result) {

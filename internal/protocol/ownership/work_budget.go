@@ -37,15 +37,18 @@ func (l *Layer) chargeWork(p *pipeline, work int) {
 	}
 }
 
-// estimateWork is proportional to the most work that operations can cause on the record of p.
+// estimateWork is the work of copying the record of p for each of operations.
 func (p *pipeline) estimateWork(operations []record.Operation) int {
 	return len(operations)*(record.OperationWork+len(p.latest.record)) + estimateSize(operations)
 }
 
 // exceedsWorkBudget reports whether operations must wait for a refill. Cheap ones never do.
 func (l *Layer) exceedsWorkBudget(p *pipeline, operations []record.Operation) bool {
-	return l.work.spentWork >= l.config.MaxWorkPerTick && len(operations) > 0 &&
-		p.processedBytes+p.estimateWork(operations) >= l.config.MinDeferredWork
+	if l.work.spentWork < l.config.MaxWorkPerTick || len(operations) == 0 {
+		return false
+	}
+	minWork := l.config.MinDeferredWork - p.processedBytes
+	return p.estimateWork(operations) >= minWork || p.latest.record.ReachesWork(operations, minWork)
 }
 
 // deferJob reports whether j must wait in the queue of p, and if so arranges for a tick to run it.

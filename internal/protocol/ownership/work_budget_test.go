@@ -68,6 +68,37 @@ func TestWorkBudgetDefersOnlyExpensiveRequests(t *testing.T) {
 	}
 }
 
+func TestWorkBudgetDefersSearchesOfSmallRecordsWithManyFields(t *testing.T) {
+	const keyCount = 10
+	var pairs, absentNames []string
+	for index := range 2000 {
+		pairs, absentNames = append(pairs, fmt.Sprint(index), ""), append(absentNames, fmt.Sprint("absent", index))
+	}
+	for name, operation := range map[string]record.Operation{
+		"read":   record.ReadFields(absentNames[:20]),
+		"delete": {Kind: record.KindDeleteFields, Fields: absentNames[:16]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, func(config *Config) { config.MaxWorkPerTick = largeValueBytes })
+			c.acquire(nodeA)
+			for index := range keyCount {
+				c.requireSuccess(c.call(nodeA, Request{Key: fmt.Sprint(index), Action: clientapi.Acquire, Operations: []record.Operation{{Kind: record.KindSetFields, Fields: pairs}}}))
+				c.tick(time.Millisecond)
+			}
+			var requests []*testRequest
+			for index := range keyCount {
+				requests = append(requests, c.submit(nodeA, Request{Key: fmt.Sprint(index), Operations: []record.Operation{operation}}))
+			}
+
+			c.execute(nodeA, record.Increment(1))
+			require.Equal(t, 1, countDone(requests))
+
+			c.runFor(time.Second)
+			require.Equal(t, keyCount, countDone(requests))
+		})
+	}
+}
+
 func TestDeferredRecordsTakeTurns(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.MaxWorkPerTick = largeValueBytes })
 	c.holdLargeRecord("busy")
