@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 	"github.com/roamkv/roamkv/internal/model/wire"
@@ -44,4 +45,47 @@ func TestDerivedArgumentsDoNotCoverResultFormat(t *testing.T) {
 			require.ErrorIs(t, c.call(nodeA, makeRequestWithID("id", guard, pair[1])).Err, clientapi.ErrRequestIDReused)
 		}
 	}
+}
+
+func makeLabeledRequest(label string) Request {
+	request := makeRequestWithID("id", record.Set("value", 0).With(record.IfAbsent), record.ReadString(0).WithLabel(label, nil))
+	request.KeepsOwner = true
+	return request
+}
+
+func TestFormat4RunsRequestWithIDWithoutViews(t *testing.T) {
+	for _, receiver := range []clustermap.Incarnation{nodeA, nodeB} {
+		c := newTestCluster(t)
+		c.setFormat(4)
+		c.acquire(nodeA)
+		c.execute(nodeA, record.SetField("a", "1"))
+
+		result := c.requireSuccess(c.call(receiver, makeRequestWithID("id", record.ReadString(0).WithLabel("mget", nil)))).Results[0]
+
+		require.Equal(t, record.TypeHash, result.Record().Type())
+	}
+}
+
+func TestRaceFormatRisesDuringForwardOfFirstRun(t *testing.T) {
+	c := newTestCluster(t)
+	c.setFormat(4)
+	c.acquire(nodeA)
+	first := c.submit(nodeB, makeLabeledRequest("mget"))
+	c.setFormat(wire.Version)
+	c.runUntilIdle()
+
+	require.Equal(t, c.requireSuccess(first).Results, c.requireSuccess(c.call(nodeC, makeLabeledRequest("mget"))).Results)
+}
+
+func TestRaceFormatRisesDuringForwardOfRepeat(t *testing.T) {
+	c := newTestCluster(t)
+	c.setFormat(4)
+	c.acquire(nodeA)
+	repeat := c.submit(nodeB, makeLabeledRequest("mget"))
+	c.setFormat(wire.Version)
+	first := c.requireSuccess(c.call(nodeA, makeLabeledRequest("mget")))
+
+	require.ErrorIs(t, repeat.Err, clientapi.ErrUnavailable)
+	require.Equal(t, first.Results, c.requireSuccess(c.call(nodeB, makeLabeledRequest("mget"))).Results)
+	require.ErrorIs(t, c.call(nodeB, makeLabeledRequest("other")).Err, clientapi.ErrRequestIDReused)
 }

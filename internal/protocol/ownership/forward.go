@@ -1,9 +1,12 @@
 package ownership
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/record"
 )
 
 // forward is a batch in flight, with the task of each call (O10).
@@ -13,7 +16,11 @@ type forward struct {
 	// hasUnansweredAttempt is set once an attempt has ended without an answer.
 	// The batch may then have run, and can only be retried under its own id.
 	hasUnansweredAttempt bool
+	// lacksLabels is set if the batch was built in format 4, in which calls with an id have no labels (O16).
+	lacksLabels bool
 }
+
+var errFormatRaised = fmt.Errorf("%w: the cluster adopted format %d while the request was forwarded", clientapi.ErrUnavailable, record.LabelFormatVersion)
 
 func (f *forward) hasPendingTask() bool {
 	return slices.ContainsFunc(f.tasks, func(t *task) bool { return !t.isDone() })
@@ -27,6 +34,7 @@ func (l *Layer) startForward(o *origin) {
 		ConfigNumber: l.getBatchConfigNumber(o.key),
 		Turn:         o.queue[0].request.Turn,
 	}}
+	f.lacksLabels = l.clusterMap.GetFormatVersion() < record.LabelFormatVersion
 	size, hasOrderedRead, justifiesMove := 0, false, false
 	for ; len(o.queue) > 0 && len(f.tasks) < l.config.MaxBatchCalls; o.queue = o.queue[1:] {
 		t := o.queue[0]
@@ -51,7 +59,11 @@ func (l *Layer) startForward(o *origin) {
 		}
 		hasOrderedRead = hasOrderedRead || isRepeatable && !request.Unordered
 		justifiesMove = justifiesMove || len(next.Operations) > 0 && !next.Fenced && !request.KeepsOwner
-		next.Operations = slices.Clone(next.Operations)
+		if f.lacksLabels && next.RequestID != "" {
+			next.Operations = removeLabels(next.Operations)
+		} else {
+			next.Operations = slices.Clone(next.Operations)
+		}
 		f.batch.Calls = append(f.batch.Calls, next)
 		f.batch.ConfirmRead = f.batch.ConfirmRead || request.ConfirmRead
 		f.tasks = append(f.tasks, t)
@@ -121,7 +133,12 @@ func (l *Layer) handleExecuted(message *answer) {
 	}
 	for index, encoded := range message.Outcomes {
 		if t := f.tasks[index]; !t.isDone() {
-			l.completeTask(t, l.decodeOutcome(encoded, t.request))
+			err := l.decodeOutcome(encoded, t.request)
+			// An answer waits for its sender's map, so this node knows whether the first run can have had labels.
+			if f.lacksLabels && l.clusterMap.GetFormatVersion() >= record.LabelFormatVersion && errors.Is(err, clientapi.ErrRequestIDReused) {
+				err = errFormatRaised
+			}
+			l.completeTask(t, err)
 		}
 	}
 	o.requeue(f.tasks[len(message.Outcomes):])

@@ -73,6 +73,22 @@ func appendResultFormat(buffer []byte, operation *record.Operation) []byte {
 	return wire.Append(buffer, new(format))
 }
 
+// removeLabels returns a copy of operations as a request with an id has them in format 4. An owner of
+// that format would take a label for an argument, and its front end would take a view for the whole record.
+func removeLabels(operations []record.Operation) []record.Operation {
+	unlabeled := make([]record.Operation, len(operations))
+	for index, operation := range operations {
+		unlabeled[index] = operation.WithoutLabel()
+	}
+	return unlabeled
+}
+
+// matchesWithoutLabels reports whether first belongs to a run of operations whose owner or origin had format 4.
+func (l *Layer) matchesWithoutLabels(first fingerprint, operations []record.Operation) bool {
+	return first.matches(l.computeFingerprint(operations, record.LabelFormatVersion-1)) ||
+		first.matches(l.computeFingerprint(removeLabels(operations), l.clusterMap.GetFormatVersion()))
+}
+
 // applyOnce is applyOperations, unless the record has run requestID. It then fills
 // results with those of the first run, and changes nothing.
 //
@@ -81,12 +97,14 @@ func (l *Layer) applyOnce(p *pipeline, requestID string, s step) (result status,
 	if requestID == "" {
 		return l.applyOperations(p, s)
 	}
+	if l.clusterMap.GetFormatVersion() < record.LabelFormatVersion {
+		s.operations = removeLabels(s.operations)
+	}
 	e := p.entry
 	l.dropExpiredRequests(p)
 	current := loggedRequest{id: computeIDDigest(requestID), fingerprint: l.computeFingerprint(s.operations, l.clusterMap.GetFormatVersion())}
 	if first, following, found := e.requests.findRequest(current.id); found {
-		// The first run may precede the upgrade to this format.
-		if !first.fingerprint.matches(current.fingerprint) && !first.fingerprint.matches(l.computeFingerprint(s.operations, record.LabelFormatVersion-1)) {
+		if !first.fingerprint.matches(current.fingerprint) && !l.matchesWithoutLabels(first.fingerprint, s.operations) {
 			return statusRequestIDReused, false
 		}
 		l.chargeWork(p, len(first.outcome))
