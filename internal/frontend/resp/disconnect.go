@@ -38,9 +38,10 @@ func (c *connection) waitForCalls() {
 	}
 	stallTime, interval, hasAcquires := time.Since(c.stalledAt), disconnectCheckInterval, c.pipeline.acquireCount != 0
 	if hasAcquires {
-		if interval = acquireCheckInterval; stallTime >= acquireCheckInterval {
-			c.socket.readAhead()
-		}
+		interval = acquireCheckInterval
+	}
+	if stallTime >= interval {
+		c.socket.readAhead()
 	}
 	if stallTime >= acquireCheckInterval || hasAcquires {
 		c.checkDisconnection(stallTime)

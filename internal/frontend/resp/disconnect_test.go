@@ -55,6 +55,30 @@ func TestAcquireWithUnsentReplyIsWithdrawn(t *testing.T) {
 	}
 }
 
+func TestCommandsBehindUnsentAcquireKeepEventOfHolder(t *testing.T) {
+	for name, commands := range map[string]string{
+		"write":           "HSET key field value",
+		"acquires":        "ROAM.ACQUIRE key,ROAM.ACQUIRE key,HSET key field value",
+		"acquire changes": "MULTI,ROAM.ACQUIRE key,HSET key field value,EXEC",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Settings: testcluster.LongLease})
+			abandoned, holder := connectClient(t, startServer(t, cluster, 0, Config{})), connectClient(t, startServer(t, cluster, 1, Config{}))
+			token := holder.callForString("ROAM.ACQUIRE key GRACE 100 ONLOSS will")
+			abandoned.sendCommands(strings.Split("ROAM.DEPARTURES 0 0,ROAM.ACQUIRE key,"+commands, ",")...)
+			for deadline := time.Now().Add(testcluster.Timeout); holder.callCommand("HGET key field") != "value"; time.Sleep(testcluster.PollInterval) {
+				require.True(t, time.Now().Before(deadline), "the pipelined write has not run")
+			}
+			holder.requireReply("ROAM.ENQUEUE key message", int64(1))
+
+			require.NoError(t, abandoned.Close())
+
+			require.Equal(t, []any{[]any{"key", token, "lost", "will"}}, holder.callCommand("ROAM.EVENTS 0"))
+		})
+	}
+}
+
 func TestAcquireWithSentReplyOutlastsConnection(t *testing.T) {
 	server := startSingleNode(t, Config{})
 	first := connectClient(t, server)
@@ -122,13 +146,16 @@ func (s *pausedStore) Submit(request *node.Request) {
 	s.Store.Submit(request)
 }
 
-// sendAcquiresAndClose sends more acquires than the server's receive buffer takes, and closes the connection.
 func sendAcquiresAndClose(t *testing.T, server *Server) {
-	abandoned := connectClient(t, server)
+	sendLongPipelineAndClose(t, connectClient(t, server), "ROAM.ACQUIRE")
+}
+
+// sendLongPipelineAndClose sends commandName for more keys than the server's receive buffer takes, and closes the connection.
+func sendLongPipelineAndClose(t *testing.T, abandoned *testClient, commandName string) {
 	require.NoError(t, abandoned.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
 	var commands strings.Builder
 	for index := range 20_000 {
-		commands.WriteString(encodeCommand("ROAM.ACQUIRE", fmt.Sprintf("device:%032d", index)))
+		commands.WriteString(encodeCommand(commandName, fmt.Sprintf("device:%032d", index)))
 	}
 	require.NoError(t, abandoned.SetWriteDeadline(time.Now().Add(time.Second)))
 	_, _ = abandoned.Write([]byte(commands.String())) // may time out, like the client
@@ -160,6 +187,19 @@ func TestCloseBehindFullReceiveBufferCancelsAcquiresInProgress(t *testing.T) {
 		stats := servers[0].Stats()
 		return stats.AcceptedConnections == 1 && stats.OpenConnections == 0
 	}, testcluster.Timeout/2, testcluster.PollInterval, "the acquires wait for their timeout")
+}
+
+func TestCloseBehindWaitingCommandAndFullReceiveBufferEndsConnection(t *testing.T) {
+	server := startSingleNode(t, Config{})
+	observer, abandoned := connectClient(t, server), connectClient(t, server)
+	abandoned.callForString("ROAM.ACQUIRE key AUTORELEASE")
+	abandoned.sendCommands("ROAM.DEPARTURES 0 0", "WATCH other", "SET key stale")
+
+	sendLongPipelineAndClose(t, abandoned, "INCR")
+
+	waitForConnectionCount(t, server, 1)
+	observer.waitForHolder(nil)
+	observer.requireReply("GET key", nil)
 }
 
 func TestResetAndUnreadRepliesDoNotExtendAuthenticationTimeout(t *testing.T) {

@@ -70,6 +70,7 @@ func (c *connection) newAcquireCall(arguments []string) (*call, error) {
 	request := &pending.request
 	request.Action, request.Key = clientapi.Acquire, strings.Clone(arguments[0])
 	request.Generation, request.Condition, request.Options = options.generation, options.condition, options.stored
+	request.AwaitsDelivery = true
 	pending.size = len(request.Key) + len(request.Options.LossData)
 	if options.reportsChanges {
 		request.OnChange = tracked.lease.addNotice

@@ -37,6 +37,7 @@ func (c *connection) withdrawHandle(handle *node.Handle) {
 
 func (c *connection) dropSentTokens() {
 	for len(c.unsentTokens) > 0 && c.unsentTokens[0].endOffset <= c.socket.sentBytes.Load() {
+		c.unsentTokens[0].handle.MarkDelivered()
 		c.unsentTokens[0], c.unsentTokens = unsentToken{}, c.unsentTokens[1:]
 	}
 }

@@ -153,7 +153,9 @@ func (l *Layer) executeAcquire(p *pipeline, t *task) error {
 	if request.resumed == nil {
 		t.newToken = token.Token
 	}
-	if request.Condition.Token == p.latest.getToken().Token {
+	if request.resumed != nil {
+		p.confirmDeliveredToken(request.resumed.Handle)
+	} else if request.Condition.Token == p.latest.getToken().Token {
 		p.latest.confirmToken()
 	}
 	if request.resumed == nil && l.clusterMap.GetFormatVersion() >= processFormatVersion {
@@ -182,6 +184,7 @@ func (l *Layer) finishAcquire(e *entry, request *Request) {
 		}
 		*request.Handle = Handle{key: e.key, token: e.sequence, onLost: request.OnLost, onChange: request.OnChange}
 		request.Handle.awaitsFirstWrite = isReadOnly(request.Operations)
+		request.Handle.isUndelivered.Store(request.AwaitsDelivery)
 		l.attachHandle(e, request.Handle)
 	case l.unverified.isPending(resumed):
 		l.unverified.remove(resumed)

@@ -25,7 +25,7 @@ type entry struct {
 	partition clustermap.PartitionID
 	// hasEvents avoids decoding the metadata of a held record (H11).
 	hasEvents bool
-	// hasReplacedTokens is set from an acquire until its handle's first write removes them (H21).
+	// hasReplacedTokens is set from an acquire until the first write after its token's delivery removes them (H21).
 	hasReplacedTokens bool
 	key               string
 	sequence          uint64

@@ -24,8 +24,10 @@ type Handle struct {
 	awaitsFirstWrite bool
 	// acquiredAt is in Unix seconds, so that the handle fits 64 bytes.
 	acquiredAt uint32
-	onLost     func(*Handle)
-	onChange   func(*Handle)
+	// isUndelivered is set from an acquire with Request.AwaitsDelivery until MarkDelivered.
+	isUndelivered atomic.Bool
+	onLost        func(*Handle)
+	onChange      func(*Handle)
 }
 
 // EndedHandleCounts is indexed by clientapi.LossReason.
@@ -42,6 +44,9 @@ func (h *Handle) Key() string { return h.key }
 
 // Token returns the fencing token.
 func (h *Handle) Token() uint64 { return h.token }
+
+// MarkDelivered declares that Layer.WithdrawHandle will not be called for h (H23).
+func (h *Handle) MarkDelivered() { h.isUndelivered.Store(false) }
 
 // Lost returns a channel that is closed when the handle ends.
 func (h *Handle) Lost() <-chan struct{} {

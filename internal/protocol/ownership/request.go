@@ -32,6 +32,8 @@ type Request struct {
 	HandleBuffer *Handle
 	// Options are stored with the token of an Acquire.
 	Options clientapi.TokenOptions
+	// AwaitsDelivery keeps the token of an Acquire provisional until Handle.MarkDelivered (H23).
+	AwaitsDelivery bool
 	// IsAbandoned makes a Release count as the loss of the holder (H11).
 	IsAbandoned bool
 	// DetachesHandle makes an Execute without operations end the handle of Token, as Layer.Detach

@@ -58,8 +58,7 @@ func (l *Layer) encodeState(p *pipeline) versioned.Copy {
 	l.dropExpiredRequests(p)
 	l.storeRequestFloor(p)
 	if e := p.entry; e.hasReplacedTokens && e.handle != nil {
-		e.hasReplacedTokens = false
-		s.confirmToken()
+		p.confirmDeliveredToken(e.handle)
 	}
 	s.updateHolderDeadline()
 	l.updateHolderEventsBit(s)

@@ -80,6 +80,17 @@ func (p *pipeline) saveToken() {
 // confirmToken follows any proof that the latest token will not be withdrawn. It needs no write of its own.
 func (s *state) confirmToken() { s.getMetadata().Replaced = nil }
 
+// confirmDeliveredToken is confirmToken for the token of h, unless its reply may still be lost (H23).
+// It keeps no chain that could delay the next acquire (H21).
+func (p *pipeline) confirmDeliveredToken(h *Handle) {
+	p.entry.hasReplacedTokens = h.isUndelivered.Load() && len(p.latest.getMetadata().Replaced) < maxReplacedTokens-1
+	if p.entry.hasReplacedTokens {
+		p.latest.finalizeReplacements()
+	} else {
+		p.latest.confirmToken()
+	}
+}
+
 // finalizeReplacements rules out that a replaced token becomes valid again (H22).
 func (s *state) finalizeReplacements() {
 	replaced := s.getMetadata().Replaced
@@ -158,14 +169,15 @@ func (l *Layer) mustWithdraw(p *pipeline) bool {
 }
 
 // WithdrawHandle ends the handle of an acquire whose reply has not reached its client (H23).
+// If that handle has ended already, its token is still withdrawn, since its successor may be too.
 func (l *Layer) WithdrawHandle(key string, token uint64) {
 	if !l.beginCall() {
 		return
 	}
 	if e := l.findEntry(key); e != nil && e.hasHandle(token) {
 		l.revokeHandle(e, clientapi.Released)
-	} else if !l.unverified.End(key, token, clientapi.Released) {
-		return
+	} else {
+		l.unverified.End(key, token, clientapi.Released)
 	}
 	l.process.queueDetachment(key, detachment{Token: token, IsUndelivered: true})
 	l.admitWaitingWork()
@@ -174,6 +186,9 @@ func (l *Layer) WithdrawHandle(key string, token uint64) {
 // detachToken runs a call of the detach queue, which may be a repetition (H18, H21).
 func (l *Layer) detachToken(p *pipeline, d detachment) {
 	tokens, index := p.findLiveToken(d.Token)
+	if p.entry.handle != nil && (!d.IsUndelivered || index == 0 || index == len(tokens)-1) {
+		return
+	}
 	if d.IsUndelivered && index > 0 {
 		// The token has had a handle, so clients may have seen its predecessors replaced (H22).
 		for earlier := range index {
@@ -213,9 +228,9 @@ func (l *Layer) releaseReplacedToken(p *pipeline, token uint64, isAbandoned bool
 }
 
 // findLiveToken returns listTokens, and the index of the live one whose holder had token.
-// That is -1 while the record has a handle here, since nothing can be withdrawn.
+// That is -1 while the record has a delivered handle here, since nothing can be withdrawn.
 func (p *pipeline) findLiveToken(token uint64) (tokens []replacedToken, index int) {
-	if p.entry.handle != nil {
+	if h := p.entry.handle; h != nil && !h.isUndelivered.Load() {
 		return nil, -1
 	}
 	tokens = p.latest.listTokens()
