@@ -170,12 +170,6 @@ func (c *connection) runRecordCommand(found *command, arguments []string, option
 func (c *connection) submitOperations(pending *call, key string, options requestOptions) {
 	pending.request.Key, pending.request.Token, pending.request.RequestID = key, options.token, options.requestID
 	pending.request.ConfirmRead = options.confirmRead
-	if options.requestID != "" && c.server.node.Map().GetFormatVersion() < record.LabelFormatVersion {
-		// An owner of format 4 would take a label for an argument, which a repeat through its own front end lacks.
-		for index, operation := range pending.request.Operations {
-			pending.request.Operations[index] = operation.WithoutLabel()
-		}
-	}
 	c.submitCall(pending)
 }
 

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/testing/testcluster"
 )
 
 // runWatchedTransaction reads the key between WATCH and MULTI, as a client does that computes its arguments.
@@ -69,4 +72,23 @@ func TestRepeatWithOtherArgumentsLearnsOfFirstRun(t *testing.T) {
 	client.callForString("ROAM.ACQUIRE key GENERATION 2")
 	client.requireError("ROAM.FENCED "+token+" ROAM.ONCE write HSET key seen_at 2", expected)
 	requireErrorReply(t, client.runTransaction("ROAM.ACQUIRE key GENERATION 1", "ROAM.ONCE acquire HSET key connected_at 2"), expected)
+}
+
+// joiningStore imitates a node that gets its first map after it has accepted a request.
+type joiningStore struct{ Store }
+
+func (joiningStore) Map() *clustermap.Map { return nil }
+
+func TestRequestAtJoiningNodeKeepsLabels(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	server, err := Listen(Config{Address: "127.0.0.1:0"}, joiningStore{cluster.Internal(0)})
+	require.NoError(t, err)
+	defer server.Close()
+	joined, joining := connectClient(t, startServer(t, cluster, 0, Config{})), connectClient(t, server)
+	increment := []string{"ROAM.ONCE id HINCRBY counter n 1", "HLEN counter"}
+	require.Equal(t, joined.runTransaction(increment...), joining.runTransaction(increment...))
+
+	joined.requireReply("SET key old", okReply)
+	requireErrorReply(t, joining.runTransaction("ROAM.ACQUIRE key", "HGETALL key", "ROAM.ONCE id SET key new"), "WRONGTYPE")
+	joined.requireReply("GET key", "old")
 }
