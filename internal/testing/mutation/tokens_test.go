@@ -79,6 +79,10 @@ var tokenMutations = []mutation{
 		forceFalse("frontend/resp/disconnect.go", "pauseCount != c.pauseCount"),
 	},
 	{
+		"H23 a write confirms an unsent token", "resp.TestCommandsBehindUnsentAcquireKeepEventOfHolder",
+		skipStatement("frontend/resp/handles.go", "request.AwaitsDelivery = true"),
+	},
+	{
 		"H23 an unsent token hides the event of its predecessor", "resp.TestAcquireWithUnsentReplyIsWithdrawn",
 		forceFalse("protocol/ownership/withdrawal.go", "d.IsUndelivered && index > 0"),
 	},
@@ -96,7 +100,7 @@ var tokenMutations = []mutation{
 	},
 	{
 		"H22 a token is restored after its refusal", "ownership.TestRaceConditionMeetsProvisionalTokenOfAbsentProcess",
-		skipStatement("protocol/ownership/withdrawal.go", "p.latest.finalizeReplacements()"),
+		replaceText("protocol/ownership/withdrawal.go", "p.latest.finalizeReplacements()\n\t\tp.markChanged()", "p.markChanged()"),
 	},
 	{
 		"H22 a refusal does not wait for a present process", "ownership.TestRaceConditionMeetsProvisionalTokenOfPresentProcess",
