@@ -85,8 +85,8 @@ func (e *experiment) addZone() {
 		joiner := e.startExtraNode("joiner", "unconfigured", contents)
 		e.expectThroughout(e.lease, "M7: the refusal of a fourth zone", func() bool { return joiner.process.core.Self() == 0 })
 		e.stopNode(joiner, false)
-		// Its last request may still be pending when the zone appears.
-		contents, e.expellable = joiner.disk, []*node{joiner}
+		// Its last request may still be pending when the zone appears. It then joins without a process, and seems slow.
+		contents, e.expellable, e.demotable = joiner.disk, []*node{joiner}, []*node{joiner}
 	}
 	n := e.drawNode()
 	n.zone = "unconfigured"
