@@ -20,9 +20,13 @@ type requestRules struct {
 	membershipSeenAt time.Duration
 	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
 	acquireCount int
+	// handleBytes has the memory of each handle's record, after the last step in which it was owned (O11).
+	handleBytes map[keyToken]int64
 }
 
-func newRequestRules(p *process) *requestRules { return &requestRules{process: p} }
+func newRequestRules(p *process) *requestRules {
+	return &requestRules{process: p, handleBytes: map[keyToken]int64{}}
+}
 
 func (r *requestRules) checkStep(s *step) {
 	replyKinds := []wire.Kind{replication.KindWriteReply, replication.KindConfirmReply, ownerlog.KindAppendReply}
@@ -47,6 +51,11 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkCommittedWrites(s)
 	}
 	r.checkHandles(s)
+	for _, owned := range s.after.owned {
+		if owned.Token != 0 {
+			r.handleBytes[keyToken{owned.Key, owned.Token}] = owned.MemoryBytes
+		}
+	}
 }
 
 func (r *requestRules) checkSubmission(s *step, o *operation) {
@@ -107,11 +116,25 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 		}
 	case s.submitted == completed && len(s.completed) == 1 && strings.Contains(err.Error(), "memory limit"):
 		const admissionPercent = 90
-		retainedBytes := max(sumRetainedBytes(s.before.owned, o.key), sumRetainedBytes(s.after.owned, o.key))
+		retainedBytes := max(sumRetainedBytes(s.before.owned, o.key), sumRetainedBytes(s.after.owned, o.key)) + r.sumUnverifiedBytes(s)
 		if retainedBytes < r.cluster.settings.config.Ownership.MaxMemoryBytes/100*admissionPercent || before.Token != 0 && after.Token != 0 {
 			r.failRule("O11", "refused %v for its memory, although it owns %+v", o, s.after.owned)
 		}
 	}
+}
+
+// sumUnverifiedBytes returns the memory that the resumes of the unverified handles will need. A handle
+// that process.handles has dropped, or that was never current between two steps, may need any amount.
+func (r *requestRules) sumUnverifiedBytes(s *step) (total int64) {
+	unknownCount := r.core.Stats().Ownership.UnverifiedHandles
+	for _, handle := range r.handles {
+		owned, _ := s.after.findOwned(handle.Key())
+		byteCount, isKnown := r.handleBytes[keyToken{handle.Key(), handle.Token()}]
+		if isKnown && handle.LossReason() == clientapi.NotLost && owned.Token != handle.Token() {
+			total, unknownCount = total+byteCount, unknownCount-1
+		}
+	}
+	return total + int64(max(0, unknownCount))*r.cluster.settings.config.Ownership.MaxMemoryBytes
 }
 
 // sumRetainedBytes returns the memory of the records that could not be evicted after an acquire of key.
