@@ -14,4 +14,4 @@ A longer chain would make later acquires wait for withdrawals.
 
 **Cost.** The replaced token stays in the record until the first write after the reply.
 
-**Test.** `TestCommandsBehindUnsentAcquireKeepEventOfHolder`.
+**Tests.** `TestCommandsBehindUnsentAcquireKeepEventOfHolder`, `TestUndeliveredTokenIsWithdrawnAfterResume`, `TestTwoUndeliveredTokensAreWithdrawnInEitherOrder`.

@@ -157,9 +157,9 @@ func changeRecordDuringAbsence(t *testing.T, isTakeover bool) (c *testCluster, h
 	return c, handle, noticeCount
 }
 
-// rejoinWithoutSweep is rejoin for a node whose handle is behind very many others in the sweep.
-func (c *testCluster) rejoinWithoutSweep(id clustermap.Incarnation) clustermap.Incarnation {
-	returned := c.rejoin(id)
+// rejoinWithoutSweep is rejoin for nodeA, whose handle is behind very many others in the sweep.
+func (c *testCluster) rejoinWithoutSweep() clustermap.Incarnation {
+	returned := c.rejoin(nodeA)
 	sweep := &c.nodes[returned].resumeSweep
 	require.NotEmpty(c.t, sweep.paced)
 	sweep.paced = nil
@@ -171,7 +171,7 @@ func TestRaceRecordChangesDuringAbsence(t *testing.T) {
 		c, handle, noticeCount := changeRecordDuringAbsence(t, isTakeover)
 		c.nodes[nodeB].EvictRecords([]string{testKey})
 		c.runFor(gracePeriod / 2)
-		c.congested = c.rejoinWithoutSweep(nodeA)
+		c.congested = c.rejoinWithoutSweep()
 		c.tick(time.Millisecond)
 		c.packets, c.congested = nil, 0
 
@@ -186,7 +186,7 @@ func TestLostReportIsRepeatedEvenToOwnProcess(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
-	c.submit(c.rejoinWithoutSweep(nodeA), makeRequest(record.Increment(1)))
+	c.submit(c.rejoinWithoutSweep(), makeRequest(record.Increment(1)))
 	c.intercept(KindTokenReport)
 
 	c.runFor(DefaultConfig().MaxRetryInterval)
@@ -198,7 +198,7 @@ func TestReportOfEndedTokenEndsHandleWithoutResume(t *testing.T) {
 	c := newTestCluster(t)
 	handle := c.acquire(nodeA)
 	c.tick(time.Millisecond)
-	returned := c.rejoinWithoutSweep(nodeA)
+	returned := c.rejoinWithoutSweep()
 
 	c.requireSuccess(c.call(nodeB, makeRelease(handle)))
 

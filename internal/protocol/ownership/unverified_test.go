@@ -45,7 +45,7 @@ func TestLocateFindsUnverifiedHandle(t *testing.T) {
 				c.execute(nodeB, record.Increment(1))
 				c.nodes[nodeB].tokenReporter.repeats, c.nodes[nodeB].tokenReporter.backlogs = nil, nil
 			}
-			returned := c.rejoinWithoutSweep(nodeA)
+			returned := c.rejoinWithoutSweep()
 
 			location := c.locateWithoutSweep()
 
@@ -62,7 +62,7 @@ func TestLocateOmitsUnverifiedHandleOfEndedToken(t *testing.T) {
 	c.expel(nodeA)
 	c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Release, Token: handle.Token()}))
 	c.nodes[nodeB].tokenReporter.backlogs = nil
-	c.rejoinWithoutSweep(nodeA)
+	c.rejoinWithoutSweep()
 
 	require.Zero(t, c.locateWithoutSweep().Token)
 	require.True(t, isLost(handle))

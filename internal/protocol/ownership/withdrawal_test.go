@@ -347,3 +347,49 @@ func TestResentAttemptHasUnknownOutcome(t *testing.T) {
 		}
 	}
 }
+
+func (c *testCluster) acquireUndeliveredAtNodeB() *Handle {
+	c.t.Helper()
+	return c.requireSuccess(c.call(nodeB, Request{Action: clientapi.Acquire, AwaitsDelivery: true})).Handle
+}
+
+func TestUndeliveredTokenIsWithdrawnAfterResume(t *testing.T) {
+	c := newEventCluster(t)
+	handle := c.acquireUndeliveredAtNodeB()
+	c.expel(nodeB)
+	returned := c.rejoin(nodeB)
+	c.requireSuccess(c.call(returned, makeFencedRequest(handle, record.Increment(1))))
+
+	c.nodes[returned].WithdrawHandle(testKey, handle.Token())
+
+	c.requireLossAfter(gracePeriod)
+}
+
+func TestTwoUndeliveredTokensAreWithdrawnInEitherOrder(t *testing.T) {
+	for firstIndex := range 2 {
+		c := newEventCluster(t)
+		handles := []*Handle{c.acquireUndeliveredAtNodeB(), c.acquireUndeliveredAtNodeB()}
+
+		for _, handle := range []*Handle{handles[firstIndex], handles[1-firstIndex]} {
+			c.execute(nodeC, record.Increment(1))
+			c.nodes[nodeB].WithdrawHandle(testKey, handle.Token())
+			c.runUntilIdle()
+		}
+
+		c.requireLossAfter(gracePeriod)
+	}
+}
+
+func TestUndeliveredTokensDelayNoAcquireAndAreConfirmedAfterDelivery(t *testing.T) {
+	c := newEventCluster(t)
+	var handle *Handle
+	for range 2 * maxReplacedTokens {
+		handle = c.acquireUndeliveredAtNodeB()
+	}
+	require.NotEmpty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
+
+	handle.MarkDelivered()
+	c.execute(nodeB, record.Increment(1))
+
+	require.Empty(t, decodeMetadata(c.stored[testKey].Metadata).Replaced)
+}
