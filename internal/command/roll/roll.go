@@ -42,7 +42,7 @@ type Roll struct {
 
 	// CompletedBatches has the batches that RunBatches has restarted.
 	CompletedBatches []Batch
-	// zoneByName has every node of Zones that a status has listed, as a member or as absent.
+	// zoneByName has every node of Zones that the latest status lists, as a member or as absent. It lacks a removed node.
 	zoneByName map[string]string
 }
 
@@ -87,9 +87,7 @@ func (r *Roll) planFurtherBatches(status admin.Status, planned []Batch) (batches
 }
 
 func (r *Roll) recordNodes(status admin.Status) {
-	if r.zoneByName == nil {
-		r.zoneByName = map[string]string{}
-	}
+	r.zoneByName = map[string]string{}
 	recordNode := func(name, zone string) {
 		if len(r.Zones) == 0 || slices.Contains(r.Zones, zone) {
 			r.zoneByName[name] = zone

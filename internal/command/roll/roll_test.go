@@ -98,8 +98,8 @@ func TestRollCoversNodeThatWasAbsentAtItsStart(t *testing.T) {
 		roll := Roll{Cluster: c, MaxNodeCount: 1, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
 			c.restarted = append(c.restarted, member.Name)
 			c.status.FindMember(member.Name).Report = newReport(true, time.Now())
-			if c.status.Absent = nil; doesReturn && member.Name == "b2" {
-				c.status.Nodes = allNodes
+			if doesReturn && member.Name == "b2" {
+				c.status.Nodes, c.status.Absent = allNodes, nil
 			}
 			return nil
 		}}
@@ -114,4 +114,19 @@ func TestRollCoversNodeThatWasAbsentAtItsStart(t *testing.T) {
 			require.ErrorContains(t, err, `repeat it with --zone "a"`)
 		}
 	}
+}
+
+func TestRollOmitsNodeThatIsRemovedMeanwhile(t *testing.T) {
+	c := newFakeCluster()
+	c.status.Absent = []admin.Absence{{Departure: admin.Departure{Name: "c1"}, Zone: "c"}}
+	roll := Roll{Cluster: c, BatchTimeout: time.Minute, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.status.FindMember(member.Name).Report, c.status.Absent = newReport(true, time.Now()), nil
+		return nil
+	}}
+	batches, err := roll.PlanBatches(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, roll.RunBatches(t.Context(), batches))
+	require.Equal(t, batches, roll.CompletedBatches)
 }
