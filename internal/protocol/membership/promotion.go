@@ -97,7 +97,7 @@ func (d *leader) proposeCoordinatorChange() {
 		d.propose(&command{Kind: checkpointCommand})
 		return
 	}
-	if l.now.Monotonic < d.nextReviewAt {
+	if l.now.Monotonic < d.nextReviewAt || d.mayAwaitAbsentClock() {
 		return
 	}
 	change := d.planCoordinatorChange()

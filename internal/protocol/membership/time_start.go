@@ -3,6 +3,8 @@ package membership
 import (
 	"slices"
 	"time"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 // This file starts cluster time when no member has an estimate (T6).
@@ -18,8 +20,10 @@ const (
 
 // listWallClocks returns the present readings of the Raft voters' and of all members' wall
 // clocks. It omits those that a slow message or a pause may have made inaccurate.
-func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memberReadings []time.Duration) {
+// lacksReading is true if a present or a polled Raft voter has none.
+func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memberReadings []time.Duration, lacksReading bool) {
 	now := d.layer.now
+	hasReading := map[string]bool{d.layer.config.Name: true}
 	voterReadings, memberReadings = []time.Duration{now.Wall}, []time.Duration{now.Wall}
 	for _, member := range d.getMap().Members {
 		sample := &d.leases.members[member.Incarnation].time
@@ -29,19 +33,29 @@ func (d *leader) listWallClocks(raftVoters coordinatorList) (voterReadings, memb
 		reading := correctDelay(sample.sentAt.Wall+now.Monotonic-sample.receivedAt, sample.getMaxDelay(), now.Wall)
 		memberReadings = append(memberReadings, reading)
 		if raftVoters.findByName(member.Name) != nil || d.time.polledVoters.findByName(member.Name) != nil {
-			voterReadings = append(voterReadings, reading)
+			voterReadings, hasReading[member.Name] = append(voterReadings, reading), true
 		}
 	}
-	return voterReadings, memberReadings
+	lacksReading = slices.ContainsFunc(slices.Concat(raftVoters, d.time.polledVoters), func(entry clustermap.Coordinator) bool { return !hasReading[entry.Name] })
+	return voterReadings, memberReadings, lacksReading
+}
+
+// mayAwaitAbsentClock reports whether the coordinators must stay as they are for now, because
+// the next leader would not await the clock of one that this leader has removed.
+func (d *leader) mayAwaitAbsentClock() bool {
+	if d.time.current.IsSynchronized() || d.coordinator.state.CommittedTime == 0 || d.layer.now.Monotonic-d.time.pollStartedAt >= maxAbsentClockWait {
+		return false
+	}
+	answers, _ := d.listPollAnswers()
+	return !slices.ContainsFunc(answers, func(sample *timeSample) bool { return sample.Estimate != 0 })
 }
 
 // startTimeFromWallClocks sets cluster time, unless it must wait for clocks or for time to pass.
 func (d *leader) startTimeFromWallClocks() {
 	state := d.coordinator.state
 	raftVoters := state.Coordinators.Current.listRaftVoters()
-	readings, memberReadings := d.listWallClocks(raftVoters)
+	readings, memberReadings, lacksReading := d.listWallClocks(raftVoters)
 	startTime, elapsed := findLowerMedian(readings), d.layer.now.Monotonic-d.time.pollStartedAt
-	lacksReading := len(readings) < max(len(raftVoters), len(d.time.polledVoters))
 	// An absent clock may break a tie, which the lowest reading would otherwise win.
 	hasTimedOut := elapsed >= startTimeoutLeases*d.getMaxSampleDelay() && (!lacksReading || elapsed >= maxAbsentClockWait)
 	if 2*len(readings) <= len(raftVoters) || 2*countAgreeing(readings, startTime) <= len(raftVoters) && !hasTimedOut {

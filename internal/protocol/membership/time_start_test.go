@@ -205,3 +205,32 @@ func TestRightClockBehindClusterTimePreventsStepAtFullRestart(t *testing.T) {
 	c.startAll()
 	require.InDelta(t, lead, c.waitForFirstTime().getTimeError(), float64(time.Minute))
 }
+
+// T6: a spare member could replace the coordinator with the right clock before it starts.
+func TestReplacementDoesNotEndWaitForAbsentClock(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		t.Run(fmt.Sprintf("leader change %t", changesLeader), func(t *testing.T) {
+			c := startFiveCoordinators(t)
+			c.addNode("zone5")
+			c.addNode("zone6")
+			c.startAll()
+			c.waitUntilPlacedAndStable()
+			lateNode := c.listFollowers()[0]
+			c.crashAllForOutage(10 * time.Second)
+			for _, node := range c.nodes {
+				if node != lateNode {
+					node.wallError = 2 * time.Hour
+					node.start()
+				}
+			}
+			if c.run(4 * time.Second); changesLeader {
+				leader := c.findLeader()
+				leader.crash()
+				leader.start()
+			}
+			c.run(4 * time.Second)
+			lateNode.start()
+			require.InDelta(t, 0, c.waitForFirstTime().getTimeError(), float64(timeTolerance))
+		})
+	}
+}

@@ -125,7 +125,11 @@ var timeMutations = []mutation{
 	},
 	{
 		"T6 a step awaits no absent clock", "membership.TestOneRightClockPreventsStepAtFullRestart",
-		forceFalse("protocol/membership/time_start.go", "len(readings) < max(len(raftVoters), len(d.time.polledVoters))"),
+		forceFalse("protocol/membership/time_start.go", "!hasReading[entry.Name]"),
+	},
+	{
+		"T6 a coordinator is replaced while its clock is awaited", "membership.TestReplacementDoesNotEndWaitForAbsentClock",
+		forceFalse("protocol/membership/promotion.go", "d.mayAwaitAbsentClock()"),
 	},
 	{
 		"T6 a tie awaits no absent clock", "simulator.TestFullRestartAwaitsClockThatBreaksTie",
