@@ -31,7 +31,7 @@ var resumeMutations = []mutation{
 		forceFalse("protocol/admission/window.go", "target == 0"),
 	},
 	{
-		"H17 there is no sweep", "ownership.TestRaceReporterCrashesAfterItsCommit",
+		"H17 there is no sweep", "ownership.TestSweepIsPacedUnlessTokensMayBeDetached",
 		forceFalse("protocol/ownership/resume_sweep.go", "len(s.paced) > 0"),
 	},
 	{
