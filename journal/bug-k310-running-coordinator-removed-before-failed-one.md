@@ -3,6 +3,7 @@
 State: fixed
 
 **Found by** a model, as a tester, before any release had it. Of five nodes in zones of 2, 2 and 1, one was killed, and a second as soon as the first was expelled. The three others had no leader.
+Another model found the same after the crash of one zone (K293).
 
 **Cause.** The expulsion lowered the target from five coordinators to three (M17). An exit is reported in 20 ms, long before a Raft voter counts as suspect or dead, so the leader chose the surplus by zone, among running voters.
 A drain and a demotion lowered the target in the same way.
@@ -24,5 +25,5 @@ At 1 s, no order does in either version.
 **Cost.** Four coordinators survive no two simultaneous failures, while three among four nodes survived those that included the fourth node. In return, they restart without any one node (K71).
 A slow node among five stays a coordinator, though not the leader. One of four coordinators that restarts after a crash gets a new Raft ID.
 
-**Tests.** `TestCoordinatorChangesKeepToleranceOfFailures`, `TestDemotedCoordinatorOfFiveStaysWithoutSuccessor`, `TestFiveCoordinatorsShrinkIfOneZoneHasMost`.
+**Tests.** `TestCoordinatorChangesKeepToleranceOfFailures`, `TestLeaderSurvivesCrashesOfAnyZone`, `TestDemotedCoordinatorOfFiveStaysWithoutSuccessor`, `TestFiveCoordinatorsShrinkIfOneZoneHasMost`.
 `TestThrottledNodeLosesRolesAndKeepsHandles` has a sixth node, as the successor.

@@ -16,6 +16,9 @@ const (
 	// another Raft voter to confirm the log of a restarted one.
 	minRaftVoterCount     = 2
 	defaultRaftVoterCount = clustermap.BaseCoordinatorCount
+	// earlierLargeClusterSize is the member count below which a leader of an earlier release
+	// shrinks the Raft voters to three, in an order that can lose the quorum (M17).
+	earlierLargeClusterSize = 50
 
 	learnerStartTimeout = 2 * logWriteTimeout
 )
@@ -274,7 +277,8 @@ func (d *leader) planRelocation(raftVoters coordinatorList) *coordinatorChange {
 
 func (d *leader) getTargetRaftVoterCount() int {
 	members := d.getMap().Members
-	if len(members) < d.layer.config.LargeClusterSize {
+	mayHaveEarlierLeader := d.getMap().GetFormatVersion() < clustermap.MoreCoordinatorsFormatVersion
+	if len(members) < d.layer.config.LargeClusterSize || mayHaveEarlierLeader && len(members) < earlierLargeClusterSize {
 		return defaultRaftVoterCount
 	}
 	return clustermap.CountCoordinators(members)

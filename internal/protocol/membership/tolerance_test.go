@@ -137,3 +137,43 @@ func TestFiveCoordinatorsShrinkIfOneZoneHasMost(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"a", "b", "c"}, zones)
 }
+
+// M17: the first exit lowers the target count before the leader knows of the second.
+func TestLeaderSurvivesCrashesOfAnyZone(t *testing.T) {
+	for _, zones := range []string{"abcab", "abcabc", "abcda"} {
+		for _, zone := range []string{"a", "b", "c"} {
+			for _, interval := range []time.Duration{0, 10 * time.Millisecond, 100 * time.Millisecond} {
+				t.Run(zones+"/"+zone+"/"+interval.String(), func(t *testing.T) {
+					c := startZonedCluster(t, zones)
+					checker := &toleranceChecker{cluster: c}
+					checker.run(0)
+					for _, node := range c.filterNodes(func(node *testNode) bool { return node.zone == zone }) {
+						checker.failNode(node, failureKinds[0])
+						checker.run(interval)
+					}
+					checker.run(2 * time.Second)
+					require.True(t, c.hasLeaderAndLeases())
+				})
+			}
+		}
+	}
+}
+
+// M17.
+func TestCoordinatorsGrowOnlyAfterRoll(t *testing.T) {
+	formatVersion := uint32(clustermap.MoreCoordinatorsFormatVersion - 1)
+	c := newCluster(t, 1, 6, func(config *Config) {
+		config.LargeClusterSize, config.MaxFormatVersion = DefaultConfig().LargeClusterSize, formatVersion
+	})
+	c.startAll()
+	c.waitUntilPlacedAndStable()
+	formatVersion++
+	for _, node := range c.nodes {
+		require.Len(t, c.findLeader().layer.Status().Coordinators, defaultRaftVoterCount)
+		node.restartWithDisk(node.disk)
+		c.waitUntilStable()
+	}
+	c.run(2 * time.Minute)
+	require.Equal(t, formatVersion, c.latestMap.GetFormatVersion())
+	require.Len(t, c.findLeader().layer.Status().Coordinators, clustermap.MaxCoordinatorCount)
+}

@@ -83,6 +83,10 @@ var coordinatorMutations = []mutation{
 		forceFalse("protocol/membership/promotion.go", "len(raftVoters)%2 == 0"),
 	},
 	{
+		"M17 five coordinators precede format 5", "membership.TestCoordinatorsGrowOnlyAfterRoll",
+		forceFalse("protocol/membership/promotion.go", "len(members) < earlierLargeClusterSize"),
+	},
+	{
 		"M18 a stopped Raft voter is not suspended", "membership.TestRestartDoesNotAwaitSuspendedCoordinator",
 		skipStatement("protocol/membership/raft.go", "c.fenceStoppedVoter()"),
 	},
