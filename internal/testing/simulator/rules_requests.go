@@ -20,7 +20,7 @@ type requestRules struct {
 	membershipSeenAt time.Duration
 	// acquireCount counts the lookups of consecutive submissions, between which no slot became free (B2).
 	acquireCount int
-	// handleBytes has the memory of each handle's record, after the last step in which it was owned (O11).
+	// handleBytes has the memory of each handle's record at the last expulsion (O11).
 	handleBytes map[keyToken]int64
 }
 
@@ -51,11 +51,7 @@ func (r *requestRules) checkStep(s *step) {
 		r.checkCommittedWrites(s)
 	}
 	r.checkHandles(s)
-	for _, owned := range s.after.owned {
-		if owned.Token != 0 {
-			r.handleBytes[keyToken{owned.Key, owned.Token}] = owned.MemoryBytes
-		}
-	}
+	r.recordHandleBytes(s)
 }
 
 func (r *requestRules) checkSubmission(s *step, o *operation) {
@@ -123,8 +119,19 @@ func (r *requestRules) checkFailure(s *step, completed *attempt) {
 	}
 }
 
+// recordHandleBytes keeps no size for a record that leaves without an expulsion, since the same step may have changed it.
+func (r *requestRules) recordHandleBytes(s *step) {
+	for _, owned := range s.before.owned {
+		if held := (keyToken{owned.Key, owned.Token}); s.after.self != s.before.self {
+			r.handleBytes[held] = owned.MemoryBytes
+		} else {
+			delete(r.handleBytes, held)
+		}
+	}
+}
+
 // sumUnverifiedBytes returns the memory that the resumes of the unverified handles will need. A handle
-// that process.handles has dropped, or that was never current between two steps, may need any amount.
+// that process.handles has dropped, or that is not in handleBytes, may need any amount.
 func (r *requestRules) sumUnverifiedBytes(s *step) (total int64) {
 	unknownCount := r.core.Stats().Ownership.UnverifiedHandles
 	for _, handle := range r.handles {
