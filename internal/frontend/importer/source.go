@@ -27,7 +27,7 @@ type SourceConfig struct {
 	CertificateFile, KeyFile string
 	// ServerName, if set, is expected in every server's certificate instead of its host.
 	ServerName string
-	// Timeout limits the wait for one pipeline of commands.
+	// Timeout limits the wait for a connection, and for one pipeline of commands.
 	Timeout time.Duration
 }
 
@@ -54,6 +54,7 @@ func NewSource(config SourceConfig) (*Source, error) {
 		DisableCache:          true,
 		DisableAutoPipelining: true,
 		ClientSetInfo:         rueidis.DisableClientSetInfo,
+		Dialer:                net.Dialer{Timeout: config.Timeout},
 		ConnWriteTimeout:      config.Timeout,
 		RetryDelay:            getRetryDelay,
 		ClusterOption:         rueidis.ClusterOption{MaxMovedRedirections: maxRetryCount},
