@@ -105,6 +105,7 @@ The [write path](write-path.md) found that syncs and wake-ups dominate the cost 
 Each file `bug-kN-TITLE.md` has one bug that was known at 54dce99 or found later: who found it, its cause, its fix or the attempts at one, and its test. The README lists the [open ones](../README.md#known-issues).
 
 - [What those fixes cost in speed](cost-of-fixes.md)
+- [Leads that were not run, and limits of fixes](open-leads.md)
 
 ## Testing and measuring
 
