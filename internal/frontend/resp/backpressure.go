@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
 	"github.com/roamkv/roamkv/internal/model/clustermap"
@@ -18,6 +19,10 @@ const (
 	callOverheadBytes = 2 << 10
 	// unknownResultBytes is assumed of each pipelined read until one has completed.
 	unknownResultBytes = 128 << 10
+	// A connection is blocked, and not queued behind large results, once it has had no reply
+	// for blockedTimeout while those arrived at less than minTransferBytesPerSecond.
+	blockedTimeout            = 5 * disconnectCheckInterval
+	minTransferBytesPerSecond = 16 << 20
 )
 
 var errBudgetOverdrawn = node.WrapUnavailable(errors.New("the unread replies of all clients exceed max_client_memory_bytes"))
@@ -40,7 +45,28 @@ func (c *connection) applyBackpressure() {
 }
 
 func (c *connection) exceedsAnyShare() bool {
-	return c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count) || c.usage.awaitsTooMuch(c.server.config.MaxOutputBytes)
+	return c.usage.exceedsShare() || c.usage.exceedsCallShare(c.pipeline.count) ||
+		c.usage.awaitsTooMuch(c.server.config.MaxOutputBytes, c.canIgnoreOtherReads())
+}
+
+// canIgnoreOtherReads reports whether the connection seems to wait for a failed node while memory is free.
+// Reads of that node fill awaitedBytes without using memory, and would limit the connection to one read
+// per timeout. isOverdrawn bounds the additional results, so the last call must not await one that it
+// cannot refuse. The pipeline must not be empty.
+func (c *connection) canIgnoreOtherReads() bool {
+	if !c.isBlocked() || c.usage.isContended() {
+		return false
+	}
+	last := c.pipeline.tail
+	return !last.isResultRequired || last.isDone.Load()
+}
+
+func (c *connection) isBlocked() bool {
+	if c.stalledAt.IsZero() {
+		return false
+	}
+	stallTime, receivedBytes := time.Since(c.stalledAt), c.usage.receivedBytes.Load()-c.receivedBytesAtStall
+	return stallTime >= blockedTimeout && float64(receivedBytes) < minTransferBytesPerSecond*stallTime.Seconds()
 }
 
 // flushLargeOutput sends replies before the end of a batch, if they are many.
@@ -121,11 +147,13 @@ func (pending *call) chargeResults() {
 	for index := range pending.request.Results {
 		pending.resultBytes += len(pending.request.Results[index].Value)
 	}
-	switch {
-	case pending.resultBytes <= smallBytes:
-	case pending.usage.isOverdrawn() && pending.isPureRead():
+	if pending.resultBytes <= smallBytes {
+		return
+	}
+	pending.usage.receivedBytes.Add(int64(pending.resultBytes))
+	if pending.usage.isOverdrawn() && pending.isPureRead() {
 		pending.request.Results, pending.request.Err, pending.resultBytes = nil, errBudgetOverdrawn, 0
-	default:
+	} else {
 		pending.usage.addBytes(pending.resultBytes)
 	}
 }

@@ -44,6 +44,8 @@ type budget struct {
 	usedBytes, callCount atomic.Int64
 	// awaitedBytes is the largest possible size of the results that have not arrived.
 	awaitedBytes atomic.Int64
+	// receivedBytes is the total size of the large results that have arrived.
+	receivedBytes atomic.Int64
 
 	// queue has an element while the first waiter waits for released. The others
 	// wait to send to it.
@@ -127,10 +129,14 @@ func (u *usage) addAwaitedBytes(delta int) {
 }
 
 // awaitsTooMuch reports whether the results that the connection awaits could
-// exceed maxOwnBytes, or its share of what the budget has left.
-func (u *usage) awaitsTooMuch(maxOwnBytes int) bool {
-	ownBytes := u.ownAwaitedBytes.Load()
-	return ownBytes >= int64(maxOwnBytes) || u.isAboveShare(ownBytes, u.usedBytes.Load()+u.awaitedBytes.Load(), u.maxBytes)
+// exceed maxOwnBytes, or its share of what the budget has left. With ignoresOthers,
+// the results that other connections await do not reduce what is left.
+func (u *usage) awaitsTooMuch(maxOwnBytes int, ignoresOthers bool) bool {
+	ownBytes, awaitedBytes := u.ownAwaitedBytes.Load(), u.awaitedBytes.Load()
+	if ignoresOthers {
+		awaitedBytes = ownBytes
+	}
+	return ownBytes >= int64(maxOwnBytes) || u.isAboveShare(ownBytes, u.usedBytes.Load()+awaitedBytes, u.maxBytes)
 }
 
 // hasRoom reports whether the connection may allocate size bytes now.

@@ -78,7 +78,9 @@ type connection struct {
 	unsentTokens []unsentToken
 	// stalledAt is when the reader began to wait for the first call in the pipeline, or zero.
 	stalledAt time.Time
-	waits     waitScope
+	// receivedBytesAtStall is the budget's receivedBytes at stalledAt.
+	receivedBytesAtStall int64
+	waits                waitScope
 	// batchCount counts the reads of input.
 	batchCount uint64
 	// pauseCount is the node's at the latest acquire.

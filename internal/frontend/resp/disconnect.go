@@ -34,7 +34,7 @@ func isAcquire(request *node.Request) bool { return request.Action == clientapi.
 // waitForCalls waits until the pipeline may have shrunk. It also runs after the end of the input.
 func (c *connection) waitForCalls() {
 	if c.stalledAt.IsZero() {
-		c.stalledAt = time.Now()
+		c.stalledAt, c.receivedBytesAtStall = time.Now(), c.usage.receivedBytes.Load()
 	}
 	stallTime, interval, hasAcquires := time.Since(c.stalledAt), disconnectCheckInterval, c.pipeline.acquireCount != 0
 	if hasAcquires {

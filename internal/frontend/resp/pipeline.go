@@ -44,6 +44,8 @@ type call struct {
 	resultBytes int
 	// maxResultBytes is what the call adds to the budget's awaitedBytes until it is done.
 	maxResultBytes int
+	// isResultRequired marks a call that may return a value and is not a pure read.
+	isResultRequired bool
 }
 
 var callPool = sync.Pool{New: func() any {
@@ -176,6 +178,7 @@ func (c *connection) submitCall(pending *call) {
 	c.usage.callCount.Add(1)
 	pending.size += c.estimateResultBytes(pending)
 	pending.maxResultBytes = c.getMaxResultBytes(pending)
+	pending.isResultRequired = pending.maxResultBytes > 0 && !pending.isPureRead()
 	c.usage.addAwaitedBytes(pending.maxResultBytes)
 	c.pipeline.pushCall(pending)
 	c.server.node.Submit(&pending.request)
