@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -112,4 +113,37 @@ func TestWriteTimeoutStartsWithReply(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func TestReadOfFailedOwnerBlocksNoOtherKey(t *testing.T) {
+	// The lease keeps the record with its isolated owner until the test ends.
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 3, Settings: roamkv.ClusterSettings{LeaseDuration: 30 * time.Second}, Configure: func(config *roamkv.Config) {
+		config.Timeout = time.Minute
+	}})
+	// One reservation for a record takes the whole pool of this server.
+	_, client := startServerWithSmallBudget(t, cluster)
+	for index, key := range map[int]string{0: "local", 2: "remote"} {
+		_, err := cluster.Node(index).Acquire(t.Context(), key)
+		require.NoError(t, err)
+		require.NoError(t, cluster.Node(index).Set(t.Context(), key, "value"))
+	}
+	cluster.Isolate(2)
+	remoteResult := make(chan error, 1)
+	go func() {
+		_, err := client.GetRecord(t.Context(), url.Values{"key": {"remote"}})
+		remoteResult <- err
+	}()
+
+	// The reads repeat so that some of them arrive after the read of the remote key.
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		stored, err := client.GetRecord(ctx, url.Values{"key": {"local"}})
+		cancel()
+		require.NoError(t, err)
+		require.Equal(t, Text("value"), *stored.Value)
+		time.Sleep(25 * time.Millisecond)
+	}
+	require.Empty(t, remoteResult)
+	cluster.Heal(2)
+	require.NoError(t, <-remoteResult)
 }

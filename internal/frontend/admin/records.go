@@ -122,6 +122,22 @@ func (s *Server) locateRecord(request *http.Request) (any, error) {
 	return Location(location), s.addPlacement(request, err)
 }
 
+// afterRecordIsReadable calls serve once a read that returns no value has succeeded.
+// A request thus waits for a failed owner before serve reserves memory that other keys need.
+func (s *Server) afterRecordIsReadable(serve endpoint) endpoint {
+	return func(request *http.Request) (any, error) {
+		key, _, err := parseKeyQuery(request)
+		if err != nil {
+			return nil, err
+		}
+		probe := node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}
+		if err := s.store.Execute(request.Context(), &probe); err != nil {
+			return nil, err
+		}
+		return serve(request)
+	}
+}
+
 func (s *Server) getRecord(request *http.Request) (*largeReply, error) {
 	key, query, err := parseKeyQuery(request)
 	if err != nil {

@@ -128,7 +128,7 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
 	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))
 	handle("GET /v1/exists", access.RoleReadOnly, withParameters(s.checkExistence, "key"))
-	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxRecordBytes, s.getRecord), "key", "field"))
+	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.afterRecordIsReadable(s.withInputMemory(s.getMaxRecordBytes, s.getRecord)), "key", "field"))
 	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
