@@ -23,9 +23,6 @@ func (j *injector) drain(n *node) {
 	if p.core.Self()%2 == 0 {
 		p.core.Decommission()
 	}
-	// An empty disk that has never joined has nothing to hand over, but may replace one that had.
-	// It leaves at once, even if the leader then admits a join that was in flight.
-	isUnused := p.hadEmptyDisk && p.core.Stats().Membership.Joins == 0
 	p.beginDrain(period)
 	j.injectSecondFault(n, period)
 	periodEnd := j.now + period
@@ -36,7 +33,7 @@ func (j *injector) drain(n *node) {
 			j.drainingCount--
 		case p.core.HasLeft():
 			j.drainingCount--
-			j.finishDrain(n, isUnused)
+			j.finishDrain(n)
 		case j.now >= periodEnd && j.isLastOfSecondZone(n):
 			// The drain of a real node gives up too (R19).
 			j.drainingCount--
@@ -55,8 +52,10 @@ func (j *injector) isLastOfSecondZone(n *node) bool {
 	return newest != nil && placement.CountSuccessors(newest, n.name) >= 2 && !placement.CanHandOver(newest, n.name)
 }
 
-func (j *injector) finishDrain(n *node, isUnused bool) {
+func (j *injector) finishDrain(n *node) {
 	j.counters["finished drains"]++
+	// An empty disk that has never joined has nothing to hand over, but may replace one that had.
+	isUnused := n.process.core.Stats().Membership.Joins == 0 && n.process.hadEmptyDisk
 	if !isUnused {
 		j.checkDrained(n.process)
 	}
