@@ -4,7 +4,6 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 
 ## Seen once
 
-- A node that skips maps seemed to misdate a departure and to lose its reason.
 - After random faults had ended, one node's acquires timed out for over 15 s, on overloaded cores.
 - With a lease of 30 s, a node that was frozen during `step-time` answered `TIME` with the old time. A timed id made from it would lie in the future.
 - A flood of `ROAM.DEPARTURES` with a future cursor timed out other nodes' writes in 2 of 3 runs, but the control was slow too.
@@ -23,6 +22,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - `serve` exits with 2 if its clock is past its certificate's end. The warning about a missed renewal is absent if three nodes have three certificates.
 - If the load balancer itself crashes, the MQTT example publishes the wills at once.
 - `/v1/status` does not show another node's drain delay, `safe-to-stop --zone` checks only the zone's present members, and `remove` can time out where a large cluster scales a long lease.
+- A backup through a load balancer during a roll may send `creation_id` to an old node, which refuses it. `closeIfStalled` may disconnect a slow but steady HTTP reader. One slow member that has rejoined may delay every locate.
 
 ## Limits of fixes, which have no expected failure yet
 
@@ -31,6 +31,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - K102: while the holder's node is outside the cluster, `release` needs `--token`.
 - K200: its script leaves 11% of the memory limit in use, against its threshold of 10%, probably for reads of available keys. With a short `idle_release` nothing remains.
 - K280: no event follows if the key is acquired on another node meanwhile, or its record stores seven replaced tokens.
+- K340: `/v1/keys`, bulk requests and large PUTs still hold their memory while they wait for a failed node. K341: beside 256 blocked reads, a pipeline takes a round trip for each read. K29: 50 connections held up to 412 MiB of a budget of 256.
 - K88: a `SCAN` page has at least one whole partition, and a write's result is never dropped.
 
 ## Checks that are weaker than they could be
@@ -39,5 +40,7 @@ Models noted these while they tested the fixes that followed 54dce99. None has a
 - The simulator's check of O11 is waived while a node has an unverified handle of unknown size, and missed a twofold overcount.
 - Its check of M6 exempts a name for the rest of a process once that was declared lost. `restartWithWrongClocks` allows 2 s more than before.
 - `TestLogsOutlastCrashOfAllNodesWithOldEmptyAndMissingDisks` declares a disk lost whenever a log is blocked, so it would accept a needless block.
+- `TestCrashIsNotTakenForInvalidConfiguration` accepts `SIGSEGV` as well as `SIGABRT`, because in 2 of 288 runs the process died of it partway through the dump of its goroutines.
+- A node drops a spare's background copies after a step of its clock (M20), and `TestOverviewHasTheLoadOfOtherNodes` now waits to avoid that.
 - The tests of zones in `admin` retry a verdict until it passes, so they would hide an occasional wrong one.
 - Not yet restored: the excuses for late calls (97297df, K25), the threshold for slow links (ab2d906, K36), expulsions when all data links break (e944d94, K34), and `requireUnlessStalled`.

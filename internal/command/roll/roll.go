@@ -114,7 +114,9 @@ func (r *Roll) RunBatches(ctx context.Context, batches []Batch) error {
 		if err := run.restartBatch(ctx); err != nil {
 			return fmt.Errorf("%s: %w\n%s", run.label, err, r.describeContinuation(batches[index:]))
 		}
-		r.CompletedBatches = append(r.CompletedBatches, batch)
+		if len(run.Nodes) > 0 {
+			r.CompletedBatches = append(r.CompletedBatches, run.Batch)
+		}
 		batches = slices.Concat(batches, r.planFurtherBatches(run.after, batches))
 	}
 	if names := r.listOmittedNames(); len(names) > 0 {
@@ -154,7 +156,7 @@ func (b *batchRun) restartBatch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, b.BatchTimeout, fmt.Errorf("timed out after %v", b.BatchTimeout))
 	defer cancel()
 	startedAt := time.Now()
-	if err := b.waitUntil(ctx, b.checkSafeToStop); err != nil {
+	if err := b.waitUntil(ctx, b.checkSafeToStop); err != nil || len(b.Nodes) == 0 {
 		return err
 	}
 	b.ShowProgress(b.label + ": restarting " + monitor.FormatNames(b.Nodes))
@@ -197,6 +199,16 @@ func (b *batchRun) waitUntil(ctx context.Context, check func(context.Context, ad
 func (b *batchRun) checkSafeToStop(ctx context.Context, status admin.Status) error {
 	if err := checkHealthy(status); err != nil {
 		return err
+	}
+	b.recordNodes(status)
+	// A node that has been removed since the plan is neither a member nor absent.
+	b.Nodes = slices.DeleteFunc(slices.Clone(b.Nodes), func(name string) bool {
+		_, isKnown := b.zoneByName[name]
+		return !isKnown
+	})
+	if len(b.Nodes) == 0 {
+		b.after = status
+		return nil
 	}
 	for _, name := range b.Nodes {
 		if member := status.FindMember(name); member == nil || member.Report == nil {

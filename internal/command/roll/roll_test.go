@@ -130,3 +130,23 @@ func TestRollOmitsNodeThatIsRemovedMeanwhile(t *testing.T) {
 	require.NoError(t, roll.RunBatches(t.Context(), batches))
 	require.Equal(t, batches, roll.CompletedBatches)
 }
+
+func TestRollOmitsPlannedNodeThatIsRemoved(t *testing.T) {
+	c := newFakeCluster()
+	roll := Roll{Cluster: c, BatchTimeout: 10 * time.Second, ShowProgress: func(string) {}, RestartNode: func(_ context.Context, member admin.Member) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.status.FindMember(member.Name).Report = newReport(true, time.Now())
+		return nil
+	}}
+	batches, err := roll.PlanBatches(t.Context())
+	require.NoError(t, err)
+	remainingCount := len(c.status.Nodes) - 1
+	c.status.Nodes = c.status.Nodes[:remainingCount]
+	require.NoError(t, roll.RunBatches(t.Context(), batches))
+	var names []string
+	for _, batch := range roll.CompletedBatches {
+		names = append(names, batch.Nodes...)
+	}
+	require.Len(t, names, remainingCount)
+}

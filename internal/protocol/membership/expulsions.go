@@ -19,7 +19,11 @@ type expulsionLog struct {
 	entries []clustermap.Expulsion
 	// firstEpoch is that of the process's first map. No removal after completeAfter is missing.
 	firstEpoch, completeAfter uint64
+	// skips has the maps between which some of entries happened, at an unknown epoch.
+	skips []epochRange
 }
+
+type epochRange struct{ previous, next uint64 }
 
 // ListExpulsions returns the removals that followed epoch. 0 stands for the process's first map.
 func (l *Layer) ListExpulsions(epoch uint64) clustermap.ExpulsionPage {
@@ -29,6 +33,12 @@ func (l *Layer) ListExpulsions(epoch uint64) clustermap.ExpulsionPage {
 	log, page := &l.expulsions, clustermap.ExpulsionPage{Epoch: l.maps.current.Epoch}
 	epoch = cmp.Or(epoch, log.firstEpoch)
 	page.HasGap = epoch < log.completeAfter || epoch > page.Epoch
+	for _, skip := range log.skips {
+		// Those removals may precede the cursor.
+		if skip.previous < epoch && epoch < skip.next {
+			page.HasGap, epoch = true, skip.next
+		}
+	}
 	if first := slices.IndexFunc(log.entries, func(e clustermap.Expulsion) bool { return e.Epoch > epoch }); first >= 0 {
 		page.Expulsions = slices.Clone(log.entries[first:])
 	}
@@ -51,6 +61,7 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 	if hasUnseenIncarnations(l.maps.current, next) {
 		log.completeAfter = next.Epoch
 	}
+	countBefore := len(log.entries)
 	for _, member := range l.maps.current.Members {
 		if next.IsMember(member.Incarnation) {
 			continue
@@ -64,9 +75,13 @@ func (l *Layer) recordExpulsions(next *clustermap.Map, change *mapChange) {
 		}
 		log.entries = append(log.entries, removal)
 	}
+	if len(log.entries) > countBefore && next.Epoch > l.maps.current.Epoch+1 {
+		log.skips = append(log.skips, epochRange{l.maps.current.Epoch, next.Epoch})
+	}
 	if excessCount := len(log.entries) - maxRememberedExpulsions; excessCount > 0 {
 		log.completeAfter = max(log.completeAfter, log.entries[excessCount-1].Epoch)
 		log.entries = slices.Delete(log.entries, 0, excessCount)
+		log.skips = slices.DeleteFunc(log.skips, func(skip epochRange) bool { return skip.next < log.entries[0].Epoch })
 	}
 }
 

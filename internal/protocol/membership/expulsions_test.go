@@ -52,3 +52,22 @@ func TestExpulsionsOutsideKnownEpochsAreGaps(t *testing.T) {
 	}
 	requireOldestCursor(14)
 }
+
+func TestCursorAmongSkippedMapsIsGap(t *testing.T) {
+	members := []clustermap.Member{{Incarnation: 1, Name: "stays"}, {Incarnation: 2, Name: "leaves"}}
+	l := new(Layer)
+	for _, next := range []*clustermap.Map{
+		{Epoch: 5, LastIncarnation: 2, Members: members}, {Epoch: 9, LastIncarnation: 2, Members: members[:1]},
+	} {
+		l.recordExpulsions(next, new(mapChange))
+		l.maps.current = next
+	}
+	for cursor, expected := range map[uint64]struct {
+		hasGap bool
+		count  int
+	}{5: {false, 1}, 6: {true, 0}, 8: {true, 0}, 9: {false, 0}} {
+		page := l.ListExpulsions(cursor)
+		require.Equal(t, expected.hasGap, page.HasGap, "cursor %d", cursor)
+		require.Len(t, page.Expulsions, expected.count, "cursor %d", cursor)
+	}
+}
