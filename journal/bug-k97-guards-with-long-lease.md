@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** the guards asked no voter. The timeouts of a removal and of `step-time` did not grow with the lease.
 - **Fix:** the guards count only the members that answer ([K95](bug-k95-drain-delay-is-invisible.md)). Both timeouts cover the leases that their operations wait for.
 - **Cost:** a frozen member delays a guard by about 3 s.
-- **Test:** `TestGuardsCountSilentMemberWithLongLease`, `TestRemovalOutlastsLongLease`.
+- **Test:** `TestGuardsCountSilentMemberWithLongLease`, `TestStopIsUnsafeBesideSilentMemberWithLongLease`, `TestRemovalOutlastsLongLease`.

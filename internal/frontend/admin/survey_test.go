@@ -52,10 +52,16 @@ func TestNodeInDrainDelayCountsAsLeaving(t *testing.T) {
 	status, err := c.getClient(3).GetStatus(t.Context())
 	require.NoError(t, err)
 	require.NotEqual(t, admin.StateHealthy, status.State)
-	c.requireUnsafeToStop(0, 2)
 	c.requireDrainRefused(2, false)
 	c.beginDrainDelay(2)
 	c.requireDrainRefused(1, true)
+}
+
+// Of four nodes, a second may really be safe to stop, once a demotion has taken its roles.
+func TestStopIsUnsafeBesideNodeInDrainDelay(t *testing.T) {
+	c := startClusterWithDrainDelay(t, 3)
+	c.beginDrainDelay(2)
+	c.requireUnsafeToStop(0, 1)
 }
 
 func TestConcurrentDrainsKeepThreeNodes(t *testing.T) {
@@ -96,8 +102,13 @@ func TestGuardsCountSilentMemberWithLongLease(t *testing.T) {
 	c, indexes := startClusterWithLongLease(t, 4, 30*time.Second)
 	c.Isolate(indexes[1])
 
-	c.requireUnsafeToStop(indexes[0], indexes[2])
 	c.requireDrainRefused(indexes[2], false)
+}
+
+func TestStopIsUnsafeBesideSilentMemberWithLongLease(t *testing.T) {
+	c, indexes := startClusterWithLongLease(t, 3, 30*time.Second)
+	c.Isolate(indexes[1])
+	c.requireUnsafeToStop(indexes[0], indexes[2])
 }
 
 func TestDrainRefusesLastRunningCopy(t *testing.T) {
