@@ -199,14 +199,15 @@ func TestNodeWithoutReplicasIsAbsentUntilRemoved(t *testing.T) {
 	c := startServedCluster(t, testcluster.Options{Nodes: 7})
 	members := c.waitForState(0, admin.StateHealthy).Status.Nodes
 	stopped := slices.IndexFunc(members, func(member admin.Member) bool { return member.Replicas == 0 })
+	first, second := (stopped+1)%c.Len(), (stopped+2)%c.Len()
 	c.Stop(stopped)
-	recoveries := c.waitForState(6, admin.StateHealthy, stopped).Recoveries
+	recoveries := c.waitForState(first, admin.StateHealthy, stopped).Recoveries
 	require.NotEmpty(t, recoveries)
 	require.Contains(t, recoveries[len(recoveries)-1].Nodes, members[stopped].Name)
 
-	_, err := c.getClient(6).RemoveNode(t.Context(), members[stopped].Name, false)
+	_, err := c.getClient(first).RemoveNode(t.Context(), members[stopped].Name, false)
 	require.NoError(t, err)
-	overview, err := c.getClient(5).GetOverview(t.Context())
+	overview, err := c.getClient(second).GetOverview(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, overview.Status.Absent)
 }
