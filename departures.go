@@ -64,7 +64,7 @@ func (n *Node) Departures(ctx context.Context) iter.Seq[Departure] {
 // IsolationChanges yields true when this node is isolated, and false when it has
 // returned. The sequence ends with ctx or [Node.Close].
 //
-// A node is isolated once it has run for 3 seconds, for every 125 members, without
+// A node is isolated once it has run for 3 seconds without
 // reaching a leader or most members. A pause does not count. It then learns of no change,
 // takeover, event or departure, so the silence of [OnChange], [OnLost] and
 // [Node.HandleEvents] means nothing. They continue when it returns. Its devices

@@ -44,7 +44,7 @@
 //	defer handle.Release(ctx)
 //
 // Reads now come from local memory, after a round trip that [Config.LeaseReads]
-// omits. A write returns once it is on the disks of two nodes:
+// omits. By default, a write returns once it is on the disks of two nodes:
 //
 //	session, err := handle.Get(ctx)
 //	resumeToken, found := session.Field("resume_token")
@@ -58,8 +58,8 @@
 //	<-handle.Lost()
 //	connection.Close()
 //
-// A pause or a network fault does not end a handle: its operations wait, and
-// then continue.
+// A pause or a network fault that is shorter than the grace period does not end
+// a handle: its operations wait, and then continue.
 //
 // # Use a record from anywhere
 //
@@ -84,6 +84,7 @@
 //
 // Every call honours its context, or [Config.Timeout] if the context has no
 // deadline. It returns later only while the process has no CPU to spare.
+// [Handle.Release] and [Handle.Abandon] treat an ended context as one without a deadline.
 // During a recovery, a call waits instead of failing at once. Test
 // errors with [errors.Is]:
 //

@@ -23,8 +23,8 @@ type Handle struct {
 }
 
 // Acquire moves the record to this node, fences every earlier handle for it,
-// and returns a new handle. The record need not exist. Contention never
-// refuses an acquire: competing calls take turns.
+// and returns a new handle. The record need not exist. Competing acquires
+// take turns, and each waits for its turn until ctx ends.
 func (n *Node) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Handle, error) {
 	c := calls.Get().(*call)
 	defer c.recycle()
