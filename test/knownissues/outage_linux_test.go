@@ -133,7 +133,7 @@ func TestBlockedPartitionStopsNoOtherExistenceCheck(t *testing.T) {
 	require.Equal(t, "first", owner.connect().runCommand("GET", otherKeys[0]))
 
 	_, body := owner.getHTTP("/v1/exists?key=" + otherKeys[0])
-	knownissue.AllowFailure(t, "K83", func(t knownissue.T) { require.NotContains(t, body, "begin a scan") })
+	require.JSONEq(t, `{"exists": true}`, body)
 }
 
 func TestWaitingDevicesBlockNoOtherAcquire(t *testing.T) {

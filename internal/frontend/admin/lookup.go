@@ -78,7 +78,7 @@ func (s *Server) addPlacement(request *http.Request, err error) error {
 func (s *Server) checkExistence(request *http.Request) (any, error) {
 	key, placement, err := s.findPlacement(request)
 	if err == nil {
-		err = s.store.BeginScan(request.Context())
+		err = s.store.BeginPartitionScan(request.Context(), clustermap.PartitionID(placement.Partition))
 	}
 	var page node.ScanPage
 	for err == nil && len(page.Entries) == 0 && !page.Done {

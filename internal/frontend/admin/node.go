@@ -30,6 +30,7 @@ type observedNode interface {
 type recordStore interface {
 	bulk.Source
 	bulk.Target
+	BeginPartitionScan(ctx context.Context, partition clustermap.PartitionID) error
 	Execute(ctx context.Context, request *node.Request) error
 	Locate(ctx context.Context, key string) (node.Location, error)
 	WaitUntilReady(ctx context.Context) error

@@ -31,6 +31,8 @@ type Log struct {
 	Holders []LogHolder
 	// IsClosed tells the owner to append no more, and to empty the log (L7).
 	IsClosed bool
+	// ObsoletePartitions has those for which a sealed log counts as removed (L15). It is empty before format 5.
+	ObsoletePartitions PartitionSet
 }
 
 // LogHolder is one copy of a log.
@@ -58,6 +60,9 @@ func (l *Log) Code(c *wire.Codec) {
 		}
 	})
 	wire.Bool(c, &l.IsClosed)
+	if c.Version() >= 5 {
+		wire.String(c, &l.ObsoletePartitions)
+	}
 }
 
 // FindHolder returns the holder on the node with the given name, or nil.
@@ -83,6 +88,20 @@ type LogReport struct {
 	Missing []LogID
 	// SyncMark is the highest that the member's disk has stored for its incarnation (L8).
 	SyncMark uint64
+	// PartlyObsolete lists the sealed logs that Obsolete would list, but for some partitions (L15).
+	PartlyObsolete []PartlyObsoleteLog
+}
+
+// PartlyObsoleteLog says that the voters of Partitions have all of their committed writes in a sealed log.
+type PartlyObsoleteLog struct {
+	ID         LogID
+	Partitions PartitionSet
+}
+
+// Code implements wire.Codable.
+func (l *PartlyObsoleteLog) Code(c *wire.Codec) {
+	l.ID.Code(c)
+	wire.String(c, &l.Partitions)
 }
 
 // Code implements wire.Codable.
@@ -93,13 +112,14 @@ func (r *LogReport) Code(c *wire.Codec) {
 	wire.Slice(c, &r.Missing, wire.Struct)
 	if c.Version() >= 5 {
 		wire.Uint(c, &r.SyncMark)
+		wire.Slice(c, &r.PartlyObsolete, wire.Struct)
 	}
 }
 
 // Equal reports whether r and other say the same.
 func (r *LogReport) Equal(other *LogReport) bool {
 	return r.LogEpoch == other.LogEpoch && r.CanHold == other.CanHold && r.SyncMark == other.SyncMark &&
-		slices.Equal(r.Obsolete, other.Obsolete) && slices.Equal(r.Missing, other.Missing)
+		slices.Equal(r.Obsolete, other.Obsolete) && slices.Equal(r.Missing, other.Missing) && slices.Equal(r.PartlyObsolete, other.PartlyObsolete)
 }
 
 // MayHaveLogs is false only if no member can have committed a write that the voters lack.
@@ -110,6 +130,15 @@ func (m *Map) IsSealed(log *Log) bool { return !m.IsMember(log.ID.Owner) }
 
 // HasHolderSyncMarks reports whether the format has LogHolder.SyncMark.
 func (m *Map) HasHolderSyncMarks() bool { return m.GetFormatVersion() >= 5 }
+
+// HasObsoletePartitions reports whether the format has Log.ObsoletePartitions.
+func (m *Map) HasObsoletePartitions() bool { return m.GetFormatVersion() >= 5 }
+
+// IsLogInEffect reports whether loads apply the entries that the log id has for partition (L11, L15).
+func (m *Map) IsLogInEffect(id LogID, partition PartitionID) bool {
+	log := m.FindLog(id)
+	return log != nil && !log.ObsoletePartitions.Contains(partition)
+}
 
 // CanMergeCopies reports whether the disks of current together have every committed batch of their
 // log, although none of their processes has kept running (L8). current omits the disks that are known

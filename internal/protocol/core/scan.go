@@ -10,6 +10,7 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
@@ -24,8 +25,8 @@ type pageScan struct {
 	deadline time.Duration
 	done     func(replication.ScanPage, error)
 
-	// barrierMap is that of the last barrier before the voters were asked, or nil.
-	barrierMap *clustermap.Map
+	// barrierMark is that of the partition's last barrier before the voters were asked.
+	barrierMark ownerlog.BarrierMark
 
 	page replication.ScanPage
 	// pendingCount counts the owners' reads in progress, and err is their first failure.
@@ -53,19 +54,19 @@ func (s *pageScan) getTimeout() time.Duration {
 }
 
 func (s *pageScan) readFromVoters() {
-	s.barrierMap = s.core.owner.logs.scanBarrier.GetPassedMap()
+	s.barrierMark = s.core.owner.logs.scanBarrier.GetPassedMark(s.partition)
 	s.core.owner.client.Scan(s.partition, s.afterKey, s.options, s.getTimeout(), s.handleVoterPage)
 }
 
 // needsBarrier reports whether logs may have writes that began before the scan, or
 // write-backs of loads that the voters have forgotten (L13).
 func (s *pageScan) needsBarrier() bool {
-	current, passed := s.core.owner.view.clusterMap, s.barrierMap
-	return current.MayHaveLogs() && (passed == nil || passed.Settings.LogEpoch != current.Settings.LogEpoch ||
-		passed.Partitions[s.partition].ConfigNumber != current.Partitions[s.partition].ConfigNumber)
+	current, passed := s.core.owner.view.clusterMap, s.barrierMark
+	return current.MayHaveLogs() && (passed.LogEpoch != current.Settings.LogEpoch ||
+		passed.ConfigNumber != current.Partitions[s.partition].ConfigNumber)
 }
 
-func (s *pageScan) handleBarrier(err error) {
+func (s *pageScan) handleBarrier(_ clustermap.PartitionID, err error) {
 	if err != nil {
 		s.done(replication.ScanPage{}, err)
 		return
@@ -75,7 +76,7 @@ func (s *pageScan) handleBarrier(err error) {
 
 func (s *pageScan) handleVoterPage(page replication.ScanPage, err error) {
 	if err == nil && s.needsBarrier() {
-		s.core.owner.logs.scanBarrier.Await(s.getTimeout(), s.handleBarrier)
+		s.core.owner.logs.scanBarrier.Await(s.getTimeout(), s.handleBarrier, s.partition)
 		return
 	}
 	now, doubtful := s.core.host.Now(), page.Doubtful

@@ -20,6 +20,8 @@ type sentBatch struct {
 	byteCount     int
 	writes        []loggedWrite
 	confirmations []confirmation
+	// repeatedPartitions has the partition of each repetition. Unlike writes, it outlasts their flushes.
+	repeatedPartitions []clustermap.PartitionID
 	// liveCount counts its entries that are not obsolete.
 	liveCount int
 
@@ -145,6 +147,7 @@ func (a *appender) appendEntry(record *dirtyRecord, patch *versioned.Patch, isRe
 	}
 	if isRepeat {
 		open.origin = min(open.origin, record.entries[0].batch.origin)
+		open.repeatedPartitions = append(open.repeatedPartitions, record.partition)
 	}
 	a.payload = wire.Append(a.payload, &a.entry)
 	entryBytes := len(a.payload) - open.byteCount
@@ -284,4 +287,33 @@ func (a *appender) hasReached(goal BarrierGoal, end uint64) bool {
 		}
 	}
 	return true
+}
+
+// listReachedPartitions returns partitions for whose writes hasReached would be true.
+func (a *appender) listReachedPartitions(goal BarrierGoal, end uint64, partitionCount int) clustermap.PartitionSet {
+	var pending []clustermap.PartitionID
+	for _, log := range a.logs {
+		for _, batch := range log.retained {
+			switch {
+			case batch.origin >= end || goal == Flushed && batch.liveCount == 0:
+			case batch.position >= end:
+				pending = append(pending, batch.repeatedPartitions...)
+			case goal == Flushed:
+				pending = batch.appendLivePartitions(pending)
+			default:
+				return "" // The batch may have obsolete entries of any partition, until repetitions let it go (L6).
+			}
+		}
+	}
+	return clustermap.MakeComplementSet(partitionCount, slices.Values(pending))
+}
+
+// appendLivePartitions appends the partition of each record that may have a live entry in b.
+func (b *sentBatch) appendLivePartitions(partitions []clustermap.PartitionID) []clustermap.PartitionID {
+	for _, write := range b.writes {
+		if entries := write.record.entries; len(entries) > 0 && entries[0].batch.position <= b.position {
+			partitions = append(partitions, write.record.partition)
+		}
+	}
+	return partitions
 }

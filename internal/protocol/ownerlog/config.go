@@ -71,6 +71,8 @@ const (
 	voterLatencyMargin = 4
 	// A stalled log is polled after a quarter of the stall's age, so a short stall ends soon.
 	pollAgeDivisor = 4
+	// A round of a barrier delays the next one by at most roundOverlapFactor times RetryInterval.
+	roundOverlapFactor = 2
 	// A pacer stops after maxPacingCredit intervals in a row that gained nothing. It tries
 	// again after pacingRetryBatches, so fewer than 1% of the batches wait in vain.
 	maxPacingCredit    = 8

@@ -92,11 +92,11 @@ func (g *grantedEntries) Code(c *wire.Codec) {
 }
 
 // applyTo returns the newest copy that follows from loaded and the entries (L11).
-func (g grantedEntries) applyTo(loaded versioned.Copy, current *clustermap.Map) (versioned.Copy, error) {
+func (g grantedEntries) applyTo(loaded versioned.Copy, partition clustermap.PartitionID, current *clustermap.Map) (versioned.Copy, error) {
 	var entries []Entry
 	for _, granted := range g {
 		// A purge of the key's tombstone may have followed the removal of a log.
-		if current.FindLog(granted.log) != nil {
+		if current.IsLogInEffect(granted.log, partition) {
 			var series entrySeries
 			if err := wire.Decode([]byte(granted.payload), &series); err != nil {
 				return versioned.Copy{}, fmt.Errorf("decode the entries of log %v: %w", granted.log, err)

@@ -1,6 +1,7 @@
 package ownerlog
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,17 +12,21 @@ import (
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
 
-// L11: the load finds nothing in both cases, but after a purge that means a deleted key.
+// L11 and L15: the load finds nothing in all cases, but after a purge that means a deleted key.
 func TestRaceGrantIsDelayedPastRemovalAndPurge(t *testing.T) {
 	id := clustermap.LogID{Owner: 1, Epoch: 2}
 	logged := versioned.Copy{Header: versioned.Header{Version: versioned.Version{Sequence: 1, Counter: 1}}, Value: "value"}
 	granted := grantedEntries{{id, string(wire.Append(nil, &Entry{Key: "key", Copy: logged}))}}
 
-	for expected, logs := range map[versioned.Copy][]clustermap.Log{logged: {{ID: id}}, {}: nil} {
-		loaded, err := granted.applyTo(versioned.Copy{}, &clustermap.Map{Logs: logs})
+	requireLoaded := func(expected versioned.Copy, logs ...clustermap.Log) {
+		loaded, err := granted.applyTo(versioned.Copy{}, 0, &clustermap.Map{Logs: logs})
 		require.NoError(t, err)
 		require.Equal(t, expected, loaded)
 	}
+	requireLoaded(logged, clustermap.Log{ID: id})
+	requireLoaded(versioned.Copy{})
+	requireLoaded(logged, clustermap.Log{ID: id, ObsoletePartitions: clustermap.MakeComplementSet(2, slices.Values([]clustermap.PartitionID{0}))})
+	requireLoaded(versioned.Copy{}, clustermap.Log{ID: id, ObsoletePartitions: clustermap.MakeComplementSet(2, slices.Values([]clustermap.PartitionID{1}))})
 }
 
 func TestInvalidGrantedEntryIsError(t *testing.T) {
@@ -33,7 +38,7 @@ func TestInvalidGrantedEntryIsError(t *testing.T) {
 	base.Value, next.Value = "another value under the same version", ""
 
 	for _, payload := range []string{"\xff", string(wire.Append(nil, &Entry{Key: "key", Copy: next, Patch: patch}))} {
-		_, err := grantedEntries{{id, payload}}.applyTo(base, &clustermap.Map{Logs: []clustermap.Log{{ID: id}}})
+		_, err := grantedEntries{{id, payload}}.applyTo(base, 0, &clustermap.Map{Logs: []clustermap.Log{{ID: id}}})
 		require.Error(t, err)
 	}
 }

@@ -50,7 +50,7 @@ func (w *Writer) scheduleFlush(record *dirtyRecord, now time.Duration) {
 	if record.isScheduled || record.state != notSending {
 		return
 	}
-	voter := w.clusterMap.Partitions[w.clusterMap.HashKey(record.key)].FindNewestVoter()
+	voter := w.clusterMap.Partitions[record.partition].FindNewestVoter()
 	group := w.flushes.byVoter[voter]
 	if group == nil {
 		group = &flushGroup{voter: voter, dueAt: now + w.config.FlushInterval}
@@ -154,10 +154,15 @@ func (w *Writer) repeatOldEntries(now time.Duration) {
 
 // answerBarrier is the member's side of L13 and L14.
 func (w *Writer) answerBarrier(from clustermap.Incarnation, request BarrierRequest) {
+	isRepeated := request.End != 0
 	request.End = cmp.Or(request.End, w.appender.lastPosition+1)
-	isReached := w.appender.hasReached(request.Goal, request.End)
-	if !isReached && request.Goal == Flushed {
+	reply := &BarrierReply{BarrierRequest: request, IsReached: w.appender.hasReached(request.Goal, request.End)}
+	if !reply.IsReached && request.Goal == Flushed {
 		w.flushes.expediteAll()
 	}
-	w.host.Send(from, wire.DataLane, &BarrierReply{request, isReached})
+	// Most barriers pass by their second request, so the first is not worth a walk of the dirty records.
+	if !reply.IsReached && isRepeated {
+		reply.ReachedPartitions = w.appender.listReachedPartitions(request.Goal, request.End, len(w.clusterMap.Partitions))
+	}
+	w.host.Send(from, wire.DataLane, reply)
 }

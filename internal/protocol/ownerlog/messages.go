@@ -193,6 +193,8 @@ func (m *BarrierRequest) Code(c *wire.Codec) {
 type BarrierReply struct {
 	BarrierRequest
 	IsReached bool
+	// ReachedPartitions may list some for which the goal is reached although IsReached is false.
+	ReachedPartitions clustermap.PartitionSet
 }
 
 // Kind implements wire.Message.
@@ -202,4 +204,7 @@ func (*BarrierReply) Kind() wire.Kind { return KindBarrierReply }
 func (m *BarrierReply) Code(c *wire.Codec) {
 	m.BarrierRequest.Code(c)
 	wire.Bool(c, &m.IsReached)
+	if c.Version() >= 5 {
+		wire.String(c, &m.ReachedPartitions)
+	}
 }

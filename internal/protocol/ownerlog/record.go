@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -19,7 +20,8 @@ const (
 
 // dirtyRecord is a record with entries that are not obsolete, committed or not (L4).
 type dirtyRecord struct {
-	key string
+	key       string
+	partition clustermap.PartitionID
 	// entries has those entries in order of position, in which their versions never fall.
 	entries     []liveEntry
 	entryBuffer [2]liveEntry

@@ -1,6 +1,7 @@
 package ownerlog
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type Recovery struct {
 	self       clustermap.Incarnation
 	clusterMap *clustermap.Map
 	host       Host
+	zoneRule   clustermap.ZoneRule
 	hint       HintFunc
 	logs       []*recoveringLog
 }
@@ -30,10 +32,25 @@ type recoveringLog struct {
 	reports  []*homeReport
 	lastPage uint64
 
-	// unhintedKeys wait for hintsStartAt, or for one of hintCount hints to end.
+	// unhintedKeys wait for hintsStartAt, or for a free slot.
 	unhintedKeys []string
-	hintCount    int
 	hintsStartAt time.Duration
+	// blockedKeys are unhinted keys whose voters have no quorum. One at a time gets a hint,
+	// since an owner may answer without them.
+	blockedKeys    []string
+	hasBlockedHint bool
+
+	// unanswered has the partitions that still have unanswered keys.
+	unanswered map[clustermap.PartitionID]*partitionProgress
+	// obsoletePartitions is reported to the leader, and recomputed from nextProgressAt (L15).
+	obsoletePartitions clustermap.PartitionSet
+	nextProgressAt     time.Duration
+}
+
+type partitionProgress struct {
+	keyCount int
+	// isStuck is set once a hint has failed, or its key was found blocked.
+	isStuck bool
 }
 
 // homeReport has the pages that one home has not acknowledged. Only the first is in flight.
@@ -47,14 +64,15 @@ type homeReport struct {
 
 // NewRecovery returns the Recovery of incarnation self.
 func NewRecovery(config Config, self clustermap.Incarnation, clusterMap *clustermap.Map, host Host, hint HintFunc) *Recovery {
-	return &Recovery{config: config, self: self, clusterMap: clusterMap, host: host, hint: hint}
+	return &Recovery{config: config, self: self, clusterMap: clusterMap, zoneRule: clusterMap.GetZoneRule(), host: host, hint: hint}
 }
 
 // InstallMap forgets the removed logs, and reports the others to any new homes.
 func (r *Recovery) InstallMap(clusterMap *clustermap.Map) {
-	r.clusterMap = clusterMap
+	r.clusterMap, r.zoneRule = clusterMap, clusterMap.GetZoneRule()
 	r.logs = slices.DeleteFunc(r.logs, func(log *recoveringLog) bool { return clusterMap.FindLog(log.id) == nil })
 	for _, log := range r.logs {
+		log.unhintedKeys, log.blockedKeys = append(log.unhintedKeys, log.blockedKeys...), nil
 		r.startReports(log)
 	}
 }
@@ -69,12 +87,16 @@ func (r *Recovery) AddTails(tails []Tail) {
 		log := &recoveringLog{
 			id: tail.Log, records: map[clustermap.PartitionID][]TailRecord{},
 			homes:        make([]clustermap.Incarnation, len(r.clusterMap.Partitions)),
+			unanswered:   map[clustermap.PartitionID]*partitionProgress{},
 			hintsStartAt: r.host.Now().Monotonic + r.computeHintDelay(listed),
 		}
 		for _, record := range tail.listRecords() {
 			partition := r.clusterMap.HashKey(record.Key)
 			log.records[partition] = append(log.records[partition], record)
 			log.unhintedKeys = append(log.unhintedKeys, record.Key)
+		}
+		for partition, records := range log.records {
+			log.unanswered[partition] = &partitionProgress{keyCount: len(records)}
 		}
 		r.logs = append(r.logs, log)
 		r.startReports(log)
@@ -166,32 +188,83 @@ func (r *Recovery) Tick(hintLimit int) {
 	for _, log := range r.logs {
 		now := r.host.Now().Monotonic
 		if r.sendDuePages(log, now); now >= log.hintsStartAt {
-			count := min(len(log.unhintedKeys), hintLimit)
-			r.startHints(log, count)
-			hintLimit -= count
+			hintLimit -= r.startHints(log, hintLimit)
+			r.updateObsoletePartitions(log, now)
 		}
 	}
 }
 
-func (r *Recovery) startHints(log *recoveringLog, count int) {
-	for range count {
+func (r *Recovery) startHints(log *recoveringLog, limit int) (startedCount int) {
+	// A hint may fail at once, which queues its key again.
+	for remainingCount := len(log.unhintedKeys); remainingCount > 0 && startedCount < limit; remainingCount-- {
 		key := log.unhintedKeys[0]
 		log.unhintedKeys = log.unhintedKeys[1:]
-		log.hintCount++
-		r.hint(key, func(err error) {
-			if log.hintCount--; err != nil {
-				log.unhintedKeys = append(log.unhintedKeys, key)
-			}
-		})
+		switch partition := r.clusterMap.HashKey(key); {
+		case !r.clusterMap.IsLogInEffect(log.id, partition):
+			log.recordAnswer(partition)
+		case !r.zoneRule.CanCommit(r.clusterMap.Partitions[partition], r.clusterMap.IsWritable):
+			log.blockedKeys, log.unanswered[partition].isStuck = append(log.blockedKeys, key), true
+		default:
+			r.startHint(log, key, func() {})
+			startedCount++
+		}
 	}
+	if len(log.blockedKeys) > 0 && !log.hasBlockedHint && startedCount < limit {
+		key := log.blockedKeys[0]
+		log.blockedKeys, log.hasBlockedHint = log.blockedKeys[1:], true
+		r.startHint(log, key, func() { log.hasBlockedHint = false })
+		startedCount++
+	}
+	return startedCount
+}
+
+func (r *Recovery) startHint(log *recoveringLog, key string, onEnd func()) {
+	partition := r.clusterMap.HashKey(key)
+	r.hint(key, func(err error) {
+		if onEnd(); err != nil {
+			log.unhintedKeys, log.unanswered[partition].isStuck = append(log.unhintedKeys, key), true
+		} else {
+			log.recordAnswer(partition)
+		}
+	})
+}
+
+func (l *recoveringLog) recordAnswer(partition clustermap.PartitionID) {
+	if l.unanswered[partition].keyCount--; l.unanswered[partition].keyCount == 0 {
+		delete(l.unanswered, partition)
+	}
+}
+
+// updateObsoletePartitions waits until only stuck partitions remain, so an ordinary recovery changes the map once.
+func (r *Recovery) updateObsoletePartitions(log *recoveringLog, now time.Duration) {
+	if now < log.nextProgressAt || !r.clusterMap.HasObsoletePartitions() {
+		return
+	}
+	for _, progress := range log.unanswered {
+		if !progress.isStuck {
+			return
+		}
+	}
+	log.nextProgressAt = now + r.config.MaxTimeout
+	log.obsoletePartitions = clustermap.MakeComplementSet(len(r.clusterMap.Partitions), maps.Keys(log.unanswered))
 }
 
 // ListObsoleteLogs returns the sealed logs whose hints have all been answered (L12).
 func (r *Recovery) ListObsoleteLogs() (ids []clustermap.LogID) {
 	for _, log := range r.logs {
-		if len(log.unhintedKeys)+log.hintCount == 0 {
+		if len(log.unanswered) == 0 {
 			ids = append(ids, log.id)
 		}
 	}
 	return ids
+}
+
+// ListPartlyObsoleteLogs returns the other sealed logs, if they have obsolete partitions that the map lacks (L15).
+func (r *Recovery) ListPartlyObsoleteLogs() (logs []clustermap.PartlyObsoleteLog) {
+	for _, log := range r.logs {
+		if listed := r.clusterMap.FindLog(log.id).ObsoletePartitions; len(log.unanswered) > 0 && listed.Union(log.obsoletePartitions) != listed {
+			logs = append(logs, clustermap.PartlyObsoleteLog{ID: log.id, Partitions: log.obsoletePartitions})
+		}
+	}
+	return logs
 }

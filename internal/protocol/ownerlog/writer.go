@@ -98,6 +98,7 @@ func (w *Writer) Commit(key string, base, copied versioned.Copy, source versione
 	case w.appender.hasRoom() && record.countBytes()+copied.CountBytes() <= w.config.MaxRecordBytes && !w.isLone(key) && w.client.ReleaseLoad(key):
 		if record == nil {
 			record = newDirtyRecord(key, base)
+			record.partition = w.clusterMap.HashKey(key)
 			w.records[key] = record
 		}
 		// L2: the voters may never have a loaded version, and may purge a tombstone.
@@ -146,7 +147,7 @@ func (w *Writer) OnLoaded(key string, sequence uint64, copied versioned.Copy, fo
 	if granted := w.loads[key]; granted != nil {
 		delete(w.loads, key)
 		var err error
-		if copied, err = granted.applyTo(copied, w.clusterMap); err != nil {
+		if copied, err = granted.applyTo(copied, w.clusterMap.HashKey(key), w.clusterMap); err != nil {
 			w.OnInvalidLoad(key, sequence, err)
 			return
 		}

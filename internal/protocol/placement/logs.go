@@ -35,7 +35,7 @@ func NewLogPlanner(config Config) *LogPlanner {
 func (p *LogPlanner) RecordReport(from clustermap.Incarnation, report *clustermap.LogReport) {
 	previous := p.reports[from]
 	if previous == nil || previous.LogEpoch != report.LogEpoch || previous.CanHold != report.CanHold || previous.SyncMark != report.SyncMark ||
-		len(report.Obsolete)+len(report.Missing) > 0 {
+		len(report.Obsolete)+len(report.Missing)+len(report.PartlyObsolete) > 0 {
 		p.reports[from], p.plannedEpoch = new(*report), 0
 	}
 }
@@ -98,10 +98,13 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 	if p.needsLogs(draft) && p.isAnnounced(draft) {
 		chosen = chooseHolders(draft, p.listCandidates(draft), p.config.LogHolderCount)
 	}
-	isObsolete := map[clustermap.LogID]bool{}
+	isObsolete, obsoletePartitions := map[clustermap.LogID]bool{}, map[clustermap.LogID]clustermap.PartitionSet{}
 	for _, report := range p.reports {
 		for _, id := range report.Obsolete {
 			isObsolete[id] = true
+		}
+		for _, log := range report.PartlyObsolete {
+			obsoletePartitions[log.ID] = obsoletePartitions[log.ID].Union(log.Partitions)
 		}
 	}
 	for _, log := range draft.Logs {
@@ -109,10 +112,11 @@ func (p *LogPlanner) planLogs(draft *clustermap.Map, delta *clustermap.Delta, lo
 		if revised.IsClosed = log.IsClosed || !chosen.matches(&log); !revised.IsClosed {
 			delete(chosen, log.ID.Owner)
 		}
+		revised.ObsoletePartitions = log.ObsoletePartitions.Union(obsoletePartitions[log.ID])
 		hasDisk := slices.ContainsFunc(revised.Holders, func(holder clustermap.LogHolder) bool { return !holder.DiskLost })
 		if isObsolete[log.ID] || !hasDisk && draft.IsSealed(&log) {
 			delta.RemovedLogs = append(delta.RemovedLogs, log.ID)
-		} else if revised.IsClosed != log.IsClosed || !slices.Equal(revised.Holders, log.Holders) {
+		} else if revised.IsClosed != log.IsClosed || revised.ObsoletePartitions != log.ObsoletePartitions || !slices.Equal(revised.Holders, log.Holders) {
 			delta.Logs = append(delta.Logs, revised)
 		}
 	}

@@ -402,8 +402,8 @@ func (n *testNode) ReportSync(partition clustermap.PartitionID, number uint64, b
 	n.reports[partition] = syncReport{number: number, blocked: blocked}
 }
 
-func (*testNode) RequestBarrier() uint64       { return 1 }
-func (*testNode) HasPassedBarrier(uint64) bool { return true }
+func (*testNode) RequestBarrier(clustermap.PartitionID)        {}
+func (*testNode) HasPassedBarrier(clustermap.PartitionID) bool { return true }
 
 func (n *testNode) ExpireRecord(key string) bool {
 	if !n.refusesHints {

@@ -25,8 +25,8 @@ type purgeTask struct {
 	listed          replicaSet
 	committed, sent bool
 	deadline        time.Duration
-	// barrierTicket is 0 if no owner log can have an entry that is older than a tombstone (L14).
-	barrierTicket uint64
+	// needsBarrier is false if no owner log can have an entry that is older than a tombstone (L14).
+	needsBarrier bool
 }
 
 // listTombstones fixes the list that goes with the sync mark number, and returns
@@ -105,7 +105,8 @@ func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget
 	voters := v.clusterMap.Partitions[task.partition].Voters
 	if !task.sent {
 		if task.sent = true; v.clusterMap.MayHaveLogs() {
-			task.barrierTicket = v.host.RequestBarrier()
+			task.needsBarrier = true
+			v.host.RequestBarrier(task.partition)
 		}
 		message := &TombstoneList{Partition: task.partition, CopiedConfigNumber: task.number, Tombstones: task.tombstones}
 		for _, replica := range voters {
@@ -118,7 +119,7 @@ func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget
 	if task.listed.count() < len(voters) {
 		return now >= task.deadline
 	}
-	if task.barrierTicket != 0 && !v.host.HasPassedBarrier(task.barrierTicket) {
+	if task.needsBarrier && !v.host.HasPassedBarrier(task.partition) {
 		return false
 	}
 	for len(task.tombstones) > 0 && !budget.isExhausted() && !v.store.IsBacklogged() {

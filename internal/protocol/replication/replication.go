@@ -63,10 +63,10 @@ type VoterHost interface {
 	// ExpireRecord hints that the Deadline of a live copy has passed, or that
 	// its Holder is no longer a member. A refused hint is offered again at the next tick.
 	ExpireRecord(key string) (isAccepted bool)
-	// RequestBarrier returns a ticket, for which HasPassedBarrier becomes true once no
-	// owner log has an entry from before the request (L14).
-	RequestBarrier() (ticket uint64)
-	HasPassedBarrier(ticket uint64) bool
+	// RequestBarrier makes HasPassedBarrier false until no owner log has an entry
+	// of partition from before the request (L14).
+	RequestBarrier(partition clustermap.PartitionID)
+	HasPassedBarrier(partition clustermap.PartitionID) bool
 }
 
 // Store holds a node's copies and sync marks. Mutations are visible at once,

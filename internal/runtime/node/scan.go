@@ -12,6 +12,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/record"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -21,8 +22,13 @@ const scanConcurrency = 8
 // BeginScan must precede the first page of a scan, which then finds every write that
 // committed before the call (L13). Every error is retryable.
 func (n *Node) BeginScan(ctx context.Context) (err error) {
+	return n.BeginPartitionScan(ctx, ownerlog.AllPartitions)
+}
+
+// BeginPartitionScan is BeginScan for a scan of one partition, which waits for no other.
+func (n *Node) BeginPartitionScan(ctx context.Context, partition clustermap.PartitionID) (err error) {
 	done := make(chan error, 1)
-	n.core.BeginScan(n.timeout, func(err error) { done <- err })
+	n.core.BeginPartitionScan(partition, n.timeout, func(err error) { done <- err })
 	n.Flush()
 	select {
 	case <-ctx.Done():

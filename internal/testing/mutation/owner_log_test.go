@@ -184,11 +184,11 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L11 a load applies the entries of a removed log", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",
-		forceTrue("protocol/ownerlog/entry.go", "current.FindLog(granted.log) != nil"),
+		forceTrue("protocol/ownerlog/entry.go", "current.IsLogInEffect(granted.log, partition)"),
 	},
 	{
 		"L12 a log is removed while its hints are unanswered", "simulator.TestSealedLogIsRemovedAfterWriteBack",
-		replaceText("protocol/ownerlog/recovery.go", "+log.hintCount == 0", " == 0"),
+		forceTrue("protocol/ownerlog/recovery.go", "len(log.unanswered) == 0"),
 	},
 	{
 		"L12 the write-back of a recovered record is logged", "simulator.TestScanWaitsForLoggedWrite",
@@ -200,7 +200,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L13 a barrier ignores sealed logs", "simulator.TestScanWaitsForLoggedWrite",
-		forceFalse("protocol/ownerlog/barrier.go", "!b.replies[log.ID.Owner].IsReached"),
+		replaceText("protocol/ownerlog/barrier.go", "current.ListSealedLogs()", "current.ListSealedLogs()[:0]"),
 	},
 	{
 		"L13 a scan trusts its map at its start", "simulator.TestRaceScanBeginsOnNodeThatHasMissedStartOfLogs",
@@ -208,7 +208,7 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L13 a barrier outlasts a reconfiguration", "simulator.TestRaceScanFollowsRepairAndPrecedesFlushOfWriteBack",
-		forceFalse("protocol/core/scan.go", "passed.Partitions[s.partition].ConfigNumber != current.Partitions[s.partition].ConfigNumber"),
+		forceFalse("protocol/core/scan.go", "passed.ConfigNumber != current.Partitions[s.partition].ConfigNumber"),
 	},
 	{
 		"L13 logs begin while a voter is cut off", "placement.TestLogsWaitForVotersOfEveryPartition",
@@ -220,10 +220,26 @@ var ownerLogMutations = []mutation{
 	},
 	{
 		"L14 a purge needs no barrier", "simulator.TestRacePurgeIsDueBeforeTruncation",
-		forceFalse("protocol/replication/purge.go", "task.barrierTicket != 0"),
+		forceFalse("protocol/replication/purge.go", "task.needsBarrier && !v.host.HasPassedBarrier(task.partition)"),
 	},
 	{
 		"L14 a purge waits only for flushes", "simulator.TestRacePurgeIsDueBeforeTruncation",
 		forceFalse("protocol/ownerlog/appender.go", "goal == Truncated"),
+	},
+	{
+		"L13 a repetition passes the barrier of its partition", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
+		skipStatement("protocol/ownerlog/appender.go", "pending = append(pending, batch.repeatedPartitions...)"),
+	},
+	{
+		"L13 an entry passes the barrier of its partition", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
+		skipStatement("protocol/ownerlog/appender.go", "pending = batch.appendLivePartitions(pending)"),
+	},
+	{
+		"L15 a sealed log stops the barriers of all partitions", "simulator.TestDirtyRecordStopsOnlyBarriersOfItsPartition",
+		forceTrue("protocol/ownerlog/recovery.go", "!r.clusterMap.HasObsoletePartitions()"),
+	},
+	{
+		"L15 a load applies the entries of an obsolete partition", "ownerlog.TestRaceGrantIsDelayedPastRemovalAndPurge",
+		forceTrue("model/clustermap/log.go", "!log.ObsoletePartitions.Contains(partition)"),
 	},
 }

@@ -147,7 +147,7 @@ func (v *invariants) isInEveryTail(key string, version versioned.Version) bool {
 			return false
 		}
 		log := v.newest.FindLog(entry.batch.log)
-		return log != nil && !slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool {
+		return v.newest.IsLogInEffect(entry.batch.log, v.newest.HashKey(key)) && !slices.ContainsFunc(log.Holders, func(holder clustermap.LogHolder) bool {
 			p := v.incarnations[holder.Incarnation]
 			return p != nil && !p.isDead && !p.holdsBatch(entry.batch.logPosition)
 		}) && (entry.Patch.IsZero() || v.listOutdatedQuorum(key, entry.Patch.Base) == nil)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
+	"github.com/roamkv/roamkv/internal/protocol/ownerlog"
 	"github.com/roamkv/roamkv/internal/protocol/replication"
 )
 
@@ -49,16 +50,22 @@ func (w *workload) startScan(p *process) {
 			p.core.Scan(partition, afterKey, replication.ScanOptions{WithValues: w.drawChance(0.5)}, w.settings.leaseDuration, handlePage)
 		})
 	}
-	w.awaitBarrier(p, w.settings.leaseDuration, func() { scanPage("") })
+	scope := ownerlog.AllPartitions
+	if callIndex%2 == 0 {
+		scope = partition
+	}
+	w.awaitBarrier(p, scope, w.settings.leaseDuration, func() { scanPage("") })
 }
 
 // awaitBarrier runs then if a barrier of p passes. The voters must then have each logged
-// write that committed before it began (L13). A caller that has missed the announcement of
+// write in scope that committed before it began (L13). A caller that has missed the announcement of
 // logs skips the barrier, and checkScan covers its pages.
-func (w *workload) awaitBarrier(p *process, timeout time.Duration, then func()) {
+func (w *workload) awaitBarrier(p *process, scope clustermap.PartitionID, timeout time.Duration, then func()) {
 	committed := maps.Clone(w.invariants.commits)
 	if installed := p.core.Map(); installed == nil || !installed.MayHaveLogs() {
 		clear(committed)
+	} else if scope != ownerlog.AllPartitions {
+		maps.DeleteFunc(committed, func(key string, _ versioned.Header) bool { return installed.HashKey(key) != scope })
 	}
 	check := func() {
 		for _, key := range slices.Sorted(maps.Keys(committed)) {
@@ -69,7 +76,7 @@ func (w *workload) awaitBarrier(p *process, timeout time.Duration, then func()) 
 		then()
 	}
 	p.runStep(func() {
-		p.core.BeginScan(timeout, func(err error) {
+		p.core.BeginPartitionScan(scope, timeout, func(err error) {
 			if err == nil {
 				w.schedule(0, check)
 			}

@@ -198,7 +198,7 @@ func (e *experiment) failFlushes() {
 		return
 	}
 	defer e.network.addCut(&cut{sources: e.nodes, targets: e.nodes, kind: replication.KindWriteRequest})()
-	e.awaitBarrier(scanner.process, verificationTimeout, func() {})
+	e.awaitBarrier(scanner.process, ownerlog.AllPartitions, verificationTimeout, func() {})
 	e.expectWithin(10*flushInterval, "L6: the truncation of a log whose flushes fail", func() bool {
 		return !owner.process.holdsBatch(entries[len(entries)-1].batch.logPosition)
 	})

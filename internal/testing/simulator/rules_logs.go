@@ -114,7 +114,7 @@ func (r tailRules) checkTail(id clustermap.LogID) {
 	for _, key := range slices.Sorted(maps.Keys(appends.byKey)) {
 		for _, entry := range appends.byKey[key] {
 			switch version := entry.Copy.Version; {
-			case entry.batch.log != id:
+			case entry.batch.log != id || !r.isInEffect(&entry):
 			case r.holdsBatch(entry.batch.logPosition):
 				if version.Compare(appends.purged[key]) < 0 {
 					r.failRule("L8", "reported a tail of %+v with %+v of %q, which has been purged since", id, version, key)
@@ -161,11 +161,17 @@ func (r purgeRules) checkStep(s *step) {
 		}
 		for _, entry := range r.cluster.appends.byKey[removed.key] {
 			holdsEntry := func(p *process) bool { return p.holdsBatch(entry.batch.logPosition) && p.isHolderOf(entry.batch.log) }
-			if entry.Copy.Version.Compare(removed.header.Version) < 0 && slices.ContainsFunc(r.cluster.listProcesses(), holdsEntry) {
+			if entry.Copy.Version.Compare(removed.header.Version) < 0 && r.isInEffect(&entry) && slices.ContainsFunc(r.cluster.listProcesses(), holdsEntry) {
 				r.failRule("L14", "purged %q, although %+v has %+v", removed.key, entry.batch.log, entry.Copy.Version)
 			}
 		}
 	}
+}
+
+// isInEffect reports whether a load under the newest map would apply entry (L11, L15).
+func (p *process) isInEffect(entry *sentEntry) bool {
+	newest := p.cluster.invariants.newest
+	return newest.IsLogInEffect(entry.batch.log, newest.HashKey(entry.Key))
 }
 
 // isHolderOf is false after a restart, because the copy could then be old, and is no tail by itself (L8).

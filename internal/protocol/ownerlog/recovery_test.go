@@ -1,0 +1,42 @@
+package ownerlog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/model/wire"
+)
+
+// L15: partition 0 has lost its voter, so its hints are never answered.
+func TestBlockedPartitionTakesOneHintSlot(t *testing.T) {
+	const self, keyCount, slotCount = 2, 200, 8
+	id, config := clustermap.LogID{Owner: 1}, DefaultConfig()
+	config.FlushInterval = 0
+	current := &clustermap.Map{
+		Settings: clustermap.Settings{FormatVersion: wire.Version}, Members: []clustermap.Member{{Incarnation: self}}, Logs: []clustermap.Log{{ID: id}},
+		Partitions: []*clustermap.Partition{{Voters: []clustermap.Replica{{Incarnation: 1}}}, {Voters: []clustermap.Replica{{Incarnation: self}}}},
+	}
+	var payload []byte
+	for index := range keyCount {
+		payload = wire.Append(payload, &Entry{Key: fmt.Sprint(index)})
+	}
+	waitingCount := 0
+	r := NewRecovery(config, self, current, new(holderNode), func(key string, done func(error)) {
+		if current.HashKey(key) == 0 {
+			waitingCount++
+		} else {
+			done(nil)
+		}
+	})
+	r.AddTails([]Tail{{id, []Batch{{1, string(payload)}}}})
+	for range keyCount {
+		r.Tick(slotCount - waitingCount)
+	}
+
+	require.Equal(t, 1, waitingCount)
+	require.Empty(t, r.ListObsoleteLogs())
+	require.Equal(t, []clustermap.PartlyObsoleteLog{{ID: id, Partitions: "\x02"}}, r.ListPartlyObsoleteLogs())
+}
