@@ -14,10 +14,9 @@ import (
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
-// startZonedCluster returns a stable cluster with the default number of coordinators.
-// Each letter of zones is the zone of one node.
+// startZonedCluster returns a stable cluster. Each letter of zones is the zone of one node.
 func startZonedCluster(t *testing.T, zones string) *cluster {
-	c := newCluster(t, 1, len(zones), func(config *Config) { config.LargeClusterSize = DefaultConfig().LargeClusterSize })
+	c := newCluster(t, 1, len(zones), nil)
 	for index, node := range c.nodes {
 		node.zone = zones[index : index+1]
 	}

@@ -85,7 +85,7 @@ func TestSingleNodeStartsWithOwnAliasAsSeed(t *testing.T) {
 }
 
 func TestRemovedCoordinatorReturnsWithoutElection(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node, term := c.listFollowers()[0], c.findLeader().layer.Status().Term
 	node.crash()
 	c.waitUntilStable()
@@ -198,7 +198,7 @@ func removeNode(c *cluster, caller *testNode, name string, diskLost bool) error 
 }
 
 func TestRemoveNode(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	caller, target := c.listPlainMembers()[0], c.listFollowers()[0]
 	require.ErrorContains(t, removeNode(c, caller, "", false), "name has 0 bytes")
 	require.ErrorIs(t, removeNode(c, caller, target.name, true), clientapi.ErrNodeRunning)
@@ -233,8 +233,8 @@ func TestLostDiskUnblocksPartition(t *testing.T) {
 }
 
 func TestCheckSafeToStop(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	status, followers := c.findLeader().layer.Status(), c.listFollowers()
-	require.NoError(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, c.listPlainMembers()[0].name}))
-	require.ErrorContains(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, followers[1].name}), "leaves 1 of 3")
+	require.NoError(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, followers[1].name, c.listPlainMembers()[0].name}))
+	require.ErrorContains(t, status.CheckSafeToStop(c.latestMap, []string{followers[0].name, followers[1].name, followers[2].name}), "leaves 2 of 5")
 }

@@ -42,7 +42,7 @@ func TestClusterFormsOnlyWithItsFirstCoordinators(t *testing.T) {
 	require.Equal(t, []string{"node-2"}, c.nodes[0].layer.Status().AwaitedCoordinators)
 	c.startAll()
 	c.waitUntilStable()
-	require.EqualValues(t, defaultRaftVoterCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
+	require.EqualValues(t, clustermap.MaxCoordinatorCount, c.findLeader().layer.discovery.registry.LastID, "a first coordinator was replaced")
 }
 
 // Nothing but their names distinguishes the new nodes from the initial ones.
@@ -54,6 +54,10 @@ func TestBootstrapNodeOnFirstDiskDoesNotForkCluster(t *testing.T) {
 			c.startAll()
 			c.waitUntilStable()
 			lastIncarnation := c.latestMap.LastIncarnation
+			var otherNames []string
+			for _, node := range c.nodes[1:] {
+				otherNames = append(otherNames, node.name)
+			}
 			c.crashAll()
 			bootstrapNode.seeds = seeds
 			bootstrapNode.restartWithDisk(firstDisk)
@@ -64,7 +68,7 @@ func TestBootstrapNodeOnFirstDiskDoesNotForkCluster(t *testing.T) {
 			}
 			c.run(10 * time.Second)
 			require.Nil(t, c.findLeader())
-			require.Equal(t, c.listFirstNames(nodeCount)[1:], bootstrapNode.layer.Status().AwaitedCoordinators)
+			require.Equal(t, otherNames, bootstrapNode.layer.Status().AwaitedCoordinators)
 
 			c.startAll()
 			c.waitUntilStable()
@@ -133,7 +137,7 @@ func TestRaceSecondCreationPrecedesFirstElection(t *testing.T) {
 }
 
 func TestSecondBootstrapNodeCausesNoElection(t *testing.T) {
-	c := startCluster(t, 4)
+	c := startCluster(t, 6)
 	node, term := c.listPlainMembers()[0], c.findLeader().layer.Status().Term
 	node.createClusterAgain(3)
 	node.start()

@@ -194,7 +194,7 @@ func TestThreeNodesKeepLeaderAfterCrashBesideFlappingNode(t *testing.T) {
 }
 
 func TestNodeThatDoesNotHearLeaderIsNotAdmitted(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node, leader, lastIncarnation := c.listPlainMembers()[0], c.findLeader(), c.latestMap.LastIncarnation
 	node.restartWithDisk(node.disk)
 	c.shouldDrop = func(sent *packet) bool { return sent.from == leader && sent.to == node }
@@ -205,7 +205,7 @@ func TestNodeThatDoesNotHearLeaderIsNotAdmitted(t *testing.T) {
 }
 
 func TestNodeThatNeverRenewsIsAdmittedWithBackoff(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	node.restartWithDisk(node.disk)
 	c.shouldDrop = func(sent *packet) bool { return sent.from == node && sent.kind == leaseRequestKind }
@@ -255,7 +255,7 @@ func TestCrashLoopRegainsRolesOnlyAfterBackoff(t *testing.T) {
 		"without a watcher": (*testNode).crash,
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 5)
+			c := startCluster(t, 7)
 			node := c.listPlainMembers()[0]
 			requireBackoffs := func(stop func(*testNode), expectedSeconds ...float64) {
 				t.Helper()
@@ -291,7 +291,7 @@ func TestSoleMemberWithTwoObserversIsComparedWithTheOthers(t *testing.T) {
 }
 
 func TestLeaderForgetsSlowNodeThatHasGone(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	slow := c.listPlainMembers()[0]
 	c.reportRoundTrips(c.nodes, slow)
 	c.waitUntil("the member is demoted", func() bool { return len(c.listDemoted()) == 1 })

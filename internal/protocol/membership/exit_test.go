@@ -71,7 +71,7 @@ func TestSimultaneousExitsShareEpoch(t *testing.T) {
 }
 
 func TestExitNoticeNeedsOnlyOneCoordinator(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	failedNode, recipient := c.listPlainMembers()[0], c.listFollowers()[0]
 	c.shouldDrop = func(sent *packet) bool { return sent.from == failedNode && sent.to != recipient }
@@ -132,7 +132,7 @@ func TestRaceLateExitNoticeMeetsRestartedLeader(t *testing.T) {
 }
 
 func TestRaceExitNoticeFromEarlierCreation(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	running := c.listPlainMembers()[0]
 	incarnation := running.self
 	running.Send(c.findLeader().address, &exitNotice{Incarnation: incarnation, Token: running.layer.member.token + 1})

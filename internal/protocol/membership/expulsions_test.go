@@ -9,7 +9,7 @@ import (
 )
 
 func TestFullMapRecordsSkippedRemovals(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	observer, failedNode := c.listPlainMembers()[0], c.listPlainMembers()[1]
 	epoch, incarnation := observer.current.Epoch, failedNode.self

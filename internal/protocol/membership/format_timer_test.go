@@ -12,10 +12,10 @@ import (
 
 const testRaiseDelay = 10 * time.Second
 
-// startUpgrade upgrades all of five nodes but last, a plain member. Nodes start with *release.
+// startUpgrade upgrades all of seven nodes but last, a plain member. Nodes start with *release.
 func startUpgrade(t *testing.T) (c *cluster, last *testNode, release *uint32) {
 	release = new(uint32(wire.Version))
-	c = newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = *release, testRaiseDelay })
+	c = newCluster(t, 1, 7, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = *release, testRaiseDelay })
 	c.startAll()
 	c.waitUntilPlacedAndStable()
 	*release++
@@ -79,7 +79,7 @@ func TestElectionsDoNotPostponeFormat(t *testing.T) {
 
 func TestFormatAwaitsNodeThatWentDownBeforeRoll(t *testing.T) {
 	release := uint32(wire.Version)
-	c := newCluster(t, 1, 5, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = release, testRaiseDelay })
+	c := newCluster(t, 1, 7, func(config *Config) { config.MaxFormatVersion, config.FormatRaiseDelay = release, testRaiseDelay })
 	c.startAll()
 	c.waitUntilPlacedAndStable()
 	absent := c.listPlainMembers()[0]

@@ -8,7 +8,7 @@ import (
 )
 
 func TestPausedNodeRejoinsAfterAllAddressesHaveChanged(t *testing.T) {
-	c := newCluster(t, 1, 5, func(config *Config) { config.MaxLogEntries = 3 })
+	c := newCluster(t, 1, 7, func(config *Config) { config.MaxLogEntries = 3 })
 	c.startAll()
 	c.waitUntilPlacedAndStable()
 	paused := c.listPlainMembers()[0]
@@ -34,7 +34,7 @@ func TestPausedNodeRejoinsAfterAllAddressesHaveChanged(t *testing.T) {
 }
 
 func TestFormerAddressesExpire(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	crashed := c.listPlainMembers()[0]
 	crashed.crash()
 	c.waitUntilStable()

@@ -22,9 +22,6 @@ const (
 	tickInterval  = 10 * time.Millisecond
 	// wallOrigin is the true time at the start of a test.
 	wallOrigin = 1000 * time.Hour
-	// scriptedLargeClusterSize leaves small clusters three coordinators. Scripts need members that
-	// are none, and quorums that one coordinator decides.
-	scriptedLargeClusterSize = 50
 )
 
 // cluster runs layers on simulated time. It checks the safety properties
@@ -125,7 +122,11 @@ func (c *cluster) listFirstNames(initialNodeCount int) (names []string) {
 	return names
 }
 
-// startCluster returns a stable cluster with scriptedLargeClusterSize.
+// keepThreeCoordinators selects the coordinator count of a small cluster before format 5,
+// or of one with two single-node zones.
+func keepThreeCoordinators(config *Config) { config.LargeClusterSize = earlierLargeClusterSize }
+
+// startCluster returns a stable cluster. Only a cluster of over five nodes has plain members.
 func startCluster(t testing.TB, nodeCount int) *cluster {
 	c := newCluster(t, 1, nodeCount, nil)
 	c.startAll()
@@ -158,7 +159,6 @@ func (n *testNode) newConfig() Config {
 	config := DefaultConfig()
 	config.Name, config.Zone, config.Address, config.ClusterID, config.Seeds = n.name, n.zone, n.address, testClusterID, n.seeds
 	config.Random = rand.New(rand.NewPCG(n.cluster.random.Uint64(), 0))
-	config.LargeClusterSize = scriptedLargeClusterSize
 	if n.cluster.configure != nil {
 		n.cluster.configure(&config)
 	}

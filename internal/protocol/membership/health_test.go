@@ -140,17 +140,17 @@ func TestNewLeaderInheritsOverload(t *testing.T) {
 }
 
 func TestMemberThatReceivesNothingIsExpelled(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.run(time.Second)
 	node := c.listPlainMembers()[0]
 	c.shouldDrop = func(sent *packet) bool { return sent.to == node }
 	require.Less(t, c.waitUntil("the member is expelled", func() bool { return !c.latestMap.IsMember(node.self) }), 3*DefaultConfig().LeaseDuration)
 	c.run(10 * time.Second)
-	require.Len(t, c.latestMap.Members, 4)
+	require.Len(t, c.latestMap.Members, 6)
 }
 
 func TestMemberInMinorityResignsOnceAndRejoinsPromptly(t *testing.T) {
-	c := startCluster(t, 6)
+	c := startCluster(t, 8)
 	resigning, observer := c.listPlainMembers()[0], c.listPlainMembers()[1]
 	resigning.layer.SetHealth(health.Report{IsInMinority: true})
 	c.run(20 * time.Second)
@@ -164,8 +164,8 @@ func TestMemberInMinorityResignsOnceAndRejoinsPromptly(t *testing.T) {
 }
 
 func TestResignationsThatAreBriefOrWidespreadExpelNobody(t *testing.T) {
-	for resigningCount, duration := range map[int]time.Duration{1: 700 * time.Millisecond, 3: 15 * time.Second} {
-		c := startCluster(t, 6)
+	for resigningCount, duration := range map[int]time.Duration{1: 700 * time.Millisecond, 5: 15 * time.Second} {
+		c := startCluster(t, 10)
 		for _, isInMinority := range []bool{true, false} {
 			for _, node := range c.listPlainMembers()[:resigningCount] {
 				node.layer.SetHealth(health.Report{IsInMinority: isInMinority})
@@ -219,7 +219,7 @@ func TestLeaderThatLacksMostLinksHandsOverOnce(t *testing.T) {
 }
 
 func TestMemberStaysWhenOnlyEverySecondRenewalArrives(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	c.shouldDrop = func(sent *packet) bool {
 		return sent.from == node && sent.kind == leaseRequestKind && node.layer.Stats().LeaseRequests%2 != 0

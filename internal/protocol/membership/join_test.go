@@ -11,7 +11,7 @@ import (
 )
 
 func TestClusterForms(t *testing.T) {
-	for nodeCount, coordinatorCount := range map[int]int{1: 1, 2: 2, 3: 3, 7: 3, 200: 5} {
+	for nodeCount, coordinatorCount := range map[int]int{1: 1, 2: 2, 3: 3, 4: 4, 5: 5, 7: 5, 200: 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			c := startCluster(t, nodeCount)
 			c.waitUntilPlaced()
@@ -36,7 +36,7 @@ func TestEmptyDisksNeverFoundCluster(t *testing.T) {
 }
 
 func TestAnyMemberServesAsSeed(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	joining := c.addNode("zone5")
 	joining.seeds = []string{"down:1", "down:2", "down:3", "down:4", c.listPlainMembers()[0].address}
 	joining.start()
@@ -45,7 +45,7 @@ func TestAnyMemberServesAsSeed(t *testing.T) {
 }
 
 func TestRestartedNodeRemembersCoordinators(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	previous := node.self
 	node.seeds = nil
@@ -122,7 +122,7 @@ func TestJoinWaitsAtMaxMembers(t *testing.T) {
 
 func TestLaggingMemberFetchesDeltasOrFullMap(t *testing.T) {
 	for _, historyLength := range []int{0, 100} {
-		c := newCluster(t, 1, 5, func(config *Config) { config.MaxHistoryChanges = historyLength })
+		c := newCluster(t, 1, 7, func(config *Config) { config.MaxHistoryChanges = historyLength })
 		c.startAll()
 		c.waitUntilStable()
 		lagging := c.listPlainMembers()[0]
@@ -138,7 +138,7 @@ func TestLaggingMemberFetchesDeltasOrFullMap(t *testing.T) {
 }
 
 func TestFetchMapFromPeerWithoutLeader(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	lagging, peer := c.listPlainMembers()[0], c.listPlainMembers()[1]
 	c.isolate(lagging)
 	c.addNode("zone5").start()
@@ -169,7 +169,7 @@ func TestMembersForwardMapChanges(t *testing.T) {
 
 // startWithoutSyncReports returns a cluster whose first reconfigurations await their sync reports.
 func startWithoutSyncReports(t *testing.T) *cluster {
-	c := newCluster(t, 1, 5, nil)
+	c := newCluster(t, 1, 7, nil)
 	for _, node := range c.nodes {
 		node.holdsReports = true
 	}

@@ -78,7 +78,7 @@ func TestStalledLeaderExpelsNobody(t *testing.T) {
 }
 
 func TestExpelledNodeRejoinsAsNewIncarnation(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	for _, node := range []*testNode{c.listPlainMembers()[0], c.findLeader()} {
 		previous := node.self
 		c.isolate(node)
@@ -120,7 +120,7 @@ func TestLeaseExpiresBeforeExpulsionWhileClocksSlew(t *testing.T) {
 }
 
 func TestDelayedGrantCountsFromRequest(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	var delayed *packet
 	c.shouldDrop = func(sent *packet) bool {
@@ -136,7 +136,7 @@ func TestDelayedGrantCountsFromRequest(t *testing.T) {
 }
 
 func TestReplacedLeaderGrantsNothing(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	c.isolate(c.findLeader(), node)
 	latestExpiry := node.Now().Add(DefaultConfig().LeaseDuration)
@@ -145,7 +145,7 @@ func TestReplacedLeaderGrantsNothing(t *testing.T) {
 }
 
 func TestReelectedLeaderHonorsLeasesOfInterveningLeader(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	first, second, node := c.findLeader(), c.listFollowers()[0], c.listPlainMembers()[0]
 	first.layer.coordinator.node.TransferLeader(second.layer.coordinator.identity.ID)
@@ -161,18 +161,18 @@ func TestReelectedLeaderHonorsLeasesOfInterveningLeader(t *testing.T) {
 }
 
 func TestRenewalThroughAnotherCoordinator(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.run(time.Second)
 	node, leader := c.listPlainMembers()[0], c.findLeader()
 	c.shouldDrop = func(sent *packet) bool {
 		return sent.from == node && sent.to == leader || sent.from == leader && sent.to == node
 	}
-	c.addNode("zone5").start()
+	c.addNode("zone7").start()
 	for range 3000 {
 		c.step()
 		require.True(t, node.hasLease())
 	}
-	require.Len(t, node.current.Members, 6)
+	require.Len(t, node.current.Members, 8)
 }
 
 func TestMassSilenceGetsAnotherLeasePeriod(t *testing.T) {
@@ -225,7 +225,7 @@ func TestLeaseGrowsWithClusterAndNeverShrinks(t *testing.T) {
 }
 
 func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node, incarnations := c.findLeader(), c.listIncarnations()
 	node.layer.SetDiskFailed(true)
 	c.run(3 * time.Second)
@@ -238,7 +238,7 @@ func TestFailedDiskCostsCoordinatorRoleButNotMembership(t *testing.T) {
 }
 
 func TestNewLeaderKeepsDemotionOfFailedDiskUntilFirstRenewal(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	node.layer.SetDiskFailed(true)
 	c.waitUntil("the node is demoted", func() bool { return len(c.listDemoted()) == 1 })

@@ -34,7 +34,7 @@ func TestCoordinatorIsSilentUntilStartNumberIsDurable(t *testing.T) {
 
 // A successor waits out the longer leases from when it applies the change (M11).
 func TestRaceLeaderGrantsBeforeItHasAppliedLoweredLease(t *testing.T) {
-	c := startCluster(t, 4)
+	c := startCluster(t, 6)
 	c.waitUntilPlacedAndStable()
 	c.findLeader().syncLatency = time.Second
 	c.updateParameters(clustermap.Parameters{LeaseDuration: clustermap.MinLeaseDuration})

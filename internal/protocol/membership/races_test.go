@@ -61,7 +61,7 @@ func TestRaceCommitDecidedOnOldNext(t *testing.T) {
 // M2: a leader replicates an expulsion and fails before it commits. The member
 // renews with the next leader, which still lists it until it commits that entry.
 func TestRaceNewLeaderInheritsUncommittedExpulsion(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	oldLeader, followers, node := c.findLeader(), c.listFollowers(), c.listPlainMembers()[0]
 	incarnation, lastIndex := node.self, oldLeader.layer.coordinator.log.getLastIndex()
@@ -238,7 +238,7 @@ func TestRecoveryCoversConfigurationsSinceLastCommittedCheckpoint(t *testing.T) 
 // M2: the followers answer a round, and their answers reach the leader after it
 // has been replaced. They say nothing about a request that arrives later.
 func TestRaceRoundBeganBeforeRequest(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.waitUntilPlacedAndStable()
 	leader, node := c.findLeader(), c.listPlainMembers()[0]
 	var delayedAnswers []*packet
@@ -268,7 +268,7 @@ func TestRaceRoundBeganBeforeRequest(t *testing.T) {
 // M9: the leader removes a leaving member at once, so a grant that was already
 // on its way must not restore the lease.
 func TestRaceGrantArrivesAfterLeaseIsRelinquished(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	node := c.listPlainMembers()[0]
 	var delayedGrant *packet
 	c.shouldDrop = func(sent *packet) bool {

@@ -54,7 +54,7 @@ func TestCoordinatorChangeNeedsCurrentCheckpoint(t *testing.T) {
 // M6: the registry lists the node's name, but an earlier process may have voted
 // under that Raft ID.
 func TestWipedCoordinatorDoesNotSkipRecovery(t *testing.T) {
-	c := startCluster(t, 4)
+	c := startCluster(t, 6)
 	node := c.listPlainMembers()[0]
 	c.listFollowers()[0].crash()
 	c.waitUntilPlacedAndStable()

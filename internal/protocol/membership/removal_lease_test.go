@@ -12,7 +12,7 @@ import (
 
 func TestRemovalOutlastsLongLease(t *testing.T) {
 	const leaseDuration = 10 * time.Second
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.updateParameters(clustermap.Parameters{LeaseDuration: leaseDuration})
 	c.run(leaseDuration)
 	var results []error

@@ -31,7 +31,7 @@ func (c *cluster) changeLeader() {
 
 // R7: each term is shorter than the delay. The second loss gets the whole delay again.
 func TestNewLeaderContinuesReplacementDelay(t *testing.T) {
-	c := startCluster(t, 6)
+	c := startCluster(t, 8)
 	delay := DefaultConfig().Placement.ReplacementDelay
 	for range 2 {
 		c.waitUntilPlacedAndStable()

@@ -59,7 +59,7 @@ func TestLeaderIgnoresUnsafeSettings(t *testing.T) {
 }
 
 func TestLongerLeaseToleratesLongerPauseAndSurvivesRestart(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	c.updateParameters(clustermap.Parameters{LeaseDuration: 5 * time.Second})
 	c.crashAll()
 	c.startAll()
@@ -71,7 +71,7 @@ func TestLongerLeaseToleratesLongerPauseAndSurvivesRestart(t *testing.T) {
 // The harness fails if a member is expelled while its lease is valid.
 func TestLoweredLeaseWaitsForLongerOnes(t *testing.T) {
 	for _, crashesLeader := range []bool{false, true} {
-		c := startCluster(t, 6)
+		c := startCluster(t, 8)
 		c.updateParameters(clustermap.Parameters{LeaseDuration: 5 * time.Second})
 		c.run(time.Second)
 		isolated := c.listPlainMembers()[0]

@@ -10,15 +10,17 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// forEachSeed runs test on placed clusters of five nodes.
+// forEachSeed runs test on placed clusters with three and with five coordinators, and two plain members.
 func forEachSeed(t *testing.T, test func(t *testing.T, c *cluster)) {
-	for seed := range uint64(10) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := newCluster(t, seed, 5, nil)
-			c.startAll()
-			c.waitUntilPlacedAndStable()
-			test(t, c)
-		})
+	for nodeCount, configure := range map[int]func(*Config){5: keepThreeCoordinators, 7: nil} {
+		for seed := range uint64(10) {
+			t.Run(fmt.Sprintf("%d nodes, seed %d", nodeCount, seed), func(t *testing.T) {
+				c := newCluster(t, seed, nodeCount, configure)
+				c.startAll()
+				c.waitUntilPlacedAndStable()
+				test(t, c)
+			})
+		}
 	}
 }
 
@@ -56,12 +58,18 @@ func TestLeaderIsReplacedOnSlowDisks(t *testing.T) {
 }
 
 func TestClusterFormsOnSlowDisks(t *testing.T) {
-	for seed := range uint64(10) {
-		c := newCluster(t, seed, 5, nil)
-		c.syncLatency = time.Duration(seed+1) * 100 * time.Millisecond
-		c.startAll()
-		c.waitUntilPlacedAndStable()
-		c.requireNoChange(5 * time.Second)
+	for coordinatorCount, configure := range map[int]func(*Config){3: keepThreeCoordinators, 5: nil} {
+		for seed := range uint64(10) {
+			c := newCluster(t, seed, 5, configure)
+			c.syncLatency = time.Duration(seed+1) * 100 * time.Millisecond
+			c.startAll()
+			if coordinatorCount > defaultRaftVoterCount {
+				// The two additions take four more changes of the Raft configuration, one after the other.
+				c.waitUntil("the last coordinator is added", func() bool { return len(c.nodes[0].layer.Status().Coordinators) == coordinatorCount })
+			}
+			c.waitUntilPlacedAndStable()
+			c.requireNoChange(5 * time.Second)
+		}
 	}
 }
 
@@ -70,11 +78,11 @@ func TestLeaderIsReplacedOverSlowLinks(t *testing.T) {
 	for _, milliseconds := range []time.Duration{150, 300, 500, 1000} {
 		forEachSeed(t, func(_ *testing.T, c *cluster) {
 			c.setRoundTripTime(milliseconds * time.Millisecond)
-			former := c.findLeader()
+			former, coordinatorCount := c.findLeader(), len(c.listFollowers())+1
 			former.crash()
 			c.waitUntil("a new coordinator has replaced the leader", func() bool {
 				raftVoters := c.listRunning()[0].layer.discovery.registry.Coordinators.listRaftVoters()
-				return len(raftVoters) == defaultRaftVoterCount && raftVoters.findByName(former.name) == nil && len(c.latestMap.Members) == 4
+				return len(raftVoters) == coordinatorCount && raftVoters.findByName(former.name) == nil && len(c.latestMap.Members) == len(c.nodes)-1
 			})
 			c.run(2 * time.Second)
 			c.requireNoChange(5 * time.Second)

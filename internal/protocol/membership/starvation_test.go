@@ -23,7 +23,7 @@ func (n *testNode) starve(duration time.Duration) {
 }
 
 func TestStarvedMemberStaysAcrossElection(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	incarnations := c.listIncarnations()
 	c.listPlainMembers()[0].starve(5 * time.Second)
 	c.findLeader().starve(5 * time.Second)
@@ -32,14 +32,14 @@ func TestStarvedMemberStaysAcrossElection(t *testing.T) {
 }
 
 func TestStarvedMemberIsExpelledAfterTimeout(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	timeout, startedAt := DefaultConfig().Health.MaxSilence, c.now
 	c.listPlainMembers()[0].starve(2 * timeout)
 	require.InDelta(t, timeout, c.now-startedAt, float64(time.Second))
 }
 
 func TestResignationOfRecentlyStarvedMemberMustLast(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startCluster(t, 7)
 	starved := c.listPlainMembers()[0]
 	starved.starve(time.Second)
 	starved.layer.SetHealth(health.Report{IsInMinority: true})

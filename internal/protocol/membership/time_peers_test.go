@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startClusterWithoutQuorum returns four of seven members, none of which is a coordinator.
+// startClusterWithoutQuorum returns six of eleven members, none of which is a coordinator.
 func startClusterWithoutQuorum(t *testing.T) (*cluster, []*testNode) {
-	c := startSynchronizedCluster(t, 7)
+	c := startSynchronizedCluster(t, 11)
 	for _, node := range append(c.listFollowers(), c.findLeader()) {
 		node.crash()
 	}
@@ -19,7 +19,7 @@ func startClusterWithoutQuorum(t *testing.T) (*cluster, []*testNode) {
 
 func TestClockStepWithoutQuorumEndsWithTimeOfPeers(t *testing.T) {
 	for _, wallError := range []time.Duration{2 * time.Second, -2 * time.Second, time.Hour, -time.Hour} {
-		for _, stepCount := range []int{1, 4} {
+		for _, stepCount := range []int{1, 6} {
 			c, members := startClusterWithoutQuorum(t)
 			for repeat := range time.Duration(2) {
 				setWallErrors(members[:stepCount], (repeat+1)*wallError)
@@ -33,7 +33,7 @@ func TestClockStepWithoutQuorumEndsWithTimeOfPeers(t *testing.T) {
 // T5: only one member has the right time, and its answers are slow.
 func TestRaceMostMembersAreSuspendedWithoutQuorum(t *testing.T) {
 	const duration = 10 * time.Second
-	c := startSynchronizedCluster(t, 9)
+	c := startSynchronizedCluster(t, 13)
 	for _, node := range append(c.listFollowers(), c.findLeader()) {
 		node.crash()
 	}

@@ -31,7 +31,7 @@ func (c *cluster) waitForFirstTime() *testNode {
 
 // startFiveCoordinators returns a cluster that has a leader after a restart without one of its nodes.
 func startFiveCoordinators(t *testing.T) *cluster {
-	c := newCluster(t, 1, 3, func(config *Config) { config.LargeClusterSize = DefaultConfig().LargeClusterSize })
+	c := newCluster(t, 1, 3, nil)
 	c.addNode("zone3")
 	c.addNode("zone4")
 	c.startAll()
@@ -85,7 +85,7 @@ func TestOneRightClockPreventsStepAtFullRestart(t *testing.T) {
 
 // T6: every coordinator is wrong, but they are a minority of the members.
 func TestMembersPreventStepAtFullRestart(t *testing.T) {
-	c := startSynchronizedCluster(t, 7)
+	c := startSynchronizedCluster(t, 11)
 	setWallErrors(append(c.listFollowers(), c.findLeader()), 2*time.Hour)
 	c.crashAll()
 	c.startAll()
@@ -183,7 +183,7 @@ func TestFullRestartWithAllClocksAheadKeepsTime(t *testing.T) {
 
 // T5, T6: no coordinator knows the time that the other members have used.
 func TestFullRestartAfterLossOfQuorumNeverSetsTimeBack(t *testing.T) {
-	c := startSynchronizedCluster(t, 5)
+	c := startSynchronizedCluster(t, 7)
 	for _, node := range append(c.listFollowers(), c.findLeader()) {
 		node.crash()
 	}

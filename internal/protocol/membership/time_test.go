@@ -78,7 +78,7 @@ func (c *cluster) restartWithTimeError(timeError time.Duration) {
 
 func TestMinorityOfWrongClocksDoesNotMoveTime(t *testing.T) {
 	for _, wallError := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
-		c := startSynchronizedCluster(t, 5)
+		c := startSynchronizedCluster(t, 7)
 		wrong := []*testNode{c.findLeader(), c.listPlainMembers()[0]}
 		incarnations := c.listIncarnations()
 		setWallErrors(wrong, wallError)
@@ -161,7 +161,7 @@ func (c *cluster) pauseAtNextGrant(node *testNode, duration time.Duration) {
 // T2: the grant's time is as old as the pause.
 func TestRaceGrantWaitsForPausedNode(t *testing.T) {
 	t.Run("synchronized node", func(t *testing.T) {
-		c := startSynchronizedCluster(t, 4)
+		c := startSynchronizedCluster(t, 6)
 		c.pauseAtNextGrant(c.listPlainMembers()[0], 250*time.Millisecond)
 		c.runWithTimeError(time.Second, 0, timeTolerance)
 	})
@@ -182,7 +182,7 @@ func TestRaceGrantWaitsForPausedNode(t *testing.T) {
 // T3: a step back could otherwise hide a suspend.
 func TestJumpUnsynchronizesUntilNextGrant(t *testing.T) {
 	for _, wallError := range []time.Duration{2 * time.Second, -2 * time.Second} {
-		c := startSynchronizedCluster(t, 4)
+		c := startSynchronizedCluster(t, 6)
 		node := c.listPlainMembers()[0]
 		c.isolate(node)
 		c.run(2 * stepInterval)
@@ -197,7 +197,7 @@ func TestJumpUnsynchronizesUntilNextGrant(t *testing.T) {
 }
 
 func TestExpelledNodeDiscardsEstimate(t *testing.T) {
-	c := startSynchronizedCluster(t, 4)
+	c := startSynchronizedCluster(t, 6)
 	node := c.listPlainMembers()[0]
 	c.shouldDrop = func(sent *packet) bool { return sent.from == node }
 	c.waitUntilExpelled(node.self)
@@ -218,7 +218,7 @@ func TestRaceSuspendedCoordinatorLeads(t *testing.T) {
 // T4: the only right estimate belongs to a member that answers late.
 func TestRaceOnlySynchronizedMemberIsPaused(t *testing.T) {
 	const duration = 10 * time.Second
-	c := startSynchronizedCluster(t, 4)
+	c := startSynchronizedCluster(t, 6)
 	for _, node := range append(c.listFollowers(), c.findLeader()) {
 		node.suspend(duration)
 	}
@@ -236,7 +236,7 @@ func TestUnsynchronizedMembersContinueFromHighestEstimate(t *testing.T) {
 
 // T4: both clocks of one member jump, which it cannot detect, and it answers first.
 func TestNewLeaderOutvotesOneWrongEstimate(t *testing.T) {
-	c := startSynchronizedCluster(t, 5)
+	c := startSynchronizedCluster(t, 7)
 	leader, wrong := c.findLeader(), c.listPlainMembers()[0]
 	leader.wallError = time.Minute
 	c.run(50 * time.Millisecond)
@@ -319,7 +319,7 @@ func TestFullRestartNeverStartsBeforeCommittedTime(t *testing.T) {
 }
 
 func TestOperatorStepsTime(t *testing.T) {
-	c := startSynchronizedCluster(t, 5)
+	c := startSynchronizedCluster(t, 7)
 	c.restartWithTimeError(time.Hour)
 	requester, delayed := c.listPlainMembers()[0], c.listPlainMembers()[1]
 	require.True(t, requester.readClusterTime().IsAhead)
@@ -395,7 +395,7 @@ func TestRaceClocksMoveDuringStep(t *testing.T) {
 
 // T8: the next leader finds no estimate, and starts from the committed time.
 func TestRaceLeaderFailsDuringStep(t *testing.T) {
-	c := startSynchronizedCluster(t, 4)
+	c := startSynchronizedCluster(t, 6)
 	c.restartWithTimeError(time.Hour)
 	leader, requester := c.findLeader(), c.listPlainMembers()[0]
 	step := TimeStep{Offset: requester.layer.GetTimeStatus().MedianOffset}

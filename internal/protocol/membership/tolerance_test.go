@@ -163,7 +163,7 @@ func TestLeaderSurvivesCrashesOfAnyZone(t *testing.T) {
 func TestCoordinatorsGrowOnlyAfterRoll(t *testing.T) {
 	formatVersion := uint32(clustermap.MoreCoordinatorsFormatVersion - 1)
 	c := newCluster(t, 1, 6, func(config *Config) {
-		config.LargeClusterSize, config.MaxFormatVersion = DefaultConfig().LargeClusterSize, formatVersion
+		config.MaxFormatVersion = formatVersion
 	})
 	c.startAll()
 	c.waitUntilPlacedAndStable()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/testing/knownissue"
 )
 
@@ -18,14 +19,15 @@ func (c *cluster) advanceMap() {
 	c.run(DefaultConfig().CheckpointInterval + time.Second)
 }
 
-// restoreCoordinatorDisks stops a cluster of five nodes, and gives its three coordinators old
+// restoreCoordinatorDisks stops a cluster of seven nodes, and gives its five coordinators old
 // or empty disks. The harness fails a test in which an epoch gets a second map.
 func restoreCoordinatorDisks(t *testing.T, usesFirstDisk bool) (c *cluster, coordinators []*testNode) {
-	c = newCluster(t, 1, 5, nil)
-	coordinators = c.nodes[:defaultRaftVoterCount]
-	disks := [][][]byte{c.nodes[0].disk, nil, nil}
+	c = newCluster(t, 1, 7, nil)
+	disks := make([][][]byte, clustermap.MaxCoordinatorCount)
+	disks[0] = c.nodes[0].disk
 	c.startAll()
 	c.waitUntilPlacedAndStable()
+	coordinators = c.filterNodes(func(node *testNode) bool { return node.layer.coordinator != nil })
 	if !usesFirstDisk {
 		for index, node := range coordinators {
 			disks[index] = node.disk
