@@ -61,15 +61,26 @@ func planExperiments(adjustSettings func(*settings, *rand.Rand), groups ...[]exp
 	return plans
 }
 
+// experimentCoordinatorCounts is the cycle in which the rotations of experimentPlans select a coordinator count.
+var experimentCoordinatorCounts = []int{clustermap.BaseCoordinatorCount, clustermap.MaxCoordinatorCount, clustermap.MaxCoordinatorCount}
+
 type experiment struct {
 	*workload
 	lease                 time.Duration
 	expellable, demotable []*node
 }
 
-// drawExperimentSettings keeps the network and the disks fast.
-func drawExperimentSettings(random *rand.Rand, kind experimentPlan) settings {
-	s := newQuietSettings(kind.minNodeCount + random.IntN(kind.maxNodeCount-kind.minNodeCount+1))
+// drawExperimentSettings keeps the network and the disks fast. The node counts of kind assume three
+// coordinators, so a cluster with five gets two more nodes, unless kind needs a cluster of at most four.
+func drawExperimentSettings(random *rand.Rand, kind experimentPlan, coordinatorCount int) settings {
+	nodeCount := kind.minNodeCount + random.IntN(kind.maxNodeCount-kind.minNodeCount+1)
+	if nodeCount > clustermap.BaseCoordinatorCount && kind.maxNodeCount > clustermap.BaseCoordinatorCount+1 {
+		nodeCount += coordinatorCount - clustermap.BaseCoordinatorCount
+	}
+	s := newQuietSettings(nodeCount)
+	if coordinatorCount == clustermap.BaseCoordinatorCount {
+		s.keepThreeCoordinators()
+	}
 	s.zoneCount = drawOne(random, maxSmallNodeCount, fullCopyCount)
 	s.partitionCount = drawOne[uint32](random, 4, 8, 16)
 	s.maxLatency = drawOne(random, 200*time.Microsecond, time.Millisecond)
@@ -87,8 +98,8 @@ func drawExperimentSettings(random *rand.Rand, kind experimentPlan) settings {
 	return s
 }
 
-func runExperiment(c *cluster, kind experimentPlan) {
-	c.configure(drawExperimentSettings(c.random, kind))
+func runExperiment(c *cluster, kind experimentPlan, coordinatorCount int) {
+	c.configure(drawExperimentSettings(c.random, kind, coordinatorCount))
 	c.startNodes()
 	c.awaitHealth()
 	e := &experiment{workload: newWorkload(c), lease: c.settings.leaseDuration}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/roamkv/roamkv/internal/model/clientapi"
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/protocol/ownership"
 	"github.com/roamkv/roamkv/internal/protocol/placement"
 )
@@ -28,7 +29,7 @@ const (
 	graceLeases = 6
 )
 
-// separateVotersFromCoordinators gives three nodes all replicas, and three others the Raft group (R12).
+// separateVotersFromCoordinators gives three nodes all replicas, and others the Raft group (R12).
 func separateVotersFromCoordinators(s *settings, _ *rand.Rand) {
 	s.zoneCount, s.nodesPerVoter, s.partitionCount = maxSmallNodeCount, 4, 2
 	s.config.Membership.Placement.MinVoterNodeCount = fullCopyCount
@@ -101,7 +102,7 @@ func (e *experiment) interruptGrants() {
 	e.execute(owner.process, &operation{key: graceKey})
 	wasAttached := e.getSession().getHolder() != 0
 	e.runFor((graceLeases - 3) * e.lease)
-	for _, n := range coordinators[:2] {
+	for _, n := range coordinators[:clustermap.WriteQuorumSize(len(coordinators))] {
 		e.stopNode(n, true)
 	}
 	e.runFor(4 * e.lease)

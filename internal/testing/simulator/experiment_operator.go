@@ -178,13 +178,18 @@ func (c *cluster) countExpectedVoters() int {
 	return max(c.settings.config.Membership.Placement.MinVoterNodeCount, (len(c.nodes)+nodesPerTriple-1)/nodesPerTriple*fullCopyCount)
 }
 
-// checkFirstVoters asserts that no coordinator is selected while nodes of other zones suffice (R12).
+// checkFirstVoters asserts that no first coordinator is selected while nodes of other zones suffice (R12).
+// The fourth and fifth are added later, possibly in the same tick as the first placement.
 func (e *experiment) checkFirstVoters() {
 	if len(e.nodes) > e.settings.zoneCount || e.countExpectedVoters() > len(e.nodes)-fullCopyCount {
 		return
 	}
+	coordinators := e.findLeader().process.core.Status().Coordinators
 	for _, voter := range slices.Concat(e.listVoterSets()...) {
-		if n := e.findNode(voter); e.isCoordinator(n) {
+		n := e.findNode(voter)
+		if slices.ContainsFunc(coordinators, func(entry clustermap.Coordinator) bool {
+			return entry.Name == n.name && entry.ID <= clustermap.BaseCoordinatorCount
+		}) {
 			e.fail("R12: the coordinator %s is a voter, although other nodes suffice", n.name)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 var overloadExperiments = []experimentKind{
 	{"storm of acquires", 3, 4, (*experiment).overloadWithAcquires},
 	{"bursts of writes", 3, 4, (*experiment).overloadWithWrites},
-	{"takeovers and resumes beside a backlog", 4, 4, (*experiment).overtakeBacklogs},
+	{"takeovers and resumes beside a backlog", 4, 5, (*experiment).overtakeBacklogs},
 }
 
 // overloadSyncDelay makes a commit take between one and three times as long.

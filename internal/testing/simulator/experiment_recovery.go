@@ -1,5 +1,11 @@
 package simulator
 
+import (
+	"slices"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
+)
+
 // This file has the experiments in which a partition recovers from disks that are not all current (R8).
 
 var recoveryExperiments = []experimentKind{
@@ -12,7 +18,9 @@ var recoveryExperiments = []experimentKind{
 func (e *experiment) unmountTwoDisks() {
 	voters, hasSameLeader := e.invariants.newest.Partitions[0].Voters, e.watchLeader()
 	emptied := []*node{e.findNode(voters[0].Incarnation), e.findNode(voters[1].Incarnation)}
-	blocksElection := e.isCoordinator(emptied[0]) && e.isCoordinator(emptied[1])
+	coordinators := e.listCoordinators(e.findLeader().process)
+	quorumSize := clustermap.WriteQuorumSize(len(coordinators))
+	blocksElection := len(slices.DeleteFunc(coordinators, func(n *node) bool { return slices.Contains(emptied, n) })) < quorumSize
 	e.expellable, e.demotable = e.nodes, e.nodes
 	for _, n := range e.nodes {
 		e.stopNode(n, false)

@@ -22,7 +22,7 @@ var silenceExperiments = []experimentKind{
 	{"repeated expulsions", 4, 5, (*experiment).expelRepeatedly},
 	{"crash beside a flapping node", 3, 3, (*experiment).crashBesideFlappingNode},
 	{"crash and pause of two voters", 3, 7, (*experiment).crashAndPauseVoters},
-	{"crash before an outage", 4, 4, (*experiment).crashBeforeOutage},
+	{"crash before an outage", 4, 5, (*experiment).crashBeforeOutage},
 	{"crash loop", 4, 5, (*experiment).crashRepeatedly},
 }
 

@@ -46,7 +46,11 @@ func (c *cluster) checkCoordinators(memberCount int) error {
 		return errors.New("there is no Raft leader")
 	}
 	voters := slices.DeleteFunc(leader.process.core.Status().Coordinators, func(entry clustermap.Coordinator) bool { return !entry.IsRaftVoter })
-	if len(voters) < min(fullCopyCount, memberCount) {
+	expectedCount := min(fullCopyCount, memberCount)
+	if memberCount >= c.settings.config.Membership.LargeClusterSize {
+		expectedCount = max(expectedCount, leader.process.core.Map().CountExpectedCoordinators())
+	}
+	if len(voters) < expectedCount {
 		return fmt.Errorf("there are too few coordinators: %+v", voters)
 	}
 	for _, voter := range voters {

@@ -177,6 +177,8 @@ func TestRaceDisksAreReplacedInTurn(t *testing.T) {
 // M1: a home that has not installed its term would drop the lookup.
 func TestRaceMessageOvertakesMap(t *testing.T) {
 	chosen := newStaticSettings(6)
+	// The new home must be no coordinator, which would get the map from its Raft log.
+	chosen.keepThreeCoordinators()
 	chosen.config.Ownership.RetryInterval, chosen.config.Ownership.MaxRetryInterval = time.Hour, time.Hour
 	runOnHealthyCluster(t, chosen, func(s *script) {
 		key, leader := s.findKey(), s.findLeader()

@@ -63,7 +63,7 @@ func TestPartialPartitionExpelsNobody(t *testing.T) {
 		"one link":                          func(s *script) { s.cutBothWays(s.nodes[4:5], s.nodes[5:6]) },
 		"one direction":                     func(s *script) { s.network.addCut(&cut{sources: s.nodes[4:5], targets: s.nodes[5:6]}) },
 		"two groups":                        func(s *script) { s.cutBothWays(s.nodes[4:8], s.nodes[8:]) },
-		"leader and the other coordinators": func(s *script) { s.cutBothWays([]*node{s.findLeader()}, s.nodes[:3]) },
+		"leader and the other coordinators": func(s *script) { s.cutBothWays([]*node{s.findLeader()}, s.listCoordinators(s.findLeader().process)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBalancedCluster(t, 12, func(s *script) {

@@ -66,10 +66,12 @@ func newQuietSettings(nodeCount int) settings {
 		maxLatency: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxReadTime: 100 * time.Microsecond, maxUnsynced: 1 << 20,
 	}
 	shrinkTimeouts(&s.config, s.leaseDuration)
-	// Scripts and experiments need members that are no coordinators.
-	s.config.Membership.LargeClusterSize = math.MaxInt
 	return s
 }
+
+// keepThreeCoordinators selects the coordinator count of a small cluster before format 5,
+// or of one with two single-node zones.
+func (s *settings) keepThreeCoordinators() { s.config.Membership.LargeClusterSize = math.MaxInt }
 
 func newProductionSettings(nodeCount int) settings {
 	chosen := newQuietSettings(nodeCount)
@@ -159,7 +161,7 @@ func drawLimits(config *core.Config, random *rand.Rand) {
 	membership.FanOut = drawOne(random, membership.FanOut, 2, 1)
 	membership.LeaseScalingSize = drawOne(random, membership.LeaseScalingSize, membership.LeaseScalingSize, 4)
 	membership.EpochIntervalPerMember = drawOne(random, membership.EpochIntervalPerMember, membership.EpochIntervalPerMember, lease/20)
-	membership.LargeClusterSize = drawOne(random, membership.LargeClusterSize, core.DefaultConfig().Membership.LargeClusterSize)
+	membership.LargeClusterSize = drawOne(random, math.MaxInt, membership.LargeClusterSize)
 	membership.CheckpointInterval = drawOne(random, membership.CheckpointInterval, 10*lease, lease)
 	membership.SuspensionDelay = drawOne(random, membership.SuspensionDelay, 2*lease)
 

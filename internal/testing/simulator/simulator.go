@@ -59,7 +59,8 @@ func Run(seed uint64, trace io.Writer) Result {
 			runFaultPair(c)
 		case seed%2 == 1:
 			// In rotation, so that a short range of seeds has every experiment.
-			runExperiment(c, experimentPlans[seed/2%uint64(len(experimentPlans))])
+			rotation, index := seed/2/uint64(len(experimentPlans)), seed/2%uint64(len(experimentPlans))
+			runExperiment(c, experimentPlans[index], experimentCoordinatorCounts[rotation%uint64(len(experimentCoordinatorCounts))])
 		default:
 			runFaultRounds(c)
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
 const (
@@ -23,8 +25,10 @@ func TestMain(m *testing.M) {
 func TestEveryExperiment(t *testing.T) {
 	t.Parallel()
 	for _, kind := range experimentPlans {
-		c := newCluster(1, nil)
-		require.NoError(t, c.catchFailure(func() { runExperiment(c, kind) }), kind.name)
+		for _, coordinatorCount := range []int{clustermap.BaseCoordinatorCount, clustermap.MaxCoordinatorCount} {
+			c := newCluster(1, nil)
+			require.NoError(t, c.catchFailure(func() { runExperiment(c, kind, coordinatorCount) }), "%s, with %d coordinators", kind.name, coordinatorCount)
+		}
 	}
 }
 
