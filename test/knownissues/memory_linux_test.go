@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/roamkv/roamkv/internal/testing/knownissue"
 	"github.com/roamkv/roamkv/internal/testing/mutation"
 )
 
@@ -143,5 +142,5 @@ func TestOneRepairPurgesAllDueTombstones(t *testing.T) {
 	time.Sleep(tombstoneLifetime + 2*repairInterval)
 	c.skipUnlessTriggered(n.readMetric("roamkv_replica_purged_tombstones_total") > 0, "no purge has run")
 	remainingCount := int(n.readMetric("roamkv_storage_keys"))
-	knownissue.AllowFailure(t, "K92", func(t knownissue.T) { require.Less(t, remainingCount, keyCount/10, "tombstones after two repairs") })
+	require.Less(t, remainingCount, keyCount/10, "tombstones after two repairs")
 }

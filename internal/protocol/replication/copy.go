@@ -31,7 +31,9 @@ type copyTask struct {
 
 	// firstHash is the lowest hash that has not been copied.
 	firstHash uint32
-	page      copyPage
+	// maxHash limits the present page. It is at least firstHash.
+	maxHash uint32
+	page    copyPage
 
 	// exchangeID identifies the outstanding request, and is 0 if there is none.
 	exchangeID        uint64
@@ -64,7 +66,7 @@ type fetch struct {
 
 func (v *Voter) newCopyTask(partition clustermap.PartitionID) *copyTask {
 	configuration := v.clusterMap.Partitions[partition]
-	task := &copyTask{partition: partition, configuration: configuration, timeout: v.config.CopyTimeout}
+	task := &copyTask{partition: partition, configuration: configuration, maxHash: math.MaxUint32, timeout: v.config.CopyTimeout}
 	sources := listSources(configuration)
 	// A recovery reads every disk, because any one of them may be old (R8).
 	task.requiredReplies = len(sources)
@@ -106,6 +108,11 @@ func (v *Voter) stepCopy(task *copyTask) {
 	case len(page.fetches) > 0:
 		v.sendFetch(task)
 	case page.lastHash < math.MaxUint32:
+		if v.clusterMap.GetFormatVersion() >= pagingFormatVersion {
+			// Comparing all remaining keys for each page would be quadratic, so the next range is at most twice this one.
+			hashCount := uint64(page.lastHash-task.firstHash) + 1
+			task.maxHash = uint32(min(uint64(page.lastHash)+2*hashCount, math.MaxUint32))
+		}
 		task.firstHash, task.page, task.overdue = page.lastHash+1, copyPage{}, overdueExchanges{}
 		task.timeout = max(task.timeout/2, v.config.CopyTimeout)
 	default:
@@ -119,13 +126,14 @@ func (v *Voter) beginComparison(task *copyTask) {
 		v.finishComparison(task)
 		return
 	}
-	entries, cost := v.listIndex(task.partition, task.firstHash)
+	entries, cost := v.listIndex(task.partition, task.firstHash, task.maxHash)
 	v.copies.budget.spend(cost)
 	task.page.bucketCount = min(1+len(entries)/v.config.KeysPerDigest, maxBucketCount)
 	message := &CompareRequest{
-		Exchange:  v.beginExchange(task),
-		FirstHash: task.firstHash,
-		Digests:   computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
+		Exchange:         v.beginExchange(task),
+		FirstHash:        task.firstHash,
+		OmittedHashCount: math.MaxUint32 - task.maxHash,
+		Digests:          computeDigests(entries, task.page.bucketCount, task.configuration.ConfigNumber),
 	}
 	// A demoted source may list its copies promptly, and then fail to deliver them (D1).
 	sources := slices.DeleteFunc(slices.Clone(task.peers), func(peer clustermap.Incarnation) bool { return !v.clusterMap.IsHealthyVoter(peer) })
@@ -170,7 +178,7 @@ func (v *Voter) finishComparison(task *copyTask) {
 		v.blockRecovery(task)
 		return
 	}
-	page.replies, page.compared, page.lastHash = nil, true, math.MaxUint32
+	page.replies, page.compared, page.lastHash = nil, true, task.maxHash
 	// A source whose digest is equal holds exactly the local copies of a bucket.
 	keepsLocal := slices.Repeat([]bool{task.isSource}, page.bucketCount)
 	for _, reply := range replies {
@@ -209,11 +217,11 @@ func selectHighestVersions(replies []sourceReply, lastHash uint32, keepsLocal []
 // removeUnlistedKeys removes the page's keys that no source holds and that were
 // not written under this number. Their tombstones may have been purged (R6).
 func (v *Voter) removeUnlistedKeys(task *copyTask, listed []fetch, keepsLocal []bool) {
-	entries, cost := v.listIndex(task.partition, task.firstHash)
+	entries, cost := v.listIndex(task.partition, task.firstHash, task.page.lastHash)
 	var unlisted []string
 	for index := range entries {
 		entry := &entries[index]
-		if entry.getHash() > task.page.lastHash || keepsLocal[entry.getBucket(len(keepsLocal))] || task.hasAcceptedWrite(entry.Key) {
+		if keepsLocal[entry.getBucket(len(keepsLocal))] || task.hasAcceptedWrite(entry.Key) {
 			continue
 		}
 		if _, found := slices.BinarySearchFunc(listed, entry.Key, func(f fetch, key string) int { return strings.Compare(f.Key, key) }); !found {
@@ -269,7 +277,7 @@ func (v *Voter) handleFetchReply(from clustermap.Incarnation, reply *FetchReply)
 		fetched.Version = entry.Copy.Version
 		if v.needsCopy(task, fetched) {
 			_, found := v.store.GetHeader(uint32(task.partition), entry.Key)
-			v.store.Put(uint32(task.partition), entry.Key, entry.Copy)
+			v.putCopy(task.partition, entry.Key, entry.Copy)
 			v.trackExpiry(task.partition, entry.Copy.Header)
 			v.trackStoredCopy(task.partition, entry.Key)
 			v.unsettled.recordSequence(task.partition, entry.Key, entry.Copy.Version.Sequence, !found)

@@ -23,6 +23,8 @@ type copyScheduler struct {
 	unsynced       []unsyncedMark
 	budget         workBudget
 	lastExchangeID uint64
+	// indexes serve this node's own copies, and those for which it is a source.
+	indexes map[clustermap.PartitionID]*hashIndex
 	// loadCount counts the values read for loads since the last tick.
 	loadCount, burstTickCount int
 }
@@ -37,6 +39,7 @@ type unsyncedMark struct {
 func (v *Voter) resetCopy(partition clustermap.PartitionID) {
 	state := &v.partitions[partition]
 	state.copy = nil
+	delete(v.copies.indexes, partition)
 	if clustermap.HasReplica(v.clusterMap.Partitions[partition].Next, v.self) {
 		state.copy = v.newCopyTask(partition)
 		v.copies.waiting = append(v.copies.waiting, state.copy)

@@ -36,8 +36,8 @@ func (v *Voter) checkSource(from clustermap.Incarnation, exchange Exchange) bool
 	return configuration != nil && slices.Contains(listSources(configuration), v.self)
 }
 
-// handleCompare lists the versions in the buckets whose digests differ. A
-// source keeps no state between requests.
+// handleCompare lists the versions in the buckets whose digests differ. No
+// reply depends on an earlier request.
 func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareRequest) {
 	if !v.checkSource(from, message.Exchange) {
 		return
@@ -48,12 +48,13 @@ func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareReque
 		SyncMark: v.store.GetSyncMark(uint32(message.Partition)),
 		Differs:  make([]bool, bucketCount),
 	}
-	entries, _ := v.listIndex(message.Partition, message.FirstHash)
+	maxHash := math.MaxUint32 - message.OmittedHashCount
+	entries, _ := v.listIndex(message.Partition, message.FirstHash, maxHash)
 	for bucket, digest := range computeDigests(entries, bucketCount, message.ConfigNumber) {
 		reply.Differs[bucket] = digest != message.Digests[bucket]
 	}
 	entries = slices.DeleteFunc(entries, func(entry indexEntry) bool { return !reply.Differs[entry.getBucket(bucketCount)] })
-	entries, reply.LastHash = v.truncatePage(entries, message.FirstHash)
+	entries, reply.LastHash = v.truncatePage(entries, message.FirstHash, maxHash)
 	reply.Versions = make([]KeyVersion, len(entries))
 	for index := range entries {
 		reply.Versions[index] = entries[index].KeyVersion
@@ -65,8 +66,8 @@ func (v *Voter) handleCompare(from clustermap.Incarnation, message *CompareReque
 func compareKeys(a, b KeyVersion) int { return strings.Compare(a.Key, b.Key) }
 
 // truncatePage halves the range of hashes until its entries fit in one page.
-func (v *Voter) truncatePage(entries []indexEntry, firstHash uint32) (page []indexEntry, lastHash uint32) {
-	lastHash = math.MaxUint32
+func (v *Voter) truncatePage(entries []indexEntry, firstHash, maxHash uint32) (page []indexEntry, lastHash uint32) {
+	lastHash = maxHash
 	for lastHash > firstHash && !v.fitsInPage(entries) {
 		lastHash = firstHash + (lastHash-firstHash)/2
 		entries = slices.DeleteFunc(entries, func(entry indexEntry) bool { return entry.getHash() > lastHash })

@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/versioned"
 )
 
@@ -26,21 +25,6 @@ func (e *indexEntry) getBucket(bucketCount int) int { return int(e.getHash() % u
 
 func makeIndexEntry(key string, version versioned.Version) indexEntry {
 	return indexEntry{KeyVersion: KeyVersion{Key: key, Version: version}, fullHash: xxh3.HashString(key)}
-}
-
-// listIndex returns, in any order, the partition's keys whose hash is at least
-// firstHash, and the cost of finding them. The next call overwrites the result.
-func (v *Voter) listIndex(partition clustermap.PartitionID, firstHash uint32) (entries []indexEntry, cost int) {
-	entries, cost = v.indexBuffer[:0], partitionCost
-	v.store.Range(uint32(partition), func(key string, header versioned.Header) bool {
-		cost++
-		if entry := makeIndexEntry(key, header.Version); entry.getHash() >= firstHash {
-			entries = append(entries, entry)
-		}
-		return true
-	})
-	v.indexBuffer = entries
-	return entries, cost
 }
 
 // computeDigests sums a hash of each key and version into the key's bucket. A

@@ -1,15 +1,22 @@
 package replication
 
 import (
+	"math"
+
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/model/wire"
 )
+
+// pagingFormatVersion introduced CompareRequest.OmittedHashCount and TombstoneList.HasMore.
+const pagingFormatVersion = 5
 
 // CompareRequest asks a source for the versions that differ from the
 // requester's, among the keys whose hash is at least FirstHash (R6).
 type CompareRequest struct {
 	Exchange
 	FirstHash uint32
+	// OmittedHashCount excludes that many of the highest hashes.
+	OmittedHashCount uint32
 	// Digests has one element for each bucket of the requester's keys.
 	Digests []uint64
 }
@@ -21,6 +28,12 @@ func (*CompareRequest) Kind() wire.Kind { return KindCompareRequest }
 func (m *CompareRequest) Code(c *wire.Codec) {
 	m.Exchange.Code(c)
 	wire.Uint(c, &m.FirstHash)
+	if c.Version() >= pagingFormatVersion {
+		wire.Uint(c, &m.OmittedHashCount)
+	}
+	if m.OmittedHashCount > math.MaxUint32-m.FirstHash {
+		c.Fail("compare request omits %d hashes, which leaves none from %d", m.OmittedHashCount, m.FirstHash)
+	}
 	wire.Slice(c, &m.Digests, wire.Uint)
 	if len(m.Digests) == 0 || len(m.Digests) > maxBucketCount {
 		c.Fail("compare request has %d digests, expected 1 to %d", len(m.Digests), maxBucketCount)
@@ -85,7 +98,9 @@ func (m *FetchReply) Code(c *wire.Codec) {
 type TombstoneList struct {
 	Partition          clustermap.PartitionID
 	CopiedConfigNumber uint64
-	Tombstones         []KeyVersion
+	// Tombstones is one page of the list, in order of key.
+	Tombstones []KeyVersion
+	HasMore    bool
 }
 
 // Kind implements wire.Message.
@@ -96,4 +111,7 @@ func (m *TombstoneList) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Partition)
 	wire.Uint(c, &m.CopiedConfigNumber)
 	wire.Slice(c, &m.Tombstones, wire.Struct)
+	if c.Version() >= pagingFormatVersion {
+		wire.Bool(c, &m.HasMore)
+	}
 }

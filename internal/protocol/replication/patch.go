@@ -77,7 +77,7 @@ func isRepairDue(latest *versioned.Copy, refused versioned.Version) bool {
 // storeWrite stores the copy of message, or else asks for its whole value.
 func (v *Voter) storeWrite(from clustermap.Incarnation, partition clustermap.PartitionID, message *WriteRequest) bool {
 	if message.Patch.IsZero() {
-		v.store.Put(uint32(partition), message.Key, message.Copy)
+		v.putCopy(partition, message.Key, message.Copy)
 	} else if !v.store.PutPatch(uint32(partition), message.Key, message.Copy, message.Patch) {
 		refused := KeyVersion{Key: message.Key, Version: message.Copy.Version}
 		v.host.Send(from, wire.DataLane, &BaseMissing{ConfigNumber: message.ConfigNumber, KeyVersion: refused})

@@ -13,20 +13,30 @@ import (
 const versionBytes = 12
 
 // purgeTask removes the tombstones that every member of one reconfiguration
-// listed (R9). Lists are sent once: if one is lost, its receiver keeps the
-// tombstones, and the next reconfiguration tries again.
+// listed (R9). Each page of a list is sent once: if it is lost, its receiver keeps
+// the tombstones, and the next reconfiguration tries again.
 type purgeTask struct {
 	partition clustermap.PartitionID
 	// number is the sync mark with which the list was fixed.
 	number uint64
-	// tombstones is this node's list, less what other members did not list.
+	// tombstones is this node's list in order of key, and listers has the voters that have listed each.
 	tombstones []KeyVersion
-	// listed holds the voters whose lists have been applied to tombstones.
-	listed          replicaSet
-	committed, sent bool
-	deadline        time.Duration
+	listers    []replicaSet
+	// lists has the progress of each voter's list, including this node's.
+	lists []listProgress
+	// sentCount tombstones have been sent, and visitedCount have been removed or kept.
+	sentCount, visitedCount int
+	sentPageCount           int
+	committed               bool
+	// deadline ends the exchange of lists. Each page extends it.
+	deadline time.Duration
 	// needsBarrier is false if no owner log can have an entry that is older than a tombstone (L14).
 	needsBarrier bool
+}
+
+type listProgress struct {
+	pageCount  int
+	isComplete bool
 }
 
 // listTombstones fixes the list that goes with the sync mark number, and returns
@@ -45,16 +55,23 @@ func (v *Voter) listTombstones(partition clustermap.PartitionID, number uint64) 
 		}
 		return true
 	})
-	// Members that must truncate their lists keep the same keys.
 	slices.SortFunc(tombstones, compareKeys)
+	if v.clusterMap.GetFormatVersion() < pagingFormatVersion {
+		// An earlier release takes each page for a whole list. Members that truncate their lists keep the same keys.
+		tombstones = v.getFirstTombstonePage(tombstones)
+	}
+	if len(tombstones) > 0 {
+		v.partitions[partition].purge = &purgeTask{partition: partition, number: number, tombstones: tombstones, listers: make([]replicaSet, len(tombstones))}
+	}
+	return cost + partitionCost
+}
+
+func (v *Voter) getFirstTombstonePage(tombstones []KeyVersion) []KeyVersion {
 	count := 0
 	for byteCount := 0; count < len(tombstones) && byteCount < v.config.MaxPurgeBytes; count++ {
 		byteCount += len(tombstones[count].Key) + versionBytes
 	}
-	if count > 0 {
-		v.partitions[partition].purge = &purgeTask{partition: partition, number: number, tombstones: tombstones[:count]}
-	}
-	return cost + partitionCost
+	return tombstones[:count]
 }
 
 // resolvePurge starts the purge if its reconfiguration committed, and cancels
@@ -68,7 +85,7 @@ func (v *Voter) resolvePurge(partition clustermap.PartitionID, now time.Duration
 		v.partitions[partition].purge = nil
 	case !task.committed:
 		task.committed, task.deadline = true, now+v.config.PurgeTimeout
-		task.listed = findReplica(configuration.Voters, v.self)
+		task.lists = make([]listProgress, len(configuration.Voters))
 		v.purges = append(v.purges, task)
 	}
 }
@@ -81,11 +98,22 @@ func (v *Voter) handleTombstoneList(from clustermap.Incarnation, message *Tombst
 	if task == nil || !task.committed || task.number != message.CopiedConfigNumber {
 		return
 	}
-	task.listed |= findReplica(v.clusterMap.Partitions[message.Partition].Voters, from)
-	task.tombstones = slices.DeleteFunc(task.tombstones, func(own KeyVersion) bool {
-		index, found := slices.BinarySearchFunc(message.Tombstones, own, compareKeys)
-		return !found || message.Tombstones[index].Version != own.Version
-	})
+	task.recordPage(findReplica(v.clusterMap.Partitions[message.Partition].Voters, from), message)
+	task.deadline = v.host.Now().Monotonic + v.config.PurgeTimeout
+}
+
+// recordPage notes a page that the voter in sender has sent.
+func (t *purgeTask) recordPage(sender replicaSet, page *TombstoneList) {
+	for index := range t.lists {
+		if list := &t.lists[index]; sender.contains(index) {
+			list.pageCount, list.isComplete = list.pageCount+1, list.isComplete || !page.HasMore
+		}
+	}
+	for _, listed := range page.Tombstones {
+		if index, found := slices.BinarySearchFunc(t.tombstones, listed, compareKeys); found && t.tombstones[index].Version == listed.Version {
+			t.listers[index] |= sender
+		}
+	}
 }
 
 func (v *Voter) advancePurges(now time.Duration) {
@@ -99,37 +127,53 @@ func (v *Voter) advancePurges(now time.Duration) {
 	})
 }
 
-// stepPurge sends the list, then removes tombstones once all lists have
-// arrived. It reports whether the task is over.
+// stepPurge exchanges the lists, and then removes the tombstones that are in all.
+// It reports whether the task is over.
 func (v *Voter) stepPurge(task *purgeTask, now time.Duration, budget *workBudget) bool {
 	voters := v.clusterMap.Partitions[task.partition].Voters
-	if !task.sent {
-		if task.sent = true; v.clusterMap.MayHaveLogs() {
-			task.needsBarrier = true
-			v.host.RequestBarrier(task.partition)
-		}
-		message := &TombstoneList{Partition: task.partition, CopiedConfigNumber: task.number, Tombstones: task.tombstones}
-		for _, replica := range voters {
-			if replica.Incarnation != v.self && v.clusterMap.IsMember(replica.Incarnation) {
-				v.host.Send(replica.Incarnation, wire.BulkLane, message)
-				budget.spend(len(task.tombstones))
-			}
-		}
+	if task.sentCount == 0 && v.clusterMap.MayHaveLogs() {
+		task.needsBarrier = true
+		v.host.RequestBarrier(task.partition)
 	}
-	if task.listed.count() < len(voters) {
-		return now >= task.deadline
+	if task.isPageDue() {
+		v.sendTombstonePage(task, voters, budget)
+		task.deadline = now + v.config.PurgeTimeout
+	}
+	if now < task.deadline && slices.ContainsFunc(task.lists, func(list listProgress) bool { return !list.isComplete }) {
+		return false
 	}
 	if task.needsBarrier && !v.host.HasPassedBarrier(task.partition) {
 		return false
 	}
-	for len(task.tombstones) > 0 && !budget.isExhausted() && !v.store.IsBacklogged() {
-		tombstone := task.tombstones[0]
-		task.tombstones = task.tombstones[1:]
+	for ; task.visitedCount < len(task.tombstones) && !budget.isExhausted() && !v.store.IsBacklogged(); task.visitedCount++ {
+		tombstone := task.tombstones[task.visitedCount]
+		if budget.spend(1); task.listers[task.visitedCount].count() < len(voters) {
+			continue
+		}
 		budget.spend(mutationCost)
 		if held, found := v.store.GetHeader(uint32(task.partition), tombstone.Key); found && held.Version == tombstone.Version {
 			v.store.Remove(uint32(task.partition), tombstone.Key)
 			v.stats.PurgedTombstones++
 		}
 	}
-	return len(task.tombstones) == 0
+	return task.visitedCount == len(task.tombstones)
+}
+
+// isPageDue keeps the voters within a page of each other, so that a long list fills no queue.
+func (t *purgeTask) isPageDue() bool {
+	return t.sentCount < len(t.tombstones) &&
+		!slices.ContainsFunc(t.lists, func(list listProgress) bool { return !list.isComplete && list.pageCount < t.sentPageCount })
+}
+
+func (v *Voter) sendTombstonePage(task *purgeTask, voters []clustermap.Replica, budget *workBudget) {
+	page := &TombstoneList{Partition: task.partition, CopiedConfigNumber: task.number, Tombstones: v.getFirstTombstonePage(task.tombstones[task.sentCount:])}
+	task.sentCount, task.sentPageCount = task.sentCount+len(page.Tombstones), task.sentPageCount+1
+	page.HasMore = task.sentCount < len(task.tombstones)
+	task.recordPage(findReplica(voters, v.self), page)
+	for _, replica := range voters {
+		if replica.Incarnation != v.self && v.clusterMap.IsMember(replica.Incarnation) {
+			v.host.Send(replica.Incarnation, wire.BulkLane, page)
+			budget.spend(len(page.Tombstones))
+		}
+	}
 }

@@ -325,11 +325,23 @@ var replicationMutations = []mutation{
 	},
 	{
 		"R9 a purge does not wait for every list", "replication.TestLostTombstoneListPostponesPurge",
-		forceFalse("protocol/replication/purge.go", "task.listed.count() < len(voters)"),
+		forceFalse("protocol/replication/purge.go", "task.listers[task.visitedCount].count() < len(voters)"),
 	},
 	{
 		"R9 lists match by key alone", "replication.TestPurgeNeedsExactVersionInEveryList",
-		forceFalse("protocol/replication/purge.go", "message.Tombstones[index].Version != own.Version"),
+		forceTrue("protocol/replication/purge.go", "t.tombstones[index].Version == listed.Version"),
+	},
+	{
+		"R9 a list has one page", "replication.TestOneReconfigurationPurgesListOfManyPages",
+		forceTrue("protocol/replication/purge.go", "v.clusterMap.GetFormatVersion() < pagingFormatVersion"),
+	},
+	{
+		"R9 pages do not wait for the other voters", "replication.TestTombstonePagesWaitForSlowestVoter",
+		forceFalse("protocol/replication/purge.go", "list.pageCount < t.sentPageCount"),
+	},
+	{
+		"R5 a page compares all remaining keys", "replication.TestCopyVisitsEachKeyConstantlyOften",
+		forceFalse("protocol/replication/copy.go", "v.clusterMap.GetFormatVersion() >= pagingFormatVersion"),
 	},
 	{
 		"R9 a purge removes a later write", "replication.TestPurgeNeedsExactVersionInEveryList",
