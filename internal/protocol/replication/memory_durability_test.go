@@ -42,3 +42,14 @@ func TestMemoryDurabilityNeedsSyncsWithoutThirdVoter(t *testing.T) {
 		require.Len(t, owner.committed, 1, voters)
 	}
 }
+
+func TestMemoryDurabilitySyncsWritesOfRestore(t *testing.T) {
+	c := newEmptyCluster(t, DefaultConfig(), clustermap.Settings{PartitionCount: 1, MemoryDurability: true, FormatVersion: 5, AwaitedBackup: "backup"}, "abco")
+	c.reconfigure("abc")
+	owner := c.getNode("o")
+	owner.client.Write("key", makeCopy(1, 1, "value"))
+	c.deliver(allPackets)
+	require.Empty(t, owner.committed, "a crash of all nodes would lose it")
+	c.runUntilIdle(allPackets)
+	require.Len(t, owner.committed, 1)
+}
