@@ -11,7 +11,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/redis/rueidis"
 	"github.com/zeebo/xxh3"
@@ -82,9 +81,6 @@ type importer struct {
 	budget                     *semaphore.Weighted
 	budgetBytes, maxReplyBytes int64
 
-	// lacksFieldExpiry is set once the source has shown that it has no HPTTL.
-	lacksFieldExpiry atomic.Bool
-
 	mutex        sync.Mutex
 	doneKeyCount int64
 	// sentCount counts the records of this pass, and repeatedCount those of earlier passes.
@@ -111,12 +107,12 @@ func (i *importer) runPass(ctx context.Context, send func(*bulk.Batch) error) (e
 	if i.maxReplyBytes, err = i.initialState.getMaxReplyBytes(); err != nil {
 		return err
 	}
-	if count := i.initialState.otherKeyCount; count > 0 && i.client.isCluster {
-		i.report.Skipped[ReasonDatabase] = backup.Skipped{Count: count}
-	}
 	i.budgetBytes = min(i.maxReplyBytes, maxInFlightBytes)
 	i.budget = semaphore.NewWeighted(i.budgetBytes)
-	scanErr := i.scanPrimaries(ctx, send)
+	scanErr := i.reportOtherDatabases(ctx)
+	if scanErr == nil {
+		scanErr = i.scanPrimaries(ctx, send)
+	}
 	if scanErr != nil && !errors.Is(scanErr, errSourceChanged) {
 		return scanErr
 	}

@@ -184,6 +184,16 @@ func TestImportReportsOtherDatabasesOfCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.WrittenCount)
 	require.EqualValues(t, 2, report.Skipped["not in database 0 of the cluster"].Count)
+
+	runCommands(t, server, []any{"ACL", "SETUSER", "reader", "on", ">" + testPassword, "~*", "+@read", "+@connection", "+info", "+cluster|slots"})
+	config := newConfig(server)
+	config.URL = "redis://reader@" + server.address
+	for pattern, expectedCount := range map[string]int{"*3": 0, "*[23]": 1} {
+		report, err = runImport(t, config, pattern, startTarget(t))
+		require.NoError(t, err)
+		require.Len(t, report.Skipped, expectedCount, pattern)
+		require.EqualValues(t, expectedCount, report.Skipped[ReasonDatabase].Count, pattern)
+	}
 }
 
 // After a failover of a Redis 7 primary, only the receiver of a slot knows that it is open.
@@ -206,4 +216,25 @@ func TestImportRefusesSlotThatOnlyItsReceiverShowsAsOpen(t *testing.T) {
 		_, err := runImport(t, config, "*", target)
 		require.ErrorContains(t, err, "is moving a slot", user)
 	}
+}
+
+func TestImportChecksFieldExpiryBesideServerWithoutIt(t *testing.T) {
+	t.Parallel()
+	if startValkey(t).sendCommands(t.Context(), []any{"HPTTL", "hash", "FIELDS", 1, "field"}) != nil {
+		t.Skip("this valkey-server has no field expiry")
+	}
+	// The slots of these hash tags belong to the first and the last server.
+	const plainTag, expiringTag, expiringCount = "{b}", "{a}", 20 * scanPageKeys
+	servers := startValkeyCluster(t, "--rename-command", "HPTTL", "")
+	runCommands(t, servers[0], buildHash(plainTag, 1, 1))
+	var commands [][]any
+	for index := range expiringCount {
+		key := fmt.Sprint(expiringTag, index)
+		commands = append(commands, buildHash(key, 1, 1), []any{"HEXPIRE", key, 3600, "FIELDS", 1, "0"})
+	}
+	runCommands(t, servers[2], commands...)
+	report, err := runImport(t, newConfig(servers[1]), "*", startTarget(t))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.WrittenCount)
+	require.EqualValues(t, expiringCount, report.Skipped[ReasonFieldExpiry].Count)
 }

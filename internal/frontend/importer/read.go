@@ -170,7 +170,7 @@ func (it *item) buildRecord(write record.Operation, now, timeToLive int64) error
 // readFieldExpiry skips a hash whose fields expire by themselves. roamkv has no
 // such expiry, and would keep those fields for ever.
 func (i *importer) readFieldExpiry(_ context.Context, it *item) ([]rueidis.Completed, replyHandler) {
-	if !it.isHash || i.lacksFieldExpiry.Load() {
+	if !it.isHash {
 		return nil, nil
 	}
 	var names []string
@@ -181,8 +181,7 @@ func (i *importer) readFieldExpiry(_ context.Context, it *item) ([]rueidis.Compl
 	return []rueidis.Completed{command}, func(replies []rueidis.RedisResult) error {
 		timesToLive, err := replies[0].AsIntSlice()
 		if hasErrorPrefix(err, "unknown command") {
-			i.lacksFieldExpiry.Store(true)
-			return nil
+			return nil // This server has no field expiry, but another of the source may.
 		}
 		// A field that is missing has expired since HGETALL.
 		switch {

@@ -32,8 +32,8 @@ type sourceState struct {
 	slotAddresses []string
 	keyCount      int64
 	evictedCount  int64
-	// otherKeyCount counts the keys outside database 0.
-	otherKeyCount int64
+	// otherDatabases lists those besides database 0 that have keys.
+	otherDatabases []serverDatabase
 	// freeBytes is the least memory that a server can use before it evicts keys.
 	freeBytes int64
 }
@@ -84,9 +84,9 @@ func (s *sourceState) addServer(address string, info serverInfo, keyCount int64)
 	s.runIDs[address] = info.getField("run_id")
 	s.keyCount += keyCount
 	for line := range strings.Lines(string(info)) {
-		var database, count int64
+		var database, count int
 		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &database, &count); err == nil && database != 0 {
-			s.otherKeyCount += count
+			s.otherDatabases = append(s.otherDatabases, serverDatabase{address, database})
 		}
 	}
 	s.evictedCount += info.getNumber("evicted_keys")

@@ -92,12 +92,13 @@ func (c *testClient) readText(ctx context.Context, words ...string) string {
 }
 
 // startValkeyCluster runs three primaries, and returns a client of each.
-func startValkeyCluster(t *testing.T) []*testClient {
+func startValkeyCluster(t *testing.T, firstServerArguments ...string) []*testClient {
 	const serverCount, slotCount = 3, 16384
 	var servers []*testClient
 	for index := range serverCount {
 		busPort := getPort(testcluster.PickAddress(t))
-		server := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", busPort)
+		server := startValkey(t, append([]string{"--cluster-enabled", "yes", "--cluster-port", busPort}, firstServerArguments...)...)
+		firstServerArguments = nil
 		runCommands(t, server, []any{"CLUSTER", "ADDSLOTSRANGE", index * slotCount / serverCount, (index+1)*slotCount/serverCount - 1})
 		for _, peer := range servers {
 			runCommands(t, peer, []any{"CLUSTER", "MEET", "127.0.0.1", getPort(server.address), busPort})
