@@ -2,7 +2,10 @@ package resp
 
 import (
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +75,34 @@ func (unjoinedStore) Map() *clustermap.Map { return nil }
 func TestDeparturesNeedJoinedNode(t *testing.T) {
 	c := &connection{server: &Server{node: unjoinedStore{}}}
 	require.ErrorIs(t, c.runWaitForDepartures([]string{"0", "1"}, requestOptions{}), clientapi.ErrUnavailable)
+}
+
+func TestUnknownCursorsCauseFewQueriesToOtherNodes(t *testing.T) {
+	t.Parallel()
+	const commandCount, maxQueryCount = 500, 32
+	cluster, servers := startThreeNodes(t)
+	var runningCount, peakCount atomic.Int64
+	cluster.Internal(1).Queries().HandleTopic("departures", func(string) any {
+		defer runningCount.Add(-1)
+		if count := runningCount.Add(1); count > maxQueryCount {
+			peakCount.Store(count)
+		}
+		time.Sleep(100 * time.Millisecond)
+		return nil
+	})
+	client := connectClient(t, servers[0])
+	cursor := client.callCommand("ROAM.DEPARTURES 0 1").([]any)[0].(int64) + 1<<20
+
+	client.sendCommands(slices.Repeat([]string{fmt.Sprint("ROAM.DEPARTURES ", cursor, " 1")}, commandCount)...)
+	for _, reply := range client.receiveElements(commandCount) {
+		require.Equal(t, []any{[]any{"", "", "", "gap"}}, reply.([]any)[1])
+	}
+	var commands []string
+	for index := range int64(commandCount) {
+		commands = append(commands, fmt.Sprint("ROAM.DEPARTURES ", cursor+index, " 1"))
+	}
+	client.sendCommands(commands...)
+	client.receiveElements(commandCount)
+
+	require.Zero(t, peakCount.Load())
 }

@@ -39,6 +39,8 @@ type Server struct {
 
 	refusalWarnings, slowClientWarnings, retryWarnings rate.Sometimes
 
+	readOnlyTombstones *rate.Limiter
+
 	// ctx ends when the server closes.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -75,6 +77,7 @@ func Listen(config Config, served Store) (*Server, error) {
 	}
 	config.applyDefaults()
 	s := &Server{config: config, node: served, startedAt: time.Now()}
+	s.readOnlyTombstones = rate.NewLimiter(readOnlyTombstonesPerSecond, readOnlyTombstoneBurst)
 	s.budget = newBudget(&config, &s.openConnections)
 	s.refusalWarnings.Interval, s.slowClientWarnings.Interval, s.retryWarnings.Interval = warningInterval, warningInterval, warningInterval
 	if s.getMaxConnections() < config.MaxConnections {

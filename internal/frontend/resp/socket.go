@@ -11,8 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/roamkv/roamkv/internal/support/connlimit"
 	"github.com/roamkv/roamkv/internal/support/nonblocking"
 	"github.com/roamkv/roamkv/internal/support/wakeup"
 )
@@ -67,9 +66,7 @@ func newSocket(accepted net.Conn, maxBacklogBytes int, shared *budget) (*socket,
 	if err != nil {
 		return nil, err
 	}
-	_ = raw.Control(func(descriptor uintptr) { // a Unix socket lacks the option, and has a small buffer
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxKernelBacklogBytes)
-	})
+	connlimit.LimitUnsentBytes(accepted, maxKernelBacklogBytes)
 	s := &socket{Conn: accepted, raw: raw, maxBacklogBytes: maxBacklogBytes, usage: &usage{budget: shared}, progress: wakeup.NewSignal()}
 	s.sendCallback, s.receiveCallback = s.sendUnsent, s.reading.receiveInput
 	return s, nil

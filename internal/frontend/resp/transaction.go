@@ -146,8 +146,17 @@ func (c *connection) runWatch(keys []string, _ requestOptions) error {
 		c.getWriter().writeOK()
 		return nil
 	}
+	if err := c.checkWatchRate(); err != nil {
+		c.waitUntilIdle()
+		t.markWatchFailed(c.batchCount)
+		c.getWriter().writeError(err)
+		return nil
+	}
 	pending := c.newCall(func(c *connection, done *call) {
 		t.isWatching, t.revision = true, done.request.Results[0].Revision()
+		if !done.request.Results[0].Found {
+			c.chargeAbsentWatch()
+		}
 		c.output.writeOK()
 	})
 	pending.request.Operations = append(pending.request.Operations, record.GetRevision())

@@ -26,7 +26,10 @@ func (l *Layer) applyOperations(p *pipeline, s step) (result status, isChanged b
 	if l.hasPrematureExpiry(s.operations) {
 		return statusTimeAhead, false
 	}
-	l.retainWatchedRevision(p, s.operations)
+	if !l.retainWatchedRevision(p, s.operations) {
+		l.stats.Refusals++
+		return statusMemoryFull, false
+	}
 	context := l.buildRecordContext(p)
 	if s.isAcquire {
 		context.Held, context.HasSession, context.HasHandle = true, true, true

@@ -45,18 +45,23 @@ func (l *Layer) getWatchDeadline(s *state) int64 {
 // retainWatchedRevision precedes operations. If they read the revision of a record without
 // contents, it makes sure that this is not the zero revision, to which a purge returns.
 // It also postpones that purge, which the reader would take for a conflict.
-func (l *Layer) retainWatchedRevision(p *pipeline, operations []record.Operation) {
+// It returns false if the memory limit permits no new tombstone.
+func (l *Layer) retainWatchedRevision(p *pipeline, operations []record.Operation) bool {
 	s := &p.latest
 	if s.record.Exists() || !readsRevision(operations) {
-		return
+		return true
 	}
 	if s.record.Revision() == (versioned.Version{}) {
+		if l.staysAbove(growthPercent) {
+			return false
+		}
 		l.setRecord(p, s.record.WithRevision(p.getNextVersion()))
 	}
 	if now := l.now.UnixMilli(); s.watchedUntil < now+l.getWatchPeriod() {
 		s.watchedUntil = now + 2*l.getWatchPeriod()
 		p.markChanged()
 	}
+	return true
 }
 
 func readsRevision(operations []record.Operation) bool {

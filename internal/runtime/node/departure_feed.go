@@ -2,7 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 	"github.com/roamkv/roamkv/internal/runtime/query"
@@ -13,11 +17,32 @@ const (
 	// departureSourceCount members are asked for the departures that a node has not
 	// seen. They are the oldest, since those remember the most.
 	departureSourceCount = 3
+	// maxDepartureFetches limits the cursors about which a node asks at once, and so its clients' load on those members.
+	maxDepartureFetches = 16
 )
+
+var errTooManyFetches = WrapUnavailable(errors.New("the node is already asking other members about too many cursors"))
+
+// departureFetches lets the calls with one cursor share their queries.
+type departureFetches struct {
+	byCursor     singleflight.Group
+	runningCount atomic.Int32
+}
+
+func (f *departureFetches) runFetch(cursor uint64, fetch func(cursor uint64) clustermap.ExpulsionPage) (clustermap.ExpulsionPage, error) {
+	page, err, _ := f.byCursor.Do(strconv.FormatUint(cursor, 10), func() (any, error) {
+		defer f.runningCount.Add(-1)
+		if f.runningCount.Add(1) > maxDepartureFetches {
+			return clustermap.ExpulsionPage{}, errTooManyFetches
+		}
+		return fetch(cursor), nil
+	})
+	return page.(clustermap.ExpulsionPage), err
+}
 
 // WaitForDepartures returns the removals of members that follow cursor, which is an
 // epoch, as soon as there is one or a gap (N10). The page is empty if ctx ends first.
-// It fails instead if the node is isolated or closed.
+// It fails instead if the node is isolated or closed. The caller must not modify the page.
 func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap.ExpulsionPage, error) {
 	for {
 		mapChanged, isolationChanged := n.mapChanges.subscribe(), n.isolation.changes.subscribe()
@@ -26,7 +51,10 @@ func (n *Node) WaitForDepartures(ctx context.Context, cursor uint64) (clustermap
 			return clustermap.ExpulsionPage{}, errNotJoined
 		}
 		if page.HasGap {
-			page = n.fetchDepartures(cursor)
+			var err error
+			if page, err = n.departureFetches.runFetch(cursor, n.fetchDepartures); err != nil {
+				return page, err
+			}
 		}
 		// An isolated node cannot tell a gap from its own outdated map.
 		if err := n.CheckIsolation(); err != nil && (page.HasGap || len(page.Expulsions) == 0) {
