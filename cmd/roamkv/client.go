@@ -18,7 +18,7 @@ import (
 const (
 	defaultClientTimeout = 15 * time.Second
 	// actionTimeout exceeds a node's default timeouts for a drain and a removal.
-	actionTimeout     = 4 * time.Minute
+	actionTimeout     = admin.RemovalTimeout + time.Minute
 	completionTimeout = time.Second
 )
 

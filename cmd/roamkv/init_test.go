@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,19 @@ func TestNodeRaisesNoLimitThatInitHasSet(t *testing.T) {
 		return exitCode == exitSuccess
 	})
 	require.Contains(t, requireExitCode(t, exitSuccess, "status", "--address", address), "keys up to 2.0 KiB, records up to 64 KiB")
+}
+
+func TestClockAheadOfCertificateIsNoUsageError(t *testing.T) {
+	command := new(cobra.Command)
+	flags := addNodeFlags(command)
+	require.NoError(t, command.ParseFlags(createNodeSettings(t)))
+	afterExpiry := time.Now().AddDate(11, 0, 0)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(afterExpiry))
+		_, err := flags.loadSettings()
+		require.ErrorContains(t, err, "expired")
+		require.Equal(t, exitFailure, getExitCode(err))
+	})
 }
 
 func TestClockBehindCertificateIsNoUsageError(t *testing.T) {

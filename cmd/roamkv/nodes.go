@@ -21,11 +21,7 @@ The default is the node at --address. The exit code is 3 if not.`,
 	}
 	zones := command.Flags().StringArray("zone", nil, "check every member of this `zone`, as well as each NODE; may be repeated")
 	flags := addClientFlags(command, defaultClientTimeout, func(ctx context.Context, client *admin.Client, names []string) error {
-		zoneMembers, err := listMembersOfZones(ctx, client, *zones)
-		if err != nil {
-			return err
-		}
-		safety, err := client.CheckSafeToStop(ctx, slices.Concat(names, zoneMembers))
+		safety, err := checkSafeToStop(ctx, client, names, *zones)
 		if err != nil {
 			return err
 		}
@@ -37,6 +33,21 @@ The default is the node at --address. The exit code is 3 if not.`,
 	})
 	command.ValidArgsFunction = flags.completeNodeNames
 	return command
+}
+
+// checkSafeToStop repeats its check if a node has joined one of zones meanwhile, since the verdict may count on that node.
+func checkSafeToStop(ctx context.Context, client *admin.Client, names, zones []string) (safety admin.Safety, err error) {
+	zoneMembers, err := listMembersOfZones(ctx, client, zones)
+	for err == nil {
+		checked := zoneMembers
+		if safety, err = client.CheckSafeToStop(ctx, slices.Concat(names, checked)); err != nil || !safety.IsSafe {
+			break
+		}
+		if zoneMembers, err = listMembersOfZones(ctx, client, zones); slices.Equal(zoneMembers, checked) {
+			break
+		}
+	}
+	return safety, err
 }
 
 func listMembersOfZones(ctx context.Context, client *admin.Client, zones []string) (names []string, err error) {

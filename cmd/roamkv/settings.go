@@ -42,7 +42,7 @@ func (f *nodeFlags) loadSettings() (daemon.Settings, error) {
 	if err == nil {
 		err = f.settings.Resolve()
 	}
-	if errors.Is(err, credentials.ErrNotYetValid) {
+	if errors.Is(err, credentials.ErrNotYetValid) || errors.Is(err, credentials.ErrExpired) {
 		// A service manager does not restart after a usage error, and a time daemon may yet set the clock.
 		return f.settings, err
 	}

@@ -12,11 +12,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/roamkv/roamkv/internal/model/clustermap"
+	"github.com/roamkv/roamkv/internal/support/connlimit"
 )
 
 // This file bounds the memory of the requests that carry records or lists of keys. A request
 // reserves its worst case before it allocates: first in Server.inputMemory, and then in
 // Server.codingMemory. That order, with one reservation in each, excludes a deadlock.
+// A scan or a bulk request begins with one in Server.bulkShare.
 
 const (
 	// Each of the two pools has Config.MaxMemoryBytes divided by poolDivisor.
@@ -31,23 +33,69 @@ const (
 	// While other requests wait for its memory, a client must transfer transferChunkBytes per stallTimeout.
 	transferChunkBytes = 16 << 10
 	stallTimeout       = time.Second
+	// maxKernelBacklogBytes limits the unsent part of a reply in the kernel. With the default,
+	// a write would wait until the client has read over a megabyte, which looks like a stall.
+	maxKernelBacklogBytes = 2 * transferChunkBytes
 )
 
 // memoryPool grants reservations in order of arrival.
 type memoryPool struct {
 	maxBytes    int64
 	available   *semaphore.Weighted
-	waiterCount atomic.Int64
+	waiterCount *atomic.Int64
 }
 
 func newMemoryPool(maxBytes int) *memoryPool {
-	return &memoryPool{maxBytes: int64(maxBytes), available: semaphore.NewWeighted(int64(maxBytes))}
+	return &memoryPool{maxBytes: int64(maxBytes), available: semaphore.NewWeighted(int64(maxBytes)), waiterCount: new(atomic.Int64)}
+}
+
+// newShare returns a limit on a part of p. A request that waits for either counts as a waiter of both.
+func (p *memoryPool) newShare(maxBytes int) *memoryPool {
+	share := newMemoryPool(maxBytes)
+	share.waiterCount = p.waiterCount
+	return share
 }
 
 // reservation is a part of a memoryPool. Its methods are for one goroutine.
 type reservation struct {
 	pool      *memoryPool
 	heldBytes int64
+	// share, if not nil, is released together with this reservation.
+	share *reservation
+}
+
+// inputReserver reserves byteCount bytes of Server.inputMemory for request. Each keeps
+// the requests that wait for a failed node from taking the memory that other keys need.
+type inputReserver func(request *http.Request, byteCount int) (*reservation, error)
+
+// reserveInput is for a request that waits for no other node, or has already done so.
+func (s *Server) reserveInput(request *http.Request, byteCount int) (*reservation, error) {
+	return s.reserveMemory(request.Context(), s.inputMemory, byteCount)
+}
+
+// reserveRecordInput first waits for the owner of the request's key, unless the reservation is free.
+func (s *Server) reserveRecordInput(request *http.Request, byteCount int) (*reservation, error) {
+	if byteCount > maxFreeBytes {
+		if err := s.waitUntilRecordIsReadable(request); err != nil {
+			return nil, err
+		}
+	}
+	return s.reserveInput(request, byteCount)
+}
+
+// reserveBulkInput is for a request about many keys, of which any may be unavailable.
+func (s *Server) reserveBulkInput(request *http.Request, byteCount int) (*reservation, error) {
+	share, err := s.reserveMemory(request.Context(), s.bulkShare, byteCount)
+	if err != nil {
+		return nil, err
+	}
+	reserved, err := s.reserveInput(request, int(share.heldBytes))
+	if err != nil {
+		share.releaseAll()
+		return nil, err
+	}
+	reserved.share = share
+	return reserved, nil
 }
 
 // reserveMemory waits for byteCount bytes of pool, or for all of a smaller pool, for at most the node's timeout.
@@ -55,7 +103,7 @@ func (s *Server) reserveMemory(ctx context.Context, pool *memoryPool, byteCount 
 	if byteCount <= maxFreeBytes {
 		return &reservation{pool: pool}, nil
 	}
-	reserved := &reservation{pool, min(int64(byteCount), pool.maxBytes)}
+	reserved := &reservation{pool: pool, heldBytes: min(int64(byteCount), pool.maxBytes)}
 	if pool.available.TryAcquire(reserved.heldBytes) {
 		return reserved, nil
 	}
@@ -75,13 +123,18 @@ func (r *reservation) shrinkTo(byteCount int) {
 	r.pool.available.Release(excessBytes)
 }
 
-func (r *reservation) releaseAll() { r.shrinkTo(0) }
+func (r *reservation) releaseAll() {
+	if r.shrinkTo(0); r.share != nil {
+		r.share.releaseAll()
+	}
+}
 
 // copyWhileProgressing is io.Copy for a transfer to or from the client of request. It closes
 // the connection if the client stalls while other requests wait for the reserved memory.
 func (r *reservation) copyWhileProgressing(request *http.Request, destination io.Writer, source io.Reader) error {
 	var chunkCount atomic.Int64
 	if r.heldBytes > 0 {
+		connlimit.LimitUnsentBytes(getSocketOfRequest(request), maxKernelBacklogBytes)
 		var watcher sync.WaitGroup
 		defer watcher.Wait()
 		done := make(chan struct{})

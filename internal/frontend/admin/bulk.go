@@ -13,6 +13,13 @@ import (
 	"github.com/roamkv/roamkv/internal/model/clustermap"
 )
 
+// These are headers, because a load balancer may pass the next request of a transfer to
+// an earlier release, which would refuse an unknown parameter.
+const (
+	creationIDHeader    = "Roamkv-Creation-Id"
+	absoluteTimesHeader = "Roamkv-Absolute-Times"
+)
+
 // Terms describes the home terms of a cluster, which order its fencing tokens (O1).
 type Terms struct {
 	ClusterID      string                 `json:"cluster_id"`
@@ -35,10 +42,7 @@ func (c *Client) ReadPage(ctx context.Context, terms Terms, cursor bulk.Cursor) 
 		return bulk.Page{}, err
 	}
 	query := url.Values{"cluster_id": {terms.ClusterID}, "cursor": {string(encoded)}}
-	if terms.CreationID != "" {
-		query.Set("creation_id", terms.CreationID)
-	}
-	return callEndpoint[bulk.Page](ctx, c, http.MethodGet, "/v1/bulk/records", query, "")
+	return callEndpoint[bulk.Page](ctx, c.withTransferHeaders(terms.CreationID, false), http.MethodGet, "/v1/bulk/records", query, "")
 }
 
 // Destination says which cluster may take a bulk write.
@@ -51,25 +55,23 @@ type Destination struct {
 	HasAbsoluteTimes bool
 }
 
-func (d Destination) buildQuery() url.Values {
-	query := url.Values{"backup_id": {d.BackupID}}
-	// A release without a CreationID would refuse both parameters.
-	if d.CreationID != "" {
-		query.Set("creation_id", d.CreationID)
-		if d.HasAbsoluteTimes {
-			query.Set("absolute_times", "true")
-		}
-	}
-	return query
+func (d Destination) buildQuery() url.Values { return url.Values{"backup_id": {d.BackupID}} }
+
+func (c *Client) withTransferHeaders(creationID string, hasAbsoluteTimes bool) *Client {
+	extended := *c
+	extended.header = http.Header{creationIDHeader: {creationID}, absoluteTimesHeader: {strconv.FormatBool(hasAbsoluteTimes)}}
+	return &extended
 }
 
 // WriteBatch calls [bulk.WriteBatch] on the node, if its cluster is destination.
 func (c *Client) WriteBatch(ctx context.Context, destination Destination, batch *bulk.Batch) (bulk.Outcome, error) {
+	c = c.withTransferHeaders(destination.CreationID, destination.HasAbsoluteTimes)
 	return callEndpoint[bulk.Outcome](ctx, c, http.MethodPost, "/v1/bulk/records", destination.buildQuery(), string(batch.Encode()))
 }
 
 // EndRestore lets clients into a cluster that has every record of the backup. It is safe to repeat.
 func (c *Client) EndRestore(ctx context.Context, destination Destination) error {
+	c = c.withTransferHeaders(destination.CreationID, destination.HasAbsoluteTimes)
 	_, err := callEndpoint[struct{}](ctx, c, http.MethodPost, "/v1/bulk/end-restore", destination.buildQuery(), "")
 	return err
 }
@@ -104,7 +106,7 @@ func formatCreationID(settings *clustermap.Settings) string {
 // waitForTransferMap is waitForReadyMap, and refuses a request that continues a transfer with another cluster.
 func (s *Server) waitForTransferMap(request *http.Request) (*clustermap.Map, error) {
 	current, err := s.waitForReadyMap(request)
-	if expected := request.URL.Query().Get("creation_id"); err == nil && expected != "" && expected != formatCreationID(&current.Settings) {
+	if expected := request.Header.Get(creationIDHeader); err == nil && expected != "" && expected != formatCreationID(&current.Settings) {
 		return nil, newError(CodeRefused, "the cluster was created again during the transfer, which is therefore incomplete")
 	}
 	return current, err
@@ -181,10 +183,7 @@ func (s *Server) writeBatch(request *http.Request, encoded []byte) (any, error) 
 	if err := checkBackupID(backupID, current.Settings.AwaitedBackup); err != nil {
 		return nil, err
 	}
-	hasAbsoluteTimes, err := parseParameter(request.URL.Query(), "absolute_times", backupID != "", strconv.ParseBool)
-	if err != nil {
-		return nil, err
-	}
+	hasAbsoluteTimes := backupID != "" || request.Header.Get(absoluteTimesHeader) == "true"
 	if hasAbsoluteTimes && s.node.GetTimeStatus().IsAhead {
 		return nil, newError(CodeUnavailable, "cluster time is far ahead of the wall clocks, so restored records would expire early; see 'roamkv step-time'")
 	}

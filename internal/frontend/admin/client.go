@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -35,6 +36,8 @@ type Client struct {
 	base     url.URL
 	password string
 	http     http.Client
+	// header is added to every request.
+	header http.Header
 }
 
 // NewClient validates config. It does not connect.
@@ -153,6 +156,7 @@ func (c *Client) sendRequest(ctx context.Context, method, target, body string) (
 	if err != nil {
 		return 0, nil, err
 	}
+	maps.Copy(request.Header, c.header)
 	if c.password != "" {
 		request.SetBasicAuth("", c.password)
 	}

@@ -14,8 +14,9 @@ import (
 	"github.com/roamkv/roamkv/internal/runtime/node"
 )
 
-// removalTimeout exceeds that of the membership layer, whose error is more specific.
-const removalTimeout = 3 * time.Minute
+// RemovalTimeout exceeds that of the membership layer, whose error is more specific. That is
+// three leases, each of up to 90 s in a large cluster.
+const RemovalTimeout = 5 * time.Minute
 
 // Safety says whether nodes can stop together without stalling the cluster.
 type Safety struct {
@@ -80,7 +81,7 @@ func (s *Server) removeNode(request *http.Request) (any, error) {
 		return nil, newError(CodeNotFound, "the cluster has no member, coordinator, replica or recent departure named %q", name)
 	}
 	s.config.Logger.Warn("an operator requested a removal", "removed_node", name, "disk_lost", isDiskLost, "remote_address", request.RemoteAddr)
-	ctx, cancel := context.WithTimeout(request.Context(), removalTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), RemovalTimeout)
 	defer cancel()
 	if err := s.controller.RemoveNode(ctx, name, isDiskLost); err != nil {
 		return nil, err

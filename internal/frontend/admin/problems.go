@@ -125,7 +125,7 @@ func listRotationProblems(reports map[string]*monitor.Report) []monitor.Problem 
 }
 
 // findNewestSharedCertificate returns the fingerprint of the newest node certificate, or "" if
-// each of three or more nodes has its own, as from an external authority.
+// each of three or more nodes has its own from an external authority.
 func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
 	var certificates []credentials.Summary
 	nodeCounts := map[string]int{}
@@ -135,7 +135,8 @@ func findNewestSharedCertificate(reports map[string]*monitor.Report) string {
 			nodeCounts[certificate.Fingerprint]++
 		}
 	}
-	if len(nodeCounts) < 2 || len(nodeCounts) == len(certificates) && len(certificates) > 2 {
+	hasExternal := slices.ContainsFunc(certificates, func(certificate credentials.Summary) bool { return !certificate.IsShared })
+	if len(nodeCounts) < 2 || hasExternal && len(nodeCounts) == len(certificates) && len(certificates) > 2 {
 		return ""
 	}
 	// ValidFrom has a resolution of one second.

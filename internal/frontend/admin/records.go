@@ -122,20 +122,13 @@ func (s *Server) locateRecord(request *http.Request) (any, error) {
 	return Location(location), s.addPlacement(request, err)
 }
 
-// afterRecordIsReadable calls serve once a read that returns no value has succeeded.
-// A request thus waits for a failed owner before serve reserves memory that other keys need.
-func (s *Server) afterRecordIsReadable(serve endpoint) endpoint {
-	return func(request *http.Request) (any, error) {
-		key, _, err := parseKeyQuery(request)
-		if err != nil {
-			return nil, err
-		}
-		probe := node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true}
-		if err := s.store.Execute(request.Context(), &probe); err != nil {
-			return nil, err
-		}
-		return serve(request)
+// waitUntilRecordIsReadable makes a read of the request's key that returns no value.
+func (s *Server) waitUntilRecordIsReadable(request *http.Request) error {
+	key, _, err := parseKeyQuery(request)
+	if err != nil {
+		return err
 	}
+	return s.store.Execute(request.Context(), &node.Request{Key: key, Operations: []record.Operation{record.GetType()}, KeepsOwner: true})
 }
 
 func (s *Server) getRecord(request *http.Request) (*largeReply, error) {

@@ -72,6 +72,8 @@ type Server struct {
 	// inputMemory is for bodies and for what a request reads from the cluster, and
 	// codingMemory for decoding, encoding and unsent replies.
 	inputMemory, codingMemory *memoryPool
+	// bulkShare is the half of inputMemory that scans and bulk requests may use.
+	bulkShare *memoryPool
 
 	history    historyLog
 	overviews  singleflight.Group
@@ -92,6 +94,7 @@ func Listen(config Config, public *roamkv.Node) (*Server, error) {
 	}
 	poolBytes := max(cmp.Or(config.MaxMemoryBytes, resp.DefaultMaxMemoryBytes)/poolDivisor, 1)
 	s.inputMemory, s.codingMemory = newMemoryPool(poolBytes), newMemoryPool(poolBytes)
+	s.bulkShare = s.inputMemory.newShare(max(poolBytes/2, 1))
 	s.http = &http.Server{
 		Handler:        s.newHandler(),
 		ConnContext:    addSocketToContext,
@@ -124,19 +127,19 @@ func (s *Server) newHandler() http.Handler {
 	handle("GET /v1/overview", access.RoleReadOnly, endpoint(s.getOverview))
 	handle("GET /v1/status", access.RoleReadOnly, s.afterLateRenewal(s.getStatus))
 	handle("GET /v1/safe-to-stop", access.RoleReadOnly, withParameters(s.afterLateRenewal(s.checkSafeToStop), "node...", "drain"))
-	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.withInputMemory(func() int { return 0 }, s.listHotKeys), "limit"))
+	handle("GET /v1/hot-keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveInput, func() int { return 0 }, s.listHotKeys), "limit"))
 	handle("GET /v1/locate", access.RoleReadOnly, withParameters(s.locateRecord, "key"))
 	handle("GET /v1/placement", access.RoleReadOnly, withParameters(s.getPlacement, "key"))
 	handle("GET /v1/exists", access.RoleReadOnly, withParameters(s.checkExistence, "key"))
-	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.afterRecordIsReadable(s.withInputMemory(s.getMaxRecordBytes, s.getRecord)), "key", "field"))
-	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
+	handle("GET /v1/record", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveRecordInput, s.getMaxRecordBytes, s.getRecord), "key", "field"))
+	handle("PUT /v1/record", access.RoleReadWrite, withParameters(s.withBody(s.reserveRecordInput, MaxValueBytes, s.setRecord), "key", "field", "ttl", "request_id"))
 	handle("DELETE /v1/record", access.RoleReadWrite, withParameters(s.deleteRecord, "key", "field", "request_id"))
 	handle("POST /v1/release", access.RoleReadWrite, withParameters(s.releaseHandle, "key", "token", "abandon"))
-	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
+	handle("GET /v1/keys", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, getMaxKeyPageBytes, s.listKeys), "prefix", "cursor"))
 	handle("GET /v1/bulk/terms", access.RoleReadOnly, endpoint(s.getTerms))
-	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.getMaxPageBytes, s.readPage), "cluster_id", "creation_id", "cursor"))
-	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(bulk.MaxBatchBytes, s.writeBatch), "backup_id", "creation_id", "absolute_times"))
-	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id", "creation_id"))
+	handle("GET /v1/bulk/records", access.RoleReadOnly, withParameters(s.withInputMemory(s.reserveBulkInput, s.getMaxPageBytes, s.readPage), "cluster_id", "cursor"))
+	handle("POST /v1/bulk/records", access.RoleReadWrite, withParameters(s.withBody(s.reserveBulkInput, bulk.MaxBatchBytes, s.writeBatch), "backup_id"))
+	handle("POST /v1/bulk/end-restore", access.RoleReadWrite, withParameters(s.endRestore, "backup_id"))
 	handle("POST /v1/settings", access.RoleReadWrite, withParameters(s.updateSettings, "lease_duration", "max_key_bytes", "max_record_bytes"))
 	handle("POST /v1/drain", access.RoleReadWrite, withoutDeadlines(withParameters(s.afterLateRenewal(s.drainNode), "node", "force")))
 	handle("POST /v1/remove", access.RoleReadWrite, withoutDeadlines(withParameters(s.removeNode, "node", "disk_lost")))

@@ -18,9 +18,9 @@ type largeReply struct {
 }
 
 // withInputMemory reserves getByteCount bytes for what read fetches from the cluster.
-func (s *Server) withInputMemory(getByteCount func() int, read func(*http.Request) (*largeReply, error)) endpoint {
+func (s *Server) withInputMemory(reserve inputReserver, getByteCount func() int, read func(*http.Request) (*largeReply, error)) endpoint {
 	return func(request *http.Request) (any, error) {
-		input, err := s.reserveMemory(request.Context(), s.inputMemory, getByteCount())
+		input, err := reserve(request, getByteCount())
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +64,7 @@ func (r *largeResponse) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 }
 
 // withBody serves an endpoint that takes a body of at most maxBytes.
-func (s *Server) withBody(maxBytes int, serve func(request *http.Request, body []byte) (any, error)) endpoint {
+func (s *Server) withBody(reserve inputReserver, maxBytes int, serve func(request *http.Request, body []byte) (any, error)) endpoint {
 	return func(request *http.Request) (any, error) {
 		if request.ContentLength > int64(maxBytes) {
 			discardBody(request)
@@ -74,7 +74,7 @@ func (s *Server) withBody(maxBytes int, serve func(request *http.Request, body [
 		if request.ContentLength >= 0 {
 			bodyBytes = int(request.ContentLength)
 		}
-		input, err := s.reserveMemory(request.Context(), s.inputMemory, bodyCopyCount*bodyBytes)
+		input, err := reserve(request, bodyCopyCount*bodyBytes)
 		if bodyCopyCount*bodyBytes > maxFreeBytes { // The wait for memory does not count as the client's time.
 			_ = getSocketOfRequest(request).SetReadDeadline(time.Now().Add(readTimeout)) // fails only if closed, which the read reports
 		}

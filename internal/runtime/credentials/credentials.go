@@ -191,6 +191,9 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate) (*Verification, erro
 // ErrNotYetValid says that a certificate's validity begins in the future.
 var ErrNotYetValid = errors.New("check this host's clock, which is behind the certificate")
 
+// ErrExpired says that a certificate's validity has ended.
+var ErrExpired = errors.New("renew the certificate, unless this host's clock is ahead")
+
 // verifyChain returns a path from chain[0] to an authority.
 func (s *snapshot) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([]*x509.Certificate, error) {
 	intermediates := x509.NewCertPool()
@@ -200,8 +203,11 @@ func (s *snapshot) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage
 	paths, err := chain[0].Verify(x509.VerifyOptions{
 		Roots: s.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
 	})
-	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired && time.Now().Before(invalid.Cert.NotBefore) {
-		return nil, fmt.Errorf("%w: %w", ErrNotYetValid, err)
+	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
+		if time.Now().Before(invalid.Cert.NotBefore) {
+			return nil, fmt.Errorf("%w: %w", ErrNotYetValid, err)
+		}
+		return nil, fmt.Errorf("%w: %w", ErrExpired, err)
 	}
 	if err != nil {
 		return nil, err

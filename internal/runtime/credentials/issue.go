@@ -146,6 +146,9 @@ func writeAuthority(directory, clusterID string, trusted []*x509.Certificate) er
 	return writeKey(directory, AuthorityKeyFile, authority.key)
 }
 
+// nodeCommonName is the subject of every node certificate that this package issues.
+const nodeCommonName = "roamkv node"
+
 func writeNodeCertificate(directory, clusterID string) error {
 	authority, err := readAuthority(directory)
 	if err != nil {
@@ -156,7 +159,7 @@ func writeNodeCertificate(directory, clusterID string) error {
 		return fmt.Errorf("cluster id %q: %w", clusterID, err)
 	}
 	node, err := issueCertificate(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: "roamkv node"},
+		Subject:     pkix.Name{CommonName: nodeCommonName},
 		URIs:        []*url.URL{clusterURI},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

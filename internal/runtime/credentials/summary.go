@@ -17,6 +17,8 @@ type Summary struct {
 	// Fingerprint and ValidFrom are those of the node certificate. Earlier releases omit them.
 	Fingerprint string    `json:"fingerprint,omitempty"`
 	ValidFrom   time.Time `json:"valid_from,omitzero"`
+	// IsShared is set if 'roamkv credentials' has issued the node certificate, which is then meant for all nodes.
+	IsShared bool `json:"shared,omitempty"`
 	// Authority is the root of that chain.
 	Authority string `json:"authority"`
 	// TrustedAuthorities are those of ca.crt, oldest first.
@@ -31,6 +33,7 @@ func newSummary(path, trusted []*x509.Certificate) Summary {
 	summary := Summary{
 		ExpiresAt: slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 		Authority: formatFingerprint(path[len(path)-1]), Fingerprint: formatFingerprint(path[0]), ValidFrom: path[0].NotBefore,
+		IsShared: path[0].Subject.CommonName == nodeCommonName,
 	}
 	summary.AuthorityExpiresFirst = slices.ContainsFunc(path[1:], func(issuer *x509.Certificate) bool { return issuer.NotAfter.Equal(summary.ExpiresAt) })
 	slices.SortStableFunc(trusted, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
