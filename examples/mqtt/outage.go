@@ -74,12 +74,32 @@ func (d *outageDetector) recordProbe(balancerIP string) {
 	d.balancers[balancerIP].recordBeat()
 }
 
-// checkForOutage reports whether a connection from peer had an outage within gracePeriod.
-func (d *outageDetector) checkForOutage(peer net.Addr) bool {
+// checkForOutage reports whether a connection from peer, which has just closed, had an outage within gracePeriod.
+// The crash of a load balancer closes its connections before a probe is overdue, so this
+// waits for its next probe, or until stop is closed.
+func (d *outageDetector) checkForOutage(peer net.Addr, stop <-chan struct{}) bool {
+	// A probe that arrives earlier may have been sent before the crash.
+	for probeAfter := time.Now().Add(outageCheckInterval); ; {
+		if hasOutage, probedAt := d.inspectPeer(peer); hasOutage || probedAt.IsZero() || probedAt.After(probeAfter) {
+			return hasOutage
+		}
+		select {
+		case <-stop:
+			return false
+		case <-time.After(outageCheckInterval):
+		}
+	}
+}
+
+// inspectPeer returns the zero time unless peer is a load balancer.
+func (d *outageDetector) inspectPeer(peer net.Addr) (hasOutage bool, probedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.checkBroker()
 	peerIP, _, _ := net.SplitHostPort(peer.String())
 	probes := d.balancers[peerIP]
-	return d.broker.hasRecentOutage() || probes != nil && probes.hasRecentOutage()
+	if probes == nil {
+		probes = new(heartbeat)
+	}
+	return d.broker.hasRecentOutage() || probes.hasRecentOutage(), probes.beatAt
 }

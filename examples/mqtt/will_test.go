@@ -111,22 +111,32 @@ func TestConnectThatTimedOutInListenQueueHasGracePeriod(t *testing.T) {
 	c.requireNoWills(monitor, 1)
 }
 
+func TestConnectionClosedByCrashOfBalancerHasGracePeriod(t *testing.T) {
+	c, monitor := startCluster(t), &device{id: willTopic}
+	c.subscribeDevice(monitor, 2)
+	closed := c.connectRawClient("closed", 0)
+	c.connectRawClient("half-open", 0)
+	c.sendProbe(0)
+	require.NoError(t, closed.Close())
+	time.Sleep(3 * minOutage) // the balancer's restart
+
+	for _, clientID := range []string{"closed", "half-open"} {
+		c.connectDevice(&device{id: clientID}, 2)
+	}
+	c.requireNoWills(monitor, 1)
+}
+
 // The broker itself is healthy, as after a short outage of its link, or with a fault on the balancer's side.
 func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 	c, monitor := startCluster(t), &device{id: willTopic}
 	c.subscribeDevice(monitor, 2)
-	sendProbe := func() {
-		response, err := c.httpClient.Get("https://" + c.httpAddresses[0] + "/probe?accepting=3")
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-	}
 	closedDuringGap, closedAfterGap := c.connectRawClient("during", 0), c.connectRawClient("after", 0)
 	c.connectRawClient("half-open", 0)
-	sendProbe()
+	c.sendProbe(0)
 	time.Sleep(minOutage * 3 / 2)
 	require.NoError(t, closedDuringGap.Close())
 	time.Sleep(minOutage / 2)
-	sendProbe()
+	c.sendProbe(0)
 	require.NoError(t, closedAfterGap.Close())
 	time.Sleep(minOutage / 2) // the devices' backoff
 
@@ -134,4 +144,10 @@ func TestConnectionClosedAfterMissedProbesHasGracePeriod(t *testing.T) {
 		c.connectDevice(&device{id: clientID}, 2)
 	}
 	c.requireNoWills(monitor, 1)
+}
+
+func (c *cluster) sendProbe(index int) {
+	response, err := c.httpClient.Get("https://" + c.httpAddresses[index] + "/probe?accepting=3")
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
 }
